@@ -1,0 +1,46 @@
+# add_module(NAME [MODULES module...] [PACKAGES pkg-config-name...] [LIBRARIES library...]
+#            [TEST_MODULES module...])
+#
+# Builds the .cc and .proto files of the current directory as the library flowstitch_NAME, and
+# tests/NAME/*.cc as the test program NAME_test.
+function(add_module name)
+  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "MODULES;PACKAGES;LIBRARIES;TEST_MODULES")
+  list(TRANSFORM ARG_MODULES PREPEND flowstitch_)
+  list(TRANSFORM ARG_TEST_MODULES PREPEND flowstitch_)
+  set(target flowstitch_${name})
+  set(generated_directory ${PROJECT_BINARY_DIR}/generated)
+  file(MAKE_DIRECTORY ${generated_directory})
+
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  foreach(schema IN LISTS schemas)
+    cmake_path(GET schema STEM stem)
+    set(outputs ${generated_directory}/${name}/${stem}.pb.cc
+                ${generated_directory}/${name}/${stem}.pb.h)
+    add_custom_command(
+      OUTPUT ${outputs}
+      COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory}
+              ${schema}
+      DEPENDS ${schema})
+    list(APPEND sources ${outputs})
+  endforeach()
+
+  add_library(${target} STATIC ${sources})
+  target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_include_directories(${target} SYSTEM PUBLIC ${generated_directory})
+  target_link_libraries(${target} PUBLIC ${ARG_MODULES} ${ARG_LIBRARIES})
+  if(ARG_PACKAGES)
+    pkg_check_modules(${name}_packages REQUIRED QUIET IMPORTED_TARGET GLOBAL ${ARG_PACKAGES})
+    set(packages PkgConfig::${name}_packages)
+    target_link_libraries(${target} PRIVATE ${packages})
+  endif()
+
+  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)
+  if(FLOWSTITCH_BUILD_TESTS AND test_sources)
+    add_executable(${name}_test ${test_sources})
+    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+    target_link_libraries(${name}_test PRIVATE ${target} ${ARG_TEST_MODULES} ${packages}
+                                               GTest::gtest_main)
+    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  endif()
+endfunction()

@@ -1,0 +1,1 @@
+add_module(base PACKAGES spdlog LIBRARIES fmt Threads::Threads)

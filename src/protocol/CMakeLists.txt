@@ -1,0 +1,1 @@
+add_module(protocol MODULES base topology LIBRARIES protobuf::libprotobuf-lite)

@@ -1,0 +1,41 @@
+// The immutable objects that collectors store.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+
+#include "base/shared_bytes.h"
+#include "base/time.h"
+
+namespace flowstitch {
+
+// The values are stored. Each comment names the only role that may upload the kind.
+enum class ObjectKind : uint8_t {
+  kBatch = 1,           // Router.
+  kManifest = 2,        // Router.
+  kRoutingHistory = 3,  // Feed.
+  kVersion = 4,         // Controller.
+  kFence = 5,           // Controller.
+  kCustomer = 6,        // Collector.
+  kBillingTotals = 7,   // Collector.
+};
+
+// Objects of this epoch are exempt from retention.
+inline constexpr Epoch kPermanentEpoch = 0;
+
+struct ObjectId {
+  Epoch epoch = 0;
+  ObjectKind kind = ObjectKind::kBatch;
+  uint16_t source = 0;       // NodeId::index of the writer; for a router, its RouterId.
+  uint64_t incarnation = 0;  // Distinguishes the writer's process starts.
+  uint32_t sequence = 0;
+
+  auto operator<=>(const ObjectId&) const = default;
+};
+
+struct StoredObject {
+  ObjectId id;
+  SharedBytes content;
+};
+
+}  // namespace flowstitch
