@@ -1,0 +1,1 @@
+add_module(formats MODULES base topology LIBRARIES csv)
