@@ -1,0 +1,1 @@
+add_module(flow MODULES base PACKAGES libcrypto)
