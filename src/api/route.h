@@ -1,0 +1,72 @@
+// How a module adds endpoints to the collectors' HTTP API.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace flowstitch {
+
+inline constexpr size_t kMaxRequestBodyBytes = size_t{16} << 20;
+
+// The getters throw InputError for a malformed, out-of-range or repeated value.
+struct ApiRequest {
+  std::string method = "GET";
+  std::string path;
+  std::multimap<std::string, std::string> parameters;  // From the query string, decoded.
+  std::string body;
+
+  std::optional<std::string> get_text(const std::string& name) const;
+  std::optional<int64_t> get_integer(const std::string& name, int64_t min, int64_t max) const;
+  std::optional<double> get_number(const std::string& name, double min, double max) const;
+  // False if absent. Accepts true, false, 1 and 0.
+  bool get_flag(const std::string& name) const;
+  // Every value of a parameter that may be repeated.
+  std::vector<std::string> get_list(const std::string& name) const;
+};
+
+// Receives the next bytes of a body. Each call is one network write, so pass tens of kilobytes.
+// Throws Error once the receiver has disconnected.
+using ByteSink = std::function<void(std::string_view)>;
+
+struct ApiResponse {
+  std::string body;
+  std::string content_type = "application/json";
+  // If set, streams the body after the handler has returned, so it must own what it uses. An
+  // exception aborts the connection, and the client sees a failure instead of a short result.
+  std::function<void(const ByteSink&)> write_body;
+  std::map<std::string, std::string> headers;
+  int status = 200;
+};
+
+struct ApiParameter {
+  std::string name;
+  std::string description;
+  std::string type = "string";  // string, integer, number, boolean, or array if it may be repeated.
+};
+
+// The OpenAPI description is generated from these fields.
+struct ApiRoute {
+  std::string method;  // GET, POST, PUT or DELETE.
+  std::string path;    // Literal, such as /v1/flows.
+  std::string summary;
+  std::vector<ApiParameter> parameters;  // A request with any other parameter gets status 400.
+  // Runs on any of the server's threads and may block. InputError gives status 400,
+  // UnavailableError 503 and any other exception 500, with the body {"error": MESSAGE}.
+  std::function<ApiResponse(const ApiRequest&)> handle;
+  std::string response_description;
+  std::vector<std::string> response_types = {"application/json"};
+  std::string body_description;  // Empty if the request has no body.
+  std::string body_type = "application/json";
+  bool is_public = false;  // Needs no token.
+  // Few bulk requests run at once, so that they cannot occupy the threads that serve reports.
+  bool is_bulk = false;
+};
+
+using ApiRoutes = std::vector<ApiRoute>;
+
+}  // namespace flowstitch

@@ -1,0 +1,1 @@
+add_module(history MODULES base topology protocol)

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "history/routing_state.h"
+
+namespace flowstitch {
+
+// The routes of EpochHistory::states[state_index] may have been in force in [begin_us, end_us],
+// by the feed's clock.
+struct RoutingPeriod {
+  int64_t begin_us = 0;
+  int64_t end_us = 0;
+  size_t state_index = 0;
+};
+
+// The routes of one epoch and of a guard interval on each side. Thread-safe while const.
+struct EpochHistory {
+  std::vector<RoutingStatePointer> states;  // Distinct; never empty.
+  // In an incomplete history every state has one period, which spans the epoch.
+  std::vector<RoutingPeriod> periods;
+  std::string incomplete_reason;  // Empty if the history is complete.
+
+  bool is_complete() const { return incomplete_reason.empty(); }
+
+  // False only if the history is complete and none of its paths has both contexts, which proves
+  // that they saw no packet in common. True for equal contexts. Usually takes constant time per
+  // routing state.
+  bool may_share_path(const Context& first, const Context& second) const;
+
+  // The edge routers whose traffic can reach `context` under any of the states, ascending.
+  std::vector<RouterId> find_ingress_routers(const Context& context) const;
+};
+
+using EpochHistoryPointer = std::shared_ptr<const EpochHistory>;
+
+}  // namespace flowstitch

@@ -1,0 +1,138 @@
+#include "history/history_builder.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/manifest.pb.h"
+#include "protocol/message.h"
+#include "protocol/routing.pb.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr uint32_t kRoutingHistoryFormatVersion = 1;
+constexpr size_t kMaxRecentStateCount = 24;
+
+template <typename LinkStates>
+void apply_links(const LinkStates& links, size_t router_count, Topology& topology) {
+  for (const pb::LinkState& link : links) {
+    if (std::max(link.source(), link.target()) >= router_count || link.source() == link.target() ||
+        (link.is_up() && link.weight() == 0)) {
+      throw InputError("link from router {} to {} with weight {} is invalid among {} routers",
+                       link.source(), link.target(), link.weight(), router_count);
+    }
+    topology.set_link({static_cast<RouterId>(link.source()), static_cast<RouterId>(link.target()),
+                       link.weight(), link.is_up()});
+  }
+}
+
+// Throws InputError for the first observed context of the manifest that lies on no path.
+void check_observed_contexts(const StoredObject& object, const EpochHistory& history) {
+  const auto manifest = parse_proto<pb::Manifest>(object.content.view());
+  for (const uint32_t hops : manifest.observed_hops()) {
+    const Context context = unpack_hops(object.id.source, hops);
+    if (std::ranges::none_of(history.states,
+                             [&](const auto& state) { return state->has_context(context); })) {
+      throw InputError("router {} saw traffic from hop {} to hop {}, which no known route explains",
+                       context.router, context.previous, context.next);
+    }
+  }
+}
+
+}  // namespace
+
+HistoryBuilder::HistoryBuilder(const Timing& timing, const Topology& initial_topology,
+                               std::vector<bool> is_edge)
+    : timing_(timing), is_edge_(std::move(is_edge)), newest_topology_(initial_topology) {}
+
+EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot) {
+  auto history = std::make_shared<EpochHistory>();
+  try {
+    bool is_spanned = false;
+    for (const StoredObject& object : snapshot.objects) {
+      if (object.id.kind != ObjectKind::kRoutingHistory) continue;
+      is_spanned = add_feed_history(object, *history) || is_spanned;
+    }
+    if (history->states.empty()) throw InputError("the topology feed has saved no history");
+    if (!is_spanned) throw InputError("the topology feed observed only part of the epoch");
+    for (const StoredObject& object : snapshot.objects) {
+      if (object.id.kind == ObjectKind::kManifest) check_observed_contexts(object, *history);
+    }
+    return history;
+  } catch (const InputError& error) {
+    history->incomplete_reason = error.what();
+  }
+
+  if (history->states.empty()) {
+    std::unique_lock lock(mutex_);
+    const Topology topology = newest_topology_;
+    lock.unlock();
+    add_period(topology, 0, 0, *history);
+  }
+  history->periods.clear();
+  for (size_t state_index = 0; state_index < history->states.size(); ++state_index) {
+    history->periods.push_back(
+        {timing_.get_start_us(snapshot.epoch), timing_.get_end_us(snapshot.epoch), state_index});
+  }
+  return history;
+}
+
+bool HistoryBuilder::add_feed_history(const StoredObject& object, EpochHistory& history) {
+  const auto feed_history = parse_proto<pb::RoutingHistory>(object.content.view());
+  if (feed_history.format_version() != kRoutingHistoryFormatVersion) {
+    throw InputError("routing history has format version {}, expected {}",
+                     feed_history.format_version(), kRoutingHistoryFormatVersion);
+  }
+  const int64_t first_us = timing_.get_start_us(object.id.epoch) - timing_.get_guard_us();
+  const int64_t last_us = timing_.get_end_us(object.id.epoch) + timing_.get_guard_us();
+  Topology topology;
+  apply_links(feed_history.initial_links(), is_edge_.size(), topology);
+  int64_t begin_us = feed_history.begin_us();
+  const auto end_period = [&](int64_t end_us) {
+    if (end_us < begin_us) {
+      throw InputError("routing history goes back from time {} to {}", begin_us, end_us);
+    }
+    if (end_us >= first_us && begin_us <= last_us) add_period(topology, begin_us, end_us, history);
+    begin_us = end_us;
+  };
+  for (int index = 0; index < feed_history.events_size(); ++index) {
+    const pb::LinkEvent& event = feed_history.events(index);
+    if (index > 0 && event.number() != feed_history.events(index - 1).number() + 1) {
+      throw InputError("routing history lacks the event before number {}", event.number());
+    }
+    end_period(event.time_us());
+    apply_links(event.links(), is_edge_.size(), topology);
+  }
+  end_period(feed_history.end_us());
+
+  const std::lock_guard lock(mutex_);
+  if (feed_history.end_us() > newest_topology_us_) {
+    newest_topology_us_ = feed_history.end_us();
+    newest_topology_ = std::move(topology);
+  }
+  return feed_history.begin_us() <= first_us && feed_history.end_us() >= last_us;
+}
+
+void HistoryBuilder::add_period(const Topology& topology, int64_t begin_us, int64_t end_us,
+                                EpochHistory& history) {
+  std::vector<Link> links = topology.links;
+  std::erase_if(links, [](const Link& link) { return !link.is_up; });
+  const auto state_index = static_cast<size_t>(
+      std::ranges::find(history.states, links, &RoutingState::get_links) - history.states.begin());
+  if (state_index == history.states.size()) history.states.push_back(get_state(std::move(links)));
+  history.periods.push_back({begin_us, end_us, state_index});
+}
+
+RoutingStatePointer HistoryBuilder::get_state(std::vector<Link> links) {
+  const std::lock_guard lock(mutex_);
+  const auto known = std::ranges::find(recent_states_, links, &RoutingState::get_links);
+  if (known != recent_states_.end()) {
+    recent_states_.splice(recent_states_.begin(), recent_states_, known);
+  } else {
+    recent_states_.push_front(std::make_shared<RoutingState>(std::move(links), is_edge_));
+    if (recent_states_.size() > kMaxRecentStateCount) recent_states_.pop_back();
+  }
+  return recent_states_.front();
+}
+
+}  // namespace flowstitch
