@@ -4,6 +4,8 @@
 #include <span>
 #include <string>
 
+#include "capture/capture_decoder.h"
+#include "capture/input_buffer.h"
 #include "capture/packet_source.h"
 
 namespace flowstitch {
@@ -13,7 +15,6 @@ class CaptureFile {
  public:
   // `path` may name a pipe, or be "-" for standard input. Throws InputError.
   explicit CaptureFile(const std::string& path);
-  ~CaptureFile();
 
   // Fills a prefix of `packets` and returns its length; 0 means the end of the file. Both hops are
   // kNoRouter. Packet data stays valid until the next call. Throws InputError for a corrupt or
@@ -21,8 +22,10 @@ class CaptureFile {
   size_t read_packets(std::span<Packet> packets);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  size_t decode_packets(std::span<Packet> packets);
+
+  InputBuffer input_;
+  std::unique_ptr<CaptureDecoder> decoder_;
 };
 
 }  // namespace flowstitch

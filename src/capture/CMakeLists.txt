@@ -1,0 +1,1 @@
+add_module(capture MODULES base flow)

@@ -1,0 +1,36 @@
+// Extracts the flow key from the outermost IP header of a frame.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string_view>
+
+#include "capture/packet_source.h"
+#include "flow/record.h"
+
+namespace flowstitch {
+
+enum class ParseStatus : uint8_t {
+  kParsed,
+  kNotIp,                // ARP, spanning tree, PPP control and so on.
+  kTruncated,            // The captured bytes end before the IP addresses do.
+  kMalformed,            // The IP version or the IPv4 header length is invalid.
+  kUnsupportedLinkType,  // See docs/router.md for the supported ones.
+};
+
+// Indexed by ParseStatus.
+inline constexpr std::array<std::string_view, 5> kParseStatusNames = {
+    "parsed", "not_ip", "truncated", "malformed", "unsupported_link_type"};
+
+using ParseStatusCounts = std::array<uint64_t, kParseStatusNames.size()>;
+
+struct ParsedPacket {
+  FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
+  uint32_t ip_length = 0;  // As declared in the IP header, whatever was captured.
+  uint8_t tcp_flags = 0;
+};
+
+// Reads no byte past `packet.size`. `parsed` is meaningful only if the result is kParsed.
+ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);
+
+}  // namespace flowstitch
