@@ -1,1 +1,1 @@
-add_module(formats MODULES base topology LIBRARIES csv)
+add_module(formats MODULES base topology PACKAGES pugixml LIBRARIES csv)

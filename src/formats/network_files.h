@@ -37,7 +37,10 @@ std::vector<Demand> read_demands(const std::string& path, const Topology& topolo
 std::vector<uint32_t> read_budgets(const std::string& path, const Topology& topology,
                                    uint32_t default_budget);
 
-// Writes the links that are up, with a `reverse_weight` column if any is asymmetric. Throws Error.
+// The links that are up as links.csv, with a `reverse_weight` column if any is asymmetric.
+std::string format_links(const Topology& topology);
+
+// The writers throw Error.
 void write_links(const std::string& path, const Topology& topology);
 void write_demands(const std::string& path, const Topology& topology,
                    std::span<const Demand> demands);

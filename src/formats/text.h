@@ -1,0 +1,28 @@
+// Line and token access to the UTF-8 text of an input file.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace flowstitch {
+
+inline constexpr size_t kMaxInputFileBytes = size_t{128} << 20;
+inline constexpr size_t kMaxNestingDepth = 64;
+
+std::string_view remove_byte_order_mark(std::string_view text);
+
+// Removes surrounding ASCII white space and no-break spaces.
+std::string_view trim_spaces(std::string_view text);
+
+// Removes the first line from `text` and returns it without its end (LF, CR LF or CR).
+std::string_view take_line(std::string_view& text);
+
+// Converts a column or attribute name to lower case, with underscores for spaces and hyphens.
+std::string normalize_name(std::string_view name);
+
+// Quotes `text` for an error message: truncated, with control characters escaped.
+std::string quote_text(std::string_view text);
+
+bool is_valid_utf8(std::string_view text);
+
+}  // namespace flowstitch
