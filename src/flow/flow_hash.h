@@ -1,0 +1,54 @@
+// The keyed hash from which routers decide who records a flow.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "flow/record.h"
+
+struct evp_cipher_ctx_st;
+
+namespace flowstitch {
+
+using HashKey = std::array<uint8_t, 16>;
+
+// The two fields are independent and uniform.
+struct FlowHash {
+  uint32_t position = 0;  // Compared with the ranges of a context.
+  uint32_t priority = 0;  // A full table sheds the greatest values first.
+
+  bool operator==(const FlowHash&) const = default;
+
+  // Returns 64 bits for an index or a sketch. They stay uniform when the flows are restricted to
+  // some positions and priorities, and differ for each `salt`.
+  uint64_t mix_bits(uint32_t salt) const {
+    constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
+    const uint64_t product = ((uint64_t{priority} << 32 | position) + salt) * kMultiplier;
+    return product ^ product >> 32;
+  }
+};
+
+// AES-128 CBC-MAC over a prefix-free encoding of the flow key, which makes it a pseudorandom
+// function. docs/router.md gives the encoding. Not thread-safe.
+class FlowHasher {
+ public:
+  static constexpr size_t kMaxKeyCount = 64;
+
+  explicit FlowHasher(const HashKey& key);
+
+  // Sets hashes[i] for each keys[i], of at most kMaxKeyCount. Does not allocate.
+  void hash_keys(std::span<const FlowKey* const> keys, std::span<FlowHash> hashes);
+
+  FlowHash hash_key(const FlowKey& key);
+
+ private:
+  using Block = std::array<uint8_t, 16>;
+
+  void encrypt_blocks(std::span<Block> blocks);
+
+  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;
+};
+
+}  // namespace flowstitch

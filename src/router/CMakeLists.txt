@@ -1,0 +1,1 @@
+add_module(router MODULES base capture flow protocol)

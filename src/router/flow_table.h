@@ -1,0 +1,110 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "capture/packet_parser.h"
+#include "flow/flow_hash.h"
+#include "flow/record.h"
+#include "router/zeroed_array.h"
+
+namespace flowstitch {
+
+using ContextIndex = uint16_t;
+using SlotIndex = uint32_t;
+inline constexpr SlotIndex kNoSlot = UINT32_MAX;
+
+// The records of one epoch, keyed by flow and context. Only the constructor and grow_capacity
+// allocate. Times are microseconds from the epoch's start. A record keeps its slot until erased.
+class FlowTable {
+ public:
+  static constexpr uint32_t kMaxCapacity = uint32_t{1} << 28;
+
+  // At most `split_capacity` records have several parts at once; others then ignore a split.
+  FlowTable(uint32_t capacity, uint32_t split_capacity);
+
+  uint32_t get_record_count() const { return record_count_; }
+  bool is_full() const { return record_count_ == slots_.size(); }
+
+  // Returns kNoSlot if there is no such record.
+  SlotIndex find_slot(const FlowKey& key, ContextIndex context, FlowHash hash) const;
+  // The record must be absent and the table not full. Must be followed by count_packet.
+  SlotIndex insert_record(const FlowKey& key, ContextIndex context, FlowHash hash,
+                          uint32_t version);
+  void count_packet(SlotIndex slot, const ParsedPacket& packet, uint32_t offset_us);
+  void erase_record(SlotIndex slot);
+  // The next packet of the record, if there is one, starts a new part.
+  void request_split(SlotIndex slot) { slots_[slot].is_split_pending = 1; }
+
+  void clear();
+  // Doubles the capacity of a full table. Throws InputError at kMaxCapacity.
+  void grow_capacity();
+
+  // Calls visit(SlotIndex) for each record.
+  template <typename Visitor>
+  void visit_slots(Visitor visit) const {
+    for (SlotIndex slot = 0; slot < used_slot_count_; ++slot) {
+      if (slots_[slot].packets != 0) visit(slot);
+    }
+  }
+  FlowHash get_hash(SlotIndex slot) const { return details_[slot].hash; }
+  ContextIndex get_context(SlotIndex slot) const { return slots_[slot].key.padding; }
+  // Leaves FlowRecord::context at its default.
+  FlowRecord get_record(SlotIndex slot, int64_t epoch_start_us) const;
+
+ private:
+  struct Part {
+    uint64_t packets;
+    uint64_t bytes;
+    uint32_t first_us;
+    uint32_t last_us;
+  };
+
+  // All that a packet of a known flow touches: the key and the open part, in one cache line.
+  struct alignas(64) Slot {
+    FlowKey key;  // `padding` holds the ContextIndex.
+    uint32_t first_us;
+    uint32_t last_us;
+    uint64_t bytes;
+    uint64_t tcp_flags : 8;
+    uint64_t is_split_pending : 8;
+    uint64_t packets : 48;  // 0 in a free slot.
+  };
+  static_assert(sizeof(Slot) == 64);
+
+  struct SlotDetails {
+    FlowHash hash;
+    uint32_t version;
+    uint32_t link;  // Index into closed_parts_, or in a free slot the next free slot; or kNoSlot.
+  };
+
+  // Unused parts have no packets. In a free entry, the first `first_us` is the next free entry.
+  using ClosedParts = std::array<Part, kMaxPartCount - 1>;
+
+  // The first position in `index_` to probe for a record, and the upper bits of its entry.
+  struct IndexProbe {
+    size_t position;
+    uint32_t tag;
+  };
+
+  IndexProbe start_probe(ContextIndex context, FlowHash hash) const;
+  IndexProbe start_probe(SlotIndex slot) const;
+  size_t get_next_position(size_t position) const;
+  void add_index_entry(SlotIndex slot);
+  void remove_index_entry(SlotIndex slot);
+  uint32_t allocate_closed_parts();
+  void close_part(SlotIndex slot);
+
+  ZeroedArray<Slot> slots_;
+  ZeroedArray<SlotDetails> details_;
+  ZeroedArray<uint32_t> index_;  // Linear probing. An entry is 0, or tag | (slot + 1).
+  ZeroedArray<ClosedParts> closed_parts_;
+  uint32_t slot_mask_;
+  uint32_t record_count_ = 0;
+  uint32_t used_slot_count_ = 0;
+  uint32_t used_closed_parts_count_ = 0;
+  SlotIndex first_free_slot_ = kNoSlot;
+  uint32_t first_free_closed_parts_ = kNoSlot;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+#include "capture/packet_source.h"
+#include "protocol/manifest.pb.h"
+#include "router/assignment.h"
+#include "router/sampler.h"
+
+namespace flowstitch {
+
+// Collects the conditions under which a router recorded, and divides them among epochs.
+class ManifestBuilder {
+ public:
+  ManifestBuilder(const Timing& timing, uint32_t record_budget)
+      : timing_(timing), record_budget_(record_budget) {}
+
+  // From `time_us` on, exactly the ascending, non-empty `versions` are recorded.
+  void set_versions(int64_t time_us, std::span<const RouterVersionPointer> versions);
+  void add_drop(const CaptureDrop& drop);
+  // Applies to every unfinished epoch through `last_epoch`.
+  void add_clock_error(Epoch last_epoch, int64_t error_us);
+
+  // Returns the manifest without batches, and forgets what only concerns this or earlier epochs.
+  pb::Manifest finish_epoch(Epoch epoch, const Sampler& sampler, uint32_t hash_key_id);
+
+ private:
+  struct Period {
+    RouterVersionPointer version;
+    int64_t begin_us;
+    int64_t end_us = INT64_MAX;
+  };
+
+  void write_periods(Epoch epoch, pb::Manifest& manifest);
+  void write_drops(Epoch epoch, pb::Manifest& manifest);
+
+  Timing timing_;
+  uint32_t record_budget_;
+  int64_t recording_since_us_ = 0;
+  std::vector<Period> periods_;  // Ascending by version.
+  std::vector<CaptureDrop> drops_;
+  std::map<Epoch, int64_t> clock_errors_us_;
+};
+
+}  // namespace flowstitch

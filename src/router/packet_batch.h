@@ -1,0 +1,27 @@
+#pragma once
+
+#include <array>
+#include <span>
+
+#include "capture/packet_parser.h"
+#include "flow/flow_hash.h"
+
+namespace flowstitch {
+
+// The first stage of the packet path: the keys and hashes of a few packets. Each stage handles a
+// whole batch, so that the processor overlaps the AES rounds and cache misses of different packets.
+struct PacketBatch {
+  static constexpr size_t kCapacity = FlowHasher::kMaxKeyCount;
+
+  // Replaces the contents with the IP packets among the first kCapacity of `frames`, and returns
+  // the remaining frames.
+  std::span<const Packet> load_frames(std::span<const Packet> frames, FlowHasher& hasher);
+
+  size_t size = 0;
+  std::array<const Packet*, kCapacity> packets{};
+  std::array<ParsedPacket, kCapacity> parsed{};
+  std::array<FlowHash, kCapacity> hashes{};
+  ParseStatusCounts status_counts{};  // Over all calls.
+};
+
+}  // namespace flowstitch

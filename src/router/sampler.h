@@ -1,0 +1,90 @@
+#pragma once
+
+#include <span>
+
+#include "router/assignment.h"
+#include "router/context_table.h"
+#include "router/packet_batch.h"
+#include "router/selection.h"
+#include "router/shedder.h"
+
+namespace flowstitch {
+
+struct SamplerOptions {
+  RouterId router = 0;
+  uint32_t record_budget = 0;
+  ContextIndex max_context_count = 1024;
+};
+
+// The traffic of one context, owned or not. The estimates accumulate over all epochs.
+struct ContextTraffic {
+  double flow_count;      // Counts a flow once in each epoch in which it has a packet.
+  double new_flow_count;  // The same, unless it had a packet in the preceding epoch too.
+  bool is_observed;       // It has carried a packet in the open epoch.
+};
+
+// The packet path of a router: parse, hash, select by context, count. Memory is fixed by the
+// options, and process_packets does not allocate.
+class Sampler {
+ public:
+  Sampler(const SamplerOptions& options, const HashKey& hash_key);
+
+  // Removes all records and refusals. The versions stay.
+  void start_epoch(int64_t start_us);
+  // Packets with earlier timestamps are discarded from now on, which keeps parts in time order.
+  void set_earliest_time(int64_t time_us) { earliest_us_ = time_us; }
+  // The open epoch must have no records.
+  void set_hash_key(const HashKey& hash_key) { hasher_ = FlowHasher(hash_key); }
+  // Records the union of the ascending `versions` from now on.
+  void set_versions(std::span<const RouterVersionPointer> versions);
+  // The next packet of each record in `ranges` starts a new part.
+  void split_counters(const RangesByHops& ranges);
+
+  // Timestamps must be less than 2^32 microseconds after the start of the epoch.
+  void process_packets(std::span<const Packet> packets);
+
+  // Calls visit(const FlowRecord&) for each record of the open epoch.
+  template <typename Visitor>
+  void visit_records(Visitor visit) const {
+    table_.visit_slots([&](SlotIndex slot) { visit(get_record(slot)); });
+  }
+  // Calls visit(uint32_t hops, const ContextTraffic&) for each known context.
+  template <typename Visitor>
+  void visit_contexts(Visitor visit) const {
+    for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
+      visit(contexts_.get_hops(context), traffic_[context]);
+    }
+  }
+
+  uint32_t get_record_count() const { return table_.get_record_count(); }
+  double get_retained_share() const { return shedder_.get_retained_share(); }
+  const Refusals& get_refusals() const { return shedder_.get_refusals(); }
+  // The following counts are totals since construction.
+  const ParseStatusCounts& get_parse_counts() const { return batch_.status_counts; }
+  uint64_t get_late_packet_count() const { return late_packet_count_; }
+  // Packets on contexts beyond max_context_count.
+  uint64_t get_untracked_packet_count() const { return untracked_packet_count_; }
+
+ private:
+  void process_batch();
+  void count_traffic(ContextIndex context, FlowHash hash);
+  void record_packet(size_t batch_index, ContextIndex context, uint32_t version);
+  FlowRecord get_record(SlotIndex slot) const;
+
+  RouterId router_;
+  FlowHasher hasher_;
+  PacketBatch batch_;
+  ContextTable contexts_;
+  ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
+  DistinctSketch epoch_flows_;           // Pairs of flow and context in the open epoch.
+  DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
+  Selection selection_;
+  FlowTable table_;
+  Shedder shedder_;
+  int64_t epoch_start_us_ = 0;
+  int64_t earliest_us_ = 0;
+  uint64_t late_packet_count_ = 0;
+  uint64_t untracked_packet_count_ = 0;
+};
+
+}  // namespace flowstitch
