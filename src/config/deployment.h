@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -24,6 +25,10 @@ struct Address {
 Address parse_address(std::string_view text);
 std::string format_address(const Address& address);
 
+// Such as "router:17". This is the common name in a node's certificate.
+std::string format_node_id(NodeId node);
+
+inline constexpr uint32_t kMaxRecordBudget = 16'000'000;
 inline constexpr uint32_t kDefaultRecordBudget = 150'000;
 
 struct RouterConfig {
@@ -64,6 +69,10 @@ struct Deployment {
   std::vector<std::string> get_router_names() const;
   // Throws InputError for an unknown name.
   RouterId get_router_id(std::string_view name) const;
+  // The inverse of format_node_id. Empty unless the deployment has that node.
+  std::optional<NodeId> parse_node_id(std::string_view text) const;
+  // Empty for routers and feeds, which do not listen.
+  std::optional<Address> get_listen_address(NodeId node) const;
   // Such as "collector-0" or "router-NAME". Safe as a file name.
   std::string get_node_name(NodeId node) const;
 

@@ -1,0 +1,1 @@
+add_module(config MODULES base topology PACKAGES libcrypto tomlplusplus absl_strings)

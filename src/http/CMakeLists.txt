@@ -1,0 +1,1 @@
+add_module(http MODULES config PACKAGES cpp-httplib openssl)

@@ -1,0 +1,1 @@
+add_module(net MODULES config protocol PACKAGES openssl cpp-httplib prometheus-cpp-core)

@@ -1,0 +1,165 @@
+#include "net/connection.h"
+
+#include <netinet/tcp.h>
+
+#include <asio/connect.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+
+#include <bit>
+
+#include "protocol/state_machine.h"
+
+namespace flowstitch {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr uint16_t kWireVersion = 1;
+constexpr int64_t kConnectTimeoutUs = 2 * kSecondUs;
+constexpr int64_t kHandshakeTimeoutUs = 20 * kSecondUs;
+
+// A silent peer is dropped early: after a long partition, a new connection delivers at once,
+// whereas the old one waits for its exponentially delayed retransmission.
+void configure_socket(int descriptor) {
+  const auto set_option = [&](int level, int option, int value) {
+    setsockopt(descriptor, level, option, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 10);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, /*seconds*/ 5);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 8000);
+}
+
+}  // namespace
+
+Connection::Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context,
+                       const Deployment& deployment, ConnectionObserver& observer)
+    : stream_(std::move(socket), tls_context),
+      resolver_(stream_.get_executor()),
+      timer_(stream_.get_executor()),
+      deployment_(deployment),
+      observer_(observer) {}
+
+template <typename Continuation>
+auto Connection::make_handler(Continuation continuation) {
+  return [self = shared_from_this(), continuation](std::error_code error,
+                                                   const auto&... result) -> void {
+    if (error) self->close(error.message());
+    if (!self->is_closed_) continuation(result...);
+  };
+}
+
+void Connection::start_client(NodeId peer, const Address& address, int64_t delay_us) {
+  peer_ = peer;
+  remote_address_ = address;
+  timer_.expires_after(std::chrono::microseconds(delay_us));
+  timer_.async_wait(make_handler([this] { connect_socket(); }));
+}
+
+void Connection::start_server() {
+  std::error_code error;
+  const auto endpoint = stream_.next_layer().remote_endpoint(error);
+  remote_address_ = {endpoint.address().to_string(), endpoint.port()};
+  start_handshake(asio::ssl::stream_base::server);
+}
+
+void Connection::send_message(Message message) {
+  queued_bytes_ += sizeof(FramePrefix) + message.header.size() + message.payload.size();
+  queue_.push_back(std::move(message));
+  if (is_established_ && queue_.size() == 1) write_next_message();
+}
+
+void Connection::close(const std::string& reason) {
+  if (std::exchange(is_closed_, true)) return;
+  std::error_code error;
+  stream_.next_layer().close(error);
+  timer_.cancel();
+  observer_.handle_close(*this, reason);
+}
+
+void Connection::set_timeout(int64_t timeout_us, const char* operation) {
+  timer_.expires_after(std::chrono::microseconds(timeout_us));
+  timer_.async_wait([self = shared_from_this(), operation](std::error_code error) {
+    if (!error && !self->is_established_) self->close(std::string(operation) + " timed out");
+  });
+}
+
+void Connection::connect_socket() {
+  resolver_.async_resolve(
+      remote_address_.host, std::to_string(remote_address_.port),
+      make_handler([this](const asio::ip::tcp::resolver::results_type& endpoints) {
+        set_timeout(kConnectTimeoutUs, "TCP connect");
+        asio::async_connect(stream_.next_layer(), endpoints,
+                            make_handler([this](const asio::ip::tcp::endpoint&) {
+                              start_handshake(asio::ssl::stream_base::client);
+                            }));
+      }));
+}
+
+void Connection::start_handshake(asio::ssl::stream_base::handshake_type type) {
+  configure_socket(stream_.next_layer().native_handle());
+  set_timeout(kHandshakeTimeoutUs, "TLS handshake");
+  stream_.async_handshake(type, make_handler([this] { finish_handshake(); }));
+}
+
+void Connection::finish_handshake() {
+  timer_.cancel();
+  std::array<char, 65> common_name{};
+  X509_NAME_get_text_by_NID(
+      X509_get_subject_name(SSL_get0_peer_certificate(stream_.native_handle())), NID_commonName,
+      common_name.data(), common_name.size());
+  const std::optional<NodeId> identity = deployment_.parse_node_id(common_name.data());
+  if (!identity || (peer_ && peer_ != identity)) {
+    close(fmt::format("its certificate names {}, which {}", common_name.data(),
+                      identity ? "is another node" : "is not in deployment.toml"));
+    return;
+  }
+  peer_ = identity;
+  is_established_ = true;
+  if (!queue_.empty()) write_next_message();
+  observer_.handle_open(shared_from_this());
+  read_prefix();
+}
+
+void Connection::read_prefix() {
+  asio::async_read(stream_, asio::buffer(&incoming_prefix_, sizeof(FramePrefix)),
+                   make_handler([this](size_t) { read_body(); }));
+}
+
+void Connection::read_body() {
+  const FramePrefix prefix = incoming_prefix_;
+  const size_t size = size_t{prefix.payload_size} + prefix.header_size;
+  if (prefix.wire_version != kWireVersion || size > kMaxMessageBytes) {
+    close(fmt::format("a frame has wire version {} and {} bytes; expected {} and at most {}",
+                      prefix.wire_version, size, kWireVersion, kMaxMessageBytes));
+    return;
+  }
+  const std::shared_ptr<char[]> storage = std::make_unique_for_overwrite<char[]>(size);
+  const SharedBytes body(storage, {storage.get(), size});
+  const Message message{static_cast<Channel>(prefix.channel), body.substr(prefix.payload_size),
+                        body.substr(0, prefix.payload_size)};
+  asio::async_read(stream_, asio::buffer(storage.get(), size),
+                   make_handler([this, message](size_t) {
+                     observer_.handle_receive(*peer_, message);
+                     read_prefix();
+                   }));
+}
+
+void Connection::write_next_message() {
+  const Message& message = queue_.front();
+  outgoing_prefix_ = {kWireVersion, static_cast<uint16_t>(message.channel),
+                      static_cast<uint32_t>(message.payload.size()),
+                      static_cast<uint32_t>(message.header.size())};
+  const std::array<asio::const_buffer, 3> buffers{
+      asio::buffer(&outgoing_prefix_, sizeof(FramePrefix)), asio::buffer(message.payload.view()),
+      asio::buffer(message.header.view())};
+  asio::async_write(stream_, buffers, make_handler([this](size_t written_bytes) {
+                      queued_bytes_ -= written_bytes;
+                      queue_.pop_front();
+                      if (!queue_.empty()) write_next_message();
+                    }));
+}
+
+}  // namespace flowstitch

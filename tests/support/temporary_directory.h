@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdlib>
+#include <filesystem>
+#include <string>
+
+#include "base/error.h"
+
+namespace flowstitch {
+
+// A new directory that is deleted with this object.
+class TemporaryDirectory {
+ public:
+  TemporaryDirectory() : path_(std::filesystem::temp_directory_path() / "flowstitch-XXXXXX") {
+    if (mkdtemp(path_.data()) == nullptr) throw Error("cannot create {}", path_);
+  }
+  TemporaryDirectory(const TemporaryDirectory&) = delete;
+  TemporaryDirectory& operator=(const TemporaryDirectory&) = delete;
+  ~TemporaryDirectory() {
+    std::error_code error;
+    std::filesystem::remove_all(path_, error);
+  }
+
+  const std::string& get_path() const { return path_; }
+
+ private:
+  std::string path_;
+};
+
+}  // namespace flowstitch
