@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json_fwd.hpp>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "feed/feed.h"
+#include "formats/router_index.h"
+
+namespace flowstitch {
+
+// Applies a stream of JSON Lines to a feed. See docs/topology-feed.md for the format.
+class EventLineParser {
+ public:
+  // `feed` must outlive the parser and still have the deployment's initial topology.
+  EventLineParser(const Timing& timing, Feed& feed);
+
+  // `bytes` may end in the middle of a line. An invalid line is logged, and invalidates the feed's
+  // state because it may have been an event.
+  void add_bytes(int64_t now_us, std::string_view bytes);
+
+ private:
+  void apply_line(int64_t now_us, const nlohmann::json& line);
+  void apply_state(int64_t now_us, int64_t time_us, const nlohmann::json& line);
+  std::vector<Link> parse_links(const nlohmann::json& object, std::optional<bool> is_up) const;
+
+  const Timing timing_;
+  Feed& feed_;
+  const RouterIndex routers_;
+  const std::vector<Link> initial_links_;
+  std::string partial_line_;
+  uint64_t line_number_ = 0;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,80 @@
+#include "feed/history_recorder.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace flowstitch {
+namespace {
+
+constexpr uint32_t kRoutingHistoryFormatVersion = 1;
+
+}  // namespace
+
+void encode_links(std::span<const Link> links,
+                  google::protobuf::RepeatedPtrField<pb::LinkState>& states) {
+  for (const Link& link : links) {
+    pb::LinkState& state = *states.Add();
+    state.set_source(link.source);
+    state.set_target(link.target);
+    state.set_weight(link.weight);
+    state.set_is_up(link.is_up);
+  }
+}
+
+HistoryRecorder::HistoryRecorder(const Timing& timing, int64_t time_error_us,
+                                 HistoryHandler handle_history)
+    : timing_(timing),
+      time_error_us_(time_error_us),
+      margin_us_(timing.get_guard_us() + time_error_us),
+      handle_history_(std::move(handle_history)) {}
+
+void HistoryRecorder::begin_observation(int64_t begin_us, std::vector<Link> links) {
+  end_observation();
+  is_observing_ = true;
+  begin_us_ = confirmed_us_ = begin_us;
+  next_epoch_ = timing_.get_epoch(begin_us);
+  base_state_.links = std::move(links);
+}
+
+void HistoryRecorder::end_observation() {
+  if (!is_observing_) return;
+  while (std::max(begin_us_, timing_.get_start_us(next_epoch_)) < confirmed_us_)
+    emit_next_history();
+  events_.clear();
+  is_observing_ = false;
+}
+
+void HistoryRecorder::add_event(FeedEvent event) {
+  if (!is_observing_) return;
+  confirm_until(event.time_us - 1);
+  events_.push_back(std::move(event));
+}
+
+void HistoryRecorder::confirm_until(int64_t time_us) {
+  if (!is_observing_) return;
+  confirmed_us_ = std::max(confirmed_us_, time_us);
+  while (timing_.get_end_us(next_epoch_) + margin_us_ <= confirmed_us_) emit_next_history();
+}
+
+void HistoryRecorder::emit_next_history() {
+  const Epoch epoch = next_epoch_++;
+  pb::RoutingHistory history;
+  history.set_format_version(kRoutingHistoryFormatVersion);
+  history.set_time_error_us(time_error_us_);
+  history.set_begin_us(std::max(begin_us_, timing_.get_start_us(epoch) - margin_us_));
+  history.set_end_us(std::min(confirmed_us_, timing_.get_end_us(epoch) + margin_us_));
+  for (; !events_.empty() && events_.front().time_us <= history.begin_us(); events_.pop_front()) {
+    for (const Link& link : events_.front().links) base_state_.set_link(link);
+  }
+  encode_links(base_state_.links, *history.mutable_initial_links());
+  for (const FeedEvent& event : events_) {
+    if (event.time_us > history.end_us()) break;
+    pb::LinkEvent& encoded_event = *history.add_events();
+    encoded_event.set_number(event.number);
+    encoded_event.set_time_us(event.time_us);
+    encode_links(event.links, *encoded_event.mutable_links());
+  }
+  handle_history_(epoch, history.SerializeAsString());
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,24 @@
+// The feed's inputs. They read descriptors, so a simulation calls Feed directly instead.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "feed/feed.h"
+#include "feed/ospf_tracker.h"
+
+namespace flowstitch {
+
+// Each source reads what is available at every tick, without blocking. `feed` must outlive it.
+
+// Reads JSON Lines from `descriptor`, which stays open.
+std::unique_ptr<StateMachine> make_event_line_source(int descriptor, const Timing& timing,
+                                                     Feed& feed);
+
+// Polls the database of FRR's ospfd through the Unix socket that vtysh uses, and reconnects after a
+// failure. Throws InputError if `socket_path` is too long.
+std::unique_ptr<StateMachine> make_frr_source(const std::string& socket_path,
+                                              const OspfTiming& timing, OspfRouterMap routers,
+                                              Feed& feed);
+
+}  // namespace flowstitch
