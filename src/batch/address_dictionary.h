@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "batch/column.h"
+#include "batch/numeric_key.h"
+
+namespace flowstitch {
+
+class AddressDictionaryBuilder {
+ public:
+  // Addresses must arrive in ascending order. Returns false if `address` repeats the last one.
+  bool add_address(const NumericAddress& address);
+  size_t get_size() const { return ipv4_.size() + ipv6_high_.size(); }
+  // Leaves the builder empty.
+  void append_to(std::string& output);
+
+ private:
+  NumericAddress last_address_{.ip_version = 0};
+  std::vector<uint64_t> ipv4_;
+  std::vector<uint64_t> ipv6_high_;
+  std::vector<uint64_t> ipv6_low_;
+};
+
+// A view of the distinct source or destination addresses of a batch, ascending.
+class AddressDictionary {
+ public:
+  // Throws CorruptDataError unless the dictionary suits a batch of `record_count` records.
+  AddressDictionary(ByteCursor& cursor, uint32_t record_count);
+
+  uint32_t get_size() const { return size_; }
+  // An index beyond the end, which only a malformed batch has, gives the last address.
+  NumericAddress get_address(uint64_t index) const;
+  // Decodes [begin, begin + count), with count <= kBlockSize.
+  void read_range(uint32_t begin, uint32_t count, NumericAddress* output) const;
+  // Replaces the content of `output` with all addresses.
+  void read_all(std::vector<NumericAddress>& output) const;
+  // The index of the first address that is not less than `address`, or the size.
+  uint32_t find_lower_bound(const NumericAddress& address) const;
+
+ private:
+  uint32_t ipv4_count_ = 0;
+  uint32_t size_ = 0;
+  Column ipv4_;
+  Column ipv6_high_;
+  Column ipv6_low_;
+};
+
+}  // namespace flowstitch

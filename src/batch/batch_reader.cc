@@ -1,0 +1,83 @@
+#include "batch/batch_reader.h"
+
+namespace flowstitch {
+
+BatchReader::Split::Split(ByteCursor& cursor, uint32_t record_count) : rows(cursor, record_count) {
+  for (Column* column : {&packets, &bytes, &first_us, &previous_last_us}) {
+    *column = Column(cursor, rows.get_rank(record_count));
+  }
+}
+
+BatchReader::BatchReader(std::string_view bytes) : sections_(bytes, kBatchFormat) {
+  ByteCursor cursor(sections_.read_section(kBatchHeaderSection));
+  info_ = cursor.read_value<BatchInfo>();
+  record_count_ = cursor.read_value<uint32_t>();
+  const size_t section_count = sections_.get_section_count();
+  if (record_count_ > kMaxBatchRecordCount || section_count < kFirstSplitSection ||
+      section_count >= kFirstSplitSection + kMaxPartCount) {
+    throw CorruptDataError("a batch has {} records and {} sections", record_count_, section_count);
+  }
+  splits_.resize(section_count - kFirstSplitSection);
+}
+
+void BatchReader::load_all_sections() const {
+  get_sources();
+  get_source_runs();
+  get_destinations();
+  for (size_t index = 0; index < kBatchColumnCount; ++index) {
+    get_column(static_cast<BatchColumn>(index));
+  }
+  for (size_t index = 0; index < splits_.size(); ++index) get_split(index);
+}
+
+NumericKey BatchReader::read_key(uint32_t row) const {
+  const auto get_value = [&](BatchColumn column) { return get_column(column).get_value(row); };
+  return {get_sources().get_address(get_source_index(row)),
+          get_destinations().get_address(get_value(BatchColumn::kDestinationIndex)),
+          static_cast<uint16_t>(get_value(BatchColumn::kSourcePort)),
+          static_cast<uint16_t>(get_value(BatchColumn::kDestinationPort)),
+          static_cast<uint8_t>(get_value(BatchColumn::kProtocol))};
+}
+
+void BatchReader::read_values(uint32_t row, FlowRecord& record) const {
+  const auto get_value = [&](BatchColumn column) { return get_column(column).get_value(row); };
+  record.context = unpack_hops(info_.router, static_cast<uint32_t>(get_value(BatchColumn::kHops)));
+  record.tcp_flags = static_cast<uint8_t>(get_value(BatchColumn::kTcpFlags));
+  record.version = static_cast<uint32_t>(get_value(BatchColumn::kVersion));
+  const uint64_t first_us = get_value(BatchColumn::kFirstUs);
+  const auto last_us = static_cast<int64_t>(first_us + get_value(BatchColumn::kDurationUs));
+  record.part_count = 1;
+  record.parts[0] = {get_value(BatchColumn::kPackets), get_value(BatchColumn::kBytes),
+                     static_cast<int64_t>(first_us), last_us};
+  for (size_t split_index = 0; split_index < splits_.size(); ++split_index) {
+    const Split& split = get_split(split_index);
+    if (!split.rows.get_bit(row)) break;
+    const uint32_t index = split.rows.get_rank(row);
+    const Counters part{split.packets.get_value(index), split.bytes.get_value(index),
+                        static_cast<int64_t>(split.first_us.get_value(index)), last_us};
+    record.parts[split_index].last_us =
+        static_cast<int64_t>(split.previous_last_us.get_value(index));
+    record.parts[0].packets -= part.packets;
+    record.parts[0].bytes -= part.bytes;
+    record.parts[record.part_count++] = part;
+  }
+}
+
+FlowRecord BatchReader::read_record(uint32_t row) const {
+  FlowRecord record{.key = read_key(row).get_flow_key()};
+  read_values(row, record);
+  return record;
+}
+
+std::vector<FlowRecord> decode_batch(std::string_view bytes) {
+  const BatchReader reader(bytes);
+  reader.load_all_sections();
+  std::vector<FlowRecord> records;
+  records.reserve(reader.get_record_count());
+  for (uint32_t row = 0; row < reader.get_record_count(); ++row) {
+    records.push_back(reader.read_record(row));
+  }
+  return records;
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,116 @@
+#include "batch/column.h"
+
+#include <algorithm>
+
+namespace flowstitch {
+namespace {
+
+// Decoding a whole range is cheaper than random access once 1 in this many values is selected.
+constexpr uint32_t kRangeDecodingRatio = 4;
+
+void check_header(const ColumnHeader& header, uint32_t size) {
+  if (size > kMaxColumnSize || header.encoding > ColumnEncoding::kDictionary ||
+      header.level_count == 0 || header.level_count > kMaxLevelCount) {
+    throw CorruptDataError("invalid header of a column with {} values", size);
+  }
+  unsigned shift = 0;
+  for (const uint8_t width : std::span(header.widths).first(header.level_count)) {
+    if (shift == 64 || shift + width > 64 || !is_valid_width(width)) {
+      throw CorruptDataError("invalid column width {} at bit {}", width, shift);
+    }
+    shift += width;
+  }
+  if (header.encoding == ColumnEncoding::kDictionary &&
+      (header.base > size || (header.base == 0 && size > 0))) {
+    throw CorruptDataError("invalid table size {} for {} values", header.base, size);
+  }
+}
+
+}  // namespace
+
+Column::Column(ByteCursor& cursor, uint32_t size) : header_(cursor.read_value<ColumnHeader>()) {
+  check_header(header_, size);
+  if (header_.encoding == ColumnEncoding::kDictionary) {
+    table_ = cursor.read_bytes(header_.base * sizeof(uint32_t));
+  }
+  for (size_t index = 0; index < header_.level_count; ++index) {
+    Level& level = levels_[index];
+    level.width = header_.widths[index];
+    level.mask = level.width == 64 ? UINT64_MAX : (uint64_t{1} << level.width) - 1;
+    level.bits = cursor.read_bytes(size * level.width / 8 + sizeof(uint64_t));
+    if (index + 1 == header_.level_count) break;
+    level.continuations = RankBitmap(cursor, size);
+    if (header_.encoding == ColumnEncoding::kRunLength && !level.continuations.get_bit(0)) {
+      throw CorruptDataError("the first value of a column does not start a run");
+    }
+    size = level.continuations.get_rank(size);
+  }
+}
+
+uint64_t Column::get_table_value(uint64_t code) const {
+  return load_value<uint32_t>(table_, std::min(code, header_.base - 1));
+}
+
+uint64_t Column::get_value(uint32_t index) const {
+  uint64_t value = 0;
+  uint32_t shift = 0;
+  for (size_t level_index = 0;; ++level_index) {
+    const Level& level = levels_[level_index];
+    value |= level.get_bits(index) << shift;
+    if (level_index + 1 == header_.level_count) break;
+    if (header_.encoding != ColumnEncoding::kRunLength && !level.continuations.get_bit(index))
+      break;
+    index = level.continuations.get_rank(index + 1) - 1;
+    shift += level.width;
+  }
+  return table_ != nullptr ? get_table_value(value) : header_.base + value;
+}
+
+void Column::read_level(size_t level_index, uint32_t begin, uint32_t count,
+                        uint64_t* output) const {
+  const Level level = levels_[level_index];
+  for (uint32_t index = 0; index < count; ++index) output[index] = level.get_bits(begin + index);
+  if (level_index + 1 == header_.level_count || count == 0) return;
+
+  const RankBitmap& bitmap = level.continuations;
+  const bool has_runs = header_.encoding == ColumnEncoding::kRunLength;
+  const uint32_t high_begin = has_runs ? bitmap.get_rank(begin + 1) - 1 : bitmap.get_rank(begin);
+  ValueBlock high_bits;
+  read_level(level_index + 1, high_begin, bitmap.get_rank(begin + count) - high_begin,
+             high_bits.data());
+  const uint64_t* high = high_bits.data();
+  if (has_runs) {
+    output[0] |= *high << level.width;
+    for (uint32_t index = 1; index < count; ++index) {
+      high += bitmap.get_bit(begin + index);
+      output[index] |= *high << level.width;
+    }
+  } else {
+    bitmap.visit_set_bits(begin, begin + count,
+                          [&](uint32_t index) { output[index - begin] |= *high++ << level.width; });
+  }
+}
+
+void Column::read_range(uint32_t begin, uint32_t count, uint64_t* output) const {
+  read_level(0, begin, count, output);
+  if (table_ != nullptr) {
+    for (uint64_t& value : std::span(output, count)) value = get_table_value(value);
+  } else if (const uint64_t base = header_.base; base != 0) {
+    for (uint64_t& value : std::span(output, count)) value += base;
+  }
+}
+
+void Column::read_selection(RowSelection rows, uint64_t* output) const {
+  if (rows.empty()) return;
+  const uint32_t begin = rows.front();
+  const uint32_t range_size = rows.back() + 1 - begin;
+  if (rows.size() * kRangeDecodingRatio < range_size) {
+    for (const uint32_t row : rows) *output++ = get_value(row);
+    return;
+  }
+  read_range(begin, range_size, output);
+  if (range_size == rows.size()) return;
+  for (size_t index = 0; index < rows.size(); ++index) output[index] = output[rows[index] - begin];
+}
+
+}  // namespace flowstitch

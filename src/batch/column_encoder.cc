@@ -1,0 +1,144 @@
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "batch/column.h"
+
+namespace flowstitch {
+namespace {
+
+// A bitmap takes 1.25 bits per value. The rest is a charge for the time to decode another level.
+constexpr uint64_t kBitmapCostBits = 2;
+constexpr uint64_t kLevelCostBits = 160;
+
+// Element `shift` is the number of values that a level starting at that bit would hold.
+using LevelSizes = std::array<uint64_t, 65>;
+
+LevelSizes compute_level_sizes(const std::vector<uint64_t>& values, bool has_runs) {
+  std::array<uint64_t, 65> width_counts{};
+  uint64_t previous = 0;
+  for (const uint64_t value : values) {
+    ++width_counts[std::bit_width(value ^ previous)];
+    if (has_runs) previous = value;
+  }
+  LevelSizes sizes{};
+  for (size_t shift = 64; shift-- > 0;) sizes[shift] = sizes[shift + 1] + width_counts[shift + 1];
+  return sizes;
+}
+
+// Dynamic programming over (level, first bit of the level), from the last level backwards.
+void choose_widths(uint64_t value_count, const LevelSizes& sizes, ColumnHeader& header) {
+  struct Choice {
+    uint64_t cost_bits = UINT32_MAX;
+    unsigned width = 0;
+  };
+  const auto total_width = static_cast<unsigned>(std::ranges::find(sizes, 0) - sizes.begin());
+  std::array<std::array<Choice, 65>, kMaxLevelCount + 1> choices;
+  for (size_t level = kMaxLevelCount; level-- > 0;) {
+    for (unsigned shift = 0; shift < (level == 0 ? 1 : total_width); ++shift) {
+      const uint64_t size = level == 0 ? value_count : sizes[shift];
+      for (unsigned width = 0; shift + width <= total_width; ++width) {
+        uint64_t cost_bits = size * width + kLevelCostBits;
+        if (shift + width < total_width) {
+          cost_bits += size * kBitmapCostBits + choices[level + 1][shift + width].cost_bits;
+        }
+        Choice& best = choices[level][shift];
+        if (is_valid_width(width) && cost_bits < best.cost_bits) best = {cost_bits, width};
+      }
+    }
+  }
+  unsigned shift = 0;
+  do {
+    const unsigned width = choices[header.level_count][shift].width;
+    header.widths[header.level_count++] = static_cast<uint8_t>(width);
+    shift += width;
+  } while (shift < total_width);
+}
+
+// Replaces each value by its index in the returned table.
+std::vector<uint32_t> build_table(std::vector<uint64_t>& values) {
+  struct Entry {
+    uint32_t value = 0;
+    uint32_t first_code = 0;
+    uint32_t frequency = 0;
+  };
+  absl::flat_hash_map<uint32_t, uint32_t> first_codes;
+  std::vector<Entry> entries;
+  for (uint64_t& value : values) {
+    const auto [position, is_new] = first_codes.try_emplace(value, entries.size());
+    if (is_new) entries.push_back({position->first, position->second});
+    value = position->second;
+    ++entries[value].frequency;
+  }
+  std::ranges::stable_sort(entries, std::greater<>(), &Entry::frequency);
+  std::vector<uint32_t> table;
+  std::vector<uint32_t> codes(entries.size());
+  for (const Entry& entry : entries) {
+    codes[entry.first_code] = static_cast<uint32_t>(table.size());
+    table.push_back(entry.value);
+  }
+  for (uint64_t& value : values) value = codes[value];
+  return table;
+}
+
+void append_low_bits(const std::vector<uint64_t>& values, unsigned width, std::string& output) {
+  const size_t offset = output.size();
+  output.resize(offset + values.size() * width / 8 + sizeof(uint64_t));
+  if (width == 0) return;
+  char* position = output.data() + offset;
+  const uint64_t mask = UINT64_MAX >> (64 - width);
+  uint64_t pending_bits = 0;
+  unsigned pending_width = 0;
+  for (const uint64_t value : values) {
+    pending_bits |= (value & mask) << pending_width;
+    pending_width += width;
+    std::memcpy(position, &pending_bits, sizeof pending_bits);
+    position += pending_width / 8;
+    pending_bits = pending_width == 64 ? 0 : pending_bits >> (pending_width / 8 * 8);
+    pending_width %= 8;
+  }
+}
+
+// Appends the bitmap of a level of `width` bits and leaves the next level's values in `values`.
+void append_continuations(std::vector<uint64_t>& values, unsigned width, bool has_runs,
+                          std::string& output) {
+  RankBitmapBuilder bitmap(values.size());
+  size_t kept_count = 0;
+  uint64_t implied_bits = has_runs ? ~(values.front() >> width) : 0;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const uint64_t high_bits = values[index] >> width;
+    const bool is_stored = high_bits != implied_bits;
+    bitmap.set_bit(index, is_stored);
+    values[kept_count] = high_bits;
+    kept_count += is_stored;
+    if (has_runs) implied_bits = high_bits;
+  }
+  values.resize(kept_count);
+  bitmap.append_to(output);
+}
+
+}  // namespace
+
+void append_column(std::vector<uint64_t> values, ColumnEncoding encoding, std::string& output) {
+  ColumnHeader header{.encoding = encoding};
+  std::vector<uint32_t> table;
+  if (encoding == ColumnEncoding::kDictionary) {
+    table = build_table(values);
+    header.base = table.size();
+  } else if (!values.empty()) {
+    const uint64_t base = std::ranges::min(values);
+    for (uint64_t& value : values) value -= base;
+    header.base = base;
+  }
+  const bool has_runs = encoding == ColumnEncoding::kRunLength;
+  choose_widths(values.size(), compute_level_sizes(values, has_runs), header);
+  append_value(header, output);
+  append_values(table, output);
+  for (size_t level = 0; level < header.level_count; ++level) {
+    if (level > 0) append_continuations(values, header.widths[level - 1], has_runs, output);
+    append_low_bits(values, header.widths[level], output);
+  }
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,51 @@
+// A container of separately checksummed sections, so that a reader verifies only what it uses.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace flowstitch {
+
+struct SectionFormat {
+  std::array<char, 4> magic{};
+  uint32_t version = 0;
+};
+
+struct SectionEntry {
+  uint64_t end_offset = 0;
+  uint64_t checksum = 0;
+};
+
+class SectionWriter {
+ public:
+  explicit SectionWriter(const SectionFormat& format);
+
+  // The caller appends the content of the current section to this string.
+  std::string& get_output() { return output_; }
+  void end_section();
+  // Appends the section table and returns the file.
+  std::string finish_file();
+
+ private:
+  std::string output_;
+  std::vector<SectionEntry> entries_;
+};
+
+// A view of a section file. Its functions throw CorruptDataError.
+class SectionReader {
+ public:
+  SectionReader(std::string_view bytes, const SectionFormat& format);
+
+  size_t get_section_count() const { return section_count_; }
+  // Verifies the checksum of the section on every call.
+  std::string_view read_section(size_t index) const;
+
+ private:
+  std::string_view content_;  // Everything before the section table.
+  size_t section_count_ = 0;
+};
+
+}  // namespace flowstitch
