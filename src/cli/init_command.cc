@@ -1,0 +1,81 @@
+#include "base/error.h"
+#include "cli/command.h"
+#include "config/secrets.h"
+#include "setup/setup.h"
+
+namespace flowstitch {
+namespace {
+
+struct InitOptions {
+  std::string directory;
+  NetworkInputs inputs;
+  ServerLayout layout;
+  Timing timing;
+  bool is_update = false;
+  bool is_renewal = false;
+};
+
+void run_init(const InitOptions& options) {
+  if (options.is_renewal) {
+    renew_certificates(load_deployment(Deployment{options.directory}.get_config_path()));
+    fmt::print("Renewed every certificate in {}\n", options.directory);
+    return;
+  }
+  if (options.inputs.topology_path.empty()) throw InputError("--topology is required");
+  const Deployment deployment =
+      options.is_update
+          ? update_deployment(options.directory, options.inputs)
+          : create_deployment(options.directory, options.inputs, options.layout, options.timing);
+  fmt::print("Wrote {} for {} routers, {} collectors and {} controllers\n",
+             deployment.get_config_path(), deployment.routers.size(), deployment.collectors.size(),
+             deployment.controllers.size());
+}
+
+CLI::Option* add_duration_option(CLI::App& command, const std::string& name, int64_t& value_us,
+                                 int64_t unit_us, const std::string& description) {
+  const auto set_value = [&value_us, unit_us](double value) {
+    value_us = convert_to_us(value * convert_to_seconds(unit_us));
+  };
+  return command.add_option_function<double>(name, set_value, description)
+      ->default_str(std::to_string(value_us / unit_us));
+}
+
+void add_init_command(CLI::App& app) {
+  const auto options = std::make_shared<InitOptions>();
+  CLI::App& command = *app.add_subcommand("init", "Write a deployment's configuration and keys");
+  command.option_defaults()->always_capture_default();
+  command.add_option("--output", options->directory, "Deployment directory")->required();
+  NetworkInputs& inputs = options->inputs;
+  auto* topology = command.add_option("--topology", inputs.topology_path, "Routers and links");
+  command.add_option("--demands", inputs.demands_path,
+                     "Prior for the first plan; the routers that it names are the edge routers");
+  command.add_option("--budget", inputs.default_budget, "Records per router and epoch");
+  command.add_option("--budgets", inputs.budgets_path, "Table of router,budget");
+  auto* update = command.add_flag("--update", options->is_update,
+                                  "Add the topology's new routers to an existing deployment");
+  command.add_flag("--renew-certificates", options->is_renewal, "Issue every certificate again")
+      ->excludes(topology, update);
+
+  ServerLayout& layout = options->layout;
+  Timing& timing = options->timing;
+  for (CLI::Option* option : {
+           command.add_option("--collectors", layout.collector_hosts, "Three hosts per shard"),
+           command.add_option("--controllers", layout.controller_hosts,
+                              "Hosts that each run a controller and an etcd member"),
+           command.add_option("--first-port", layout.first_port, "First of the consecutive ports"),
+           add_duration_option(command, "--epoch-seconds", timing.epoch_us, kSecondUs,
+                               "Epoch length"),
+           add_duration_option(command, "--clock-error-ms", timing.clock_error_us, kMillisecondUs,
+                               "Bound on each clock's offset from true time"),
+           add_duration_option(command, "--path-delay-ms", timing.path_delay_us, kMillisecondUs,
+                               "Longest one-way delay of a forwarded packet"),
+       }) {
+    option->delimiter(',')->needs(topology)->excludes(update);
+  }
+  command.callback([options] { run_init(*options); });
+}
+
+const CommandRegistration kRegistration(add_init_command);
+
+}  // namespace
+}  // namespace flowstitch

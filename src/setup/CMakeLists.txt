@@ -1,0 +1,1 @@
+add_module(setup MODULES config formats)
