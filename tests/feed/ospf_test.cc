@@ -1,0 +1,138 @@
+#include "feed/ospf_tracker.h"
+#include "tests/feed/feed_fixture.h"
+
+namespace flowstitch {
+namespace {
+
+std::string format_lsa(int id, int age_seconds, const std::string& members) {
+  return fmt::format(R"({{"lsaAge": {1}, "linkStateId": "0.0.0.{0}", "lsaSeqNumber": "80000002",
+                         "advertisingRouter": "0.0.0.{0}", {2}}})",
+                     id, age_seconds, members);
+}
+
+// The router has a point-to-point link, a link to transit network 9 and a stub network.
+std::string format_router_lsa(int id, int neighbor, int age_seconds = 1) {
+  return format_lsa(id, age_seconds,
+                    fmt::format(R"("routerLinks": {{
+      "link0": {{"neighborRouterId": "0.0.0.{1}", {2}, "tos0Metric": {0}}},
+      "link1": {{"designatedRouterAddress": "0.0.0.9", {2}, "tos0Metric": {0}0}},
+      "link2": {{"networkAddress": "0.0.0.3", "tos0Metric": 0}}}})",
+                                id, neighbor, R"("routerInterfaceAddress": "10.0.0.1")"));
+}
+
+std::string format_reply(std::string_view type, const std::string& lsas) {
+  return fmt::format(R"({{"routerId": "0.0.0.1", "{}LinkStates": {{"areas": {{"0": [{}]}}}}}})",
+                     type, lsas);
+}
+
+TEST(OspfDatabase, AdjacenciesNeedBothEndsAndLiveLsas) {
+  const std::string routers =
+      format_reply("router", format_router_lsa(1, 2) + "," + format_router_lsa(2, 1) + "," +
+                                 format_router_lsa(3, 4) + "," + format_router_lsa(4, 3, 3600));
+  const std::string attached = R"("attchedRouters": {"a": {"attachedRouterId": "0.0.0.2"},
+      "b": {"attachedRouterId": "0.0.0.3"}, "c": {"attachedRouterId": "0.0.0.4"}})";
+  const auto find_at_network_age = [&](int age_seconds) {
+    return find_adjacencies(parse_ospf_database(
+        routers, format_reply("network", format_lsa(9, age_seconds, attached))));
+  };
+  EXPECT_EQ(find_at_network_age(1),
+            (OspfAdjacencies{{{1, 2}, 1}, {{2, 1}, 2}, {{2, 3}, 20}, {{3, 2}, 30}}));
+  EXPECT_EQ(find_at_network_age(3600), (OspfAdjacencies{{{1, 2}, 1}, {{2, 1}, 2}}));
+}
+
+TEST(OspfDatabase, RefusesSeveralAreasAndOtherReplies) {
+  const std::string networks = format_reply("network", "");
+  EXPECT_THROW(parse_ospf_database(format_reply("router", "], \"1\": ["), networks), InputError);
+  EXPECT_THROW(parse_ospf_database("{}", networks), InputError);
+}
+
+constexpr OspfTiming kOspfTiming{.poll_interval_us = kSecondUs / 2, .convergence_us = kSecondUs};
+
+// Router ids 0, 1 and 2 are a, b and c.
+class OspfTracking : public FeedFixture {
+ protected:
+  OspfTracking() : FeedFixture(kOspfTiming.get_time_error_us()) {
+    for (const OspfId router : {0, 1, 2}) set_adjacency(router, (router + 1) % 3, true);
+    poll_until(15);
+  }
+
+  void set_adjacency(OspfId first, OspfId second, bool is_up) {
+    for (const auto& [router, neighbor] : {std::pair(first, second), std::pair(second, first)}) {
+      Lsa& lsa = database_.lsas[{false, router, router}];
+      const LsaLink link{LsaLink::Type::kRouter, neighbor, 1};
+      ++lsa.sequence_number;
+      lsa.links.erase(link);
+      if (is_up) lsa.links.insert(link);
+    }
+  }
+
+  void poll_until(double seconds) {
+    for (; now_us_ <= convert_to_us(seconds); now_us_ += kOspfTiming.poll_interval_us) {
+      tracker_.add_snapshot(now_us_, now_us_, database_);
+    }
+  }
+
+  void expect_complete_epochs(const std::vector<Epoch>& expected_epochs) {
+    poll_until(45);
+    EXPECT_EQ(list_complete_epochs(), expected_epochs);
+  }
+
+  OspfTracker tracker_{kOspfTiming, {{0, 0}, {1, 1}, {2, 2}}, feed_};
+  OspfDatabase database_;
+  int64_t now_us_ = 5 * kSecondUs;
+};
+
+TEST_F(OspfTracking, AChangeIsAnEventInTheMiddleOfItsWindow) {
+  set_adjacency(1, 2, false);
+  expect_complete_epochs({1, 2, 3});
+  const pb::RoutingHistory& history = histories_.find(1)->second;
+  ASSERT_EQ(history.events_size(), 1);
+  EXPECT_EQ(history.events(0).time_us(), convert_to_us(15.25));
+  EXPECT_EQ(history.events(0).links_size(), 2);
+  EXPECT_EQ(history.time_error_us(), 2 * kSecondUs);
+}
+
+TEST_F(OspfTracking, AFlapBetweenTwoPollsLeavesAGap) {
+  set_adjacency(1, 2, false);
+  set_adjacency(1, 2, true);
+  expect_complete_epochs({2, 3});
+}
+
+TEST_F(OspfTracking, APauseWithOnlyARefreshLeavesNoGap) {
+  set_adjacency(1, 2, true);
+  now_us_ = 25 * kSecondUs;
+  expect_complete_epochs({1, 2, 3});
+}
+
+TEST_F(OspfTracking, APauseWithAChangeLeavesAGap) {
+  set_adjacency(1, 2, false);
+  now_us_ = 25 * kSecondUs;
+  expect_complete_epochs({3});
+  EXPECT_EQ(updates_[0].back().event_count(), 1);
+}
+
+TEST_F(OspfTracking, AnIsolatedRouterReportsNothing) {
+  set_adjacency(0, 1, false);
+  set_adjacency(0, 2, false);
+  expect_complete_epochs({});
+  EXPECT_EQ(updates_[0].back().event_count(), 0);
+}
+
+TEST_F(OspfTracking, APartitionIsSentToControllersButIsNotHistory) {
+  set_adjacency(0, 7, true);
+  set_adjacency(0, 1, false);
+  set_adjacency(0, 2, false);
+  expect_complete_epochs({});
+  EXPECT_EQ(updates_[0].back().event_count(), 1);
+}
+
+TEST_F(OspfTracking, UnnamedRoutersMatterOnlyIfTheyJoinNamedOnes) {
+  set_adjacency(0, 7, true);
+  set_adjacency(7, 8, true);
+  poll_until(25);
+  set_adjacency(8, 1, true);
+  expect_complete_epochs({1});
+}
+
+}  // namespace
+}  // namespace flowstitch
