@@ -47,7 +47,7 @@ class VersionService : public StateMachine {
   using Requests = std::map<RouterId, uint64_t>;  // The incarnation of each waiting router.
 
   void handle_status(int64_t now_us, NodeId leader, pb::ControllerStatus status);
-  void start_read(int64_t now_us);
+  void start_read(int64_t now_us, bool should_copy);
   void answer_requests(const Requests& requests);
 
   Timing timing_;
@@ -57,7 +57,9 @@ class VersionService : public StateMachine {
 
   Requests requests_;
   bool is_reading_ = false;
+  bool has_failed_ = false;
   int64_t last_read_us_ = 0;
+  Epoch copied_epoch_ = 0;
   std::shared_ptr<const RecentVersions> recent_;  // The result of the last successful read.
   uint64_t confirmation_count_ = 0;
 

@@ -1,0 +1,1 @@
+add_module(versions MODULES protocol PACKAGES libzstd)
