@@ -20,7 +20,9 @@ enum class ObjectKind : uint8_t {
   kBillingTotals = 7,   // Collector.
 };
 
-// Objects of this epoch are exempt from retention.
+// Lower epoch numbers are not periods of time but partitions that are exempt from retention:
+// kPermanentEpoch for settings, and one per day (its number since 1970) for billing totals.
+inline constexpr Epoch kFirstTimedEpoch = 100'000;
 inline constexpr Epoch kPermanentEpoch = 0;
 
 struct ObjectId {
