@@ -15,7 +15,8 @@ inline constexpr size_t kEthernetHeaderSize = 14;
 
 // 15% of the flows are IPv6 and 80% are TCP.
 inline FlowKey generate_flow_key(std::mt19937_64& random) {
-  constexpr std::array<uint16_t, 8> kServerPorts = {443, 443, 443, 443, 80, 80, 53, 22};
+  // Port 53 is absent because nfpcapd writes a separate record for each DNS packet.
+  constexpr std::array<uint16_t, 8> kServerPorts = {443, 443, 443, 443, 80, 80, 993, 22};
   FlowKey key;
   key.ip_version = random() % 100 < 15 ? 6 : 4;
   key.protocol = random() % 100 < 80 ? IPPROTO_TCP : IPPROTO_UDP;

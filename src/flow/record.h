@@ -35,7 +35,7 @@ struct Counters {
   bool operator==(const Counters&) const = default;
 };
 
-inline constexpr size_t kMaxPartCount = 3;
+inline constexpr size_t kMaxPartCount = 4;
 
 // What one router counted for one flow on one context in one epoch.
 struct FlowRecord {
@@ -44,7 +44,8 @@ struct FlowRecord {
   uint8_t tcp_flags = 0;  // Union over all packets.
   uint8_t part_count = 1;
   uint32_t version = 0;
-  // The counters, split at cutover times. Parts are non-empty, in time order and share no packet.
+  // The counters, split at cutover times and a guard interval after the epoch's start. Parts are
+  // non-empty, in time order and share no packet.
   std::array<Counters, kMaxPartCount> parts{};
 
   bool operator==(const FlowRecord&) const = default;

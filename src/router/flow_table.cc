@@ -24,6 +24,23 @@ FlowKey attach_context(FlowKey key, ContextIndex context) {
   return key;
 }
 
+using NewestFirstParts = std::array<Part, kMaxPartCount>;
+
+// Joins the two adjacent parts with the fewest bytes, which leaves the last element unused. Merge
+// drops a part that it cannot prove disjoint, so this bounds the loss from the removed split.
+void join_smallest_parts(NewestFirstParts& parts) {
+  const auto get_joint_bytes = [&](size_t index) {
+    return parts[index].bytes + parts[index + 1].bytes;
+  };
+  size_t newer = 0;
+  for (size_t index = 1; index + 1 < parts.size(); ++index) {
+    if (get_joint_bytes(index) < get_joint_bytes(newer)) newer = index;
+  }
+  parts[newer + 1] = {parts[newer].packets + parts[newer + 1].packets, get_joint_bytes(newer),
+                      parts[newer + 1].first_us, parts[newer].last_us};
+  std::shift_left(parts.begin() + newer, parts.end(), 1);
+}
+
 }  // namespace
 
 FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity)
@@ -89,7 +106,7 @@ SlotIndex FlowTable::insert_record(const FlowKey& key, ContextIndex context, Flo
   }
   ++record_count_;
   slots_[slot] = {.key = attach_context(key, context), .first_us = UINT32_MAX};
-  details_[slot] = {hash, version, kNoSlot};
+  details_[slot] = {hash, version, 0};
   add_index_entry(slot);
   return slot;
 }
@@ -107,52 +124,35 @@ void FlowTable::count_packet(SlotIndex slot, const ParsedPacket& packet, uint32_
 void FlowTable::erase_record(SlotIndex slot) {
   remove_index_entry(slot);
   uint32_t& link = details_[slot].link;
-  if (link != kNoSlot) {
-    closed_parts_[link][0].first_us = first_free_closed_parts_;
-    first_free_closed_parts_ = link;
-  }
+  while (link != 0) closed_parts_.pop_part(link);
   link = first_free_slot_;
   first_free_slot_ = slot;
   slots_[slot].packets = 0;
   --record_count_;
 }
 
-uint32_t FlowTable::allocate_closed_parts() {
-  uint32_t index = first_free_closed_parts_;
-  if (index != kNoSlot) {
-    first_free_closed_parts_ = closed_parts_[index][0].first_us;
-  } else if (used_closed_parts_count_ < closed_parts_.size()) {
-    index = used_closed_parts_count_++;
-  } else {
-    return kNoSlot;
-  }
-  closed_parts_[index] = {};
-  return index;
-}
-
 void FlowTable::close_part(SlotIndex slot) {
   Slot& record = slots_[slot];
   record.is_split_pending = 0;
-  uint32_t& link = details_[slot].link;
-  if (link == kNoSlot) link = allocate_closed_parts();
-  if (link == kNoSlot) return;
+  if (closed_parts_.is_full()) return;
 
-  ClosedParts& parts = closed_parts_[link];
-  if (parts.back().packets != 0) {
-    parts[1] = {parts[0].packets + parts[1].packets, parts[0].bytes + parts[1].bytes,
-                parts[0].first_us, parts[1].last_us};
-    std::shift_left(parts.begin(), parts.end(), 1);
-    parts.back() = {};
+  PartPool::Stack& stack = details_[slot].link;
+  NewestFirstParts parts{{{record.packets, record.bytes, record.first_us, record.last_us}}};
+  size_t part_count = 1;
+  while (stack != 0) parts[part_count++] = closed_parts_.pop_part(stack);
+  if (part_count == kMaxPartCount) {
+    join_smallest_parts(parts);
+    --part_count;
   }
-  *std::ranges::find(parts, uint64_t{0}, &Part::packets) = {record.packets, record.bytes,
-                                                            record.first_us, record.last_us};
+  while (part_count > 0) closed_parts_.push_part(stack, parts[--part_count]);
   record = {.key = record.key, .first_us = UINT32_MAX, .tcp_flags = record.tcp_flags};
 }
 
 void FlowTable::clear() {
   if (used_slot_count_ > 0) std::fill(index_.begin(), index_.end(), 0);
-  record_count_ = used_slot_count_ = used_closed_parts_count_ = 0;
-  first_free_slot_ = first_free_closed_parts_ = kNoSlot;
+  record_count_ = used_slot_count_ = 0;
+  first_free_slot_ = kNoSlot;
+  closed_parts_.clear();
 }
 
 void FlowTable::grow_capacity() {
@@ -166,21 +166,23 @@ void FlowTable::grow_capacity() {
   visit_slots([this](SlotIndex slot) { add_index_entry(slot); });
 }
 
+FlowKey FlowTable::get_key(SlotIndex slot) const { return attach_context(slots_[slot].key, 0); }
+
 FlowRecord FlowTable::get_record(SlotIndex slot, int64_t epoch_start_us) const {
   const Slot& source = slots_[slot];
-  FlowRecord record{.key = attach_context(source.key, 0),
+  FlowRecord record{.key = get_key(slot),
                     .tcp_flags = static_cast<uint8_t>(source.tcp_flags),
                     .part_count = 0,
                     .version = details_[slot].version};
   const auto add_part = [&](const Part& part) {
-    if (part.packets == 0) return;
     record.parts[record.part_count++] = {part.packets, part.bytes, epoch_start_us + part.first_us,
                                          epoch_start_us + part.last_us};
   };
-  if (details_[slot].link != kNoSlot) {
-    std::ranges::for_each(closed_parts_[details_[slot].link], add_part);
-  }
   add_part({source.packets, source.bytes, source.first_us, source.last_us});
+  for (PartPool::Stack stack = details_[slot].link; stack != 0;) {
+    add_part(closed_parts_.read_part(stack));
+  }
+  std::reverse(record.parts.begin(), record.parts.begin() + record.part_count);
   return record;
 }
 

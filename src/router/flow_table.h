@@ -6,6 +6,7 @@
 #include "capture/packet_parser.h"
 #include "flow/flow_hash.h"
 #include "flow/record.h"
+#include "router/part_pool.h"
 #include "router/zeroed_array.h"
 
 namespace flowstitch {
@@ -20,10 +21,11 @@ class FlowTable {
  public:
   static constexpr uint32_t kMaxCapacity = uint32_t{1} << 28;
 
-  // At most `split_capacity` records have several parts at once; others then ignore a split.
+  // While the records have `split_capacity` closed parts in all, they ignore further splits.
   FlowTable(uint32_t capacity, uint32_t split_capacity);
 
   uint32_t get_record_count() const { return record_count_; }
+  size_t get_capacity() const { return slots_.size(); }
   bool is_full() const { return record_count_ == slots_.size(); }
 
   // Returns kNoSlot if there is no such record.
@@ -47,19 +49,13 @@ class FlowTable {
       if (slots_[slot].packets != 0) visit(slot);
     }
   }
+  FlowKey get_key(SlotIndex slot) const;
   FlowHash get_hash(SlotIndex slot) const { return details_[slot].hash; }
   ContextIndex get_context(SlotIndex slot) const { return slots_[slot].key.padding; }
   // Leaves FlowRecord::context at its default.
   FlowRecord get_record(SlotIndex slot, int64_t epoch_start_us) const;
 
  private:
-  struct Part {
-    uint64_t packets;
-    uint64_t bytes;
-    uint32_t first_us;
-    uint32_t last_us;
-  };
-
   // All that a packet of a known flow touches: the key and the open part, in one cache line.
   struct alignas(64) Slot {
     FlowKey key;  // `padding` holds the ContextIndex.
@@ -75,11 +71,8 @@ class FlowTable {
   struct SlotDetails {
     FlowHash hash;
     uint32_t version;
-    uint32_t link;  // Index into closed_parts_, or in a free slot the next free slot; or kNoSlot.
+    uint32_t link;  // The stack of closed parts; in a free slot, the next free slot or kNoSlot.
   };
-
-  // Unused parts have no packets. In a free entry, the first `first_us` is the next free entry.
-  using ClosedParts = std::array<Part, kMaxPartCount - 1>;
 
   // The first position in `index_` to probe for a record, and the upper bits of its entry.
   struct IndexProbe {
@@ -92,19 +85,16 @@ class FlowTable {
   size_t get_next_position(size_t position) const;
   void add_index_entry(SlotIndex slot);
   void remove_index_entry(SlotIndex slot);
-  uint32_t allocate_closed_parts();
   void close_part(SlotIndex slot);
 
   ZeroedArray<Slot> slots_;
   ZeroedArray<SlotDetails> details_;
   ZeroedArray<uint32_t> index_;  // Linear probing. An entry is 0, or tag | (slot + 1).
-  ZeroedArray<ClosedParts> closed_parts_;
+  PartPool closed_parts_;
   uint32_t slot_mask_;
   uint32_t record_count_ = 0;
   uint32_t used_slot_count_ = 0;
-  uint32_t used_closed_parts_count_ = 0;
   SlotIndex first_free_slot_ = kNoSlot;
-  uint32_t first_free_closed_parts_ = kNoSlot;
 };
 
 }  // namespace flowstitch

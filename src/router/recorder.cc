@@ -30,7 +30,7 @@ Recorder::Recorder(const SamplerOptions& options, const Timing& timing,
     throw InputError("epoch_seconds is {}, but a router supports at most {}",
                      convert_to_seconds(timing.epoch_us), UINT32_MAX / kSecondUs);
   }
-  sampler_.start_epoch(timing_.get_start_us(epoch_));
+  open_epoch();
 }
 
 void Recorder::schedule_assignment(int64_t effective_us, RouterAssignment assignment) {
@@ -57,7 +57,7 @@ void Recorder::process_packets(int64_t now_us) {
 }
 
 int64_t Recorder::get_next_boundary_us() const {
-  int64_t boundary_us = timing_.get_end_us(epoch_);
+  int64_t boundary_us = std::min(timing_.get_end_us(epoch_), head_split_us_);
   if (!scheduled_assignments_.empty()) {
     boundary_us = std::min(boundary_us, scheduled_assignments_.front().effective_us);
   }
@@ -98,10 +98,19 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
     sampler_.split_counters(scheduled_splits_.begin()->second);
     scheduled_splits_.erase(scheduled_splits_.begin());
   }
+  if (head_split_us_ <= processed_us_) {
+    sampler_.split_all_counters();
+    head_split_us_ = INT64_MAX;
+  }
   if (const NumberedHashKey& key = assignment_.get_key(epoch_); key.id != hash_key_id_) {
     sampler_.set_hash_key(key.bytes);
     hash_key_id_ = key.id;
   }
+}
+
+void Recorder::open_epoch() {
+  sampler_.start_epoch(timing_.get_start_us(epoch_));
+  head_split_us_ = timing_.get_start_us(epoch_) + timing_.get_guard_us();
 }
 
 void Recorder::close_epoch(int64_t now_us) {
@@ -111,7 +120,7 @@ void Recorder::close_epoch(int64_t now_us) {
     epoch_ = timing_.get_epoch(now_us);
     limit_us_ = processed_us_ = timing_.get_start_us(epoch_);
   }
-  sampler_.start_epoch(timing_.get_start_us(epoch_));
+  open_epoch();
 }
 
 void Recorder::apply_assignment(RouterAssignment assignment) {

@@ -53,6 +53,7 @@ class Recorder {
   int64_t get_next_boundary_us() const;
   void read_source();
   void apply_boundary(int64_t boundary_us, int64_t now_us);
+  void open_epoch();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
   void schedule_splits(const RouterVersion& previous, const RouterVersion& next);
@@ -69,6 +70,9 @@ class Recorder {
   RouterAssignment assignment_;
   std::deque<ScheduledAssignment> scheduled_assignments_;
   std::multimap<int64_t, RangesByHops> scheduled_splits_;
+  // Another router may have counted the packets before this time in the preceding epoch. Splitting
+  // here lets merge drop those alone, instead of all that a flow sent in this epoch.
+  int64_t head_split_us_ = INT64_MAX;
   uint64_t dropped_packet_count_ = 0;
 };
 

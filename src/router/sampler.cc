@@ -59,6 +59,10 @@ void Sampler::split_counters(const RangesByHops& ranges) {
   });
 }
 
+void Sampler::split_all_counters() {
+  table_.visit_slots([this](SlotIndex slot) { table_.request_split(slot); });
+}
+
 void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);

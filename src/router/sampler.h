@@ -39,10 +39,13 @@ class Sampler {
   void set_versions(std::span<const RouterVersionPointer> versions);
   // The next packet of each record in `ranges` starts a new part.
   void split_counters(const RangesByHops& ranges);
+  void split_all_counters();
 
   // Timestamps must be less than 2^32 microseconds after the start of the epoch.
   void process_packets(std::span<const Packet> packets);
 
+  const FlowTable& get_table() const { return table_; }
+  FlowRecord get_record(SlotIndex slot) const;
   // Calls visit(const FlowRecord&) for each record of the open epoch.
   template <typename Visitor>
   void visit_records(Visitor visit) const {
@@ -69,7 +72,6 @@ class Sampler {
   void process_batch();
   void count_traffic(ContextIndex context, FlowHash hash);
   void record_packet(size_t batch_index, ContextIndex context, uint32_t version);
-  FlowRecord get_record(SlotIndex slot) const;
 
   RouterId router_;
   FlowHasher hasher_;
