@@ -92,6 +92,9 @@ void append_router_pair(std::string& output, const Topology& topology, RouterId 
 ImportedTopology import_topology(const std::string& path) {
   const std::string content = read_file(path, kMaxInputFileBytes);
   const std::string_view text = remove_byte_order_mark(content);
+  if (has_repetita_section(text, "DEMANDS")) {
+    throw InputError("{} holds Repetita demands; the topology is the matching .graph file", path);
+  }
   const GraphParser parse_graph = select_graph_parser(text);
   const GraphBuilder builder = parse_graph == nullptr
                                    ? parse_link_table(text, path)

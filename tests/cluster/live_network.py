@@ -1,0 +1,143 @@
+"""Linux routers that run FRR's OSPF, in network namespaces that exist only for one test.
+
+    client -- a --------- c -- server
+               \\         /
+                `-- b --'        b-c is a broadcast network; the others are point-to-point.
+
+Every router also has a link to the management namespace.
+"""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import TypeVar
+
+FRR_DIRECTORY = Path("/usr/lib/frr")
+ROUTER_IDS = {"a": "10.255.0.1", "b": "10.255.0.2", "c": "10.255.0.3"}
+# (source, target, cost, reverse cost, OSPF network type)
+OSPF_LINKS = [
+    ("a", "c", 10, 15, "point-to-point"),
+    ("a", "b", 10, 10, "point-to-point"),
+    ("b", "c", 10, 10, "broadcast"),
+]
+CLIENT_ADDRESS = "10.1.0.2"
+SERVER_ADDRESS = "10.2.0.2"
+MANAGEMENT_ADDRESS = "10.200.0.1"
+
+Result = TypeVar("Result")
+
+
+def wait_until(get_result: Callable[[], Result | None], timeout_seconds: float = 60) -> Result:
+    """Return the first true value of get_result."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"no result within {timeout_seconds} s"
+        time.sleep(0.2)
+    return result
+
+
+class LiveNetwork:
+    """Registers every namespace and process with `cleanup`."""
+
+    def __init__(self, cleanup: ExitStack, log_directory: Path) -> None:
+        self.cleanup = cleanup
+        self.log_directory = log_directory
+
+    def get_namespace(self, host: str) -> str:
+        return f"flowstitch-{os.getpid()}-{host}"
+
+    def wrap_command(self, host: str, *arguments: object) -> list[str]:
+        return ["ip", "netns", "exec", self.get_namespace(host), *map(str, arguments)]
+
+    def run_command(self, host: str, *arguments: object) -> str:
+        return subprocess.check_output(self.wrap_command(host, *arguments), text=True, timeout=60)
+
+    def run_ip(self, host: str, arguments: str) -> str:
+        return self.run_command(host, "ip", *arguments.split())
+
+    def start_process(self, host: str, name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        """Start a process with its own working directory, which holds its log."""
+        directory = self.log_directory / name
+        directory.mkdir(exist_ok=True)
+        with (directory / "log").open("ab") as log:
+            process = subprocess.Popen(
+                self.wrap_command(host, *arguments), cwd=directory, stdout=log, stderr=log
+            )
+        self.cleanup.callback(stop_process, process)
+        return process
+
+    def create_hosts(self) -> None:
+        for host in [*ROUTER_IDS, "client", "server", "management"]:
+            subprocess.run(["ip", "netns", "add", self.get_namespace(host)], check=True)
+            self.cleanup.callback(subprocess.run, ["ip", "netns", "del", self.get_namespace(host)])
+            self.run_ip(host, "link set lo up")
+        self.run_ip("management", f"address add {MANAGEMENT_ADDRESS}/32 dev lo")
+        for index, router in enumerate(ROUTER_IDS, 1):
+            self.run_command(router, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+            self.connect_hosts("management", router, f"10.200.{index}")
+            self.run_ip(router, f"route add {MANAGEMENT_ADDRESS} via 10.200.{index}.1")
+        for index, (source, target, *_) in enumerate(OSPF_LINKS):
+            self.connect_hosts(source, target, f"10.0.{index}")
+        for router, host, prefix in [("a", "client", "10.1.0"), ("c", "server", "10.2.0")]:
+            self.connect_hosts(router, host, prefix)
+            self.run_ip(host, f"route add default via {prefix}.1")
+
+    def connect_hosts(self, first: str, second: str, prefix: str) -> None:
+        peer = f"peer name to-{first} netns {self.get_namespace(second)}"
+        self.run_ip(first, f"link add to-{second} type veth {peer}")
+        for number, (host, neighbor) in enumerate([(first, second), (second, first)], 1):
+            self.run_ip(host, f"address add {prefix}.{number}/24 dev to-{neighbor}")
+            self.run_ip(host, f"link set to-{neighbor} up")
+
+    def start_frr(self, router: str, directory: Path) -> None:
+        """The frr user must be able to reach `directory`, which gets the daemons' sockets."""
+        directory.mkdir()
+        directory.chmod(0o777)
+        for daemon, config in [("zebra", ""), ("ospfd", format_ospf_config(router))]:
+            (directory / f"{daemon}.conf").write_text(config)
+            self.start_process(
+                router,
+                f"{daemon}-{router}",
+                FRR_DIRECTORY / daemon,
+                f"--config_file={directory}/{daemon}.conf",
+                f"--pid_file={directory}/{daemon}.pid",
+                f"--socket={directory}/zserv.api",
+                f"--vty_socket={directory}",
+                "--vty_port=0",
+            )
+            wait_until((directory / f"{daemon}.vty").exists)
+
+    def wait_for_route(self, routers: list[str]) -> None:
+        """Wait until `routers` is the path from the client to the server, and back."""
+        for first, second in zip(routers, routers[1:]):
+            wait_until(lambda: f"to-{second}" in self.run_ip(first, "route show 10.2.0.0/24"))
+            wait_until(lambda: f"to-{first}" in self.run_ip(second, "route show 10.1.0.0/24"))
+
+
+def stop_process(process: subprocess.Popen[bytes]) -> None:
+    process.terminate()
+    process.send_signal(signal.SIGCONT)
+    try:
+        process.wait(timeout=2)
+    except subprocess.TimeoutExpired:
+        process.kill()
+        process.wait()
+
+
+def format_ospf_config(router: str) -> str:
+    lines = []
+    for source, target, cost, reverse_cost, network_type in OSPF_LINKS:
+        if router in (source, target):
+            lines += [
+                f"interface to-{target if router == source else source}",
+                f" ip ospf cost {cost if router == source else reverse_cost}",
+                f" ip ospf network {network_type}",
+                " ip ospf hello-interval 1",
+                " ip ospf dead-interval 5",
+            ]
+    lines += ["router ospf", f" ospf router-id {ROUTER_IDS[router]}", " network 10.0.0.0/14 area 0"]
+    return "\n".join(lines) + "\n"

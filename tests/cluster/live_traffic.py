@@ -1,0 +1,68 @@
+"""Sends TCP and UDP traffic, and prints each flow's counters as the sender's kernel saw them.
+
+Usage: live_traffic.py serve ADDRESS | live_traffic.py send ADDRESS FIRST_PORT SECONDS
+"""
+
+import json
+import socket
+import struct
+import sys
+import time
+
+SERVER_PORT = 5001
+FLOW_COUNT = 20  # Per protocol.
+DATAGRAM_COUNT = 50
+TCP_PAYLOAD_BYTES = 500_000  # The kernel forwards most of it as GSO packets.
+UDP_HEADER_BYTES = 28
+TCP_HEADER_BYTES = 52  # With the IP header and the timestamp option.
+SYN_OPTION_BYTES = 8
+# tcpi_segs_out and tcpi_bytes_sent of struct tcp_info. Both include retransmissions.
+TCP_INFO = struct.Struct("=136xI60xQ")
+
+
+def serve_connections(address: str) -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.bind((address, SERVER_PORT))
+        listener = socket.create_server((address, SERVER_PORT))
+        while True:
+            with listener.accept()[0] as connection:
+                while connection.recv(1 << 20):
+                    pass
+
+
+def send_tcp_flow(address: str, port: int) -> list[int]:
+    with socket.create_connection((address, SERVER_PORT), 30, ("", port)) as connection:
+        connection.sendall(bytes(TCP_PAYLOAD_BYTES + port))
+        connection.shutdown(socket.SHUT_WR)
+        connection.recv(1)
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+    packet_count, payload_bytes = TCP_INFO.unpack(info)
+    byte_count = payload_bytes + packet_count * TCP_HEADER_BYTES + SYN_OPTION_BYTES
+    return [port, packet_count, byte_count]
+
+
+def send_udp_flows(address: str, ports: range, seconds: float) -> list[list[int]]:
+    for _ in range(DATAGRAM_COUNT):
+        for payload_bytes, port in enumerate(ports):
+            with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+                udp_socket.bind(("", port))
+                udp_socket.sendto(bytes(payload_bytes), (address, SERVER_PORT))
+        time.sleep(seconds / DATAGRAM_COUNT)
+    return [
+        [port, DATAGRAM_COUNT, DATAGRAM_COUNT * (UDP_HEADER_BYTES + payload_bytes)]
+        for payload_bytes, port in enumerate(ports)
+    ]
+
+
+def send_flows(address: str, first_port: int, seconds: float) -> None:
+    """Print a JSON list of [source port, packet count, byte count]."""
+    ports = range(first_port, first_port + 2 * FLOW_COUNT)
+    flows = send_udp_flows(address, ports[:FLOW_COUNT], seconds)
+    print(json.dumps(flows + [send_tcp_flow(address, port) for port in ports[FLOW_COUNT:]]))
+
+
+if __name__ == "__main__":
+    if sys.argv[1] == "serve":
+        serve_connections(sys.argv[2])
+    else:
+        send_flows(sys.argv[2], int(sys.argv[3]), float(sys.argv[4]))
