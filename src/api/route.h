@@ -13,6 +13,15 @@ namespace flowstitch {
 
 inline constexpr size_t kMaxRequestBodyBytes = size_t{16} << 20;
 
+inline constexpr int kHttpOk = 200;
+inline constexpr int kHttpBadRequest = 400;
+inline constexpr int kHttpUnauthorized = 401;
+inline constexpr int kHttpNotFound = 404;
+inline constexpr int kHttpLengthRequired = 411;
+inline constexpr int kHttpContentTooLarge = 413;
+inline constexpr int kHttpInternalError = 500;
+inline constexpr int kHttpUnavailable = 503;
+
 // The getters throw InputError for a malformed, out-of-range or repeated value.
 struct ApiRequest {
   std::string method = "GET";
@@ -40,7 +49,7 @@ struct ApiResponse {
   // exception aborts the connection, and the client sees a failure instead of a short result.
   std::function<void(const ByteSink&)> write_body;
   std::map<std::string, std::string> headers;
-  int status = 200;
+  int status = kHttpOk;
 };
 
 struct ApiParameter {

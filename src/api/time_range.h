@@ -26,12 +26,12 @@ int64_t parse_time_us(std::string_view text, int64_t now_us);
 // RFC 3339 in UTC, truncated to seconds.
 std::string format_time(int64_t time_us);
 
-// Returns `parameters` with the declarations of from, to and epoch.
+// Returns `parameters` with the declarations of from, to, epoch and epoch_count.
 std::vector<ApiParameter> add_time_range_parameters(std::vector<ApiParameter> parameters = {});
 
 // The ended epochs that overlap [from, to), or the one that `epoch` names. `to` defaults to the
 // end of the last ended epoch and `from` to `default_duration_us` before `to`. The result never
-// includes kPermanentEpoch. Throws InputError.
+// includes an epoch below kFirstTimedEpoch. Throws InputError.
 EpochRange parse_epoch_range(const ApiRequest& request, const Timing& timing, int64_t now_us,
                              int64_t default_duration_us);
 

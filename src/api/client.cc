@@ -1,0 +1,75 @@
+#include "api/client.h"
+
+#include "api/json_text.h"
+#include "base/error.h"
+#include "http/client.h"
+
+namespace flowstitch {
+namespace {
+
+// A paused collector's kernel accepts connections, so only a timeout of the TLS handshake reveals
+// it. The first round passes over it quickly; the second allows for slow hosts and networks.
+constexpr int64_t kConnectTimeoutsUs[] = {500 * kMillisecondUs, 5 * kSecondUs};
+constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent until it ends.
+
+}  // namespace
+
+void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
+  bool has_received_bytes = false;
+  const ByteSink tracking_sink = [&](std::string_view bytes) {
+    has_received_bytes = true;
+    sink(bytes);
+  };
+  const size_t first_index = preferred_index_;
+  std::string failures;
+  for (const int64_t connect_timeout_us : kConnectTimeoutsUs) {
+    failures.clear();
+    for (size_t offset = 0; offset < addresses_.size(); ++offset) {
+      const size_t index = (first_index + offset) % addresses_.size();
+      try {
+        send_request(addresses_[index], connect_timeout_us, request, tracking_sink);
+        preferred_index_ = index;
+        return;
+      } catch (const UnavailableError& error) {
+        if (has_received_bytes) throw;
+        failures += fmt::format("\n  {}", error.what());
+      }
+    }
+  }
+  throw UnavailableError("no collector answered {}:{}", request.path, failures);
+}
+
+std::string ApiClient::fetch(const ApiRequest& request) const {
+  std::string body;
+  stream(request, [&](std::string_view bytes) { body += bytes; });
+  return body;
+}
+
+void ApiClient::send_request(const Address& address, int64_t connect_timeout_us,
+                             const ApiRequest& request, const ByteSink& sink) const {
+  HttpClient client({.address = address,
+                     .tls = {.authority_path = authority_path_},
+                     .bearer_token = token_,
+                     .connect_timeout_us = connect_timeout_us,
+                     .read_timeout_us = kReadTimeoutUs});
+  const HttpResponse response =
+      client.send_request({.method = request.method,
+                           .path = request.path,
+                           .parameters = {request.parameters.begin(), request.parameters.end()},
+                           .body = request.body},
+                          sink);
+  if (response.status == kHttpOk) return;
+  const std::string message = parse_error_body(response.body);
+  switch (response.status) {
+    case kHttpBadRequest:
+    case kHttpUnauthorized:
+    case kHttpContentTooLarge:
+      throw InputError("{}", message);
+    case kHttpUnavailable:
+      throw UnavailableError("{}: {}", format_address(address), message);
+    default:
+      throw Error("{} (status {} from {})", message, response.status, format_address(address));
+  }
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,38 @@
+// The options that all clients of the HTTP API share.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "api/client.h"
+#include "cli/command.h"
+
+namespace flowstitch {
+
+struct ClientOptions {
+  std::string config_path;  // Supplies whichever of the following is empty.
+  std::vector<std::string> urls;
+  std::string token_path;
+  std::string authority_path;
+};
+
+struct TimeRangeOptions {
+  std::string from;
+  std::string to;
+  std::string epoch;
+
+  // Adds the parameters that are set. Throws InputError for a malformed time.
+  void apply_to(ApiRequest& request) const;
+};
+
+// `options` must outlive the parsing of `command`.
+void add_client_options(CLI::App& command, ClientOptions& options);
+void add_time_range_options(CLI::App& command, TimeRangeOptions& options);
+
+// Throws InputError.
+ApiClient make_api_client(const ClientOptions& options);
+
+// A ByteSink. Throws Error if the write fails.
+void write_standard_output(std::string_view bytes);
+
+}  // namespace flowstitch
