@@ -24,11 +24,15 @@ class DistinctSketch {
     uint8_t& current_rank = registers_[hash & (registers_.size() - 1)];
     const int rank = std::countl_zero(hash | uint64_t{1} << (64 - kMaxRank)) + 1;
     if (rank <= current_rank) return 0;
-    const double increase =
-        static_cast<double>(get_total_weight()) / static_cast<double>(change_weight_);
+    const double increase = get_next_increase();
     change_weight_ -= get_weight(current_rank) - get_weight(rank);
     current_rank = static_cast<uint8_t>(rank);
     return increase;
+  }
+
+  // The next non-zero result of add_item: the number of items that one change stands for.
+  double get_next_increase() const {
+    return static_cast<double>(get_total_weight()) / static_cast<double>(change_weight_);
   }
 
   void clear() {

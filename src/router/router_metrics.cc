@@ -50,6 +50,7 @@ pb::RouterLoad measure_load(const Recorder& recorder) {
   load.set_record_count(sampler.get_record_count());
   load.set_record_budget(sampler.get_table().get_capacity());
   load.set_retained_share(sampler.get_retained_share());
+  load.set_new_flow_weight(sampler.get_new_flow_weight());
   sampler.visit_contexts([&](uint32_t hops, const ContextTraffic& traffic) {
     if (traffic.flow_count == 0 && !traffic.is_observed) return;
     load.add_hops(hops);

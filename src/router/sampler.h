@@ -62,6 +62,7 @@ class Sampler {
   uint32_t get_record_count() const { return table_.get_record_count(); }
   double get_retained_share() const { return shedder_.get_retained_share(); }
   const Refusals& get_refusals() const { return shedder_.get_refusals(); }
+  double get_new_flow_weight() const { return recent_flows_.get_next_increase(); }
   // The following counts are totals since construction.
   const ParseStatusCounts& get_parse_counts() const { return batch_.status_counts; }
   uint64_t get_late_packet_count() const { return late_packet_count_; }
