@@ -12,6 +12,7 @@ namespace {
 
 constexpr uint32_t kRoutingHistoryFormatVersion = 1;
 constexpr size_t kMaxRecentStateCount = 24;
+constexpr int64_t kMaxTimeErrorUs = 86'400 * kSecondUs;
 
 template <typename LinkStates>
 void apply_links(const LinkStates& links, size_t router_count, Topology& topology) {
@@ -83,8 +84,13 @@ bool HistoryBuilder::add_feed_history(const StoredObject& object, EpochHistory& 
     throw InputError("routing history has format version {}, expected {}",
                      feed_history.format_version(), kRoutingHistoryFormatVersion);
   }
-  const int64_t first_us = timing_.get_start_us(object.id.epoch) - timing_.get_guard_us();
-  const int64_t last_us = timing_.get_end_us(object.id.epoch) + timing_.get_guard_us();
+  const int64_t error_us = feed_history.time_error_us();
+  if (error_us < 0 || error_us > kMaxTimeErrorUs) {
+    throw InputError("routing history has time_error_us {}", error_us);
+  }
+  const int64_t margin_us = timing_.get_guard_us() + error_us;
+  const int64_t first_us = timing_.get_start_us(object.id.epoch) - margin_us;
+  const int64_t last_us = timing_.get_end_us(object.id.epoch) + margin_us;
   Topology topology;
   apply_links(feed_history.initial_links(), is_edge_.size(), topology);
   int64_t begin_us = feed_history.begin_us();
@@ -92,7 +98,10 @@ bool HistoryBuilder::add_feed_history(const StoredObject& object, EpochHistory& 
     if (end_us < begin_us) {
       throw InputError("routing history goes back from time {} to {}", begin_us, end_us);
     }
-    if (end_us >= first_us && begin_us <= last_us) add_period(topology, begin_us, end_us, history);
+    if (end_us >= first_us && begin_us <= last_us) {
+      add_period(topology, std::max(begin_us, first_us) - error_us,
+                 std::min(end_us, last_us) + error_us, history);
+    }
     begin_us = end_us;
   };
   for (int index = 0; index < feed_history.events_size(); ++index) {

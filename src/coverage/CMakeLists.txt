@@ -1,0 +1,1 @@
+add_module(coverage MODULES history protocol PACKAGES libxxhash)

@@ -1,0 +1,57 @@
+// What the manifests of one epoch prove about each context.
+#pragma once
+
+#include <cstdint>
+#include <unordered_map>
+#include <vector>
+
+#include "base/context.h"
+#include "coverage/coverage.pb.h"
+#include "protocol/object_store.h"
+
+namespace flowstitch {
+
+// A context recorded `ranges` without interruption from begin_us until a guard interval after
+// end_us, or until the epoch's end. The timestamps of one packet on all routers lie in a window of
+// one guard interval, so it saw every packet whose window starts in [begin_us, end_us).
+struct Holding {
+  int64_t begin_us = 0;
+  int64_t end_us = 0;
+  double retained_share = 1;
+  HashRanges ranges;
+};
+
+struct ContextRecording {
+  std::vector<Holding> holdings;
+  HashRanges assigned_ranges;  // At any time, by any manifest, whether it counts or not.
+};
+
+struct RouterRecording {
+  bool has_manifest = false;
+  uint64_t record_count = 0;
+  uint32_t record_budget = 0;
+  double retained_share = 1;                                // The least of its manifests.
+  std::vector<size_t> gap_indexes;                          // Into EpochRecordings::gaps.
+  std::unordered_map<uint32_t, ContextRecording> contexts;  // By pack_hops().
+};
+
+struct EpochRecordings {
+  std::vector<RouterRecording> routers;  // Indexed by RouterId.
+  std::vector<pb::Gap> gaps;  // One per router and reason, without path_count and expected_loss.
+
+  // Returns nullptr if the context had no range.
+  const ContextRecording* find_context(const Context& context) const;
+};
+
+struct CoverageConfig {
+  Timing timing;
+  size_t router_count = 0;
+  uint16_t shard = 0;  // The shard from which the snapshots come.
+};
+
+// A manifest yields holdings only if it is valid, its batches in this shard are present, its clock
+// was within the bound and it names the epoch's most common hash key. A router uploads a manifest
+// only after its batches are saved, which vouches for the batches in other shards.
+EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot);
+
+}  // namespace flowstitch

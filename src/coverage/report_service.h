@@ -1,0 +1,63 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/metrics.h"
+#include "coverage/epoch_report.h"
+#include "coverage/summary_cache.h"
+#include "history/history_builder.h"
+
+namespace flowstitch {
+
+// Publishes and revises the reports of one collector. An epoch's report is published after the
+// epoch's end, once all of its inputs are saved or a timeout has passed. Every report derives from
+// a quorum read. Thread-safe; the getters block and throw UnavailableError without a quorum.
+class ReportService {
+ public:
+  ReportService(const CoverageConfig& config, ObjectStore& store, HistoryBuilder& history_builder,
+                std::function<int64_t()> get_time_us);
+
+  // Returns nullptr until the report is published.
+  EpochReportPointer get_report(Epoch epoch);
+  EpochReportPointer get_latest_report();
+
+  // Ascending. Omits the epochs in [first, last] that have no objects or no report yet.
+  std::vector<CoverageSummaryPointer> get_summaries(Epoch first, Epoch last);
+
+  // Computes recent reports ahead of requests and saves summaries. Call it periodically.
+  void refresh_reports();
+
+  // Describes the last refresh. Does not block.
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  struct CachedReport {
+    Epoch epoch = 0;
+    std::mutex mutex;  // Held while the report is computed.
+    EpochReportPointer report;
+    int64_t computed_us = 0;
+    int64_t revision_interval_us = 0;
+  };
+
+  EpochReportPointer publish_report(const EpochSnapshot& snapshot);
+  CoverageSummaryPointer publish_summary(const EpochSnapshot& snapshot);
+  std::shared_ptr<CachedReport> get_cached_report(Epoch epoch);
+
+  const CoverageConfig config_;
+  ObjectStore& store_;
+  HistoryBuilder& history_builder_;
+  const std::function<int64_t()> get_time_us_;
+  SummaryCache summaries_;
+
+  mutable std::mutex mutex_;
+  std::list<std::shared_ptr<CachedReport>> reports_;  // Most recently used first.
+  CoverageSummaryPointer latest_summary_;
+  uint64_t report_count_ = 0;
+  int64_t total_compute_us_ = 0;
+};
+
+}  // namespace flowstitch
