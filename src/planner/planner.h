@@ -23,7 +23,7 @@ struct ContextLoad {
 
 enum class RouterMode : uint8_t {
   kActive,
-  kFrozen,    // Unreachable: keeps exactly its current ranges, which count as coverage.
+  kFrozen,    // Unreachable: keeps its ranges, except hashes of a frozen router upstream.
   kExcluded,  // Drained or fenced: forwards traffic and owns nothing.
 };
 
@@ -38,11 +38,16 @@ struct PlanInput {
   std::vector<RouterId> edge_routers;   // All paths between them are planned. Empty means all.
   std::vector<ContextLoad> loads;       // In any order. Contexts that no route uses are ignored.
   std::vector<RouterCapacity> routers;  // Indexed by RouterId.
-  // The part of the open epoch that follows the cutover. A plan always fits a whole epoch into
+  // The part of the open epoch that follows the cutover. A plan fits a whole epoch into
   // record_budget; where coverage allows, it also fits this part into the unused budget.
   double remaining_epoch_share = 1;
   // The share of an epoch's flows in a moved range that its new owner records a second time.
   double rerecorded_flow_share = 0;
+  // Set this while `loads` may not last for an epoch, as in a surge. The plan then overloads a
+  // router, which sheds by hash if its table does fill, rather than give up hashes in advance.
+  bool is_load_transient = false;
+  // Optional: the demands behind `loads`. They only weight total_coverage where ranges overlap.
+  std::vector<Demand> demands;
 };
 
 struct PlannerOptions {
@@ -51,11 +56,11 @@ struct PlannerOptions {
   int thread_count = 1;         // Does not affect the result of a solve without a deadline.
 };
 
-// An assignment's expected result under one PlanInput.
+// An assignment's expected result under one PlanInput. Coverage does not deduct shedding.
 struct PlanEvaluation {
-  double min_coverage = 0;           // Of the worst path. A lower bound if has_overlap.
-  double total_coverage = 0;         // Share of all flows. A lower bound if has_overlap.
-  bool has_overlap = false;          // Two contexts of one path own the same hash.
+  double min_coverage = 0;    // Of the worst path. A lower bound if has_overlap.
+  double total_coverage = 0;  // Share of all flows. If has_overlap, a lower bound given demands.
+  bool has_overlap = false;   // Two contexts of one path own the same hash.
   std::vector<double> router_loads;  // Expected records in a whole epoch, indexed by RouterId.
   double peak_utilization = 0;       // Greatest load / record_budget.
   // Greatest (used_record_count + remaining_epoch_share * load) / record_budget.

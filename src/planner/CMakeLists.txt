@@ -1,0 +1,1 @@
+add_module(planner MODULES base formats topology PACKAGES clp)

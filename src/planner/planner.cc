@@ -1,0 +1,179 @@
+#include "planner/planner.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "planner/evaluation.h"
+#include "planner/level_plan.h"
+#include "planner/overlap.h"
+#include "planner/pattern_plan.h"
+#include "planner/route_cache.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr double kFullCoverage = 1 - 1e-6;
+constexpr double kMinLimitingWeight = 0.001;
+// What a plan must gain to give up protection against reroutes, or to move the whole hash space.
+constexpr double kMinOverflowReduction = 0.2;
+constexpr double kMinReplacementGain = 0.02;
+
+struct Candidate {
+  RangesByContext ranges;
+  PlanEvaluation evaluation;
+  std::vector<double> limiting_weights;  // By router.
+};
+
+Candidate make_candidate(const PlanningProblem& problem, RangesByContext ranges,
+                         std::vector<double> limiting_weights) {
+  restore_frozen_ranges(problem, ranges);
+  PlanEvaluation evaluation = evaluate_ranges(problem, ranges);
+  return {std::move(ranges), std::move(evaluation), std::move(limiting_weights)};
+}
+
+Candidate make_level_candidate(const PlanningProblem& problem, const LevelPlan& plan) {
+  std::vector<double> overloaded_budgets;
+  for (size_t router = 0; router < plan.router_loads.size(); ++router) {
+    const RouterCapacity& capacity = problem.input.routers[router];
+    const double budget = capacity.mode == RouterMode::kExcluded ? 0 : capacity.record_budget;
+    overloaded_budgets.push_back(plan.router_loads[router] > budget ? std::max(budget, 1.0) : 0);
+  }
+  return make_candidate(problem, compute_level_ranges(problem, plan), overloaded_budgets);
+}
+
+double compute_score(const PlanningProblem& problem, const Candidate& candidate) {
+  constexpr double kMinCoverageWeight = 4;
+  return kMinCoverageWeight *
+             std::min(candidate.evaluation.min_coverage, problem.options.min_coverage_cap) +
+         candidate.evaluation.total_coverage;
+}
+
+// Relaxes the order of the levels only as far as that reduces overflow.
+LevelPlan solve_best_levels(const PlanningProblem& problem,
+                            const std::optional<VertexLevels>& current) {
+  const auto get_overflow = [&](const LevelPlan& plan) {
+    return problem.is_load_transient() ? plan.open_epoch_overflow_count : plan.overflow_count;
+  };
+  LevelPlan best = solve_levels(problem, OrderScope::kAllTransit, current);
+  for (const OrderScope scope : {OrderScope::kRouted, OrderScope::kNone}) {
+    if (get_overflow(best) == 0 || problem.is_expired()) break;
+    if (scope == OrderScope::kNone && !problem.options.allow_overlap) break;
+    LevelPlan relaxed = solve_levels(problem, scope, current);
+    if (get_overflow(relaxed) < (1 - kMinOverflowReduction) * get_overflow(best)) {
+      best = std::move(relaxed);
+    }
+  }
+  return best;
+}
+
+std::vector<LimitingRouter> rank_limiting_routers(const Candidate& candidate) {
+  const std::vector<double>& weights = candidate.limiting_weights;
+  const double sum = std::reduce(weights.begin(), weights.end());
+  std::vector<LimitingRouter> routers;
+  if (candidate.evaluation.min_coverage >= kFullCoverage &&
+      candidate.evaluation.peak_utilization * kFullCoverage <= 1) {
+    return routers;
+  }
+  for (RouterId router = 0; router < weights.size(); ++router) {
+    if (weights[router] > kMinLimitingWeight * sum) {
+      routers.push_back({router, weights[router] / sum});
+    }
+  }
+  std::ranges::stable_sort(routers, std::greater{}, &LimitingRouter::weight);
+  return routers;
+}
+
+Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes) {
+  const std::optional<VertexLevels> current_levels = infer_levels(problem);
+  const bool has_current_patterns = problem.has_current_ranges && !current_levels;
+  const LevelPlan level_plan = solve_best_levels(problem, current_levels);
+  Candidate levels = make_level_candidate(problem, level_plan);
+  const bool is_full = levels.evaluation.min_coverage >= kFullCoverage;
+  // Under a transient load, a change to the other kind of plan would move too many hashes.
+  if (is_full && !(problem.is_load_transient() && has_current_patterns)) return levels;
+
+  // Patterns that are in force need their repair even after the deadline.
+  const ConflictGraph* conflicts =
+      routes.get_conflicts(has_current_patterns ? DeadlineCheck() : problem.deadline_check);
+  if (conflicts == nullptr) return levels;
+  std::optional<PatternPlan> plan = has_current_patterns
+                                        ? resolve_patterns(problem, *conflicts)
+                                        : solve_patterns(problem, *conflicts, level_plan.levels);
+  if (!plan) return levels;
+  Candidate patterns = make_candidate(problem, std::move(plan->ranges), plan->budget_prices);
+  if (has_current_patterns && problem.is_load_transient()) return patterns;
+  const double min_gain =
+      has_current_patterns ? -kMinReplacementGain : (current_levels ? kMinReplacementGain : 0);
+  const double gain = compute_score(problem, patterns) - compute_score(problem, levels);
+  return std::move(gain > min_gain ? patterns : levels);
+}
+
+}  // namespace
+
+class Planner::Implementation {
+ public:
+  PlannerOptions options;
+  RouteCache routes;
+};
+
+Planner::Planner(const PlannerOptions& options)
+    : implementation_(std::make_unique<Implementation>()) {
+  implementation_->options = options;
+}
+
+Planner::~Planner() = default;
+
+Plan Planner::solve(const PlanInput& input, const RangeAssignment& current,
+                    const DeadlineCheck& is_expired) {
+  const PlanningProblem problem(implementation_->routes.get_graph(input), input, current,
+                                implementation_->options, is_expired);
+  Candidate best = find_best_candidate(problem, implementation_->routes);
+  Plan plan{.evaluation = best.evaluation,
+            .moved_share = compute_moved_share(problem, best.ranges),
+            .limiting_routers = rank_limiting_routers(best),
+            .is_converged = !problem.is_expired()};
+  plan.assignment = list_ranges(problem.graph, std::move(best.ranges));
+  return plan;
+}
+
+PlanEvaluation Planner::evaluate(const PlanInput& input, const RangeAssignment& assignment) {
+  const PlanningProblem problem(implementation_->routes.get_graph(input), input, assignment,
+                                implementation_->options, {});
+  return evaluate_ranges(problem, problem.current_ranges);
+}
+
+std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& input,
+                                                           const DeadlineCheck& is_expired) {
+  PlanInput steady_input{input.topology, input.edge_routers, input.loads, input.routers};
+  for (RouterCapacity& capacity : steady_input.routers) capacity.used_record_count = 0;
+  const PlanningProblem problem(implementation_->routes.get_graph(input), steady_input, {},
+                                implementation_->options, is_expired);
+  std::vector<double> budgets = solve_best_levels(problem, std::nullopt).router_loads;
+  for (size_t router = 0; router < budgets.size(); ++router) {
+    const double budget = input.routers[router].record_budget;
+    budgets[router] = budgets[router] > budget ? std::ceil(1.02 * budgets[router]) : budget;
+  }
+  return budgets;
+}
+
+std::vector<ContextLoad> Planner::compute_context_loads(const Topology& topology,
+                                                        std::span<const Demand> demands) {
+  return implementation_->routes.compute_context_loads(topology, demands);
+}
+
+std::vector<RouterId> list_edge_routers(std::span<const Demand> demands) {
+  std::vector<uint8_t> is_named;
+  for (const Demand& demand : demands) {
+    const size_t last_router = std::max(demand.source, demand.target);
+    if (last_router >= is_named.size()) is_named.resize(last_router + 1);
+    is_named[demand.source] = is_named[demand.target] = 1;
+  }
+  std::vector<RouterId> routers;
+  for (size_t router = 0; router < is_named.size(); ++router) {
+    if (is_named[router]) routers.push_back(router);
+  }
+  return routers;
+}
+
+}  // namespace flowstitch
