@@ -1,0 +1,1 @@
+add_module(storage MODULES protocol PACKAGES libxxhash)

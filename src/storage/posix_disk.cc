@@ -1,0 +1,122 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "storage/disk.h"
+
+namespace flowstitch {
+namespace {
+
+namespace fs = std::filesystem;
+
+void check_result(bool succeeded, std::string_view operation, const fs::path& path) {
+  if (!succeeded) throw Error("cannot {} {}: {}", operation, path.string(), strerror(errno));
+}
+
+FileDescriptor open_file(const fs::path& path, int flags) {
+  FileDescriptor file(open(path.c_str(), flags | O_CLOEXEC, 0640));
+  check_result(file.get() >= 0, "open", path);
+  return file;
+}
+
+void create_directory_tree(const fs::path& path) {
+  std::error_code error;
+  fs::create_directories(path, error);
+  if (error) throw Error("cannot create {}: {}", path.string(), error.message());
+}
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(const std::string& directory) : root_(directory) {
+    create_directory_tree(root_);
+    sync_path(root_ / "..");
+    lock_ = open_file(root_, O_RDONLY);
+    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+      throw InputError("another process uses the data directory {}", directory);
+    }
+  }
+
+  std::vector<std::string> list_directory(const std::string& directory) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (const auto& entry : fs::directory_iterator(root_ / directory, error)) {
+      names.push_back(entry.path().filename());
+    }
+    if (error && error != std::errc::no_such_file_or_directory) {
+      throw Error("cannot list {}: {}", (root_ / directory).string(), error.message());
+    }
+    std::ranges::sort(names);
+    return names;
+  }
+
+  uint64_t get_used_bytes(const std::string& path) override {
+    struct stat status {};
+    if (stat((root_ / path).c_str(), &status) != 0) return 0;
+    if (!S_ISDIR(status.st_mode)) return status.st_size;
+    uint64_t used_bytes = 0;
+    for (const std::string& name : list_directory(path)) {
+      used_bytes += get_used_bytes(fs::path(path) / name);
+    }
+    return used_bytes;
+  }
+
+  SharedBytes map_file(const std::string& path) override {
+    const FileDescriptor file = open_file(root_ / path, O_RDONLY);
+    const size_t size = lseek(file.get(), 0, SEEK_END);
+    if (size == 0) return {};
+    void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+    check_result(address != MAP_FAILED, "map", root_ / path);
+    return {std::shared_ptr<void>(address, [size](void* start) { munmap(start, size); }),
+            {static_cast<const char*>(address), size}};
+  }
+
+  void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
+    create_directory_tree((root_ / path).parent_path());
+    const FileDescriptor file = open_file(root_ / path, O_WRONLY | O_CREAT | O_APPEND);
+    for (std::string_view part : parts) {
+      while (!part.empty()) {
+        const ssize_t written_bytes =
+            TEMP_FAILURE_RETRY(write(file.get(), part.data(), part.size()));
+        check_result(written_bytes >= 0, "write", root_ / path);
+        part.remove_prefix(written_bytes);
+      }
+    }
+  }
+
+  // Since Linux 4.17, fsync on a new descriptor reports a writeback error that nobody has seen.
+  void sync_file(const std::string& path) override {
+    for (fs::path entry = path; !entry.empty(); entry = entry.parent_path()) {
+      sync_path(root_ / entry);
+    }
+    sync_path(root_);
+  }
+
+  void remove_path(const std::string& path) override {
+    std::error_code error;
+    fs::remove_all(root_ / path, error);
+    if (error) throw Error("cannot remove {}: {}", (root_ / path).string(), error.message());
+  }
+
+ private:
+  static void sync_path(const fs::path& path) {
+    check_result(fsync(open_file(path, O_RDONLY).get()) == 0, "sync", path);
+  }
+
+  fs::path root_;
+  FileDescriptor lock_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> open_disk(const std::string& directory) {
+  return std::make_unique<PosixDisk>(directory);
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "protocol/object_ids.h"
+#include "protocol/object_store.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch {
+
+// An ObjectStore whose quorum is always available.
+class MemoryObjectStore final : public ObjectStore {
+ public:
+  std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
+    std::vector<EpochDigest> digests;
+    for (const auto& snapshot : read_quorum(first, last)) {
+      digests.push_back({snapshot->epoch, snapshot->digest});
+    }
+    return digests;
+  }
+
+  EpochSnapshotPointer read_local(Epoch epoch) override {
+    const auto snapshots = read_quorum(epoch, epoch);
+    return snapshots.empty() ? std::make_shared<EpochSnapshot>(EpochSnapshot{epoch}) : snapshots[0];
+  }
+
+  std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) override {
+    const std::scoped_lock lock(mutex_);
+    std::vector<EpochSnapshotPointer> snapshots;
+    std::shared_ptr<EpochSnapshot> snapshot;
+    for (auto entry = objects_.lower_bound({first}); entry != objects_.end(); ++entry) {
+      const ObjectId& id = entry->first;
+      if (id.epoch > last) break;
+      if (!snapshot || snapshot->epoch != id.epoch) {
+        snapshots.push_back(snapshot = std::make_shared<EpochSnapshot>(EpochSnapshot{id.epoch}));
+      }
+      snapshot->objects.push_back({id, entry->second});
+      snapshot->digest += std::hash<std::string>()(encode_object_id(id));
+    }
+    return snapshots;
+  }
+
+  void write_quorum(const StoredObject& object) override {
+    const std::scoped_lock lock(mutex_);
+    objects_[object.id] = object.content;
+  }
+
+  void report_corruption(const ObjectId& id) override {
+    const std::scoped_lock lock(mutex_);
+    corrupt_ids_.push_back(id);
+  }
+
+  std::string get_cache_directory(Epoch epoch) override {
+    const std::scoped_lock lock(mutex_);
+    if (!directory_) directory_ = std::make_unique<TemporaryDirectory>();
+    std::string path = fmt::format("{}/{}", directory_->get_path(), epoch);
+    std::filesystem::create_directory(path);
+    return path;
+  }
+
+  // Deletes an epoch, as retention does.
+  void remove_epoch(Epoch epoch) {
+    const std::scoped_lock lock(mutex_);
+    objects_.erase(objects_.lower_bound({epoch}), objects_.lower_bound({epoch + 1}));
+  }
+
+  const std::vector<ObjectId>& get_corrupt_ids() const { return corrupt_ids_; }
+
+ private:
+  std::mutex mutex_;
+  std::map<ObjectId, SharedBytes> objects_;
+  std::vector<ObjectId> corrupt_ids_;
+  std::unique_ptr<TemporaryDirectory> directory_;
+};
+
+}  // namespace flowstitch
