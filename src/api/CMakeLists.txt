@@ -1,1 +1,3 @@
-add_module(api MODULES config history http PACKAGES cpp-httplib openssl absl_time)
+add_module(api MODULES config coverage history http versions
+           PACKAGES cpp-httplib openssl absl_time)
+target_compile_definitions(flowstitch_api PRIVATE FLOWSTITCH_VERSION="${PROJECT_VERSION}")
