@@ -1,1 +1,1 @@
-add_module(router MODULES base batch capture flow protocol)
+add_module(router MODULES base batch capture flow protocol upload)

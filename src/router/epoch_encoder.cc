@@ -24,9 +24,9 @@ uint32_t get_next_batch_size(size_t record_count) {
 
 }  // namespace
 
-EncodedEpoch encode_epoch(const ExportOptions& options, Epoch epoch, const Sampler& sampler,
-                          pb::Manifest manifest) {
-  EncodedEpoch encoded;
+std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch,
+                                       const Sampler& sampler, pb::Manifest manifest) {
+  std::vector<UploadObject> objects;
   BatchInfo info{epoch, options.incarnation, manifest.clock_error_us(), 0, options.router, 0};
   for (std::span<const SlotIndex> slots : group_slots_by_shard(options, sampler)) {
     for (; !slots.empty(); ++info.sequence) {
@@ -34,7 +34,7 @@ EncodedEpoch encode_epoch(const ExportOptions& options, Epoch epoch, const Sampl
       const auto get_record = [&](uint32_t index) { return sampler.get_record(slots[index]); };
       const ObjectId id{epoch, ObjectKind::kBatch, info.router, info.incarnation, info.sequence};
       const SharedBytes content(encode_batch(info, record_count, get_record));
-      encoded.batches.push_back({info.shard, record_count, {id, content}});
+      objects.push_back({{id, content}, info.shard, record_count});
 
       pb::BatchReference& reference = *manifest.add_batches();
       reference.set_sequence(info.sequence);
@@ -44,9 +44,9 @@ EncodedEpoch encode_epoch(const ExportOptions& options, Epoch epoch, const Sampl
     }
     ++info.shard;
   }
-  encoded.manifest = {{epoch, ObjectKind::kManifest, info.router, info.incarnation, 0},
-                      SharedBytes(manifest.SerializeAsString())};
-  return encoded;
+  const ObjectId manifest_id{epoch, ObjectKind::kManifest, info.router, info.incarnation, 0};
+  objects.push_back({{manifest_id, SharedBytes(manifest.SerializeAsString())}});
+  return objects;
 }
 
 }  // namespace flowstitch

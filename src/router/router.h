@@ -26,8 +26,8 @@ struct RouterEnvironment {
   PacketSource& source;
   // Returns at least one key, by id, or throws Error. Called at the start and after each epoch.
   std::function<std::map<uint32_t, HashKey>()> load_hash_keys;
-  // Receives every closed epoch, even one without records, for upload.
-  std::function<void(int64_t now_us, EncodedEpoch)> handle_closed_epoch;
+  // Receives the batches, if any, and then the manifest of each epoch, for Uploader::add_objects.
+  std::function<void(int64_t now_us, std::vector<UploadObject>)> handle_closed_epoch;
   // Optional. Returns a bound on the clock's offset since the previous call. Without it the router
   // notices only backward steps.
   std::function<int64_t()> read_clock_error_us;

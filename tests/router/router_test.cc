@@ -92,7 +92,7 @@ class RouterTest : public testing::Test, public Transport {
   }
 
   pb::Manifest get_manifest(size_t index) const {
-    return parse_proto<pb::Manifest>(epochs_.at(index).manifest.content.view());
+    return parse_proto<pb::Manifest>(epochs_.at(index).back().object.content.view());
   }
 
   // Version, begin and end of each period.
@@ -107,7 +107,8 @@ class RouterTest : public testing::Test, public Transport {
 
   std::vector<FlowRecord> get_records(size_t index) const {
     std::vector<FlowRecord> records;
-    for (const EncodedBatch& batch : epochs_.at(index).batches) {
+    for (const UploadObject& batch : epochs_.at(index)) {
+      if (batch.object.id.kind != ObjectKind::kBatch) continue;
       for (const FlowRecord& record : decode_batch(batch.object.content.view())) {
         EXPECT_EQ(get_flow_shard(record.key, 0, kShardCount), batch.shard);
         records.push_back(record);
@@ -134,16 +135,17 @@ class RouterTest : public testing::Test, public Transport {
   int64_t clock_error_us_ = kTiming.clock_error_us;
   std::vector<pb::RouterReport> reports_;
   size_t version_request_count_ = 0;
-  std::vector<EncodedEpoch> epochs_;
-  Router router_{
-      {.sampler = {.record_budget = 100, .max_context_count = 2},
-       .timing = kTiming,
-       .incarnation = kIncarnation,
-       .shard_count = kShardCount},
-      {*this, source_, [this] { return keys_; },
-       [this](int64_t /*now_us*/, EncodedEpoch epoch) { epochs_.push_back(std::move(epoch)); },
-       [this] { return clock_error_us_; }},
-      0};
+  std::vector<std::vector<UploadObject>> epochs_;
+  Router router_{{.sampler = {.record_budget = 100, .max_context_count = 2},
+                  .timing = kTiming,
+                  .incarnation = kIncarnation,
+                  .shard_count = kShardCount},
+                 {*this, source_, [this] { return keys_; },
+                  [this](int64_t /*now_us*/, std::vector<UploadObject> epoch) {
+                    epochs_.push_back(std::move(epoch));
+                  },
+                  [this] { return clock_error_us_; }},
+                 0};
 };
 
 TEST_F(RouterTest, RecordsNothingUntilAnAssignmentNamesItsIncarnation) {
@@ -162,7 +164,7 @@ TEST_F(RouterTest, ExportsAManifestForEveryEmptyEpoch) {
   send_versions(0, {{1, {}}});
   run_tick(12'000);
   ASSERT_EQ(epochs_.size(), 3);
-  EXPECT_TRUE(epochs_[2].batches.empty());
+  EXPECT_EQ(epochs_[2].size(), 1);
   EXPECT_EQ(get_periods(2), (std::vector<Numbers>{{1, 8000, 12'000}}));
 }
 
