@@ -1,7 +1,8 @@
 #include "batch/address_dictionary.h"
 
 #include <algorithm>
-#include <ranges>
+
+#include "batch/binary_search.h"
 
 namespace flowstitch {
 
@@ -69,8 +70,8 @@ void AddressDictionary::read_all(std::vector<NumericAddress>& output) const {
 }
 
 uint32_t AddressDictionary::find_lower_bound(const NumericAddress& address) const {
-  return *std::ranges::partition_point(
-      std::views::iota(0U, size_), [&](uint32_t index) { return get_address(index) < address; });
+  return find_partition_point(0, size_,
+                              [&](uint32_t index) { return get_address(index) < address; });
 }
 
 }  // namespace flowstitch

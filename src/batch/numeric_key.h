@@ -50,6 +50,9 @@ inline NumericKey make_numeric_key(const FlowKey& key) {
           key.protocol};
 }
 
+// A random seed for a hash table whose keys come from packets.
+uint64_t generate_hash_seed();
+
 // Adds `value` to `hash`. Stored address indexes depend on this function.
 inline uint64_t mix_hash(uint64_t hash, uint64_t value) {
   constexpr uint64_t kGoldenRatio = 0x9E3779B97F4A7C15;
