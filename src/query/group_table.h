@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "query/group_layout.h"
+
+namespace flowstitch {
+
+// The groups whose hash is `index` modulo `count`, a power of two. A query whose groups exceed its
+// memory limit aggregates one such partition at a time.
+struct GroupPartition {
+  uint32_t index = 0;
+  uint32_t count = 1;
+};
+
+// Sums the counters of entries with equal keys. Not thread-safe.
+class EntryTable {
+ public:
+  explicit EntryTable(size_t entry_size) : entry_size_(entry_size) {}
+
+  // Returns the index of the entry with this key; indexes are in order of first arrival.
+  size_t add_entry(const uint64_t* entry);
+  std::span<const uint64_t> get_entries() const { return entries_; }
+  size_t get_allocated_bytes() const {
+    return entries_.capacity() * sizeof(uint64_t) + slots_.size() * sizeof(uint32_t);
+  }
+
+ private:
+  void grow_table();
+
+  size_t entry_size_;
+  uint32_t entry_count_ = 0;
+  std::vector<uint64_t> entries_;
+  std::vector<uint32_t> slots_;  // 1 + entry index, or 0. Linear probing.
+};
+
+// The entries of one GroupPartition, within a memory limit. Several threads may add entries at
+// once, each through its own Writer.
+class GroupTable {
+ public:
+  // Each group lies in one stripe, which has its own lock.
+  static constexpr size_t kStripeCount = 64;
+
+  class Writer {
+   public:
+    explicit Writer(GroupTable& table) : table_(table) {}
+
+    // Ignores the entries of other partitions.
+    void add_entries(std::span<const uint64_t> entries);
+    // Must follow the last add_entries.
+    void flush_entries();
+
+   private:
+    GroupTable& table_;
+    std::array<std::vector<uint64_t>, kStripeCount> buffers_;
+  };
+
+  GroupTable(const GroupLayout& layout, GroupPartition partition, size_t memory_limit_bytes);
+
+  // Once true, entries are discarded and the content is useless.
+  bool has_overflowed() const { return allocated_bytes_ > memory_limit_bytes_; }
+
+  size_t get_entry_size() const { return layout_.get_entry_size(); }
+  std::span<const uint64_t> get_entries(size_t stripe) const {
+    return stripes_[stripe].get_entries();
+  }
+  void visit_groups(size_t stripe, const std::function<void(const ResultRow&)>& visit) const;
+
+ private:
+  // Leaves `entries` empty.
+  void add_stripe_entries(size_t stripe, std::vector<uint64_t>& entries);
+
+  const GroupLayout& layout_;
+  const GroupPartition partition_;
+  const size_t memory_limit_bytes_;
+  std::atomic<size_t> allocated_bytes_ = 0;
+  std::array<std::mutex, kStripeCount> mutexes_;
+  std::vector<EntryTable> stripes_;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "batch/numeric_key.h"
+
+namespace flowstitch {
+
+// The addresses in [first, last], which have one IP version.
+struct AddressRange {
+  NumericAddress first;
+  NumericAddress last;
+
+  bool operator==(const AddressRange&) const = default;
+};
+
+// Parses ADDRESS or ADDRESS/LENGTH, ignoring host bits. Throws InputError.
+AddressRange parse_address_range(std::string_view text);
+
+inline constexpr size_t kMaxPrefixListSize = 300'000;
+
+// Parses a plain list of prefixes, or a table with a `prefix` column. Throws InputError.
+std::vector<AddressRange> parse_prefix_list(std::string_view text);
+
+// Reads such a list or table from a file, and returns it as a plain list. Throws InputError.
+std::string read_prefix_file(const std::string& path);
+
+// A union of prefixes.
+class PrefixSet {
+ public:
+  explicit PrefixSet(std::vector<AddressRange> ranges);
+
+  // Ascending and disjoint.
+  const std::vector<AddressRange>& get_ranges() const { return ranges_; }
+
+  // Every address of the set, or none if there are more than `max_count`.
+  std::vector<NumericAddress> list_addresses(size_t max_count) const;
+
+ private:
+  std::vector<AddressRange> ranges_;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "api/time_range.h"
+#include "batch/batch_format.h"
+#include "query/field.h"
+#include "query/prefix_set.h"
+
+namespace flowstitch {
+
+struct AddressCondition {
+  PrefixSet prefixes;
+  bool matches_source = true;
+  bool matches_destination = true;
+};
+
+// Holds if the value of any of `columns` is accepted.
+struct ValueCondition {
+  std::vector<BatchColumn> columns;
+  std::vector<bool> is_accepted;  // By value.
+};
+
+// A row matches if every condition holds.
+struct RowFilter {
+  std::vector<AddressCondition> address_conditions;
+  std::vector<ValueCondition> value_conditions;
+  std::vector<RouterId> routers;  // Empty for any recording router.
+};
+
+enum class ResultFormat { kJsonLines, kJson, kCsv, kTable, kBinary };
+
+inline constexpr uint64_t kNoLimit = INT64_MAX;
+// An ordered result is held in memory.
+inline constexpr uint64_t kMaxOrderedRowCount = 100'000;
+
+struct Query {
+  RowKind kind = RowKind::kFlows;
+  EpochRange range;
+  RowFilter filter;
+  bool is_aggregate = false;
+  std::vector<Field> group_by;    // Empty in an aggregate query for one row of totals.
+  std::optional<Field> distinct;  // The field whose distinct values each group counts.
+  std::optional<Field> order_by;  // Descending.
+  uint64_t limit = kNoLimit;
+  std::vector<Field> fields;
+  ResultFormat format = ResultFormat::kJsonLines;
+  bool has_summary = false;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,21 @@
+// The client side of /v1/flows and /v1/records. Functions throw as ApiClient::stream does.
+#pragma once
+
+#include <string>
+
+#include "api/client.h"
+#include "merge/flow_row.h"
+
+namespace flowstitch {
+
+// Passes the result of `request` to `sink` in the requested format, and returns its summary.
+std::string stream_query(const ApiClient& client, ApiRequest request, const ByteSink& sink);
+
+// Passes the flows or records that `request` selects to `handle_rows`.
+void stream_flow_rows(const ApiClient& client, ApiRequest request,
+                      const FlowRowHandler& handle_rows);
+
+// The period, coverage and gaps of a summary, as lines for a terminal.
+std::string format_query_summary(const std::string& summary_json);
+
+}  // namespace flowstitch

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <functional>
+
+#include "merge/merge_service.h"
+#include "merge/merged_batch.h"
+#include "query/query.h"
+
+namespace flowstitch {
+
+// Called on several threads at once. Returns false if it needs no more rows.
+using SelectionHandler =
+    std::function<bool(MergedBatch& batch, RowSelection rows, size_t thread_index)>;
+
+// Passes the local shard's rows that match the range and the filter of `query` to `handle_rows`.
+// Throws UnavailableError.
+void scan_shard(MergeService& merge_service, const Query& query, const ThreadOptions& threads,
+                const SelectionHandler& handle_rows);
+
+}  // namespace flowstitch
