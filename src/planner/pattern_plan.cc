@@ -19,6 +19,7 @@ constexpr double kMinReducedCost = 1e-6;
 // Positive, so that patterns also cover the paths without traffic.
 constexpr float kIdleContextWeight = 1e-12F;
 constexpr size_t kStallRoundCount = 20;
+constexpr size_t kMaxRoundCount = 3000;
 constexpr double kMaxMinCoverageLoss = 0.004;
 constexpr double kFullCoverage = 1 - 1e-6;
 
@@ -66,7 +67,8 @@ class ColumnGeneration {
       const bool has_stalled =
           values.size() > kStallRoundCount &&
           values.back() - values[values.size() - 1 - kStallRoundCount] < min_gain;
-      if (problem_.is_expired() || (has_stalled && is_settled)) break;
+      if (problem_.is_expired() || (has_stalled && is_settled) || values.size() == kMaxRoundCount)
+        break;
       if (generate_patterns(*solution, kPriceSmoothing)) continue;
       if (!generate_patterns(*solution, 0) && solution->value == solution->relaxed_value) break;
     }
@@ -227,10 +229,10 @@ std::optional<PatternPlan> resolve_patterns(const PlanningProblem& problem,
     generation.add_initial_pattern(block, blocks[block].current_owners);
   }
   const MasterObjective objective{
-      .min_coverage_weight = 0.2,
+      .min_coverage_weight = problem.is_load_transient() ? 0.2 : 6,
       .total_coverage_weight = problem.input.remaining_epoch_share + 0.5,
-      .moved_flow_cost = 0.01};
-  if (!generation.optimize(objective, 2e-4)) return std::nullopt;
+      .moved_flow_cost = problem.is_load_transient() ? 0.01 : 0.2};
+  if (!generation.optimize(objective, 2e-3)) return std::nullopt;
   return generation.build_plan();
 }
 

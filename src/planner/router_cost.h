@@ -34,7 +34,7 @@ class RouterCost {
  private:
   static constexpr double kUnrecordedCost = 1000;
   static constexpr double kHeadroomWeight = 0.0125;
-  static constexpr double kLinearFromUtilization = 1.2;
+  static constexpr double kLinearFromUtilization = 1.5;
   static constexpr double kOverflowWeight = 100;
   static constexpr double kOverflowFromUtilization = 0.97;
 
