@@ -8,6 +8,8 @@
 #include "api/server.h"
 #include "config/secrets.h"
 #include "coverage/report_refresher.h"
+#include "merge/background_merger.h"
+#include "query/query_routes.h"
 
 namespace flowstitch {
 namespace {
@@ -38,7 +40,9 @@ class CollectorApi : public StateMachine {
                  }},
         reports_({deployment.timing, deployment.routers.size(), context_.get_local_shard()}, store,
                  history_builder_, context_.get_time_us),
-        report_refresher_(start_report_refresher(reports_)) {}
+        report_refresher_(start_report_refresher(reports_)),
+        merge_service_(deployment.timing, store, history_builder_),
+        background_merger_(merge_service_, store, deployment.timing) {}
 
   void start_server(const VersionService& versions,
                     std::function<ReplicaStatus()> get_replica_status) {
@@ -48,6 +52,7 @@ class CollectorApi : public StateMachine {
     const std::vector<ApiRoutes> route_groups = {
         make_coverage_routes(context_, reports_),
         make_status_routes(context_, status_sources),
+        make_query_routes(context_, merge_service_),
     };
     ApiRoutes routes;
     for (const auto& group : route_groups) routes.insert(routes.end(), group.begin(), group.end());
@@ -72,6 +77,8 @@ class CollectorApi : public StateMachine {
   ApiContext context_;
   ReportService reports_;
   std::jthread report_refresher_;
+  MergeService merge_service_;
+  BackgroundMerger background_merger_;
   std::optional<ApiServer> server_;  // Last, because its threads use the other members.
 };
 
