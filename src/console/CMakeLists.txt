@@ -1,0 +1,1 @@
+add_module(console MODULES api)
