@@ -1,0 +1,1 @@
+add_module(collector MODULES storage TEST_MODULES upload)

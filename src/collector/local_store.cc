@@ -1,0 +1,190 @@
+#include "collector/local_store.h"
+
+#include <algorithm>
+
+#include "base/error.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr size_t kMaxLoadedIndexCount = 256;
+
+}  // namespace
+
+template <typename Visit>
+auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
+  const std::scoped_lock lock(mutex_);
+  std::invoke_result_t<Visit, StoredEpoch&> result{};
+  if (const auto entry = epochs_.find(epoch); entry != epochs_.end()) {
+    result = visit(entry->second);
+    if (entry->second.take_loss()) {
+      epochs_with_loss_.insert(epoch);
+      ++loss_count_;
+    }
+    limit_loaded_indexes(epoch);
+  }
+  return result;
+}
+
+LocalStore::LocalStore(Disk& disk) : disk_(disk) {
+  for (const std::string& name : disk_.list_directory("epochs")) {
+    const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
+    if (name != std::to_string(epoch)) continue;
+    epochs_.try_emplace(epoch, disk_, epoch).first->second.unload_index();
+    unindexed_epochs_.insert(epoch);
+    resized_epochs_.insert(epoch);
+  }
+}
+
+std::vector<EpochSelection> LocalStore::select_epochs(Epoch first, Epoch last, size_t max_count) {
+  const std::scoped_lock lock(mutex_);
+  std::vector<EpochSelection> selections;
+  for (auto entry = std::make_reverse_iterator(epochs_.upper_bound(last));
+       entry != epochs_.rend() && entry->first >= first && selections.size() < max_count; ++entry) {
+    if (entry->second.get_object_count() > 0) selections.push_back(entry->second.select_all());
+  }
+  std::ranges::reverse(selections);
+  return selections;
+}
+
+std::pair<EpochSelection, std::vector<ObjectId>> LocalStore::read_inventory(Epoch epoch) {
+  auto inventory = visit_epoch(epoch, [](StoredEpoch& stored) {
+    std::vector<ObjectId> ids = stored.list_ids(std::nullopt);
+    return std::pair(stored.select_all(), std::move(ids));
+  });
+  inventory.first.epoch = epoch;
+  return inventory;
+}
+
+std::vector<ObjectId> LocalStore::list_ids(Epoch epoch, ObjectKind kind) {
+  return visit_epoch(epoch, [&](StoredEpoch& stored) { return stored.list_ids(kind); });
+}
+
+bool LocalStore::contains_object(const ObjectId& id) {
+  return visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.contains_object(id); });
+}
+
+std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id) {
+  auto record = visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.read_object(id); });
+  if (!record || compute_checksum(record->content.view()) == record->info.checksum) return record;
+  return visit_epoch(id.epoch, [&](StoredEpoch& stored) {
+    stored.discard_object(id);
+    return std::optional<ObjectRecord>();
+  });
+}
+
+EpochSnapshotPointer LocalStore::make_snapshot(const EpochSelection& selection) {
+  auto snapshot = visit_epoch(selection.epoch,
+                              [&](StoredEpoch& stored) { return stored.make_snapshot(selection); });
+  return snapshot ? snapshot
+                  : std::make_shared<const EpochSnapshot>(EpochSnapshot{selection.epoch});
+}
+
+std::set<Epoch> LocalStore::take_epochs_with_loss() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(epochs_with_loss_, {});
+}
+
+void LocalStore::mark_size_changed(Epoch epoch) {
+  const std::scoped_lock lock(mutex_);
+  resized_epochs_.insert(epoch);
+}
+
+void LocalStore::write_objects(std::vector<ObjectRecord> records) {
+  std::map<Epoch, std::vector<ObjectRecord>> records_by_epoch;
+  for (ObjectRecord& record : records) {
+    const Epoch epoch = record.info.id.epoch;
+    if (!is_expired(epoch, first_retained_epoch_))
+      records_by_epoch[epoch].push_back(std::move(record));
+  }
+  for (const auto& [epoch, epoch_records] : records_by_epoch) write_epoch(epoch, epoch_records);
+}
+
+void LocalStore::write_epoch(Epoch epoch, std::span<const ObjectRecord> records) {
+  // The segment is reopened only after success: a failed write may have left a torn record.
+  auto open_segment = open_segments_.extract(epoch);
+  OpenSegment segment;
+  if (open_segment) {
+    segment = open_segment.mapped();
+  } else {
+    const std::scoped_lock lock(mutex_);
+    segment.number = epochs_.try_emplace(epoch, disk_, epoch).first->second.allocate_segment();
+  }
+  const std::string path = get_segment_path(epoch, segment.number);
+  std::vector<ObjectLocation> locations;
+  try {
+    locations = append_records(disk_, path, records, segment.size);
+    disk_.sync_file(path);
+    if (disk_.get_used_bytes(path) != segment.size) {
+      throw Error("{} was changed by another process", path);
+    }
+  } catch (const Error&) {
+    if (!open_segment) disk_.remove_path(path);
+    throw;
+  }
+  open_segments_[epoch] = segment;
+  unindexed_epochs_.insert(epoch);
+  visit_epoch(epoch, [&](StoredEpoch& stored) {
+    stored.add_objects(segment.number, segment.size, locations);
+    return resized_epochs_.insert(epoch).second;
+  });
+}
+
+void LocalStore::write_index_files(Epoch end) {
+  while (!unindexed_epochs_.empty() && *unindexed_epochs_.begin() < end) {
+    const Epoch epoch = unindexed_epochs_.extract(unindexed_epochs_.begin()).value();
+    const auto sizes =
+        visit_epoch(epoch, [](StoredEpoch& stored) { return stored.get_segment_sizes(); });
+    for (const auto& [segment, size] : sizes) {
+      const std::string path = get_index_path(epoch, segment);
+      if (!read_index_file(disk_, path, size).empty()) continue;
+      const SharedBytes file = disk_.map_file(get_segment_path(epoch, segment));
+      const std::string index =
+          encode_locations(scan_object_file(file.view().substr(0, size)).objects);
+      disk_.remove_path(path);
+      disk_.append_to_file(path, std::array<std::string_view, 1>{index});
+    }
+  }
+}
+
+void LocalStore::apply_retention(Epoch first, uint64_t max_bytes, Epoch first_protected) {
+  // A cache file appears some time after mark_size_changed, so each epoch is measured twice.
+  std::set<Epoch> resized_epochs = std::move(previously_resized_epochs_);
+  {
+    const std::scoped_lock lock(mutex_);
+    previously_resized_epochs_ = resized_epochs_;
+    resized_epochs.merge(std::exchange(resized_epochs_, {}));
+  }
+  for (const Epoch epoch : resized_epochs) {
+    const uint64_t bytes = disk_.get_used_bytes(get_epoch_directory(epoch));
+    used_bytes_ += bytes - std::exchange(epoch_bytes_[epoch], bytes);
+  }
+  first_retained_epoch_ = std::max(first_retained_epoch_.load(), std::min(first, first_protected));
+  for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch); entry != epoch_bytes_.end();
+       entry = epoch_bytes_.erase(entry)) {
+    const auto [epoch, bytes] = *entry;
+    if (epoch >= first_retained_epoch_ && (used_bytes_ <= max_bytes || epoch >= first_protected)) {
+      break;
+    }
+    first_retained_epoch_ = std::max(first_retained_epoch_.load(), epoch + 1);
+    {
+      const std::scoped_lock lock(mutex_);
+      epochs_.erase(epoch);
+      std::erase(loaded_epochs_, epoch);
+    }
+    open_segments_.erase(epoch);
+    disk_.remove_path(get_epoch_directory(epoch));
+    used_bytes_ -= bytes;
+  }
+}
+
+void LocalStore::limit_loaded_indexes(Epoch used_epoch) {
+  if (!loaded_epochs_.empty() && loaded_epochs_.front() == used_epoch) return;
+  std::erase(loaded_epochs_, used_epoch);
+  loaded_epochs_.push_front(used_epoch);
+  if (loaded_epochs_.size() <= kMaxLoadedIndexCount) return;
+  epochs_.at(loaded_epochs_.back()).unload_index();
+  loaded_epochs_.pop_back();
+}
+
+}  // namespace flowstitch

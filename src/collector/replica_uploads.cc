@@ -1,0 +1,75 @@
+// The part of Replica that answers routers, controllers and the feed.
+#include <algorithm>
+
+#include "collector/replica.h"
+#include "protocol/fence.h"
+#include "protocol/object_ids.h"
+
+namespace flowstitch {
+namespace {
+
+bool is_router_object(const ObjectId& id) {
+  return id.kind == ObjectKind::kBatch || id.kind == ObjectKind::kManifest;
+}
+
+bool is_authorized(NodeId writer, const ObjectId& id) {
+  if (id.epoch < kFirstTimedEpoch) return false;
+  if (writer.role == Role::kRouter) return is_router_object(id) && id.source == writer.index;
+  if (writer.role == Role::kFeed) return id.kind == ObjectKind::kRoutingHistory;
+  return writer.role == Role::kController &&
+         (id.kind == ObjectKind::kVersion || id.kind == ObjectKind::kFence);
+}
+
+}  // namespace
+
+void Replica::handle_upload(int64_t now_us, NodeId source, const Message& message) {
+  const auto upload = parse_proto<pb::Upload>(message.header.view());
+  const ObjectId id = decode_object_id(upload.id());
+  if (!is_authorized(source, id)) {
+    throw InputError("its certificate does not allow it to write {}", format_object_id(id));
+  }
+  // A restarted replica does not catch up on later epochs, so none may be acknowledged early.
+  if (id.kind != ObjectKind::kFence &&
+      id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) {
+    return;
+  }
+  if (!writer_.is_present(id)) {
+    if (is_refused(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+    if (!writer_.can_accept(now_us)) return;
+    if (upload.is_probe()) return send_upload_reply(source, id, pb::UploadReply::MISSING);
+    writer_.add_object(now_us, id, message.payload, upload.checksum());
+  }
+  unanswered_uploads_.emplace(id, source);
+}
+
+bool Replica::is_refused(int64_t now_us, const ObjectId& id) {
+  if (is_expired(id.epoch, store_.get_first_retained_epoch())) return true;
+  if (id.kind == ObjectKind::kFence) {
+    return id.epoch <= timing_.get_epoch(now_us + timing_.get_guard_us());
+  }
+  return is_router_object(id) && std::ranges::any_of(store_.list_ids(id.epoch, ObjectKind::kFence),
+                                                     [&](const ObjectId& fence) {
+                                                       return is_fence_for_router(fence, id.source);
+                                                     });
+}
+
+void Replica::send_acknowledgements() {
+  std::erase_if(unanswered_uploads_, [&](const auto& upload) {
+    const auto& [id, writer] = upload;
+    if (writer_.is_pending(id) || !is_caught_up(id.epoch, id.epoch)) return false;
+    if (writer_.get_error().empty() && store_.contains_object(id)) {
+      send_upload_reply(writer, id, pb::UploadReply::DURABLE);
+    }
+    return true;
+  });
+}
+
+void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status) {
+  pb::UploadReply reply;
+  reply.set_id(encode_object_id(id));
+  reply.set_status(status);
+  for (const uint64_t incarnation : peers_.get_incarnations()) reply.add_incarnations(incarnation);
+  transport_.send_message(writer, make_message(Channel::kUpload, reply));
+}
+
+}  // namespace flowstitch
