@@ -1,0 +1,51 @@
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+TOPOLOGY_DIRECTORY = ROOT.parent / "shared" / "data" / "topologies"
+
+
+def run_topology(path, output_format, text=None):
+    command = [ROOT / "build" / "flowstitch", "topology", path, "--format", output_format]
+    return subprocess.run(command, input=text, capture_output=True, text=True)
+
+
+def read_counts(path, text=None):
+    counts = json.loads(run_topology(path, "json", text).stdout)
+    return counts["router_count"], counts["link_count"], counts["component_count"]
+
+
+def test_counts_and_converts_a_disconnected_topology():
+    text = "From;To;Cost;Reverse cost\na;b;2;3\nb;a;9\nc;d;1\n"
+    assert read_counts("/dev/stdin", text) == (4, 2, 2)
+    expected = "source,target,weight,reverse_weight\na,b,2,3\nc,d,1,1\n"
+    assert run_topology("/dev/stdin", "csv", text).stdout == expected
+
+
+def test_invalid_file_gives_status_2_and_its_line():
+    result = run_topology("/dev/stdin", "json", "source,target,weight\na,b,x\n")
+    assert (result.returncode, result.stdout) == (2, "")
+    assert '/dev/stdin:2: weight "x"' in result.stderr
+
+
+@pytest.mark.skipif(not TOPOLOGY_DIRECTORY.exists(), reason="the public topologies are absent")
+@pytest.mark.parametrize(
+    "name, expected_counts",
+    [
+        ("3356.json", (404, 1997, 1)),
+        ("Abilene.graphml", (11, 14, 1)),
+        ("Cogentco.graphml", (197, 243, 1)),
+        ("DeutscheTelekom.gml", (39, 62, 4)),
+        ("Geant2012.graphml", (40, 61, 1)),
+        ("germany50.json", (50, 88, 1)),
+        ("Interoute.gml", (110, 146, 1)),
+        ("Kdl.graphml", (754, 895, 1)),
+        ("rf1239_real_hard.graph", (315, 972, 1)),
+        ("rf3257_real_hard.graph", (161, 328, 1)),
+    ],
+)
+def test_reads_public_topology(name, expected_counts):
+    assert read_counts(TOPOLOGY_DIRECTORY / name) == expected_counts
