@@ -4,6 +4,11 @@
 
 namespace flowstitch {
 
+void ReplicatedStore::open() {
+  const std::scoped_lock lock(mutex_);
+  is_closed_ = false;
+}
+
 void ReplicatedStore::close() {
   const std::scoped_lock lock(mutex_);
   is_closed_ = true;

@@ -19,7 +19,8 @@ class ReplicatedStore final : public ObjectStore {
         data_directory_(std::move(data_directory)),
         post_task_(std::move(post_task)) {}
 
-  // Fails all current and later quorum calls. Call it when the replica's thread stops.
+  // Call these when the replica's thread starts and stops. At other times quorum calls fail.
+  void open();
   void close();
 
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override;
@@ -38,7 +39,7 @@ class ReplicatedStore final : public ObjectStore {
   TaskPoster post_task_;
   std::mutex mutex_;
   std::condition_variable result_condition_;
-  bool is_closed_ = false;
+  bool is_closed_ = true;
 };
 
 }  // namespace flowstitch

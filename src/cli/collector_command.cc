@@ -1,0 +1,85 @@
+#include <absl/cleanup/cleanup.h>
+
+#include "cli/collector_api.h"
+#include "cli/node_options.h"
+#include "collector/replicated_store.h"
+#include "net/worker_executor.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr int64_t kTickIntervalUs = 20 * kMillisecondUs;
+constexpr double kDaySeconds = 86'400;
+
+struct CollectorOptions {
+  NodeOptions node;
+  uint16_t index = 0;
+  MaintenanceOptions maintenance;
+};
+
+ReplicaStatus describe_replica(const ReplicaHealth& health, const MaintenanceOptions& maintenance,
+                               int64_t min_contact_us) {
+  ReplicaStatus status{0, !health.is_caught_up, health.used_bytes,
+                       maintenance.retention_bytes == UINT64_MAX ? 0 : maintenance.retention_bytes,
+                       health.write_error};
+  for (const int64_t contact_us : health.last_contact_us) {
+    status.reachable_peer_count += contact_us >= min_contact_us;
+  }
+  return status;
+}
+
+void run_collector(const CollectorOptions& options) {
+  const Deployment deployment = load_deployment(options.node.config_path);
+  const Timing& timing = deployment.timing;
+  NodeRuntime runtime(deployment, {Role::kCollector, options.index}, options.node.runtime);
+  const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
+  LocalStore local_store(*disk);
+  WorkerExecutor write_executor(runtime);
+  WorkerExecutor scrub_executor(runtime);
+  WorkerExecutor version_executor(runtime);
+  Replica replica({options.index, timing, options.maintenance},
+                  {runtime.get_transport(), local_store, write_executor, scrub_executor},
+                  runtime.get_time_us());
+  ReplicatedStore store(replica, local_store, options.node.data_directory, [&](auto task) {
+    runtime.post_task([&runtime, task = std::move(task)] { task(runtime.get_time_us()); });
+  });
+  VersionService versions(timing, runtime.get_transport(), store, version_executor);
+  std::unique_ptr<StateMachine> api;
+  const absl::Cleanup release_blocked_threads = [&] {
+    store.close();
+    version_executor.stop();
+  };
+  api = start_collector_api(deployment, options.index, runtime, store, versions, [&] {
+    return describe_replica(replica.get_health(), options.maintenance,
+                            runtime.get_time_us() - timing.epoch_us / 2);
+  });
+  runtime.post_task([&] { store.open(); });
+  runtime.run({&replica, &versions, api.get()}, kTickIntervalUs);
+}
+
+void add_collector_command(CLI::App& app) {
+  const auto options = std::make_shared<CollectorOptions>();
+  CLI::App& command = *app.add_subcommand("collector", "Run one collector replica");
+  add_node_options(command, options->node);
+  command.add_option("--index", options->index, "Index in deployment.toml, from 0")->required();
+  MaintenanceOptions& maintenance = options->maintenance;
+  command
+      .add_option_function<double>(
+          "--retention-days",
+          [&maintenance](double days) {
+            maintenance.retention_us = convert_to_us(days * kDaySeconds);
+          },
+          "Age at which flows are deleted")
+      ->check(CLI::Range(0.0, 36'500.0))
+      ->default_str(fmt::format("{}", convert_to_seconds(maintenance.retention_us) / kDaySeconds));
+  command
+      .add_option("--retention-bytes", maintenance.retention_bytes,
+                  "Size above which the oldest flows are deleted, such as 500GB. Default: no limit")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  command.callback([options] { run_collector(*options); });
+}
+
+const CommandRegistration kRegistration(add_collector_command);
+
+}  // namespace
+}  // namespace flowstitch
