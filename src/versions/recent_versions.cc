@@ -26,10 +26,10 @@ VersionObjects find_version_objects(const std::vector<EpochSnapshotPointer>& sna
 
 // For a shard that was stopped for longer than the recent epochs.
 VersionObjects find_older_version_objects(ObjectStore& store, Epoch last) {
-  std::vector<EpochDigest> epochs = store.list_local_epochs(kPermanentEpoch + 1, last);
+  std::vector<EpochDigest> epochs = store.list_local_epochs(kFirstTimedEpoch, last);
   for (; !epochs.empty(); epochs.pop_back()) {
     const Epoch epoch = epochs.back().epoch;
-    const Epoch first = std::max(epoch - 1, kPermanentEpoch + 1);
+    const Epoch first = std::max(epoch - 1, kFirstTimedEpoch);
     VersionObjects objects = find_version_objects(store.read_quorum(first, last));
     if (!objects.empty()) return objects;
     last = epoch;
@@ -62,7 +62,7 @@ auto decode_object(ObjectStore& store, const StoredObject& object, Decoder decod
 }  // namespace
 
 RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32_t oldest_version) {
-  const Epoch first = std::max(open_epoch, kPastEpochCount + 1) - kPastEpochCount;
+  const Epoch first = open_epoch - kPastEpochCount;
   const std::vector<EpochSnapshotPointer> snapshots = store.read_quorum(first, open_epoch + 1);
   RecentVersions recent;
   recent.summary.set_epoch(open_epoch);

@@ -1,0 +1,1 @@
+add_module(controller MODULES planner protocol versions)

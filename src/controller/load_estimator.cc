@@ -1,0 +1,120 @@
+#include "controller/load_estimator.h"
+
+#include <cmath>
+#include <utility>
+
+namespace flowstitch {
+namespace {
+
+// A model's estimate is worth as much as measurements over this share of an epoch.
+constexpr double kModelDuration = 0.05;
+// A context whose modelled load changes by less than this share counts as not rerouted.
+constexpr double kRerouteThreshold = 0.02;
+// After its start, a router takes every flow in progress for a new one. Most appear within this
+// share of an epoch.
+constexpr double kWarmUpEpochs = 0.15;
+
+}  // namespace
+
+LoadEstimator::LoadEstimator(const Timing& timing, size_t router_count)
+    : timing_(timing), routers_(router_count) {}
+
+void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb::RouterLoad& load) {
+  RouterEstimate& router = routers_[router_id];
+  if (router.incarnation != incarnation) {
+    router.incarnation = incarnation;
+    // A router whose first report shows continued flows was running before this controller.
+    const bool has_history = !std::ranges::equal(load.flow_counts(), load.new_flow_counts());
+    router.traffic_start_us = has_history ? std::optional<int64_t>(0) : std::nullopt;
+    for (auto& [hops, context] : router.contexts) context.flow_count = context.new_flow_count = 0;
+  } else if (load.time_us() > router.time_us) {
+    add_interval(router, load);
+  } else if (router.time_us - load.time_us() < timing_.epoch_us) {
+    return;  // Only a larger step backwards starts a new series.
+  }
+  router.time_us = load.time_us();
+  for (int index = 0; index < load.hops_size(); ++index) {
+    ContextEstimate& context = router.contexts[load.hops(index)];
+    context.flow_count = load.flow_counts(index);
+    context.new_flow_count = load.new_flow_counts(index);
+  }
+}
+
+void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& load) const {
+  if (load.hops().empty()) return;  // The prior applies until the first packet.
+  const int64_t traffic_start_us = router.traffic_start_us.value_or(router.time_us);
+  router.traffic_start_us = traffic_start_us;
+  const auto epoch_us = static_cast<double>(timing_.epoch_us);
+  const double duration = static_cast<double>(load.time_us() - router.time_us) / epoch_us;
+  const bool is_warm =
+      static_cast<double>(router.time_us - traffic_start_us) >= kWarmUpEpochs * epoch_us;
+  const bool closes_epoch = timing_.get_epoch(load.time_us()) > timing_.get_epoch(router.time_us);
+
+  std::map<uint32_t, int> indexes;
+  for (int index = 0; index < load.hops_size(); ++index) {
+    indexes[load.hops(index)] = index;
+    router.contexts.try_emplace(load.hops(index));
+  }
+  for (auto& [hops, context] : router.contexts) {
+    double count = 0;
+    double new_count = 0;
+    if (const auto entry = indexes.find(hops); entry != indexes.end()) {
+      const auto get_increase = [](uint64_t now, uint64_t before) {
+        return static_cast<double>(now - std::min(now, before));
+      };
+      count = get_increase(load.flow_counts(entry->second), context.flow_count);
+      new_count = get_increase(load.new_flow_counts(entry->second), context.new_flow_count);
+    }
+    if (closes_epoch) context.continued_count = std::exchange(context.open_continued_count, 0);
+    context.open_continued_count += count - new_count;
+    if (is_warm && router.time_us >= context.rerouted_us) {
+      context.new_flows.add_count(new_count, duration, std::max(load.new_flow_weight(), 1.0));
+    }
+  }
+}
+
+void LoadEstimator::apply_model_change(int64_t time_us, std::span<const ContextLoad> before,
+                                       std::span<const ContextLoad> after) {
+  while (!before.empty() || !after.empty()) {
+    const bool is_before_first =
+        after.empty() || (!before.empty() && before[0].context.pack() < after[0].context.pack());
+    const Context context = (is_before_first ? before : after)[0].context;
+    const auto take_count = [&](std::span<const ContextLoad>& loads) {
+      if (loads.empty() || loads[0].context != context) return 0.0;
+      return std::exchange(loads, loads.subspan(1))[0].flow_count;
+    };
+    const double old_count = take_count(before);
+    const double new_count = take_count(after);
+    if (std::abs(new_count - old_count) <= kRerouteThreshold * old_count) continue;
+
+    ContextEstimate& estimate =
+        routers_[context.router].contexts[pack_hops(context.previous, context.next)];
+    // A loss is proportional. A gain is all new flows, because the context has not seen them.
+    const double kept_share = new_count < old_count ? new_count / old_count : 1;
+    const double gain = std::max(new_count - old_count, 0.0);
+    estimate.new_flows.reset_rate(estimate.new_flows.get_rate() * kept_share + gain,
+                                  kModelDuration);
+    estimate.continued_count *= kept_share;
+    estimate.open_continued_count *= kept_share;
+    estimate.rerouted_us = time_us;
+  }
+}
+
+double LoadEstimator::get_continued_count(const RouterEstimate& /*router*/,
+                                          const ContextEstimate& context) const {
+  return std::max({context.continued_count, context.open_continued_count, 0.0});
+}
+
+std::vector<ContextLoad> LoadEstimator::get_loads() const {
+  std::vector<ContextLoad> loads;
+  for (RouterId router = 0; router < routers_.size(); ++router) {
+    for (const auto& [hops, context] : routers_[router].contexts) {
+      const double flow_count =
+          context.new_flows.get_rate() + get_continued_count(routers_[router], context);
+      if (flow_count > 0) loads.push_back({unpack_hops(router, hops), flow_count});
+    }
+  }
+  return loads;
+}
+
+}  // namespace flowstitch

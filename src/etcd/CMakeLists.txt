@@ -1,0 +1,1 @@
+add_module(etcd MODULES config http PACKAGES absl_strings)
