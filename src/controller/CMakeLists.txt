@@ -1,1 +1,1 @@
-add_module(controller MODULES planner protocol versions)
+add_module(controller MODULES planner protocol upload versions)

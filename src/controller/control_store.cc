@@ -62,6 +62,10 @@ void request_hash_key(EtcdClient& etcd, uint32_t key_id) {
   etcd.run_transaction({.puts = {{kHashKeyRequestKey, std::to_string(key_id)}}});
 }
 
+std::vector<VersionPointer> read_unreleased_versions(EtcdClient& etcd) {
+  return parse_versions(etcd.run_transaction({.reads = {make_prefix_range(kVersionPrefix)}}));
+}
+
 ControlStore::ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t lease_seconds)
     : etcd_(etcd), controller_index_(controller_index), lease_seconds_(lease_seconds) {}
 

@@ -19,6 +19,9 @@ struct OperatorRequests {
 void request_drain(EtcdClient& etcd, RouterId router, bool is_drained);
 void request_hash_key(EtcdClient& etcd, uint32_t key_id);
 
+// The committed versions that are not released, ascending.
+std::vector<VersionPointer> read_unreleased_versions(EtcdClient& etcd);
+
 // What a controller inherits when it becomes the leader.
 struct Term {
   uint64_t number = 0;                   // Greater than that of every earlier leader.

@@ -48,7 +48,7 @@ void require_role(NodeId source, Role role, std::string_view message_kind) {
 Controller::Controller(ControllerConfig config, const ControllerEnvironment& environment)
     : config_(std::move(config)),
       transport_(environment.transport),
-      saver_(environment.saver),
+      saver_(config_, transport_),
       planner_executor_(environment.planner_executor),
       routers_(config_),
       election_(config_, environment.etcd, environment.etcd_executor,
@@ -57,6 +57,7 @@ Controller::Controller(ControllerConfig config, const ControllerEnvironment& env
       routes_(std::make_shared<Routes>(Routes{config_.topology})) {}
 
 void Controller::handle_message(int64_t now_us, NodeId source, const Message& message) {
+  saver_.get_uploader().handle_message(now_us, source, message);
   if (message.channel == Channel::kControl) {
     require_role(source, Role::kRouter, "a router report");
     handle_report(now_us, source.index, parse_proto<pb::RouterReport>(message.header.view()));
@@ -71,6 +72,7 @@ void Controller::handle_message(int64_t now_us, NodeId source, const Message& me
 }
 
 void Controller::handle_tick(int64_t now_us) {
+  saver_.get_uploader().handle_tick(now_us);
   election_.handle_tick(now_us);
   if (leader_) {
     leader_->handle_tick(now_us);

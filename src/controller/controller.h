@@ -13,7 +13,6 @@ namespace flowstitch {
 // Everything through which a controller acts. Both executors must stop before it is destroyed.
 struct ControllerEnvironment {
   Transport& transport;
-  ObjectSaver& saver;
   EtcdClient& etcd;
   TaskExecutor& etcd_executor;
   TaskExecutor& planner_executor;
@@ -43,7 +42,7 @@ class Controller : public StateMachine {
 
   const ControllerConfig config_;
   Transport& transport_;
-  ObjectSaver& saver_;
+  ObjectSaver saver_;
   TaskExecutor& planner_executor_;
   RouterTracker routers_;
   Election election_;

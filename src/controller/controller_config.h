@@ -13,7 +13,7 @@ namespace flowstitch {
 
 struct ControllerConfig {
   uint16_t index = 0;
-  uint64_t incarnation = 0;  // Different at each process start.
+  uint64_t incarnation = 0;  // The start time of the process.
   Timing timing;
   uint16_t collector_count = 0;
   Topology topology;                     // Applies until the feed reports.

@@ -78,10 +78,8 @@ void Fencing::renew_fence(int64_t now_us, RouterId router) {
   Fence& fence = fences_[router];
   fence.renewed_epoch = std::max(fence.renewed_epoch, epoch);
   while (fence.renewed_epoch < epoch + kRenewalEpochCount) {
-    const ObjectId id{++fence.renewed_epoch, ObjectKind::kFence, config_.index, config_.incarnation,
-                      router};
-    saver_.save_object(now_us, {id, SharedBytes(std::string(kFenceContent))});
-    unsaved_ids_.push_back(id);
+    unsaved_ids_.push_back(saver_.save_object(now_us, ++fence.renewed_epoch, ObjectKind::kFence,
+                                              router, SharedBytes(std::string(kFenceContent))));
   }
   fence.last_epoch = std::max(fence.last_epoch, fence.renewed_epoch);
 }

@@ -1,19 +1,47 @@
 #pragma once
 
-#include "protocol/object.h"
+#include <map>
+
+#include "controller/controller_config.h"
+#include "upload/uploader.h"
 
 namespace flowstitch {
 
-// Saves objects on a quorum of every shard.
+// Saves objects on a quorum of every shard, and remembers the results until they are forgotten.
 class ObjectSaver {
  public:
-  virtual ~ObjectSaver() = default;
+  ObjectSaver(const ControllerConfig& config, Transport& transport)
+      : controller_index_(config.index),
+        next_incarnation_(config.incarnation),
+        uploader_({.timing = config.timing,
+                   .shard_count = static_cast<uint16_t>(config.collector_count / kReplicaCount),
+                   .max_memory_bytes = kMaxMemoryBytes},
+                  transport, [this](int64_t /*now_us*/, const UploadResult& result) {
+                    if (is_saved_.contains(result.id)) is_saved_[result.id] = result.is_saved;
+                  }) {}
 
-  // Retries until the object is saved, refused or forgotten.
-  virtual void save_object(int64_t now_us, const StoredObject& object) = 0;
-  virtual bool is_saved(const ObjectId& id) const = 0;
-  // Frees the state of `id`, which may still become saved.
-  virtual void forget_object(const ObjectId& id) = 0;
+  // Returns the object's id. The upload continues even if the object is forgotten.
+  ObjectId save_object(int64_t now_us, Epoch epoch, ObjectKind kind, uint32_t sequence,
+                       SharedBytes content) {
+    // A later term may save the same content again, and the uploader needs a new id for that.
+    const ObjectId id{epoch, kind, controller_index_, next_incarnation_++, sequence};
+    is_saved_[id] = false;
+    uploader_.add_objects(now_us, {{{id, std::move(content)}}});
+    return id;
+  }
+  bool is_saved(const ObjectId& id) const { return is_saved_.at(id); }
+  void forget_object(const ObjectId& id) { is_saved_.erase(id); }
+
+  // The owner passes every message and tick on to it.
+  StateMachine& get_uploader() { return uploader_; }
+
+ private:
+  static constexpr uint64_t kMaxMemoryBytes = uint64_t{128} << 20;
+
+  uint16_t controller_index_;
+  uint64_t next_incarnation_;
+  std::map<ObjectId, bool> is_saved_;
+  Uploader uploader_;
 };
 
 }  // namespace flowstitch

@@ -44,10 +44,8 @@ void Publisher::start_saving(int64_t now_us) {
   forget_saves();
   save_epoch_ = config_.timing.get_epoch(now_us);
   for (const VersionPointer& version : unsaved_versions_) {
-    const ObjectId id{save_epoch_, ObjectKind::kVersion, config_.index, config_.incarnation,
-                      version->get_number()};
-    saver_.save_object(now_us, {id, version->content});
-    saving_ids_.push_back(id);
+    saving_ids_.push_back(saver_.save_object(now_us, save_epoch_, ObjectKind::kVersion,
+                                             version->get_number(), version->content));
   }
 }
 

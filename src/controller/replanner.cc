@@ -83,7 +83,8 @@ PlanInput Replanner::make_input(const PlanRequest& request) const {
       .edge_routers = config_.edge_routers,
       .loads = estimator_.get_loads(),
       .remaining_epoch_share = static_cast<double>(timing.get_end_us(epoch) - request.now_us) /
-                               static_cast<double>(timing.epoch_us)};
+                               static_cast<double>(timing.epoch_us),
+      .is_load_transient = true};
   for (RouterId router = 0; router < table_loads_.size(); ++router) {
     const pb::RouterLoad& load = table_loads_[router];
     const bool is_open = timing.get_epoch(load.time_us()) == epoch;
