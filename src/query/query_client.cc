@@ -2,10 +2,19 @@
 
 #include <nlohmann/json.hpp>
 
+#include "api/time_range.h"
 #include "base/error.h"
 #include "query/row_stream.h"
 
 namespace flowstitch {
+namespace {
+
+// Rounds down, so that only full coverage appears as 100%.
+std::string format_coverage(double share) {
+  return fmt::format("{:g}%", std::floor(share * 1e6) / 1e4);
+}
+
+}  // namespace
 
 std::string stream_query(const ApiClient& client, ApiRequest request, const ByteSink& sink) {
   request.parameters.emplace("summary", "true");
@@ -40,7 +49,27 @@ void stream_flow_rows(const ApiClient& client, ApiRequest request,
 }
 
 std::string format_query_summary(const std::string& summary_json) {
-  return fmt::format("coverage: {}\n", nlohmann::json::parse(summary_json).at("coverage").dump());
+  constexpr size_t kMaxListedGapCount = 10;
+  const auto coverage = nlohmann::json::parse(summary_json).at("coverage");
+  std::string text =
+      fmt::format("Coverage from {} to {}: {} of flows expected, at least {} on every path\n",
+                  format_time(coverage.at("start_us")), format_time(coverage.at("end_us")),
+                  format_coverage(coverage.at("expected_coverage")),
+                  format_coverage(coverage.at("min_coverage")));
+  if (!coverage.at("is_final")) text += "More records may still arrive for this period.\n";
+  const nlohmann::json& gaps = coverage.at("gaps");
+  const size_t listed_count = std::min(gaps.size(), kMaxListedGapCount);
+  for (size_t index = 0; index < listed_count; ++index) {
+    const nlohmann::json& gap = gaps[index];
+    text += fmt::format(
+        "Gap: {}{} in {} epoch(s), {:.3g}% of flows\n", gap.at("reason").get<std::string>(),
+        gap.at("router").is_null() ? "" : " at router " + gap.at("router").dump(),
+        gap.at("epoch_count").get<uint64_t>(), 100 * gap.at("expected_loss").get<double>());
+  }
+  if (const size_t gap_count = coverage.at("gap_count"); gap_count > listed_count) {
+    text += fmt::format("{} more gaps; see `flowstitch coverage`.\n", gap_count - listed_count);
+  }
+  return text;
 }
 
 }  // namespace flowstitch

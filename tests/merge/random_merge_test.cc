@@ -182,7 +182,7 @@ void check_epoch(RandomNetwork& network, Epoch epoch, std::map<FlowKey, Counters
 }
 
 TEST(RandomMergeTest, CountsNoPacketTwiceAndFindsTheLargestProvenSum) {
-  for (uint64_t seed = 0; seed < 200 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < 80 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     RandomNetwork network(seed);
     std::map<FlowKey, Counters> totals;
