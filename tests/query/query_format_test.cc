@@ -33,7 +33,7 @@ TEST_F(QueryFormatTest, RouterNamesStayTextInCsv) {
                                      {"format", "csv"},
                                      {"fields", "src_addr,router,next,ingress_routers"}}),
             "src_addr,router,next,ingress_routers\n"
-            "10.0.0.1,\"c,\"\"d\"\"\",,a|=1+1\n"
+            "10.0.0.1,\"c,\"\"d\"\"\",,\"a|=1+1\"\n"
             "2001:db8::4,'=1+1,a,'=1+1\n");
 }
 
