@@ -24,10 +24,9 @@ RingMemory::RingMemory(size_t lane_count, size_t lane_bytes)
     : header_{kFormatTag, lane_count,
               (std::max(lane_bytes, kMinLaneBytes) + kCacheLineBytes - 1) & -kCacheLineBytes},
       descriptor_(memfd_create("flowstitch-ring", MFD_CLOEXEC)) {
-  if (descriptor_ < 0 || ftruncate(descriptor_, static_cast<off_t>(get_total_bytes())) != 0) {
-    const char* cause = strerror(errno);
-    close(descriptor_);
-    throw Error("cannot create a replay ring of {} bytes: {}", get_total_bytes(), cause);
+  if (descriptor_.get() < 0 ||
+      ftruncate(descriptor_.get(), static_cast<off_t>(get_total_bytes())) != 0) {
+    throw Error("cannot create a replay ring of {} bytes: {}", get_total_bytes(), strerror(errno));
   }
   map_memory();
   memcpy(memory_, &header_, sizeof(header_));
@@ -35,20 +34,17 @@ RingMemory::RingMemory(size_t lane_count, size_t lane_bytes)
 
 RingMemory::RingMemory(const std::string& path)
     : descriptor_(open(path.c_str(), O_RDWR | O_CLOEXEC)) {
-  if (descriptor_ < 0) throw InputError("cannot open replay ring {}: {}", path, strerror(errno));
-  if (pread(descriptor_, &header_, sizeof(header_), 0) != sizeof(header_) ||
+  if (descriptor_.get() < 0)
+    throw InputError("cannot open replay ring {}: {}", path, strerror(errno));
+  if (pread(descriptor_.get(), &header_, sizeof(header_), 0) != sizeof(header_) ||
       header_.format_tag != kFormatTag ||
-      lseek(descriptor_, 0, SEEK_END) != static_cast<off_t>(get_total_bytes())) {
-    close(descriptor_);
+      lseek(descriptor_.get(), 0, SEEK_END) != static_cast<off_t>(get_total_bytes())) {
     throw InputError("{} is not a replay ring of this flowstitch version", path);
   }
   map_memory();
 }
 
-RingMemory::~RingMemory() {
-  munmap(memory_, get_total_bytes());
-  close(descriptor_);
-}
+RingMemory::~RingMemory() { munmap(memory_, get_total_bytes()); }
 
 RingLane& RingMemory::get_lane(size_t index) const {
   return *reinterpret_cast<RingLane*>(memory_ + get_lane_offset(index));
@@ -60,11 +56,9 @@ size_t RingMemory::get_lane_offset(size_t index) const {
 
 void RingMemory::map_memory() {
   void* memory =
-      mmap(nullptr, get_total_bytes(), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_, 0);
+      mmap(nullptr, get_total_bytes(), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_.get(), 0);
   if (memory == MAP_FAILED) {
-    const char* cause = strerror(errno);
-    close(descriptor_);
-    throw Error("cannot map a replay ring of {} bytes: {}", get_total_bytes(), cause);
+    throw Error("cannot map a replay ring of {} bytes: {}", get_total_bytes(), strerror(errno));
   }
   memory_ = static_cast<uint8_t*>(memory);
 }

@@ -10,6 +10,7 @@
 #include <string>
 
 #include "base/context.h"
+#include "base/file_descriptor.h"
 
 namespace flowstitch {
 
@@ -52,7 +53,7 @@ class RingMemory {
   RingMemory(const RingMemory&) = delete;
   RingMemory& operator=(const RingMemory&) = delete;
 
-  int get_descriptor() const { return descriptor_; }
+  int get_descriptor() const { return descriptor_.get(); }
   size_t get_lane_count() const { return header_.lane_count; }
   size_t get_lane_bytes() const { return header_.lane_bytes; }
   RingLane& get_lane(size_t index) const;
@@ -69,7 +70,7 @@ class RingMemory {
   void map_memory();
 
   Header header_;
-  int descriptor_ = -1;
+  FileDescriptor descriptor_;
   uint8_t* memory_ = nullptr;
 };
 

@@ -1,0 +1,98 @@
+#include "cli/command.h"
+#include "testbed/scenario_generator.h"
+#include "testbed/testbed.h"
+
+namespace flowstitch {
+namespace {
+
+void add_worker_options(CLI::App& command, TestbedOptions& options) {
+  command.option_defaults()->group("Several hosts");
+  auto* config = command.add_option("--config", options.config_path,
+                                    "Use this deployment.toml, written by `init`");
+  config->excludes("--shards", "--no-demands");
+  command.add_option("--host", options.host, "Run the deployment's servers that have this host")
+      ->needs(config);
+  auto* start = command.add_option("--start-time", options.start_seconds,
+                                   "Unix time; traffic starts at the first epoch boundary from it");
+  start->check(CLI::Range(0.0, 1e10));
+  command.add_option("--worker-count", options.worker_count, "Workers that share the routers")
+      ->needs(config, start);
+  command.add_option("--worker-index", options.worker_index, "This worker, from 0");
+}
+
+void add_testbed_command(CLI::App& app) {
+  const auto options = std::make_shared<TestbedOptions>();
+  CLI::App& command =
+      *app.add_subcommand("testbed", "Replay a scenario on a local cluster and check the result");
+  command.add_option("scenario", options->scenario_path, "Scenario file")->required();
+  command.add_option("--output", options->output_directory, "Directory for results, logs and data")
+      ->required();
+  command.add_flag("--dump", options->writes_dump, "Write the truth and all results as JSON Lines");
+  command.add_flag("--keep-running", options->keeps_running, "Keep the cluster up until Ctrl-C");
+  command.add_flag("--no-check", options->skips_check, "Measure delays, but read no flows back")
+      ->excludes("--dump");
+  command.add_flag("--offline-coverage", options->computes_offline_coverage,
+                   "Add the coverage of a plan for each epoch's true traffic to the summary");
+  command.add_flag("--no-demands", options->omits_demands, "Give the controller no demands file");
+  command.add_option("--shards", options->shard_count, "Collector shards")
+      ->check(CLI::Range(1, 64));
+  command.add_option("--replay-threads", options->replay_thread_count, "Default: by packet rate")
+      ->check(CLI::Range(1, 256));
+  for (const ProcessRole role : {ProcessRole::kRouter, ProcessRole::kController,
+                                 ProcessRole::kCollector, ProcessRole::kFeed}) {
+    const std::string name = get_role_name(role);
+    command
+        .add_option("--" + name + "-option", options->node_arguments[static_cast<size_t>(role)],
+                    "An extra argument of each `" + name + "` process; repeatable")
+        ->allow_extra_args(false);
+  }
+  add_worker_options(command, *options);
+  command.callback([options] { run_testbed(*options); });
+}
+
+void add_generate_command(CLI::App& app) {
+  const auto options = std::make_shared<GenerateOptions>();
+  CLI::App& command =
+      *app.add_subcommand("generate", "Write a random topology, demands and a scenario");
+  const auto add_number = [&]<typename Number>(const char* name, Number& value, auto minimum,
+                                               auto maximum, const char* description) {
+    auto* option =
+        command.add_option(name, value, description)->check(CLI::Range(minimum, maximum));
+    return value == 0 ? option : option->capture_default_str();
+  };
+  add_number("--routers", options->router_count, 1, 4000, "Router count")->required();
+  add_number("--flows", options->flow_count, 1, 1'000'000'000, "Flows per epoch")->required();
+  command.add_option("--seed", options->seed, "Random seed")->capture_default_str();
+  command.add_option("--output", options->output_directory, "Output directory")->required();
+  static const std::map<std::string, TopologyFamily> kFamilies = {
+      {"hierarchy", TopologyFamily::kHierarchy},
+      {"mesh", TopologyFamily::kMesh},
+      {"rings", TopologyFamily::kRings}};
+  const auto set_family = [options](const std::string& name) {
+    options->family = kFamilies.at(name);
+  };
+  command.add_option_function<std::string>("--family", set_family, "Topology family")
+      ->check(CLI::IsMember(kFamilies))
+      ->default_str("hierarchy");
+  add_number("--skew", options->demand_skew, 0.0, 10.0, "Lognormal sigma of router sizes");
+  add_number("--epoch-seconds", options->epoch_seconds, 1.0, 3600.0,
+             "Default: 4, or up to 60 for a large network");
+  add_number("--epochs", options->epoch_count, 1, 10'000, "Epoch count");
+  add_number("--budget", options->record_budget, 1, 100'000'000,
+             "Records per router and epoch. Default: enough for the demands");
+  add_number("--packets-per-flow", options->mean_packets_per_flow, 1.0, 1000.0, "Mean per epoch");
+  add_number("--link-changes", options->link_change_count, 0, 10'000, "Failures and new weights");
+  add_number("--surges", options->surge_count, 0, 10'000, "Surges from or to one router");
+  add_number("--surge-factor", options->surge_factor, 1.0, 10'000.0, "Factor of each surge");
+  add_number("--faults", options->fault_count, 0, 10'000, "Random node faults");
+  command.callback([options] {
+    generate_scenario(*options);
+    printf("Wrote %s/scenario.toml\n", options->output_directory.c_str());
+  });
+}
+
+const CommandRegistration kGenerateRegistration(add_generate_command);
+const CommandRegistration kTestbedRegistration(add_testbed_command);
+
+}  // namespace
+}  // namespace flowstitch

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
+#include "capture/packet_source.h"
+#include "testbed/ring_layout.h"
+
+namespace flowstitch {
+
+// The generator's end of one lane. Times are by the router's clock and must not decrease.
+class RingWriter {
+ public:
+  RingWriter(const RingMemory& memory, size_t lane_index)
+      : lane_(&memory.get_lane(lane_index)), lane_bytes_(memory.get_lane_bytes()) {}
+
+  // Returns false if the lane is full. Reads `packet.data` up to the next multiple of 8 bytes.
+  bool try_write_packet(const Packet& packet) {
+    return (!pending_drop_ || try_write_drop()) && try_write_entry(packet);
+  }
+
+  // Declares lost packets. Never fails: drops are merged until a later packet or watermark
+  // follows them and the lane has room.
+  void add_drop(const CaptureDrop& drop) {
+    if (!pending_drop_) pending_drop_ = CaptureDrop{drop.begin_us};
+    pending_drop_->end_us = std::max(pending_drop_->end_us, drop.end_us);
+    pending_drop_->packet_count += drop.packet_count;
+  }
+
+  // Makes the written packets visible and promises that no later one precedes `watermark_us`.
+  void publish_watermark(int64_t watermark_us) {
+    if (pending_drop_ && (watermark_us < pending_drop_->end_us || !try_write_drop())) {
+      watermark_us = std::min(watermark_us, pending_drop_->begin_us);
+    }
+    lane_->write_position.store(position_, std::memory_order_release);
+    lane_->watermark_us.store(watermark_us, std::memory_order_release);
+  }
+
+ private:
+  bool try_write_entry(const Packet& packet) {
+    const size_t entry_bytes = get_entry_bytes(packet.size);
+    if (position_ + entry_bytes > end_position_) {
+      end_position_ = lane_->read_position.load(std::memory_order_acquire) + lane_bytes_;
+      if (position_ + entry_bytes > end_position_) return false;
+    }
+    uint8_t* destination = lane_->get_data() + offset_;
+    const RingEntry entry{packet.time_us, packet.previous, packet.next, packet.size,
+                          packet.link_type};
+    memcpy(destination, &entry, sizeof(entry));
+    memcpy(destination + sizeof(entry), packet.data, entry_bytes - sizeof(entry));
+    position_ += entry_bytes;
+    offset_ += entry_bytes;
+    if (offset_ >= lane_bytes_) offset_ -= lane_bytes_;
+    return true;
+  }
+
+  bool try_write_drop() {
+    const auto* data = reinterpret_cast<const uint8_t*>(&*pending_drop_);
+    if (try_write_entry({pending_drop_->begin_us, data, sizeof(CaptureDrop), kDropLinkType})) {
+      pending_drop_.reset();
+    }
+    return !pending_drop_;
+  }
+
+  RingLane* lane_;
+  size_t lane_bytes_;
+  size_t offset_ = 0;
+  uint64_t position_ = 0;
+  uint64_t end_position_ = 0;  // Of the space that is known to be free.
+  std::optional<CaptureDrop> pending_drop_;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,14 @@
+import pytest
+from cluster_support import generate_scenario, start_cluster
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """A running cluster of 8 routers that has recorded 3 epochs of 4,000 flows without loss.
+
+    Tests share it, so a test that stops nodes or changes the plan must use start_cluster.
+    """
+    directory = tmp_path_factory.mktemp("cluster")
+    with start_cluster(generate_scenario(directory), directory / "run") as running_cluster:
+        assert running_cluster.wait_for_summary()["violations"] == []
+        yield running_cluster
