@@ -80,6 +80,7 @@ TEST(Traffic, EpochsHaveTheDemandedAndLongLivedFlows) {
 
 TEST(Traffic, NewFlowsStartUniformlyAndSurgesAddTheirRate) {
   Scenario scenario = make_square_scenario(kFlowCount);
+  scenario.clock_skew_us = 0;
   scenario.surges = {{{7 * kSecondUs, 10 * kSecondUs}, 3, kNoRouter, 5}};
   const GroundTruth truth(scenario);
   std::map<int64_t, double> start_counts_by_second;
