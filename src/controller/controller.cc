@@ -17,9 +17,11 @@ void validate_load(const pb::RouterLoad& load) {
     throw InputError("a load report has {} contexts, {} flow counts and {} new flow counts",
                      load.hops_size(), load.flow_counts_size(), load.new_flow_counts_size());
   }
-  if (load.record_budget() == 0 || load.time_us() < 0 || !std::isfinite(load.new_flow_weight())) {
-    throw InputError("a load report has record_budget {}, time_us {} and new_flow_weight {}",
-                     load.record_budget(), load.time_us(), load.new_flow_weight());
+  if (load.record_budget() == 0 || load.time_us() < 0 || !std::isfinite(load.new_flow_weight()) ||
+      !(load.retained_share() > 0)) {
+    throw InputError(
+        "a load report has record_budget {}, time_us {}, new_flow_weight {} and retained_share {}",
+        load.record_budget(), load.time_us(), load.new_flow_weight(), load.retained_share());
   }
 }
 
@@ -124,7 +126,7 @@ void Controller::start_planning(int64_t now_us) {
       leader_ ? leader_->make_proposal(now_us, *routes_) : std::nullopt;
   const int64_t interval_us =
       get_report_interval_us(config_.timing) / kEvaluationsPerReportInterval;
-  const bool is_required = proposal && proposal->request.is_required;
+  const bool is_required = proposal && proposal->request.needs_version;
   if (!is_required && !has_elapsed(now_us, planning_start_us_, interval_us)) return;
 
   is_planning_ = true;

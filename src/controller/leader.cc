@@ -8,7 +8,7 @@ namespace flowstitch {
 namespace {
 
 // Bounds the size of assignments, and how many owners record one flow.
-constexpr size_t kMaxUnreleasedVersionCount = 6;
+constexpr size_t kMaxUnreleasedVersionCount = 8;
 constexpr uint32_t kFirstHashKeyId = 1;
 constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
 
@@ -16,6 +16,11 @@ using RouterList = google::protobuf::RepeatedField<uint32_t>;
 
 bool contains_router(const RouterList& routers, RouterId router) {
   return std::ranges::binary_search(routers, router);
+}
+
+bool exclude_same_routers(const pb::VersionInfo& left, const pb::VersionInfo& right) {
+  return std::ranges::equal(left.fenced_routers(), right.fenced_routers()) &&
+         std::ranges::equal(left.drained_routers(), right.drained_routers());
 }
 
 // Returns an empty string if `next` states the same as `previous`.
@@ -27,10 +32,7 @@ std::string find_cause(const pb::VersionInfo& previous, const pb::VersionInfo& n
   }
   if (!std::ranges::includes(previous.fenced_routers(), next.fenced_routers())) return "fence";
   if (!std::ranges::includes(previous.drained_routers(), next.drained_routers())) return "drain";
-  if (previous.fenced_routers_size() != next.fenced_routers_size() ||
-      previous.drained_routers_size() != next.drained_routers_size()) {
-    return "return";
-  }
+  if (!exclude_same_routers(previous, next)) return "return";
   if (next.hash_keys().next_key_epoch() > previous.hash_keys().next_key_epoch()) {
     return "key_rotation";
   }
@@ -75,8 +77,8 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const Routes& rout
   // unreachable routers restores their ranges and can be released without them.
   Proposal proposal{{.now_us = now_us,
                      .delivery_us = rollout_.get_delivery_us(),
-                     .current = is_blocked ? versions.front() : publisher_.get_newest_version(),
-                     .is_rolling_out = versions.size() > 1}};
+                     .oldest = versions.empty() ? nullptr : versions.front(),
+                     .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
   pb::VersionInfo& info = proposal.info;
   info.set_feed_incarnation(routes.update.incarnation());
   info.set_link_event_count(routes.update.event_count());
@@ -86,7 +88,9 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const Routes& rout
   if (info.cause().empty() && is_blocked) info.set_cause("restore");
   const bool answers_event = info.cause() == "topology" && routes.update.event_count() != 0;
   info.set_cause_us(answers_event ? routes.update.last_event_us() : now_us);
-  proposal.request.is_required = !info.cause().empty();
+  proposal.request.needs_version = !info.cause().empty();
+  proposal.request.may_keep_ranges =
+      !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
   return proposal;
 }
 
@@ -158,7 +162,10 @@ VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, Pla
   if (info.cause().empty()) info.set_cause(last_result_.answers_overload ? "load" : "improvement");
   info.set_version(choose_version_number());
   info.set_commit_us(now_us);
-  info.set_cutover_us(choose_cutover_us(now_us).value_or(now_us));
+  const int64_t earliest_cutover_us = std::max(now_us, get_newest_info().cutover_us());
+  info.set_cutover_us(last_result_.changes_ranges
+                          ? choose_cutover_us(now_us).value_or(earliest_cutover_us)
+                          : earliest_cutover_us);
   info.set_min_coverage(evaluation.min_coverage);
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);

@@ -13,11 +13,17 @@ constexpr double kRerouteThreshold = 0.02;
 // After its start, a router takes every flow in progress for a new one. Most appear within this
 // share of an epoch.
 constexpr double kWarmUpEpochs = 0.15;
+constexpr double kAssumedActiveFlowShare = 0.25;
+
+// The time in which new flows alone would add what a router has counted at `age`, in epochs.
+double get_counted_duration(double age) {
+  return age + kAssumedActiveFlowShare * std::sqrt(std::clamp(age / kWarmUpEpochs, 0.0, 1.0));
+}
 
 }  // namespace
 
-LoadEstimator::LoadEstimator(const Timing& timing, size_t router_count)
-    : timing_(timing), routers_(router_count) {}
+LoadEstimator::LoadEstimator(const Timing& timing, size_t router_count, bool has_prior)
+    : timing_(timing), routers_(router_count, {has_prior}) {}
 
 void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb::RouterLoad& load) {
   RouterEstimate& router = routers_[router_id];
@@ -45,9 +51,12 @@ void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& l
   const int64_t traffic_start_us = router.traffic_start_us.value_or(router.time_us);
   router.traffic_start_us = traffic_start_us;
   const auto epoch_us = static_cast<double>(timing_.epoch_us);
-  const double duration = static_cast<double>(load.time_us() - router.time_us) / epoch_us;
-  const bool is_warm =
-      static_cast<double>(router.time_us - traffic_start_us) >= kWarmUpEpochs * epoch_us;
+  const double begin_age = static_cast<double>(router.time_us - traffic_start_us) / epoch_us;
+  const double end_age = static_cast<double>(load.time_us() - traffic_start_us) / epoch_us;
+  const double duration = get_counted_duration(end_age) - get_counted_duration(begin_age);
+  const bool is_warm = begin_age >= kWarmUpEpochs;
+  const bool is_usable = is_warm || !router.has_estimates;
+  router.has_estimates |= is_warm;
   const bool closes_epoch = timing_.get_epoch(load.time_us()) > timing_.get_epoch(router.time_us);
 
   std::map<uint32_t, int> indexes;
@@ -67,7 +76,7 @@ void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& l
     }
     if (closes_epoch) context.continued_count = std::exchange(context.open_continued_count, 0);
     context.open_continued_count += count - new_count;
-    if (is_warm && router.time_us >= context.rerouted_us) {
+    if (is_usable && router.time_us >= context.rerouted_us) {
       context.new_flows.add_count(new_count, duration, std::max(load.new_flow_weight(), 1.0));
     }
   }
@@ -100,19 +109,23 @@ void LoadEstimator::apply_model_change(int64_t time_us, std::span<const ContextL
   }
 }
 
-double LoadEstimator::get_continued_count(const RouterEstimate& /*router*/,
-                                          const ContextEstimate& context) const {
-  return std::max({context.continued_count, context.open_continued_count, 0.0});
-}
-
-std::vector<ContextLoad> LoadEstimator::get_loads() const {
-  std::vector<ContextLoad> loads;
+std::vector<TrafficEstimate> LoadEstimator::list_traffic() const {
+  std::vector<TrafficEstimate> traffic;
   for (RouterId router = 0; router < routers_.size(); ++router) {
     for (const auto& [hops, context] : routers_[router].contexts) {
-      const double flow_count =
-          context.new_flows.get_rate() + get_continued_count(routers_[router], context);
-      if (flow_count > 0) loads.push_back({unpack_hops(router, hops), flow_count});
+      const double seen_count = std::max(context.open_continued_count, 0.0);
+      traffic.push_back({unpack_hops(router, hops), context.new_flows.get_rate(),
+                         std::max(context.continued_count, seen_count), seen_count});
     }
+  }
+  return traffic;
+}
+
+std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic) {
+  std::vector<ContextLoad> loads;
+  loads.reserve(traffic.size());
+  for (const TrafficEstimate& entry : traffic) {
+    loads.push_back({entry.context, entry.get_flow_count()});
   }
   return loads;
 }

@@ -11,6 +11,19 @@
 
 namespace flowstitch {
 
+// Flow counts of one context, recorded or not.
+struct TrafficEstimate {
+  Context context;
+  double new_flow_rate = 0;         // Per epoch.
+  double continued_count = 0;       // The flows of an epoch that were in the preceding one too.
+  double seen_continued_count = 0;  // Those that have appeared in the epoch of the last report.
+
+  double get_flow_count() const { return new_flow_rate + continued_count; }
+};
+
+// Flows in a whole epoch at the present rates.
+std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic);
+
 // Turns the routers' cumulative counts into flows per epoch on each context.
 //
 // An epoch's flows are new ones, which arrive at a steady rate, and continued ones, most of which
@@ -18,7 +31,8 @@ namespace flowstitch {
 // like a surge.
 class LoadEstimator {
  public:
-  LoadEstimator(const Timing& timing, size_t router_count);
+  // With `has_prior`, the first estimates are trusted until the routers have warmed up.
+  LoadEstimator(const Timing& timing, size_t router_count, bool has_prior);
 
   void add_load(RouterId router, uint64_t incarnation, const pb::RouterLoad& load);
 
@@ -27,8 +41,8 @@ class LoadEstimator {
   void apply_model_change(int64_t time_us, std::span<const ContextLoad> before,
                           std::span<const ContextLoad> after);
 
-  // Flows in a whole epoch at the present rates, ascending by Context::pack().
-  std::vector<ContextLoad> get_loads() const;
+  // Ascending by Context::pack().
+  std::vector<TrafficEstimate> list_traffic() const;
 
  private:
   struct ContextEstimate {
@@ -40,6 +54,7 @@ class LoadEstimator {
     int64_t rerouted_us = 0;
   };
   struct RouterEstimate {
+    bool has_estimates = false;
     std::optional<uint64_t> incarnation;
     int64_t time_us = 0;
     // The start of the interval in which this incarnation first saw traffic.
@@ -48,7 +63,6 @@ class LoadEstimator {
   };
 
   void add_interval(RouterEstimate& router, const pb::RouterLoad& load) const;
-  double get_continued_count(const RouterEstimate& router, const ContextEstimate& context) const;
 
   Timing timing_;
   std::vector<RouterEstimate> routers_;

@@ -1,19 +1,29 @@
 #include "controller/replanner.h"
 
+#include <utility>
+
+#include "base/log.h"
 #include "controller/demand_model.h"
-#include "protocol/control.h"
 #include "protocol/range_table.h"
 
 namespace flowstitch {
 namespace {
 
-constexpr double kOverloadUtilization = 0.92;
-constexpr double kMinUtilizationGain = 0.04;
-constexpr double kMinCoverageGain = 0.002;
-constexpr double kFullCoverage = 1 - 1e-6;
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
-constexpr int64_t kDeadlineUs = 600 * kMillisecondUs;
-constexpr int64_t kImprovementsPerEpoch = 4;
+constexpr int64_t kDeadlineUs = 400 * kMillisecondUs;
+constexpr int64_t kRoutineSolvesPerEpoch = 4;
+constexpr double kCoverageTolerance = 1e-6;
+// Load is steady if no router's traffic changes by more than this share in an epoch.
+constexpr double kSteadyLoadChange = 0.15;
+
+// A release follows the last acknowledgement, and reaches a typical router in half that time.
+int64_t estimate_release_us(int64_t cutover_us, const PlanRequest& request) {
+  return cutover_us + request.delivery_us / 2;
+}
+
+int64_t estimate_next_release_us(const PlanRequest& request) {
+  return estimate_release_us(request.now_us + request.delivery_us, request);
+}
 
 RangeAssignment decode_assignment(const Version& version, RouterId router_count) {
   RangeAssignment assignment;
@@ -33,31 +43,23 @@ pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId ro
   return tables;
 }
 
-double get_peak(const PlanEvaluation& evaluation) {
-  return std::max(evaluation.peak_utilization, evaluation.peak_open_epoch_utilization);
-}
-
 }  // namespace
 
 Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadline)
     : config_(config),
       start_deadline_(std::move(start_deadline)),
       planner_(config.planner),
-      estimator_(config.timing, config.get_router_count()),
-      prior_demands_(make_prior_demands(config)),
-      table_loads_(config.get_router_count()) {
-  for (RouterId router = 0; router < table_loads_.size(); ++router) {
-    table_loads_[router].set_record_budget(config.record_budgets[router]);
-  }
+      estimator_(config.timing, config.get_router_count(), !config.demands.empty()),
+      prior_demands_(make_prior_demands(config)) {
+  for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
 }
 
 void Replanner::add_observations(const RoutesPointer& routes, std::span<const LoadSample> samples) {
   for (const auto& [router, incarnation, load] : samples) {
     if (!routes_ || load.time_us() > routes->update.last_event_us()) change_routes(routes);
     estimator_.add_load(router, incarnation, load);
-    table_loads_[router].set_time_us(load.time_us());
-    table_loads_[router].set_record_count(load.record_count());
-    table_loads_[router].set_record_budget(load.record_budget());
+    tables_[router] = {load.time_us(), load.record_count(), load.record_budget(),
+                       load.retained_share()};
   }
   change_routes(routes);
 }
@@ -67,7 +69,8 @@ void Replanner::change_routes(const RoutesPointer& routes) {
   std::vector<Demand> demands = prior_demands_;
   std::vector<ContextLoad> before;
   if (routes_) {
-    demands = fit_demands(std::move(demands), estimator_.get_loads(), config_.get_router_count());
+    demands = fit_demands(std::move(demands), list_loads(estimator_.list_traffic()),
+                          config_.get_router_count());
     before = planner_.compute_context_loads(routes_->topology, demands);
   }
   routes_ = routes;
@@ -75,71 +78,147 @@ void Replanner::change_routes(const RoutesPointer& routes) {
                                 planner_.compute_context_loads(routes_->topology, demands));
 }
 
-PlanInput Replanner::make_input(const PlanRequest& request) const {
-  const Timing& timing = config_.timing;
-  const Epoch epoch = timing.get_epoch(request.now_us);
-  PlanInput input{
-      .topology = routes_->topology,
-      .edge_routers = config_.edge_routers,
-      .loads = estimator_.get_loads(),
-      .remaining_epoch_share = static_cast<double>(timing.get_end_us(epoch) - request.now_us) /
-                               static_cast<double>(timing.epoch_us),
-      .is_load_transient = true};
-  for (RouterId router = 0; router < table_loads_.size(); ++router) {
-    const pb::RouterLoad& load = table_loads_[router];
-    const bool is_open = timing.get_epoch(load.time_us()) == epoch;
-    input.routers.push_back({static_cast<double>(load.record_budget()),
-                             is_open ? load.record_count() : 0.0, request.modes[router]});
-  }
-  return input;
+const RangeAssignment& Replanner::get_assignment(const VersionPointer& version) {
+  const auto [entry, is_new] = assignments_.try_emplace(version);
+  if (is_new && version) entry->second = decode_assignment(*version, config_.get_router_count());
+  return entry->second;
 }
 
 DeadlineCheck Replanner::start_deadline(int64_t duration_us) const {
   return start_deadline_ ? start_deadline_(duration_us) : DeadlineCheck();
 }
 
-PlanResult Replanner::update_plan(const PlanRequest& request) {
-  const PlanInput input = make_input(request);
-  const RangeAssignment current =
-      request.current ? decode_assignment(*request.current, config_.get_router_count())
-                      : RangeAssignment();
-  PlanResult result;
-  if (!request.is_required) result.evaluation = planner_.evaluate(input, current);
-  const PlanEvaluation& before = result.evaluation;
-  const bool is_overloaded = get_peak(before) > kOverloadUtilization;
-  const bool may_improve =
-      before.min_coverage < kFullCoverage &&
-      has_elapsed(request.now_us, last_solve_us_, config_.timing.epoch_us / kImprovementsPerEpoch);
-
-  if (request.is_required || (!request.is_rolling_out && (is_overloaded || may_improve))) {
-    last_solve_us_ = request.now_us;
-    Plan plan = planner_.solve(input, current,
-                               start_deadline(request.current ? kDeadlineUs : kInitialDeadlineUs));
-    limiting_routers_ = std::move(plan.limiting_routers);
-    result.answers_overload =
-        is_overloaded && get_peak(plan.evaluation) < get_peak(before) - kMinUtilizationGain;
-    if (request.is_required || result.answers_overload ||
-        plan.evaluation.total_coverage > before.total_coverage + kMinCoverageGain ||
-        (before.min_coverage < kFullCoverage && plan.evaluation.min_coverage >= kFullCoverage)) {
-      result.tables = encode_assignment(plan.assignment, config_.get_router_count());
-      *result.tables->mutable_routes() = routes_->update;
-      result.compressed_tables = compress_tables(*result.tables);
-      result.moved_share = plan.moved_share;
-      result.evaluation = std::move(plan.evaluation);
-    }
+PlanInput Replanner::make_input(const PlanRequest& request) const {
+  const Timing& timing = config_.timing;
+  const auto get_epoch_share = [&](int64_t duration_us) {
+    return std::max(0.0, static_cast<double>(duration_us) / static_cast<double>(timing.epoch_us));
+  };
+  PlanInput input{.topology = routes_->topology,
+                  .edge_routers = config_.edge_routers,
+                  .loads = list_loads(traffic_)};
+  for (RouterId router = 0; router < tables_.size(); ++router) {
+    input.routers.push_back({.record_budget = static_cast<double>(tables_[router].record_budget),
+                             .mode = request.modes[router]});
   }
+  if (!request.current) return input;
+  const int64_t end_us = timing.get_end_us(timing.get_epoch(request.now_us));
+  input.remaining_epoch_share = get_epoch_share(end_us - estimate_next_release_us(request));
+  // A new owner also records the new flows that arrive before the release.
+  input.rerecorded_flow_share =
+      estimate_active_flow_share(traffic_) + get_epoch_share(request.delivery_us);
+  input.is_load_transient = true;
+  return input;
+}
 
-  if (result.evaluation.min_coverage >= kFullCoverage) {
-    limiting_routers_.clear();
+// Sets the used record counts of `input` such that the planner's simpler forecast for `assignment`
+// agrees with forecast_record_counts().
+PlanQuality Replanner::forecast_quality(const PlanRequest& request,
+                                        const RangeAssignment& assignment,
+                                        const PlanEvaluation& evaluation, int64_t release_us,
+                                        PlanInput& input) {
+  const std::vector<double> counts =
+      forecast_record_counts({config_.timing, request.now_us, tables_, traffic_,
+                              get_assignment(request.oldest), assignment, release_us});
+  for (size_t router = 0; router < counts.size(); ++router) {
+    input.routers[router].used_record_count = std::max(
+        counts[router] - input.remaining_epoch_share * evaluation.router_loads[router], 0.0);
+  }
+  return {input, evaluation};
+}
+
+// True at most once per epoch, at the last time from which a rollout ends within that epoch.
+bool Replanner::detect_steady_epoch(const PlanRequest& request, const PlanInput& input) {
+  const Epoch epoch = config_.timing.get_epoch(request.now_us + 2 * request.delivery_us);
+  if (std::exchange(compared_epoch_, std::max(compared_epoch_, epoch)) >= epoch) return false;
+  std::vector<double> counts(tables_.size());
+  for (const ContextLoad& load : input.loads) counts[load.context.router] += load.flow_count;
+  const std::vector<double> previous_counts = std::exchange(compared_flow_counts_, counts);
+  for (size_t router = 0; router < previous_counts.size(); ++router) {
+    const double scale = std::max(counts[router], input.routers[router].record_budget);
+    if (std::abs(counts[router] - previous_counts[router]) > kSteadyLoadChange * scale)
+      return false;
+  }
+  return !previous_counts.empty();
+}
+
+PlanResult Replanner::update_plan(const PlanRequest& request) {
+  std::erase_if(assignments_, [&](const auto& entry) {
+    return entry.first != request.current && entry.first != request.oldest;
+  });
+  traffic_ = estimator_.list_traffic();
+  PlanInput input = make_input(request);
+  PlanResult result;
+  if (!request.current) {
+    improve_plan(request, input, {}, /*is_forced=*/true, result);
+  } else {
+    const pb::VersionInfo& info = request.current->get_info();
+    const RangeAssignment& current = get_assignment(request.current);
+    result.evaluation = planner_.evaluate(input, current);
+    const PlanQuality quality =
+        forecast_quality(request, current, result.evaluation,
+                         estimate_release_us(info.cutover_us(), request), input);
+    // Most route changes need no move, because a plan has ranges for the detours too.
+    const bool is_still_valid =
+        request.may_keep_ranges && !result.evaluation.has_overlap &&
+        result.evaluation.min_coverage >= info.min_coverage() - kCoverageTolerance;
+    const bool is_forced = request.needs_version && !is_still_valid;
+    const bool is_steady = detect_steady_epoch(request, input);
+    if (is_forced || is_steady || has_deteriorated(quality, last_solved_quality_) ||
+        has_elapsed(request.now_us, last_solve_us_,
+                    config_.timing.epoch_us / kRoutineSolvesPerEpoch)) {
+      input.is_load_transient = !is_steady;
+      improve_plan(request, input, quality, is_forced, result);
+    } else if (quality.overflow_risk < last_solved_quality_.overflow_risk) {
+      last_solved_quality_ = quality;
+    }
+    if (request.needs_version && !result.tables) result.tables = request.current->tables;
+  }
+  if (result.tables) {
+    *result.tables->mutable_routes() = routes_->update;
+    result.compressed_tables = compress_tables(*result.tables);
+  }
+  diagnose_budgets(request.now_us, input, result);
+  return result;
+}
+
+void Replanner::improve_plan(const PlanRequest& request, PlanInput input,
+                             const PlanQuality& quality, bool is_forced, PlanResult& result) {
+  Plan plan = planner_.solve(input, get_assignment(request.current),
+                             start_deadline(request.current ? kDeadlineUs : kInitialDeadlineUs));
+  const PlanQuality candidate = forecast_quality(request, plan.assignment, plan.evaluation,
+                                                 estimate_next_release_us(request), input);
+  result.answers_overload = relieves_overload(candidate, quality);
+  result.changes_ranges = is_forced || result.answers_overload ||
+                          improves_steady_state(candidate, quality, config_.planner);
+  last_solve_us_ = request.now_us;
+  last_solved_quality_ = result.changes_ranges ? candidate : quality;
+  limiting_routers_ = std::move(plan.limiting_routers);
+  if (quality.overflow_risk > 0) {
+    log_info(
+        "{} a plan that changes the forecast for the fullest table from {:.3f} ({}) to {:.3f} "
+        "({}), the loss in this epoch from {:.3f}% to {:.3f}%, and at these rates from {:.3f}% to "
+        "{:.3f}%",
+        result.changes_ranges ? "accepted" : "rejected", quality.peak_utilization,
+        config_.topology.router_names[quality.fullest_router], candidate.peak_utilization,
+        config_.topology.router_names[candidate.fullest_router], 100 * quality.open_loss,
+        100 * candidate.open_loss, 100 * quality.steady_loss, 100 * candidate.steady_loss);
+  }
+  if (!result.changes_ranges) return;
+  result.tables = encode_assignment(plan.assignment, config_.get_router_count());
+  result.moved_share = plan.moved_share;
+  result.evaluation = std::move(plan.evaluation);
+}
+
+void Replanner::diagnose_budgets(int64_t now_us, const PlanInput& input, PlanResult& result) {
+  if (limiting_routers_.empty()) {
     needed_budgets_.clear();
-  } else if (!result.tables &&
-             has_elapsed(request.now_us, last_diagnosis_us_, config_.timing.epoch_us)) {
-    last_diagnosis_us_ = request.now_us;
+  } else if (!result.tables && last_solve_us_ != now_us &&
+             has_elapsed(now_us, last_diagnosis_us_, config_.timing.epoch_us)) {
+    last_diagnosis_us_ = now_us;
     needed_budgets_ = planner_.compute_full_coverage_budgets(input, start_deadline(kDeadlineUs));
   }
   result.limiting_routers = limiting_routers_;
   result.needed_budgets = needed_budgets_;
-  return result;
 }
 
 }  // namespace flowstitch

@@ -7,7 +7,8 @@
 #include <string>
 #include <vector>
 
-#include "controller/load_estimator.h"
+#include "controller/plan_policy.h"
+#include "controller/table_forecast.h"
 #include "versions/version.h"
 
 namespace flowstitch {
@@ -29,15 +30,17 @@ using RoutesPointer = std::shared_ptr<const Routes>;
 struct PlanRequest {
   int64_t now_us = 0;
   int64_t delivery_us = 0;        // How long an assignment takes to reach nearly all routers.
+  VersionPointer oldest;          // The oldest unreleased version, if any.
   VersionPointer current;         // The version to start from, if any.
   std::vector<RouterMode> modes;  // Indexed by RouterId.
-  bool is_required = false;       // Otherwise a plan is returned only if it is clearly better.
-  bool is_rolling_out = false;    // `current` has unreleased predecessors.
+  bool needs_version = false;     // Otherwise a plan is returned only if it is clearly better.
+  bool may_keep_ranges = false;   // The ranges of `current` agree with `modes`.
 };
 
 struct PlanResult {
   std::optional<pb::RangeTables> tables;  // Absent if the current version should stay.
   std::string compressed_tables;
+  bool changes_ranges = false;
   bool answers_overload = false;
   double moved_share = 0;
   PlanEvaluation evaluation;  // Of the new assignment, or else of the current one.
@@ -61,7 +64,15 @@ class Replanner {
 
  private:
   void change_routes(const RoutesPointer& routes);
+  const RangeAssignment& get_assignment(const VersionPointer& version);
   PlanInput make_input(const PlanRequest& request) const;
+  PlanQuality forecast_quality(const PlanRequest& request, const RangeAssignment& assignment,
+                               const PlanEvaluation& evaluation, int64_t release_us,
+                               PlanInput& input);
+  bool detect_steady_epoch(const PlanRequest& request, const PlanInput& input);
+  void improve_plan(const PlanRequest& request, PlanInput input, const PlanQuality& quality,
+                    bool is_forced, PlanResult& result);
+  void diagnose_budgets(int64_t now_us, const PlanInput& input, PlanResult& result);
   DeadlineCheck start_deadline(int64_t duration_us) const;
 
   const ControllerConfig& config_;
@@ -70,9 +81,14 @@ class Replanner {
   LoadEstimator estimator_;
   std::vector<Demand> prior_demands_;
   RoutesPointer routes_;
-  std::vector<pb::RouterLoad> table_loads_;  // The latest of each router, without its contexts.
+  std::vector<TableState> tables_;  // Indexed by RouterId.
+  std::vector<TrafficEstimate> traffic_;
+  std::map<VersionPointer, RangeAssignment> assignments_;  // Of the last request.
 
   int64_t last_solve_us_ = 0;
+  PlanQuality last_solved_quality_;  // The best since the last solve.
+  Epoch compared_epoch_ = 0;
+  std::vector<double> compared_flow_counts_;  // Through each router, late in compared_epoch_.
   int64_t last_diagnosis_us_ = 0;
   std::vector<LimitingRouter> limiting_routers_;
   std::vector<double> needed_budgets_;
