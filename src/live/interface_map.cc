@@ -39,6 +39,7 @@ InterfaceMap read_interface_map(const std::string& path,
     if (row.has_value(kRouter) && row.get_text(kRouter) != router_names[router]) return;
     const InterfaceRole role = parse_role(row.get_text(kNeighbor));
     if (role.neighbor == router) {
+      if (!row.has_value(kRouter)) return;  // A shared row, for this router's neighbors.
       throw InputError("neighbor {} is this router", quote_text(router_names[router]));
     }
     map.rules.push_back({std::string(row.get_text(kInterface)), role});

@@ -16,8 +16,8 @@ InterfaceMap parse_map(std::string_view text) {
 
 TEST(InterfaceMap, TheFirstMatchingRowOfTheRouterApplies) {
   using enum InterfaceRole::Kind;
-  const InterfaceMap map =
-      parse_map("router,interface,neighbor\nb,eth0,a\na,eth0,b\n,eth*,External\n,port?,ignore\n");
+  const InterfaceMap map = parse_map(
+      "router,interface,neighbor\nb,eth0,a\na,eth0,b\n,eth*,External\n,port?,ignore\n,wg0,a\n");
   EXPECT_EQ(map.find_role("eth0"), (InterfaceRole{kCaptured, 1}));
   EXPECT_EQ(map.find_role("eth1"), (InterfaceRole{kCaptured, kNoRouter}));
   EXPECT_EQ(map.find_role("port1").kind, kIgnored);
@@ -26,7 +26,7 @@ TEST(InterfaceMap, TheFirstMatchingRowOfTheRouterApplies) {
 
 TEST(InterfaceMap, InvalidMapsNameTheCause) {
   expect_input_error([] { parse_map("interface,neighbor\neth0,c\n"); }, "router \"c\" is not");
-  expect_input_error([] { parse_map("interface,neighbor\neth0,a\n"); }, "is this router");
+  expect_input_error([] { parse_map("router,interface,neighbor\na,eth0,a\n"); }, "is this router");
   expect_input_error([] { parse_map("router,interface,neighbor\nb,eth0,a\n"); }, "no interface");
 }
 
