@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <set>
 #include <utility>
 
 #include "base/error.h"
@@ -77,25 +78,34 @@ bool InterfaceMonitor::maintain_filters(int64_t now_us) {
   // A failed attempt causes notifications itself, so only the interval triggers the next one.
   const bool is_scan_due = (notifications.has_change && !has_attach_error_) ||
                            std::abs(now_us - scan_us_) >= kScanIntervalUs;
-  const bool was_complete = !has_attach_error_ && !notifications.has_unseen_interface;
+  const bool was_complete = !has_attach_error_ && !notifications.has_unverifiable_interface;
   return (!is_scan_due || scan_interfaces(now_us)) && was_complete;
 }
 
 InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
   Notifications notifications;
+  std::set<int> tc_deletion_indexes;
   while (true) {
     // Each notification is one datagram, of which only the start is needed.
     struct {
       nlmsghdr header;
-      ifinfomsg link;
+      union {
+        ifinfomsg link;
+        tcmsg traffic_control;
+      };
     } message{};
     if (recv(notification_socket_.get(), &message, sizeof(message), 0) < 0) {
       if (errno == EAGAIN) return notifications;
       if (errno != ENOBUFS) throw Error("cannot read interface changes: {}", strerror(errno));
-      notifications.has_unseen_interface = true;
+      notifications.has_unverifiable_interface = true;
     } else if (message.header.nlmsg_type == RTM_DELLINK) {
       const auto entry = interfaces_.find(message.link.ifi_index);
-      notifications.has_unseen_interface |= entry == interfaces_.end() || entry->second.removed_us;
+      notifications.has_unverifiable_interface |= entry == interfaces_.end() ||
+                                                  entry->second.removed_us ||
+                                                  tc_deletion_indexes.contains(entry->first);
+    } else if (message.header.nlmsg_type == RTM_DELTFILTER ||
+               message.header.nlmsg_type == RTM_DELQDISC) {
+      tc_deletion_indexes.insert(message.traffic_control.tcm_ifindex);
     }
     notifications.has_change = true;
   }

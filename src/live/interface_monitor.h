@@ -42,7 +42,7 @@ class InterfaceMonitor {
 
   struct Notifications {
     bool has_change = false;
-    bool has_unseen_interface = false;  // One may have come and gone without a filter.
+    bool has_unverifiable_interface = false;  // One that is gone may have lacked its filter.
   };
 
   Notifications read_notifications();

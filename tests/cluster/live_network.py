@@ -73,7 +73,7 @@ class LiveNetwork:
     def create_hosts(self) -> None:
         for host in [*ROUTER_IDS, "client", "server", "management"]:
             subprocess.run(["ip", "netns", "add", self.get_namespace(host)], check=True)
-            self.cleanup.callback(subprocess.run, ["ip", "netns", "del", self.get_namespace(host)])
+            self.cleanup.callback(subprocess.call, ["ip", "netns", "del", self.get_namespace(host)])
             self.run_ip(host, "link set lo up")
         self.run_ip("management", f"address add {MANAGEMENT_ADDRESS}/32 dev lo")
         for index, router in enumerate(ROUTER_IDS, 1):

@@ -77,10 +77,8 @@ class LiveSource : public testing::Test {
     key.dst_addr.back() = 2;
     Frame packet = build_ip_headers(key, ip_size);
     packet.resize(ip_size);
-    // struct virtio_net_hdr, whose header is not valid C++.
-    const uint8_t gso_type = protocol == IPPROTO_TCP ? 4 : 5;
-    const uint8_t checksum_offset = protocol == IPPROTO_TCP ? 16 : 6;
-    const Frame offload = {1, gso_type, 0, 0, segment_size, 0, 54, 0, checksum_offset, 0};
+    // struct virtio_net_hdr for TCP over IPv6. Its header file is not valid C++.
+    const Frame offload = {1, 4, 0, 0, segment_size, 0, 54, 0, 16, 0};
     const Frame frame = concatenate_frames(
         {segment_size > 0 ? offload : Frame(offload.size()), link_header, packet});
     ASSERT_EQ(write(input_.get(), frame.data(), frame.size()), frame.size());
@@ -152,6 +150,14 @@ TEST_F(LiveSource, ReportsAndRestoresARemovedFilter) {
     EXPECT_EQ(read_totals(), (Totals{.has_drop = true})) << command;
     expect_working_capture();
   }
+}
+
+TEST_F(LiveSource, ReportsARemovedFilterAfterItsInterfaceIsDeleted) {
+  open_source();
+  run_shell("tc filter del dev out0 egress");
+  send_packet(IPPROTO_UDP, 100);
+  run_shell("ip link del out0");
+  EXPECT_EQ(read_totals(), (Totals{.has_drop = true}));
 }
 
 TEST_F(LiveSource, ReportsAnInterfaceThatWasUsedBeforeItHadTheFilter) {

@@ -19,7 +19,8 @@ TEST(Segmentation, EverySegmentRepeatsAllHeaders) {
   const Frame gre_with_key = {0x20, 0, 0x08, 0, 0, 0, 0, 1};
   const Frame routing_header = {IPPROTO_IPIP, 0, 0, 0, 0, 0, 0, 0};
   for (const Frame& headers :
-       {tcp, concatenate_frames({build_outer_header(4, IPPROTO_GRE), gre_with_key, tcp}),
+       {tcp, concatenate_frames({build_outer_header(6, IPPROTO_UDP), Frame(8)}),
+        concatenate_frames({build_outer_header(4, IPPROTO_GRE), gre_with_key, tcp}),
         concatenate_frames({build_outer_header(6, IPPROTO_ROUTING), routing_header, tcp})}) {
     const auto header_size = static_cast<uint32_t>(headers.size());
     const Segments segments = compute_segments(headers, header_size + 100'001, 1000).value();
