@@ -1,0 +1,109 @@
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+#include <ranges>
+#include <set>
+
+#include "base/error.h"
+#include "storage/disk.h"
+
+namespace flowstitch {
+
+// A Disk with injectable faults, for one thread. A copy is a backup.
+class MemoryDisk final : public Disk {
+ public:
+  std::vector<std::string> list_directory(const std::string& directory) override {
+    std::set<std::string> names;
+    for (const auto& [path, file] : find_descendants(directory)) {
+      const std::string suffix = path.substr(directory.size() + 1);
+      names.insert(suffix.substr(0, suffix.find('/')));
+    }
+    return {names.begin(), names.end()};
+  }
+
+  uint64_t get_used_bytes(const std::string& path) override {
+    if (files_.contains(path)) return files_[path].content.size();
+    uint64_t used_bytes = 0;
+    for (const auto& [name, file] : find_descendants(path)) used_bytes += file.content.size();
+    return used_bytes;
+  }
+
+  SharedBytes map_file(const std::string& path) override { return get_file(path).content; }
+
+  void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
+    std::string appended;
+    for (const std::string_view part : parts) appended += part;
+    const bool is_full = appended.size() > free_bytes_;
+    appended.resize(std::min<uint64_t>(appended.size(), free_bytes_));
+    free_bytes_ -= appended.size();
+    SharedBytes& content = files_[path].content;
+    content = SharedBytes(std::string(content.view()) + appended);
+    if (is_full) throw Error("cannot write {}: the disk is full", path);
+  }
+
+  void sync_file(const std::string& path) override {
+    if (has_sync_failure_) throw Error("cannot sync {}: input/output error", path);
+    File& file = get_file(path);
+    file.synced_size = file.content.size();
+  }
+
+  void remove_path(const std::string& path) override {
+    const auto descendants = find_descendants(path);
+    files_.erase(descendants.begin(), descendants.end());
+    files_.erase(path);
+  }
+
+  void set_free_bytes(uint64_t free_bytes) { free_bytes_ = free_bytes; }
+  void set_sync_failure(bool has_failure) { has_sync_failure_ = has_failure; }
+
+  // A power loss. Each file keeps a random part of its unsynced tail, of which a random part reads
+  // as zeros. `draw_up_to(n)` returns a number in [0, n].
+  void lose_unsynced_data(const std::function<size_t(size_t)>& draw_up_to) {
+    std::erase_if(files_, [&](const auto& entry) {
+      return entry.second.synced_size == 0 && draw_up_to(1) == 0;
+    });
+    for (auto& [path, file] : files_) {
+      const size_t kept_size = draw_up_to(file.content.size() - file.synced_size);
+      std::string content(file.content.view().substr(0, file.synced_size + draw_up_to(kept_size)));
+      file.synced_size += kept_size;
+      content.resize(file.synced_size);
+      file.content = SharedBytes(std::move(content));
+    }
+  }
+
+  // `random_number` selects the file and the bit.
+  void flip_bit(uint64_t random_number) {
+    if (files_.empty()) return;
+    const auto file_index = static_cast<ptrdiff_t>((random_number >> 32) % files_.size());
+    File& file = std::next(files_.begin(), file_index)->second;
+    std::string content(file.content.view());
+    if (content.empty()) return;
+    content[random_number / 8 % content.size()] ^= static_cast<char>(1 << random_number % 8);
+    file.content = SharedBytes(std::move(content));
+  }
+
+ private:
+  struct File {
+    SharedBytes content;
+    size_t synced_size = 0;
+  };
+  using Files = std::map<std::string, File>;
+
+  File& get_file(const std::string& path) {
+    if (!files_.contains(path)) throw Error("cannot open {}: it does not exist", path);
+    return files_[path];
+  }
+
+  // '0' follows '/' in ASCII.
+  std::ranges::subrange<Files::iterator> find_descendants(const std::string& directory) {
+    return {files_.lower_bound(directory + '/'), files_.lower_bound(directory + '0')};
+  }
+
+  Files files_;
+  uint64_t free_bytes_ = UINT64_MAX;
+  bool has_sync_failure_ = false;
+};
+
+}  // namespace flowstitch
