@@ -15,6 +15,10 @@ constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent
 }  // namespace
 
 void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
+  if (request.body.size() > kMaxRequestBodyBytes) {
+    throw InputError("the request has {} bytes, and the limit is {}", request.body.size(),
+                     kMaxRequestBodyBytes);
+  }
   bool has_received_bytes = false;
   const ByteSink tracking_sink = [&](std::string_view bytes) {
     has_received_bytes = true;

@@ -106,11 +106,16 @@ EpochReportPointer ReportService::publish_report(const EpochSnapshot& snapshot) 
   const int64_t start_us = get_time_us_();
   const bool is_throttled =
       !has_all_inputs && std::abs(start_us - cached->computed_us) < cached->revision_interval_us;
-  if (cached->report && (is_throttled || is_current(cached->report->get_summary(), snapshot))) {
+  // A concurrent request may have read the store later and reached this point first.
+  const bool is_superseded =
+      !snapshot.objects.empty() && snapshot.objects.size() < cached->object_count;
+  if (cached->report &&
+      (is_throttled || is_superseded || is_current(cached->report->get_summary(), snapshot))) {
     return cached->report;
   }
   cached->report =
       std::make_shared<EpochReport>(config_, snapshot, history_builder_.build_history(snapshot));
+  cached->object_count = snapshot.objects.size();
   cached->computed_us = get_time_us_();
   const int64_t compute_us = std::max<int64_t>(cached->computed_us - start_us, 0);
   // A pause of the process inflates compute_us.

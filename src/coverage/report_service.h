@@ -39,6 +39,7 @@ class ReportService {
     Epoch epoch = 0;
     std::mutex mutex;  // Held while the report is computed.
     EpochReportPointer report;
+    size_t object_count = 0;
     int64_t computed_us = 0;
     int64_t revision_interval_us = 0;
   };

@@ -28,14 +28,20 @@ void apply_links(const LinkStates& links, size_t router_count, Topology& topolog
 }
 
 // Throws InputError for the first observed context of the manifest that lies on no path.
-void check_observed_contexts(const StoredObject& object, const EpochHistory& history) {
+void check_observed_contexts(const StoredObject& object, const EpochHistory& history,
+                             const std::vector<std::string>& router_names) {
+  const auto get_name = [&](RouterId router) {
+    if (router < router_names.size()) return router_names[router];
+    return router == kNoRouter ? "outside" : fmt::format("#{}", router);
+  };
   const auto manifest = parse_proto<pb::Manifest>(object.content.view());
   for (const uint32_t hops : manifest.observed_hops()) {
     const Context context = unpack_hops(object.id.source, hops);
     if (std::ranges::none_of(history.states,
                              [&](const auto& state) { return state->has_context(context); })) {
-      throw InputError("router {} saw traffic from hop {} to hop {}, which no known route explains",
-                       context.router, context.previous, context.next);
+      throw InputError("router {} saw traffic from {} to {}, which no known route explains",
+                       get_name(context.router), get_name(context.previous),
+                       get_name(context.next));
     }
   }
 }
@@ -44,7 +50,10 @@ void check_observed_contexts(const StoredObject& object, const EpochHistory& his
 
 HistoryBuilder::HistoryBuilder(const Timing& timing, const Topology& initial_topology,
                                std::vector<bool> is_edge)
-    : timing_(timing), is_edge_(std::move(is_edge)), newest_topology_(initial_topology) {}
+    : timing_(timing),
+      router_names_(initial_topology.router_names),
+      is_edge_(std::move(is_edge)),
+      newest_topology_(initial_topology) {}
 
 EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot) {
   auto history = std::make_shared<EpochHistory>();
@@ -57,7 +66,9 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
     if (history->states.empty()) throw InputError("the topology feed has saved no history");
     if (!is_spanned) throw InputError("the topology feed observed only part of the epoch");
     for (const StoredObject& object : snapshot.objects) {
-      if (object.id.kind == ObjectKind::kManifest) check_observed_contexts(object, *history);
+      if (object.id.kind == ObjectKind::kManifest) {
+        check_observed_contexts(object, *history, router_names_);
+      }
     }
     return history;
   } catch (const InputError& error) {

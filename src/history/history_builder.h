@@ -34,6 +34,7 @@ class HistoryBuilder {
   RoutingStatePointer get_state(std::vector<Link> links);
 
   const Timing timing_;
+  const std::vector<std::string> router_names_;
   const std::vector<bool> is_edge_;
 
   std::mutex mutex_;

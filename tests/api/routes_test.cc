@@ -1,0 +1,103 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/coverage_routes.h"
+#include "api/openapi.h"
+#include "console/coverage_text.h"
+#include "tests/coverage/line_network.h"
+
+namespace flowstitch {
+namespace {
+
+using Json = nlohmann::json;
+using Parameters = std::multimap<std::string, std::string>;
+
+class RoutesTest : public testing::Test, protected LineNetwork {
+ protected:
+  RoutesTest() {
+    transit_manifest.set_retained_share(0.5);
+    transit_manifest.set_refused_flow_count(7);
+    inputs.save_objects(store);
+    add_openapi_route(routes_);
+  }
+
+  ApiResponse call_route(const std::string& path, const Parameters& parameters = {}) {
+    ApiResponse response =
+        std::ranges::find(routes_, path, &ApiRoute::path)->handle({"GET", path, parameters});
+    if (response.write_body) response.write_body([&](auto bytes) { response.body += bytes; });
+    return response;
+  }
+
+  Json fetch_json(const std::string& path, const Parameters& parameters = {}) {
+    return Json::parse(call_route(path, parameters).body);
+  }
+
+  Deployment deployment_{.routers = {{"a"}, {"b\"", 100, false}, {"c"}}};
+  ApiContext context_{deployment_, 0, store, history_builder, get_time_us};
+  ApiRoutes routes_ = make_coverage_routes(context_, reports);
+};
+
+TEST_F(RoutesTest, ListsOnePathPerLineOnlyOnRequest) {
+  EXPECT_FALSE(fetch_json("/v1/report").contains("paths"));
+  EXPECT_TRUE(call_route("/v1/report", {{"paths", "true"}}).body.ends_with(R"("paths":[
+{"routers":["a"],"coverage":1},
+{"routers":["c","b\"","a"],"coverage":0.75},
+{"routers":["c"],"coverage":1},
+{"routers":["a","b\"","c"],"coverage":0.75}
+]})"));
+  EXPECT_EQ(call_route("/v1/report", {{"epoch", std::to_string(kEpoch + 1)}}).status,
+            kHttpNotFound);
+}
+
+TEST_F(RoutesTest, FiltersPaths) {
+  const auto count_paths = [&](const Parameters& parameters) {
+    return fetch_json("/v1/report", parameters).at("paths").size();
+  };
+  EXPECT_EQ(count_paths({{"ingress", "a"}, {"egress", "c"}}), 1);
+  EXPECT_EQ(count_paths({{"router", "a"}}), 3);
+  EXPECT_EQ(count_paths({{"below", "1"}}), 2);
+  EXPECT_EQ(count_paths({{"below", "0.75"}}), 0);
+  EXPECT_THROW(count_paths({{"egress", "b\""}}), InputError);
+  EXPECT_THROW(count_paths({{"router", "d"}}), InputError);
+  EXPECT_THROW(count_paths({{"limit", "0"}}), InputError);
+}
+
+TEST_F(RoutesTest, ExplainsTheWorstPath) {
+  const std::string body = call_route("/v1/report", {{"limit", "1"}, {"details", "true"}}).body;
+  const Json paths = Json::parse(body).at("paths");
+  ASSERT_EQ(paths.size(), 1);
+  EXPECT_EQ(paths[0]["losses"].dump(), R"([{"reason":"overflow","router":"b\"","share":0.25}])");
+  EXPECT_EQ(paths[0]["hops"][1]["holdings"][0]["ranges"].dump(), "[[2147483648,4294967296]]");
+  const std::string text = format_report_text(body);
+  EXPECT_NE(text.find("refused 7 flows"), std::string::npos) << text;
+  EXPECT_TRUE(text.ends_with(" 75.000%  c > b\" > a  25.000% overflow at b\"\n")) << text;
+}
+
+TEST_F(RoutesTest, GivesThePairMatrix) {
+  EXPECT_EQ(fetch_json("/v1/report/pairs")["min_coverage"], Json::parse("[[1,0.75],[0.75,1]]"));
+}
+
+TEST_F(RoutesTest, CountsEpochsWithoutAReportAsUncovered) {
+  EXPECT_EQ(fetch_json("/v1/coverage")["min_coverage"], 0.75);
+  const Json period = fetch_json("/v1/coverage", {{"from", "4m"}, {"points", "2"}});
+  EXPECT_EQ(period["min_coverage"], 0);
+  EXPECT_EQ(period["expected_coverage"], 0.875 / 4);
+  EXPECT_EQ(period["gaps"][0]["refused_flow_count"], 7);
+  ASSERT_EQ(period["series"].size(), 2);
+  EXPECT_EQ(period["series"][1]["expected_coverage"], 0.875 / 2);
+  EXPECT_NE(format_series_text(period.dump()).find("1 of 4 epochs reported"), std::string::npos);
+}
+
+TEST_F(RoutesTest, DescribesEveryRouteAndParameter) {
+  const Json paths = fetch_json("/v1/openapi.json").at("paths");
+  EXPECT_EQ(paths.size(), routes_.size());
+  for (const ApiRoute& route : routes_) {
+    const Json& operation = paths.at(route.path).at("get");
+    EXPECT_EQ(operation.value("parameters", Json()).size(), route.parameters.size());
+    EXPECT_EQ(operation.contains("security"), route.is_public);
+  }
+}
+
+}  // namespace
+}  // namespace flowstitch

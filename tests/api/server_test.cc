@@ -1,0 +1,101 @@
+#include "api/server.h"
+
+#include <arpa/inet.h>
+#include <gtest/gtest.h>
+
+#include "api/client.h"
+#include "config/secrets.h"
+#include "http/client.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr const char* kToken = "test-token";
+constexpr const char* kHost = "127.0.0.1";
+
+class ServerTest : public testing::Test {
+ protected:
+  ServerTest() {
+    deployment_.collectors = {
+        {{kHost, 1}, {kHost, 2}}, {{kHost, 3}, {kHost, 4}}, {{kHost, 5}, {kHost, 6}}};
+    initialize_deployment(deployment_, {deployment_.get_router_names()});
+  }
+
+  // Serves POST /v1/test on a free port. The deployment only supplies certificates.
+  Address start_server(std::function<ApiResponse(const ApiRequest&)> handle) {
+    servers_.push_back(std::make_unique<ApiServer>(
+        Address{kHost, 0}, deployment_.get_tls_files({Role::kCollector, 0}), kToken,
+        ApiRoutes{{"POST", "/v1/test", "", {{"name"}}, std::move(handle)}}));
+    return {kHost, servers_.back()->get_port()};
+  }
+
+  Address start_echo_server() {
+    return start_server([](const ApiRequest& request) {
+      return ApiResponse{request.get_text("name").value_or("") + request.body};
+    });
+  }
+
+  std::string fetch_from(const std::vector<Address>& addresses, const std::string& token = kToken) {
+    return ApiClient(addresses, deployment_.get_authority_path(), token).fetch(request_);
+  }
+
+  TemporaryDirectory directory_;
+  Deployment deployment_{.directory = directory_.get_path(), .routers = {{"a"}}};
+  std::vector<std::unique_ptr<ApiServer>> servers_;
+  ApiRequest request_{.method = "POST", .path = "/v1/test", .body = "body"};
+};
+
+TEST_F(ServerTest, PassesParametersAndBodyUnchanged) {
+  request_.parameters = {{"name", "a+b,c &d=%41/é;"}};
+  EXPECT_EQ(fetch_from({start_echo_server()}), "a+b,c &d=%41/é;body");
+}
+
+TEST_F(ServerTest, RequiresTheExactToken) {
+  const Address address = start_echo_server();
+  for (const char* token : {"", "test-toke", "test-tokem", "test-token2"}) {
+    HttpClient client({address, {deployment_.get_authority_path()}, token});
+    EXPECT_EQ(client.send_request({"POST", "/v1/test"}).status, kHttpUnauthorized);
+  }
+  EXPECT_THROW(fetch_from({address}, "wrong"), InputError);
+}
+
+TEST_F(ServerTest, RejectsUnknownParametersAndOversizedBodies) {
+  const Address address = start_echo_server();
+  request_.parameters = {{"nane", "a"}};
+  EXPECT_THROW(fetch_from({address}), InputError);
+  request_.parameters.clear();
+  request_.body.assign(kMaxRequestBodyBytes + 1, 'x');
+  EXPECT_THROW(fetch_from({address}), InputError);
+}
+
+TEST_F(ServerTest, FailsOverPastAPausedCollectorAndOneWithoutAQuorum) {
+  // A socket that listens and never accepts behaves like that of a stopped process.
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  ASSERT_EQ(bind(listener, reinterpret_cast<sockaddr*>(&address), size), 0);
+  ASSERT_EQ(listen(listener, 1), 0);
+  getsockname(listener, reinterpret_cast<sockaddr*>(&address), &size);
+  const Address unavailable =
+      start_server([](const ApiRequest&) -> ApiResponse { throw UnavailableError("no quorum"); });
+  EXPECT_EQ(fetch_from({{kHost, ntohs(address.sin_port)}, unavailable, start_echo_server()}),
+            "body");
+  EXPECT_THROW(fetch_from({unavailable}), UnavailableError);
+  close(listener);
+}
+
+TEST_F(ServerTest, ReportsAnAbortedStreamInsteadOfAShortOrRepeatedResult) {
+  const Address address = start_server([](const ApiRequest& request) {
+    return ApiResponse{.write_body = [request](const ByteSink& sink) {
+      for (const char* chunk : {"first", "", "second"}) sink(chunk);
+      if (request.body == "abort") throw Error("aborted");
+    }};
+  });
+  EXPECT_EQ(fetch_from({address}), "firstsecond");
+  request_.body = "abort";
+  EXPECT_THROW(fetch_from({address, start_echo_server()}), UnavailableError);
+}
+
+}  // namespace
+}  // namespace flowstitch
