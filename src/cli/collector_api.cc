@@ -6,6 +6,7 @@
 #include "api/openapi.h"
 #include "api/peer_clients.h"
 #include "api/server.h"
+#include "api/web_routes.h"
 #include "config/secrets.h"
 #include "coverage/report_refresher.h"
 #include "merge/background_merger.h"
@@ -57,6 +58,7 @@ class CollectorApi : public StateMachine {
     ApiRoutes routes;
     for (const auto& group : route_groups) routes.insert(routes.end(), group.begin(), group.end());
     add_openapi_route(routes);
+    add_web_routes(routes);
     server_.emplace(context_.deployment.collectors[self_.index].api_address,
                     context_.deployment.get_tls_files(self_), token_, std::move(routes));
   }

@@ -1,0 +1,66 @@
+// Strings enter the page only as text nodes and attribute values, never as markup.
+
+/** @typedef {Node|string} Content */
+
+/** @param {string} id */
+export function getElement(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/** @param {string} id */
+export function getControl(id) {
+  return /** @type {HTMLInputElement|HTMLSelectElement} */ (getElement(id));
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {...Content} children
+ */
+export function createElement(tag, className, ...children) {
+  const element = document.createElement(tag);
+  element.className = className;
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {string} colorClass
+ * @param {string} text
+ */
+export function createMarker(colorClass, text) {
+  return createElement('span', `marker ${colorClass}`, text);
+}
+
+/**
+ * @param {string[]} headings
+ * @param {Content[][]} rows
+ * @param {number[]} numberColumns The indexes of the right-aligned columns.
+ */
+export function createTable(headings, rows, numberColumns = []) {
+  /** @type {(tag: 'th'|'td', cells: Content[]) => HTMLElement} */
+  const createRow = (tag, cells) => {
+    const row = createElement('tr', '');
+    for (const [index, cell] of cells.entries()) {
+      row.append(createElement(tag, numberColumns.includes(index) ? 'number' : '', cell));
+    }
+    return row;
+  };
+  const head = createElement('thead', '', createRow('th', headings));
+  const body = createElement('tbody', '', ...rows.map((cells) => createRow('td', cells)));
+  return createElement('table', '', head, body);
+}
+
+/**
+ * A part of a horizontal track. `begin` and `end` are in [0, 1].
+ * @param {string} colorClass
+ * @param {number} begin
+ * @param {number} end
+ */
+export function createSegment(colorClass, begin, end) {
+  const segment = createElement('div', colorClass);
+  segment.style.left = `${100 * begin}%`;
+  segment.style.width = `${100 * (end - begin)}%`;
+  return segment;
+}
