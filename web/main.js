@@ -82,11 +82,13 @@ async function loadCoverage() {
   await Promise.all([
     loadPeriod(report),
     renderIfChanged('paths', [report.revision, selection], () => loadPaths({...selection, epoch})),
-    renderIfChanged('report', [report.revision], () => {
-      getElement('epoch-label').textContent = label;
-      renderTiles(report);
-      return loadRouterViews(epoch);
-    }),
+    renderIfChanged(
+        'report', [report.revision],
+        () => {
+          getElement('epoch-label').textContent = label;
+          renderTiles(report);
+          return loadRouterViews(epoch);
+        }),
   ]);
 }
 

@@ -14,10 +14,16 @@ export function renderTiles(report) {
   const tiles = [
     ['Expected coverage', formatCoverage(report.expected_coverage), 'mean over all pairs'],
     ['Worst path', formatCoverage(report.min_coverage), 'lower bound for all traffic'],
-    ['Fully covered paths', formatCount(report.full_path_count), `of ${formatCount(report.path_count)}`],
+    [
+      'Fully covered paths', formatCount(report.full_path_count),
+      `of ${formatCount(report.path_count)}`
+    ],
     ['Saved records', formatCount(report.record_count), `fullest table at ${peakPercent}%`],
     ['Manifests', formatCount(report.manifest_count), `of ${report.router_count} routers`],
-    ['Routing history', historyReason ? 'Incomplete' : 'Complete', historyReason ?? 'all paths are known'],
+    [
+      'Routing history', historyReason ? 'Incomplete' : 'Complete',
+      historyReason ?? 'all paths are known'
+    ],
   ];
   getElement('tiles').replaceChildren(...tiles.map(createTile));
 }

@@ -66,19 +66,26 @@ function renderPathDetails(report, path) {
       const durationClass = isWhole ? 'full' : 'high';
       const description = formatInterval([holding.begin_us, holding.end_us]) +
           `, ${format.formatCoverage(holding.retained_share)} retained`;
-      addRanges(track, holding.ranges, holding.retained_share < 1 ? 'medium' : durationClass, description);
+      addRanges(
+          track, holding.ranges, holding.retained_share < 1 ? 'medium' : durationClass,
+          description);
     }
     const reasons = hop.gap_reasons.map(format.formatIdentifier).join(', ');
-    grid.append(createElement('span', '', hop.router), track, createElement('span', 'danger', reasons));
+    grid.append(
+        createElement('span', '', hop.router), track, createElement('span', 'danger', reasons));
   }
   const total = createElement('div', 'track');
   addRanges(total, path.uncovered_ranges, 'critical', 'uncovered');
   const hashCount = path.uncovered_ranges.reduce((sum, [begin, end]) => sum + end - begin, 0);
-  grid.append(createElement('b', '', 'Uncovered'), total, format.formatLoss(hashCount / HASH_SPACE_SIZE));
+  grid.append(
+      createElement('b', '', 'Uncovered'), total, format.formatLoss(hashCount / HASH_SPACE_SIZE));
   const routed = path.routed_intervals_us.map(formatInterval).join(' and ');
-  getElement('path-details').replaceChildren(
-      createElement('p', 'note', `Hash ranges, 0 to 2³², hop by hop. Routed from ${routed}.`), grid,
-      createElement('p', 'legend note', ...LEGEND.map(([name, text]) => createMarker(name, text))));
+  getElement('path-details')
+      .replaceChildren(
+          createElement('p', 'note', `Hash ranges, 0 to 2³², hop by hop. Routed from ${routed}.`),
+          grid,
+          createElement(
+              'p', 'legend note', ...LEGEND.map(([name, text]) => createMarker(name, text))));
 }
 
 /**
