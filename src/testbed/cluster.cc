@@ -157,11 +157,17 @@ void Cluster::begin_fault(ProcessId process, FaultKind kind) {
   Node& node = nodes_[process];
   node.faults.insert(kind);
   if (is_killed(node)) supervisor_.kill_process(std::exchange(node.process_id, 0));
-  if (kind == FaultKind::kWipe) {
-    fs::remove_all(node.get_data_directory());
-    node.is_wiped = true;
-  }
+  if (kind == FaultKind::kWipe) wipe_data_directory(node);
   apply_fault_state(process, node);
+}
+
+// Deleting takes long enough to delay other faults, so it follows a rename, on another thread.
+void Cluster::wipe_data_directory(Node& node) {
+  node.is_wiped = true;
+  if (!fs::exists(node.get_data_directory())) return;
+  const std::string path = fmt::format("{}-wiped{}", node.get_data_directory(), deletions_.size());
+  fs::rename(node.get_data_directory(), path);
+  deletions_.push_back(std::async(std::launch::async, [path] { fs::remove_all(path); }));
 }
 
 void Cluster::end_fault(ProcessId process, FaultKind kind) {

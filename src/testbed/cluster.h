@@ -51,6 +51,7 @@ class Cluster {
   void add_node(ProcessId process, const TestbedOptions& options, PortReservation& ports);
   std::vector<std::string> make_arguments(ProcessId process, const Node& node) const;
   void start_node(ProcessId process, Node& node);
+  void wipe_data_directory(Node& node);
   void apply_fault_state(ProcessId process, const Node& node);
 
   const Scenario& scenario_;
@@ -59,6 +60,7 @@ class Cluster {
   Replay& replay_;
   FeedDriver feed_driver_;
   std::map<ProcessId, Node> nodes_;
+  std::vector<std::future<void>> deletions_;
   int64_t next_exit_poll_us_ = 0;
 };
 
