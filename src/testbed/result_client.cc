@@ -164,9 +164,9 @@ std::string ResultClient::read_row_revision(Epoch epoch) {
   return epochs.empty() ? "" : epochs[0].at("revision").dump();
 }
 
-std::map<uint32_t, ObservedVersion> ResultClient::read_versions(int64_t start_us) {
+std::map<uint32_t, ObservedVersion> ResultClient::read_versions(int64_t from_us, int64_t start_us) {
   const Json response =
-      Json::parse(get_body("/v1/versions", {{"from", std::to_string(start_us / kSecondUs)}}));
+      Json::parse(get_body("/v1/versions", {{"from", std::to_string(from_us / kSecondUs)}}));
   std::map<uint32_t, ObservedVersion> versions;
   for (const Json& version : response.at("versions")) {
     // The time of sending is stored with the next version, so the newest one may lack it.

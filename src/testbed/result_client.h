@@ -31,8 +31,8 @@ class ResultClient {
   void search_flows(Epoch epoch);
   // A text that changes whenever the rows of the epoch do.
   std::string read_row_revision(Epoch epoch);
-  // Times in the result count from Unix time `start_us`.
-  std::map<uint32_t, ObservedVersion> read_versions(int64_t start_us);
+  // The versions stored since Unix time `from_us`, with times that count from `start_us`.
+  std::map<uint32_t, ObservedVersion> read_versions(int64_t from_us, int64_t start_us);
   std::optional<Leader> read_leader();
 
  private:

@@ -102,7 +102,8 @@ class TestbedRun {
     log_info("the replay has ended; reading the results");
     supervise_task([&] {
       summary_.observations.epochs = monitor_->collect_epochs();
-      summary_.observations.versions = connect_collector(0)->read_versions(summary_.start_us);
+      summary_.observations.versions =
+          connect_collector(0)->read_versions(launch_us_ - scenario_.epoch_us, summary_.start_us);
     });
   }
 
@@ -258,7 +259,8 @@ class TestbedRun {
   std::optional<ApiMonitor> monitor_;
   RunSummary summary_;
   std::vector<std::string> failures_;  // Of processes.
-  int64_t last_progress_us_ = read_clock_us();
+  const int64_t launch_us_ = read_clock_us();
+  int64_t last_progress_us_ = launch_us_;
   int64_t next_sample_us_ = 0;
 };
 
