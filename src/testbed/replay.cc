@@ -9,7 +9,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr double kPacketRatePerThread = 2.5e6;
+constexpr double kPacketRatePerThread = 0.5e6;
 constexpr int64_t kLookaheadUs = 100 * kMillisecondUs;  // A packet is written this long early.
 constexpr int64_t kStepUs = 8 * PacketSchedule::kSliceUs;
 constexpr int64_t kFullRingPollUs = 2 * kMillisecondUs;
