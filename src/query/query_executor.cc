@@ -117,6 +117,7 @@ void QueryExecutor::fill_table(const GroupLayout& layout, const ApiRequest& requ
 void QueryExecutor::aggregate_partition(
     uint64_t hash_seed, GroupPartition partition,
     const std::function<void(const GroupTable&)>& handle_table) const {
+  const std::lock_guard lock(*limits_.aggregation_limiter);
   const GroupLayout layout(query_, hash_seed);
   // After one overflow, every remaining partition is split too, because it is about as large.
   uint32_t needed_count = partition.count;

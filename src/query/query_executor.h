@@ -1,9 +1,11 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <vector>
 
 #include "api/api_context.h"
+#include "query/concurrency_limiter.h"
 #include "query/group_table.h"
 #include "query/row_stream.h"
 #include "query/shard_scanner.h"
@@ -13,6 +15,8 @@ namespace flowstitch {
 struct QueryLimits {
   ThreadOptions threads;  // For the scan of the local shard.
   size_t group_memory_bytes = size_t{512} << 20;
+  // Copies of the limits share it.
+  std::shared_ptr<ConcurrencyLimiter> aggregation_limiter = std::make_shared<ConcurrencyLimiter>(2);
 };
 
 // A query that needs more partitions, each with a scan of its own, is refused.

@@ -62,6 +62,7 @@ struct QueryEndpoint {
   const ApiContext& context;
   MergeService& merge_service;
   QueryLimits limits;
+  QueryLimits shard_limits;
   RowKind kind;
 
   // An ordered result is computed here, so that a failure gives a status and a message.
@@ -112,7 +113,7 @@ struct QueryEndpoint {
     query.format = ResultFormat::kBinary;
     query.has_summary = false;
     const auto executor = std::make_shared<const QueryExecutor>(
-        context, merge_service, limits, request, std::move(query), std::vector<uint16_t>());
+        context, merge_service, shard_limits, request, std::move(query), std::vector<uint16_t>());
     return executor->get_query().is_aggregate ? make_group_response(request, executor)
                                               : make_response(executor, {});
   }
@@ -162,11 +163,13 @@ void add_endpoint_routes(const QueryEndpoint& endpoint, const std::string& path,
 
 ApiRoutes make_query_routes(const ApiContext& context, MergeService& merge_service,
                             const QueryLimits& limits) {
+  // With one limiter for both, two collectors that wait for each other's shard would deadlock.
+  const QueryLimits shard_limits{limits.threads, limits.group_memory_bytes};
   ApiRoutes routes = {make_epoch_route(context, merge_service)};
-  add_endpoint_routes({context, merge_service, limits, RowKind::kFlows}, "/v1/flows",
+  add_endpoint_routes({context, merge_service, limits, shard_limits, RowKind::kFlows}, "/v1/flows",
                       "Search merged flows: one row per flow and epoch", routes);
-  add_endpoint_routes({context, merge_service, limits, RowKind::kRecords}, "/v1/records",
-                      "Search saved records, duplicates included", routes);
+  add_endpoint_routes({context, merge_service, limits, shard_limits, RowKind::kRecords},
+                      "/v1/records", "Search saved records, duplicates included", routes);
   return routes;
 }
 

@@ -19,13 +19,13 @@ ResultWriter::ResultWriter(const Query& query, const RowFormatter& formatter, si
 
 void ResultWriter::write_start(const std::string& summary_json) {
   std::string start;
-  if (query_.format == ResultFormat::kJson) {
-    start = R"({"summary":)" + summary_json + R"(,"rows":[)" + '\n';
-  } else if (query_.format != ResultFormat::kBinary) {
+  if (query_.format == ResultFormat::kBinary) {
+    if (query_.has_summary) append_frame(FrameType::kSummary, summary_json, start);
+  } else {
     start = (query_.has_summary ? summary_json + '\n' : "") + threads_[0].formatter.get_header();
-  } else if (query_.has_summary) {
-    append_frame(FrameType::kSummary, summary_json, start);
   }
+  if (query_.format == ResultFormat::kJson)
+    start += R"({"summary":)" + summary_json + R"(,"rows":[)" + '\n';
   if (!start.empty()) sink_(start);
 }
 

@@ -1,0 +1,116 @@
+"""`flowstitch query` against a running cluster, compared with the testbed's true flows."""
+
+import csv
+import ipaddress
+import json
+import shutil
+import subprocess
+from collections import Counter, defaultdict
+
+import pytest
+from cluster_support import parse_json_lines, run_flowstitch
+
+KEY_FIELDS = ("src_addr", "dst_addr", "src_port", "dst_port", "protocol")
+
+
+def query_rows(cluster, *options):
+    return parse_json_lines(
+        cluster.run_client("query", "--from", "1d", "--format", "jsonl", *options)
+    )
+
+
+def sum_bytes(rows, *fields):
+    totals = Counter()
+    for row in rows:
+        totals[tuple(str(row[field]) for field in fields)] += int(row["bytes"])
+    return totals
+
+
+def test_address_search_finds_the_true_flows_with_their_context_and_ingress(cluster):
+    truth = cluster.read_dump("truth")
+    address = truth[0]["dst_addr"]
+    expected = [row for row in truth if address in (row["src_addr"], row["dst_addr"])]
+    rows = query_rows(cluster, "--address", address)
+    assert sum_bytes(rows, *KEY_FIELDS).keys() == sum_bytes(expected, *KEY_FIELDS).keys()
+    paths = {tuple(map(row.get, KEY_FIELDS)): row["paths"][0] for row in expected}
+    for row in rows:
+        hops = [None, *paths[tuple(map(row.get, KEY_FIELDS))], None]
+        assert (row["previous"], row["router"], row["next"]) in zip(hops, hops[1:], hops[2:])
+        assert hops[1] in row["ingress_routers"]
+
+
+@pytest.mark.parametrize(
+    ("header", "line", "encoding"),
+    [
+        ("", "{}\n", "utf-8"),
+        ("# Blocklist\n# Updated daily\n\n", "{}\r\n", "utf-8"),
+        ("; Blocklist\n", "{} ; entry 1\n", "utf-8"),
+        ("Known servers;\r\n;\r\nFamily;IP Address\r\n", 'bot;" {} "\r\n', "utf-8-sig"),
+        ("CIDR\tNote\r\n", "{}\tseen\r\n", "utf-16"),
+    ],
+)
+def test_prefix_file_with_100000_entries(cluster, tmp_path, header, line, encoding):
+    flows = cluster.read_dump("flows")
+    addresses = {row["dst_addr"] for row in flows[::50]}
+    unused = (f"{ipaddress.IPv6Address(0xFD << 120 | index << 64)}/64" for index in range(100_000))
+    path = tmp_path / "prefixes.csv"
+    path.write_bytes((header + "".join(map(line.format, [*addresses, *unused]))).encode(encoding))
+    rows = query_rows(cluster, "--prefix-file", path, "--prefix-list", "dst_addr")
+    expected = [row for row in flows if row["dst_addr"] in addresses]
+    assert sum_bytes(rows, *KEY_FIELDS) == sum_bytes(expected, *KEY_FIELDS)
+
+
+def test_distinct_peers_match_the_true_flows(cluster):
+    peers = defaultdict(set)
+    for row in cluster.read_dump("truth"):
+        peers[row["src_addr"]].add(row["dst_addr"])
+    rows = query_rows(cluster, "--group-by", "src_addr", "--distinct", "dst_addr", "--top", 5)
+    assert [row["distinct"] for row in rows] == sorted(map(len, peers.values()), reverse=True)[:5]
+    assert all(row["distinct"] == len(peers[row["src_addr"]]) for row in rows)
+
+
+def test_every_replica_has_the_same_revisions_and_flows(cluster):
+    epoch = cluster.first_epoch + 1
+    answers = [
+        (
+            sorted(cluster.get_text("/v1/flows", index, epoch=epoch).splitlines()),
+            cluster.get_json("/v1/epochs", index, epoch=epoch),
+        )
+        for index in range(3)
+    ]
+    assert answers[0] == answers[1] == answers[2]
+    assert len(answers[0][0]) == answers[0][1]["epochs"][0]["flow_count"] > 0
+
+
+@pytest.mark.parametrize("output_format", ["table", "csv", "jsonl", "json"])
+def test_every_answer_states_its_coverage(cluster, output_format):
+    options = ["query", "--config", cluster.config_path, "--format", output_format, "--epoch"]
+    covered = run_flowstitch(*options, cluster.first_epoch + 1)
+    assert "at least 100% on every path" in covered.stderr
+    unrecorded = run_flowstitch(*options, cluster.first_epoch - 1000)
+    assert "at least 0% on every path" in unrecorded.stderr
+    assert "Gap: " in unrecorded.stderr
+    if output_format == "json":
+        assert json.loads(covered.stdout)["summary"]["coverage"]["min_coverage"] == 1
+
+
+def test_invalid_input_names_the_cause(cluster, tmp_path):
+    path = tmp_path / "prefixes.txt"
+    path.write_text("192.0.2.0/24\n192.0.2.300\n")
+    for options, message in [
+        (["--prefix-file", path], "prefixes.txt:2: '192.0.2.300' is not an IP address"),
+        (["--group-by", "source"], "is not one of epoch, src_addr"),
+    ]:
+        result = run_flowstitch(
+            "query", "--config", cluster.config_path, *options, expected_status=2
+        )
+        assert message in result.stderr
+
+
+@pytest.mark.skipif(not shutil.which("duckdb"), reason="duckdb is not installed")
+def test_csv_pipes_into_duckdb(cluster):
+    statement = "SELECT dst_port, sum(bytes) AS bytes FROM read_csv('/dev/stdin') GROUP BY dst_port"
+    rows = cluster.run_client("query", "--from", "1d", "--format", "csv")
+    output = subprocess.check_output(["duckdb", "-csv", "-c", statement], input=rows, text=True)
+    expected = sum_bytes(cluster.read_dump("flows"), "dst_port")
+    assert sum_bytes(csv.DictReader(output.splitlines()), "dst_port") == expected
