@@ -65,6 +65,7 @@ AddressRange parse_address_range(std::string_view text) {
 std::vector<AddressRange> parse_prefix_list(std::string_view text) {
   std::vector<AddressRange> ranges;
   parse_table(text, "prefix list", make_list_schema(), [&](const TableRow& row) {
+    if (!row.has_value(0)) return;
     ranges.push_back(parse_address_range(row.get_text(0)));
     check_list_size(ranges.size());
   });
@@ -76,6 +77,7 @@ std::string read_prefix_file(const std::string& path) {
   std::string list;
   size_t prefix_count = 0;
   read_table(path, make_list_schema(), [&](const TableRow& row) {
+    if (!row.has_value(0)) return;
     parse_address_range(row.get_text(0));  // An error here names the file and the line.
     check_list_size(++prefix_count);
     list.append(row.get_text(0)).push_back('\n');

@@ -21,7 +21,8 @@ AddressRange parse_address_range(std::string_view text);
 
 inline constexpr size_t kMaxPrefixListSize = 300'000;
 
-// Parses a plain list of prefixes, or a table with a `prefix` column. Throws InputError.
+// Parses a plain list of prefixes, or a table with a `prefix` column. Skips rows without a prefix,
+// such as the "; comment" lines of blocklists. Throws InputError.
 std::vector<AddressRange> parse_prefix_list(std::string_view text);
 
 // Reads such a list or table from a file, and returns it as a plain list. Throws InputError.
