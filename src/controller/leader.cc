@@ -79,6 +79,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const Routes& rout
                      .delivery_us = rollout_.get_delivery_us(),
                      .oldest = versions.empty() ? nullptr : versions.front(),
                      .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
+  proposal.predecessor = publisher_.get_newest_version();
   pb::VersionInfo& info = proposal.info;
   info.set_feed_incarnation(routes.update.incarnation());
   info.set_link_event_count(routes.update.event_count());
@@ -144,7 +145,7 @@ std::optional<int64_t> Leader::choose_cutover_us(int64_t now_us) const {
   return boundary_us;
 }
 
-// Routers hold greater numbers than etcd if its data was lost.
+// Routers hold greater numbers if both etcd and the collectors have lost their data.
 uint32_t Leader::choose_version_number() const {
   uint32_t number = get_newest_info().version();
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
@@ -155,7 +156,8 @@ uint32_t Leader::choose_version_number() const {
 
 VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, PlanResult result) {
   last_result_ = std::move(result);
-  if (!last_result_.tables) return nullptr;
+  if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version())
+    return nullptr;
   const PlanEvaluation& evaluation = last_result_.evaluation;
   pb::StoredVersion stored;
   pb::VersionInfo& info = *stored.mutable_info() = proposal.info;

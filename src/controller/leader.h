@@ -12,6 +12,7 @@ namespace flowstitch {
 struct Proposal {
   PlanRequest request;
   pb::VersionInfo info;
+  VersionPointer predecessor;
 };
 
 // The parts of a controller that outlive its terms.

@@ -10,10 +10,9 @@ namespace {
 constexpr double kModelDuration = 0.05;
 // A context whose modelled load changes by less than this share counts as not rerouted.
 constexpr double kRerouteThreshold = 0.02;
-// After its start, a router takes every flow in progress for a new one. Most appear within this
-// share of an epoch.
-constexpr double kWarmUpEpochs = 0.15;
-constexpr double kAssumedActiveFlowShare = 0.25;
+// Most flows in progress have a packet within this share of an epoch.
+constexpr double kWarmUpEpochs = 0.25;
+constexpr double kAssumedActiveFlowShare = 0.25;  // Until it has been measured.
 
 // The time in which new flows alone would add what a router has counted at `age`, in epochs.
 double get_counted_duration(double age) {
@@ -23,16 +22,20 @@ double get_counted_duration(double age) {
 }  // namespace
 
 LoadEstimator::LoadEstimator(const Timing& timing, size_t router_count, bool has_prior)
-    : timing_(timing), routers_(router_count, {has_prior}) {}
+    : timing_(timing), routers_(router_count, {.has_estimates = has_prior}) {}
 
 void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb::RouterLoad& load) {
   RouterEstimate& router = routers_[router_id];
   if (router.incarnation != incarnation) {
     router.incarnation = incarnation;
     // A router whose first report shows continued flows was running before this controller.
-    const bool has_history = !std::ranges::equal(load.flow_counts(), load.new_flow_counts());
-    router.traffic_start_us = has_history ? std::optional<int64_t>(0) : std::nullopt;
-    for (auto& [hops, context] : router.contexts) context.flow_count = context.new_flow_count = 0;
+    router.has_traffic = !std::ranges::equal(load.flow_counts(), load.new_flow_counts());
+    router.start_us = 0;
+    for (auto& [hops, context] : router.contexts) {
+      context.flow_count = context.new_flow_count = 0;
+      context.open_continued_count = 0;
+      context.inherited_count = std::max(context.continued_count, 0.0);
+    }
   } else if (load.time_us() > router.time_us) {
     add_interval(router, load);
   } else if (router.time_us - load.time_us() < timing_.epoch_us) {
@@ -48,15 +51,17 @@ void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb:
 
 void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& load) const {
   if (load.hops().empty()) return;  // The prior applies until the first packet.
-  const int64_t traffic_start_us = router.traffic_start_us.value_or(router.time_us);
-  router.traffic_start_us = traffic_start_us;
-  const auto epoch_us = static_cast<double>(timing_.epoch_us);
-  const double begin_age = static_cast<double>(router.time_us - traffic_start_us) / epoch_us;
-  const double end_age = static_cast<double>(load.time_us() - traffic_start_us) / epoch_us;
-  const double duration = get_counted_duration(end_age) - get_counted_duration(begin_age);
-  const bool is_warm = begin_age >= kWarmUpEpochs;
-  const bool is_usable = is_warm || !router.has_estimates;
-  router.has_estimates |= is_warm;
+  if (!std::exchange(router.has_traffic, true)) router.start_us = router.time_us;
+  const auto get_age = [&](int64_t time_us) {
+    return static_cast<double>(time_us - router.start_us) / static_cast<double>(timing_.epoch_us);
+  };
+  const double begin_age = get_age(router.time_us);
+  const double end_age = get_age(load.time_us());
+  const double duration = end_age - begin_age;
+  const double weight = std::max(load.new_flow_weight(), 1.0);
+  router.has_estimates |= begin_age >= kWarmUpEpochs;
+  const double assumed_inherited_share =
+      1 - duration / (get_counted_duration(end_age) - get_counted_duration(begin_age));
   const bool closes_epoch = timing_.get_epoch(load.time_us()) > timing_.get_epoch(router.time_us);
 
   std::map<uint32_t, int> indexes;
@@ -74,16 +79,38 @@ void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& l
       count = get_increase(load.flow_counts(entry->second), context.flow_count);
       new_count = get_increase(load.new_flow_counts(entry->second), context.new_flow_count);
     }
-    if (closes_epoch) context.continued_count = std::exchange(context.open_continued_count, 0);
-    context.open_continued_count += count - new_count;
-    if (is_usable && router.time_us >= context.rerouted_us) {
-      context.new_flows.add_count(new_count, duration, std::max(load.new_flow_weight(), 1.0));
+    if (closes_epoch) {
+      const double seen_count = std::exchange(context.open_continued_count, 0);
+      if (is_undisturbed(router, context)) {
+        context.continued_count = seen_count;
+        context.inherited_count = 0;
+      }
+    }
+    const double excess_count = context.new_flows.compute_excess(new_count, duration, weight);
+    const double inherited_count = router.has_estimates
+                                       ? std::min(context.inherited_count, excess_count)
+                                       : new_count * assumed_inherited_share;
+    context.inherited_count = std::max(context.inherited_count - inherited_count, 0.0);
+    context.open_continued_count += count - new_count + inherited_count;
+    if (!router.has_estimates) context.continued_count = context.open_continued_count;
+    // The first interval of the traffic, and that of a reroute, mix two rates.
+    if (begin_age > 0 && router.time_us >= context.rerouted_us) {
+      context.new_flows.add_count(new_count - inherited_count, duration, weight);
     }
   }
 }
 
+// True if the context has seen the continued flows of the open epoch from its start.
+bool LoadEstimator::is_undisturbed(const RouterEstimate& router,
+                                   const ContextEstimate& context) const {
+  const int64_t start_us = timing_.get_start_us(timing_.get_epoch(router.time_us));
+  return context.rerouted_us <= start_us && router.start_us <= start_us;
+}
+
 void LoadEstimator::apply_model_change(int64_t time_us, std::span<const ContextLoad> before,
                                        std::span<const ContextLoad> after) {
+  const double active_flow_share =
+      before.empty() ? kAssumedActiveFlowShare : estimate_active_flow_share(list_traffic());
   while (!before.empty() || !after.empty()) {
     const bool is_before_first =
         after.empty() || (!before.empty() && before[0].context.pack() < after[0].context.pack());
@@ -98,13 +125,14 @@ void LoadEstimator::apply_model_change(int64_t time_us, std::span<const ContextL
 
     ContextEstimate& estimate =
         routers_[context.router].contexts[pack_hops(context.previous, context.next)];
-    // A loss is proportional. A gain is all new flows, because the context has not seen them.
+    // A loss is proportional, so that no estimate becomes negative.
     const double kept_share = new_count < old_count ? new_count / old_count : 1;
     const double gain = std::max(new_count - old_count, 0.0);
-    estimate.new_flows.reset_rate(estimate.new_flows.get_rate() * kept_share + gain,
+    const double active_gain = active_flow_share * gain;
+    estimate.new_flows.reset_rate(estimate.new_flows.get_rate() * kept_share + gain - active_gain,
                                   kModelDuration);
-    estimate.continued_count *= kept_share;
-    estimate.open_continued_count *= kept_share;
+    estimate.continued_count = estimate.continued_count * kept_share + active_gain;
+    estimate.inherited_count = estimate.inherited_count * kept_share + active_gain;
     estimate.rerouted_us = time_us;
   }
 }
@@ -112,13 +140,32 @@ void LoadEstimator::apply_model_change(int64_t time_us, std::span<const ContextL
 std::vector<TrafficEstimate> LoadEstimator::list_traffic() const {
   std::vector<TrafficEstimate> traffic;
   for (RouterId router = 0; router < routers_.size(); ++router) {
+    const double phase = static_cast<double>(routers_[router].time_us % timing_.epoch_us) /
+                         static_cast<double>(timing_.epoch_us);
     for (const auto& [hops, context] : routers_[router].contexts) {
-      const double seen_count = std::max(context.open_continued_count, 0.0);
-      traffic.push_back({unpack_hops(router, hops), context.new_flows.get_rate(),
-                         std::max(context.continued_count, seen_count), seen_count});
+      // The later in the epoch, the more the seen count replaces the expected one.
+      double unseen_count =
+          (context.continued_count - context.open_continued_count) * (1 - phase * phase);
+      double continued_count = context.open_continued_count + unseen_count;
+      if (!is_undisturbed(routers_[router], context)) {
+        unseen_count = std::max(unseen_count, 0.0);
+        continued_count = context.continued_count;
+      }
+      traffic.push_back(
+          {unpack_hops(router, hops), context.new_flows.get_rate(), continued_count, unseen_count});
     }
   }
   return traffic;
+}
+
+double estimate_active_flow_share(std::span<const TrafficEstimate> traffic) {
+  double continued_count = 0;
+  double flow_count = 1;
+  for (const TrafficEstimate& entry : traffic) {
+    continued_count += entry.continued_count;
+    flow_count += entry.get_flow_count();
+  }
+  return std::max(continued_count / flow_count, 0.0);
 }
 
 std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic) {

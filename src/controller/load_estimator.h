@@ -11,18 +11,23 @@
 
 namespace flowstitch {
 
-// Flow counts of one context, recorded or not.
+// Flow counts of one context, recorded or not. Noise can make a small count negative; clamping
+// each one would bias their sums.
 struct TrafficEstimate {
   Context context;
-  double new_flow_rate = 0;         // Per epoch.
-  double continued_count = 0;       // The flows of an epoch that were in the preceding one too.
-  double seen_continued_count = 0;  // Those that have appeared in the epoch of the last report.
+  double new_flow_rate = 0;           // Per epoch.
+  double continued_count = 0;         // The flows of an epoch that were in the preceding one too.
+  double unseen_continued_count = 0;  // Those still to appear in the epoch of the last report.
 
-  double get_flow_count() const { return new_flow_rate + continued_count; }
+  double get_flow_count() const { return std::max(new_flow_rate + continued_count, 0.0); }
 };
 
 // Flows in a whole epoch at the present rates.
 std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic);
+
+// The share of an epoch's flows that are in progress at any instant. A range's new owner records
+// them a second time.
+double estimate_active_flow_share(std::span<const TrafficEstimate> traffic);
 
 // Turns the routers' cumulative counts into flows per epoch on each context.
 //
@@ -31,7 +36,7 @@ std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic);
 // like a surge.
 class LoadEstimator {
  public:
-  // With `has_prior`, the first estimates are trusted until the routers have warmed up.
+  // Without `has_prior`, the first model is a guess that the first reports replace.
   LoadEstimator(const Timing& timing, size_t router_count, bool has_prior);
 
   void add_load(RouterId router, uint64_t incarnation, const pb::RouterLoad& load);
@@ -49,20 +54,24 @@ class LoadEstimator {
     uint64_t flow_count = 0;  // As last reported.
     uint64_t new_flow_count = 0;
     RateFilter new_flows;
-    double continued_count = 0;       // In the last closed epoch.
-    double open_continued_count = 0;  // So far in the open epoch.
+    double continued_count = 0;       // Expected in an epoch.
+    double open_continued_count = 0;  // Seen so far in the open epoch.
+    // Flows in progress that the router has not seen, after a reroute or a restart. It will report
+    // them as new ones, in bursts.
+    double inherited_count = 0;
     int64_t rerouted_us = 0;
   };
   struct RouterEstimate {
-    bool has_estimates = false;
     std::optional<uint64_t> incarnation;
     int64_t time_us = 0;
-    // The start of the interval in which this incarnation first saw traffic.
-    std::optional<int64_t> traffic_start_us;
+    int64_t start_us = 0;  // When this incarnation first saw traffic; 0 if unknown.
+    bool has_traffic = false;
+    bool has_estimates = false;                    // From the prior or from measurements.
     std::map<uint32_t, ContextEstimate> contexts;  // By pack_hops().
   };
 
   void add_interval(RouterEstimate& router, const pb::RouterLoad& load) const;
+  bool is_undisturbed(const RouterEstimate& router, const ContextEstimate& context) const;
 
   Timing timing_;
   std::vector<RouterEstimate> routers_;

@@ -19,7 +19,8 @@ Publisher::~Publisher() { forget_saves(); }
 
 bool Publisher::is_idle() const {
   const std::vector<VersionPointer>& sent = rollout_.get_versions();
-  return newest_version_ == (sent.empty() ? nullptr : sent.back());
+  // Without a version in etcd, the deployment is new only if the collectors have none either.
+  return newest_version_ ? !sent.empty() && sent.back() == newest_version_ : has_summary_;
 }
 
 void Publisher::publish_version(const VersionPointer& version) {
@@ -31,6 +32,13 @@ void Publisher::publish_version(const VersionPointer& version) {
 }
 
 void Publisher::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
+  has_summary_ = true;
+  for (const std::string& content : summary.newer_versions()) {
+    const uint32_t number = parse_stored_version(content).info().version();
+    if (newest_version_ && number <= newest_version_->get_number()) continue;
+    log_warning("etcd lacks version {}; committing the collectors' copy", number);
+    publish_version(decode_version(content));
+  }
   // A shard that was stopped for longer than its retention has lost the versions.
   if (newest_version_ && is_idle() && unsaved_versions_.empty() &&
       summary.epoch() > save_epoch_ + 2 &&

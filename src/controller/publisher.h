@@ -41,6 +41,7 @@ class Publisher {
   std::vector<VersionPointer> unsaved_versions_;  // Committed, ascending.
   std::vector<ObjectId> saving_ids_;
   Epoch save_epoch_ = 0;
+  bool has_summary_ = false;
   bool is_releasing_ = false;
 };
 

@@ -15,11 +15,20 @@ constexpr double kChangeScore = 5;
 
 }  // namespace
 
-void RateFilter::add_count(double count, double duration, double count_weight) {
+double RateFilter::compute_standard_deviation(double duration, double count_weight) const {
   const double expected = rate_ * duration;
-  const double variance =
-      count_weight * (expected + count_weight) + std::pow(kRelativeDeviation * expected, 2);
-  const double deviation = (count - expected) / std::sqrt(variance);
+  return std::sqrt(count_weight * (expected + count_weight) +
+                   std::pow(kRelativeDeviation * expected, 2));
+}
+
+double RateFilter::compute_excess(double count, double duration, double count_weight) const {
+  return std::max(count - rate_ * duration - compute_standard_deviation(duration, count_weight),
+                  0.0);
+}
+
+void RateFilter::add_count(double count, double duration, double count_weight) {
+  const double deviation =
+      (count - rate_ * duration) / compute_standard_deviation(duration, count_weight);
   if (detect_change(rise_, deviation, count, duration) ||
       detect_change(fall_, -deviation, count, duration)) {
     return;

@@ -10,6 +10,9 @@ class RateFilter {
   // `count_weight` is the variance of `count` divided by its mean.
   void add_count(double count, double duration, double count_weight);
 
+  // The part of `count` that lies more than a standard deviation above the estimate.
+  double compute_excess(double count, double duration, double count_weight) const;
+
   // Replaces the estimate with one that is worth `duration` of measurements.
   void reset_rate(double rate, double duration);
 
@@ -25,6 +28,7 @@ class RateFilter {
     double first_duration = 0;
   };
 
+  double compute_standard_deviation(double duration, double count_weight) const;
   bool detect_change(Change& change, double deviation, double count, double duration);
 
   double rate_ = 0;

@@ -195,10 +195,10 @@ void Replanner::improve_plan(const PlanRequest& request, PlanInput input,
   limiting_routers_ = std::move(plan.limiting_routers);
   if (quality.overflow_risk > 0) {
     log_info(
-        "{} a plan that changes the forecast for the fullest table from {:.3f} ({}) to {:.3f} "
-        "({}), the loss in this epoch from {:.3f}% to {:.3f}%, and at these rates from {:.3f}% to "
-        "{:.3f}%",
-        result.changes_ranges ? "accepted" : "rejected", quality.peak_utilization,
+        "{} a plan {:.1f} s into the epoch: fullest table {:.3f} ({}) -> {:.3f} ({}), loss in this "
+        "epoch {:.3f}% -> {:.3f}%, at these rates {:.3f}% -> {:.3f}%",
+        result.changes_ranges ? "accepted" : "rejected",
+        convert_to_seconds(request.now_us % config_.timing.epoch_us), quality.peak_utilization,
         config_.topology.router_names[quality.fullest_router], candidate.peak_utilization,
         config_.topology.router_names[candidate.fullest_router], 100 * quality.open_loss,
         100 * candidate.open_loss, 100 * quality.steady_loss, 100 * candidate.steady_loss);

@@ -5,9 +5,6 @@
 namespace flowstitch {
 namespace {
 
-// Continued flows cannot be measured in the routers' first epoch.
-constexpr double kMinActiveFlowShare = 0.15;
-
 // Advances `entries` to `context`.
 const HashRanges& find_ranges(std::span<const ContextRanges>& entries, Context context) {
   static const HashRanges kNoRanges;
@@ -18,16 +15,6 @@ const HashRanges& find_ranges(std::span<const ContextRanges>& entries, Context c
 }
 
 }  // namespace
-
-double estimate_active_flow_share(std::span<const TrafficEstimate> traffic) {
-  double continued_count = 0;
-  double flow_count = 1;
-  for (const TrafficEstimate& entry : traffic) {
-    continued_count += entry.continued_count;
-    flow_count += entry.get_flow_count();
-  }
-  return std::max(continued_count / flow_count, kMinActiveFlowShare);
-}
 
 std::vector<double> forecast_record_counts(const ForecastInput& input) {
   const Timing& timing = input.timing;
@@ -52,9 +39,9 @@ std::vector<double> forecast_record_counts(const ForecastInput& input) {
     const TableState& table = input.tables[traffic.context.router];
     const HashRanges& oldest = find_ranges(oldest_entries, traffic.context);
     const HashRanges& newest = find_ranges(newest_entries, traffic.context);
-    const double unseen_count = traffic.continued_count -
-                                (is_open(table) ? traffic.seen_continued_count : 0) +
-                                traffic.new_flow_rate * get_epoch_share(table.time_us, INT64_MAX);
+    const double unseen_count =
+        (is_open(table) ? traffic.unseen_continued_count : traffic.continued_count) +
+        traffic.new_flow_rate * get_epoch_share(table.time_us, INT64_MAX);
     double& count = counts[traffic.context.router];
     count += compute_hash_share(newest) * unseen_count;
     if (oldest == newest) continue;

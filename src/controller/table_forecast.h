@@ -26,10 +26,6 @@ struct ForecastInput {
   int64_t release_us = 0;  // When routers will stop recording the oldest assignment.
 };
 
-// The share of an epoch's flows that are in progress at any instant. A range's new owner records
-// them a second time.
-double estimate_active_flow_share(std::span<const TrafficEstimate> traffic);
-
 // The flows that each table is offered in the open epoch, shed ones included, if rates stay as
 // they are and no further version follows. Indexed by RouterId.
 std::vector<double> forecast_record_counts(const ForecastInput& input);

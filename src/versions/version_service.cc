@@ -30,16 +30,26 @@ void VersionService::handle_message(int64_t now_us, NodeId source, const Message
 }
 
 void VersionService::handle_status(int64_t now_us, NodeId leader, pb::ControllerStatus status) {
-  if (recent_) transport_.send_message(leader, make_message(Channel::kStatus, recent_->summary));
   const auto get_order = [](const pb::ControllerStatus& candidate) {
     return std::pair(candidate.leader_term(), candidate.sequence());
   };
   const std::scoped_lock lock(status_mutex_);
   // Terms start again if etcd is rebuilt, so any status replaces one that has timed out.
-  if (!leader_status_ || !leader_status_->is_current ||
-      get_order(status) > get_order(leader_status_->status)) {
-    leader_status_ = LeaderStatus{std::move(status), now_us, true};
+  const bool has_leader = leader_status_ && leader_status_->is_current;
+  if (has_leader && get_order(status) <= get_order(leader_status_->status)) return;
+  // A new leader must not learn of an outdated read.
+  if (!has_leader || status.leader_term() != leader_status_->status.leader_term()) recent_.reset();
+  if (recent_) {
+    const uint32_t known_version =
+        status.versions().empty() ? 0 : status.versions().rbegin()->version();
+    pb::StoreSummary summary = recent_->summary;
+    for (const VersionPointer& version : recent_->unreleased) {
+      if (version->get_number() <= known_version) continue;
+      summary.add_newer_versions(version->content.data(), version->content.size());
+    }
+    transport_.send_message(leader, make_message(Channel::kStatus, summary));
   }
+  leader_status_ = LeaderStatus{std::move(status), now_us, true};
 }
 
 void VersionService::handle_tick(int64_t now_us) {
@@ -55,7 +65,7 @@ void VersionService::handle_tick(int64_t now_us) {
   // The periodic read waits for the middle of the epoch, when the uploads of the last one are over.
   const Epoch due_epoch = timing_.get_epoch(now_us - timing_.epoch_us / 2);
   const bool is_copy_due = copied_epoch_ < due_epoch && idle_us >= retry_interval_us;
-  const bool is_answer_due = !requests_.empty() && idle_us >= retry_interval_us / 4;
+  const bool is_answer_due = (!recent_ || !requests_.empty()) && idle_us >= retry_interval_us / 4;
   if (is_copy_due || is_answer_due) start_read(now_us, is_copy_due);
 }
 

@@ -1,0 +1,77 @@
+// Runs the production controllers against model routers in simulated time, through the link events
+// and surges of a scenario, and prints the share of each epoch's flows that full tables shed.
+//
+// Usage: control_benchmark SCENARIO [boundary] [no-demands]
+#include <numeric>
+
+#include "testbed/scenario.h"
+#include "tests/controller/model_cluster.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr int kStepsPerEpoch = 200;
+
+std::vector<Demand> list_surge_demands(const Scenario& scenario,
+                                       const std::vector<const Scenario::Surge*>& surges) {
+  std::vector<Demand> demands;
+  for (const Scenario::Surge* surge : surges) {
+    for (const auto& [source, target, flow_count] : scenario.demands) {
+      if ((surge->source == source || surge->source == kNoRouter) &&
+          (surge->target == target || surge->target == kNoRouter)) {
+        demands.push_back({source, target, (surge->factor - 1) * flow_count});
+      }
+    }
+  }
+  return demands;
+}
+
+void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) {
+  ControllerConfig config{
+      .timing = {scenario.epoch_us, scenario.clock_skew_us, /*path_delay_us=*/0},
+      .topology = scenario.topology,
+      .record_budgets = scenario.record_budgets,
+      .edge_routers = list_edge_routers(scenario.demands),
+      .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
+  if (!flags.contains("no-demands")) config.demands = scenario.demands;
+  ModelCluster cluster(config, scenario.demands, scenario.seed);
+  double flow_count = 0;
+  for (const Demand& demand : scenario.demands) flow_count += demand.flow_count;
+
+  auto change = scenario.link_changes.begin();
+  std::vector<const Scenario::Surge*> surges;
+  double shed_count = 0;
+  double worst_share = 0;
+  for (int64_t time_us = 0; time_us < scenario.get_duration_us();) {
+    for (; change != scenario.link_changes.end() && change->time_us <= time_us; ++change) {
+      cluster.set_topology(scenario.build_topology(change - scenario.link_changes.begin() + 1));
+    }
+    std::vector<const Scenario::Surge*> active_surges;
+    for (const Scenario::Surge& surge : scenario.surges) {
+      if (surge.span.contains(time_us)) active_surges.push_back(&surge);
+    }
+    if (active_surges != surges) cluster.set_surge(list_surge_demands(scenario, active_surges));
+    surges = active_surges;
+    cluster.run_epochs(1.0 / kStepsPerEpoch);
+    time_us += scenario.epoch_us / kStepsPerEpoch;
+    if (time_us % scenario.epoch_us != 0) continue;
+    const double share = (cluster.sum_shed_counts() - shed_count) / flow_count;
+    shed_count = cluster.sum_shed_counts();
+    worst_share = std::max(worst_share, share);
+    fmt::print(stderr, "epoch {}: {:.4f}% shed\n", time_us / scenario.epoch_us, 100 * share);
+  }
+  fmt::print("{} versions, {:.4f}% of the demands shed in the worst epoch\n",
+             cluster.list_versions().size(), 100 * worst_share);
+}
+
+}  // namespace
+}  // namespace flowstitch
+
+int main(int argument_count, char** arguments) {
+  if (argument_count < 2) {
+    fmt::print(stderr, "usage: control_benchmark SCENARIO [boundary] [no-demands]\n");
+    return 2;
+  }
+  flowstitch::run_scenario(flowstitch::load_scenario(arguments[1]),
+                           {arguments + 2, arguments + argument_count});
+}
