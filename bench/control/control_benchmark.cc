@@ -26,6 +26,11 @@ std::vector<Demand> list_surge_demands(const Scenario& scenario,
   return demands;
 }
 
+DeadlineCheck start_deadline(int64_t duration_us) {
+  const int64_t end_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID) + duration_us;
+  return [end_us] { return read_clock_us(CLOCK_PROCESS_CPUTIME_ID) >= end_us; };
+}
+
 void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) {
   ControllerConfig config{
       .timing = {scenario.epoch_us, scenario.clock_skew_us, /*path_delay_us=*/0},
@@ -34,7 +39,7 @@ void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) 
       .edge_routers = list_edge_routers(scenario.demands),
       .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
   if (!flags.contains("no-demands")) config.demands = scenario.demands;
-  ModelCluster cluster(config, scenario.demands, scenario.seed);
+  ModelCluster cluster(config, scenario.demands, scenario.seed, start_deadline);
   double flow_count = 0;
   for (const Demand& demand : scenario.demands) flow_count += demand.flow_count;
 

@@ -185,6 +185,9 @@ void Replanner::improve_plan(const PlanRequest& request, PlanInput input,
                              const PlanQuality& quality, bool is_forced, PlanResult& result) {
   Plan plan = planner_.solve(input, get_assignment(request.current),
                              start_deadline(request.current ? kDeadlineUs : kInitialDeadlineUs));
+  if (plan.evaluation.has_overlap && !config_.planner.allow_overlap) {
+    log_error("the planner returned ranges that overlap on a path");
+  }
   const PlanQuality candidate = forecast_quality(request, plan.assignment, plan.evaluation,
                                                  estimate_next_release_us(request), input);
   result.answers_overload = relieves_overload(candidate, quality);

@@ -95,6 +95,8 @@ void copy_versions(ObjectStore& store, std::span<const VersionPointer> versions,
 }
 
 std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last) {
+  // A version that is released early in an epoch is not copied into it.
+  first = std::max(first, kFirstTimedEpoch + 1) - 1;
   std::vector<pb::VersionInfo> infos;
   for (const auto& [version, object] : find_version_objects(store.read_quorum(first, last))) {
     const pb::StoredVersion stored = decode_object(store, object, parse_stored_version);

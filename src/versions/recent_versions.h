@@ -21,7 +21,7 @@ RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32
 // Saves those of `versions` in `epoch` that this replica does not hold there.
 void copy_versions(ObjectStore& store, std::span<const VersionPointer> versions, Epoch epoch);
 
-// The versions stored in the epochs [first, last], ascending.
+// The versions stored in the epochs [first - 1, last], ascending.
 std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last);
 
 }  // namespace flowstitch

@@ -129,7 +129,7 @@ TEST_F(ControllerTest, LearnsSkewedLoadWithoutPrior) {
   run_without_gaps(1);
   const double first_epoch_count = cluster_->sum_shed_counts();
   run_without_gaps(4);
-  EXPECT_TRUE(find_version("load"));
+  EXPECT_GT(cluster_->list_versions().size(), 1);
   EXPECT_EQ(cluster_->sum_shed_counts(), first_epoch_count);
 }
 

@@ -53,7 +53,7 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
 };
 
 ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> demands,
-                           uint64_t seed)
+                           uint64_t seed, const DeadlineFactory& start_deadline)
     : config_(config),
       random_(seed),
       now_us_(config.timing.get_start_us(2 * kFirstTimedEpoch)),
@@ -64,8 +64,8 @@ ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> d
   service_ = std::make_unique<VersionService>(config.timing, service_node, store_, service_node);
   for (config_.index = 0; config_.index < 3; ++config_.index) {
     Node& node = get_node({Role::kController, config_.index});
-    controllers_.push_back(
-        std::make_unique<Controller>(config_, ControllerEnvironment{node, node, node, node}));
+    controllers_.push_back(std::make_unique<Controller>(
+        config_, ControllerEnvironment{node, node, node, node, start_deadline}));
   }
   for (RouterId router = 0; router < config.get_router_count(); ++router) {
     routers_.emplace_back(config.timing, router, config.record_budgets[router], now_us_);

@@ -17,7 +17,8 @@ namespace flowstitch {
 class ModelCluster {
  public:
   // Messages from controllers to routers are delayed by 1/60 to 8/60 of an epoch.
-  ModelCluster(const ControllerConfig& config, std::vector<Demand> demands, uint64_t seed = 1);
+  ModelCluster(const ControllerConfig& config, std::vector<Demand> demands, uint64_t seed = 1,
+               const DeadlineFactory& start_deadline = {});
   ~ModelCluster();
 
   // Calls `check_state` after every step.
