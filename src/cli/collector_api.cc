@@ -7,6 +7,7 @@
 #include "api/peer_clients.h"
 #include "api/server.h"
 #include "api/web_routes.h"
+#include "billing/billing_routes.h"
 #include "config/secrets.h"
 #include "coverage/report_refresher.h"
 #include "merge/background_merger.h"
@@ -43,7 +44,10 @@ class CollectorApi : public StateMachine {
                  history_builder_, context_.get_time_us),
         report_refresher_(start_report_refresher(reports_)),
         merge_service_(deployment.timing, store, history_builder_),
-        background_merger_(merge_service_, store, deployment.timing) {}
+        background_merger_(merge_service_, store, deployment.timing),
+        billing_(context_, merge_service_) {
+    billing_.start_background_updates();
+  }
 
   void start_server(const VersionService& versions,
                     std::function<ReplicaStatus()> get_replica_status) {
@@ -54,6 +58,7 @@ class CollectorApi : public StateMachine {
         make_coverage_routes(context_, reports_),
         make_status_routes(context_, status_sources),
         make_query_routes(context_, merge_service_),
+        make_billing_routes(context_, billing_),
     };
     ApiRoutes routes;
     for (const auto& group : route_groups) routes.insert(routes.end(), group.begin(), group.end());
@@ -81,6 +86,7 @@ class CollectorApi : public StateMachine {
   std::jthread report_refresher_;
   MergeService merge_service_;
   BackgroundMerger background_merger_;
+  BillingService billing_;
   std::optional<ApiServer> server_;  // Last, because its threads use the other members.
 };
 

@@ -1,0 +1,66 @@
+#include "base/file.h"
+#include "cli/client_options.h"
+
+namespace flowstitch {
+namespace {
+
+struct BillingOptions {
+  ClientOptions client;
+  TimeRangeOptions period;
+  std::string format = "table";
+  std::string table_path;
+  ApiRequest request{.path = "/v1/billing"};
+};
+
+void run_billing(const CLI::App& command, BillingOptions& options) {
+  ApiRequest& request = options.request;
+  options.period.apply_to(request);
+  if (!command.get_subcommands().empty()) request.path = "/v1/customers";
+  if (command.got_subcommand("withdraw")) request.parameters.emplace("withdraw", "true");
+  if (options.table_path.empty()) {
+    request.parameters.emplace("format", options.format);
+  } else {
+    request.method = "POST";
+    request.body = read_file(options.table_path, kMaxRequestBodyBytes);
+  }
+  make_api_client(options.client).stream(request, write_standard_output);
+}
+
+void add_billing_command(CLI::App& app) {
+  const auto options = std::make_shared<BillingOptions>();
+  CLI::App& command = *app.add_subcommand("billing", "Bytes and the 95th percentile per customer");
+  add_client_options(command, options->client);
+  add_time_range_options(command, options->period);
+  auto& parameters = options->request.parameters;
+  const auto add_parameter = [&](const std::string& name, const std::string& description) {
+    command.add_option_function<std::string>(
+        "--" + name, [&parameters, name](const auto& value) { parameters.emplace(name, value); },
+        description);
+  };
+  add_parameter("month", "UTC calendar month as YYYY-MM. Default: the current one");
+  add_parameter("customer", "Only this customer");
+  command.add_flag_callback(
+      "--intervals", [&parameters] { parameters.emplace("intervals", "true"); },
+      "List the five-minute totals");
+  command.add_option("--format", options->format, "Output format")
+      ->check(CLI::IsMember({"table", "csv", "json"}))
+      ->capture_default_str();
+
+  command.require_subcommand(0, 1);
+  const auto add_action = [&](const char* name, const char* description) {
+    return command.add_subcommand(name, description)->fallthrough();
+  };
+  add_action("customers", "List the registered prefixes");
+  add_action("register", "Assign prefixes to customers")
+      ->add_option("file", options->table_path, "Table of customer,prefix[,from,to]")
+      ->required();
+  add_action("withdraw", "End the assignment of prefixes")
+      ->add_option("file", options->table_path, "Table of prefix[,from,to]")
+      ->required();
+  command.callback([&command, options] { run_billing(command, *options); });
+}
+
+const CommandRegistration kRegistration(add_billing_command);
+
+}  // namespace
+}  // namespace flowstitch
