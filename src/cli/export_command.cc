@@ -1,0 +1,48 @@
+#include "cli/client_options.h"
+#include "ipfix/export_job.h"
+
+namespace flowstitch {
+namespace {
+
+struct ExportCommandOptions {
+  ClientOptions client;
+  TimeRangeOptions period;
+  ExportJob job;
+};
+
+void add_export_command(CLI::App& app) {
+  const auto options = std::make_shared<ExportCommandOptions>();
+  CLI::App& command = *app.add_subcommand("export", "Send merged flows as IPFIX");
+  add_client_options(command, options->client);
+  add_time_range_options(command, options->period);
+  ExportJob& job = options->job;
+  command.option_defaults()->always_capture_default();
+  command
+      .add_option("--destination", job.destination,
+                  "udp://HOST:PORT, tcp://HOST:PORT, a file to append to, or - for standard output")
+      ->required();
+  auto* state = command
+                    .add_option("--state-directory", job.state_directory,
+                                "Resume where the last run with this directory stopped")
+                    ->excludes("--epoch");
+  command.add_flag("--follow", job.is_continuous, "Keep exporting new and revised epochs")
+      ->needs(state)
+      ->excludes("--to");
+  command
+      .add_option("--revision-window", job.revision_window_minutes,
+                  "Minutes for which late records of an incomplete epoch are still exported")
+      ->check(CLI::Range(0, 1'000'000));
+  command.add_option("--rate", job.datagrams_per_second, "UDP datagrams per second")
+      ->check(CLI::Range(1.0, 1e9));
+  command.add_option("--observation-domain", job.observation_domain_id,
+                     "Id in each message header");
+  command.callback([options] {
+    options->period.apply_to(options->job.period);
+    run_export_job(make_api_client(options->client), options->job);
+  });
+}
+
+const CommandRegistration kRegistration(add_export_command);
+
+}  // namespace
+}  // namespace flowstitch

@@ -1,0 +1,1 @@
+add_module(ipfix MODULES api query PACKAGES absl_flat_hash_map libxxhash)
