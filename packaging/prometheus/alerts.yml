@@ -1,0 +1,100 @@
+# Example alerts for 60 s epochs and a scrape job named flowstitch.
+groups:
+  - name: flowstitch
+    rules:
+      - alert: FlowstitchNodeDown
+        expr: up{job="flowstitch"} == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          runbook: docs/monitoring.md#nodedown
+      - alert: FlowstitchCertificateExpiring
+        expr: flowstitch_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 1h
+        labels:
+          severity: warning
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days"
+          runbook: docs/monitoring.md#certificateexpiring
+      - alert: FlowstitchReportsLate
+        expr: time() - max(flowstitch_coverage_epoch_end_seconds) > 150 or absent(flowstitch_coverage_epoch_end_seconds)
+        for: 3m
+        labels:
+          severity: critical
+        annotations:
+          summary: "No collector has published a recent coverage report"
+          runbook: docs/monitoring.md#reportslate
+      - alert: FlowstitchCoverageLow
+        expr: max(flowstitch_coverage_expected_ratio) < 0.999
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Expected coverage is {{ $value | humanizePercentage }}"
+          runbook: docs/monitoring.md#coveragelow
+      - alert: FlowstitchRoutingHistoryIncomplete
+        expr: min(flowstitch_routing_history_incomplete) == 1
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The routes of recent epochs are uncertain"
+          runbook: docs/monitoring.md#routinghistoryincomplete
+      - alert: FlowstitchNoLeader
+        expr: max(flowstitch_collector_has_leader) == 0
+        for: 2m
+        labels:
+          severity: warning
+        annotations:
+          summary: "No controller leads"
+          runbook: docs/monitoring.md#noleader
+      - alert: FlowstitchRouterOverflow
+        expr: increase(flowstitch_router_refused_packets_total[2m]) > 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The flow table of {{ $labels.instance }} overflows"
+          runbook: docs/monitoring.md#routeroverflow
+      - alert: FlowstitchCaptureDrops
+        expr: increase(flowstitch_router_discarded_packets_total{reason="capture_drop"}[5m]) > 0
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} loses packets before the sampler"
+          runbook: docs/monitoring.md#capturedrops
+      - alert: FlowstitchUploadsFailing
+        expr: min_over_time(flowstitch_pending_uploads[5m]) > 0 or increase(flowstitch_failed_uploads_total[10m]) > 0
+        for: 1m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot save its records"
+          runbook: docs/monitoring.md#uploadsfailing
+      - alert: FlowstitchReplicaCannotWrite
+        expr: flowstitch_replica_write_failed == 1
+        for: 0m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk"
+          runbook: docs/monitoring.md#replicacannotwrite
+      - alert: FlowstitchReplicaCatchingUp
+        expr: flowstitch_replica_caught_up == 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up"
+          runbook: docs/monitoring.md#replicacatchingup
+      - alert: FlowstitchReplicaCorruption
+        expr: increase(flowstitch_replica_corruptions_total[1h]) > 0
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} found corrupt data on its disk"
+          runbook: docs/monitoring.md#replicacorruption
