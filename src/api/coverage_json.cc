@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/hash_ranges.h"
 #include "coverage/path_evaluation.h"
 #include "coverage/summary_metrics.h"
 
@@ -32,7 +33,7 @@ Json describe_gap(const Deployment& deployment, const pb::Gap& gap) {
 
 Json describe_ranges(const HashRanges& ranges) {
   Json list = Json::array();
-  for (const HashRange& range : ranges) list.push_back({range.begin, range.end});
+  for (const HashRange& range : normalize_ranges(ranges)) list.push_back({range.begin, range.end});
   return list;
 }
 
@@ -47,12 +48,22 @@ Json describe_hop(const Deployment& deployment, const EpochRecordings& recording
     hop["gap_reasons"].push_back(get_reason_name(recordings.gaps[gap_index].reason()));
   }
   if (recording == nullptr) return hop;
-  hop["assigned_ranges"] = describe_ranges(recording->assigned_ranges);
-  for (const Holding& holding : recording->holdings) {
+  HashRanges assigned_ranges;
+  std::map<Holding, HashRanges> holding_ranges;
+  uint64_t begin = 0;
+  for (const HashSegment& segment : recording->segments) {
+    const HashRange range{std::exchange(begin, segment.end), segment.end};
+    if (segment.is_assigned) assigned_ranges.push_back(range);
+    for (const Holding& holding : recording->get_holdings(segment)) {
+      holding_ranges[holding].push_back(range);
+    }
+  }
+  hop["assigned_ranges"] = describe_ranges(assigned_ranges);
+  for (const auto& [holding, ranges] : holding_ranges) {
     hop["holdings"].push_back({{"begin_us", holding.begin_us},
                                {"end_us", holding.end_us},
                                {"retained_share", holding.retained_share},
-                               {"ranges", describe_ranges(holding.ranges)}});
+                               {"ranges", describe_ranges(ranges)}});
   }
   return hop;
 }
@@ -162,7 +173,7 @@ Json describe_period(const Deployment& deployment, const EpochRange& range,
 Json describe_path(const Deployment& deployment, const EpochReport& report,
                    const RoutedPath& path) {
   const EpochRecordings& recordings = report.get_recordings();
-  const PathEvaluation evaluation = evaluate_path(recordings, path);
+  const PathEvaluation evaluation = PathEvaluator(recordings).evaluate_path(path);
   Json result = {{"routers", Json::array()},
                  {"coverage", evaluation.coverage},
                  {"uncovered_ranges", describe_ranges(evaluation.uncovered_ranges)},

@@ -14,22 +14,17 @@ namespace {
 
 constexpr uint32_t kManifestFormatVersion = 1;
 
-struct AssignedPeriod {
-  int64_t begin_us = 0;
-  int64_t end_us = 0;
-  HashRanges ranges;
-};
-
 struct DecodedManifest {
   ObjectId id;
   pb::Manifest manifest;
-  std::unordered_map<uint32_t, std::vector<AssignedPeriod>> periods_by_hops;
 };
+
+using PeriodsByHops = std::unordered_map<uint32_t, std::vector<AssignedPeriod>>;
 
 // Throws InputError.
 DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object) {
   DecodedManifest decoded{object.id, parse_proto<pb::Manifest>(object.content.view())};
-  const pb::Manifest& manifest = decoded.manifest;
+  pb::Manifest& manifest = decoded.manifest;
   const auto is_within_epoch = [&](const auto& period) {
     return timing.get_start_us(object.id.epoch) <= period.begin_us() &&
            period.begin_us() <= period.end_us() &&
@@ -42,13 +37,37 @@ DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object
       !std::ranges::all_of(manifest.drops(), is_within_epoch)) {
     throw InputError("manifest of router {} is inconsistent", object.id.source);
   }
-  for (const pb::RecordingPeriod& period : manifest.periods()) {
-    for (auto& [context, ranges] : decode_range_table(object.id.source, period.ranges())) {
-      decoded.periods_by_hops[pack_hops(context.previous, context.next)].push_back(
-          {period.begin_us(), period.end_us(), std::move(ranges)});
+  const auto sort_by_begin = [](auto& periods) {
+    std::sort(
+        periods.pointer_begin(), periods.pointer_end(),
+        [](const auto* left, const auto* right) { return left->begin_us() < right->begin_us(); });
+  };
+  sort_by_begin(*manifest.mutable_periods());
+  sort_by_begin(*manifest.mutable_drops());
+  return decoded;
+}
+
+// Throws InputError, and then adds nothing.
+void add_assigned_periods(const DecodedManifest& decoded, bool is_counted,
+                          PeriodsByHops& periods_by_hops) {
+  const pb::Manifest* manifest = is_counted ? &decoded.manifest : nullptr;
+  std::vector<std::vector<ContextRanges>> tables;
+  for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
+    tables.push_back(decode_range_table(decoded.id.source, period.ranges()));
+  }
+  auto table = tables.begin();
+  for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
+    for (auto& [context, ranges] : *table++) {
+      auto& periods = periods_by_hops[pack_hops(context.previous, context.next)];
+      // A version leaves the ranges of most contexts unchanged.
+      if (!periods.empty() && periods.back().manifest == manifest &&
+          period.begin_us() <= periods.back().end_us && ranges == periods.back().ranges) {
+        periods.back().end_us = std::max(periods.back().end_us, period.end_us());
+      } else {
+        periods.push_back({period.begin_us(), period.end_us(), std::move(ranges), manifest});
+      }
     }
   }
-  return decoded;
 }
 
 template <typename Periods>
@@ -59,20 +78,6 @@ int64_t measure_union_us(const Periods& periods) {
         {static_cast<uint64_t>(period.begin_us()), static_cast<uint64_t>(period.end_us())});
   }
   return static_cast<int64_t>(count_hashes(normalize_ranges(std::move(intervals))));
-}
-
-HashRanges find_recorded_ranges(const std::vector<AssignedPeriod>& periods,
-                                const pb::Manifest& manifest, int64_t time_us) {
-  HashRanges ranges;
-  for (const pb::DropPeriod& drop : manifest.drops()) {
-    if (drop.begin_us() <= time_us && time_us < drop.end_us()) return ranges;
-  }
-  for (const AssignedPeriod& period : periods) {
-    if (period.begin_us <= time_us && time_us < period.end_us) {
-      ranges = unite_ranges(ranges, period.ranges);
-    }
-  }
-  return ranges;
 }
 
 class RecordingsReader {
@@ -129,18 +134,20 @@ class RecordingsReader {
   void add_router(RouterId router, const std::vector<DecodedManifest>& manifests) {
     RouterRecording& recording = recordings_.routers[router];
     int64_t idle_us = config_.timing.epoch_us;
+    PeriodsByHops periods_by_hops;
     for (const DecodedManifest& decoded : manifests) {
       idle_us -= measure_union_us(decoded.manifest.periods());
       const auto exclusion = find_exclusion(decoded);
       if (exclusion) get_gap(router, *exclusion);
       add_totals(router, decoded.manifest);
-      for (const auto& [hops, periods] : decoded.periods_by_hops) {
-        ContextRecording& context = recording.contexts[hops];
-        for (const AssignedPeriod& period : periods) {
-          context.assigned_ranges = unite_ranges(context.assigned_ranges, period.ranges);
-        }
-        if (!exclusion) add_holdings(periods, decoded.manifest, context.holdings);
+      try {
+        add_assigned_periods(decoded, !exclusion, periods_by_hops);
+      } catch (const InputError&) {
+        get_gap(router, pb::Gap::INVALID_MANIFEST);
       }
+    }
+    for (const auto& [hops, periods] : periods_by_hops) {
+      recording.contexts[hops] = build_context_recording(config_.timing, snapshot_.epoch, periods);
     }
     if (idle_us > 0 || manifests.size() > 1) {
       get_gap(router, pb::Gap::NOT_RECORDING).set_duration_us(std::max<int64_t>(idle_us, 0));
@@ -181,39 +188,6 @@ class RecordingsReader {
       gap.set_refused_flow_count(gap.refused_flow_count() + manifest.refused_flow_count());
       gap.set_packet_count(gap.packet_count() + manifest.refused_packet_count());
       gap.set_refused_byte_count(gap.refused_byte_count() + manifest.refused_byte_count());
-    }
-  }
-
-  // Joins the periods of successive versions, so that the guard interval is deducted only where
-  // the context stops recording a hash.
-  void add_holdings(const std::vector<AssignedPeriod>& periods, const pb::Manifest& manifest,
-                    std::vector<Holding>& holdings) const {
-    std::vector<int64_t> times_us;
-    for (const auto& period : periods)
-      times_us.insert(times_us.end(), {period.begin_us, period.end_us});
-    for (const auto& drop : manifest.drops()) {
-      times_us.insert(times_us.end(), {drop.begin_us(), drop.end_us()});
-    }
-    std::ranges::sort(times_us);
-    const int64_t epoch_end_us = config_.timing.get_end_us(snapshot_.epoch);
-    std::vector<Holding> open_holdings;
-    HashRanges previous_ranges;
-    for (const int64_t time_us : times_us) {
-      HashRanges ranges = find_recorded_ranges(periods, manifest, time_us);
-      if (ranges == previous_ranges) continue;
-      const int64_t end_us = time_us - (time_us < epoch_end_us ? config_.timing.get_guard_us() : 0);
-      for (Holding& open : open_holdings) {
-        HashRanges ended_ranges = subtract_ranges(open.ranges, ranges);
-        if (ended_ranges.empty()) continue;
-        open.ranges = intersect_ranges(open.ranges, ranges);
-        if (open.begin_us < end_us) {
-          holdings.push_back({open.begin_us, end_us, open.retained_share, std::move(ended_ranges)});
-        }
-      }
-      open_holdings.push_back({time_us, epoch_end_us, manifest.retained_share(),
-                               subtract_ranges(ranges, previous_ranges)});
-      std::erase_if(open_holdings, [](const Holding& open) { return open.ranges.empty(); });
-      previous_ranges = std::move(ranges);
     }
   }
 

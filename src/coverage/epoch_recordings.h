@@ -5,26 +5,11 @@
 #include <unordered_map>
 #include <vector>
 
-#include "base/context.h"
+#include "coverage/context_recording.h"
 #include "coverage/coverage.pb.h"
 #include "protocol/object_store.h"
 
 namespace flowstitch {
-
-// A context recorded `ranges` without interruption from begin_us until a guard interval after
-// end_us, or until the epoch's end. The timestamps of one packet on all routers lie in a window of
-// one guard interval, so it saw every packet whose window starts in [begin_us, end_us).
-struct Holding {
-  int64_t begin_us = 0;
-  int64_t end_us = 0;
-  double retained_share = 1;
-  HashRanges ranges;
-};
-
-struct ContextRecording {
-  std::vector<Holding> holdings;
-  HashRanges assigned_ranges;  // At any time, by any manifest, whether it counts or not.
-};
 
 struct RouterRecording {
   bool has_manifest = false;

@@ -96,11 +96,12 @@ size_t EpochReport::evaluate_egress(RouterId egress) {
   std::vector<double> path_counts(egresses_.size());
   std::vector<double> coverage_sums(egresses_.size());
   std::vector<std::pair<RouterId, PathLoss>> ingress_losses;
+  PathEvaluator evaluator(recordings_);
   paths_.visit_paths(egress, [&](const RoutedPath& path) {
     if (summary_.path_count() == kMaxPathCount) {
       throw Error("epoch {} has more than {} paths", summary_.epoch(), kMaxPathCount);
     }
-    const PathEvaluation evaluation = evaluate_path(recordings_, path);
+    const PathEvaluation& evaluation = evaluator.evaluate_path(path);
     const RouterId ingress = path.routers.front();
     result.path_coverages.push_back(evaluation.coverage);
     result.pair_coverages[ingress] = std::min(result.pair_coverages[ingress], evaluation.coverage);

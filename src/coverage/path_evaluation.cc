@@ -1,109 +1,131 @@
 #include "coverage/path_evaluation.h"
 
 #include <algorithm>
-#include <functional>
-#include <map>
-
-#include "base/hash_ranges.h"
 
 namespace flowstitch {
 namespace {
 
-using Holdings = std::vector<const Holding*>;
-
-// A hash can become uncovered only at the start of an interval or where a holding of it ends.
-HashRanges find_uncovered_ranges(const Holdings& holdings,
-                                 std::span<const TimeInterval> intervals) {
-  HashRanges uncovered;
-  const auto check_ranges = [&](HashRanges ranges, int64_t time_us) {
-    for (const Holding* holding : holdings) {
-      if (holding->begin_us > time_us || time_us >= holding->end_us) continue;
-      ranges = subtract_ranges(ranges, holding->ranges);
-      if (ranges.empty()) return;
-    }
-    uncovered = unite_ranges(uncovered, ranges);
-  };
-  for (const TimeInterval& interval : intervals) {
-    check_ranges(get_all_hashes(), interval.first_us);
-    for (const Holding* holding : holdings) {
-      if (interval.first_us < holding->end_us && holding->end_us <= interval.last_us) {
-        check_ranges(holding->ranges, holding->end_us);
-      }
-    }
-  }
-  return uncovered;
-}
-
-void add_loss(std::vector<PathLoss>& losses, size_t gap_index, double share) {
-  if (share <= 0) return;
-  const auto loss = std::ranges::find(losses, gap_index, &PathLoss::gap_index);
-  if (loss == losses.end()) {
-    losses.push_back({gap_index, share});
-  } else {
-    loss->share += share;
-  }
-}
-
+// Whether the router may have owned ranges that no manifest shows.
 bool hides_ranges(pb::Gap::Reason reason) {
   return reason == pb::Gap::NO_MANIFEST || reason == pb::Gap::FENCED ||
          reason == pb::Gap::INVALID_MANIFEST || reason == pb::Gap::NOT_RECORDING;
 }
 
-// Charges uncovered hashes first to the routers that owned them and have a gap, then equally to
-// the routers whose ranges are unknown, and otherwise to the assignment.
-void attribute_uncovered_ranges(const EpochRecordings& recordings, const RoutedPath& path,
-                                PathEvaluation& evaluation) {
-  HashRanges remaining = evaluation.uncovered_ranges;
-  std::vector<size_t> hiding_gaps;
-  for (size_t hop_index = 0; hop_index < path.routers.size(); ++hop_index) {
-    for (const size_t gap_index : recordings.routers[path.routers[hop_index]].gap_indexes) {
-      const pb::Gap::Reason reason = recordings.gaps[gap_index].reason();
-      if (hides_ranges(reason)) hiding_gaps.push_back(gap_index);
-      const ContextRecording* context = recordings.find_context(path.get_context(hop_index));
-      if (reason == pb::Gap::OVERFLOW || context == nullptr) continue;
-      const double previous_share = compute_hash_share(remaining);
-      remaining = subtract_ranges(remaining, context->assigned_ranges);
-      add_loss(evaluation.losses, gap_index, previous_share - compute_hash_share(remaining));
+}  // namespace
+
+const PathEvaluation& PathEvaluator::evaluate_path(const RoutedPath& path) {
+  find_owners(path);
+  evaluation_.coverage = 0;
+  evaluation_.losses.clear();
+  HashRanges& uncovered = evaluation_.uncovered_ranges;
+  uncovered.clear();
+  double unexplained_share = 0;
+  for (uint64_t begin = 0, end = 0; begin < kHashSpaceSize; begin = end) {
+    end = kHashSpaceSize;
+    for (Hop* owner : owners_) {
+      if (owner->segment->end == begin) ++owner->segment;
+      end = std::min(end, owner->segment->end);
     }
+    const Weight weight = find_least_weight(path.intervals);
+    const double share = static_cast<double>(end - begin) / static_cast<double>(kHashSpaceSize);
+    evaluation_.coverage += weight.retained_share * share;
+    if (weight.retained_share == 1) continue;
+    if (const size_t gap_index = find_responsible_gap(weight); gap_index != kUnassignedGapIndex) {
+      add_loss(gap_index, (1 - weight.retained_share) * share);
+    } else {
+      unexplained_share += share;
+    }
+    if (weight.router != kNoRouter) continue;
+    if (uncovered.empty() || uncovered.back().end != begin) uncovered.push_back({begin});
+    uncovered.back().end = end;
   }
-  if (hiding_gaps.empty()) hiding_gaps.push_back(kUnassignedGapIndex);
-  for (const size_t gap_index : hiding_gaps) {
-    add_loss(evaluation.losses, gap_index,
-             compute_hash_share(remaining) / static_cast<double>(hiding_gaps.size()));
+  if (unexplained_share > 0) divide_unexplained_loss(path, unexplained_share);
+  return evaluation_;
+}
+
+void PathEvaluator::find_owners(const RoutedPath& path) {
+  const size_t hop_count = path.routers.size();
+  if (hops_.size() < hop_count) hops_.resize(hop_count);
+  owners_.clear();
+  for (size_t hop_index = 0; hop_index < hop_count; ++hop_index) {
+    Hop& hop = hops_[hop_count - 1 - hop_index];
+    const Context context = path.get_context(hop_index);
+    if (hop.context != context) hop = {context, recordings_.find_context(context)};
+    if (hop.recording == nullptr) continue;
+    hop.segment = hop.recording->segments.data();
+    owners_.push_back(&hop);
   }
 }
 
-}  // namespace
-
-PathEvaluation evaluate_path(const EpochRecordings& recordings, const RoutedPath& path) {
-  std::map<std::pair<double, RouterId>, Holdings, std::greater<>> holdings_by_share;
-  for (size_t hop_index = 0; hop_index < path.routers.size(); ++hop_index) {
-    const ContextRecording* context = recordings.find_context(path.get_context(hop_index));
-    if (context == nullptr) continue;
-    for (const Holding& holding : context->holdings) {
-      const RouterId router = holding.retained_share < 1 ? path.routers[hop_index] : kNoRouter;
-      holdings_by_share[{holding.retained_share, router}].push_back(&holding);
-    }
-  }
-  // A hash has the weight of the first share, in descending order, at which it is always covered.
-  PathEvaluation evaluation{.uncovered_ranges = get_all_hashes()};
-  Holdings holdings;
-  for (const auto& [level, added_holdings] : holdings_by_share) {
-    const auto [retained_share, router] = level;
-    holdings.insert(holdings.end(), added_holdings.begin(), added_holdings.end());
-    const double previous_share = compute_hash_share(evaluation.uncovered_ranges);
-    evaluation.uncovered_ranges = find_uncovered_ranges(holdings, path.intervals);
-    const double gained_share = previous_share - compute_hash_share(evaluation.uncovered_ranges);
-    evaluation.coverage += retained_share * gained_share;
-    if (router == kNoRouter) continue;
-    for (const size_t gap_index : recordings.routers[router].gap_indexes) {
-      if (recordings.gaps[gap_index].reason() == pb::Gap::OVERFLOW) {
-        add_loss(evaluation.losses, gap_index, (1 - retained_share) * gained_share);
+PathEvaluator::Weight PathEvaluator::find_weight_at(int64_t time_us) const {
+  Weight weight;
+  for (const Hop* owner : owners_) {
+    for (const Holding& holding : owner->recording->get_holdings(*owner->segment)) {
+      if (holding.begin_us <= time_us && time_us < holding.end_us &&
+          holding.retained_share >= weight.retained_share) {
+        weight = {holding.retained_share, owner->context.router};
       }
     }
   }
-  attribute_uncovered_ranges(recordings, path, evaluation);
-  return evaluation;
+  return weight;
+}
+
+// Within an interval, the weight can fall only where a holding ends.
+PathEvaluator::Weight PathEvaluator::find_least_weight(
+    std::span<const TimeInterval> intervals) const {
+  Weight least{.retained_share = 1};
+  const auto check_instant = [&](int64_t time_us) {
+    const Weight weight = find_weight_at(time_us);
+    if (weight.retained_share < least.retained_share) least = weight;
+  };
+  for (const TimeInterval& interval : intervals) {
+    check_instant(interval.first_us);
+    for (const Hop* owner : owners_) {
+      for (const Holding& holding : owner->recording->get_holdings(*owner->segment)) {
+        if (least.retained_share == 0) return least;
+        if (interval.first_us < holding.end_us && holding.end_us <= interval.last_us) {
+          check_instant(holding.end_us);
+        }
+      }
+    }
+  }
+  return least;
+}
+
+// The overflow of the weight's router or, for a hash without an owner, another gap of a router to
+// which the hash was assigned.
+size_t PathEvaluator::find_responsible_gap(const Weight& weight) const {
+  const bool is_overflow = weight.router != kNoRouter;
+  for (const Hop* owner : owners_) {
+    const RouterId router = owner->context.router;
+    if (is_overflow ? router != weight.router : !owner->segment->is_assigned) continue;
+    for (const size_t index : recordings_.routers[router].gap_indexes) {
+      if ((recordings_.gaps[index].reason() == pb::Gap::OVERFLOW) == is_overflow) return index;
+    }
+  }
+  return kUnassignedGapIndex;
+}
+
+void PathEvaluator::divide_unexplained_loss(const RoutedPath& path, double share) {
+  hiding_gap_indexes_.clear();
+  for (const RouterId router : path.routers) {
+    for (const size_t index : recordings_.routers[router].gap_indexes) {
+      if (hides_ranges(recordings_.gaps[index].reason())) hiding_gap_indexes_.push_back(index);
+    }
+  }
+  if (hiding_gap_indexes_.empty()) add_loss(kUnassignedGapIndex, share);
+  for (const size_t index : hiding_gap_indexes_) {
+    add_loss(index, share / static_cast<double>(hiding_gap_indexes_.size()));
+  }
+}
+
+void PathEvaluator::add_loss(size_t gap_index, double share) {
+  const auto loss = std::ranges::find(evaluation_.losses, gap_index, &PathLoss::gap_index);
+  if (loss == evaluation_.losses.end()) {
+    evaluation_.losses.push_back({gap_index, share});
+  } else {
+    loss->share += share;
+  }
 }
 
 }  // namespace flowstitch
