@@ -45,9 +45,17 @@ class PathEnumerator {
 
  private:
   class Search;
+  using StateSet = std::vector<uint64_t>;  // One bit per routing state.
+
+  struct HistoryLink {
+    Link link;
+    StateSet states;  // Those in which the link is up with this weight.
+  };
 
   EpochHistoryPointer history_;
   std::vector<RouterId> edge_routers_;
+  StateSet all_states_;
+  std::vector<HistoryLink> links_;  // Sorted by (target, source).
   std::vector<std::vector<TimeInterval>> state_intervals_;
 };
 
