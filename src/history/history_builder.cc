@@ -149,7 +149,8 @@ RoutingStatePointer HistoryBuilder::get_state(std::vector<Link> links) {
   if (known != recent_states_.end()) {
     recent_states_.splice(recent_states_.begin(), recent_states_, known);
   } else {
-    recent_states_.push_front(std::make_shared<RoutingState>(std::move(links), is_edge_));
+    recent_states_.push_front(std::make_shared<RoutingState>(
+        std::move(links), is_edge_, recent_states_.empty() ? nullptr : recent_states_.front()));
     if (recent_states_.size() > kMaxRecentStateCount) recent_states_.pop_back();
   }
   return recent_states_.front();

@@ -1,21 +1,37 @@
 #include "history/routing_state.h"
 
+#include <algorithm>
 #include <functional>
 #include <queue>
 #include <utility>
 
 namespace flowstitch {
 
-RoutingState::RoutingState(std::vector<Link> links, std::vector<bool> is_edge)
+RoutingState::RoutingState(std::vector<Link> links, std::vector<bool> is_edge,
+                           const RoutingStatePointer& similar_state)
     : topology_{{}, std::move(links)},
       is_edge_(std::move(is_edge)),
       incoming_links_(is_edge_.size()),
+      similar_state_(similar_state),
       columns_(is_edge_.size()) {
   for (const Link& link : topology_.links) incoming_links_[link.target].push_back(link);
+  if (!similar_state) return;
+  const std::vector<Link>& other_links = similar_state->get_links();
+  std::ranges::set_difference(get_links(), other_links, std::back_inserter(added_links_));
+  std::ranges::set_difference(other_links, get_links(), std::back_inserter(removed_links_));
 }
 
 std::span<const uint64_t> RoutingState::get_distances_to(RouterId target) const {
-  return get_column(target).distances;
+  Column& column = columns_[target];
+  if (!column.is_ready) {
+    std::call_once(column.once, [&] {
+      column.distances = find_reusable_distances(target);
+      if (!column.distances)
+        column.distances = std::make_shared<Distances>(compute_distances(target));
+      column.is_ready = true;
+    });
+  }
+  return *column.distances;
 }
 
 bool RoutingState::has_context(const Context& context) const {
@@ -40,26 +56,43 @@ std::vector<RouterId> RoutingState::find_ingress_routers(const Context& context)
   std::vector<RouterId> routers;
   if (segment.length >= kInfiniteDistance) return routers;
   if (segment.is_start) return {context.router};
-  const auto to_first = get_distances_to(segment.first);
-  const auto to_last = get_distances_to(segment.last);
-  for (RouterId source = 0; source < get_router_count(); ++source) {
-    if (is_edge_[source] && to_first[source] + segment.length == to_last[source]) {
-      routers.push_back(source);
-    }
+  for (RouterId ingress = find_next_ingress(segment, 0); ingress != kNoRouter;
+       ingress = find_next_ingress(segment, ingress + 1)) {
+    routers.push_back(ingress);
   }
   return routers;
 }
 
-const RoutingState::Column& RoutingState::get_column(RouterId target) const {
-  Column& column = columns_[target];
-  std::call_once(column.once, [&] { compute_column(target, column); });
-  return column;
+RouterId RoutingState::find_next_ingress(const Segment& segment, RouterId first_candidate) const {
+  const auto to_first = get_distances_to(segment.first);
+  const auto to_last = get_distances_to(segment.last);
+  for (RouterId source = first_candidate; source < get_router_count(); ++source) {
+    if (to_first[source] + segment.length == to_last[source] && is_edge_[source]) return source;
+  }
+  return kNoRouter;
 }
 
-void RoutingState::compute_column(RouterId target, Column& column) const {
-  std::vector<uint64_t>& distances = column.distances;
-  distances.assign(get_router_count(), kInfiniteDistance);
-  std::vector<RouterId> order;
+// Distances still hold if no link shortens one and every router keeps a link that attains its own.
+std::shared_ptr<const RoutingState::Distances> RoutingState::find_reusable_distances(
+    RouterId target) const {
+  const RoutingStatePointer similar_state = similar_state_.lock();
+  if (!similar_state || !similar_state->columns_[target].is_ready) return nullptr;
+  const Distances& distances = *similar_state->columns_[target].distances;
+  const auto is_shortest = [&](const Link& link) {
+    return distances[link.target] + link.weight == distances[link.source];
+  };
+  for (const Link& link : added_links_) {
+    if (distances[link.target] + link.weight < distances[link.source]) return nullptr;
+  }
+  for (const Link& link : removed_links_) {
+    const auto alternatives = std::ranges::equal_range(get_links(), link.source, {}, &Link::source);
+    if (is_shortest(link) && std::ranges::none_of(alternatives, is_shortest)) return nullptr;
+  }
+  return similar_state->columns_[target].distances;
+}
+
+RoutingState::Distances RoutingState::compute_distances(RouterId target) const {
+  Distances distances(get_router_count(), kInfiniteDistance);
   using Entry = std::pair<uint64_t, RouterId>;
   std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
   queue.emplace(distances[target] = 0, target);
@@ -67,23 +100,13 @@ void RoutingState::compute_column(RouterId target, Column& column) const {
     const auto [distance, router] = queue.top();
     queue.pop();
     if (distance != distances[router]) continue;
-    order.push_back(router);
     for (const Link& link : incoming_links_[router]) {
       if (distance + link.weight < distances[link.source]) {
         queue.emplace(distances[link.source] = distance + link.weight, link.source);
       }
     }
   }
-  column.is_on_path.assign(get_router_count(), false);
-  for (auto router = order.rbegin(); router != order.rend(); ++router) {
-    bool is_on_path = is_edge_[*router];
-    for (const Link& link : incoming_links_[*router]) {
-      if (is_on_path) break;
-      is_on_path = column.is_on_path[link.source] &&
-                   distances[*router] + link.weight == distances[link.source];
-    }
-    column.is_on_path[*router] = is_on_path;
-  }
+  return distances;
 }
 
 uint64_t RoutingState::get_hop_length(RouterId source, RouterId target) const {
@@ -109,9 +132,10 @@ bool RoutingState::has_segment(const Segment& segment) const {
   }
   const auto continues_to = [&](RouterId egress) {
     if (!is_edge_[egress]) return false;
-    const Column& column = get_column(egress);
-    return column.is_on_path[segment.first] &&
-           column.distances[segment.first] == segment.length + column.distances[segment.last];
+    const auto to_egress = get_distances_to(egress);
+    if (to_egress[segment.first] != segment.length + to_egress[segment.last]) return false;
+    return is_edge_[segment.first] ||
+           find_next_ingress({segment.first, egress, to_egress[segment.first]}, 0) != kNoRouter;
   };
   if (continues_to(segment.last)) return true;
   for (RouterId egress = 0; !segment.is_end && egress < get_router_count(); ++egress) {

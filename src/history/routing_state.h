@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
@@ -18,7 +19,9 @@ inline constexpr uint64_t kInfiniteDistance = uint64_t{1} << 56;
 class RoutingState {
  public:
   // `links` are the links that are up, sorted by (source, target). `is_edge` is indexed by router.
-  RoutingState(std::vector<Link> links, std::vector<bool> is_edge);
+  // Distances that `similar_state` has computed are shared wherever they still hold.
+  RoutingState(std::vector<Link> links, std::vector<bool> is_edge,
+               const std::shared_ptr<const RoutingState>& similar_state);
 
   size_t get_router_count() const { return is_edge_.size(); }
   bool is_edge(RouterId router) const { return is_edge_[router]; }
@@ -43,21 +46,28 @@ class RoutingState {
     bool is_end = false;
   };
 
+  using Distances = std::vector<uint64_t>;
+
   struct Column {
     std::once_flag once;
-    std::vector<uint64_t> distances;
-    std::vector<bool> is_on_path;  // The router lies on a path from an edge router to the target.
+    std::atomic<bool> is_ready = false;
+    std::shared_ptr<const Distances> distances;
   };
 
-  const Column& get_column(RouterId target) const;
-  void compute_column(RouterId target, Column& column) const;
+  std::shared_ptr<const Distances> find_reusable_distances(RouterId target) const;
+  Distances compute_distances(RouterId target) const;
   uint64_t get_hop_length(RouterId source, RouterId target) const;
   Segment make_segment(const Context& context) const;
+  // Returns kNoRouter if no further edge router has a shortest path that ends with `segment`.
+  RouterId find_next_ingress(const Segment& segment, RouterId first_candidate) const;
   bool has_segment(const Segment& segment) const;
 
   Topology topology_;  // Without router names.
   std::vector<bool> is_edge_;
   std::vector<std::vector<Link>> incoming_links_;
+  std::weak_ptr<const RoutingState> similar_state_;
+  std::vector<Link> added_links_;  // Against similar_state_.
+  std::vector<Link> removed_links_;
   mutable std::vector<Column> columns_;
 };
 
