@@ -31,12 +31,15 @@ struct HashSegment {
   uint32_t first_holding_index = 0;
   uint32_t holding_count = 0;
   bool is_assigned = false;  // At any time, by any manifest, whether that counts or not.
+
+  auto operator<=>(const HashSegment&) const = default;
 };
 
 struct ContextRecording {
   std::vector<HashSegment> segments;  // They partition the hash space.
   std::vector<Holding> holdings;
 
+  auto operator<=>(const ContextRecording&) const = default;
   std::span<const Holding> get_holdings(const HashSegment& segment) const {
     return std::span(holdings).subspan(segment.first_holding_index, segment.holding_count);
   }

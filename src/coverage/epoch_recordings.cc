@@ -19,7 +19,11 @@ struct DecodedManifest {
   pb::Manifest manifest;
 };
 
-using PeriodsByHops = std::unordered_map<uint32_t, std::vector<AssignedPeriod>>;
+uint32_t get_context_key(const Context& context) {
+  return pack_hops(context.next, context.previous);
+}
+
+using PeriodsByContext = std::map<uint32_t, std::vector<AssignedPeriod>>;
 
 // Throws InputError.
 DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object) {
@@ -49,7 +53,7 @@ DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object
 
 // Throws InputError, and then adds nothing.
 void add_assigned_periods(const DecodedManifest& decoded, bool is_counted,
-                          PeriodsByHops& periods_by_hops) {
+                          PeriodsByContext& periods_by_context) {
   const pb::Manifest* manifest = is_counted ? &decoded.manifest : nullptr;
   std::vector<std::vector<ContextRanges>> tables;
   for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
@@ -58,7 +62,7 @@ void add_assigned_periods(const DecodedManifest& decoded, bool is_counted,
   auto table = tables.begin();
   for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
     for (auto& [context, ranges] : *table++) {
-      auto& periods = periods_by_hops[pack_hops(context.previous, context.next)];
+      auto& periods = periods_by_context[get_context_key(context)];
       // A version leaves the ranges of most contexts unchanged.
       if (!periods.empty() && periods.back().manifest == manifest &&
           period.begin_us() <= periods.back().end_us && ranges == periods.back().ranges) {
@@ -134,20 +138,25 @@ class RecordingsReader {
   void add_router(RouterId router, const std::vector<DecodedManifest>& manifests) {
     RouterRecording& recording = recordings_.routers[router];
     int64_t idle_us = config_.timing.epoch_us;
-    PeriodsByHops periods_by_hops;
+    PeriodsByContext periods_by_context;
     for (const DecodedManifest& decoded : manifests) {
       idle_us -= measure_union_us(decoded.manifest.periods());
       const auto exclusion = find_exclusion(decoded);
       if (exclusion) get_gap(router, *exclusion);
       add_totals(router, decoded.manifest);
       try {
-        add_assigned_periods(decoded, !exclusion, periods_by_hops);
+        add_assigned_periods(decoded, !exclusion, periods_by_context);
       } catch (const InputError&) {
         get_gap(router, pb::Gap::INVALID_MANIFEST);
       }
     }
-    for (const auto& [hops, periods] : periods_by_hops) {
-      recording.contexts[hops] = build_context_recording(config_.timing, snapshot_.epoch, periods);
+    for (const auto& [key, periods] : periods_by_context) {
+      const auto [entry, is_new] = recording_indexes_.try_emplace(
+          build_context_recording(config_.timing, snapshot_.epoch, periods),
+          recording_indexes_.size());
+      if (is_new) recordings_.distinct_recordings.push_back(entry->first);
+      recording.context_keys.push_back(key);
+      recording.recording_indexes.push_back(entry->second);
     }
     if (idle_us > 0 || manifests.size() > 1) {
       get_gap(router, pb::Gap::NOT_RECORDING).set_duration_us(std::max<int64_t>(idle_us, 0));
@@ -194,15 +203,23 @@ class RecordingsReader {
   const CoverageConfig& config_;
   const EpochSnapshot& snapshot_;
   uint32_t hash_key_id_ = 0;
+  std::map<ContextRecording, uint32_t> recording_indexes_;
   EpochRecordings recordings_;
 };
 
 }  // namespace
 
 const ContextRecording* EpochRecordings::find_context(const Context& context) const {
-  const auto& contexts = routers[context.router].contexts;
-  const auto entry = contexts.find(pack_hops(context.previous, context.next));
-  return entry != contexts.end() ? &entry->second : nullptr;
+  const RouterRecording& router = routers[context.router];
+  const std::vector<uint32_t>& keys = router.context_keys;
+  if (keys.empty()) return nullptr;
+  const uint32_t key = get_context_key(context);
+  // A binary search without branches, which would be mispredicted half of the time.
+  size_t index = 0;
+  for (size_t length = keys.size(); length > 1; length -= length / 2) {
+    index = keys[index + length / 2] <= key ? index + length / 2 : index;
+  }
+  return keys[index] == key ? &distinct_recordings[router.recording_indexes[index]] : nullptr;
 }
 
 EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot) {

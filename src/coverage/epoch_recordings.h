@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <unordered_map>
 #include <vector>
 
 #include "coverage/context_recording.h"
@@ -15,14 +14,18 @@ struct RouterRecording {
   bool has_manifest = false;
   uint64_t record_count = 0;
   uint32_t record_budget = 0;
-  double retained_share = 1;                                // The least of its manifests.
-  std::vector<size_t> gap_indexes;                          // Into EpochRecordings::gaps.
-  std::unordered_map<uint32_t, ContextRecording> contexts;  // By pack_hops().
+  double retained_share = 1;        // The least of its manifests.
+  std::vector<size_t> gap_indexes;  // Into EpochRecordings::gaps.
+  // Parallel arrays, ascending by pack_hops(next, previous), which is the order in which a search
+  // from the egress visits the contexts.
+  std::vector<uint32_t> context_keys;
+  std::vector<uint32_t> recording_indexes;  // Into EpochRecordings::distinct_recordings.
 };
 
 struct EpochRecordings {
   std::vector<RouterRecording> routers;  // Indexed by RouterId.
   std::vector<pb::Gap> gaps;  // One per router and reason, without path_count and expected_loss.
+  std::vector<ContextRecording> distinct_recordings;
 
   // Returns nullptr if the context had no range.
   const ContextRecording* find_context(const Context& context) const;
