@@ -6,6 +6,7 @@
 #include "coverage/epoch_report.h"
 #include "formats/network_files.h"
 #include "history/history_builder.h"
+#include "merge/parallel.h"
 #include "tests/coverage/reference_coverage.h"
 #include "tests/planner/test_networks.h"
 
@@ -115,7 +116,9 @@ void run_benchmark(const std::vector<std::string>& arguments) {
   const int64_t start_cpu_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID);
   HistoryBuilder builder(kTiming, network.topology, is_edge);
   const EpochHistoryPointer history = builder.build_history(snapshot);
-  const EpochReport report({kTiming, is_edge.size()}, snapshot, history);
+  const EpochReport report(
+      {kTiming, is_edge.size(), 0, get_usable_core_count(kMaxReportThreadCount)}, snapshot,
+      history);
   const int64_t cpu_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID) - start_cpu_us;
   const int64_t wall_us = read_clock_us(CLOCK_MONOTONIC) - start_us;
 

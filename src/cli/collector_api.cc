@@ -11,6 +11,7 @@
 #include "config/secrets.h"
 #include "coverage/report_refresher.h"
 #include "merge/background_merger.h"
+#include "merge/parallel.h"
 #include "query/query_routes.h"
 
 namespace flowstitch {
@@ -40,8 +41,9 @@ class CollectorApi : public StateMachine {
                  [this](const EpochRange& range) {
                    return compute_period_coverage(context_.deployment, reports_, range);
                  }},
-        reports_({deployment.timing, deployment.routers.size(), context_.get_local_shard()}, store,
-                 history_builder_, context_.get_time_us),
+        reports_({deployment.timing, deployment.routers.size(), context_.get_local_shard(),
+                  get_usable_core_count(kMaxReportThreadCount)},
+                 store, history_builder_, context_.get_time_us),
         report_refresher_(start_report_refresher(reports_)),
         merge_service_(deployment.timing, store, history_builder_),
         background_merger_(merge_service_, store, deployment.timing),

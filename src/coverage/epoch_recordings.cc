@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <map>
+#include <mutex>
 #include <optional>
 
 #include "base/hash_ranges.h"
+#include "merge/parallel.h"
 #include "protocol/manifest.pb.h"
 #include "protocol/message.h"
 #include "protocol/range_table.h"
@@ -87,7 +89,7 @@ int64_t measure_union_us(const Periods& periods) {
 class RecordingsReader {
  public:
   RecordingsReader(const CoverageConfig& config, const EpochSnapshot& snapshot)
-      : config_(config), snapshot_(snapshot) {
+      : config_(config), snapshot_(snapshot), router_gaps_(config.router_count) {
     recordings_.routers.resize(config.router_count);
   }
 
@@ -112,11 +114,24 @@ class RecordingsReader {
       ++key_counts[key_id];
       if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
     }
-    for (RouterId router = 0; router < config_.router_count; ++router) {
-      if (!recordings_.routers[router].has_manifest) {
-        get_gap(router, is_fenced[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
+    run_tasks(config_.router_count, {config_.thread_count},
+              [&](size_t index, size_t /*thread_index*/) {
+                const auto router = static_cast<RouterId>(index);
+                if (!recordings_.routers[router].has_manifest) {
+                  get_gap(router, is_fenced[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
+                }
+                if (!manifests[router].empty()) add_router(router, manifests[router]);
+              });
+    for (const auto& gaps : router_gaps_) {
+      for (const auto& [reason, gap] : gaps) {
+        recordings_.routers[gap.router()].gap_indexes.push_back(recordings_.gaps.size());
+        recordings_.gaps.push_back(gap);
       }
-      if (!manifests[router].empty()) add_router(router, manifests[router]);
+    }
+    recordings_.distinct_recordings.resize(recording_indexes_.size());
+    while (!recording_indexes_.empty()) {
+      auto entry = recording_indexes_.extract(recording_indexes_.begin());
+      recordings_.distinct_recordings[entry.mapped()] = std::move(entry.key());
     }
     return std::move(recordings_);
   }
@@ -124,12 +139,7 @@ class RecordingsReader {
  private:
   // Adds the gap if it is new.
   pb::Gap& get_gap(RouterId router, pb::Gap::Reason reason) {
-    std::vector<size_t>& indexes = recordings_.routers[router].gap_indexes;
-    for (const size_t index : indexes) {
-      if (recordings_.gaps[index].reason() == reason) return recordings_.gaps[index];
-    }
-    indexes.push_back(recordings_.gaps.size());
-    pb::Gap& gap = recordings_.gaps.emplace_back();
+    pb::Gap& gap = router_gaps_[router][reason];
     gap.set_router(router);
     gap.set_reason(reason);
     return gap;
@@ -150,16 +160,23 @@ class RecordingsReader {
         get_gap(router, pb::Gap::INVALID_MANIFEST);
       }
     }
-    for (const auto& [key, periods] : periods_by_context) {
-      const auto [entry, is_new] = recording_indexes_.try_emplace(
-          build_context_recording(config_.timing, snapshot_.epoch, periods),
-          recording_indexes_.size());
-      if (is_new) recordings_.distinct_recordings.push_back(entry->first);
-      recording.context_keys.push_back(key);
-      recording.recording_indexes.push_back(entry->second);
-    }
+    add_contexts(periods_by_context, recording);
     if (idle_us > 0 || manifests.size() > 1) {
       get_gap(router, pb::Gap::NOT_RECORDING).set_duration_us(std::max<int64_t>(idle_us, 0));
+    }
+  }
+
+  void add_contexts(const PeriodsByContext& periods_by_context, RouterRecording& router) {
+    std::vector<ContextRecording> recordings;
+    for (const auto& [key, periods] : periods_by_context) {
+      router.context_keys.push_back(key);
+      recordings.push_back(build_context_recording(config_.timing, snapshot_.epoch, periods));
+    }
+    const std::lock_guard lock(recording_indexes_mutex_);
+    for (ContextRecording& recording : recordings) {
+      const auto entry =
+          recording_indexes_.try_emplace(std::move(recording), recording_indexes_.size());
+      router.recording_indexes.push_back(entry.first->second);
     }
   }
 
@@ -203,6 +220,8 @@ class RecordingsReader {
   const CoverageConfig& config_;
   const EpochSnapshot& snapshot_;
   uint32_t hash_key_id_ = 0;
+  std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
+  std::mutex recording_indexes_mutex_;
   std::map<ContextRecording, uint32_t> recording_indexes_;
   EpochRecordings recordings_;
 };

@@ -34,7 +34,8 @@ struct EpochRecordings {
 struct CoverageConfig {
   Timing timing;
   size_t router_count = 0;
-  uint16_t shard = 0;  // The shard from which the snapshots come.
+  uint16_t shard = 0;       // The shard from which the snapshots come.
+  size_t thread_count = 1;  // Does not affect the result.
 };
 
 // A manifest yields holdings only if it is valid, its batches in this shard are present, its clock

@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "coverage/path_evaluation.h"
+#include "merge/parallel.h"
 
 namespace flowstitch {
 namespace {
@@ -27,6 +28,19 @@ void add_router_totals(const EpochRecordings& recordings, pb::CoverageSummary& s
     const double utilization = static_cast<double>(router.record_count) / router.record_budget;
     summary.set_peak_utilization(std::max(summary.peak_utilization(), utilization));
   }
+}
+
+// The last gap must be UNASSIGNED.
+void rank_gaps(pb::CoverageSummary& summary) {
+  auto& gaps = *summary.mutable_gaps();
+  if (gaps.rbegin()->path_count() == 0) gaps.RemoveLast();
+  if (!summary.incomplete_history_reason().empty()) {
+    add_network_gap(summary, pb::Gap::INCOMPLETE_HISTORY);
+  }
+  std::stable_sort(gaps.pointer_begin(), gaps.pointer_end(),
+                   [](const auto* left, const auto* right) {
+                     return left->expected_loss() > right->expected_loss();
+                   });
 }
 
 }  // namespace
@@ -55,6 +69,15 @@ bool has_all_report_inputs(const EpochSnapshot& snapshot, size_t router_count) {
   return has_history && std::ranges::count(is_settled, false) == 0;
 }
 
+// Each sum adds the mean over a pair's paths, for all pairs with one egress router.
+struct EpochReport::EgressTotals {
+  size_t pair_count = 0;
+  double coverage_sum = 0;
+  // Indexed like the gaps of the summary.
+  std::vector<double> loss_sums;
+  std::vector<uint32_t> lossy_path_counts;
+};
+
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
                          const EpochHistoryPointer& history)
     : recordings_(read_recordings(config, snapshot)),
@@ -70,14 +93,16 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   summary_.set_is_final(!lacks_batch && history->is_complete() &&
                         has_all_report_inputs(snapshot, config.router_count));
   summary_.set_incomplete_history_reason(history->incomplete_reason);
-  summary_.set_min_path_coverage(1);
   add_router_totals(recordings_, summary_);
   summary_.mutable_gaps()->Assign(recordings_.gaps.begin(), recordings_.gaps.end());
   add_network_gap(summary_, pb::Gap::UNASSIGNED);
 
-  size_t pair_count = 0;
-  for (const RouterId egress : get_edge_routers()) pair_count += evaluate_egress(egress);
-  finish_summary(pair_count);
+  std::vector<EgressTotals> totals(get_edge_routers().size());
+  run_tasks(totals.size(), {config.thread_count}, [&](size_t index, size_t /*thread_index*/) {
+    totals[index] = evaluate_egress(get_edge_routers()[index]);
+  });
+  summarize_paths(totals);
+  rank_gaps(summary_);
 }
 
 std::optional<double> EpochReport::get_pair_coverage(RouterId ingress, RouterId egress) const {
@@ -90,16 +115,17 @@ void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const 
   paths_.visit_paths(egress, [&](const RoutedPath& path) { visit_path(path, *coverage++); });
 }
 
-size_t EpochReport::evaluate_egress(RouterId egress) {
-  EgressCoverage& result = egresses_[egress];
-  result.pair_coverages.assign(egresses_.size(), HUGE_VAL);
+EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress) {
+  const size_t max_path_count = kMaxPathCount / get_edge_routers().size();
+  EgressCoverage result{.pair_coverages = std::vector(egresses_.size(), HUGE_VAL)};
   std::vector<double> path_counts(egresses_.size());
   std::vector<double> coverage_sums(egresses_.size());
   std::vector<std::pair<RouterId, PathLoss>> ingress_losses;
   PathEvaluator evaluator(recordings_);
   paths_.visit_paths(egress, [&](const RoutedPath& path) {
-    if (summary_.path_count() == kMaxPathCount) {
-      throw Error("epoch {} has more than {} paths", summary_.epoch(), kMaxPathCount);
+    if (result.path_coverages.size() == max_path_count) {
+      throw Error("epoch {} has more than {} paths to router {}", summary_.epoch(), max_path_count,
+                  egress);
     }
     const PathEvaluation& evaluation = evaluator.evaluate_path(path);
     const RouterId ingress = path.routers.front();
@@ -108,39 +134,50 @@ size_t EpochReport::evaluate_egress(RouterId egress) {
     path_counts[ingress] += 1;
     coverage_sums[ingress] += evaluation.coverage;
     for (const PathLoss& loss : evaluation.losses) ingress_losses.emplace_back(ingress, loss);
-    summary_.set_path_count(summary_.path_count() + 1);
-    summary_.set_full_path_count(summary_.full_path_count() + (evaluation.coverage == 1 ? 1 : 0));
-    summary_.set_min_path_coverage(std::min(summary_.min_path_coverage(), evaluation.coverage));
   });
+  result.path_coverages.shrink_to_fit();
+  egresses_[egress] = std::move(result);
+
+  EgressTotals totals{.loss_sums = std::vector<double>(summary_.gaps_size()),
+                      .lossy_path_counts = std::vector<uint32_t>(summary_.gaps_size())};
   for (const auto& [ingress, loss] : ingress_losses) {
     const size_t gap_index = std::min(loss.gap_index, recordings_.gaps.size());
-    pb::Gap& gap = *summary_.mutable_gaps(static_cast<int>(gap_index));
-    gap.set_path_count(gap.path_count() + 1);
-    gap.set_expected_loss(gap.expected_loss() + loss.share / path_counts[ingress]);
+    ++totals.lossy_path_counts[gap_index];
+    totals.loss_sums[gap_index] += loss.share / path_counts[ingress];
   }
-  size_t pair_count = 0;
   for (const RouterId ingress : get_edge_routers()) {
     if (path_counts[ingress] == 0) continue;
-    ++pair_count;
-    summary_.set_expected_coverage(summary_.expected_coverage() +
-                                   coverage_sums[ingress] / path_counts[ingress]);
+    ++totals.pair_count;
+    totals.coverage_sum += coverage_sums[ingress] / path_counts[ingress];
   }
-  return pair_count;
+  return totals;
 }
 
-void EpochReport::finish_summary(size_t pair_count) {
-  const auto divisor = static_cast<double>(std::max<size_t>(pair_count, 1));
-  summary_.set_expected_coverage(summary_.expected_coverage() / divisor);
-  auto& gaps = *summary_.mutable_gaps();
-  if (gaps.rbegin()->path_count() == 0) gaps.RemoveLast();  // UNASSIGNED.
-  if (!summary_.incomplete_history_reason().empty()) {
-    add_network_gap(summary_, pb::Gap::INCOMPLETE_HISTORY);
+void EpochReport::summarize_paths(const std::vector<EgressTotals>& totals) {
+  double min_coverage = 1;
+  for (const EgressCoverage& egress : egresses_) {
+    for (const double coverage : egress.pair_coverages)
+      min_coverage = std::min(min_coverage, coverage);
+    summary_.set_path_count(summary_.path_count() + egress.path_coverages.size());
+    summary_.set_full_path_count(summary_.full_path_count() +
+                                 std::ranges::count(egress.path_coverages, 1.0));
   }
-  for (pb::Gap& gap : gaps) gap.set_expected_loss(gap.expected_loss() / divisor);
-  std::stable_sort(gaps.pointer_begin(), gaps.pointer_end(),
-                   [](const auto* left, const auto* right) {
-                     return left->expected_loss() > right->expected_loss();
-                   });
+  summary_.set_min_path_coverage(min_coverage);
+  size_t pair_count = 0;
+  double coverage_sum = 0;
+  for (const EgressTotals& total : totals) {
+    pair_count += total.pair_count;
+    coverage_sum += total.coverage_sum;
+  }
+  const auto divisor = static_cast<double>(std::max<size_t>(pair_count, 1));
+  summary_.set_expected_coverage(coverage_sum / divisor);
+  for (const EgressTotals& total : totals) {
+    for (int index = 0; index < summary_.gaps_size(); ++index) {
+      pb::Gap& gap = *summary_.mutable_gaps(index);
+      gap.set_path_count(gap.path_count() + total.lossy_path_counts[index]);
+      gap.set_expected_loss(gap.expected_loss() + total.loss_sums[index] / divisor);
+    }
+  }
 }
 
 }  // namespace flowstitch

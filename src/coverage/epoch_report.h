@@ -12,6 +12,7 @@ namespace flowstitch {
 
 inline constexpr uint32_t kCoverageSummaryFormatVersion = 1;
 inline constexpr uint64_t kMaxPathCount = 100'000'000;
+inline constexpr size_t kMaxReportThreadCount = 8;
 
 // Equal for snapshots that have the same manifests, routing histories and fences.
 uint64_t compute_report_revision(const EpochSnapshot& snapshot);
@@ -29,7 +30,7 @@ class EpochReport {
  public:
   using Visitor = std::function<void(const RoutedPath& path, double coverage)>;
 
-  // Throws Error if the history has more than kMaxPathCount paths.
+  // Throws Error if an egress router has more than its equal share of kMaxPathCount paths.
   EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
               const EpochHistoryPointer& history);
 
@@ -49,9 +50,11 @@ class EpochReport {
     std::vector<double> pair_coverages;  // Indexed by ingress; infinite without a path.
   };
 
-  // Adds sums over pairs to the summary. Returns the number of pairs that have a path.
-  size_t evaluate_egress(RouterId egress);
-  void finish_summary(size_t pair_count);
+  struct EgressTotals;
+
+  // Threads may call it for different egress routers at once.
+  EgressTotals evaluate_egress(RouterId egress);
+  void summarize_paths(const std::vector<EgressTotals>& totals);
 
   EpochRecordings recordings_;
   PathEnumerator paths_;

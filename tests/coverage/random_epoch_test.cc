@@ -32,8 +32,9 @@ class RandomEpoch {
   void check_report(std::set<double>& seen_coverages) const {
     const EpochSnapshot snapshot = inputs_.make_snapshot();
     HistoryBuilder builder(inputs_.timing, topology_, is_edge_);
-    const EpochReport report({inputs_.timing, kRouterCount}, snapshot,
-                             builder.build_history(snapshot));
+    const EpochReport report(
+        {.timing = inputs_.timing, .router_count = kRouterCount, .thread_count = 2}, snapshot,
+        builder.build_history(snapshot));
     std::set<RouterPath> paths;
     double min_coverage = 1;
     for (const RouterId egress : report.get_edge_routers()) {
