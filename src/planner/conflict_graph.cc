@@ -10,15 +10,15 @@ namespace {
 constexpr size_t kMaxConflictCount = 100'000'000;
 constexpr size_t kWordBitCount = 64;
 
-// Every part of a shortest path is a shortest path. Hence, if a context `next` that directly
-// follows one downstream of `root` leads to a target along with both, it is downstream of `root`
-// too. One search per context thus serves all targets.
+// One search from a context serves all targets: it tracks the set of targets to which the walk so
+// far is a shortest path. Walks that meet at a vertex have equal length, and therefore equal sets.
 class DownstreamSearch {
  public:
   explicit DownstreamSearch(const ContextGraph& graph)
       : graph_(graph),
         word_count_((graph.get_router_count() + kWordBitCount - 1) / kWordBitCount),
         target_sets_(graph.get_routed_count() * word_count_),
+        walk_sets_(target_sets_.size() + word_count_),
         contexts_by_tail_(graph.get_vertex_count(),
                           [&](const auto& add) {
                             for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
@@ -36,32 +36,32 @@ class DownstreamSearch {
 
   std::vector<ContextId> list_downstream_contexts(ContextId root) {
     queue_.assign(1, root);
+    std::copy_n(&target_sets_[root * word_count_], word_count_, walk_sets_.begin());
     for (size_t position = 0; position < queue_.size(); ++position) {
-      const ContextId id = queue_[position];
-      const VertexId head = graph_.get_arc(id).head;
+      const VertexId head = graph_.get_arc(queue_[position]).head;
       if (visiting_roots_[head] == root) continue;
       visiting_roots_[head] = root;
-      for (const ContextId next : contexts_by_tail_[head]) {
-        if (have_common_target(root, id, next)) queue_.push_back(next);
-      }
+      for (const ContextId next : contexts_by_tail_[head]) extend_walk(position, next);
     }
     return {queue_.begin() + 1, queue_.end()};
   }
 
  private:
-  bool have_common_target(ContextId first, ContextId second, ContextId third) const {
-    uint64_t common = 0;
+  void extend_walk(size_t position, ContextId next) {
+    uint64_t any_target = 0;
     for (size_t word = 0; word < word_count_; ++word) {
-      common |= target_sets_[first * word_count_ + word] &
-                target_sets_[second * word_count_ + word] &
-                target_sets_[third * word_count_ + word];
+      const uint64_t targets =
+          walk_sets_[position * word_count_ + word] & target_sets_[next * word_count_ + word];
+      walk_sets_[queue_.size() * word_count_ + word] = targets;
+      any_target |= targets;
     }
-    return common != 0;
+    if (any_target != 0) queue_.push_back(next);
   }
 
   const ContextGraph& graph_;
   size_t word_count_;
   std::vector<uint64_t> target_sets_;  // Per context, one bit for each target that it leads to.
+  std::vector<uint64_t> walk_sets_;    // The same per entry of queue_, for its whole walk.
   AdjacencyLists<ContextId> contexts_by_tail_;
   std::vector<ContextId> visiting_roots_;
   std::vector<ContextId> queue_;

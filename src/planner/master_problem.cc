@@ -12,30 +12,16 @@ namespace {
 constexpr double kTolerance = 1e-6;
 constexpr double kMinSliceWidth = 1e-9;
 constexpr double kShortfallCost = 100;
-constexpr size_t kMaxNewPathRowCount = 24;
-constexpr int kMaxRowIdleCount = 30;
-constexpr int kMaxColumnIdleCount = 15;
+constexpr size_t kMaxNewPathRowCount = 64;
+constexpr int kMaxRowIdleCount = 100;
+constexpr int kMaxColumnIdleCount = 60;
 // A transient load may end before a table fills, so overloading costs less than a gap.
 constexpr double kTransientOverloadCost = 0.9;
 constexpr double kMaxTransientOverload = 0.25;
-constexpr double kUnbounded = 1e30;
 
-enum class RowKind { kBlock, kBudget, kOpenEpochBudget, kPath, kFloor };
+enum class RowKind { kBlock, kBudget, kOpenEpochBudget, kPath, kFloor, kColumnBound };
 // The first three kinds have one column each, whose index is the enumerator's value.
 enum ColumnKind { kMinCoverage, kHeadroom, kShortfall, kOverload, kOpenEpochOverflow, kPattern };
-
-// Counts the solves for which each entry has been unused, and removes those above the limit.
-template <typename Entry, typename Predicate>
-std::vector<int> remove_idle_entries(std::vector<Entry>& entries, int max_idle_count,
-                                     const Predicate& is_unused) {
-  std::vector<int> indexes;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    entries[index].idle_count = is_unused(index) ? entries[index].idle_count + 1 : 0;
-    if (entries[index].idle_count > max_idle_count) indexes.push_back(static_cast<int>(index));
-  }
-  std::erase_if(entries, [&](const Entry& entry) { return entry.idle_count > max_idle_count; });
-  return indexes;
-}
 
 }  // namespace
 
@@ -43,6 +29,7 @@ struct MasterProblem::Row {
   RowKind kind;
   size_t index = 0;  // Of the block or router.
   std::vector<ContextId> path;
+  ColumnKind bounded_kind = kPattern;
   int idle_count = 0;
 };
 
@@ -64,9 +51,9 @@ MasterProblem::MasterProblem(const PlanningProblem& problem, const std::vector<B
       is_resolve_(is_resolve),
       flow_unit_(1 / std::max(problem.total_flow_count, 1.0)),
       has_budget_rows_(problem.graph.get_router_count()) {
-  add_column({kMinCoverage}, problem.options.min_coverage_cap);
-  add_column({kHeadroom}, 1);
-  add_column({kShortfall}, 1);
+  for (const ColumnKind kind : {kMinCoverage, kHeadroom, kShortfall}) add_column({kind});
+  add_row({RowKind::kColumnBound, 0, {}, kMinCoverage}, problem.options.min_coverage_cap);
+  add_row({RowKind::kColumnBound, 0, {}, kHeadroom}, 1);
   for (size_t block = 0; block < blocks.size(); ++block) {
     add_row({RowKind::kBlock, block}, compute_hash_share({blocks[block].range}));
   }
@@ -96,6 +83,8 @@ double MasterProblem::compute_coefficient(const Row& row, const Column& column) 
       return -std::ranges::any_of(row.path, [&](ContextId id) { return column.is_member[id]; });
     case RowKind::kFloor:
       return -(column.kind == kMinCoverage || column.kind == kShortfall);
+    case RowKind::kColumnBound:
+      return column.kind == row.bounded_kind && has_same_index;
   }
   return 0;
 }
@@ -130,20 +119,22 @@ void MasterProblem::add_row(Row row, double upper_bound) {
   rows_.push_back(std::move(row));
 }
 
-void MasterProblem::add_column(Column column, double upper_bound) {
+void MasterProblem::add_column(Column column) {
   std::vector<double> coefficients;
   for (const Row& row : rows_) coefficients.push_back(compute_coefficient(row, column));
   column.objective = compute_objective(column);
-  program_.add_column(coefficients, column.objective, upper_bound);
+  program_.add_column(coefficients, column.objective);
   columns_.push_back(std::move(column));
 }
 
 void MasterProblem::set_objective(const MasterObjective& objective) {
   objective_ = objective;
-  for (size_t index = 0; index < columns_.size(); ++index) {
-    columns_[index].objective = compute_objective(columns_[index]);
-    program_.set_objective(index, columns_[index].objective);
+  std::vector<double> coefficients;
+  for (Column& column : columns_) {
+    column.objective = compute_objective(column);
+    coefficients.push_back(column.objective);
   }
+  program_.set_objective(std::move(coefficients));
   if (objective.min_coverage_floor > 0) add_row({RowKind::kFloor}, -objective.min_coverage_floor);
 }
 
@@ -165,7 +156,7 @@ void MasterProblem::add_pattern(size_t block, Pattern pattern) {
     if (column.is_member[id]) column.gained_loads[graph.get_router(id)] -= problem_.flow_counts[id];
   }
   for (double& load : column.gained_loads) load = load < kTolerance ? 0 : load;
-  add_column(std::move(column), kUnbounded);
+  add_column(std::move(column));
 }
 
 bool MasterProblem::add_violated_budget_rows() {
@@ -193,8 +184,11 @@ bool MasterProblem::add_violated_budget_rows() {
     add_row({RowKind::kBudget, router}, 1);
     if (!is_resolve_) continue;
     add_row({RowKind::kOpenEpochBudget, router}, unused_share);
-    add_column({kOpenEpochOverflow, router}, kUnbounded);
-    if (problem_.is_load_transient()) add_column({kOverload, router}, kMaxTransientOverload);
+    add_column({kOpenEpochOverflow, router});
+    if (problem_.is_load_transient()) {
+      add_column({kOverload, router});
+      add_row({RowKind::kColumnBound, router, {}, kOverload}, kMaxTransientOverload);
+    }
   }
   return rows_.size() > row_count;
 }
@@ -268,13 +262,20 @@ void MasterProblem::update_prices() {
 }
 
 void MasterProblem::remove_unused_entries() {
-  const std::vector<int> rows = remove_idle_entries(rows_, kMaxRowIdleCount, [&](size_t index) {
-    return rows_[index].kind == RowKind::kPath && !program_.is_row_binding(index);
-  });
-  program_.remove_columns(remove_idle_entries(columns_, kMaxColumnIdleCount, [&](size_t index) {
-    return columns_[index].kind == kPattern && !program_.is_column_basic(index);
-  }));
-  program_.remove_rows(rows);
+  for (auto row = rows_.end(); row != rows_.begin();) {
+    const size_t index = --row - rows_.begin();
+    if (row->kind != RowKind::kPath || program_.is_row_binding(index)) row->idle_count = 0;
+    if (++row->idle_count <= kMaxRowIdleCount) continue;
+    program_.remove_row(index);
+    row = rows_.erase(row);
+  }
+  for (auto column = columns_.end(); column != columns_.begin();) {
+    const size_t index = --column - columns_.begin();
+    if (column->kind != kPattern || program_.is_column_basic(index)) column->idle_count = 0;
+    if (++column->idle_count <= kMaxColumnIdleCount) continue;
+    program_.remove_column(index);
+    column = columns_.erase(column);
+  }
 }
 
 }  // namespace flowstitch

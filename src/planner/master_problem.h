@@ -56,7 +56,7 @@ class MasterProblem {
   double compute_objective(const Column& column) const;
   double get_budget(size_t router) const;
   void add_row(Row row, double upper_bound);
-  void add_column(Column column, double upper_bound);
+  void add_column(Column column);
   bool add_violated_budget_rows();
   void add_violated_path_rows(MasterSolution& solution, double claimed_min_coverage);
   void update_prices();

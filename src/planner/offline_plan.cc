@@ -17,11 +17,22 @@ namespace {
 constexpr int kPlanFormatVersion = 1;
 constexpr double kAssumedUtilization = 0.2;
 constexpr size_t kMaxSummaryRouterCount = 10;
+constexpr double kUsableTimeShare = 0.95;
+constexpr double kBudgetSearchTimeShare = 0.1;
 
 struct PlanReport {
   Plan plan;
   std::vector<double> full_coverage_budgets;  // By router.
 };
+
+// A generous bound on the time to lay out, evaluate and write a plan after the search has ended.
+double estimate_output_seconds(const PlanInput& input) {
+  constexpr double kSecondsPerContext = 12e-6;
+  constexpr double kSecondsPerRouterAndLink = 1e-7;
+  return kSecondsPerContext * static_cast<double>(input.loads.size()) +
+         kSecondsPerRouterAndLink *
+             static_cast<double>(input.routers.size() * input.topology.links.size());
+}
 
 std::vector<Demand> make_uniform_demands(const PlanInput& input) {
   const size_t router_count = input.routers.size();
@@ -156,16 +167,21 @@ PlanInput read_plan_input(const OfflinePlanRequest& request, Planner& planner) {
 
 std::string write_offline_plan(const OfflinePlanRequest& request) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+  Planner planner(request.options);
+  const PlanInput input = read_plan_input(request, planner);
+  const int64_t solve_start_us = read_clock_us(CLOCK_MONOTONIC);
+  const double solve_seconds = kUsableTimeShare * request.time_limit_seconds -
+                               convert_to_seconds(solve_start_us - start_us) -
+                               estimate_output_seconds(input);
   const auto make_deadline = [&](double share) {
-    return [end_us = start_us + convert_to_us(share * request.time_limit_seconds)] {
+    return [end_us = solve_start_us + convert_to_us(share * solve_seconds)] {
       return read_clock_us(CLOCK_MONOTONIC) >= end_us;
     };
   };
-  Planner planner(request.options);
-  const PlanInput input = read_plan_input(request, planner);
   PlanReport report;
-  report.full_coverage_budgets = planner.compute_full_coverage_budgets(input, make_deadline(0.1));
-  report.plan = planner.solve(input, {}, make_deadline(0.85));
+  report.full_coverage_budgets =
+      planner.compute_full_coverage_budgets(input, make_deadline(kBudgetSearchTimeShare));
+  report.plan = planner.solve(input, {}, make_deadline(1), make_deadline(0.5));
   if (report.plan.limiting_routers.empty()) {
     std::ranges::transform(input.routers, report.full_coverage_budgets.begin(),
                            &RouterCapacity::record_budget);

@@ -13,20 +13,38 @@ namespace {
 constexpr int kInitialCutCount = 32;
 constexpr size_t kColdSearchCount = 4;
 constexpr size_t kResolveSearchCount = 16;
-constexpr size_t kSearchWorkLimit = 2'000'000;
-constexpr float kPriceSmoothing = 0.7F;
+constexpr size_t kSearchWorkLimit = 1'000'000;
+constexpr float kPriceSmoothing = 0.85F;
 constexpr double kMinReducedCost = 1e-6;
 // Positive, so that patterns also cover the paths without traffic.
 constexpr float kIdleContextWeight = 1e-12F;
-constexpr size_t kStallRoundCount = 20;
+
+constexpr int kMaxRowRoundCount = 4;
 constexpr size_t kMaxRoundCount = 3000;
-constexpr double kMaxMinCoverageLoss = 0.004;
+constexpr double kMaxMinCoverageLoss = 0.005;
 constexpr double kFullCoverage = 1 - 1e-6;
+
+// A stage ends when this many rounds together gain less than its minimum.
+constexpr size_t kStallRoundCount = 25;
+constexpr double kMinFirstStageGain = 5e-4;
+constexpr double kMinSecondStageGain = 1e-5;
+constexpr double kMinResolveGain = 5e-4;
+
+// The small second weights make each stage find patterns that also serve the other.
+constexpr MasterObjective kMinCoverageObjective{.min_coverage_weight = 1,
+                                                .total_coverage_weight = 0.05};
+constexpr MasterObjective kTotalCoverageObjective{.min_coverage_weight = 0.02,
+                                                  .total_coverage_weight = 1};
+constexpr double kHeadroomWeight = 0.01;
+// A re-solve has one stage: a strict first stage would move any number of hashes for a tiny gain.
+constexpr MasterObjective kSteadyObjective{.min_coverage_weight = 6, .moved_flow_cost = 0.2};
+constexpr MasterObjective kTransientObjective{.min_coverage_weight = 0.2, .moved_flow_cost = 0.01};
+constexpr double kNextEpochWeight = 0.5;
 
 struct PricingTask {
   size_t block = 0;
   std::shared_ptr<const Pattern> start;  // Null to start from the best cut.
-  size_t work_limit = 0;
+
   uint32_t seed = 0;
   Pattern result;
 };
@@ -55,13 +73,13 @@ class ColumnGeneration {
 
   // Adds patterns until kStallRoundCount rounds together gain less than `min_gain`. Returns false
   // if there is no solution yet.
-  bool optimize(const MasterObjective& objective, double min_gain) {
+  bool optimize(const MasterObjective& objective, double min_gain,
+                const DeadlineCheck& is_stage_expired = {}) {
     master_.set_objective(objective);
     if (best_) best_->value = -std::numeric_limits<double>::infinity();
     smoothed_prices_ = {};
     std::vector<double> values;
-    while (const std::optional<MasterSolution> solution = master_.solve()) {
-      if (!best_ || solution->value > best_->value) best_ = solution;
+    while (const std::optional<MasterSolution> solution = solve_master(min_gain)) {
       values.push_back(best_->value);
       const bool is_settled = best_->value + min_gain >= solution->relaxed_value;
       const bool has_stalled =
@@ -69,8 +87,9 @@ class ColumnGeneration {
           values.back() - values[values.size() - 1 - kStallRoundCount] < min_gain;
       if (problem_.is_expired() || (has_stalled && is_settled) || values.size() == kMaxRoundCount)
         break;
-      if (generate_patterns(*solution, kPriceSmoothing)) continue;
-      if (!generate_patterns(*solution, 0) && solution->value == solution->relaxed_value) break;
+
+      if (is_stage_expired && is_stage_expired()) break;
+      if (!generate_patterns(*solution, kPriceSmoothing)) generate_patterns(*solution, 0);
     }
     return best_.has_value();
   }
@@ -82,6 +101,18 @@ class ColumnGeneration {
   }
 
  private:
+  // Solves again while new path rows are worth more than `max_gap`, a few times at most.
+  std::optional<MasterSolution> solve_master(double max_gap) {
+    std::optional<MasterSolution> solution;
+    for (int round = 0; round < kMaxRowRoundCount; ++round) {
+      solution = master_.solve();
+      if (!solution) break;
+      if (!best_ || solution->value > best_->value) best_ = solution;
+      if (solution->value + max_gap >= solution->relaxed_value || problem_.is_expired()) break;
+    }
+    return solution;
+  }
+
   bool is_frozen(ContextId id) const { return problem_.get_mode(id) == RouterMode::kFrozen; }
 
   // Gives a negative weight to the contexts that the search may not select in `block`.
@@ -131,8 +162,7 @@ class ColumnGeneration {
   std::vector<PricingTask> list_tasks(const MasterSolution& solution) {
     std::vector<PricingTask> tasks;
     const auto add_task = [&](size_t block, std::shared_ptr<const Pattern> start) {
-      tasks.push_back(
-          {block, std::move(start), kSearchWorkLimit, static_cast<uint32_t>(random_())});
+      tasks.push_back({block, std::move(start), static_cast<uint32_t>(random_())});
     };
     add_task(random_() % blocks_.size(), nullptr);
     if (solution.slices.empty()) return tasks;
@@ -154,7 +184,7 @@ class ColumnGeneration {
     task.result = improve_pattern(
         conflicts_, weights,
         task.start ? *task.start : find_cut_pattern(problem_.graph, order_, weights),
-        task.work_limit, task.seed);
+        kSearchWorkLimit, task.seed);
     add_frozen_owners(task.block, task.result);
     const Prices& prices = master_.get_prices();
     const double weight = sum_weights(task.result, compute_block_weights(task.block, prices));
@@ -204,20 +234,18 @@ std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
       const ContextArc arc = problem.graph.get_arc(id);
       if (levels[arc.tail] <= level && level < levels[arc.head]) cut.push_back(id);
     }
+    if (problem.is_expired()) return std::nullopt;
     generation.add_initial_pattern(0, std::move(cut));
   }
-  if (!generation.optimize({.min_coverage_weight = 1, .total_coverage_weight = 0.05}, 5e-4)) {
+  if (!generation.optimize(kMinCoverageObjective, kMinFirstStageGain, problem.half_time_check)) {
     return std::nullopt;
   }
   const double min_coverage = generation.get_min_coverage();
-  MasterObjective objective{.min_coverage_weight = 1, .total_coverage_weight = 1};
-  if (min_coverage >= kFullCoverage) {
-    objective.headroom_weight = 0.01;
-    objective.min_coverage_floor = 1;
-  } else {
-    objective.min_coverage_floor = min_coverage - kMaxMinCoverageLoss;
-  }
-  if (!problem.is_expired()) generation.optimize(objective, 2e-5);
+  MasterObjective objective = kTotalCoverageObjective;
+  const bool is_capped = min_coverage >= kFullCoverage * problem.options.min_coverage_cap;
+  objective.min_coverage_floor = min_coverage - (is_capped ? 0 : kMaxMinCoverageLoss);
+  objective.headroom_weight = min_coverage >= kFullCoverage ? kHeadroomWeight : 0;
+  if (!problem.is_expired()) generation.optimize(objective, kMinSecondStageGain);
   return generation.build_plan();
 }
 
@@ -228,11 +256,9 @@ std::optional<PatternPlan> resolve_patterns(const PlanningProblem& problem,
   for (size_t block = 0; block < blocks.size(); ++block) {
     generation.add_initial_pattern(block, blocks[block].current_owners);
   }
-  const MasterObjective objective{
-      .min_coverage_weight = problem.is_load_transient() ? 0.2 : 6,
-      .total_coverage_weight = problem.input.remaining_epoch_share + 0.5,
-      .moved_flow_cost = problem.is_load_transient() ? 0.01 : 0.2};
-  if (!generation.optimize(objective, 2e-3)) return std::nullopt;
+  MasterObjective objective = problem.is_load_transient() ? kTransientObjective : kSteadyObjective;
+  objective.total_coverage_weight = problem.input.remaining_epoch_share + kNextEpochWeight;
+  if (!generation.optimize(objective, kMinResolveGain)) return std::nullopt;
   return generation.build_plan();
 }
 

@@ -14,7 +14,7 @@ struct PatternPlan {
   std::vector<double> budget_prices;  // By router; positive where the budget limits coverage.
 };
 
-// Both functions return nullopt if the LP solver finds no solution at all.
+// Both functions return nullopt if they find no solution at all.
 
 // Plans from scratch, starting with the cuts of `levels`.
 std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,

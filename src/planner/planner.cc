@@ -18,6 +18,9 @@ constexpr double kMinLimitingWeight = 0.001;
 // What a plan must gain to give up protection against reroutes, or to move the whole hash space.
 constexpr double kMinOverflowReduction = 0.2;
 constexpr double kMinReplacementGain = 0.02;
+constexpr double kMinFirstPlanGain = 1e-4;
+// Lets a later solve reach full coverage although it ends slightly short of the optimum.
+constexpr double kSuggestedBudgetMargin = 1.02;
 
 struct Candidate {
   RangesByContext ranges;
@@ -84,29 +87,44 @@ std::vector<LimitingRouter> rank_limiting_routers(const Candidate& candidate) {
   return routers;
 }
 
-Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes) {
-  const std::optional<VertexLevels> current_levels = infer_levels(problem);
-  const bool has_current_patterns = problem.has_current_ranges && !current_levels;
-  const LevelPlan level_plan = solve_best_levels(problem, current_levels);
-  Candidate levels = make_level_candidate(problem, level_plan);
-  const bool is_full = levels.evaluation.min_coverage >= kFullCoverage;
-  // Under a transient load, a change to the other kind of plan would move too many hashes.
-  if (is_full && !(problem.is_load_transient() && has_current_patterns)) return levels;
+std::optional<Candidate> make_pattern_candidate(const PlanningProblem& problem,
+                                                std::optional<PatternPlan> plan) {
+  if (!plan) return std::nullopt;
+  return make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices));
+}
 
-  // Patterns that are in force need their repair even after the deadline.
-  const ConflictGraph* conflicts =
-      routes.get_conflicts(has_current_patterns ? DeadlineCheck() : problem.deadline_check);
+// For a problem whose current ranges are a level plan, or absent.
+Candidate plan_from_levels(const PlanningProblem& problem, RouteCache& routes,
+                           const std::optional<VertexLevels>& current) {
+  const LevelPlan level_plan = solve_best_levels(problem, current);
+  Candidate levels = make_level_candidate(problem, level_plan);
+  if (levels.evaluation.min_coverage >= kFullCoverage) return levels;
+  const ConflictGraph* conflicts = routes.get_conflicts(problem.deadline_check);
   if (conflicts == nullptr) return levels;
-  std::optional<PatternPlan> plan = has_current_patterns
-                                        ? resolve_patterns(problem, *conflicts)
-                                        : solve_patterns(problem, *conflicts, level_plan.levels);
-  if (!plan) return levels;
-  Candidate patterns = make_candidate(problem, std::move(plan->ranges), plan->budget_prices);
-  if (has_current_patterns && problem.is_load_transient()) return patterns;
-  const double min_gain =
-      has_current_patterns ? -kMinReplacementGain : (current_levels ? kMinReplacementGain : 0);
-  const double gain = compute_score(problem, patterns) - compute_score(problem, levels);
-  return std::move(gain > min_gain ? patterns : levels);
+  std::optional<Candidate> patterns =
+      make_pattern_candidate(problem, solve_patterns(problem, *conflicts, level_plan.levels));
+  const double min_score =
+      compute_score(problem, levels) + (current ? kMinReplacementGain : kMinFirstPlanGain);
+  return std::move(patterns && compute_score(problem, *patterns) > min_score ? *patterns : levels);
+}
+
+Candidate plan_from_patterns(const PlanningProblem& problem, RouteCache& routes) {
+  const auto solve_level_candidate = [&] {
+    return make_level_candidate(problem, solve_best_levels(problem, std::nullopt));
+  };
+  // A change to levels moves most hashes, which is not worthwhile for a transient load.
+  std::optional<Candidate> levels;
+  if (!problem.is_load_transient()) levels = solve_level_candidate();
+  if (levels && levels->evaluation.min_coverage >= kFullCoverage) return std::move(*levels);
+  // Patterns that are in force need their repair even after the deadline.
+  const ConflictGraph* conflicts = routes.get_conflicts({});
+  std::optional<Candidate> patterns;
+  if (conflicts != nullptr) {
+    patterns = make_pattern_candidate(problem, resolve_patterns(problem, *conflicts));
+  }
+  if (!patterns) return levels ? std::move(*levels) : solve_level_candidate();
+  const double min_score = compute_score(problem, *patterns) + kMinReplacementGain;
+  return std::move(levels && compute_score(problem, *levels) > min_score ? *levels : *patterns);
 }
 
 }  // namespace
@@ -125,10 +143,13 @@ Planner::Planner(const PlannerOptions& options)
 Planner::~Planner() = default;
 
 Plan Planner::solve(const PlanInput& input, const RangeAssignment& current,
-                    const DeadlineCheck& is_expired) {
+                    const DeadlineCheck& is_expired, const DeadlineCheck& is_half_expired) {
   const PlanningProblem problem(implementation_->routes.get_graph(input), input, current,
-                                implementation_->options, is_expired);
-  Candidate best = find_best_candidate(problem, implementation_->routes);
+                                implementation_->options, is_expired, is_half_expired);
+  const std::optional<VertexLevels> levels = infer_levels(problem);
+  Candidate best = levels || current.empty()
+                       ? plan_from_levels(problem, implementation_->routes, levels)
+                       : plan_from_patterns(problem, implementation_->routes);
   Plan plan{.evaluation = best.evaluation,
             .moved_share = compute_moved_share(problem, best.ranges),
             .limiting_routers = rank_limiting_routers(best),
@@ -152,7 +173,8 @@ std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& inpu
   std::vector<double> budgets = solve_best_levels(problem, std::nullopt).router_loads;
   for (size_t router = 0; router < budgets.size(); ++router) {
     const double budget = input.routers[router].record_budget;
-    budgets[router] = budgets[router] > budget ? std::ceil(1.02 * budgets[router]) : budget;
+    budgets[router] =
+        budgets[router] > budget ? std::ceil(kSuggestedBudgetMargin * budgets[router]) : budget;
   }
   return budgets;
 }

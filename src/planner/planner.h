@@ -93,9 +93,9 @@ class Planner {
 
   // Maximizes minimum path coverage, then total coverage, then surge headroom, and moves little
   // of `current`: the assignment in force, from any Planner, or empty. The caller may discard
-  // the result.
+  // the result. `is_half_expired` ends the first stage, so that time remains for the second.
   Plan solve(const PlanInput& input, const RangeAssignment& current = {},
-             const DeadlineCheck& is_expired = {});
+             const DeadlineCheck& is_expired = {}, const DeadlineCheck& is_half_expired = {});
 
   // Costs a small part of a solve.
   PlanEvaluation evaluate(const PlanInput& input, const RangeAssignment& assignment);

@@ -21,11 +21,13 @@ RangeAssignment list_ranges(const ContextGraph& graph, RangesByContext ranges) {
 
 PlanningProblem::PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
                                  const RangeAssignment& assignment,
-                                 const PlannerOptions& planner_options, DeadlineCheck deadline)
+                                 const PlannerOptions& planner_options, DeadlineCheck deadline,
+                                 DeadlineCheck half_time)
     : graph(context_graph),
       input(plan_input),
       options(planner_options),
       deadline_check(std::move(deadline)),
+      half_time_check(std::move(half_time)),
       flow_counts(graph.get_routed_count()),
       current_ranges(index_ranges(graph, assignment)),
       has_current_ranges(!assignment.empty()) {

@@ -19,7 +19,7 @@ RangeAssignment list_ranges(const ContextGraph& graph, RangesByContext ranges);
 struct PlanningProblem {
   PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
                   const RangeAssignment& assignment, const PlannerOptions& planner_options,
-                  DeadlineCheck deadline);
+                  DeadlineCheck deadline, DeadlineCheck half_time = {});
 
   bool is_expired() const { return deadline_check && deadline_check(); }
   // The first plan is for the long term, whatever the input says.
@@ -30,6 +30,7 @@ struct PlanningProblem {
   const PlanInput& input;
   PlannerOptions options;
   DeadlineCheck deadline_check;
+  DeadlineCheck half_time_check;
   std::vector<double> flow_counts;  // Of the routed contexts.
   double total_flow_count = 0;      // Over the ingress contexts.
   RangesByContext current_ranges;

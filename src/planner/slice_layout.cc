@@ -1,6 +1,7 @@
 #include "planner/slice_layout.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -13,6 +14,30 @@ namespace {
 constexpr size_t kMaxBlockCount = 128;
 // A smaller remainder of a block is the LP's rounding error, and goes to the preceding slice.
 constexpr uint64_t kRoundingHashCount = 1024;
+
+// Starts with the first slice and always continues with the most similar pattern, so that
+// contexts own few, long ranges.
+void order_by_similarity(std::vector<Slice>& slices, size_t context_count) {
+  constexpr size_t kWordBitCount = 64;
+  std::vector<std::vector<uint64_t>> member_sets;
+  for (const Slice& slice : slices) {
+    std::vector<uint64_t>& words = member_sets.emplace_back(context_count / kWordBitCount + 1);
+    for (const ContextId id : *slice.pattern)
+      words[id / kWordBitCount] |= uint64_t{1} << id % kWordBitCount;
+  }
+  for (size_t next = 1; next < slices.size(); ++next) {
+    std::pair<size_t, size_t> nearest(SIZE_MAX, next);
+    for (size_t other = next; other < slices.size(); ++other) {
+      size_t distance = 0;
+      for (size_t word = 0; word < member_sets[other].size(); ++word) {
+        distance += std::popcount(member_sets[next - 1][word] ^ member_sets[other][word]);
+      }
+      nearest = std::min(nearest, {distance, other});
+    }
+    std::swap(slices[next], slices[nearest.second]);
+    std::swap(member_sets[next], member_sets[nearest.second]);
+  }
+}
 
 // A spare context gets the hashes that no path covers before its tail or after its head.
 void assign_spare_ranges(const ContextGraph& graph, RangesByContext& ranges) {
@@ -67,8 +92,11 @@ RangesByContext lay_out_slices(const PlanningProblem& problem, const std::vector
   RangesByContext ranges(problem.graph.get_context_count());
   for (size_t block = 0; block < blocks.size(); ++block) {
     HashRange free_range = blocks[block].range;
-    for (const Slice& slice : slices) {
-      if (slice.block != block) continue;
+    std::vector<Slice> block_slices;
+    std::ranges::copy_if(slices, std::back_inserter(block_slices),
+                         [&](const Slice& slice) { return slice.block == block; });
+    order_by_similarity(block_slices, problem.graph.get_routed_count());
+    for (const Slice& slice : block_slices) {
       const uint64_t begin = free_range.begin;
       uint64_t end = begin + std::llround(slice.width * static_cast<double>(kHashSpaceSize));
       if (end + kRoundingHashCount > free_range.end) end = free_range.end;
