@@ -123,7 +123,7 @@ void Controller::handle_topology(const pb::TopologyUpdate& update) {
 
 void Controller::start_planning(int64_t now_us) {
   const std::optional<Proposal> proposal =
-      leader_ ? leader_->make_proposal(now_us, *routes_) : std::nullopt;
+      leader_ ? leader_->make_proposal(now_us, routes_) : std::nullopt;
   const int64_t interval_us =
       get_report_interval_us(config_.timing) / kEvaluationsPerReportInterval;
   const bool is_required = proposal && proposal->request.needs_version;

@@ -9,6 +9,7 @@ namespace {
 
 // Bounds the size of assignments, and how many owners record one flow.
 constexpr size_t kMaxUnreleasedVersionCount = 8;
+constexpr size_t kMaxRecentVersionCount = 3;
 constexpr uint32_t kFirstHashKeyId = 1;
 constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
 
@@ -67,7 +68,7 @@ const pb::VersionInfo& Leader::get_newest_info() const {
   return newest ? newest->get_info() : pb::VersionInfo::default_instance();
 }
 
-std::optional<Proposal> Leader::make_proposal(int64_t now_us, const Routes& routes) const {
+std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointer& routes) const {
   if (!publisher_.is_idle() || !choose_cutover_us(now_us)) return {};
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   const bool is_blocked = rollout_.is_blocked(now_us);
@@ -81,18 +82,31 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const Routes& rout
                      .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
   proposal.predecessor = publisher_.get_newest_version();
   pb::VersionInfo& info = proposal.info;
-  info.set_feed_incarnation(routes.update.incarnation());
-  info.set_link_event_count(routes.update.event_count());
+  info.set_feed_incarnation(routes->update.incarnation());
+  info.set_link_event_count(routes->update.event_count());
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
   assign_router_modes(now_us, proposal);
   info.set_cause(find_cause(get_newest_info(), info));
   if (info.cause().empty() && is_blocked) info.set_cause("restore");
-  const bool answers_event = info.cause() == "topology" && routes.update.event_count() != 0;
-  info.set_cause_us(answers_event ? routes.update.last_event_us() : now_us);
+  const bool answers_event = info.cause() == "topology" && routes->update.event_count() != 0;
+  info.set_cause_us(answers_event ? routes->update.last_event_us() : now_us);
   proposal.request.needs_version = !info.cause().empty();
   proposal.request.may_keep_ranges =
       !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
+  proposal.routes = routes;
+  if (info.cause() == "topology") proposal.request.fallback = find_fallback(proposal);
   return proposal;
+}
+
+VersionPointer Leader::find_fallback(const Proposal& proposal) const {
+  if (std::ranges::count(proposal.request.modes, RouterMode::kFrozen) > 0) return nullptr;
+  for (const auto& [routes, version] : recent_versions_) {
+    if (routes->topology.links == proposal.routes->topology.links &&
+        exclude_same_routers(version->get_info(), proposal.info)) {
+      return version;
+    }
+  }
+  return nullptr;
 }
 
 void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
@@ -187,6 +201,11 @@ VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, Pla
       stored.compressed_tables().size());
   VersionPointer version = encode_version(std::move(stored), std::move(*last_result_.tables));
   publisher_.publish_version(version);
+  if (!recent_versions_.empty() && recent_versions_.front().first == proposal.routes) {
+    recent_versions_.pop_front();
+  }
+  recent_versions_.emplace_front(proposal.routes, version);
+  if (recent_versions_.size() > kMaxRecentVersionCount) recent_versions_.pop_back();
   return version;
 }
 

@@ -12,6 +12,7 @@ namespace flowstitch {
 struct Proposal {
   PlanRequest request;
   pb::VersionInfo info;
+  RoutesPointer routes;
   VersionPointer predecessor;
 };
 
@@ -34,7 +35,7 @@ class Leader {
   void handle_tick(int64_t now_us);
 
   // Returns nothing while no further version may be published.
-  std::optional<Proposal> make_proposal(int64_t now_us, const Routes& routes) const;
+  std::optional<Proposal> make_proposal(int64_t now_us, const RoutesPointer& routes) const;
   // Publishes the plan of `result`, if it has one, and returns that version.
   VersionPointer handle_plan(int64_t now_us, const Proposal& proposal, PlanResult result);
 
@@ -43,6 +44,7 @@ class Leader {
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
+  VersionPointer find_fallback(const Proposal& proposal) const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
   std::optional<int64_t> choose_cutover_us(int64_t now_us) const;
   uint32_t choose_version_number() const;
@@ -57,6 +59,8 @@ class Leader {
   Publisher publisher_;
   Fencing fencing_;
   PlanResult last_result_;
+  // The last version for each of the latest sets of links, newest first.
+  std::deque<std::pair<RoutesPointer, VersionPointer>> recent_versions_;
 };
 
 }  // namespace flowstitch

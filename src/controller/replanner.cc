@@ -146,32 +146,11 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
     return entry.first != request.current && entry.first != request.oldest;
   });
   traffic_ = estimator_.list_traffic();
-  PlanInput input = make_input(request);
-  PlanResult result;
-  if (!request.current) {
-    improve_plan(request, input, {}, /*is_forced=*/true, result);
-  } else {
-    const pb::VersionInfo& info = request.current->get_info();
-    const RangeAssignment& current = get_assignment(request.current);
-    result.evaluation = planner_.evaluate(input, current);
-    const PlanQuality quality =
-        forecast_quality(request, current, result.evaluation,
-                         estimate_release_us(info.cutover_us(), request), input);
-    // Most route changes need no move, because a plan has ranges for the detours too.
-    const bool is_still_valid =
-        request.may_keep_ranges && !result.evaluation.has_overlap &&
-        result.evaluation.min_coverage >= info.min_coverage() - kCoverageTolerance;
-    const bool is_forced = request.needs_version && !is_still_valid;
-    const bool is_steady = detect_steady_epoch(request, input);
-    if (is_forced || is_steady || has_deteriorated(quality, last_solved_quality_) ||
-        has_elapsed(request.now_us, last_solve_us_,
-                    config_.timing.epoch_us / kRoutineSolvesPerEpoch)) {
-      input.is_load_transient = !is_steady;
-      improve_plan(request, input, quality, is_forced, result);
-    } else if (quality.overflow_risk < last_solved_quality_.overflow_risk) {
-      last_solved_quality_ = quality;
-    }
-    if (request.needs_version && !result.tables) result.tables = request.current->tables;
+  const PlanInput input = make_input(request);
+  PlanResult result = review_plan(request, input);
+  if (result.tables && result.evaluation.has_overlap && !config_.planner.allow_overlap) {
+    log_error("discarding a plan whose ranges overlap on a path");
+    result.tables.reset();
   }
   if (result.tables) {
     *result.tables->mutable_routes() = routes_->update;
@@ -181,13 +160,47 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   return result;
 }
 
+PlanResult Replanner::review_plan(const PlanRequest& request, PlanInput input) {
+  PlanResult result;
+  if (!request.current) {
+    improve_plan(request, std::move(input), {}, /*is_forced=*/true, result);
+    return result;
+  }
+  const pb::VersionInfo& info = request.current->get_info();
+  const RangeAssignment& current = get_assignment(request.current);
+  result.evaluation = planner_.evaluate(input, current);
+  // Most route changes need no move, because a plan has ranges for the detours too.
+  const bool is_still_valid =
+      request.may_keep_ranges && !result.evaluation.has_overlap &&
+      result.evaluation.min_coverage >= info.min_coverage() - kCoverageTolerance;
+  const bool is_forced = request.needs_version && !is_still_valid;
+  if (is_forced && request.fallback) {
+    // Its owners still have records for most flows in progress, so a return costs few slots.
+    PlanRequest fallback_request = request;
+    fallback_request.current = std::exchange(fallback_request.fallback, nullptr);
+    result = review_plan(fallback_request, std::move(input));
+    result.changes_ranges = true;
+    return result;
+  }
+
+  const PlanQuality quality = forecast_quality(
+      request, current, result.evaluation, estimate_release_us(info.cutover_us(), request), input);
+  input.is_load_transient = !detect_steady_epoch(request, input);
+  const int64_t routine_interval_us = config_.timing.epoch_us / kRoutineSolvesPerEpoch;
+  if (is_forced || !input.is_load_transient || has_deteriorated(quality, last_solved_quality_) ||
+      has_elapsed(request.now_us, last_solve_us_, routine_interval_us)) {
+    improve_plan(request, std::move(input), quality, is_forced, result);
+  } else if (quality.overflow_risk < last_solved_quality_.overflow_risk) {
+    last_solved_quality_ = quality;
+  }
+  if (request.needs_version && !result.tables) result.tables = request.current->tables;
+  return result;
+}
+
 void Replanner::improve_plan(const PlanRequest& request, PlanInput input,
                              const PlanQuality& quality, bool is_forced, PlanResult& result) {
   Plan plan = planner_.solve(input, get_assignment(request.current),
                              start_deadline(request.current ? kDeadlineUs : kInitialDeadlineUs));
-  if (plan.evaluation.has_overlap && !config_.planner.allow_overlap) {
-    log_error("the planner returned ranges that overlap on a path");
-  }
   const PlanQuality candidate = forecast_quality(request, plan.assignment, plan.evaluation,
                                                  estimate_next_release_us(request), input);
   result.answers_overload = relieves_overload(candidate, quality);

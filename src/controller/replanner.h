@@ -32,6 +32,7 @@ struct PlanRequest {
   int64_t delivery_us = 0;        // How long an assignment takes to reach nearly all routers.
   VersionPointer oldest;          // The oldest unreleased version, if any.
   VersionPointer current;         // The version to start from, if any.
+  VersionPointer fallback;        // A recent version for the same links, as after a flap, if any.
   std::vector<RouterMode> modes;  // Indexed by RouterId.
   bool needs_version = false;     // Otherwise a plan is returned only if it is clearly better.
   bool may_keep_ranges = false;   // The ranges of `current` agree with `modes`.
@@ -70,6 +71,7 @@ class Replanner {
                                const PlanEvaluation& evaluation, int64_t release_us,
                                PlanInput& input);
   bool detect_steady_epoch(const PlanRequest& request, const PlanInput& input);
+  PlanResult review_plan(const PlanRequest& request, PlanInput input);
   void improve_plan(const PlanRequest& request, PlanInput input, const PlanQuality& quality,
                     bool is_forced, PlanResult& result);
   void diagnose_budgets(int64_t now_us, const PlanInput& input, PlanResult& result);
