@@ -1,0 +1,13 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+list(FILTER sources EXCLUDE REGEX "_(main|test)\\.cc$")
+add_library(simulation STATIC ${sources})
+target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(simulation PUBLIC flowstitch_collector flowstitch_controller
+                      flowstitch_coverage flowstitch_feed flowstitch_merge flowstitch_router)
+
+add_executable(simulate simulate_main.cc)
+target_link_libraries(simulate PRIVATE simulation)
+
+add_executable(simulation_test simulation_test.cc)
+target_link_libraries(simulation_test PRIVATE simulation GTest::gtest_main)
+add_test(NAME simulation COMMAND simulation_test)

@@ -1,0 +1,256 @@
+#include "tests/simulation/checker.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "batch/batch_reader.h"
+#include "protocol/object_ids.h"
+#include "versions/version.h"
+
+namespace flowstitch::simulation {
+namespace {
+
+constexpr int64_t kReportDeadlineUs = 30 * kSecondUs;
+
+bool exceeds_sampling_error(double actual, double expected) {
+  return actual > expected + 6 * std::sqrt(expected) + 6;
+}
+
+size_t hash_content(const StoredObject& object) {
+  return std::hash<std::string_view>()(object.content.view());
+}
+
+}  // namespace
+
+void Checker::observe_sync(uint16_t collector_index, const StoredObject& object) {
+  auto& replicas = synced_replicas_[object.id];
+  if (replicas.test(collector_index)) return;
+  content_hashes_.try_emplace(object.id, hash_content(object));
+  if (object.id.kind == ObjectKind::kVersion) add_version(object);
+  if (replicas.set(collector_index).count() != kQuorumSize) return;
+  if (object.id.kind == ObjectKind::kBatch) add_saved_batch(object);
+  if (object.id.kind == ObjectKind::kVersion) saved_versions_.insert(object.id.sequence);
+  if (object.id.kind == ObjectKind::kManifest)
+    saved_manifests_.emplace(object.id.epoch, object.id.source);
+}
+
+void Checker::observe_lost_packet(RouterId router) {
+  const int64_t now_us = scheduler_.get_time_us();
+  const Epoch epoch = timing_.get_epoch(now_us);
+  if (is_within_epoch(now_us, epoch)) lost_packets_.emplace(epoch, router);
+}
+
+void Checker::check_assignment(const pb::Assignment& assignment) {
+  const uint32_t version = assignment.versions().rbegin()->version();
+  if (!saved_versions_.contains(version)) {
+    add_violation(Property::kSingleLeader,
+                  fmt::format("version {} was sent before it was saved", version));
+  }
+}
+
+void Checker::check_read(int64_t start_us, Epoch first, Epoch last,
+                         std::span<const EpochSnapshotPointer> snapshots) {
+  increment_counter("quorum_read");
+  std::vector<ObjectId> ids;
+  for (const EpochSnapshotPointer& snapshot : snapshots) {
+    for (const StoredObject& object : snapshot->objects) {
+      ids.push_back(object.id);
+      if (synced_replicas_[object.id].count() < kQuorumSize) {
+        add_violation(Property::kDurable,
+                      "an answer uses the unsaved " + format_object_id(object.id));
+      }
+      // Merge verifies a batch when it reads it.
+      if (object.id.kind != ObjectKind::kBatch &&
+          hash_content(object) != content_hashes_[object.id]) {
+        add_violation(Property::kDurable,
+                      "an answer uses the corrupt " + format_object_id(object.id));
+      }
+    }
+  }
+  for (auto entry = acknowledged_us_.lower_bound({first});
+       entry != acknowledged_us_.end() && entry->first.epoch <= last; ++entry) {
+    if (entry->second < start_us && !std::ranges::binary_search(ids, entry->first)) {
+      add_violation(Property::kDurable,
+                    "a read lacks the acknowledged " + format_object_id(entry->first));
+    }
+  }
+}
+
+void Checker::check_report(const EpochReport& report) {
+  increment_counter("report");
+  first_report_us_.try_emplace(report.get_summary().epoch(), scheduler_.get_time_us());
+  check_coverage_claims(report);
+  check_gaps(report.get_summary());
+}
+
+void Checker::check_report_deadline(Epoch epoch) {
+  if (!has_report(epoch) ||
+      first_report_us_[epoch] > timing_.get_end_us(epoch) + kReportDeadlineUs) {
+    add_violation(Property::kCoverageHeld,
+                  fmt::format("epoch {} had no report within 30 s", epoch));
+  }
+}
+
+void Checker::check_merged_flows(std::span<const MergedEpoch> epochs) {
+  std::vector<Counters> totals(traffic_.get_flows().size());
+  for (const MergedEpoch& epoch : epochs) {
+    std::vector<bool> has_row(totals.size());
+    epoch.scan_rows(RowKind::kFlows, [&](std::span<const FlowRow> rows) {
+      for (const FlowRow& row : rows) {
+        const FlowId flow = get_flow_id(row.key);
+        if (has_row.at(flow)) {
+          add_violation(Property::kRecordedOnce, fmt::format("flow {} has two merged rows", flow));
+        }
+        has_row[flow] = true;
+        totals[flow].packets += row.counters.packets;
+        totals[flow].bytes += row.counters.bytes;
+      }
+    });
+  }
+  for (FlowId flow = 0; flow < totals.size(); ++flow) {
+    const std::vector<TruePacket>& packets = traffic_.get_flows()[flow].packets;
+    uint64_t bytes = 0;
+    for (const TruePacket& packet : packets) bytes += packet.size;
+    if (totals[flow].packets > packets.size() || totals[flow].bytes > bytes) {
+      add_violation(Property::kRecordedOnce,
+                    fmt::format("flow {} has {} packets and {} bytes; the truth is {} and {}", flow,
+                                totals[flow].packets, totals[flow].bytes, packets.size(), bytes));
+    }
+  }
+}
+
+void Checker::check_saved_records() {
+  for (const auto& [epoch, saved] : saved_epochs_) {
+    for (const auto& [flow, record] : saved.records) {
+      if (saved.records.count(flow) > 1) check_single_owner(epoch, flow);
+    }
+  }
+}
+
+void Checker::add_violation(Property property, const std::string& description) {
+  result_.violations.try_emplace(
+      property,
+      fmt::format("at {:.3f}: {}", convert_to_seconds(scheduler_.get_time_us()), description));
+}
+
+void Checker::add_saved_batch(const StoredObject& object) {
+  SavedEpoch& saved = saved_epochs_[object.id.epoch];
+  for (const FlowRecord& record : decode_batch(object.content.view())) {
+    saved.records.emplace(get_flow_id(record.key), record);
+    if (++saved.record_counts[object.id.source] > record_budget_) {
+      add_violation(Property::kWithinBudget,
+                    fmt::format("router {} exceeds {} records in epoch {}", object.id.source,
+                                record_budget_, object.id.epoch));
+    }
+  }
+}
+
+void Checker::add_version(const StoredObject& object) {
+  const pb::VersionInfo info = parse_stored_version(object.content.view()).info();
+  const auto [entry, is_new] = versions_.try_emplace(info.version(), info);
+  if (is_new) increment_counter("version_" + info.cause());
+  if (entry->second.commit_us() != info.commit_us()) {
+    add_violation(Property::kSingleLeader,
+                  fmt::format("version {} was published twice", info.version()));
+  }
+}
+
+// A flow that has no saved record is missing on each path that it took, so each must admit it.
+void Checker::check_coverage_claims(const EpochReport& report) {
+  const pb::CoverageSummary& summary = report.get_summary();
+  const Epoch epoch = summary.epoch();
+  std::map<Path, double> claims;
+  for (const RouterId egress : report.get_edge_routers()) {
+    report.visit_paths(egress, [&](const RoutedPath& path, double coverage) {
+      claims[{path.routers.begin(), path.routers.end()}] = coverage;
+    });
+  }
+  double missing_count = 0;
+  double admitted_count = 0;
+  for (FlowId flow = 0; flow < traffic_.get_flows().size(); ++flow) {
+    std::optional<double> best_claim;
+    for (const TruePacket& packet : traffic_.get_flows()[flow].packets) {
+      if (!is_within_epoch(packet.time_us, epoch)) continue;
+      if (summary.incomplete_history_reason().empty() && !claims.contains(*packet.path)) {
+        add_violation(Property::kCoverageHeld,
+                      fmt::format("epoch {} omits path {}", epoch, *packet.path));
+      }
+      best_claim = std::max(best_claim.value_or(0), claims[*packet.path]);
+    }
+    if (!best_claim) continue;
+    admitted_count += 1 - *best_claim;
+    if (saved_epochs_[epoch].records.contains(flow)) continue;
+    ++missing_count;
+    if (*best_claim >= 1) {
+      add_violation(Property::kCoverageHeld,
+                    fmt::format("epoch {} claims full coverage but lacks flow {}", epoch, flow));
+    }
+  }
+  if (exceeds_sampling_error(missing_count, admitted_count)) {
+    add_violation(Property::kCoverageHeld, fmt::format("epoch {} lacks {} flows but admits {:.1f}",
+                                                       epoch, missing_count, admitted_count));
+  }
+  double refused_count = 0;
+  for (const pb::Gap& gap : summary.gaps()) {
+    refused_count += gap.reason() == pb::Gap::OVERFLOW
+                         ? static_cast<double>(gap.refused_flow_count())
+                         : missing_count;
+  }
+  if (refused_count < 0.95 * missing_count - 1) {
+    add_violation(Property::kWithinBudget,
+                  fmt::format("epoch {} lacks {} flows but counts {} refusals", epoch,
+                              missing_count, refused_count));
+  }
+}
+
+void Checker::check_gaps(const pb::CoverageSummary& summary) {
+  for (const pb::Gap& gap : summary.gaps())
+    increment_counter("gap_" + pb::Gap::Reason_Name(gap.reason()));
+  for (RouterId router = 0; router < summary.router_count(); ++router) {
+    const std::pair key(summary.epoch(), router);
+    if ((lost_packets_.contains(key) || !saved_manifests_.contains(key)) &&
+        std::ranges::count(summary.gaps(), router, &pb::Gap::router) == 0) {
+      add_violation(Property::kExplicitGaps,
+                    fmt::format("epoch {} lists no gap for router {}", summary.epoch(), router));
+    }
+  }
+}
+
+// Two records under one version break the promise if one planned path of the flow has both.
+void Checker::check_single_owner(Epoch epoch, FlowId flow) {
+  increment_counter("duplicate_record");
+  std::set<const Path*> paths;
+  for (const TruePacket& packet : traffic_.get_flows()[flow].packets) paths.insert(packet.path);
+  const auto [begin, end] = saved_epochs_[epoch].records.equal_range(flow);
+  for (const Path* path : paths) {
+    std::map<uint32_t, std::set<RouterId>> owners;
+    for (size_t hop = 0; hop < path->size(); ++hop) {
+      for (const auto& [id, record] : std::ranges::subrange(begin, end)) {
+        if (record.context == RoutedPath{*path}.get_context(hop))
+          owners[record.version].insert((*path)[hop]);
+      }
+    }
+    for (const auto& [version, routers] : owners) {
+      if (routers.size() == 1 || !is_planned_path(version, *path)) continue;
+      add_violation(Property::kRecordedOnce,
+                    fmt::format("routers {} record flow {} under version {} in epoch {}", routers,
+                                flow, version, epoch));
+    }
+  }
+}
+
+bool Checker::is_planned_path(uint32_t version, const Path& path) const {
+  const Routing& routing =
+      traffic_.get_states().at(versions_.at(version).link_event_count()).routing;
+  return std::ranges::adjacent_find(path, [&](RouterId router, RouterId next) {
+           return std::ranges::count(routing.get_next_hops(router, path.back()), next) == 0;
+         }) == path.end();
+}
+
+bool Checker::is_within_epoch(int64_t time_us, Epoch epoch) const {
+  return timing_.get_epoch(time_us - timing_.clock_error_us) == epoch &&
+         timing_.get_epoch(time_us + timing_.clock_error_us + timing_.path_delay_us) == epoch;
+}
+
+}  // namespace flowstitch::simulation

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <bitset>
+
+#include "base/node_id.h"
+#include "coverage/epoch_report.h"
+#include "merge/merged_epoch.h"
+#include "protocol/manifest.pb.h"
+#include "tests/simulation/simulation.h"
+#include "tests/simulation/traffic.h"
+#include "versions/version.pb.h"
+
+namespace flowstitch::simulation {
+
+// Observes disks, acknowledgements and answers, and compares them with the true traffic.
+class Checker {
+ public:
+  Checker(const Scheduler& scheduler, const Timing& timing, const Traffic& traffic,
+          uint32_t record_budget)
+      : scheduler_(scheduler), timing_(timing), traffic_(traffic), record_budget_(record_budget) {}
+
+  void observe_sync(uint16_t collector_index, const StoredObject& object);
+  void observe_acknowledgement(const ObjectId& id) {
+    acknowledged_us_.try_emplace(id, scheduler_.get_time_us());
+  }
+  // A packet passes `router` now without reaching its sampler.
+  void observe_lost_packet(RouterId router);
+
+  void check_assignment(const pb::Assignment& assignment);
+  // For a quorum read of [first, last] that began at `start_us`.
+  void check_read(int64_t start_us, Epoch first, Epoch last,
+                  std::span<const EpochSnapshotPointer> snapshots);
+  void check_report(const EpochReport& report);
+  void check_report_deadline(Epoch epoch);
+  // `epochs` come from one read of the whole run.
+  void check_merged_flows(std::span<const MergedEpoch> epochs);
+  void check_saved_records();
+
+  bool has_report(Epoch epoch) const { return first_report_us_.contains(epoch); }
+  void add_violation(Property property, const std::string& description);
+  void increment_counter(const std::string& name) { ++result_.counters[name]; }
+  const SimulationResult& get_result() const { return result_; }
+
+ private:
+  // What two replicas have synced, whatever their processes claim.
+  struct SavedEpoch {
+    std::multimap<FlowId, FlowRecord> records;
+    std::map<RouterId, uint32_t> record_counts;
+  };
+
+  void add_saved_batch(const StoredObject& object);
+  void add_version(const StoredObject& object);
+  void check_coverage_claims(const EpochReport& report);
+  void check_gaps(const pb::CoverageSummary& summary);
+  void check_single_owner(Epoch epoch, FlowId flow);
+  bool is_planned_path(uint32_t version, const Path& path) const;
+  // Whether every router on its path sees the packet within `epoch`.
+  bool is_within_epoch(int64_t time_us, Epoch epoch) const;
+
+  const Scheduler& scheduler_;
+  Timing timing_;
+  const Traffic& traffic_;
+  uint32_t record_budget_;
+  std::map<ObjectId, std::bitset<kReplicaCount>> synced_replicas_;
+  std::map<ObjectId, size_t> content_hashes_;
+  std::map<ObjectId, int64_t> acknowledged_us_;
+  std::map<Epoch, SavedEpoch> saved_epochs_;
+  std::map<uint32_t, pb::VersionInfo> versions_;
+  std::set<uint32_t> saved_versions_;
+  std::set<std::pair<Epoch, RouterId>> lost_packets_;
+  std::set<std::pair<Epoch, RouterId>> saved_manifests_;
+  std::map<Epoch, int64_t> first_report_us_;
+  SimulationResult result_;
+};
+
+}  // namespace flowstitch::simulation

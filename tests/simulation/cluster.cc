@@ -1,0 +1,83 @@
+#include "tests/simulation/cluster.h"
+
+#include "protocol/range_table.h"
+
+namespace flowstitch::simulation {
+namespace {
+
+constexpr int64_t kEpochUs = 4 * kSecondUs;
+
+void deliver_hop(Cluster& cluster, const Context& context, FlowId flow, uint16_t size) {
+  const Host& host = cluster.network.hosts.at({Role::kRouter, context.router});
+  if (!host.process || host.pause_count > 0) cluster.checker.observe_lost_packet(context.router);
+  if (!host.process) return;
+  CaptureQueue& queue = *cluster.capture_queues.at(context.router);
+  if (host.pause_count > 0) return queue.add_drop(host.process->get_time_us());
+  queue.add_packet(host.process->get_time_us(), context, flow, size);
+}
+
+void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
+  if (cluster.bug == InjectedBug::kNoReplicaCopies && message.channel == Channel::kReplication &&
+      !message.payload.empty()) {
+    message.channel = Channel::kTopology;  // Which collectors ignore.
+  }
+  if (destination.role != Role::kRouter || message.channel == Channel::kUpload) return;
+  auto assignment = parse_proto<pb::Assignment>(message.header.view());
+  cluster.checker.check_assignment(assignment);
+  if (cluster.bug != InjectedBug::kOverlappingRanges || destination.index != 0) return;
+  for (pb::VersionRanges& version : *assignment.mutable_versions()) {
+    std::vector<ContextRanges> contexts = decode_range_table(0, version.ranges());
+    for (ContextRanges& context : contexts) context.ranges = {{0, kHashSpaceSize}};
+    *version.mutable_ranges() = encode_range_table(contexts);
+  }
+  message = make_message(message.channel, assignment);
+}
+
+// From far too small for full coverage, to enough for all flows on one router.
+uint32_t draw_record_budget(Scheduler& scheduler, size_t flows_per_epoch) {
+  const int64_t percent = scheduler.draw_boolean(0.3) ? 400 : scheduler.draw_integer(10, 80);
+  return static_cast<uint32_t>(flows_per_epoch * percent / 100 + 4);
+}
+
+}  // namespace
+
+Cluster::Cluster(uint64_t seed, InjectedBug bug)
+    : bug(bug),
+      scheduler(seed, kFirstSimulatedEpoch * kEpochUs),
+      timing{kEpochUs, scheduler.draw_integer(0, 4) * 10 * kMillisecondUs,
+             scheduler.draw_integer(0, 2) * 30 * kMillisecondUs},
+      traffic(scheduler, timing, std::bind_front(deliver_hop, std::ref(*this))),
+      record_budget(draw_record_budget(scheduler, traffic.get_flows_per_epoch())),
+      max_spool_bytes(scheduler.draw_boolean(0.3) ? 4000 : 1'000'000),
+      hash_key_byte(static_cast<uint8_t>(scheduler.draw_index(256))),
+      checker(scheduler, timing, traffic, record_budget),
+      etcd([this] { return scheduler.get_time_us(); }),
+      network{scheduler, 0.02 * static_cast<double>(scheduler.draw_index(4)),
+              scheduler.draw_integer(1, 80) * kMillisecondUs,
+              scheduler.draw_integer(1, 900) * kMillisecondUs,
+              std::bind_front(intercept_message, std::ref(*this))} {
+  for (const auto& [role, count] : {std::pair{Role::kRouter, get_router_count()},
+                                    {Role::kController, kControllerCount},
+                                    {Role::kCollector, kReplicaCount},
+                                    {Role::kFeed, 1}}) {
+    for (NodeId id{role, 0}; id.index < count; ++id.index) {
+      Host& host = network.hosts[id];
+      host.id = id;
+      host.clock_offset_us = scheduler.draw_integer(-1, 1) * timing.clock_error_us;
+    }
+  }
+  for (auto& [id, host] : network.hosts) start_process(host);
+}
+
+void Cluster::start_process(Host& host) {
+  constexpr std::array kStarters{start_router, start_controller, start_collector, start_feed};
+  host.disk.set_sync_failure(false);  // A collector that cannot sync refuses to start.
+  host.process = std::make_shared<Process>(network, host);
+  kStarters.at(static_cast<size_t>(host.id.role))(*this, *host.process);
+}
+
+RouterId Cluster::get_router_count() const {
+  return static_cast<RouterId>(traffic.get_states()[0].topology.get_router_count());
+}
+
+}  // namespace flowstitch::simulation

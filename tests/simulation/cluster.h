@@ -1,0 +1,50 @@
+#pragma once
+
+#include "collector/replica.h"
+#include "controller/controller.h"
+#include "tests/simulation/checker.h"
+#include "tests/simulation/process.h"
+#include "tests/support/memory_etcd.h"
+
+namespace flowstitch::simulation {
+
+inline constexpr Epoch kFirstSimulatedEpoch = 1'000'000;
+inline constexpr uint16_t kControllerCount = 3;
+
+// One simulated deployment. All of its parameters derive from the seed.
+struct Cluster {
+  Cluster(uint64_t seed, InjectedBug bug);
+
+  // Starts the host's process from what its disk holds.
+  void start_process(Host& host);
+  RouterId get_router_count() const;
+
+  InjectedBug bug;
+  Scheduler scheduler;
+  Timing timing;
+  Traffic traffic;
+  uint32_t record_budget;
+  uint64_t max_spool_bytes;
+  uint8_t hash_key_byte;
+  Checker checker;
+  MemoryEtcd etcd;
+  int etcd_outage_count = 0;
+
+  // By node index. An entry is valid while that node's process runs.
+  std::map<uint16_t, CaptureQueue*> capture_queues;
+  std::map<uint16_t, Controller*> controllers;
+  std::map<uint16_t, Replica*> replicas;
+  std::map<uint16_t, LocalStore*> local_stores;
+
+  std::map<Epoch, pb::CoverageSummary> latest_summaries;
+  std::set<uint16_t> pending_full_reads;  // Collectors that are to merge and check the whole run.
+
+  Network network;  // Last, because the processes use the other members.
+};
+
+void start_router(Cluster& cluster, Process& process);
+void start_controller(Cluster& cluster, Process& process);
+void start_collector(Cluster& cluster, Process& process);
+void start_feed(Cluster& cluster, Process& process);
+
+}  // namespace flowstitch::simulation

@@ -1,0 +1,194 @@
+#include "batch/byte_io.h"
+#include "coverage/report_service.h"
+#include "merge/epoch_merger.h"
+#include "tests/simulation/cluster.h"
+#include "versions/version_service.h"
+
+namespace flowstitch::simulation {
+namespace {
+
+// Tells the checker of each object that a sync makes durable.
+class ObservedDisk final : public Disk {
+ public:
+  ObservedDisk(Cluster& cluster, Host& host) : cluster_(cluster), host_(host) {}
+
+  std::vector<std::string> list_directory(const std::string& path) override {
+    return host_.disk.list_directory(path);
+  }
+  uint64_t get_used_bytes(const std::string& path) override {
+    return host_.disk.get_used_bytes(path);
+  }
+  SharedBytes map_file(const std::string& path) override { return host_.disk.map_file(path); }
+  void remove_path(const std::string& path) override { host_.disk.remove_path(path); }
+  void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
+    host_.disk.append_to_file(path, parts);
+  }
+
+  void sync_file(const std::string& path) override {
+    if (cluster_.bug == InjectedBug::kSkippedSync) return;
+    host_.disk.sync_file(path);
+    const SharedBytes file = map_file(path);
+    const SharedBytes tail = file.substr(std::exchange(observed_sizes_[path], file.size()));
+    for (const auto& [info, offset] : scan_object_file(tail.view()).objects) {
+      const SharedBytes content = tail.substr(offset, info.size);
+      if (compute_checksum(content.view()) != info.checksum) continue;
+      cluster_.checker.observe_sync(host_.id.index, {info.id, content});
+    }
+  }
+
+ private:
+  Cluster& cluster_;
+  Host& host_;
+  std::map<std::string, size_t> observed_sizes_;
+};
+
+// The counterpart of ReplicatedStore for the tasks of one executor. It checks every quorum read.
+class FiberStore final : public ObjectStore {
+ public:
+  FiberStore(Cluster& cluster, Process& process, FiberExecutor& executor)
+      : cluster_(cluster),
+        process_(process),
+        executor_(executor),
+        replica_(*cluster.replicas.at(process.get_host().id.index)),
+        store_(*cluster.local_stores.at(process.get_host().id.index)) {}
+
+  std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
+    std::vector<EpochDigest> digests;
+    for (const auto& epoch : store_.select_epochs(first, last))
+      digests.push_back({epoch.epoch, epoch.digest});
+    return digests;
+  }
+
+  EpochSnapshotPointer read_local(Epoch epoch) override {
+    return store_.make_snapshot(store_.read_inventory(epoch).first);
+  }
+
+  std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) override {
+    const int64_t start_us = cluster_.scheduler.get_time_us();
+    replica_.read_quorum(process_.get_time_us(), first, last, make_result_handler());
+    executor_.suspend();
+    auto snapshots = make_snapshots(store_, result_);
+    cluster_.checker.check_read(start_us, first, last, snapshots);
+    return snapshots;
+  }
+
+  void write_quorum(const StoredObject& object) override {
+    replica_.write_quorum(process_.get_time_us(), object, make_result_handler());
+    executor_.suspend();
+    make_snapshots(store_, result_);
+    cluster_.checker.observe_acknowledgement(object.id);
+  }
+
+  void report_corruption(const ObjectId& id) override { store_.read_verified_object(id); }
+  std::string get_cache_directory(Epoch) override { throw Error("the simulation has no cache"); }
+
+ private:
+  Replica::QuorumHandler make_result_handler() {
+    return [this](int64_t, QuorumResult result) {
+      result_ = std::move(result);
+      executor_.schedule_resume(0);
+    };
+  }
+
+  Cluster& cluster_;
+  Process& process_;
+  FiberExecutor& executor_;
+  Replica& replica_;
+  LocalStore& store_;
+  QuorumResult result_;
+};
+
+// Polls one collector for reports, and for all merged flows when the cluster asks for them.
+class Client {
+ public:
+  Client(Cluster& cluster, Process& process)
+      : cluster_(cluster),
+        index_(process.get_host().id.index),
+        executor_(process.add_executor(cluster.timing.epoch_us / 4)),
+        store_(cluster, process, executor_),
+        histories_(cluster.timing, cluster.traffic.get_states()[0].topology,
+                   std::vector<bool>(cluster.get_router_count(), true)),
+        reports_({cluster.timing, cluster.get_router_count()}, store_, histories_,
+                 [&process] { return process.get_time_us(); }) {
+    submit_poll();
+  }
+
+ private:
+  void submit_poll() {
+    const auto poll_collector = [this] {
+      try {
+        poll_reports();
+        if (cluster_.pending_full_reads.contains(index_)) check_all_flows();
+      } catch (const UnavailableError&) {
+        cluster_.checker.increment_counter("unavailable_answer");
+      } catch (const CorruptDataError&) {
+        cluster_.checker.increment_counter("corrupt_batch");
+      }
+    };
+    executor_.submit_task(poll_collector, [this](int64_t) { submit_poll(); });
+  }
+
+  void poll_reports() {
+    const Epoch open_epoch = cluster_.timing.get_epoch(cluster_.scheduler.get_time_us());
+    for (Epoch epoch = open_epoch - 1; epoch >= kFirstSimulatedEpoch; --epoch) {
+      if (epoch + 1 < open_epoch && cluster_.checker.has_report(epoch) &&
+          !cluster_.scheduler.draw_boolean(0.03)) {
+        continue;
+      }
+      const EpochReportPointer report = reports_.get_report(epoch);
+      if (!report || !checked_revisions_.emplace(epoch, report->get_summary().revision()).second)
+        continue;
+      cluster_.checker.check_report(*report);
+      cluster_.latest_summaries[epoch] = report->get_summary();
+    }
+  }
+
+  void check_all_flows() {
+    std::vector<MergedEpoch> epochs;
+    EpochSnapshotPointer previous;
+    for (const auto& snapshot : store_.read_quorum(kFirstTimedEpoch, 2 * kFirstSimulatedEpoch)) {
+      const bool is_adjacent = previous && previous->epoch + 1 == snapshot->epoch;
+      const MergeInput input{snapshot, is_adjacent ? previous : nullptr};
+      const EpochHistoryPointer history = histories_.build_history(*snapshot);
+      const auto may_share_path = [&](const Context& first, const Context& second) {
+        return cluster_.bug != InjectedBug::kMergeAddsDuplicates &&
+               history->may_share_path(first, second);
+      };
+      epochs.emplace_back(input, SharedBytes(merge_epoch(input, cluster_.timing, may_share_path)));
+      previous = snapshot;
+    }
+    cluster_.checker.check_merged_flows(epochs);
+    cluster_.pending_full_reads.erase(index_);
+  }
+
+  Cluster& cluster_;
+  uint16_t index_;
+  FiberExecutor& executor_;
+  FiberStore store_;
+  HistoryBuilder histories_;
+  ReportService reports_;
+  std::set<std::pair<Epoch, uint64_t>> checked_revisions_;
+};
+
+}  // namespace
+
+void start_collector(Cluster& cluster, Process& process) {
+  Host& host = process.get_host();
+  auto& store =
+      process.add_component<LocalStore>(process.add_component<ObservedDisk>(cluster, host));
+  cluster.local_stores[host.id.index] = &store;
+  ReplicaOptions options{host.id.index, cluster.timing};
+  options.maintenance.scrub_interval_us = 2 * cluster.timing.epoch_us;
+  const ReplicaEnvironment environment{process, store, process.add_disk_executor(),
+                                       process.add_disk_executor()};
+  cluster.replicas[host.id.index] =
+      &process.add_component<Replica>(options, environment, process.get_time_us());
+  FiberExecutor& executor = process.add_executor(kMillisecondUs);
+  process.add_component<VersionService>(
+      cluster.timing, process, process.add_component<FiberStore>(cluster, process, executor),
+      executor);
+  process.add_component<Client>(cluster, process);
+  process.start_ticks(60 * kMillisecondUs);
+}
+
+}  // namespace flowstitch::simulation

@@ -1,0 +1,201 @@
+#include "tests/simulation/fault_injector.h"
+
+#include "base/log.h"
+
+namespace flowstitch::simulation {
+namespace {
+
+constexpr int64_t kMaxFaultCount = 24;
+
+std::function<void()> increment_until_repair(int& count) {
+  ++count;
+  return [&count] { --count; };
+}
+
+}  // namespace
+
+FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
+    : cluster_(cluster), scheduler_(cluster.scheduler) {
+  for (int64_t count = scheduler_.draw_integer(0, kMaxFaultCount); count > 0; --count) {
+    const int64_t start_us = scheduler_.draw_integer(0, period_us - 1);
+    const int64_t max_duration_us = period_us >> scheduler_.draw_integer(0, 6);
+    const int64_t duration_us =
+        scheduler_.draw_integer(1, std::min(max_duration_us, period_us - start_us));
+    scheduler_.schedule_event(start_us, [this, duration_us] { start_fault(duration_us); });
+  }
+  scheduler_.schedule_event(scheduler_.draw_integer(0, period_us / 2), [this] {
+    for (const auto& [id, host] : cluster_.network.hosts) backups_[id] = host.disk;
+  });
+}
+
+void FaultInjector::start_fault(int64_t duration_us) {
+  const Repair no_repair = [] {};
+  const std::vector<std::pair<std::string, std::function<Repair()>>> faults{
+      {"kill", [&] { return stop_process(draw_host()); }},
+      {"power_loss", [&] { return crash_host(draw_host()); }},
+      {"collector_outage", [&] { return crash_all_collectors(); }},
+      {"pause", [&] { return pause_process(draw_host()); }},
+      {"partition", [&] { return partition_host(draw_host()); }},
+      {"router_partition", [&] { return partition_host(draw_host(Role::kRouter)); }},
+      {"wipe", [&] { return replace_disk(draw_host(), MemoryDisk()); }},
+      {"old_disk",
+       [&] {
+         Host& host = draw_host();
+         return replace_disk(host, backups_[host.id]);
+       }},
+      {"bit_flip", [&] { return flip_bit(draw_host()); }},
+      {"write_error", [&] { return fail_writes(draw_host()); }},
+      {"slow_disk", [&] { return increment_until_repair(draw_host().slow_disk_count); }},
+      {"etcd_outage", [&] { return increment_until_repair(cluster_.etcd_outage_count); }},
+      {"clock_error", [&] { return offset_clock(draw_host(Role::kRouter)); }},
+      {"link_change", [&] { return change_link(); }},
+      {"correlated_link_changes",
+       [&]() -> Repair {
+         return [repairs = std::array{change_link(), change_link()}] {
+           for (const Repair& repair : repairs) repair();
+         };
+       }},
+      {"drain", [&] { return drain_router(draw_host(Role::kRouter).id.index); }},
+      {"key_rotation",
+       [&] {
+         request_hash_key(cluster_.etcd, 2);
+         return no_repair;
+       }},
+      {"surge", [&] {
+         cluster_.traffic.schedule_surge(std::min(duration_us, cluster_.timing.epoch_us),
+                                         scheduler_.draw_integer(3, 40));
+         return no_repair;
+       }}};
+  const auto& [name, start] = faults[scheduler_.draw_index(faults.size())];
+  log_info("at {:.3f}: fault {} for {} us", convert_to_seconds(scheduler_.get_time_us()), name,
+           duration_us);
+  if (Repair repair = start()) {
+    cluster_.checker.increment_counter("fault_" + name);
+    scheduler_.schedule_event(duration_us, std::move(repair));
+  }
+}
+
+Host& FaultInjector::draw_host(std::optional<Role> role) {
+  using enum Role;
+  constexpr std::array kRoles{kRouter,    kRouter,     kCollector,  kCollector,
+                              kCollector, kController, kController, kFeed};
+  NodeId id{role ? *role : kRoles[scheduler_.draw_index(kRoles.size())]};
+  if (id.role != kFeed) {
+    id.index =
+        scheduler_.draw_index(id.role == kRouter ? cluster_.get_router_count() : kReplicaCount);
+  }
+  for (uint16_t index = 0; id.role == kController && index < kControllerCount; ++index) {
+    const bool is_running = cluster_.network.hosts.at({kController, index}).process != nullptr;
+    if (is_running && cluster_.controllers[index]->is_leader()) id.index = index;
+  }
+  log_info("its node has role {} and index {}", static_cast<int>(id.role), id.index);
+  return cluster_.network.hosts.at(id);
+}
+
+bool FaultInjector::may_lose_data(const Host& host) {
+  if (host.id.role != Role::kCollector) return true;
+  if (damaged_replica_ && damaged_replica_ != host.id.index) {
+    const bool is_running =
+        cluster_.network.hosts.at({Role::kCollector, *damaged_replica_}).process != nullptr;
+    if (has_latent_corruption_ || !is_running ||
+        !cluster_.replicas[*damaged_replica_]->get_health().is_caught_up) {
+      return false;
+    }
+  }
+  damaged_replica_ = host.id.index;
+  return true;
+}
+
+FaultInjector::Repair FaultInjector::stop_process(Host& host) {
+  ++host.stop_count;
+  host.process.reset();
+  return [this, &host] {
+    if (--host.stop_count == 0) cluster_.start_process(host);
+  };
+}
+
+FaultInjector::Repair FaultInjector::crash_host(Host& host) {
+  host.disk.lose_unsynced_data([&](size_t size) { return scheduler_.draw_index(size + 1); });
+  return stop_process(host);
+}
+
+FaultInjector::Repair FaultInjector::crash_all_collectors() {
+  std::vector<Repair> repairs;
+  for (NodeId id{Role::kCollector, 0}; id.index < kReplicaCount; ++id.index) {
+    repairs.push_back(crash_host(cluster_.network.hosts.at(id)));
+  }
+  return [repairs] {
+    for (const Repair& repair : repairs) repair();
+  };
+}
+
+FaultInjector::Repair FaultInjector::pause_process(Host& host) {
+  ++host.pause_count;
+  return [&host] {
+    if (--host.pause_count == 0 && host.process) host.process->run_deferred_events();
+  };
+}
+
+FaultInjector::Repair FaultInjector::partition_host(Host& host) {
+  const auto directions = static_cast<int>(scheduler_.draw_integer(1, 3));
+  const auto add_blocks = [&host, directions](int sign) {
+    host.inbound_block_count += sign * (directions & 1);
+    host.outbound_block_count += sign * (directions >> 1);
+  };
+  add_blocks(1);
+  return std::bind_front(add_blocks, -1);
+}
+
+FaultInjector::Repair FaultInjector::replace_disk(Host& host, const MemoryDisk& replacement) {
+  if (!may_lose_data(host)) return nullptr;
+  Repair repair = stop_process(host);
+  host.disk = replacement;
+  host.disk.set_free_bytes(UINT64_MAX);
+  host.disk.set_sync_failure(false);
+  return repair;
+}
+
+FaultInjector::Repair FaultInjector::flip_bit(Host& host) {
+  if (!may_lose_data(host)) return nullptr;
+  has_latent_corruption_ |= host.id.role == Role::kCollector;
+  host.disk.flip_bit(scheduler_.draw_integer(0, INT64_MAX));
+  return stop_process(host);
+}
+
+// A failed write or sync leaves unsynced data behind, which a power loss then tears.
+FaultInjector::Repair FaultInjector::fail_writes(Host& host) {
+  if (scheduler_.draw_boolean(0.5)) {
+    host.disk.set_free_bytes(scheduler_.draw_index(3000));
+  } else {
+    host.disk.set_sync_failure(true);
+  }
+  return [this, &host] {
+    host.disk.set_free_bytes(UINT64_MAX);
+    host.disk.set_sync_failure(false);
+    if (scheduler_.draw_boolean(0.5)) crash_host(host)();
+  };
+}
+
+FaultInjector::Repair FaultInjector::offset_clock(Host& host) {
+  const auto restart_with_offset = [this, &host](int64_t offset_us) {
+    host.clock_offset_us = offset_us;
+    stop_process(host)();
+  };
+  restart_with_offset(scheduler_.draw_integer(-kSecondUs, kSecondUs));
+  return std::bind_front(restart_with_offset, 0);
+}
+
+FaultInjector::Repair FaultInjector::change_link() {
+  const std::vector<Link>& links = cluster_.traffic.get_states()[0].topology.links;
+  const Link link = links[scheduler_.draw_index(links.size())];
+  const auto weight = static_cast<uint32_t>(scheduler_.draw_integer(1, 6));
+  cluster_.traffic.change_link({link.source, link.target, weight, scheduler_.draw_boolean(0.3)});
+  return [this, link] { cluster_.traffic.change_link(link); };
+}
+
+FaultInjector::Repair FaultInjector::drain_router(RouterId router) {
+  request_drain(cluster_.etcd, router, true);
+  return [this, router] { request_drain(cluster_.etcd, router, false); };
+}
+
+}  // namespace flowstitch::simulation

@@ -1,0 +1,91 @@
+#include "tests/simulation/simulation.h"
+
+#include "tests/simulation/fault_injector.h"
+
+namespace flowstitch::simulation {
+namespace {
+
+constexpr Epoch kFaultEpochCount = 6;
+constexpr Epoch kMaxRecoveryEpochCount = 12;
+
+// Returns why the cluster has not converged by `epoch`, which has ended, or an empty string.
+std::string find_divergence(Cluster& cluster, Epoch epoch) {
+  int leader_count = 0;
+  for (const auto& [index, controller] : cluster.controllers)
+    leader_count += controller->is_leader();
+  if (leader_count != 1) return fmt::format("{} controllers lead", leader_count);
+
+  std::set<uint64_t> digests;
+  for (const auto& [index, store] : cluster.local_stores) {
+    if (!cluster.replicas[index]->get_health().is_caught_up) return "a replica has not caught up";
+    uint64_t digest = 0;
+    for (const EpochSelection& selection : store->select_epochs(0, epoch))
+      digest += selection.digest;
+    digests.insert(digest);
+  }
+  if (digests.size() > 1) return "the replicas hold different objects";
+
+  const pb::CoverageSummary& summary = cluster.latest_summaries[epoch];
+  if (!summary.is_final()) return "the report is not final";
+  const bool has_ample_budget = cluster.record_budget > 2 * cluster.traffic.get_flows_per_epoch();
+  for (const pb::Gap& gap : summary.gaps()) {
+    if (has_ample_budget ||
+        (gap.reason() != pb::Gap::OVERFLOW && gap.reason() != pb::Gap::UNASSIGNED)) {
+      return fmt::format("router {} has the gap {}", gap.router(),
+                         pb::Gap::Reason_Name(gap.reason()));
+    }
+  }
+  return "";
+}
+
+void run_scenario(Cluster& cluster) {
+  Scheduler& scheduler = cluster.scheduler;
+  const int64_t fault_period_us = kFaultEpochCount * cluster.timing.epoch_us;
+  Epoch open_epoch = kFirstSimulatedEpoch;
+  const auto run_epoch = [&] {
+    cluster.traffic.schedule_epoch();
+    scheduler.run_until(cluster.timing.get_end_us(open_epoch++));
+  };
+  FaultInjector faults(cluster, fault_period_us);
+  scheduler.schedule_event(scheduler.draw_integer(0, fault_period_us),
+                           [&] { cluster.pending_full_reads = {0}; });
+  while (open_epoch < kFirstSimulatedEpoch + kFaultEpochCount) run_epoch();
+
+  cluster.network.loss_probability = 0;
+  const Epoch end_epoch = open_epoch + kMaxRecoveryEpochCount;
+  run_epoch();
+  std::string divergence;
+  do {
+    run_epoch();
+    divergence = find_divergence(cluster, open_epoch - 2);
+  } while (!divergence.empty() && open_epoch < end_epoch);
+  if (!divergence.empty()) cluster.checker.add_violation(Property::kConvergence, divergence);
+
+  cluster.pending_full_reads = {0, 1, 2};
+  const int64_t deadline_us = cluster.timing.get_end_us(open_epoch + kMaxRecoveryEpochCount);
+  while (!cluster.pending_full_reads.empty() && scheduler.get_time_us() < deadline_us) {
+    scheduler.run_until(scheduler.get_time_us() + kSecondUs);
+  }
+  if (!cluster.pending_full_reads.empty()) {
+    cluster.checker.add_violation(Property::kConvergence, "a replica cannot read the whole run");
+  }
+  for (Epoch epoch = kFirstSimulatedEpoch; epoch + 1 < open_epoch; ++epoch) {
+    cluster.checker.check_report_deadline(epoch);
+  }
+  cluster.checker.check_saved_records();
+}
+
+}  // namespace
+
+SimulationResult run_simulation(uint64_t seed, InjectedBug bug) {
+  Cluster cluster(seed, bug);
+  try {
+    run_scenario(cluster);
+  } catch (const std::exception& error) {
+    cluster.checker.add_violation(Property::kConvergence,
+                                  fmt::format("a node crashed: {}", error.what()));
+  }
+  return cluster.checker.get_result();
+}
+
+}  // namespace flowstitch::simulation
