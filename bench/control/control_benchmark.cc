@@ -1,7 +1,7 @@
 // Runs the production controllers against model routers in simulated time, through the link events
 // and surges of a scenario, and prints the share of each epoch's flows that full tables shed.
 //
-// Usage: control_benchmark SCENARIO [boundary] [no-demands]
+// Usage: control_benchmark SCENARIO [boundary] [no-demands] [overlap]
 #include <numeric>
 
 #include "testbed/scenario.h"
@@ -37,6 +37,7 @@ void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) 
       .topology = scenario.topology,
       .record_budgets = scenario.record_budgets,
       .edge_routers = list_edge_routers(scenario.demands),
+      .planner = {.allow_overlap = flags.contains("overlap")},
       .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
   if (!flags.contains("no-demands")) config.demands = scenario.demands;
   ModelCluster cluster(config, scenario.demands, scenario.seed, start_deadline);
@@ -74,7 +75,7 @@ void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) 
 
 int main(int argument_count, char** arguments) {
   if (argument_count < 2) {
-    fmt::print(stderr, "usage: control_benchmark SCENARIO [boundary] [no-demands]\n");
+    fmt::print(stderr, "usage: control_benchmark SCENARIO [boundary] [no-demands] [overlap]\n");
     return 2;
   }
   flowstitch::run_scenario(flowstitch::load_scenario(arguments[1]),

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "controller/flow_conservation.h"
+
 namespace flowstitch {
 namespace {
 
@@ -109,8 +111,9 @@ bool LoadEstimator::is_undisturbed(const RouterEstimate& router,
 
 void LoadEstimator::apply_model_change(int64_t time_us, std::span<const ContextLoad> before,
                                        std::span<const ContextLoad> after) {
+  const bool is_prior = before.empty();
   const double active_flow_share =
-      before.empty() ? kAssumedActiveFlowShare : estimate_active_flow_share(list_traffic());
+      is_prior ? kAssumedActiveFlowShare : estimate_active_flow_share(list_traffic());
   while (!before.empty() || !after.empty()) {
     const bool is_before_first =
         after.empty() || (!before.empty() && before[0].context.pack() < after[0].context.pack());
@@ -132,7 +135,9 @@ void LoadEstimator::apply_model_change(int64_t time_us, std::span<const ContextL
     estimate.new_flows.reset_rate(estimate.new_flows.get_rate() * kept_share + gain - active_gain,
                                   kModelDuration);
     estimate.continued_count = estimate.continued_count * kept_share + active_gain;
-    estimate.inherited_count = estimate.inherited_count * kept_share + active_gain;
+    const bool is_transit = context.previous != kNoRouter && context.next != kNoRouter;
+    estimate.inherited_count *= kept_share;
+    if (is_prior || is_transit) estimate.inherited_count += active_gain;
     estimate.rerouted_us = time_us;
   }
 }
@@ -155,6 +160,7 @@ std::vector<TrafficEstimate> LoadEstimator::list_traffic() const {
           {unpack_hops(router, hops), context.new_flows.get_rate(), continued_count, unseen_count});
     }
   }
+  reconcile_access_links(traffic);
   return traffic;
 }
 

@@ -31,7 +31,8 @@ bool is_clearly_less(double value, double reference, double min_difference) {
 }  // namespace
 
 PlanQuality::PlanQuality(const PlanInput& input, const PlanEvaluation& evaluation)
-    : has_gaps(evaluation.min_coverage < kFullCoverage),
+    : is_load_transient(input.is_load_transient),
+      has_gaps(evaluation.min_coverage < kFullCoverage),
       min_coverage(evaluation.min_coverage / std::max(evaluation.peak_utilization, 1.0)),
       open_loss(input.remaining_epoch_share * (1 - evaluation.total_coverage)),
       steady_loss(1 - evaluation.total_coverage) {
@@ -72,6 +73,8 @@ bool improves_steady_state(const PlanQuality& candidate, const PlanQuality& curr
                            const PlannerOptions& options) {
   const double loss_reduction = current.steady_loss - candidate.steady_loss;
   const double rollout_loss = std::max(candidate.open_loss - current.open_loss, 0.0);
+  // A certain loss now is not worth a gain at rates that may not last.
+  if (candidate.is_load_transient && rollout_loss > kNegligibleLoss) return false;
   const double min_coverage_gain = std::min(candidate.min_coverage, options.min_coverage_cap) -
                                    std::min(current.min_coverage, options.min_coverage_cap);
   const double score_gain = kMinCoverageWeight * min_coverage_gain + loss_reduction - rollout_loss;

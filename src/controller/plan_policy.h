@@ -10,6 +10,7 @@ struct PlanQuality {
   PlanQuality() = default;
   PlanQuality(const PlanInput& input, const PlanEvaluation& evaluation);
 
+  bool is_load_transient = true;
   bool has_gaps = false;     // Some path has hashes that no context owns.
   double min_coverage = 1;   // In a whole epoch, if the worst path has the fullest router.
   double open_loss = 0;      // The share of the open epoch's flows that is shed or not owned.

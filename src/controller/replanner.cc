@@ -199,8 +199,9 @@ PlanResult Replanner::review_plan(const PlanRequest& request, PlanInput input) {
 
 void Replanner::improve_plan(const PlanRequest& request, PlanInput input,
                              const PlanQuality& quality, bool is_forced, PlanResult& result) {
-  Plan plan = planner_.solve(input, get_assignment(request.current),
-                             start_deadline(request.current ? kDeadlineUs : kInitialDeadlineUs));
+  const int64_t deadline_us = request.current ? kDeadlineUs : kInitialDeadlineUs;
+  Plan plan = planner_.solve(input, get_assignment(request.current), start_deadline(deadline_us),
+                             start_deadline(deadline_us / 2));
   const PlanQuality candidate = forecast_quality(request, plan.assignment, plan.evaluation,
                                                  estimate_next_release_us(request), input);
   result.answers_overload = relieves_overload(candidate, quality);
