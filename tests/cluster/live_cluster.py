@@ -1,0 +1,163 @@
+"""Runs a cluster on FRR routers with live capture, the OSPF feed and real traffic."""
+
+import json
+import os
+import subprocess
+import sys
+import time
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+import pytest
+from cluster_support import PROGRAM
+from live_network import (
+    CLIENT_ADDRESS,
+    FRR_DIRECTORY,
+    MANAGEMENT_ADDRESS,
+    ROUTER_IDS,
+    SERVER_ADDRESS,
+    LiveNetwork,
+    wait_until,
+)
+
+TRAFFIC_COMMAND = [sys.executable, Path(__file__).with_name("live_traffic.py")]
+EPOCH_SECONDS = 4
+
+requires_namespaces = pytest.mark.skipif(
+    os.geteuid() != 0 or not FRR_DIRECTORY.exists() or subprocess.call(["unshare", "-n", "true"]),
+    reason="needs root, network namespaces and FRR",
+)
+
+
+def get_current_epoch():
+    return int(time.time() // EPOCH_SECONDS)
+
+
+def is_complete(report):
+    return report["is_final"] and report["is_history_complete"]
+
+
+class LiveCluster:
+    def __init__(self, network, directory):
+        self.network = network
+        self.directory = directory
+        self.config_option = f"--config={directory}/deployment/deployment.toml"
+        self.processes = {}
+        self.commands = {}
+
+    def write_input(self, option, lines):
+        path = self.directory / f"{option}.csv"
+        path.write_text("\n".join(lines))
+        return f"--{option}={path}"
+
+    def start_node(self, host, name, *command):
+        self.commands[name] = (host, name, *command, self.config_option, "--data-directory=data")
+        self.processes[name] = self.network.start_process(*self.commands[name])
+
+    @contextmanager
+    def stop_node(self, name):
+        self.processes[name].terminate()
+        assert self.processes[name].wait(timeout=60) == 0
+        yield
+        self.processes[name] = self.network.start_process(*self.commands[name])
+
+    def run_init(self, *options):
+        output = f"--output={self.directory}/deployment"
+        self.network.run_command("management", PROGRAM, "init", output, *options)
+
+    def write_inputs(self, names):
+        # The link from a to c is absent, so only the feed can make it known.
+        rows = [f"{source},{target},1" for source, target in zip(names, names[1:])]
+        self.topology_option = self.write_input("topology", ["source,target,weight", *rows])
+        rows = [f"to-{name},{name}" for name in names] + ["to-*,external"]
+        self.interfaces_option = self.write_input("interfaces", ["interface,neighbor", *rows])
+        rows = [f"{name},{ROUTER_IDS[name]}" for name in names]
+        self.ospf_option = self.write_input("ospf-routers", ["router,router_id", *rows])
+
+    def start_servers(self):
+        self.run_init(
+            self.topology_option,
+            f"--epoch-seconds={EPOCH_SECONDS}",
+            f"--controllers={MANAGEMENT_ADDRESS}",
+            f"--collectors={','.join([MANAGEMENT_ADDRESS] * 3)}",
+        )
+        etcd_option = f"--config-file={self.directory}/deployment/nodes/etcd-0/etcd.yaml"
+        self.network.start_process("management", "etcd", "etcd", etcd_option)
+        for role, count in [("controller", 1), ("collector", 3)]:
+            for index in range(count):
+                self.start_node("management", f"{role}-{index}", PROGRAM, role, f"--index={index}")
+
+    def start_router(self, name):
+        command = ["setpriv", "--bounding-set=-all,+bpf,+net_admin", PROGRAM, "router"]
+        options = [self.interfaces_option, f"--name={name}", "--trust-clock"]
+        self.start_node(name, f"router-{name}", *command, *options)
+
+    def start_feed(self, ospf_socket_path):
+        options = [self.ospf_option, f"--ospf-socket={ospf_socket_path}", "--convergence-seconds=2"]
+        self.start_node("b", "feed", PROGRAM, "feed", *options)
+
+    def run_client(self, *arguments):
+        return self.network.run_command("management", PROGRAM, *arguments, self.config_option)
+
+    def wait_for_report(self, is_expected, *options):
+        def find_report():
+            try:
+                report = json.loads(self.run_client("coverage", "--format=json", *options))
+            except subprocess.CalledProcessError:
+                return None
+            return report if is_expected(report) else None
+
+        return wait_until(find_report)
+
+    def wait_for_full_coverage(self, path):
+        self.network.wait_for_route(path)
+        self.wait_for_report(
+            lambda report: report["min_coverage"] == 1
+            and all(routers in list_paths(report) for routers in [path, ["a", "b"], ["b", "c"]])
+        )
+
+    def wait_for_epochs(self, first_epoch, is_expected=is_complete):
+        return [
+            self.wait_for_report(is_expected, f"--epoch={epoch}")
+            for epoch in range(first_epoch, get_current_epoch() + 1)
+        ]
+
+    def send_flows(self, first_port, seconds=0.2):
+        arguments = ["send", SERVER_ADDRESS, first_port, seconds]
+        flows = json.loads(self.network.run_command("client", *TRAFFIC_COMMAND, *arguments))
+        return {port: counters for port, *counters in flows}
+
+    def query_flows(self, reports):
+        flows = {}
+        for report in reports:
+            output = self.run_client("query", f"--epoch={report['epoch']}", "--format=jsonl")
+            for row in map(json.loads, output.splitlines()):
+                if row["src_addr"] == CLIENT_ADDRESS:
+                    counters = flows.setdefault(row["src_port"], [0, 0])
+                    counters[0] += row["packets"]
+                    counters[1] += row["bytes"]
+        return flows
+
+
+def list_paths(report):
+    return [path["routers"] for path in report["paths"]]
+
+
+@contextmanager
+def start_live_cluster(tmp_path, router_names):
+    with ExitStack() as cleanup:
+        frr_directory = Path(cleanup.enter_context(TemporaryDirectory()))
+        frr_directory.chmod(0o755)
+        network = LiveNetwork(cleanup, tmp_path)
+        network.create_hosts()
+        for router in ROUTER_IDS:
+            network.start_frr(router, frr_directory / router)
+        network.start_process("server", "server", *TRAFFIC_COMMAND, "serve", SERVER_ADDRESS)
+        cluster = LiveCluster(network, tmp_path)
+        cluster.write_inputs(router_names)
+        cluster.start_servers()
+        for name in router_names:
+            cluster.start_router(name)
+        cluster.start_feed(frr_directory / "b" / "ospfd.vty")
+        yield cluster
