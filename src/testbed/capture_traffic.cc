@@ -89,9 +89,10 @@ class CaptureTraffic final : public Traffic {
       for (; index_ < traffic_.frames_.size() && traffic_.get_time_us(index_) < end_us_; ++index_) {
         const Frame& frame = traffic_.frames_[index_];
         if (frame.flow_id % lane_count_ != lane_index_) continue;
-        consume({traffic_.get_time_us(index_), &traffic_.data_[frame.data_offset], frame.size,
-                 frame.link_type},
-                traffic_.get_flow(frame.flow_id).selector);
+        const Packet packet = {traffic_.get_time_us(index_), &traffic_.data_[frame.data_offset],
+                               frame.size, frame.link_type};
+        const RouteSelector selector = traffic_.get_flow(frame.flow_id).selector;
+        consume({&packet, 1}, {&selector, 1});
       }
     }
 

@@ -96,12 +96,6 @@ void FlowModel::add_cohort(Cohort cohort, double flow_count) {
   if (cohort.first_id < cohort.end_id) cohorts_.push_back(cohort);
 }
 
-RouteSelector FlowModel::select_route(const Cohort& cohort, uint64_t flow_id) const {
-  const uint64_t fraction = (flow_id + seed_) * kGoldenRatioFraction;
-  return samplers_[cohort.sampler_index].select_route(fraction,
-                                                      static_cast<uint32_t>(mix_bits(fraction)));
-}
-
 int64_t FlowModel::get_start_us(const Cohort& cohort, uint64_t flow_id) const {
   const double position = static_cast<double>(flow_id - cohort.first_id) +
                           convert_to_share(derive_random(~seed_, flow_id));
@@ -137,6 +131,14 @@ PacketTrain FlowModel::make_train(const Cohort& cohort, uint64_t flow_id,
   train.packet_count = packet_counts_[quantile_index];
 
   const uint64_t random = derive_random(seed_ + epoch_index, flow_id);
+  if (train.starts_flow && train.packet_count > 2) {
+    // A later start leaves time for fewer packets. Equal sizes would cause a burst at every epoch's
+    // end. The weight's mean is 1.
+    const double weight = 2 * static_cast<double>(cohort.end_id - flow_id) /
+                          static_cast<double>(cohort.end_id - cohort.first_id + 1);
+    train.packet_count = 2 + static_cast<uint32_t>((train.packet_count - 2) * weight +
+                                                   convert_to_share(random << 24));
+  }
   train.length = draw_length(quantile_index, random << 48);
   train.first_length = train.starts_flow ? kMinLength + random % 64 : train.length;
 

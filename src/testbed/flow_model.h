@@ -51,7 +51,14 @@ class FlowModel {
   }
 
   // In these methods, `cohort` must contain `flow_id`.
-  RouteSelector select_route(const Cohort& cohort, uint64_t flow_id) const;
+  void prefetch_route(const Cohort& cohort, uint64_t flow_id) const {
+    samplers_[cohort.sampler_index].prefetch_route((flow_id + seed_) * kGoldenRatioFraction);
+  }
+  RouteSelector select_route(const Cohort& cohort, uint64_t flow_id) const {
+    const uint64_t fraction = (flow_id + seed_) * kGoldenRatioFraction;
+    return samplers_[cohort.sampler_index].select_route(fraction,
+                                                        static_cast<uint32_t>(mix_bits(fraction)));
+  }
   int64_t get_start_us(const Cohort& cohort, uint64_t flow_id) const;
   bool is_active(const Cohort& cohort, uint64_t flow_id, size_t epoch_index) const;
   // The flow must be active in the epoch.

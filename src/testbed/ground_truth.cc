@@ -43,8 +43,7 @@ std::vector<RouterPath> GroundTruth::list_paths(const TrafficFlow& flow, size_t 
   for (size_t epoch_index = first_index; epoch_index <= last_index; ++epoch_index) {
     visit_periods(flow, epoch_index, [&](const RoutePeriod& period, const Counters& /*counters*/) {
       RouterPath path;
-      period.visit_contexts(flow.selector,
-                            [&](Context context) { path.push_back(context.router); });
+      period.visit_routers(flow.selector, [&](RouterId router) { path.push_back(router); });
       if (std::ranges::count(paths, path) == 0) paths.push_back(std::move(path));
     });
   }
@@ -56,8 +55,8 @@ void GroundTruth::hash_paths(const TrafficFlow& flow, size_t epoch_index,
   hashes.clear();
   visit_periods(flow, epoch_index, [&](const RoutePeriod& period, const Counters& /*counters*/) {
     uint64_t hash = 0;
-    period.visit_contexts(flow.selector,
-                          [&](Context context) { hash = extend_path_hash(hash, context.router); });
+    period.visit_routers(flow.selector,
+                         [&](RouterId router) { hash = extend_path_hash(hash, router); });
     if (std::ranges::count(hashes, hash) == 0) hashes.push_back(hash);
   });
 }

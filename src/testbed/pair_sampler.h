@@ -18,11 +18,11 @@ class PairSampler {
 
   double get_flow_count() const { return flow_count_; }
 
-  // Requires get_flow_count() > 0.
+  // Both require get_flow_count() > 0.
+  void prefetch_route(uint64_t fraction) const { __builtin_prefetch(find_first_pair(fraction)); }
   RouteSelector select_route(uint64_t fraction, uint32_t ecmp_hash) const {
-    const auto position = static_cast<uint32_t>(fraction >> 32);
-    const Pair* pair = &pairs_[first_indexes_[uint64_t{position} * first_indexes_.size() >> 32]];
-    while (pair->last_position < position) ++pair;
+    const Pair* pair = find_first_pair(fraction);
+    while (pair->last_position < fraction >> 32) ++pair;
     return {pair->source, pair->target, ecmp_hash};
   }
 
@@ -32,6 +32,10 @@ class PairSampler {
     RouterId source = 0;
     RouterId target = 0;
   };
+
+  const Pair* find_first_pair(uint64_t fraction) const {
+    return &pairs_[first_indexes_[(fraction >> 32) * first_indexes_.size() >> 32]];
+  }
 
   double flow_count_ = 0;
   std::vector<Pair> pairs_;

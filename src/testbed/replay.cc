@@ -78,7 +78,8 @@ class Replay::Generator {
         replay_(replay),
         schedule_(truth.get_traffic().make_schedule(lane_index, lane_count)),
         period_(truth.get_routes().get_periods_from(0).data()),
-        destinations_(replay.rings_.size()) {
+        destinations_(replay.rings_.size()),
+        routers_by_hop_(replay.rings_.size()) {
     for (RouterId router = 0; router < destinations_.size(); ++router) {
       if (!replay.rings_[router]) continue;
       destinations_[router] = {scenario_.get_clock_offset_us({ProcessRole::kRouter, router}), 0,
@@ -89,9 +90,7 @@ class Replay::Generator {
   void run_replay(const std::stop_token& stop_token) {
     stop_token_ = stop_token;
     wait_for_start();
-    const PacketSchedule::Consumer consume = [this](const Packet& packet, RouteSelector selector) {
-      forward_packet(packet, selector);
-    };
+    const PacketSchedule::Consumer consume = std::bind_front(&Generator::forward_batch, this);
     for (int64_t time_us = 0; time_us < scenario_.get_duration_us();) {
       if (stop_token_.stop_requested()) return;
       if (read_clock_us() < start_us_ + time_us - kLookaheadUs) {
@@ -142,7 +141,8 @@ class Replay::Generator {
   void begin_pauses(int64_t time_us) {
     for (; fault_index_ < scenario_.faults.size(); ++fault_index_) {
       const Scenario::Fault& fault = scenario_.faults[fault_index_];
-      if (fault.span.begin_us > time_us) return;
+      next_fault_us_ = fault.span.begin_us;
+      if (next_fault_us_ > time_us) return;
       if (fault.kind != FaultKind::kPause || fault.process.role != ProcessRole::kRouter) continue;
       Destination& destination = destinations_[fault.process.index];
       if (!destination.writer) continue;
@@ -150,24 +150,63 @@ class Replay::Generator {
       destination.pause_end_us = std::max(destination.pause_end_us, origin_us + fault.span.end_us);
       destination.writer->add_drop({origin_us + fault.span.begin_us, destination.pause_end_us});
     }
+    next_fault_us_ = INT64_MAX;
   }
 
-  void forward_packet(Packet packet, RouteSelector selector) {
-    const int64_t unix_time_us = start_us_ + packet.time_us;
-    while (packet.time_us >= period_->span.end_us) ++period_;
-    begin_pauses(packet.time_us);
-    ++forwarded_count_;
-    period_->visit_contexts(selector, [&](Context context) {
-      Destination& destination = destinations_[context.router];
-      if (!destination.writer) return;
-      packet.time_us = unix_time_us + destination.clock_offset_us;
-      packet.previous = context.previous;
-      packet.next = context.next;
-      if (packet.time_us < destination.pause_end_us ||
-          !destination.writer->try_write_packet(packet)) {
-        retry_or_drop_packet(context.router, packet);
+  void forward_batch(std::span<const Packet> packets, std::span<const RouteSelector> selectors) {
+    forwarded_count_ += packets.size();
+    while (!packets.empty()) {
+      while (packets[0].time_us >= period_->span.end_us) ++period_;
+      const size_t count =
+          std::ranges::lower_bound(packets, period_->span.end_us, {}, &Packet::time_us) -
+          packets.begin();
+      compute_paths(selectors.first(count));
+      for (size_t index = 0; index < count; ++index) {
+        deliver_packet(packets[index], selectors[index].target, index);
       }
-    });
+      packets = packets.subspan(count);
+      selectors = selectors.subspan(count);
+    }
+  }
+
+  // Advances all packets by one hop at a time, without branches, so the table lookups overlap.
+  void compute_paths(std::span<const RouteSelector> selectors) {
+    std::array<uint16_t, PacketSchedule::kBatchSize> active_indexes;
+    size_t active_count = 0;
+    for (uint16_t index = 0; index < selectors.size(); ++index) {
+      const RouteSelector selector = selectors[index];
+      const bool has_hop =
+          !period_->routing.get_next_hops(selector.source, selector.target).empty();
+      routers_by_hop_[0][index] =
+          has_hop || selector.source == selector.target ? selector.source : kNoRouter;
+      active_indexes[active_count] = index;
+      active_count += has_hop;
+    }
+    for (size_t hop = 1; active_count > 0; ++hop) {
+      for (const uint16_t index : std::span(active_indexes).first(std::exchange(active_count, 0))) {
+        const RouterId next =
+            period_->select_next_hop(selectors[index], routers_by_hop_[hop - 1][index]);
+        routers_by_hop_[hop][index] = next;
+        active_indexes[active_count] = index;
+        active_count += next != selectors[index].target;
+      }
+    }
+  }
+
+  void deliver_packet(Packet packet, RouterId target, size_t index) {
+    const int64_t unix_time_us = start_us_ + packet.time_us;
+    if (packet.time_us >= next_fault_us_) begin_pauses(packet.time_us);
+    RouterId router = routers_by_hop_[0][index];
+    for (size_t hop = 1; router != kNoRouter; ++hop) {
+      Destination& destination = destinations_[router];
+      packet.time_us = unix_time_us + destination.clock_offset_us;
+      packet.next = router == target ? kNoRouter : routers_by_hop_[hop][index];
+      if (destination.writer && (packet.time_us < destination.pause_end_us ||
+                                 !destination.writer->try_write_packet(packet))) {
+        retry_or_drop_packet(router, packet);
+      }
+      packet.previous = std::exchange(router, packet.next);
+    }
   }
 
   [[gnu::noinline]] void retry_or_drop_packet(RouterId router, Packet packet) {
@@ -187,9 +226,11 @@ class Replay::Generator {
   std::unique_ptr<PacketSchedule> schedule_;
   const RoutePeriod* period_;
   std::vector<Destination> destinations_;  // Indexed by RouterId.
+  std::vector<std::array<RouterId, PacketSchedule::kBatchSize>> routers_by_hop_;
   std::stop_token stop_token_;
   int64_t start_us_ = 0;
   size_t fault_index_ = 0;
+  int64_t next_fault_us_ = 0;
   uint64_t forwarded_count_ = 0;
 };
 

@@ -38,6 +38,9 @@ class RingWriter {
   }
 
  private:
+  // The hardware prefetcher cannot follow hundreds of rings.
+  static constexpr size_t kPrefetchBytes = 3 * kCacheLineBytes;
+
   bool try_write_entry(const Packet& packet) {
     const size_t entry_bytes = get_entry_bytes(packet.size);
     if (position_ + entry_bytes > end_position_) {
@@ -45,9 +48,10 @@ class RingWriter {
       if (position_ + entry_bytes > end_position_) return false;
     }
     uint8_t* destination = lane_->get_data() + offset_;
+    __builtin_prefetch(destination + kPrefetchBytes, /*rw=*/1);
     const RingEntry entry{packet.time_us, packet.previous, packet.next, packet.size,
                           packet.link_type};
-    memcpy(destination, &entry, sizeof(entry));
+    *reinterpret_cast<RingEntry*>(destination) = entry;
     memcpy(destination + sizeof(entry), packet.data, entry_bytes - sizeof(entry));
     position_ += entry_bytes;
     offset_ += entry_bytes;

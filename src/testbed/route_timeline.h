@@ -15,21 +15,18 @@ struct RoutePeriod {
   TimeSpan span;
   Routing routing;
 
-  // Calls `visit` with each Context of the selected path; with none if there is no route.
+  // `router` must reach the target and differ from it.
+  RouterId select_next_hop(RouteSelector selector, RouterId router) const {
+    const std::span<const RouterId> hops = routing.get_next_hops(router, selector.target);
+    return hops[scale_fraction(derive_random(selector.ecmp_hash, router), hops.size())];
+  }
+
+  // Calls `visit` with each router of the selected path, which must exist.
   template <typename Visitor>
-  void visit_contexts(RouteSelector selector, const Visitor& visit) const {
-    if (!routing.is_reachable(selector.source, selector.target)) return;
-    RouterId previous = kNoRouter;
+  void visit_routers(RouteSelector selector, const Visitor& visit) const {
     RouterId router = selector.source;
-    while (router != selector.target) {
-      const std::span<const RouterId> hops = routing.get_next_hops(router, selector.target);
-      const uint64_t fraction = derive_random(selector.ecmp_hash, router);
-      const RouterId next = hops[scale_fraction(fraction, hops.size())];
-      visit(Context{previous, router, next});
-      previous = router;
-      router = next;
-    }
-    visit(Context{previous, router, kNoRouter});
+    for (; router != selector.target; router = select_next_hop(selector, router)) visit(router);
+    visit(router);
   }
 };
 

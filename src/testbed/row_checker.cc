@@ -87,6 +87,7 @@ void RowChecker::check_rows() {
     violations_.add_violation("some flows have only a merged row or only records");
   }
   check_record_counts();
+  verdict_.record_counts = record_counts_;
 
   std::erase_if(records_, [&](RecordEntry record) { return !irregular_flows_[record.flow_id]; });
   std::ranges::sort(records_, {}, [](RecordEntry record) { return uint64_t{record.flow_id}; });

@@ -37,15 +37,25 @@ std::string format_json(const Json& document) {
   return document.dump(1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
-double compute_down_router_share(const Scenario& scenario, size_t epoch_index) {
-  std::set<ProcessId> routers;
+std::set<RouterId> list_down_routers(const Scenario& scenario, size_t epoch_index) {
+  std::set<RouterId> routers;
   for (const Scenario::Fault& fault : scenario.faults) {
     if (fault.process.role == ProcessRole::kRouter && fault.kind != FaultKind::kPartition &&
         fault.span.intersect(scenario.get_epoch_span(epoch_index)).get_length_us() >= 0) {
-      routers.insert(fault.process);
+      routers.insert(fault.process.index);
     }
   }
-  return compute_share(routers.size(), scenario.topology.get_router_count());
+  return routers;
+}
+
+// The share of the epoch's flows that `routers` recorded or lost.
+double compute_flow_share(const std::set<RouterId>& routers, const EpochVerdict& verdict) {
+  double flow_count = 0;
+  for (const RouterId router : routers) flow_count += verdict.record_counts[router];
+  for (const auto& [gap, missing_count] : verdict.missing_flow_counts_by_gap) {
+    if (routers.contains(gap.first)) flow_count += missing_count;
+  }
+  return compute_share(flow_count, verdict.true_flow_count);
 }
 
 Json describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
@@ -72,15 +82,19 @@ Json describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
 Json describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
   const int64_t start_us = summary.start_us + scenario.get_epoch_span(index).begin_us;
   const EpochDelays delays = compute_delays(scenario, summary.observations, index);
+  const std::set<RouterId> down_routers = list_down_routers(scenario, index);
   Json epoch = {{"epoch", start_us / scenario.epoch_us},
                 {"start_us", start_us},
                 {"first_report_delay_seconds", convert_to_json(delays.first_report)},
                 {"report_delay_seconds", convert_to_json(delays.complete_report)},
                 {"query_delay_seconds", convert_to_json(delays.query)},
                 {"report_count", summary.observations.epochs[index].reports.size()},
-                {"down_router_share", compute_down_router_share(scenario, index)}};
+                {"down_router_share",
+                 compute_share(down_routers.size(), scenario.topology.get_router_count())}};
   if (!summary.verdict.epochs.empty()) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
+    epoch["down_router_flow_share"] =
+        compute_flow_share(down_routers, summary.verdict.epochs[index]);
   }
   if (!summary.offline_coverages.empty()) {
     epoch["offline_coverage"] = summary.offline_coverages[index];

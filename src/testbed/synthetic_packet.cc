@@ -6,6 +6,7 @@
 #include <netinet/udp.h>
 
 #include <cstring>
+#include <memory>
 
 #include "testbed/random.h"
 
@@ -66,24 +67,24 @@ uint32_t draw_server_host(uint64_t random) {
   return 0x8000'0000 | static_cast<uint32_t>(mix_bits(rank) >> 34);
 }
 
+// Filling a header elsewhere and copying it would stall on store forwarding.
 template <typename Header>
-uint16_t append_header(const Header& header, uint16_t offset, HeaderBuffer& buffer) {
-  memcpy(buffer.data() + offset, &header, sizeof(header));
-  return offset + sizeof(header);
+Header& construct_header(HeaderBuffer& buffer, uint16_t offset) {
+  return *std::construct_at(reinterpret_cast<Header*>(buffer.data() + offset));
 }
 
 uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, HeaderBuffer& buffer) {
   if (key.ip_version == 6) {
-    ip6_hdr header{};
+    auto& header = construct_header<ip6_hdr>(buffer, 0);
     header.ip6_vfc = 6 << 4;
     header.ip6_plen = htons(ip_length - sizeof(header));
     header.ip6_nxt = key.protocol;
     header.ip6_hlim = kHopLimit;
     memcpy(&header.ip6_src, key.src_addr.data(), sizeof(header.ip6_src));
     memcpy(&header.ip6_dst, key.dst_addr.data(), sizeof(header.ip6_dst));
-    return append_header(header, 0, buffer);
+    return sizeof(header);
   }
-  iphdr header{};
+  auto& header = construct_header<iphdr>(buffer, 0);
   header.version = 4;
   header.ihl = sizeof(header) / 4;
   header.tot_len = htons(ip_length);
@@ -91,7 +92,7 @@ uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, HeaderBuffer& b
   header.protocol = key.protocol;
   memcpy(&header.saddr, key.src_addr.data(), sizeof(header.saddr));
   memcpy(&header.daddr, key.dst_addr.data(), sizeof(header.daddr));
-  return append_header(header, 0, buffer);
+  return sizeof(header);
 }
 
 }  // namespace
@@ -137,18 +138,18 @@ uint16_t write_packet_headers(const FlowKey& key, uint16_t ip_length, uint8_t tc
                               HeaderBuffer& buffer) {
   const uint16_t offset = write_ip_header(key, ip_length, buffer);
   if (key.protocol == IPPROTO_UDP) {
-    udphdr header{};
+    auto& header = construct_header<udphdr>(buffer, offset);
     header.uh_sport = htons(key.src_port);
     header.uh_dport = htons(key.dst_port);
     header.uh_ulen = htons(ip_length - offset);
-    return append_header(header, offset, buffer);
+    return offset + sizeof(header);
   }
-  tcphdr header{};
+  auto& header = construct_header<tcphdr>(buffer, offset);
   header.th_sport = htons(key.src_port);
   header.th_dport = htons(key.dst_port);
   header.th_off = sizeof(header) / 4;
   header.th_flags = tcp_flags;
-  return append_header(header, offset, buffer);
+  return offset + sizeof(header);
 }
 
 }  // namespace flowstitch

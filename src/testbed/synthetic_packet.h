@@ -25,7 +25,7 @@ class SyntheticKeys {
   double ipv6_share_;
 };
 
-using HeaderBuffer = std::array<uint8_t, 64>;
+struct alignas(64) HeaderBuffer : std::array<uint8_t, 64> {};
 
 // Writes the IP header and the TCP or UDP header of a packet and returns their size. Checksums are
 // zero, as in a capture from an interface with checksum offload.

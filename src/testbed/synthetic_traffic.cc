@@ -38,11 +38,9 @@ class SyntheticSchedule final : public PacketSchedule {
     }
     start_flows();
     sort_due_packets();
-    HeaderBuffer buffer{};
-    for (const DuePacket& due : sorted_packets_) {
-      const uint16_t size =
-          write_packet_headers(keys_.make_key(due.flow_id), due.length, due.tcp_flags, buffer);
-      consume({slice_begin_us_ + due.offset_us, buffer.data(), size}, due.selector);
+    for (size_t first = 0; first < sorted_packets_.size(); first += kBatchSize) {
+      const size_t count = std::min(kBatchSize, sorted_packets_.size() - first);
+      generate_batch(std::span(sorted_packets_).subspan(first, count), consume);
     }
     slice_begin_us_ += kSliceUs;
   }
@@ -58,7 +56,7 @@ class SyntheticSchedule final : public PacketSchedule {
 
   struct DuePacket {
     uint64_t flow_id;
-    RouteSelector selector;
+    uint32_t cohort_index;
     uint16_t offset_us;  // Within the slice.
     uint16_t length;
     uint8_t tcp_flags;
@@ -78,13 +76,12 @@ class SyntheticSchedule final : public PacketSchedule {
   // Makes the flow's packets in this slice due and schedules its next packet.
   void advance_flow(FlowCursor cursor) {
     const FlowModel::Cohort& cohort = model_.get_cohorts()[cursor.cohort_index];
-    const RouteSelector selector = model_.select_route(cohort, cursor.flow_id);
     for (; cursor.epoch_index < scenario_.epoch_count; ++cursor.epoch_index) {
       const PacketTrain train = model_.make_train(cohort, cursor.flow_id, cursor.epoch_index);
       for (; cursor.packet_index < train.packet_count; ++cursor.packet_index) {
         const int64_t time_us = train.get_time_us(cursor.packet_index);
         if (time_us >= slice_begin_us_ + kSliceUs) return schedule_flow(cursor, time_us);
-        due_packets_.push_back({cursor.flow_id, selector,
+        due_packets_.push_back({cursor.flow_id, cursor.cohort_index,
                                 static_cast<uint16_t>(time_us - slice_begin_us_),
                                 cursor.packet_index == 0 ? train.first_length : train.length,
                                 get_tcp_flags(train, cursor.packet_index)});
@@ -117,6 +114,20 @@ class SyntheticSchedule final : public PacketSchedule {
     for (const DuePacket& due : due_packets_) sorted_packets_[positions[due.offset_us]++] = due;
   }
 
+  void generate_batch(std::span<const DuePacket> batch, const Consumer& consume) {
+    const std::vector<FlowModel::Cohort>& cohorts = model_.get_cohorts();
+    for (const DuePacket& due : batch)
+      model_.prefetch_route(cohorts[due.cohort_index], due.flow_id);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const DuePacket& due = batch[index];
+      const uint16_t size = write_packet_headers(keys_.make_key(due.flow_id), due.length,
+                                                 due.tcp_flags, headers_[index]);
+      packets_[index] = {slice_begin_us_ + due.offset_us, headers_[index].data(), size};
+      selectors_[index] = model_.select_route(cohorts[due.cohort_index], due.flow_id);
+    }
+    consume({packets_.data(), batch.size()}, {selectors_.data(), batch.size()});
+  }
+
   const Scenario& scenario_;
   const FlowModel& model_;
   const SyntheticKeys& keys_;
@@ -127,6 +138,9 @@ class SyntheticSchedule final : public PacketSchedule {
   uint32_t first_open_cohort_ = 0;
   std::vector<DuePacket> due_packets_;
   std::vector<DuePacket> sorted_packets_;
+  std::array<HeaderBuffer, kBatchSize> headers_{};
+  std::array<Packet, kBatchSize> packets_;
+  std::array<RouteSelector, kBatchSize> selectors_;
 };
 
 class SyntheticTraffic final : public Traffic {

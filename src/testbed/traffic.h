@@ -27,9 +27,12 @@ struct TrafficFlow {
 // One generator thread's share of the packets.
 class PacketSchedule {
  public:
-  // The hops of `packet` are unset. Its data is readable up to the next multiple of 8 bytes.
-  using Consumer = std::function<void(const Packet& packet, RouteSelector selector)>;
+  // Receives up to kBatchSize packets and a selector for each. The hops are unset, and the data is
+  // readable up to the next multiple of 8 bytes.
+  using Consumer = std::function<void(std::span<const Packet>, std::span<const RouteSelector>)>;
 
+  // Each stage handles a whole batch, so that the cache misses of its packets overlap.
+  static constexpr size_t kBatchSize = 256;
   static constexpr int64_t kSliceUs = 4096;
 
   virtual ~PacketSchedule() = default;

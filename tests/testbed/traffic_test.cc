@@ -129,16 +129,18 @@ TEST(Traffic, ScheduledPacketsAreOrderedAndAddUpToTheTruth) {
     const auto schedule = truth.get_traffic().make_schedule(lane, kLaneCount);
     int64_t last_us = 0;
     for (int64_t slice = 0; slice <= scenario.get_duration_us() / schedule->kSliceUs; ++slice) {
-      schedule->generate_slice([&](const Packet& packet, RouteSelector /*selector*/) {
-        ASSERT_EQ(packet.time_us / schedule->kSliceUs, slice);
-        ASSERT_GE(packet.time_us, last_us);
-        ASSERT_TRUE(scenario.get_traffic_span().contains(packet.time_us));
-        last_us = packet.time_us;
-        ParsedPacket parsed;
-        ASSERT_EQ(parse_packet(packet, parsed), ParseStatus::kParsed);
-        const uint64_t flow_id = truth.get_traffic().find_flow_id(parsed.key).value();
-        append_counters(epochs[last_us / scenario.epoch_us][flow_id],
-                        {1, parsed.ip_length, last_us, last_us});
+      schedule->generate_slice([&](std::span<const Packet> packets, auto /*selectors*/) {
+        for (const Packet& packet : packets) {
+          ASSERT_EQ(packet.time_us / schedule->kSliceUs, slice);
+          ASSERT_GE(packet.time_us, last_us);
+          ASSERT_TRUE(scenario.get_traffic_span().contains(packet.time_us));
+          last_us = packet.time_us;
+          ParsedPacket parsed;
+          ASSERT_EQ(parse_packet(packet, parsed), ParseStatus::kParsed);
+          const uint64_t flow_id = truth.get_traffic().find_flow_id(parsed.key).value();
+          append_counters(epochs[last_us / scenario.epoch_us][flow_id],
+                          {1, parsed.ip_length, last_us, last_us});
+        }
       });
     }
   }
