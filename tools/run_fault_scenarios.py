@@ -56,11 +56,15 @@ def run_scenario(arguments: argparse.Namespace, seed: int) -> bool:
         summary = json.loads(summary_path.read_text())
         shutil.copy(summary_path, directory)
         excess = max(row["understatement"] - row["down_router_share"] for row in summary["epochs"])
+        flow_excess = max(
+            row["understatement"] - row["down_router_flow_share"] for row in summary["epochs"]
+        )
         if excess > MAX_UNDERSTATEMENT:
             failures.append("a report understates coverage")
         figures = (
             f"worst missing flow share {summary['worst_missing_flow_share']:.4f}, "
-            f"understatement beyond down routers {excess:.4f}"
+            f"understatement beyond the down routers' share of routers {excess:.4f}, "
+            f"of flows {flow_excess:.4f}"
         )
     print(f"seed {seed}: {', '.join(failures) or 'passed'}; {figures}", flush=True)
     if not failures:

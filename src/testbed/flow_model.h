@@ -51,9 +51,6 @@ class FlowModel {
   }
 
   // In these methods, `cohort` must contain `flow_id`.
-  void prefetch_route(const Cohort& cohort, uint64_t flow_id) const {
-    samplers_[cohort.sampler_index].prefetch_route((flow_id + seed_) * kGoldenRatioFraction);
-  }
   RouteSelector select_route(const Cohort& cohort, uint64_t flow_id) const {
     const uint64_t fraction = (flow_id + seed_) * kGoldenRatioFraction;
     return samplers_[cohort.sampler_index].select_route(fraction,

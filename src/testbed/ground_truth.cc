@@ -19,12 +19,12 @@ void GroundTruth::visit_periods(const TrafficFlow& flow, size_t epoch_index,
   const Counters total = traffic_->count_packets(flow.id, epoch);
   if (total.packets == 0) return;
   for (const RoutePeriod& period : routes_.get_periods_from(total.first_us)) {
-    if (period.span.begin_us > total.last_us) return;
-    if (!period.routing.is_reachable(flow.selector.source, flow.selector.target)) continue;
-    if (period.span.contains(total.first_us) && period.span.contains(total.last_us)) {
+    if (period.get_span().begin_us > total.last_us) return;
+    if (!period.has_route(flow.selector)) continue;
+    if (period.get_span().contains(total.first_us) && period.get_span().contains(total.last_us)) {
       return visit(period, total);
     }
-    const Counters counters = traffic_->count_packets(flow.id, period.span.intersect(epoch));
+    const Counters counters = traffic_->count_packets(flow.id, period.get_span().intersect(epoch));
     if (counters.packets > 0) visit(period, counters);
   }
 }

@@ -54,7 +54,8 @@ double compute_offline_coverage(const GroundTruth& truth, size_t epoch_index) {
   const std::span<const RoutePeriod> periods = truth.get_routes().get_periods_from(-1);
   std::map<std::vector<Link>, int64_t> durations_us;
   for (size_t index = 0; index < periods.size(); ++index) {
-    const TimeSpan overlap = periods[index].span.intersect(scenario.get_epoch_span(epoch_index));
+    const TimeSpan overlap =
+        periods[index].get_span().intersect(scenario.get_epoch_span(epoch_index));
     if (overlap.get_length_us() <= 0) continue;
     durations_us[scenario.build_topology(index).links] += overlap.get_length_us();
   }

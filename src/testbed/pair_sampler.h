@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -8,8 +9,8 @@
 
 namespace flowstitch {
 
-// Draws ingress-egress pairs in proportion to their demands, in constant expected time. It inverts
-// the cumulative distribution, so evenly spread fractions give nearly exact flow counts.
+// Draws ingress-egress pairs in proportion to their demands by Walker's alias method, which takes
+// one memory access and no branch.
 class PairSampler {
  public:
   // Uses the demands that match `source` and `target`. kNoRouter matches every router.
@@ -18,28 +19,22 @@ class PairSampler {
 
   double get_flow_count() const { return flow_count_; }
 
-  // Both require get_flow_count() > 0.
-  void prefetch_route(uint64_t fraction) const { __builtin_prefetch(find_first_pair(fraction)); }
+  // Requires get_flow_count() > 0.
   RouteSelector select_route(uint64_t fraction, uint32_t ecmp_hash) const {
-    const Pair* pair = find_first_pair(fraction);
-    while (pair->last_position < fraction >> 32) ++pair;
-    return {pair->source, pair->target, ecmp_hash};
+    const Column& column = columns_[scale_fraction(fraction, columns_.size())];
+    const auto [source, target] =
+        column.pairs[fraction * columns_.size() >> 32 >= column.threshold];
+    return {source, target, ecmp_hash};
   }
 
  private:
-  struct Pair {
-    uint32_t last_position = 0;
-    RouterId source = 0;
-    RouterId target = 0;
+  struct Column {
+    uint32_t threshold = 0;  // The share of pairs[0] in this column, times 2^32.
+    std::array<std::pair<RouterId, RouterId>, 2> pairs;
   };
 
-  const Pair* find_first_pair(uint64_t fraction) const {
-    return &pairs_[first_indexes_[(fraction >> 32) * first_indexes_.size() >> 32]];
-  }
-
   double flow_count_ = 0;
-  std::vector<Pair> pairs_;
-  std::vector<uint32_t> first_indexes_;  // Into pairs_, for equal intervals of positions.
+  std::vector<Column> columns_;
 };
 
 }  // namespace flowstitch

@@ -9,7 +9,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr double kPacketRatePerThread = 0.5e6;
+constexpr double kPacketRatePerThread = 0.75e6;
 constexpr int64_t kLookaheadUs = 100 * kMillisecondUs;  // A packet is written this long early.
 constexpr int64_t kStepUs = 8 * PacketSchedule::kSliceUs;
 constexpr int64_t kFullRingPollUs = 2 * kMillisecondUs;
@@ -156,9 +156,9 @@ class Replay::Generator {
   void forward_batch(std::span<const Packet> packets, std::span<const RouteSelector> selectors) {
     forwarded_count_ += packets.size();
     while (!packets.empty()) {
-      while (packets[0].time_us >= period_->span.end_us) ++period_;
+      while (packets[0].time_us >= period_->get_span().end_us) ++period_;
       const size_t count =
-          std::ranges::lower_bound(packets, period_->span.end_us, {}, &Packet::time_us) -
+          std::ranges::lower_bound(packets, period_->get_span().end_us, {}, &Packet::time_us) -
           packets.begin();
       compute_paths(selectors.first(count));
       for (size_t index = 0; index < count; ++index) {
@@ -169,26 +169,25 @@ class Replay::Generator {
     }
   }
 
-  // Advances all packets by one hop at a time, without branches, so the table lookups overlap.
+  // Advances all packets by one hop at a time. The lookup loops have no branch or store address
+  // that depends on a lookup, so their cache misses overlap.
   void compute_paths(std::span<const RouteSelector> selectors) {
     std::array<uint16_t, PacketSchedule::kBatchSize> active_indexes;
-    size_t active_count = 0;
+    size_t active_count = selectors.size();
     for (uint16_t index = 0; index < selectors.size(); ++index) {
       const RouteSelector selector = selectors[index];
-      const bool has_hop =
-          !period_->routing.get_next_hops(selector.source, selector.target).empty();
-      routers_by_hop_[0][index] =
-          has_hop || selector.source == selector.target ? selector.source : kNoRouter;
-      active_indexes[active_count] = index;
-      active_count += has_hop;
+      routers_by_hop_[0][index] = period_->has_route(selector) ? selector.source : kNoRouter;
+      active_indexes[index] = index;
     }
-    for (size_t hop = 1; active_count > 0; ++hop) {
+    for (size_t hop = 0; active_count > 0; ++hop) {
+      const auto& routers = routers_by_hop_[hop];
       for (const uint16_t index : std::span(active_indexes).first(std::exchange(active_count, 0))) {
-        const RouterId next =
-            period_->select_next_hop(selectors[index], routers_by_hop_[hop - 1][index]);
-        routers_by_hop_[hop][index] = next;
         active_indexes[active_count] = index;
-        active_count += next != selectors[index].target;
+        active_count += routers[index] != kNoRouter && routers[index] != selectors[index].target;
+      }
+      for (const uint16_t index : std::span(active_indexes).first(active_count)) {
+        routers_by_hop_[hop + 1][index] =
+            period_->select_next_hop(selectors[index], routers[index]);
       }
     }
   }

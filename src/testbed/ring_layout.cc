@@ -55,8 +55,9 @@ size_t RingMemory::get_lane_offset(size_t index) const {
 }
 
 void RingMemory::map_memory() {
-  void* memory =
-      mmap(nullptr, get_total_bytes(), PROT_READ | PROT_WRITE, MAP_SHARED, descriptor_.get(), 0);
+  // Page faults would otherwise delay the first seconds of a replay.
+  void* memory = mmap(nullptr, get_total_bytes(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_POPULATE,
+                      descriptor_.get(), 0);
   if (memory == MAP_FAILED) {
     throw Error("cannot map a replay ring of {} bytes: {}", get_total_bytes(), strerror(errno));
   }

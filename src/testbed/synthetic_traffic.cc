@@ -116,14 +116,15 @@ class SyntheticSchedule final : public PacketSchedule {
 
   void generate_batch(std::span<const DuePacket> batch, const Consumer& consume) {
     const std::vector<FlowModel::Cohort>& cohorts = model_.get_cohorts();
-    for (const DuePacket& due : batch)
-      model_.prefetch_route(cohorts[due.cohort_index], due.flow_id);
+    for (size_t index = 0; index < batch.size(); ++index) {
+      const DuePacket& due = batch[index];
+      selectors_[index] = model_.select_route(cohorts[due.cohort_index], due.flow_id);
+    }
     for (size_t index = 0; index < batch.size(); ++index) {
       const DuePacket& due = batch[index];
       const uint16_t size = write_packet_headers(keys_.make_key(due.flow_id), due.length,
                                                  due.tcp_flags, headers_[index]);
       packets_[index] = {slice_begin_us_ + due.offset_us, headers_[index].data(), size};
-      selectors_[index] = model_.select_route(cohorts[due.cohort_index], due.flow_id);
     }
     consume({packets_.data(), batch.size()}, {selectors_.data(), batch.size()});
   }
