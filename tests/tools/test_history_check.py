@@ -1,0 +1,150 @@
+"""Each history check passes on a consistent history and fails on a corrupted one."""
+
+import sys
+from copy import deepcopy
+from pathlib import Path
+
+import pytest
+
+sys.path.insert(0, str(Path(__file__).parents[2] / "tools"))
+
+from history_check import checker, history as model  # noqa: E402
+
+EPOCH = 10
+SECOND_US = 1_000_000
+FLOW = dict(src_addr="64.0.0.1", dst_addr="128.0.0.1", src_port=1, dst_port=2, protocol=6)
+FLOW.update(epoch=EPOCH, packets=2, bytes=100, first_us=10_400_000, last_us=10_500_000)
+ROW = dict(FLOW, router="a", version=1, status="unique", merged_packets=2, merged_bytes=100)
+REPORT = dict(revision="1", manifest_count=2, record_count=1, is_final=True)
+REPORT.update(is_history_complete=True, paths=[dict(routers=["a"], coverage=1)])
+REPORT.update(gaps=[dict(router="b", refused_flow_count=5)])
+ROUTERS = [
+    dict(router="a", has_manifest=True, record_count=1, retained_share=1),
+    dict(router="b", has_manifest=True, record_count=0, retained_share=0.5),
+]
+EPOCHS = dict(epochs=[dict(revision="2", record_count=1)])
+BILL = dict(customer="sample", inbound_bytes=0, outbound_bytes=100, missing_epoch_count=0)
+ROUND = [
+    ("report", REPORT),
+    ("routers", dict(routers=ROUTERS)),
+    ("epochs", EPOCHS),
+    ("flows", dict(rows=[ROW], summary=dict(coverage=dict(min_coverage=0)))),
+    ("records", dict(rows=[ROW])),
+    ("search", dict(rows=[ROW])),
+    ("router_totals", dict(rows=[dict(router="a", flows=1)])),
+    ("total", dict(rows=[dict(bytes=100)])),
+    ("billing", [BILL]),
+    ("epochs", EPOCHS),
+    ("customers", [dict(customer="sample")]),
+    ("versions", dict(versions=[dict(version=1, link_event_count=0)])),
+]
+
+
+def build_history():
+    """Two writes, a refusal by a partitioned replica, and one round on each other replica."""
+    operations = []
+
+    def add_operation(kind, body, status=200, **fields):
+        start_us = 11 * SECOND_US + 10 * len(operations)
+        epoch = 0 if kind in ("register", "customers", "versions") else EPOCH
+        operations.append(
+            model.Operation(kind, start_us, start_us + 5, status, deepcopy(body), epoch, **fields)
+        )
+
+    add_operation("register", {}, collector=0, argument="sample")
+    add_operation("saved", dict(router="a", batch="1-0", record_count=1))
+    add_operation("report", {}, status=503, collector=2)
+    for collector in (0, 1):
+        for kind, body in ROUND:
+            argument = FLOW["src_addr"] if kind == "search" else ""
+            add_operation(
+                kind, body, collector=collector, round_id=collector + 1, argument=argument
+            )
+    faults = [
+        model.Fault("partition", "collector:2", 0, 12 * SECOND_US),
+        model.Fault("kill", "router:b", 10_200_000, 10_300_000),
+    ]
+    setup = model.Setup(EPOCH, 1, SECOND_US, 1000, 1, 3, "64.0.0.0/3", [])
+    return model.History(setup, operations, faults, 99 * SECOND_US, [dict(FLOW, paths=[["a"]])])
+
+
+def set_field(kind, *path, value):
+    """Returns a corruption of the last answer of `kind`."""
+
+    def corrupt_history(history):
+        parent = vars(history.list_answers(kind)[-1])
+        for key in path[:-1]:
+            parent = parent[key]
+        parent[path[-1]] = value
+
+    return corrupt_history
+
+
+def shift_reports(offset_us):
+    def corrupt_history(history):
+        for report in history.list_answers("report"):
+            report.end_us += offset_us
+
+    return corrupt_history
+
+
+def add_fault(kind, node):
+    return lambda history: history.faults.append(model.Fault(kind, node, 0, 12 * SECOND_US))
+
+
+CORRUPTIONS = [
+    ("monotonic_rows", set_field("flows", "body", "rows", value=[])),
+    ("monotonic_rows", set_field("search", "body", "rows", value=[])),
+    ("monotonic_rows", set_field("records", "body", "rows", 0, "bytes", value=101)),
+    ("monotonic_rows", set_field("epochs", "body", "epochs", value=[])),
+    ("monotonic_reports", set_field("report", "status", value=404)),
+    ("monotonic_reports", set_field("report", "body", "manifest_count", value=1)),
+    ("versions", set_field("versions", "body", "versions", value=[])),
+    ("versions", set_field("versions", "body", "versions", 0, "link_event_count", value=1)),
+    ("versions", set_field("records", "body", "rows", 0, "version", value=2)),
+    ("saved_batches", set_field("saved", "body", "record_count", value=2)),
+    ("saved_batches", set_field("saved", "body", "router", value="b")),
+    ("claimed_records", set_field("report", "body", "record_count", value=2)),
+    ("registrations", set_field("customers", "body", value=[])),
+    ("registrations", set_field("billing", "body", value=[])),
+    ("registrations", set_field("customers", "body", value=[BILL, dict(customer="unknown")])),
+    ("equal_revisions", set_field("report", "body", "paths", 0, "coverage", value=0.5)),
+    ("equal_revisions", set_field("total", "body", "rows", 0, "bytes", value=99)),
+    ("merged_rows", set_field("flows", "body", "rows", value=[ROW, ROW])),
+    ("merged_rows", set_field("flows", "body", "rows", 0, "bytes", value=99)),
+    ("merged_rows", set_field("records", "body", "rows", 0, "status", value="duplicate")),
+    ("single_owner", set_field("records", "body", "rows", value=[ROW, dict(ROW, router="b")])),
+    ("budgets", set_field("router_totals", "body", "rows", 0, "flows", value=2)),
+    ("billing", set_field("billing", "body", 0, "outbound_bytes", value=99)),
+    ("billing", set_field("billing", "body", 0, "inbound_bytes", value=1)),
+    ("true_counters", set_field("flows", "body", "rows", 0, "packets", value=3)),
+    ("true_counters", set_field("flows", "body", "rows", 0, "src_port", value=9)),
+    ("claimed_coverage", set_field("flows", "body", "rows", value=[])),
+    ("listed_paths", set_field("report", "body", "paths", value=[])),
+    ("report_times", shift_reports(-SECOND_US)),
+    ("report_times", shift_reports(30 * SECOND_US)),
+    ("refusals", add_fault("partition", "collector:1")),
+    ("gaps", set_field("report", "body", "gaps", value=[])),
+    ("gaps", add_fault("partition", "router:a")),
+    ("overflow_gaps", set_field("report", "body", "gaps", 0, "refused_flow_count", value=0)),
+    ("statuses", set_field("flows", "status", value=500)),
+]
+
+
+def test_consistent_history_exercises_and_passes_every_check():
+    verdicts = checker.check_history(build_history())
+    assert verdicts.keys() == {name for name, _ in CORRUPTIONS}
+    for name, verdict in verdicts.items():
+        assert verdict.comparison_count > 0 and verdict.violations == [], name
+
+
+@pytest.mark.parametrize("check_name, corrupt_history", CORRUPTIONS)
+def test_check_fails_on_corrupted_history(check_name, corrupt_history):
+    history = build_history()
+    corrupt_history(history)
+    assert checker.check_history(history)[check_name].violations
+
+
+def test_history_file_round_trip(tmp_path):
+    model.write_history(tmp_path / "history.jsonl.gz", build_history())
+    assert model.read_history(tmp_path / "history.jsonl.gz") == build_history()

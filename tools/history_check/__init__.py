@@ -1,0 +1,1 @@
+"""Records what API clients observe during faults, and checks it against the promises."""

@@ -1,0 +1,44 @@
+"""Applies every check to a history."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from . import content_checks, fault_checks, order_checks
+from .history import History
+
+CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
+    order_checks.check_monotonic_rows,
+    order_checks.check_monotonic_reports,
+    order_checks.check_versions,
+    order_checks.check_saved_batches,
+    order_checks.check_claimed_records,
+    order_checks.check_registrations,
+    content_checks.check_equal_revisions,
+    content_checks.check_merged_rows,
+    content_checks.check_single_owner,
+    content_checks.check_budgets,
+    content_checks.check_billing,
+    content_checks.check_true_counters,
+    content_checks.check_claimed_coverage,
+    content_checks.check_listed_paths,
+    fault_checks.check_report_times,
+    fault_checks.check_refusals,
+    fault_checks.check_gaps,
+    fault_checks.check_overflow_gaps,
+    fault_checks.check_statuses,
+)
+
+
+@dataclass
+class Verdict:
+    comparison_count: int  # 0 if the history did not exercise the promise.
+    violations: list[str]
+
+
+def check_history(history: History) -> dict[str, Verdict]:
+    verdicts = {}
+    for check in CHECKS:
+        results = list(check(history))
+        name = check.__name__.removeprefix("check_")
+        verdicts[name] = Verdict(len(results), [result for result in results if result])
+    return verdicts

@@ -1,0 +1,156 @@
+"""Concurrent API clients that record every request and response, without retries or failover."""
+
+import http.client
+import itertools
+import json
+import random
+import ssl
+import threading
+import time
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from .history import SAMPLE_CUSTOMER, SERVER_CUSTOMER, Operation, Row, Setup
+from .prefixes import SERVER_PREFIX, get_customer_prefix, is_in_prefix
+
+REQUEST_TIMEOUT_SECONDS = 30
+EVENT_POLL_SECONDS = 0.01
+REPORT_POLL_SECONDS = 0.1
+ROUNDS_PER_EPOCH = 6
+REGISTRATIONS_PER_EPOCH = 2
+SEARCHED_ADDRESS_COUNT = 8
+LATEST_EPOCH_PROBABILITY = 0.6
+
+
+def read_clock_us() -> int:
+    return time.time_ns() // 1000
+
+
+class Clients:
+    """Each `run_` method is one client's loop, which ends when `stop_event` is set."""
+
+    def __init__(self, cluster: Row, setup: Setup) -> None:
+        self.operations: list[Operation] = []
+        self.stop_event = threading.Event()
+        self._setup = setup
+        self._hosts = [urlsplit(url).netloc for url in cluster["api_urls"]]
+        self._tls_context = ssl.create_default_context(cafile=cluster["authority_path"])
+        token = Path(cluster["token_path"]).read_text().strip()
+        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "text/csv"}
+        self._round_ids = itertools.count(1)
+        self._customer_indexes = itertools.count()
+
+    def connect(self, collector: int) -> http.client.HTTPSConnection:
+        return http.client.HTTPSConnection(
+            self._hosts[collector], timeout=REQUEST_TIMEOUT_SECONDS, context=self._tls_context
+        )
+
+    def send_request(
+        self, collector: int, kind: str, target: str, epoch: int = 0, body: str | None = None
+    ) -> Operation:
+        method = "GET" if body is None else "POST"
+        operation = Operation(kind, read_clock_us(), 0, 0, None, epoch, collector)
+        operation.request = f"{method} {target} {body or ''}".strip()
+        connection = self.connect(collector)
+        try:
+            connection.connect()
+            operation.start_us = read_clock_us()
+            connection.request(method, target, body, self._headers)
+            response = connection.getresponse()
+            content = response.read()
+            operation.end_us = read_clock_us()
+            operation.status, operation.body = response.status, json.loads(content)
+        except (OSError, http.client.HTTPException) as error:
+            operation.end_us, operation.body = read_clock_us(), repr(error)
+        finally:
+            connection.close()
+        self.operations.append(operation)
+        return operation
+
+    def register_customer(self, collector: int, customer: str, prefix: str) -> bool:
+        """The registration applies from the first epoch, so saved totals must be recomputed."""
+        start_seconds = self._setup.get_start_us(self._setup.first_epoch) // 10**6
+        start_text = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(start_seconds))
+        table = f"customer,prefix,from\n{customer},{prefix},{start_text}\n"
+        operation = self.send_request(collector, "register", "/v1/customers", body=table)
+        operation.argument = customer
+        return operation.status == 200
+
+    def read_round(self, collector: int, epoch: int, includes_paths: bool) -> None:
+        """Reads the claims about `epoch`, then its data between two reads of its revision."""
+        round_id = next(self._round_ids)
+        prefix = self._setup.sample_prefix
+
+        def read(kind: str, route: str, parameters: str = "") -> Operation:
+            target = f"/v1/{route}?epoch={epoch}{parameters}"
+            operation = self.send_request(collector, kind, target, epoch)
+            operation.round_id = round_id
+            return operation
+
+        read("report", "report", "&paths=true" if includes_paths else "")
+        read("routers", "report/routers")
+        read("epochs", "epochs")
+        flows = read("flows", "flows", f"&format=json&address={prefix}")
+        read("records", "records", f"&format=json&address={prefix}")
+        if flows.status == 200 and flows.body["rows"]:
+            endpoints = {row[end] for row in flows.body["rows"] for end in ("src_addr", "dst_addr")}
+            addresses = sorted(item for item in endpoints if is_in_prefix(item, prefix))
+            argument = ",".join(addresses[:SEARCHED_ADDRESS_COUNT])
+            read("search", "flows", f"&format=json&address={argument}").argument = argument
+        read("router_totals", "records", "&format=json&group_by=router")
+        read("total", "flows", f"&format=json&total=true&dst_addr={SERVER_PREFIX}")
+        read("billing", "billing")
+        read("epochs", "epochs")
+
+    def read_registries(self, collector: int) -> None:
+        self.send_request(collector, "customers", "/v1/customers")
+        self.send_request(collector, "versions", "/v1/versions?from=1h")
+
+    def run_reader(self, collector: int, includes_paths: bool) -> None:
+        setup = self._setup
+        while not self._wait_randomly(ROUNDS_PER_EPOCH):
+            epochs = range(setup.first_epoch, self._get_open_epoch())
+            if epochs:
+                is_latest = random.random() < LATEST_EPOCH_PROBABILITY
+                epoch = epochs[-1] if is_latest else random.choice(epochs)
+                self.read_round(collector, epoch, includes_paths)
+            self.read_registries(collector)
+
+    def run_writer(self, collector: int) -> None:
+        pending = [(SAMPLE_CUSTOMER, self._setup.sample_prefix), (SERVER_CUSTOMER, SERVER_PREFIX)]
+        while not self._wait_randomly(REGISTRATIONS_PER_EPOCH):
+            pending = [item for item in pending if not self.register_customer(collector, *item)]
+            index = next(self._customer_indexes)
+            self.register_customer(collector, f"customer{index}", get_customer_prefix(index))
+            self.send_request(random.randrange(len(self._hosts)), "customers", "/v1/customers")
+
+    def run_report_poller(self, collector: int) -> None:
+        while not self.stop_event.wait(REPORT_POLL_SECONDS):
+            open_epoch = self._get_open_epoch()
+            for kind, epoch in (
+                ("report", open_epoch),
+                ("report", open_epoch - 1),
+                ("epochs", open_epoch - 1),
+            ):
+                if epoch in self._setup.list_epochs():
+                    self.send_request(collector, kind, f"/v1/{kind}?epoch={epoch}", epoch)
+
+    def run_event_reader(self, path: Path) -> None:
+        """Records each batch that a router logs as saved. `end_us` follows the acknowledgement."""
+        partial_line = ""
+        with path.open() as events:
+            while not self.stop_event.wait(EVENT_POLL_SECONDS):
+                *lines, partial_line = (partial_line + events.read()).split("\n")
+                now_us = read_clock_us()
+                self.operations.extend(
+                    Operation("saved", now_us, now_us, 200, event, event["epoch"])
+                    for event in map(json.loads, lines)
+                    if event["event"] == "saved"
+                )
+
+    def _get_open_epoch(self) -> int:
+        return min(read_clock_us() // self._setup.epoch_us, self._setup.list_epochs().stop)
+
+    def _wait_randomly(self, count_per_epoch: int) -> bool:
+        mean_seconds = self._setup.epoch_us / 1e6 / count_per_epoch
+        return self.stop_event.wait(random.uniform(0, 2 * mean_seconds))
