@@ -1,0 +1,49 @@
+# Replaying 1.6 million packets per second to 400 processes
+
+## Problem
+
+A 400-router scenario has 1.6 million packets/s over five hops each. The generator shares two cores
+with the routers and collectors.
+
+## Design
+
+Each router could derive its own packets, but it would have to route every flow in the network to
+find them: 400 times the work. Sockets or pipes cost two kernel copies per hop. So one generator
+routes each packet once and copies about 60 bytes into a shared-memory ring per router. Neither
+alternative was built.
+
+- Rings are `memfd` files. `/dev/shm` is 64 MiB in a default container, a file on disk would be
+  written back, and both would survive a crash.
+- Each generator thread has its own lane in each ring, so threads share nothing.
+- A thread that waits for a full lane first publishes its watermark to all rings. Otherwise two
+  threads can each wait for a router that cannot close its epoch without the other's lane.
+- A common clock shift would have saved about 20 s of a seven-minute run. It was left out, so every
+  time in the output is a real Unix time.
+
+## Cost
+
+The estimate was 150 ns per packet. The first version took about 650 ns on a 32-core VM, so one
+thread ran at 100%, lagged by up to 17 s, and caused table overflows by delaying load reports. The
+estimate assumed that the 2 MB of demand and routing tables stay in the cache. The ring writes, at
+500 MB/s, evict them, and `perf annotate` put most of the time on dependent loads from those tables
+and on one store-forwarding stall behind the ring stores.
+
+| Change | Measured by | Before | After |
+|---|---|--:|--:|
+| Stages over batches of 256 packets; headers built in their buffer | CPU seconds of the whole testbed process for 48 million packets, side by side on the VM | 45.2 | 33.9 |
+| Alias method for pairs; route lookups in a loop of their own | `bench/replay/run`, million packets per CPU second | 1.77 | 2.07 |
+| Routes as one 16-bit set number per router and target | the same | 2.07 | 2.66 |
+
+The last two rows are single runs on a heavily loaded two-core machine.
+
+Two parts of the first change did nothing. A prefetch pass over the demand table left the same
+misses in the loop after it. A branch-free loop that looked up the next hop and compacted the list
+of active packets still took its misses one at a time, presumably because each store address
+depended on the preceding load. The second change replaced both.
+
+## A burst at every epoch's end
+
+Flows start at uniform times, and at first their sizes were independent of their start. A large flow
+that started late squeezed all its packets into the rest of the epoch, so the rate grew like
+`-ln(1 - t)`: over three times the mean in the last 1%, just when report delays are measured. A new
+flow's size is now weighted by the time that it has left, with a mean weight of 1.
