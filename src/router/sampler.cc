@@ -27,6 +27,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       traffic_(options.max_context_count),
       epoch_flows_(get_sketch_register_count(options.record_budget)),
       recent_flows_(get_sketch_register_count(options.record_budget)),
+      selection_({}, contexts_),
       table_(options.record_budget, get_split_capacity(options.record_budget)),
       shedder_(options.record_budget, get_sketch_register_count(options.record_budget)) {}
 
@@ -81,8 +82,10 @@ void Sampler::process_batch() {
       ++late_packet_count_;
     } else {
       count_traffic(context, batch_.hashes[index]);
-      const uint32_t version = selection_.find_version(context, batch_.hashes[index].position);
-      if (version != 0) record_packet(index, context, version);
+      const uint32_t position = batch_.hashes[index].position;
+      if (selection_.may_own(context, position) && selection_.owns_position(context, position)) {
+        record_packet(index, context);
+      }
     }
   }
 }
@@ -98,13 +101,15 @@ void Sampler::count_traffic(ContextIndex context, FlowHash hash) {
   traffic.new_flow_count += recent_flows_.add_item(item);
 }
 
-void Sampler::record_packet(size_t batch_index, ContextIndex context, uint32_t version) {
+void Sampler::record_packet(size_t batch_index, ContextIndex context) {
   const ParsedPacket& parsed = batch_.parsed[batch_index];
   const FlowHash hash = batch_.hashes[batch_index];
   SlotIndex slot = kNoSlot;
   if (!shedder_.is_refused(hash)) {
     slot = table_.find_slot(parsed.key, context, hash);
-    if (slot == kNoSlot) slot = shedder_.admit_flow(table_, parsed.key, context, hash, version);
+    if (slot == kNoSlot)
+      slot = shedder_.admit_flow(table_, parsed.key, context, hash,
+                                 selection_.find_version(context, hash.position));
   }
   if (slot == kNoSlot) {
     shedder_.count_refusal(hash, 1, parsed.ip_length);

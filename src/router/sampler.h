@@ -72,7 +72,7 @@ class Sampler {
  private:
   void process_batch();
   void count_traffic(ContextIndex context, FlowHash hash);
-  void record_packet(size_t batch_index, ContextIndex context, uint32_t version);
+  void record_packet(size_t batch_index, ContextIndex context);
 
   RouterId router_;
   FlowHasher hasher_;

@@ -19,6 +19,37 @@ Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTabl
     }
   }
   for (std::vector<Grant>& grants : grants_) std::ranges::sort(grants, {}, &Grant::first);
+  build_slice_flags();
+}
+
+void Selection::build_slice_flags() {
+  constexpr int kMinSliceShift = 21;
+  constexpr size_t kMaxFlagBits = size_t{2} << 20;
+  row_count_ = grants_.size();
+  slice_shift_ = kMinSliceShift;
+  while (get_flag_offset(row_count_, UINT32_MAX) >= kMaxFlagBits) ++slice_shift_;
+  slice_flags_.resize(get_flag_offset(row_count_, UINT32_MAX) / 64 + 1);
+
+  const uint64_t width = uint64_t{1} << slice_shift_;
+  for (size_t context = 0; context < row_count_; ++context) {
+    for (const Grant& grant : grants_[context]) {
+      for (uint64_t start = grant.first / width * width; start <= grant.last; start += width) {
+        const bool owns_all = grant.first <= start && start + width - 1 <= grant.last;
+        const size_t offset = get_flag_offset(context, start);
+        slice_flags_[offset / 64] |= (kOwnsSome | (owns_all ? kOwnsAll : 0)) << offset % 64;
+      }
+    }
+  }
+}
+
+uint32_t Selection::find_version(ContextIndex context, uint32_t position) const {
+  if (context >= grants_.size() || grants_[context].empty()) return 0;
+  // std::upper_bound branches on each comparison, which is unpredictable for a hash.
+  const Grant* grant = grants_[context].data();
+  for (size_t count = grants_[context].size(); count > 1; count -= count / 2) {
+    grant += grant[count / 2].first <= position ? count / 2 : 0;
+  }
+  return grant->first <= position && position <= grant->last ? grant->version : 0;
 }
 
 }  // namespace flowstitch

@@ -30,6 +30,8 @@ void check_selection(const RouterAssignment& assignment) {
           const auto position = static_cast<uint32_t>(bound);
           const uint32_t expected = find_reference_version(assignment, hops, position);
           if (selection.find_version(context, position) != expected) abort();
+          if (selection.owns_position(context, position) != (expected != 0)) abort();
+          if (expected != 0 && !selection.may_own(context, position)) abort();
         }
       }
     }
