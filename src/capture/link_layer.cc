@@ -66,8 +66,8 @@ Layer get_link_type_layer(uint16_t link_type) {
 
 Layer get_ether_type_layer(uint16_t ether_type) {
   switch (ether_type) {
-    case 0x0800:
-    case 0x86DD:
+    case kEtherTypeIpv4:
+    case kEtherTypeIpv6:
       return Layer::kIp;
     case 0x8100:  // 802.1Q
     case 0x88A8:  // 802.1ad
@@ -87,6 +87,10 @@ Layer get_ether_type_layer(uint16_t ether_type) {
 Cursor skip_typed_header(ByteView bytes, size_t type_offset, size_t header_size) {
   if (bytes.size() < header_size) return {};
   return {get_ether_type_layer(read_big_endian_16(bytes, type_offset)), bytes.subspan(header_size)};
+}
+
+Cursor skip_ethernet_header(ByteView bytes) {
+  return skip_typed_header(bytes, kEtherTypeOffset, kEtherTypeOffset + 2);
 }
 
 Cursor skip_snap_header(ByteView bytes) {
@@ -111,7 +115,7 @@ Cursor skip_mpls_label(ByteView bytes) {
       return {Layer::kIp, payload};
     case 0: {
       // A pseudowire control word, or a MAC address that starts with 0.
-      const Cursor inner = skip_typed_header(skip_bytes(payload, kControlWordSize), 12, 14);
+      const Cursor inner = skip_ethernet_header(skip_bytes(payload, kControlWordSize));
       const bool has_control_word = inner.layer != Layer::kNotIp && inner.layer != Layer::kSnap;
       return has_control_word ? inner : Cursor{Layer::kEthernet, payload};
     }
@@ -161,7 +165,7 @@ Cursor skip_nflog_header(ByteView bytes) {
 Cursor skip_header(const Cursor& cursor) {
   switch (cursor.layer) {
     case Layer::kEthernet:
-      return skip_typed_header(cursor.bytes, 12, 14);
+      return skip_ethernet_header(cursor.bytes);
     case Layer::kVlan:
       return skip_typed_header(cursor.bytes, 2, 4);
     case Layer::kLinuxCooked:
@@ -187,7 +191,7 @@ Cursor skip_header(const Cursor& cursor) {
 
 }  // namespace
 
-IpHeaderLocation find_ip_header(uint16_t link_type, ByteView frame) {
+IpHeaderLocation skip_link_headers(uint16_t link_type, ByteView frame) {
   Cursor cursor{get_link_type_layer(link_type), frame};
   // Each step consumes at least one byte or ends the parse.
   while (cursor.layer < Layer::kIp) cursor = skip_header(cursor);

@@ -17,25 +17,27 @@ constexpr uint16_t kIpv4FragmentOffsetMask = 0x1FFF;
 constexpr uint16_t kIpv6FragmentOffsetMask = 0xFFF8;
 constexpr size_t kTcpFlagsOffset = 13;
 
-void parse_transport(ByteView header, ParsedPacket& parsed) {
-  switch (parsed.key.protocol) {
-    case IPPROTO_TCP:
-      if (header.size() > kTcpFlagsOffset) parsed.tcp_flags = header[kTcpFlagsOffset];
-      [[fallthrough]];
-    case IPPROTO_UDP:
-    case IPPROTO_DCCP:
-    case IPPROTO_SCTP:
-    case IPPROTO_UDPLITE:
-      if (header.size() < 4) return;
-      parsed.key.src_port = read_big_endian_16(header, 0);
-      parsed.key.dst_port = read_big_endian_16(header, 2);
-      return;
-    case IPPROTO_ICMP:
-    case IPPROTO_ICMPV6:
-      if (header.size() >= 2) parsed.key.dst_port = read_big_endian_16(header, 0);
-      return;
-    default:
-      return;
+enum class PortLayout : uint8_t { kNone, kTwoPorts, kTypeAndCode };
+
+// By IP protocol. A table, so that a mix of TCP and UDP causes no branch misprediction.
+constexpr auto kPortLayouts = [] {
+  std::array<PortLayout, 256> layouts{};
+  for (const int protocol :
+       {IPPROTO_TCP, IPPROTO_UDP, IPPROTO_DCCP, IPPROTO_SCTP, IPPROTO_UDPLITE}) {
+    layouts[protocol] = PortLayout::kTwoPorts;
+  }
+  layouts[IPPROTO_ICMP] = layouts[IPPROTO_ICMPV6] = PortLayout::kTypeAndCode;
+  return layouts;
+}();
+
+void parse_transport(uint8_t protocol, ByteView header, ParsedPacket& parsed) {
+  if (kPortLayouts[protocol] == PortLayout::kTwoPorts && header.size() >= 4) {
+    const uint8_t flag_mask = -static_cast<uint8_t>(protocol == IPPROTO_TCP);
+    if (header.size() > kTcpFlagsOffset) parsed.tcp_flags = header[kTcpFlagsOffset] & flag_mask;
+    parsed.key.src_port = read_big_endian_16(header, 0);
+    parsed.key.dst_port = read_big_endian_16(header, 2);
+  } else if (kPortLayouts[protocol] == PortLayout::kTypeAndCode && header.size() >= 2) {
+    parsed.key.dst_port = read_big_endian_16(header, 0);
   }
 }
 
@@ -48,7 +50,7 @@ ParseStatus parse_ipv4(ByteView header, ParsedPacket& parsed) {
   memcpy(parsed.key.src_addr.data(), &header[12], 4);
   memcpy(parsed.key.dst_addr.data(), &header[16], 4);
   if ((read_big_endian_16(header, 6) & kIpv4FragmentOffsetMask) == 0) {
-    parse_transport(skip_bytes(header, header_size), parsed);
+    parse_transport(header[9], skip_bytes(header, header_size), parsed);
   }
   return ParseStatus::kParsed;
 }
@@ -87,7 +89,7 @@ ParseStatus parse_ipv6(ByteView header, ParsedPacket& parsed) {
     if (is_non_first_fragment) return ParseStatus::kParsed;
     payload = skip_bytes(payload, extension_size);
   }
-  parse_transport(payload, parsed);
+  parse_transport(parsed.key.protocol, payload, parsed);
   return ParseStatus::kParsed;
 }
 
@@ -106,6 +108,27 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
     default:
       return ParseStatus::kMalformed;
   }
+}
+
+[[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, size_t count,
+                                      ParsedPacket* parsed, ParseStatusCounts& status_counts) {
+  constexpr size_t kPrefetchDistance = 24;
+  constexpr size_t kLastHeaderOffset = 47;  // The TCP flags behind Ethernet and IPv4.
+  ParsedPacket* next = parsed;
+  for (size_t index = 0; index < count; ++index) {
+    if (index + kPrefetchDistance < packets.size()) {
+      __builtin_prefetch(packets[index + kPrefetchDistance].data);
+      __builtin_prefetch(packets[index + kPrefetchDistance].data + kLastHeaderOffset);
+    }
+    const ParseStatus status = parse_packet(packets[index], *next);
+    if (status == ParseStatus::kParsed) [[likely]] {
+      next++->packet = &packets[index];
+    } else {
+      ++status_counts[static_cast<size_t>(status)];
+    }
+  }
+  status_counts[static_cast<size_t>(ParseStatus::kParsed)] += next - parsed;
+  return next - parsed;
 }
 
 }  // namespace flowstitch

@@ -28,9 +28,15 @@ struct ParsedPacket {
   FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
   uint32_t ip_length = 0;  // As declared in the IP header, whatever was captured.
   uint8_t tcp_flags = 0;
+  const Packet* packet = nullptr;  // Set by parse_packets.
 };
 
 // Reads no byte past `packet.size`. `parsed` is meaningful only if the result is kParsed.
 ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);
+
+// Parses the first `count` of `packets`, and prefetches the headers of those that follow. Writes
+// the IP packets to consecutive elements at `parsed`, and returns their number.
+size_t parse_packets(std::span<const Packet> packets, size_t count, ParsedPacket* parsed,
+                     ParseStatusCounts& status_counts);
 
 }  // namespace flowstitch

@@ -15,14 +15,15 @@ void Meter::process_packets(std::span<const Packet> packets) {
     packets = batch_.load_frames(packets, hasher_);
     process_batch();
     if (options_.reorder_window_us && batch_.size > 0) {
-      emit_epochs_before(batch_.packets[batch_.size - 1]->time_us - *options_.reorder_window_us);
+      emit_epochs_before(batch_.parsed[batch_.size - 1].packet->time_us -
+                         *options_.reorder_window_us);
     }
   }
 }
 
 void Meter::process_batch() {
   for (size_t index = 0; index < batch_.size; ++index) {
-    const int64_t time_us = batch_.packets[index]->time_us;
+    const int64_t time_us = batch_.parsed[index].packet->time_us;
     if (table_ == nullptr || time_us < epoch_start_us_ ||
         time_us >= epoch_start_us_ + options_.epoch_us) {
       select_epoch(time_us);

@@ -6,14 +6,8 @@ std::span<const Packet> PacketBatch::load_frames(std::span<const Packet> frames,
                                                  FlowHasher& hasher) {
   std::array<const FlowKey*, kCapacity> keys;
   const size_t frame_count = std::min(frames.size(), kCapacity);
-  size = 0;
-  for (const Packet& frame : frames.first(frame_count)) {
-    const ParseStatus status = parse_packet(frame, parsed[size]);
-    ++status_counts[static_cast<size_t>(status)];
-    if (status != ParseStatus::kParsed) continue;
-    keys[size] = &parsed[size].key;
-    packets[size++] = &frame;
-  }
+  size = parse_packets(frames, frame_count, parsed.data(), status_counts);
+  for (size_t index = 0; index < kCapacity; ++index) keys[index] = &parsed[index].key;
   hasher.hash_keys({keys.data(), size}, hashes);
   return frames.subspan(frame_count);
 }

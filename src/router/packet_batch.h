@@ -18,7 +18,6 @@ struct PacketBatch {
   std::span<const Packet> load_frames(std::span<const Packet> frames, FlowHasher& hasher);
 
   size_t size = 0;
-  std::array<const Packet*, kCapacity> packets{};
   std::array<ParsedPacket, kCapacity> parsed{};
   std::array<FlowHash, kCapacity> hashes{};
   ParseStatusCounts status_counts{};  // Over all calls.

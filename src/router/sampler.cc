@@ -73,7 +73,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
 
 void Sampler::process_batch() {
   for (size_t index = 0; index < batch_.size; ++index) {
-    const Packet& packet = *batch_.packets[index];
+    const Packet& packet = *batch_.parsed[index].packet;
     const ContextIndex context =
         contexts_.find_or_add_context(pack_hops(packet.previous, packet.next));
     if (context == kNoContext) {
@@ -115,7 +115,7 @@ void Sampler::record_packet(size_t batch_index, ContextIndex context) {
     shedder_.count_refusal(hash, 1, parsed.ip_length);
     return;
   }
-  const int64_t offset_us = batch_.packets[batch_index]->time_us - epoch_start_us_;
+  const int64_t offset_us = batch_.parsed[batch_index].packet->time_us - epoch_start_us_;
   table_.count_packet(slot, parsed, static_cast<uint32_t>(offset_us));
 }
 
