@@ -34,7 +34,7 @@ struct FlowHash {
 // function. docs/router.md gives the encoding. Not thread-safe.
 class FlowHasher {
  public:
-  static constexpr size_t kMaxKeyCount = 64;
+  static constexpr size_t kMaxKeyCount = 128;
 
   explicit FlowHasher(const HashKey& key);
 

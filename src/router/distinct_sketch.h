@@ -22,12 +22,16 @@ class DistinctSketch {
   // `hash` must be uniform. Returns the increase of the estimate, which is 0 for a repeated item.
   double add_item(uint64_t hash) {
     uint8_t& current_rank = registers_[hash & (registers_.size() - 1)];
-    const int rank = std::countl_zero(hash | uint64_t{1} << (64 - kMaxRank)) + 1;
+    const int rank = get_rank(hash);
     if (rank <= current_rank) return 0;
     const double increase = get_next_increase();
     change_weight_ -= get_weight(current_rank) - get_weight(rank);
     current_rank = static_cast<uint8_t>(rank);
     return increase;
+  }
+
+  bool is_changed_by(uint64_t hash) const {
+    return get_rank(hash) > registers_[hash & (registers_.size() - 1)];
   }
 
   // The next non-zero result of add_item: the number of items that one change stands for.
@@ -44,6 +48,10 @@ class DistinctSketch {
  private:
   static constexpr int kMaxRank = 36;
 
+  // Without a target option, counting leading zeros compiles to BSR, which is slow on AMD.
+  static int get_rank(uint64_t hash) {
+    return std::countr_zero(hash >> (64 - kMaxRank) | uint64_t{1} << (kMaxRank - 1)) + 1;
+  }
   // Proportional to the probability that a new item exceeds `rank`.
   static int64_t get_weight(int rank) { return int64_t{1} << (kMaxRank - rank); }
   int64_t get_total_weight() const {

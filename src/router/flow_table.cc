@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <cstring>
 
 #include "base/error.h"
 
@@ -50,26 +49,16 @@ FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity)
       closed_parts_(split_capacity),
       slot_mask_(std::bit_ceil(capacity + 1) - 1) {}
 
-FlowTable::IndexProbe FlowTable::start_probe(ContextIndex context, FlowHash hash) const {
-  const uint64_t bits = hash.mix_bits(context);
-  return {(bits >> 32) * index_.size() >> 32, static_cast<uint32_t>(bits) & ~slot_mask_};
-}
-
 FlowTable::IndexProbe FlowTable::start_probe(SlotIndex slot) const {
   return start_probe(get_context(slot), get_hash(slot));
 }
 
-size_t FlowTable::get_next_position(size_t position) const {
-  return position + 1 == index_.size() ? 0 : position + 1;
-}
-
-SlotIndex FlowTable::find_slot(const FlowKey& key, ContextIndex context, FlowHash hash) const {
-  const FlowKey slot_key = attach_context(key, context);
+SlotIndex FlowTable::search_index(const FlowKey& key, ContextIndex context, FlowHash hash) const {
   auto [position, tag] = start_probe(context, hash);
   for (; index_[position] != 0; position = get_next_position(position)) {
     if ((index_[position] & ~slot_mask_) != tag) continue;
     const SlotIndex slot = (index_[position] & slot_mask_) - 1;
-    if (memcmp(&slots_[slot].key, &slot_key, sizeof(slot_key)) == 0) return slot;
+    if (holds_flow(slot, key, context)) return slot;
   }
   return kNoSlot;
 }
@@ -109,16 +98,6 @@ SlotIndex FlowTable::insert_record(const FlowKey& key, ContextIndex context, Flo
   details_[slot] = {hash, version, 0};
   add_index_entry(slot);
   return slot;
-}
-
-void FlowTable::count_packet(SlotIndex slot, const ParsedPacket& packet, uint32_t offset_us) {
-  Slot& record = slots_[slot];
-  if (record.is_split_pending != 0) close_part(slot);
-  record.first_us = std::min(record.first_us, offset_us);
-  record.last_us = std::max(record.last_us, offset_us);
-  record.bytes += packet.ip_length;
-  record.tcp_flags |= packet.tcp_flags;
-  ++record.packets;
 }
 
 void FlowTable::erase_record(SlotIndex slot) {

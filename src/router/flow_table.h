@@ -1,7 +1,8 @@
 #pragma once
 
-#include <array>
+#include <algorithm>
 #include <cstdint>
+#include <cstring>
 
 #include "capture/packet_parser.h"
 #include "flow/flow_hash.h"
@@ -28,8 +29,21 @@ class FlowTable {
   size_t get_capacity() const { return slots_.size(); }
   bool is_full() const { return record_count_ == slots_.size(); }
 
-  // Returns kNoSlot if there is no such record.
-  SlotIndex find_slot(const FlowKey& key, ContextIndex context, FlowHash hash) const;
+  // A lookup has three steps. A caller runs each for a whole batch, to overlap the cache misses.
+  void prefetch_index(ContextIndex context, FlowHash hash) const {
+    __builtin_prefetch(&index_[start_probe(context, hash).position]);
+  }
+  // Returns and prefetches the slot that probably holds the record, or kNoSlot.
+  SlotIndex predict_slot(ContextIndex context, FlowHash hash) const;
+  // Returns kNoSlot if there is no such record. The table may have changed since the prediction,
+  // except by clear().
+  SlotIndex find_slot(const FlowKey& key, ContextIndex context, FlowHash hash,
+                      SlotIndex predicted) const {
+    return predicted != kNoSlot && holds_flow(predicted, key, context)
+               ? predicted
+               : search_index(key, context, hash);
+  }
+
   // The record must be absent and the table not full. Must be followed by count_packet.
   SlotIndex insert_record(const FlowKey& key, ContextIndex context, FlowHash hash,
                           uint32_t version);
@@ -83,6 +97,8 @@ class FlowTable {
   IndexProbe start_probe(ContextIndex context, FlowHash hash) const;
   IndexProbe start_probe(SlotIndex slot) const;
   size_t get_next_position(size_t position) const;
+  bool holds_flow(SlotIndex slot, const FlowKey& key, ContextIndex context) const;
+  SlotIndex search_index(const FlowKey& key, ContextIndex context, FlowHash hash) const;
   void add_index_entry(SlotIndex slot);
   void remove_index_entry(SlotIndex slot);
   void close_part(SlotIndex slot);
@@ -96,5 +112,39 @@ class FlowTable {
   uint32_t used_slot_count_ = 0;
   SlotIndex first_free_slot_ = kNoSlot;
 };
+
+inline FlowTable::IndexProbe FlowTable::start_probe(ContextIndex context, FlowHash hash) const {
+  const uint64_t bits = hash.mix_bits(context);
+  return {(bits >> 32) * index_.size() >> 32, static_cast<uint32_t>(bits) & ~slot_mask_};
+}
+
+inline size_t FlowTable::get_next_position(size_t position) const {
+  return position + 1 == index_.size() ? 0 : position + 1;
+}
+
+inline SlotIndex FlowTable::predict_slot(ContextIndex context, FlowHash hash) const {
+  const auto [position, tag] = start_probe(context, hash);
+  const bool is_displaced = (index_[position] & ~slot_mask_) != tag;
+  const uint32_t entry = index_[std::min(position + is_displaced, index_.size() - 1)] & slot_mask_;
+  __builtin_prefetch(&slots_[std::max(entry, 1U) - 1]);
+  return entry - 1;
+}
+
+inline bool FlowTable::holds_flow(SlotIndex slot, const FlowKey& key, ContextIndex context) const {
+  const Slot& record = slots_[slot];
+  return memcmp(&record.key, &key, offsetof(FlowKey, padding)) == 0 &&
+         record.key.padding == context && record.packets != 0;
+}
+
+inline void FlowTable::count_packet(SlotIndex slot, const ParsedPacket& packet,
+                                    uint32_t offset_us) {
+  Slot& record = slots_[slot];
+  if (record.is_split_pending != 0) close_part(slot);
+  record.first_us = std::min(record.first_us, offset_us);
+  record.last_us = std::max(record.last_us, offset_us);
+  record.bytes += packet.ip_length;
+  record.tcp_flags |= packet.tcp_flags;
+  ++record.packets;
+}
 
 }  // namespace flowstitch

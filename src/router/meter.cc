@@ -13,7 +13,7 @@ Meter::Meter(const MeterOptions& options, const HashKey& hash_key, RecordHandler
 void Meter::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
-    process_batch();
+    for (size_t begin = 0; begin < batch_.size;) begin = process_epoch_run(begin);
     if (options_.reorder_window_us && batch_.size > 0) {
       emit_epochs_before(batch_.parsed[batch_.size - 1].packet->time_us -
                          *options_.reorder_window_us);
@@ -21,26 +21,30 @@ void Meter::process_packets(std::span<const Packet> packets) {
   }
 }
 
-void Meter::process_batch() {
-  for (size_t index = 0; index < batch_.size; ++index) {
-    const int64_t time_us = batch_.parsed[index].packet->time_us;
-    if (table_ == nullptr || time_us < epoch_start_us_ ||
-        time_us >= epoch_start_us_ + options_.epoch_us) {
-      select_epoch(time_us);
-    }
-    const ParsedPacket& parsed = batch_.parsed[index];
-    SlotIndex slot = table_->find_slot(parsed.key, 0, batch_.hashes[index]);
-    if (slot == kNoSlot) {
-      if (table_->is_full()) table_->grow_capacity();
-      slot = table_->insert_record(parsed.key, 0, batch_.hashes[index], 0);
-    }
-    table_->count_packet(slot, parsed, static_cast<uint32_t>(time_us - epoch_start_us_));
+size_t Meter::process_epoch_run(size_t begin) {
+  const int64_t start_us =
+      batch_.parsed[begin].packet->time_us / options_.epoch_us * options_.epoch_us;
+  FlowTable& table = tables_.try_emplace(start_us, kInitialTableCapacity, 0).first->second;
+  size_t end = begin;
+  for (; end < batch_.size; ++end) {
+    const int64_t offset_us = batch_.parsed[end].packet->time_us - start_us;
+    if (offset_us < 0 || offset_us >= options_.epoch_us) break;
+    table.prefetch_index(0, batch_.hashes[end]);
   }
-}
-
-void Meter::select_epoch(int64_t time_us) {
-  epoch_start_us_ = time_us - time_us % options_.epoch_us;
-  table_ = &tables_.try_emplace(epoch_start_us_, kInitialTableCapacity, 0).first->second;
+  std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots;
+  for (size_t index = begin; index < end; ++index) {
+    predicted_slots[index] = table.predict_slot(0, batch_.hashes[index]);
+  }
+  for (size_t index = begin; index < end; ++index) {
+    const ParsedPacket& parsed = batch_.parsed[index];
+    SlotIndex slot = table.find_slot(parsed.key, 0, batch_.hashes[index], predicted_slots[index]);
+    if (slot == kNoSlot) {
+      if (table.is_full()) table.grow_capacity();
+      slot = table.insert_record(parsed.key, 0, batch_.hashes[index], 0);
+    }
+    table.count_packet(slot, parsed, static_cast<uint32_t>(parsed.packet->time_us - start_us));
+  }
+  return end;
 }
 
 void Meter::emit_epochs_before(int64_t time_us) {
@@ -51,7 +55,6 @@ void Meter::emit_epochs_before(int64_t time_us) {
     table.visit_slots(
         [&](SlotIndex slot) { handle_record_(epoch, table.get_record(slot, start_us)); });
     tables_.erase(tables_.begin());
-    table_ = nullptr;
   }
 }
 

@@ -25,14 +25,16 @@ class Meter {
 
   Meter(const MeterOptions& options, const HashKey& hash_key, RecordHandler handle_record);
 
+  // Timestamps must not be negative.
   void process_packets(std::span<const Packet> packets);
   void emit_remaining_epochs() { emit_epochs_before(INT64_MAX); }
 
   const ParseStatusCounts& get_parse_counts() const { return batch_.status_counts; }
 
  private:
-  void process_batch();
-  void select_epoch(int64_t time_us);
+  // Counts the packets of `batch_` from `begin` up to the first of another epoch; returns its
+  // index.
+  size_t process_epoch_run(size_t begin);
   void emit_epochs_before(int64_t time_us);
 
   MeterOptions options_;
@@ -40,8 +42,6 @@ class Meter {
   FlowHasher hasher_;
   PacketBatch batch_;
   std::map<int64_t, FlowTable> tables_;  // By the start of the epoch.
-  FlowTable* table_ = nullptr;           // That of the latest packet.
-  int64_t epoch_start_us_ = 0;           // That of `table_`.
 };
 
 }  // namespace flowstitch

@@ -67,56 +67,73 @@ void Sampler::split_all_counters() {
 void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
-    process_batch();
+    classify_packets();
+    count_new_flows();
+    record_selected_packets();
   }
 }
 
-void Sampler::process_batch() {
-  for (size_t index = 0; index < batch_.size; ++index) {
+// Both tests depend on the hash, so a branch on them would often be mispredicted.
+void Sampler::classify_packets() {
+  size_t new_flow_count = 0;
+  size_t selected_count = 0;
+  for (size_t index = 0, size = batch_.size; index < size; ++index) {
     const Packet& packet = *batch_.parsed[index].packet;
     const ContextIndex context =
         contexts_.find_or_add_context(pack_hops(packet.previous, packet.next));
-    if (context == kNoContext) {
-      ++untracked_packet_count_;
-    } else if (packet.time_us < earliest_us_) {
-      ++late_packet_count_;
+    if (context == kNoContext || packet.time_us < earliest_us_) [[unlikely]] {
+      ++(context == kNoContext ? untracked_packet_count_ : late_packet_count_);
+      continue;
+    }
+    const FlowHash hash = batch_.hashes[index];
+    traffic_[context].is_observed = true;
+    new_flows_.packets[new_flow_count] =
+        selected_.packets[selected_count] = {static_cast<uint16_t>(index), context};
+    new_flow_count += epoch_flows_.is_changed_by(hash.mix_bits(context));
+    selected_count += selection_.may_own(context, hash.position);
+  }
+  new_flows_.size = new_flow_count;
+  selected_.size = selected_count;
+  for (const auto [index, context] : selected_.get_packets()) {
+    table_.prefetch_index(context, batch_.hashes[index]);
+  }
+}
+
+// An item that does not change `epoch_flows_` cannot change its superset `recent_flows_`.
+void Sampler::count_new_flows() {
+  for (const auto [index, context] : new_flows_.get_packets()) {
+    const uint64_t item = batch_.hashes[index].mix_bits(context);
+    traffic_[context].flow_count += epoch_flows_.add_item(item);
+    traffic_[context].new_flow_count += recent_flows_.add_item(item);
+  }
+}
+
+void Sampler::record_selected_packets() {
+  std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots;
+  for (const auto [index, context] : selected_.get_packets()) {
+    predicted_slots[index] = table_.predict_slot(context, batch_.hashes[index]);
+  }
+  for (const auto [index, context] : selected_.get_packets()) {
+    const ParsedPacket& parsed = batch_.parsed[index];
+    const FlowHash hash = batch_.hashes[index];
+    if (!selection_.owns_position(context, hash.position)) continue;
+    const SlotIndex slot = find_or_admit_flow(parsed.key, context, hash, predicted_slots[index]);
+    if (slot == kNoSlot) {
+      shedder_.count_refusal(hash, 1, parsed.ip_length);
     } else {
-      count_traffic(context, batch_.hashes[index]);
-      const uint32_t position = batch_.hashes[index].position;
-      if (selection_.may_own(context, position) && selection_.owns_position(context, position)) {
-        record_packet(index, context);
-      }
+      const int64_t offset_us = parsed.packet->time_us - epoch_start_us_;
+      table_.count_packet(slot, parsed, static_cast<uint32_t>(offset_us));
     }
   }
 }
 
-void Sampler::count_traffic(ContextIndex context, FlowHash hash) {
-  ContextTraffic& traffic = traffic_[context];
-  traffic.is_observed = true;
-  const uint64_t item = hash.mix_bits(context);
-  const double increase = epoch_flows_.add_item(item);
-  // An item that does not change `epoch_flows_` cannot change its superset.
-  if (increase == 0) return;
-  traffic.flow_count += increase;
-  traffic.new_flow_count += recent_flows_.add_item(item);
-}
-
-void Sampler::record_packet(size_t batch_index, ContextIndex context) {
-  const ParsedPacket& parsed = batch_.parsed[batch_index];
-  const FlowHash hash = batch_.hashes[batch_index];
-  SlotIndex slot = kNoSlot;
-  if (!shedder_.is_refused(hash)) {
-    slot = table_.find_slot(parsed.key, context, hash);
-    if (slot == kNoSlot)
-      slot = shedder_.admit_flow(table_, parsed.key, context, hash,
-                                 selection_.find_version(context, hash.position));
-  }
-  if (slot == kNoSlot) {
-    shedder_.count_refusal(hash, 1, parsed.ip_length);
-    return;
-  }
-  const int64_t offset_us = batch_.parsed[batch_index].packet->time_us - epoch_start_us_;
-  table_.count_packet(slot, parsed, static_cast<uint32_t>(offset_us));
+inline SlotIndex Sampler::find_or_admit_flow(const FlowKey& key, ContextIndex context,
+                                             FlowHash hash, SlotIndex predicted) {
+  if (shedder_.is_refused(hash)) return kNoSlot;
+  const SlotIndex slot = table_.find_slot(key, context, hash, predicted);
+  if (slot != kNoSlot) return slot;
+  const uint32_t version = selection_.find_version(context, hash.position);
+  return shedder_.admit_flow(table_, key, context, hash, version);
 }
 
 FlowRecord Sampler::get_record(SlotIndex slot) const {

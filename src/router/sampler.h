@@ -70,13 +70,30 @@ class Sampler {
   uint64_t get_untracked_packet_count() const { return untracked_packet_count_; }
 
  private:
-  void process_batch();
-  void count_traffic(ContextIndex context, FlowHash hash);
-  void record_packet(size_t batch_index, ContextIndex context);
+  // Some of the packets of `batch_`.
+  struct PacketList {
+    struct Entry {
+      uint16_t index;
+      ContextIndex context;
+    };
+
+    std::span<const Entry> get_packets() const { return {packets.data(), size}; }
+
+    std::array<Entry, PacketBatch::kCapacity> packets{};
+    size_t size = 0;
+  };
+
+  void classify_packets();
+  void count_new_flows();
+  void record_selected_packets();
+  SlotIndex find_or_admit_flow(const FlowKey& key, ContextIndex context, FlowHash hash,
+                               SlotIndex predicted);
 
   RouterId router_;
   FlowHasher hasher_;
   PacketBatch batch_;
+  PacketList new_flows_;  // The packets that change `epoch_flows_`.
+  PacketList selected_;   // The packets that their context may own.
   ContextTable contexts_;
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
   DistinctSketch epoch_flows_;           // Pairs of flow and context in the open epoch.
