@@ -21,7 +21,7 @@ class DistinctSketch {
 
   // `hash` must be uniform. Returns the increase of the estimate, which is 0 for a repeated item.
   double add_item(uint64_t hash) {
-    uint8_t& current_rank = registers_[hash & (registers_.size() - 1)];
+    uint8_t& current_rank = registers_[get_index(hash)];
     const int rank = get_rank(hash);
     if (rank <= current_rank) return 0;
     const double increase = get_next_increase();
@@ -30,9 +30,8 @@ class DistinctSketch {
     return increase;
   }
 
-  bool is_changed_by(uint64_t hash) const {
-    return get_rank(hash) > registers_[hash & (registers_.size() - 1)];
-  }
+  void prefetch_register(uint64_t hash) const { __builtin_prefetch(&registers_[get_index(hash)]); }
+  bool is_changed_by(uint64_t hash) const { return get_rank(hash) > registers_[get_index(hash)]; }
 
   // The next non-zero result of add_item: the number of items that one change stands for.
   double get_next_increase() const {
@@ -48,7 +47,7 @@ class DistinctSketch {
  private:
   static constexpr int kMaxRank = 36;
 
-  // Without a target option, counting leading zeros compiles to BSR, which is slow on AMD.
+  size_t get_index(uint64_t hash) const { return hash & (registers_.size() - 1); }
   static int get_rank(uint64_t hash) {
     return std::countr_zero(hash >> (64 - kMaxRank) | uint64_t{1} << (kMaxRank - 1)) + 1;
   }

@@ -67,17 +67,19 @@ void Sampler::split_all_counters() {
 void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
-    classify_packets();
+    // The stages of the sketches and of the table alternate, so that each prefetch has time.
+    find_contexts();
+    select_packets();
+    find_new_flows();
+    predict_slots();
     count_new_flows();
     record_selected_packets();
   }
 }
 
-// Both tests depend on the hash, so a branch on them would often be mispredicted.
-void Sampler::classify_packets() {
-  size_t new_flow_count = 0;
-  size_t selected_count = 0;
-  for (size_t index = 0, size = batch_.size; index < size; ++index) {
+void Sampler::find_contexts() {
+  size_t count = 0;
+  for (size_t index = 0; index < batch_.size; ++index) {
     const Packet& packet = *batch_.parsed[index].packet;
     const ContextIndex context =
         contexts_.find_or_add_context(pack_hops(packet.previous, packet.next));
@@ -85,17 +87,45 @@ void Sampler::classify_packets() {
       ++(context == kNoContext ? untracked_packet_count_ : late_packet_count_);
       continue;
     }
-    const FlowHash hash = batch_.hashes[index];
     traffic_[context].is_observed = true;
-    new_flows_.packets[new_flow_count] =
-        selected_.packets[selected_count] = {static_cast<uint16_t>(index), context};
-    new_flow_count += epoch_flows_.is_changed_by(hash.mix_bits(context));
-    selected_count += selection_.may_own(context, hash.position);
+    epoch_flows_.prefetch_register(batch_.hashes[index].mix_bits(context));
+    accepted_.packets[count++] = {static_cast<uint16_t>(index), context};
   }
-  new_flows_.size = new_flow_count;
-  selected_.size = selected_count;
+  accepted_.size = count;
+}
+
+template <typename Predicate>
+void Sampler::PacketList::copy_matching(const PacketList& source, Predicate matches) {
+  size_t count = 0;
+  // The predicates depend on the hash, so a branch on them would often be mispredicted.
+  for (const Entry entry : source.get_packets()) {
+    packets[count] = entry;
+    count += matches(entry.index, entry.context);
+  }
+  size = count;
+}
+
+void Sampler::select_packets() {
+  selected_.copy_matching(accepted_, [this](size_t index, ContextIndex context) {
+    return selection_.may_own(context, batch_.hashes[index].position);
+  });
   for (const auto [index, context] : selected_.get_packets()) {
     table_.prefetch_index(context, batch_.hashes[index]);
+  }
+}
+
+void Sampler::find_new_flows() {
+  new_flows_.copy_matching(accepted_, [this](size_t index, ContextIndex context) {
+    return epoch_flows_.is_changed_by(batch_.hashes[index].mix_bits(context));
+  });
+  for (const auto [index, context] : new_flows_.get_packets()) {
+    recent_flows_.prefetch_register(batch_.hashes[index].mix_bits(context));
+  }
+}
+
+void Sampler::predict_slots() {
+  for (const auto [index, context] : selected_.get_packets()) {
+    predicted_slots_[index] = table_.predict_slot(context, batch_.hashes[index]);
   }
 }
 
@@ -109,15 +139,11 @@ void Sampler::count_new_flows() {
 }
 
 void Sampler::record_selected_packets() {
-  std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots;
-  for (const auto [index, context] : selected_.get_packets()) {
-    predicted_slots[index] = table_.predict_slot(context, batch_.hashes[index]);
-  }
   for (const auto [index, context] : selected_.get_packets()) {
     const ParsedPacket& parsed = batch_.parsed[index];
     const FlowHash hash = batch_.hashes[index];
     if (!selection_.owns_position(context, hash.position)) continue;
-    const SlotIndex slot = find_or_admit_flow(parsed.key, context, hash, predicted_slots[index]);
+    const SlotIndex slot = find_or_admit_flow(parsed.key, context, hash, predicted_slots_[index]);
     if (slot == kNoSlot) {
       shedder_.count_refusal(hash, 1, parsed.ip_length);
     } else {

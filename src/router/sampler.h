@@ -78,12 +78,17 @@ class Sampler {
     };
 
     std::span<const Entry> get_packets() const { return {packets.data(), size}; }
+    template <typename Predicate>
+    void copy_matching(const PacketList& source, Predicate matches);
 
     std::array<Entry, PacketBatch::kCapacity> packets{};
     size_t size = 0;
   };
 
-  void classify_packets();
+  void find_contexts();
+  void select_packets();
+  void find_new_flows();
+  void predict_slots();
   void count_new_flows();
   void record_selected_packets();
   SlotIndex find_or_admit_flow(const FlowKey& key, ContextIndex context, FlowHash hash,
@@ -92,8 +97,10 @@ class Sampler {
   RouterId router_;
   FlowHasher hasher_;
   PacketBatch batch_;
+  PacketList accepted_;   // The packets that are not discarded.
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.
+  std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
   ContextTable contexts_;
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
   DistinctSketch epoch_flows_;           // Pairs of flow and context in the open epoch.
