@@ -6,13 +6,12 @@
 #include <memory>
 #include <span>
 
+#include "flow/block_cipher.h"
 #include "flow/record.h"
-
-struct evp_cipher_ctx_st;
 
 namespace flowstitch {
 
-using HashKey = std::array<uint8_t, 16>;
+using HashKey = CipherKey;
 
 // The two fields are independent and uniform.
 struct FlowHash {
@@ -44,11 +43,10 @@ class FlowHasher {
   FlowHash hash_key(const FlowKey& key);
 
  private:
-  using Block = std::array<uint8_t, 16>;
+  void encrypt_prefix(size_t count);
 
-  void encrypt_blocks(std::span<Block> blocks);
-
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> cipher_;
+  std::unique_ptr<BlockCipher> cipher_;
+  alignas(32) std::array<CipherBlock, kMaxKeyCount> blocks_{};
 };
 
 }  // namespace flowstitch

@@ -61,5 +61,19 @@ TEST(FlowHashTest, EveryBatchSizeMatchesTheDefinition) {
   }
 }
 
+TEST(FlowHashTest, VectorCipherMatchesOpenSsl) {
+  const CipherKey key = {3, 1, 4, 1, 5, 9, 2, 6, 5, 3, 5, 8, 9, 7, 9, 3};
+  const auto vector_cipher = create_vector_cipher(key);
+  if (!vector_cipher) GTEST_SKIP() << "the processor lacks VAES";
+  std::mt19937_64 random(1);
+  std::vector<CipherBlock> blocks(3 * BlockCipher::kBlocksPerStep);
+  for (CipherBlock& block : blocks) block = {random(), random()};
+  std::vector<CipherBlock> expected = blocks;
+  create_openssl_cipher(key)->encrypt_blocks({});
+  create_openssl_cipher(key)->encrypt_blocks(expected);
+  vector_cipher->encrypt_blocks(blocks);
+  EXPECT_EQ(blocks, expected);
+}
+
 }  // namespace
 }  // namespace flowstitch
