@@ -147,6 +147,16 @@ void FlowTable::grow_capacity() {
 
 FlowKey FlowTable::get_key(SlotIndex slot) const { return attach_context(slots_[slot].key, 0); }
 
+Counters FlowTable::sum_parts(SlotIndex slot) const {
+  Counters total{slots_[slot].packets, slots_[slot].bytes};
+  for (PartPool::Stack stack = details_[slot].link; stack != 0;) {
+    const Part part = closed_parts_.read_part(stack);
+    total.packets += part.packets;
+    total.bytes += part.bytes;
+  }
+  return total;
+}
+
 FlowRecord FlowTable::get_record(SlotIndex slot, int64_t epoch_start_us) const {
   const Slot& source = slots_[slot];
   FlowRecord record{.key = get_key(slot),

@@ -66,6 +66,8 @@ class FlowTable {
   FlowKey get_key(SlotIndex slot) const;
   FlowHash get_hash(SlotIndex slot) const { return details_[slot].hash; }
   ContextIndex get_context(SlotIndex slot) const { return slots_[slot].key.padding; }
+  // Only `packets` and `bytes` of the result are set.
+  Counters sum_parts(SlotIndex slot) const;
   // Leaves FlowRecord::context at its default.
   FlowRecord get_record(SlotIndex slot, int64_t epoch_start_us) const;
 

@@ -29,7 +29,8 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       recent_flows_(get_sketch_register_count(options.record_budget)),
       selection_({}, contexts_),
       table_(options.record_budget, get_split_capacity(options.record_budget)),
-      shedder_(options.record_budget, get_sketch_register_count(options.record_budget)) {}
+      shedder_(options.shedding, options.record_budget,
+               get_sketch_register_count(options.record_budget)) {}
 
 void Sampler::start_epoch(int64_t start_us) {
   epoch_start_us_ = earliest_us_ = start_us;
@@ -143,7 +144,7 @@ void Sampler::record_selected_packets() {
     const ParsedPacket& parsed = batch_.parsed[index];
     const FlowHash hash = batch_.hashes[index];
     if (!selection_.owns_position(context, hash.position)) continue;
-    const SlotIndex slot = find_or_admit_flow(parsed.key, context, hash, predicted_slots_[index]);
+    const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slots_[index]);
     if (slot == kNoSlot) {
       shedder_.count_refusal(hash, 1, parsed.ip_length);
     } else {
@@ -153,13 +154,13 @@ void Sampler::record_selected_packets() {
   }
 }
 
-inline SlotIndex Sampler::find_or_admit_flow(const FlowKey& key, ContextIndex context,
+inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context,
                                              FlowHash hash, SlotIndex predicted) {
   if (shedder_.is_refused(hash)) return kNoSlot;
-  const SlotIndex slot = table_.find_slot(key, context, hash, predicted);
+  const SlotIndex slot = table_.find_slot(parsed.key, context, hash, predicted);
   if (slot != kNoSlot) return slot;
   const uint32_t version = selection_.find_version(context, hash.position);
-  return shedder_.admit_flow(table_, key, context, hash, version);
+  return shedder_.admit_flow(table_, parsed, context, hash, version);
 }
 
 FlowRecord Sampler::get_record(SlotIndex slot) const {

@@ -14,6 +14,7 @@ struct SamplerOptions {
   RouterId router = 0;
   uint32_t record_budget = 0;
   ContextIndex max_context_count = 1024;
+  SheddingOptions shedding;
 };
 
 // The traffic of one context, owned or not. The estimates accumulate over all epochs.
@@ -91,7 +92,7 @@ class Sampler {
   void predict_slots();
   void count_new_flows();
   void record_selected_packets();
-  SlotIndex find_or_admit_flow(const FlowKey& key, ContextIndex context, FlowHash hash,
+  SlotIndex find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context, FlowHash hash,
                                SlotIndex predicted);
 
   RouterId router_;

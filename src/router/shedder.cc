@@ -7,16 +7,24 @@ constexpr uint64_t kRecordsPerCandidate = 16;
 
 }  // namespace
 
-Shedder::Shedder(uint32_t record_budget, size_t sketch_register_count)
-    : refused_flows_(sketch_register_count) {
+Shedder::Shedder(const SheddingOptions& options, uint32_t record_budget,
+                 size_t sketch_register_count)
+    : options_(options),
+      reserve_(static_cast<size_t>(options.large_flow_share * record_budget)),
+      refused_flows_(sketch_register_count) {
   candidates_.reserve(record_budget);
 }
 
-SlotIndex Shedder::admit_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
+SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                               FlowHash hash, uint32_t version) {
-  if (table.is_full()) lower_threshold(table, hash.priority);
-  if (is_refused(hash)) return kNoSlot;
-  const SlotIndex slot = table.insert_record(key, context, hash, version);
+  if (options_.refuses_late_arrivals && table.is_full()) return kNoSlot;
+  while (table.is_full() && !is_shed(hash)) lower_threshold(table, hash.priority);
+  if (is_shed(hash)) {
+    if (!options_.samples_refused_packets) return kNoSlot;
+    const bool is_large = reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length);
+    return is_large ? admit_large_flow(table, packet.key, context, hash, version) : kNoSlot;
+  }
+  const SlotIndex slot = table.insert_record(packet.key, context, hash, version);
   if (hash.priority >= candidate_floor_) {
     candidates_.push_back({hash.priority, slot});
     std::push_heap(candidates_.begin(), candidates_.end());
@@ -24,7 +32,18 @@ SlotIndex Shedder::admit_flow(FlowTable& table, const FlowKey& key, ContextIndex
   return slot;
 }
 
+SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
+                                    FlowHash hash, uint32_t version) {
+  const uint64_t missed_bytes = reserve_.get_min_bytes();
+  while (table.is_full() && !reserve_.is_full()) lower_threshold(table, 0);
+  if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
+  const SlotIndex slot = table.insert_record(key, context, hash, version);
+  reserve_.add_record(table, slot, missed_bytes);
+  return slot;
+}
+
 void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
+  if (reserve_.is_enabled() && threshold_ == kHashSpaceSize) reserve_.measure_flows(table);
   while (candidates_.empty()) select_candidates(table);
   threshold_ = std::max(candidates_.front().priority, offered_priority);
   // The records of one flow on several contexts have the same priority.
@@ -32,18 +51,31 @@ void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
     const SlotIndex slot = candidates_.front().slot;
     std::pop_heap(candidates_.begin(), candidates_.end());
     candidates_.pop_back();
-    for (const Counters& part : table.get_record(slot, 0).parts) {
-      count_refusal(table.get_hash(slot), part.packets, part.bytes);
-    }
-    table.erase_record(slot);
+    shed_record(table, slot);
   }
+}
+
+void Shedder::shed_record(FlowTable& table, SlotIndex slot) {
+  if (!reserve_.is_enabled() || table.sum_parts(slot).bytes <= reserve_.get_min_bytes()) {
+    evict_record(table, slot);
+    return;
+  }
+  if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
+  reserve_.add_record(table, slot, 0);
+}
+
+void Shedder::evict_record(FlowTable& table, SlotIndex slot) {
+  const Counters total = table.sum_parts(slot);
+  count_refusal(table.get_hash(slot), total.packets, total.bytes);
+  table.erase_record(slot);
 }
 
 void Shedder::select_candidates(const FlowTable& table) {
   candidate_floor_ = candidate_floor_ * (kRecordsPerCandidate - 1) / kRecordsPerCandidate;
   table.visit_slots([&](SlotIndex slot) {
     const uint32_t priority = table.get_hash(slot).priority;
-    if (priority >= candidate_floor_) candidates_.push_back({priority, slot});
+    if (priority >= candidate_floor_ && priority < threshold_)
+      candidates_.push_back({priority, slot});
   });
   std::make_heap(candidates_.begin(), candidates_.end());
 }
@@ -51,6 +83,7 @@ void Shedder::select_candidates(const FlowTable& table) {
 void Shedder::clear() {
   threshold_ = candidate_floor_ = kHashSpaceSize;
   candidates_.clear();
+  reserve_.clear();
   refusals_ = {};
   refused_flows_.clear();
 }

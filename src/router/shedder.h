@@ -5,6 +5,7 @@
 
 #include "router/distinct_sketch.h"
 #include "router/flow_table.h"
+#include "router/large_flow_reserve.h"
 
 namespace flowstitch {
 
@@ -15,19 +16,29 @@ struct Refusals {
   uint64_t byte_count = 0;
 };
 
+struct SheddingOptions {
+  // The share of the table, below 1, that may hold large flows whatever their priority.
+  double large_flow_share = 0;
+  // Refuses every new flow once the table is full, and then claims no retained share.
+  bool refuses_late_arrivals = false;
+  // Whether a large flow can enter the reserve without having had a record.
+  bool samples_refused_packets = true;
+};
+
 // Keeps a table within its budget by retaining the flows with the least shedding priorities. At
-// every moment the table holds exactly the offered flows whose priority is below a threshold, each
+// every moment the table holds all offered flows whose priority is below a threshold, each
 // with all of its packets, whatever their order of arrival.
 class Shedder {
  public:
-  Shedder(uint32_t record_budget, size_t sketch_register_count);
+  Shedder(const SheddingOptions& options, uint32_t record_budget, size_t sketch_register_count);
 
-  bool is_refused(FlowHash hash) const { return hash.priority >= threshold_; }
+  // True if the flow has no record and cannot get one in this epoch.
+  bool is_refused(FlowHash hash) const { return is_shed(hash) && !reserve_.is_enabled(); }
 
-  // Inserts a flow that is neither refused nor in `table`, and evicts records if the table is full.
-  // Returns kNoSlot if the flow itself has the greatest priority.
-  SlotIndex admit_flow(FlowTable& table, const FlowKey& key, ContextIndex context, FlowHash hash,
-                       uint32_t version);
+  // Offers the flow of `packet`, which is neither refused nor in `table`, and evicts records if the
+  // table is full. Returns the new slot, or kNoSlot if the flow itself is shed.
+  SlotIndex admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
+                       FlowHash hash, uint32_t version);
 
   void count_refusal(FlowHash hash, uint64_t packet_count, uint64_t byte_count) {
     refusals_.flow_count += refused_flows_.add_item(hash.mix_bits(0));
@@ -37,6 +48,7 @@ class Shedder {
 
   const Refusals& get_refusals() const { return refusals_; }
   double get_retained_share() const {
+    if (options_.refuses_late_arrivals && refusals_.packet_count > 0) return 0;
     return static_cast<double>(threshold_) / static_cast<double>(kHashSpaceSize);
   }
 
@@ -50,9 +62,16 @@ class Shedder {
     bool operator<(const Candidate& other) const { return priority < other.priority; }
   };
 
+  bool is_shed(FlowHash hash) const { return hash.priority >= threshold_; }
+  SlotIndex admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
+                             FlowHash hash, uint32_t version);
+  void shed_record(FlowTable& table, SlotIndex slot);
+  void evict_record(FlowTable& table, SlotIndex slot);
   void lower_threshold(FlowTable& table, uint32_t offered_priority);
   void select_candidates(const FlowTable& table);
 
+  SheddingOptions options_;
+  LargeFlowReserve reserve_;
   uint64_t threshold_ = kHashSpaceSize;
   // A max-heap of the records whose priority is at least `candidate_floor_`. Limiting it to the top
   // few percent keeps it in the cache.
