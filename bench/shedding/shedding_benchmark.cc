@@ -16,17 +16,6 @@ constexpr int64_t kEpochUs = 60 * kSecondUs;
 constexpr RouterId kSteadyPath = 0;
 constexpr RouterId kSurgePath = 1;
 
-struct Policy {
-  const char* name;
-  SheddingOptions options;
-};
-
-constexpr std::array kPolicies = {
-    Policy{"by hash", {}}, Policy{"refuse late arrivals", {.refuses_late_arrivals = true}},
-    Policy{"2% large, no sampling", {.large_flow_share = 0.02, .samples_refused_packets = false}},
-    Policy{"2% for large flows", {.large_flow_share = 0.02}},
-    Policy{"10% for large flows", {.large_flow_share = 0.1}}};
-
 struct Workload {
   std::vector<Frame> frames;
   std::vector<Packet> packets;
@@ -62,8 +51,8 @@ void add_flows(RouterId path, size_t flow_count, int64_t begin_us, Workload& wor
 }
 
 // Prints one row. Returns false if the recorded and the refused bytes do not sum to the true bytes.
-bool measure_policy(const Policy& policy, const Workload& workload) {
-  Sampler sampler({.record_budget = kRecordBudget, .shedding = policy.options}, {1});
+bool measure_loss(double large_flow_share, const Workload& workload) {
+  Sampler sampler({.record_budget = kRecordBudget, .large_flow_share = large_flow_share}, {1});
   const RangesByHops ranges = {{pack_hops(0, kSteadyPath), get_all_hashes()},
                                {pack_hops(0, kSurgePath), get_all_hashes()}};
   sampler.set_versions(
@@ -76,7 +65,7 @@ bool measure_policy(const Policy& policy, const Workload& workload) {
     missing_bytes -= record.parts[0].bytes;
   });
   const std::array<double, 2>& flows = workload.flow_counts;
-  fmt::print("  {:24}{:8.1f}{:8.1f}{:8.1f}{:8.1f}{:10.1f}\n", policy.name,
+  fmt::print("  large_flow_share {:<7}{:8.1f}{:8.1f}{:8.1f}{:8.1f}{:10.1f}\n", large_flow_share,
              100 * (missing[0] + missing[1]) / (flows[0] + flows[1]),
              100 * static_cast<double>(missing_bytes) / static_cast<double>(workload.byte_count),
              100 * missing[0] / flows[0], 100 * missing[1] / flows[1],
@@ -94,8 +83,8 @@ int run_benchmark() {
               workload);
     std::ranges::sort(workload.packets, {}, &Packet::time_us);
     fmt::print("{}% of the steady load\n", load_percent);
-    for (const Policy& policy : kPolicies) {
-      if (measure_policy(policy, workload)) continue;
+    for (const double large_flow_share : {0.0, 0.02, 0.1}) {
+      if (measure_loss(large_flow_share, workload)) continue;
       fmt::print(stderr, "the recorded and refused bytes do not sum to the true bytes\n");
       return 1;
     }

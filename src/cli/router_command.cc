@@ -18,6 +18,7 @@ struct RouterCommandOptions {
   std::string event_log_path;
   uint32_t capture_buffer_kib = kDefaultCaptureBufferKib;
   uint32_t spool_mib = UploaderOptions{}.max_spool_bytes >> 20;
+  double large_flow_share = SamplerOptions{}.large_flow_share;
   bool trusts_clock = false;
 
   bool is_live() const { return ring_path.empty(); }
@@ -41,11 +42,13 @@ int64_t get_tick_interval_us(const RouterCommandOptions& options, const Timing& 
                            : std::min(timing.epoch_us / kMinTicksPerEpoch, kMaxReplayIntervalUs);
 }
 
-RouterOptions get_router_options(const Deployment& deployment, RouterId router, int64_t now_us) {
+RouterOptions get_router_options(const RouterCommandOptions& options, const Deployment& deployment,
+                                 RouterId router, int64_t now_us) {
   const size_t hop_count = deployment.routers.size() + 1;
   const auto max_context_count =
       static_cast<ContextIndex>(std::min<size_t>(hop_count * hop_count, kNoContext));
-  return {.sampler = {router, deployment.routers[router].record_budget, max_context_count},
+  return {.sampler = {router, deployment.routers[router].record_budget, max_context_count,
+                      options.large_flow_share},
           .timing = deployment.timing,
           .incarnation = static_cast<uint64_t>(now_us),
           .shard_seed = deployment.shard_seed,
@@ -85,7 +88,8 @@ void run_router(const RouterCommandOptions& options) {
             if (event_log) event_log->log_recording_start(now_us, version);
           }};
   const int64_t now_us = runtime.get_time_us();
-  Router router(get_router_options(deployment, self.index, now_us), std::move(environment), now_us);
+  Router router(get_router_options(options, deployment, self.index, now_us), std::move(environment),
+                now_us);
   runtime.run({&router, &*uploader}, get_tick_interval_us(options, deployment.timing));
 }
 
@@ -107,6 +111,10 @@ void add_router_command(CLI::App& app) {
   command.add_option("--spool-mib", options->spool_mib, "Disk space for epochs that await upload")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command
+      .add_option("--large-flow-share", options->large_flow_share,
+                  "Share of a full table that keeps the largest flows instead of shedding them")
+      ->check(CLI::Range(0.0, 0.5));
   command.add_flag(
       "--trust-clock", options->trusts_clock,
       "Assume that the clock is within its bound even if the kernel reports otherwise");

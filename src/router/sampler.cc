@@ -29,7 +29,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       recent_flows_(get_sketch_register_count(options.record_budget)),
       selection_({}, contexts_),
       table_(options.record_budget, get_split_capacity(options.record_budget)),
-      shedder_(options.shedding, options.record_budget,
+      shedder_(options.record_budget, options.large_flow_share,
                get_sketch_register_count(options.record_budget)) {}
 
 void Sampler::start_epoch(int64_t start_us) {

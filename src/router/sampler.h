@@ -14,7 +14,11 @@ struct SamplerOptions {
   RouterId router = 0;
   uint32_t record_budget = 0;
   ContextIndex max_context_count = 1024;
-  SheddingOptions shedding;
+  // The share of a full table, at most 0.5, that may hold large flows whatever their priority. At
+  // twice the budget, 0.02 lowers the lost bytes from 53% to 32%. It is off because it lowers the
+  // coverage claim by up to this share and biases the sample. Turn it on where bytes matter most.
+  // See journal/shedding.md.
+  double large_flow_share = 0;
 };
 
 // The traffic of one context, owned or not. The estimates accumulate over all epochs.

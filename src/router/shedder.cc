@@ -7,20 +7,16 @@ constexpr uint64_t kRecordsPerCandidate = 16;
 
 }  // namespace
 
-Shedder::Shedder(const SheddingOptions& options, uint32_t record_budget,
-                 size_t sketch_register_count)
-    : options_(options),
-      reserve_(static_cast<size_t>(options.large_flow_share * record_budget)),
+Shedder::Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count)
+    : reserve_(static_cast<size_t>(large_flow_share * record_budget)),
       refused_flows_(sketch_register_count) {
   candidates_.reserve(record_budget);
 }
 
 SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                               FlowHash hash, uint32_t version) {
-  if (options_.refuses_late_arrivals && table.is_full()) return kNoSlot;
   while (table.is_full() && !is_shed(hash)) lower_threshold(table, hash.priority);
   if (is_shed(hash)) {
-    if (!options_.samples_refused_packets) return kNoSlot;
     const bool is_large = reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length);
     return is_large ? admit_large_flow(table, packet.key, context, hash, version) : kNoSlot;
   }

@@ -16,21 +16,12 @@ struct Refusals {
   uint64_t byte_count = 0;
 };
 
-struct SheddingOptions {
-  // The share of the table, below 1, that may hold large flows whatever their priority.
-  double large_flow_share = 0;
-  // Refuses every new flow once the table is full, and then claims no retained share.
-  bool refuses_late_arrivals = false;
-  // Whether a large flow can enter the reserve without having had a record.
-  bool samples_refused_packets = true;
-};
-
 // Keeps a table within its budget by retaining the flows with the least shedding priorities. At
 // every moment the table holds all offered flows whose priority is below a threshold, each
 // with all of its packets, whatever their order of arrival.
 class Shedder {
  public:
-  Shedder(const SheddingOptions& options, uint32_t record_budget, size_t sketch_register_count);
+  Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count);
 
   // True if the flow has no record and cannot get one in this epoch.
   bool is_refused(FlowHash hash) const { return is_shed(hash) && !reserve_.is_enabled(); }
@@ -48,7 +39,6 @@ class Shedder {
 
   const Refusals& get_refusals() const { return refusals_; }
   double get_retained_share() const {
-    if (options_.refuses_late_arrivals && refusals_.packet_count > 0) return 0;
     return static_cast<double>(threshold_) / static_cast<double>(kHashSpaceSize);
   }
 
@@ -70,7 +60,6 @@ class Shedder {
   void lower_threshold(FlowTable& table, uint32_t offered_priority);
   void select_candidates(const FlowTable& table);
 
-  SheddingOptions options_;
   LargeFlowReserve reserve_;
   uint64_t threshold_ = kHashSpaceSize;
   // A max-heap of the records whose priority is at least `candidate_floor_`. Limiting it to the top

@@ -105,6 +105,32 @@ TEST(SamplerTest, EstimatesRefusedFlowsWithinTwoPercent) {
   }
 }
 
+TEST(SamplerTest, ReserveKeepsLargeFlowsAndTheRetainedShareStaysValid) {
+  constexpr uint32_t kLargeFlowCount = 10;  // Half of them start after the table has filled.
+  constexpr uint32_t kFlowCount = 10'000;
+  Sampler sampler({.record_budget = 1000, .large_flow_share = 0.05}, kTestHashKey);
+  sampler.set_versions(std::array{make_version(1, {{kTestHops, get_all_hashes()}})});
+  TestTraffic traffic;
+  for (uint32_t flow = kLargeFlowCount; flow < kFlowCount; ++flow) {
+    traffic.add_packet(0, flow);
+    traffic.add_packet(0, flow % (flow < 5000 ? kLargeFlowCount / 2 : kLargeFlowCount), 1500);
+  }
+  sampler.process_packets(traffic.packets);
+
+  CountersByFlow counters = collect_counters(sampler);
+  EXPECT_EQ(counters.size(), 1000);
+  FlowHasher hasher(kTestHashKey);
+  uint64_t packet_count = sampler.get_refusals().packet_count;
+  for (uint32_t flow = 0; flow < kFlowCount; ++flow) {
+    const uint64_t packets = counters[{make_flow_key(flow), kTestHops}].packets;
+    const bool is_claimed = hasher.hash_key(make_flow_key(flow)).priority <
+                            sampler.get_retained_share() * kHashSpaceSize;
+    ASSERT_GE(packets, flow < kLargeFlowCount ? 400 : is_claimed) << flow;
+    packet_count += packets;
+  }
+  EXPECT_EQ(packet_count, traffic.packets.size());
+}
+
 TEST(SamplerTest, CountsFlowsOnContextsThatOwnNothing) {
   Sampler sampler = create_sampler(3500, {});
   for (const uint32_t first_flow : {0, 15'000}) {  // A quarter continue into the second epoch.
