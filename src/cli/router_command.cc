@@ -1,3 +1,5 @@
+#include <latch>
+
 #include "cli/node_options.h"
 #include "config/secrets.h"
 #include "live/live_source.h"
@@ -53,7 +55,14 @@ RouterOptions get_router_options(const RouterCommandOptions& options, const Depl
           .incarnation = static_cast<uint64_t>(now_us),
           .shard_seed = deployment.shard_seed,
           .shard_count = deployment.get_shard_count(),
-          .controller_count = static_cast<uint16_t>(deployment.controllers.size())};
+          .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
+          .previous_stop = load_stop_record(options.node.data_directory)};
+}
+
+void wait_for_tasks(TaskExecutor& executor) {
+  const auto completion = std::make_shared<std::latch>(1);
+  executor.submit_task([completion] { completion->count_down(); }, [](int64_t /*now_us*/) {});
+  completion->wait();
 }
 
 void run_router(const RouterCommandOptions& options) {
@@ -91,6 +100,10 @@ void run_router(const RouterCommandOptions& options) {
   Router router(get_router_options(options, deployment, self.index, now_us), std::move(environment),
                 now_us);
   runtime.run({&router, &*uploader}, get_tick_interval_us(options, deployment.timing));
+
+  const StopRecord stop_record = router.stop_recording(runtime.get_time_us());
+  wait_for_tasks(executor);
+  save_stop_record(options.node.data_directory, stop_record);
 }
 
 void add_router_command(CLI::App& app) {

@@ -129,7 +129,7 @@ void FlowTable::close_part(SlotIndex slot) {
 
 void FlowTable::clear() {
   if (used_slot_count_ > 0) std::fill(index_.begin(), index_.end(), 0);
-  record_count_ = used_slot_count_ = 0;
+  withheld_slot_count_ = record_count_ = used_slot_count_ = 0;
   first_free_slot_ = kNoSlot;
   closed_parts_.clear();
 }

@@ -27,7 +27,9 @@ class FlowTable {
 
   uint32_t get_record_count() const { return record_count_; }
   size_t get_capacity() const { return slots_.size(); }
-  bool is_full() const { return record_count_ == slots_.size(); }
+  bool is_full() const { return record_count_ + withheld_slot_count_ >= slots_.size(); }
+  // Makes an empty table full `count` records earlier, until clear().
+  void withhold_slots(uint32_t count) { withheld_slot_count_ = count; }
 
   // A lookup has three steps. A caller runs each for a whole batch, to overlap the cache misses.
   void prefetch_index(ContextIndex context, FlowHash hash) const {
@@ -110,6 +112,7 @@ class FlowTable {
   ZeroedArray<uint32_t> index_;  // Linear probing. An entry is 0, or tag | (slot + 1).
   PartPool closed_parts_;
   uint32_t slot_mask_;
+  size_t withheld_slot_count_ = 0;
   uint32_t record_count_ = 0;
   uint32_t used_slot_count_ = 0;
   SlotIndex first_free_slot_ = kNoSlot;

@@ -12,6 +12,7 @@ class LargeFlowReserve {
   explicit LargeFlowReserve(size_t capacity) : capacity_(capacity) { entries_.reserve(capacity); }
 
   bool is_enabled() const { return capacity_ > 0; }
+  size_t get_record_count() const { return entries_.size(); }
   bool is_full() const { return entries_.size() == capacity_; }
 
   // Derives the least size of a large flow from `table`, at the first overflow of an epoch.

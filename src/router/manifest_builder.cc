@@ -23,14 +23,18 @@ pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {
 void ManifestBuilder::set_versions(int64_t time_us,
                                    std::span<const RouterVersionPointer> versions) {
   if (periods_.empty()) recording_since_us_ = time_us;
-  for (Period& period : periods_) {
-    if (period.version->number < versions.front()->number) {
-      period.end_us = std::min(period.end_us, time_us);
-    }
-  }
+  end_periods(time_us, versions.front()->number);
   for (const RouterVersionPointer& version : versions) {
     if (periods_.empty() || version->number > periods_.back().version->number) {
       periods_.push_back({version, time_us});
+    }
+  }
+}
+
+void ManifestBuilder::end_periods(int64_t time_us, uint32_t first_remaining_version) {
+  for (Period& period : periods_) {
+    if (period.version->number < first_remaining_version) {
+      period.end_us = std::min(period.end_us, time_us);
     }
   }
 }

@@ -56,6 +56,11 @@ void Recorder::process_packets(int64_t now_us) {
   }
 }
 
+void Recorder::stop_recording() {
+  manifest_.end_periods(processed_us_, UINT32_MAX);
+  handle_epoch_(epoch_, sampler_, manifest_.finish_epoch(epoch_, sampler_, hash_key_id_));
+}
+
 int64_t Recorder::get_next_boundary_us() const {
   int64_t boundary_us = std::min(timing_.get_end_us(epoch_), head_split_us_);
   if (!scheduled_assignments_.empty()) {

@@ -34,6 +34,10 @@ class Recorder {
   // Reads the queued packets from before `now_us` and applies the boundaries among them.
   void process_packets(int64_t now_us);
 
+  void withhold_budget(uint32_t record_count) { sampler_.withhold_budget(record_count); }
+  // Ends recording at get_processed_us() and hands over the open epoch. No call may follow.
+  void stop_recording();
+
   // Raises the clock error in the manifests from the open epoch through that of `now_us`.
   void report_clock_error(int64_t now_us, int64_t error_us);
 

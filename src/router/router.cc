@@ -25,7 +25,10 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       now_us_(now_us),
       latest_us_(now_us),
       clock_error_us_(options.timing.clock_error_us),
-      next_report_us_(now_us) {}
+      next_report_us_(now_us) {
+  recorder_.withhold_budget(
+      options.previous_stop.get_record_count(options.timing.get_epoch(now_us)));
+}
 
 void Router::handle_message(int64_t now_us, NodeId source, const Message& message) {
   if (message.channel != Channel::kControl && message.channel != Channel::kVersion) return;
@@ -59,6 +62,14 @@ void Router::handle_tick(int64_t now_us) {
   next_report_us_ = std::max(next_report_us_ + interval_us, now_us + interval_us / 2);
   send_report(true);
   if (assignment_.versions.empty()) request_version();
+}
+
+StopRecord Router::stop_recording(int64_t now_us) {
+  handle_tick(now_us);
+  recorder_.stop_recording();
+  const Epoch epoch = options_.timing.get_epoch(recorder_.get_processed_us());
+  return {epoch, options_.previous_stop.get_record_count(epoch) +
+                     recorder_.get_sampler().get_record_count()};
 }
 
 void Router::check_clock(int64_t now_us) {

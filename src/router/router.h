@@ -8,6 +8,7 @@
 #include "router/epoch_encoder.h"
 #include "router/recorder.h"
 #include "router/router_metrics.h"
+#include "router/stop_record.h"
 
 namespace flowstitch {
 
@@ -18,6 +19,7 @@ struct RouterOptions {
   uint64_t shard_seed = 0;
   uint16_t shard_count = 1;
   uint16_t controller_count = 1;
+  StopRecord previous_stop;  // The last result of stop_recording on this router.
 };
 
 // The references must outlive the router.
@@ -46,6 +48,9 @@ class Router final : public StateMachine {
   // Throws Error if the clock has stepped so far back that only a restart can resume recording.
   void handle_tick(int64_t now_us) override;
   void collect_metrics(Metrics& metrics) const override;
+
+  // Exports the open epoch up to now, for an orderly exit. No other call may follow.
+  StopRecord stop_recording(int64_t now_us);
 
  private:
   // An assignment that needs another hash key than the epoch in which it arrived.

@@ -38,6 +38,8 @@ class Sampler {
   void start_epoch(int64_t start_us);
   // Packets with earlier timestamps are discarded from now on, which keeps parts in time order.
   void set_earliest_time(int64_t time_us) { earliest_us_ = time_us; }
+  // Lowers the budget of the open epoch, which must have no records.
+  void withhold_budget(uint32_t record_count) { table_.withhold_slots(record_count); }
   // The open epoch must have no records.
   void set_hash_key(const HashKey& hash_key) { hasher_ = FlowHasher(hash_key); }
   // Records the union of the ascending `versions` from now on.

@@ -31,14 +31,19 @@ SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, Cont
 SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
                                     FlowHash hash, uint32_t version) {
   const uint64_t missed_bytes = reserve_.get_min_bytes();
-  while (table.is_full() && !reserve_.is_full()) lower_threshold(table, 0);
+  while (table.is_full() && !reserve_.is_full() && threshold_ > 0) lower_threshold(table, 0);
   if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
+  if (table.is_full()) return kNoSlot;
   const SlotIndex slot = table.insert_record(key, context, hash, version);
   reserve_.add_record(table, slot, missed_bytes);
   return slot;
 }
 
 void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
+  if (table.get_record_count() == reserve_.get_record_count()) {
+    threshold_ = 0;
+    return;
+  }
   if (reserve_.is_enabled() && threshold_ == kHashSpaceSize) reserve_.measure_flows(table);
   while (candidates_.empty()) select_candidates(table);
   threshold_ = std::max(candidates_.front().priority, offered_priority);

@@ -52,7 +52,23 @@ class RouterTest : public testing::Test, public Transport {
     int64_t cutover_ms = 0;
   };
 
-  RouterTest() { set_log_level(LogLevel::kOff); }
+  RouterTest() {
+    set_log_level(LogLevel::kOff);
+    start_router(0, {});
+  }
+
+  void start_router(int64_t time_ms, const StopRecord& previous_stop) {
+    const RouterOptions options{.sampler = {.record_budget = 100, .max_context_count = 2},
+                                .timing = kTiming,
+                                .incarnation = kIncarnation,
+                                .shard_count = kShardCount,
+                                .previous_stop = previous_stop};
+    const RouterEnvironment environment{
+        *this, source_, [this] { return keys_; },
+        [this](int64_t /*now_us*/, auto objects) { epochs_.push_back(std::move(objects)); },
+        [this] { return clock_error_us_; }};
+    router_.emplace(options, environment, time_ms * kMillisecondUs);
+  }
 
   void send_message(NodeId destination, Message message) override {
     if (destination.role == Role::kCollector) {
@@ -76,11 +92,11 @@ class RouterTest : public testing::Test, public Transport {
       *message.mutable_ranges() =
           encode_range_table(std::array{ContextRanges{unpack_hops(0, kTestHops), version.ranges}});
     }
-    router_.handle_message(time_ms * kMillisecondUs, {role, 0},
-                           make_message(Channel::kControl, assignment));
+    router_->handle_message(time_ms * kMillisecondUs, {role, 0},
+                            make_message(Channel::kControl, assignment));
   }
 
-  void run_tick(int64_t time_ms) { router_.handle_tick(time_ms * kMillisecondUs); }
+  void run_tick(int64_t time_ms) { router_->handle_tick(time_ms * kMillisecondUs); }
 
   // Queues a packet of each of `flow_count` flows at each time.
   void add_packets(const Numbers& times_ms, uint32_t flow_count = 1) {
@@ -136,16 +152,7 @@ class RouterTest : public testing::Test, public Transport {
   std::vector<pb::RouterReport> reports_;
   size_t version_request_count_ = 0;
   std::vector<std::vector<UploadObject>> epochs_;
-  Router router_{{.sampler = {.record_budget = 100, .max_context_count = 2},
-                  .timing = kTiming,
-                  .incarnation = kIncarnation,
-                  .shard_count = kShardCount},
-                 {*this, source_, [this] { return keys_; },
-                  [this](int64_t /*now_us*/, std::vector<UploadObject> epoch) {
-                    epochs_.push_back(std::move(epoch));
-                  },
-                  [this] { return clock_error_us_; }},
-                 0};
+  std::optional<Router> router_;
 };
 
 TEST_F(RouterTest, RecordsNothingUntilAnAssignmentNamesItsIncarnation) {
@@ -240,6 +247,24 @@ TEST_F(RouterTest, OverflowIsReportedAndDoesNotAffectTheNextEpoch) {
   EXPECT_NEAR(get_manifest(0).retained_share(), 1.0 / 3, 0.1);
   EXPECT_EQ(get_records(1).size(), 100);
   EXPECT_EQ(get_manifest(1).retained_share(), 1);
+}
+
+TEST_F(RouterTest, OrderlyRestartsExportTheOpenEpochAndShareItsBudget) {
+  for (const int64_t start_ms : {0, 1000, 2000}) {
+    send_versions(start_ms, {{1, get_all_hashes()}});
+    add_packets({start_ms + 100}, 70);
+    start_router(start_ms + 1000, router_->stop_recording((start_ms + 500) * kMillisecondUs));
+  }
+  send_versions(3000, {{1, get_all_hashes()}});
+  add_packets({5000}, 100);
+  run_tick(8000);
+  Numbers record_counts;
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    record_counts.push_back(std::ssize(get_records(index)));
+  }
+  EXPECT_EQ(record_counts, (Numbers{70, 30, 0, 0, 100}));
+  EXPECT_EQ(get_periods(1), (std::vector<Numbers>{{1, 1000, 1500}}));
+  EXPECT_EQ(get_manifest(2).retained_share(), 0);
 }
 
 TEST_F(RouterTest, ADropAppearsInEveryEpochThatItOverlaps) {
