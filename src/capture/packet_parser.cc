@@ -112,11 +112,12 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
 
 [[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, size_t count,
                                       ParsedPacket* parsed, ParseStatusCounts& status_counts) {
-  constexpr size_t kPrefetchDistance = 24;
-  constexpr size_t kLastHeaderOffset = 47;  // The TCP flags behind Ethernet and IPv4.
+  constexpr size_t kPrefetchDistance = 48;
+  constexpr size_t kLastHeaderOffset = 63;
   ParsedPacket* next = parsed;
   for (size_t index = 0; index < count; ++index) {
-    if (index + kPrefetchDistance < packets.size()) {
+    if (index + 2 * kPrefetchDistance < packets.size()) {
+      __builtin_prefetch(&packets[index + 2 * kPrefetchDistance]);
       __builtin_prefetch(packets[index + kPrefetchDistance].data);
       __builtin_prefetch(packets[index + kPrefetchDistance].data + kLastHeaderOffset);
     }

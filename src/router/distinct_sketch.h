@@ -30,7 +30,9 @@ class DistinctSketch {
     return increase;
   }
 
-  void prefetch_register(uint64_t hash) const { __builtin_prefetch(&registers_[get_index(hash)]); }
+  [[gnu::always_inline]] void prefetch_register(uint64_t hash) const {
+    __builtin_prefetch(&registers_[get_index(hash)]);
+  }
   bool is_changed_by(uint64_t hash) const { return get_rank(hash) > registers_[get_index(hash)]; }
 
   // The next non-zero result of add_item: the number of items that one change stands for.

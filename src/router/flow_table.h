@@ -32,7 +32,8 @@ class FlowTable {
   void withhold_slots(uint32_t count) { withheld_slot_count_ = count; }
 
   // A lookup has three steps. A caller runs each for a whole batch, to overlap the cache misses.
-  void prefetch_index(ContextIndex context, FlowHash hash) const {
+  // GCC deletes a call to a function that only prefetches, unless it is inlined first.
+  [[gnu::always_inline]] void prefetch_index(ContextIndex context, FlowHash hash) const {
     __builtin_prefetch(&index_[start_probe(context, hash).position]);
   }
   // Returns and prefetches the slot that probably holds the record, or kNoSlot.
