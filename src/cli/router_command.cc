@@ -6,6 +6,7 @@
 #include "net/worker_executor.h"
 #include "router/clock_monitor.h"
 #include "router/event_log.h"
+#include "router/resident_memory.h"
 #include "router/router.h"
 #include "testbed/ring_source.h"
 
@@ -66,6 +67,7 @@ void wait_for_tasks(TaskExecutor& executor) {
 }
 
 void run_router(const RouterCommandOptions& options) {
+  configure_prompt_release();
   const Deployment deployment = load_deployment(options.node.config_path);
   const NodeId self{Role::kRouter, deployment.get_router_id(options.name)};
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
@@ -94,6 +96,7 @@ void run_router(const RouterCommandOptions& options) {
       .read_clock_error_us = [&] { return clock.read_error_us(); },
       .handle_recording_start =
           [&](int64_t now_us, uint32_t version) {
+            release_startup_code();
             if (event_log) event_log->log_recording_start(now_us, version);
           }};
   const int64_t now_us = runtime.get_time_us();

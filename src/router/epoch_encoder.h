@@ -16,7 +16,8 @@ struct ExportOptions {
 };
 
 // Encodes the records of `sampler` as batches, followed by `manifest` with references to them.
-std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch,
-                                       const Sampler& sampler, pb::Manifest manifest);
+// Consumes the records: `sampler` must start a new epoch before it processes another packet.
+std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch, Sampler& sampler,
+                                       pb::Manifest manifest);
 
 }  // namespace flowstitch

@@ -128,7 +128,7 @@ void FlowTable::close_part(SlotIndex slot) {
 }
 
 void FlowTable::clear() {
-  if (used_slot_count_ > 0) std::fill(index_.begin(), index_.end(), 0);
+  if (record_count_ > 0) std::fill(index_.begin(), index_.end(), 0);
   withheld_slot_count_ = record_count_ = used_slot_count_ = 0;
   first_free_slot_ = kNoSlot;
   closed_parts_.clear();
@@ -143,6 +143,24 @@ void FlowTable::grow_capacity() {
   index_ = std::move(grown.index_);
   slot_mask_ = grown.slot_mask_;
   visit_slots([this](SlotIndex slot) { add_index_entry(slot); });
+}
+
+uint32_t FlowTable::move_to_last_slots(const std::function<bool(SlotIndex)>& matches) {
+  index_.release_from(0);
+  SlotIndex first_moved = used_slot_count_;
+  for (SlotIndex slot = used_slot_count_; slot-- > 0;) {
+    if (slots_[slot].packets == 0 || !matches(slot)) continue;
+    --first_moved;
+    std::swap(slots_[slot], slots_[first_moved]);
+    std::swap(details_[slot], details_[first_moved]);
+  }
+  return used_slot_count_ - first_moved;
+}
+
+void FlowTable::release_last_slots(uint32_t count) {
+  used_slot_count_ -= count;
+  slots_.release_from(used_slot_count_);
+  details_.release_from(used_slot_count_);
 }
 
 FlowKey FlowTable::get_key(SlotIndex slot) const { return attach_context(slots_[slot].key, 0); }

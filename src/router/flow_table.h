@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 
 #include "capture/packet_parser.h"
 #include "flow/flow_hash.h"
@@ -58,6 +59,16 @@ class FlowTable {
   void clear();
   // Doubles the capacity of a full table. Throws InputError at kMaxCapacity.
   void grow_capacity();
+
+  // The next two functions dismantle a table while it is encoded, so that the encoded records take
+  // the memory of the slots. They leave get_record_count() unchanged. No lookup or insertion may
+  // follow until clear().
+  //
+  // Moves the records for which matches(SlotIndex) holds to the last used slots; returns their
+  // count.
+  uint32_t move_to_last_slots(const std::function<bool(SlotIndex)>& matches);
+  void release_last_slots(uint32_t count);
+  uint32_t get_used_slot_count() const { return used_slot_count_; }
 
   // Calls visit(SlotIndex) for each record.
   template <typename Visitor>

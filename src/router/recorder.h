@@ -21,7 +21,7 @@ class Recorder {
  public:
   // Called at the end of each epoch, while the sampler still holds its records. The manifest is
   // complete except for its batches.
-  using EpochHandler = std::function<void(Epoch, const Sampler&, pb::Manifest)>;
+  using EpochHandler = std::function<void(Epoch, Sampler&, pb::Manifest)>;
 
   // Measures load from `start_us`, with `initial_key`, and records nothing until an assignment.
   Recorder(const SamplerOptions& options, const Timing& timing, const NumberedHashKey& initial_key,

@@ -116,7 +116,7 @@ void Router::adopt_assignment(int64_t effective_us, RouterAssignment assignment)
   send_report(false);
 }
 
-void Router::export_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest manifest) {
+void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) {
   totals_.add_epoch(sampler);
   if (manifest.retained_share() < 1) {
     log_warning("epoch {}: the table of {} records was full, and about {} flows were refused",

@@ -62,7 +62,7 @@ class Router final : public StateMachine {
   void check_clock(int64_t now_us);
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
   void adopt_deferred_assignment();
-  void export_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest manifest);
+  void export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest);
   void send_report(bool includes_load);
   void request_version();
   void send_unless_congested(NodeId destination, const Message& message);

@@ -51,6 +51,7 @@ class Sampler {
   // Timestamps must be less than 2^32 microseconds after the start of the epoch.
   void process_packets(std::span<const Packet> packets);
 
+  FlowTable& get_table() { return table_; }
   const FlowTable& get_table() const { return table_; }
   FlowRecord get_record(SlotIndex slot) const;
   // Calls visit(const FlowRecord&) for each record of the open epoch.

@@ -5,6 +5,8 @@
 #include <new>
 #include <type_traits>
 
+#include "router/resident_memory.h"
+
 namespace flowstitch {
 
 // A fixed-size array that starts as zero bytes. Unlike with std::vector, a page of a large array
@@ -28,6 +30,11 @@ class ZeroedArray {
   Element* end() { return data_ + size_; }
   Element& operator[](size_t index) { return data_[index]; }
   const Element& operator[](size_t index) const { return data_[index]; }
+
+  // The elements from `index` on have unspecified values afterwards.
+  void release_from(size_t index) {
+    release_pages(data_ + index, (size_ - index) * sizeof(Element));
+  }
 
  private:
   struct Deleter {

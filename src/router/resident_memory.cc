@@ -1,0 +1,38 @@
+#include "router/resident_memory.h"
+
+#include <link.h>
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <memory>
+#include <span>
+
+namespace flowstitch {
+namespace {
+
+constexpr size_t kMinReleaseBytes = size_t{128} << 10;
+
+int release_read_only_segments(dl_phdr_info* object, size_t /*size*/, void* /*data*/) {
+  for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
+    if (segment.p_type == PT_LOAD && (segment.p_flags & PF_W) == 0) {
+      release_pages(reinterpret_cast<void*>(object->dlpi_addr + segment.p_vaddr), segment.p_filesz);
+    }
+  }
+  return 0;
+}
+
+}  // namespace
+
+void release_pages(void* start, size_t size) {
+  const size_t page_size = getpagesize();
+  if (size >= kMinReleaseBytes && std::align(page_size, page_size, start, size) != nullptr) {
+    madvise(start, size / page_size * page_size, MADV_DONTNEED);
+  }
+}
+
+void configure_prompt_release() { mallopt(M_MMAP_THRESHOLD, kMinReleaseBytes); }
+
+void release_startup_code() { dl_iterate_phdr(release_read_only_segments, nullptr); }
+
+}  // namespace flowstitch

@@ -1,0 +1,20 @@
+// Functions that keep a router's resident memory close to what it is using.
+#pragma once
+
+#include <cstddef>
+
+namespace flowstitch {
+
+// Returns the whole pages within `size` bytes at `start` to the kernel. Anonymous pages then read
+// as zero, and file pages are mapped again on access. Ignores ranges too small to be worth the
+// call.
+void release_pages(void* start, size_t size);
+
+// Makes the allocator return each large buffer to the kernel when it is freed.
+void configure_prompt_release();
+
+// Unmaps the read-only pages of the program and its libraries. Most of them are used only by the
+// dynamic linker and at startup; the others return from the page cache when they are needed.
+void release_startup_code();
+
+}  // namespace flowstitch
