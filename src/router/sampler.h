@@ -21,7 +21,9 @@ struct SamplerOptions {
   double large_flow_share = 0;
 };
 
-// The traffic of one context, owned or not. The estimates accumulate over all epochs.
+// The traffic of one context, owned or not. The estimates accumulate over all epochs. A flow counts
+// only on the first context that carries it in an epoch, so a route change does not look like a
+// surge.
 struct ContextTraffic {
   double flow_count;      // Counts a flow once in each epoch in which it has a packet.
   double new_flow_count;  // The same, unless it had a packet in the preceding epoch too.
@@ -111,7 +113,7 @@ class Sampler {
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
   ContextTable contexts_;
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
-  DistinctSketch epoch_flows_;           // Pairs of flow and context in the open epoch.
+  DistinctSketch epoch_flows_;           // The flows of the open epoch.
   DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
   Selection selection_;
   FlowTable table_;
