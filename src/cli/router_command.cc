@@ -93,7 +93,12 @@ void run_router(const RouterCommandOptions& options) {
       .source = *source,
       .load_hash_keys = [&] { return load_hash_keys(deployment.get_node_directory(self)); },
       .handle_closed_epoch = std::bind_front(&Uploader::add_objects, &*uploader),
-      .read_clock_error_us = [&] { return clock.read_error_us(); },
+      .read_clock_error_us =
+          [&] {
+            // The kernel cannot see an injected offset, which a time service would report.
+            return std::max(clock.read_error_us(),
+                            std::abs(options.node.runtime.faults.clock_offset_us));
+          },
       .handle_recording_start =
           [&](int64_t now_us, uint32_t version) {
             release_startup_code();
