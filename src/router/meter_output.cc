@@ -13,7 +13,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr size_t kReadPacketCount = 256;
+constexpr size_t kFileReadPacketCount = 256;
 constexpr size_t kWriteBufferSize = size_t{64} << 10;
 constexpr size_t kMaxRowSize = 512;
 constexpr std::string_view kCsvHeader =
@@ -105,7 +105,7 @@ void meter_capture(const std::string& path, const MeterOptions& options, MeterFo
               [&](Epoch epoch, const FlowRecord& record) { writer.write_row(epoch, record); });
   std::exception_ptr read_error;
   try {
-    std::array<Packet, kReadPacketCount> packets;
+    std::array<Packet, kFileReadPacketCount> packets;
     while (const size_t count = file.read_packets(packets)) {
       meter.process_packets({packets.data(), count});
       writer.flush_rows();
