@@ -35,8 +35,17 @@ class AddressDictionary {
   NumericAddress get_address(uint64_t index) const;
   // Decodes [begin, begin + count), with count <= kBlockSize.
   void read_range(uint32_t begin, uint32_t count, NumericAddress* output) const;
-  // Replaces the content of `output` with all addresses.
-  void read_all(std::vector<NumericAddress>& output) const;
+  // Calls `visit` with each address, ascending.
+  template <typename Visitor>
+  void visit_addresses(Visitor visit) const {
+    std::array<NumericAddress, kBlockSize> addresses;
+    for (uint32_t begin = 0; begin < size_; begin += kBlockSize) {
+      const uint32_t count = std::min(kBlockSize, size_ - begin);
+      read_range(begin, count, addresses.data());
+      for (uint32_t index = 0; index < count; ++index) visit(addresses[index]);
+    }
+  }
+
   // The index of the first address that is not less than `address`, or the size.
   uint32_t find_lower_bound(const NumericAddress& address) const;
 

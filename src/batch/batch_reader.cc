@@ -21,8 +21,11 @@ BatchReader::BatchReader(std::string_view bytes) : sections_(bytes, kBatchFormat
 }
 
 void BatchReader::load_all_sections() const {
-  get_sources();
-  get_source_runs();
+  const RankBitmap& runs = get_source_runs();
+  if (runs.get_rank(record_count_) != get_sources().get_size() ||
+      (record_count_ > 0 && !runs.get_bit(0))) {
+    throw CorruptDataError("the source runs of a batch do not match its dictionary");
+  }
   get_destinations();
   for (size_t index = 0; index < kBatchColumnCount; ++index) {
     get_column(static_cast<BatchColumn>(index));

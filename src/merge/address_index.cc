@@ -16,6 +16,7 @@ class FilterProbe {
   FilterProbe(const NumericAddress& address, size_t slice_count) {
     const uint64_t hash = hash_address(0, address);
     position_ = (hash >> 32) * slice_count;
+#pragma GCC unroll 8
     for (int index = 0; index < kProbeBitCount; ++index) {
       mask_ |= uint64_t{1} << (hash >> 6 * index) % 64;
     }
@@ -40,18 +41,13 @@ size_t get_filter_word_count(const BatchReader& batch) {
 std::vector<uint64_t> build_filter(const BatchReader& batch, size_t slice_count,
                                    size_t slice_word_count) {
   std::vector<uint64_t> words(slice_count * slice_word_count);
-  std::array<NumericAddress, kBlockSize> addresses;
-  for (const AddressDictionary* dictionary : {&batch.get_sources(), &batch.get_destinations()}) {
-    for (uint32_t begin = 0; begin < dictionary->get_size(); begin += kBlockSize) {
-      const uint32_t count = std::min(kBlockSize, dictionary->get_size() - begin);
-      dictionary->read_range(begin, count, addresses.data());
-      for (const NumericAddress& address : std::span(addresses).first(count)) {
-        const FilterProbe probe(address, slice_count);
-        words[probe.get_slice_index() * slice_word_count +
-              probe.get_word_index(slice_word_count)] |= probe.get_mask();
-      }
-    }
-  }
+  const auto add_address = [&](const NumericAddress& address) {
+    const FilterProbe probe(address, slice_count);
+    words[probe.get_slice_index() * slice_word_count + probe.get_word_index(slice_word_count)] |=
+        probe.get_mask();
+  };
+  batch.get_sources().visit_addresses(add_address);
+  batch.get_destinations().visit_addresses(add_address);
   return words;
 }
 

@@ -12,6 +12,9 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kMaxCachedPairCount = 1 << 18;
+constexpr size_t kMinPartitionSize = 25'000;
+// Each partition costs a binary search in each batch.
+constexpr size_t kMinPartitionRowsPerBatch = 192;
 
 // Each copy of the result has its own cache.
 PathPredicate add_cache(const PathPredicate& may_share_path) {
@@ -36,7 +39,9 @@ class EpochMerger {
 
   std::string merge_batches() {
     open_batches();
-    const KeyPartitions partitions(get_own_batches(), options_.partition_size, options_.threads);
+    const size_t partition_size = options_.partition_size.value_or(
+        std::max(kMinPartitionSize, changes_.size() * kMinPartitionRowsPerBatch));
+    const KeyPartitions partitions(get_own_batches(), partition_size, options_.threads);
     resolve_flows(partitions);
     remove_records_with_unusable_clocks();
     return write_overlay();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "merge/merge_input.h"
@@ -11,7 +12,8 @@ namespace flowstitch {
 // Neither option affects the result.
 struct MergeOptions {
   ThreadOptions threads;
-  size_t partition_size = 65'536;  // Records that one thread groups by key at a time.
+  // Records that one thread groups by key at a time. The default depends on the batch count.
+  std::optional<size_t> partition_size;
 };
 
 // Returns the content of the epoch's overlay file. `may_share_path` must be thread-safe. Throws

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <random>
+#include <utility>
 
 #include "batch/binary_search.h"
 
@@ -9,6 +10,15 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kSamplesPerPartition = 32;
+constexpr size_t kMinSlotsPerEntry = 4;
+constexpr size_t kPrefetchDistance = 16;
+
+// Omits the protocol, which rarely distinguishes flows. Keys with equal hashes are compared in
+// full.
+uint32_t hash_key(uint64_t seed, const NumericAddress& source, uint16_t destination_hash,
+                  uint64_t src_port, uint64_t dst_port) {
+  return mix_hash(hash_address(seed, source), src_port << 32 | dst_port << 16 | destination_hash);
+}
 
 std::vector<NumericKey> choose_boundaries(std::span<const BatchReader> batches,
                                           size_t partition_size) {
@@ -31,16 +41,18 @@ std::vector<NumericKey> choose_boundaries(std::span<const BatchReader> batches,
   return boundaries;
 }
 
-uint64_t hash_key(uint64_t seed, const NumericKey& key) {
-  const uint64_t hash = hash_address(hash_address(seed, key.source), key.destination);
-  return mix_hash(hash, uint64_t{key.protocol} << 32 | uint64_t{key.src_port} << 16 | key.dst_port);
+bool is_row_before(const BatchReader& batch, uint32_t row, const NumericKey& key) {
+  const NumericAddress source = batch.get_sources().get_address(batch.get_source_index(row));
+  return source != key.source ? source < key.source : batch.read_key(row) < key;
 }
 
 }  // namespace
 
 KeyPartitions::KeyPartitions(std::span<const BatchReader> batches, size_t partition_size,
                              const ThreadOptions& threads)
-    : boundaries_(choose_boundaries(batches, partition_size)), first_rows_(batches.size()) {
+    : boundaries_(choose_boundaries(batches, partition_size)),
+      first_rows_(batches.size()),
+      destination_hashes_(batches.size()) {
   run_tasks(batches.size(), threads, [&](size_t batch_index, size_t /*thread_index*/) {
     const BatchReader& batch = batches[batch_index];
     std::vector<uint16_t>& first_rows = first_rows_[batch_index];
@@ -48,9 +60,15 @@ KeyPartitions::KeyPartitions(std::span<const BatchReader> batches, size_t partit
     for (const NumericKey& boundary : boundaries_) {
       first_rows.push_back(
           find_partition_point(first_rows.back(), batch.get_record_count(),
-                               [&](uint32_t row) { return batch.read_key(row) < boundary; }));
+                               [&](uint32_t row) { return is_row_before(batch, row, boundary); }));
     }
     first_rows.push_back(batch.get_record_count());
+
+    std::vector<uint16_t>& hashes = destination_hashes_[batch_index];
+    hashes.reserve(batch.get_destinations().get_size());
+    batch.get_destinations().visit_addresses([&](const NumericAddress& address) {
+      hashes.push_back(hash_address(hash_seed_, address));
+    });
   });
 }
 
@@ -59,34 +77,57 @@ size_t KeyPartitions::find_partition(const NumericKey& key) const {
 }
 
 KeyGrouper::KeyGrouper(std::span<const BatchReader> batches, const KeyPartitions& partitions)
-    : batches_(batches), partitions_(partitions), seed_(generate_hash_seed()) {}
+    : batches_(batches), partitions_(partitions), sources_(kBlockSize) {}
 
 void KeyGrouper::add_entries(uint32_t batch_index, uint32_t begin, uint32_t count) {
-  for (uint32_t row = begin; row < begin + count; ++row) {
-    entries_.push_back({hash_key(seed_, batches_[batch_index].read_key(row)), {batch_index, row}});
+  const BatchReader& batch = batches_[batch_index];
+  const uint32_t first_source = batch.get_source_index(begin);
+  batch.get_sources().read_range(
+      first_source, batch.get_source_index(begin + count - 1) + 1 - first_source, sources_.data());
+  ValueBlock destinations;
+  ValueBlock src_ports;
+  ValueBlock dst_ports;
+  batch.get_column(BatchColumn::kDestinationIndex).read_range(begin, count, destinations.data());
+  batch.get_column(BatchColumn::kSourcePort).read_range(begin, count, src_ports.data());
+  batch.get_column(BatchColumn::kDestinationPort).read_range(begin, count, dst_ports.data());
+  const std::span<const uint16_t> hashes = partitions_.get_destination_hashes(batch_index);
+  for (uint64_t& destination : std::span(destinations).first(count)) {
+    destination = hashes[std::min(destination, hashes.size() - 1)];
+  }
+
+  const RankBitmap runs = batch.get_source_runs();
+  const uint64_t seed = partitions_.get_hash_seed();
+  const NumericAddress* source = sources_.data();
+  entries_.resize(entries_.size() + count);
+  Entry* entries = &entries_[entries_.size() - count];
+  for (uint32_t index = 0; index < count; ++index) {
+    entries[index] = {
+        {batch_index, begin + index},
+        hash_key(seed, *source, destinations[index], src_ports[index], dst_ports[index])};
+    source += runs.get_bit(begin + index + 1);
   }
 }
 
 void KeyGrouper::find_repeated_hashes() {
-  constexpr uint32_t kEmptySlot = UINT32_MAX;
-  slots_.assign(std::bit_ceil(entries_.size() * 2), kEmptySlot);
+  slots_.assign(std::bit_ceil(entries_.size() * kMinSlotsPerEntry), kNoEntry);
   const size_t mask = slots_.size() - 1;
-  repeated_entries_.clear();
+  first_repeated_indexes_.clear();
   for (uint32_t index = 0; index < entries_.size(); ++index) {
-    const Entry& entry = entries_[index];
+    if (index + kPrefetchDistance < entries_.size()) {
+      __builtin_prefetch(&slots_[entries_[index + kPrefetchDistance].key_hash & mask]);
+    }
+    Entry& entry = entries_[index];
     size_t slot = entry.key_hash & mask;
-    while (slots_[slot] != kEmptySlot && entries_[slots_[slot]].key_hash != entry.key_hash) {
+    while (slots_[slot] != kNoEntry && entries_[slots_[slot]].key_hash != entry.key_hash) {
       slot = (slot + 1) & mask;
     }
-    if (slots_[slot] == kEmptySlot) {
+    if (slots_[slot] == kNoEntry) {
       slots_[slot] = index;
-    } else {
-      repeated_entries_.insert(repeated_entries_.end(), {entries_[slots_[slot]], entry});
+      continue;
     }
+    entry.next_index = std::exchange(entries_[slots_[slot]].next_index, index);
+    if (entry.next_index == kNoEntry) first_repeated_indexes_.push_back(slots_[slot]);
   }
-  std::ranges::sort(repeated_entries_);
-  repeated_entries_.erase(std::unique(repeated_entries_.begin(), repeated_entries_.end()),
-                          repeated_entries_.end());
 }
 
 void KeyGrouper::split_group_by_key(const GroupHandler& handle_group) {
@@ -113,14 +154,17 @@ void KeyGrouper::find_groups(size_t partition, std::span<const RecordReference> 
       add_entries(batch_index, begin, std::min(kBlockSize, end - begin));
     }
   }
-  for (const RecordReference& record : extra_records)
-    add_entries(record.batch_index, record.row, 1);
+  for (const RecordReference& record : extra_records) {
+    const uint64_t seed = partitions_.get_hash_seed();
+    const NumericKey key = batches_[record.batch_index].read_key(record.row);
+    entries_.push_back({record, hash_key(seed, key.source, hash_address(seed, key.destination),
+                                         key.src_port, key.dst_port)});
+  }
   find_repeated_hashes();
-  for (auto entry = repeated_entries_.begin(); entry != repeated_entries_.end();) {
+  for (uint32_t index : first_repeated_indexes_) {
     group_.clear();
-    for (const uint64_t hash = entry->key_hash;
-         entry != repeated_entries_.end() && entry->key_hash == hash; ++entry) {
-      group_.push_back(entry->record);
+    for (; index != kNoEntry; index = entries_[index].next_index) {
+      group_.push_back(entries_[index].record);
     }
     split_group_by_key(handle_group);
   }

@@ -35,9 +35,19 @@ class KeyPartitions {
     return first_rows_[batch_index][partition];
   }
 
+  // A short hash of each address in the batch's destination dictionary. Reading one costs a single
+  // cache miss, where decoding the address costs several dependent ones.
+  std::span<const uint16_t> get_destination_hashes(size_t batch_index) const {
+    return destination_hashes_[batch_index];
+  }
+  // Random, so that chosen flows cannot collide. It does not affect the groups.
+  uint64_t get_hash_seed() const { return hash_seed_; }
+
  private:
+  uint64_t hash_seed_ = generate_hash_seed();
   std::vector<NumericKey> boundaries_;  // The least key of each partition after the first.
   std::vector<std::vector<uint16_t>> first_rows_;
+  std::vector<std::vector<uint16_t>> destination_hashes_;
 };
 
 // Holds one thread's buffers.
@@ -54,11 +64,12 @@ class KeyGrouper {
                    const GroupHandler& handle_group);
 
  private:
-  struct Entry {
-    uint64_t key_hash = 0;
-    RecordReference record;
+  static constexpr uint32_t kNoEntry = UINT32_MAX;
 
-    auto operator<=>(const Entry&) const = default;
+  struct Entry {
+    RecordReference record;
+    uint32_t key_hash = 0;
+    uint32_t next_index = kNoEntry;  // Another entry with this hash.
   };
 
   void add_entries(uint32_t batch_index, uint32_t begin, uint32_t count);
@@ -67,10 +78,10 @@ class KeyGrouper {
 
   std::span<const BatchReader> batches_;
   const KeyPartitions& partitions_;
-  uint64_t seed_;  // Random, so that chosen flows cannot collide. It does not affect the result.
+  std::vector<NumericAddress> sources_;
   std::vector<Entry> entries_;
-  std::vector<uint32_t> slots_;
-  std::vector<Entry> repeated_entries_;
+  std::vector<uint32_t> slots_;  // Entry indexes, with linear probing.
+  std::vector<uint32_t> first_repeated_indexes_;
   std::vector<RecordReference> group_;
 };
 

@@ -62,7 +62,10 @@ void MergedBatch::read_addresses(Endpoint endpoint, RowSelection rows, NumericAd
   read_address_indexes(endpoint, rows, indexes.data());
   const AddressDictionary& dictionary = get_dictionary(endpoint);
   std::vector<NumericAddress>& decoded = decoded_dictionaries_[static_cast<size_t>(endpoint)];
-  if (decoded.empty() && rows.size() >= kMinRowCountForFullDecoding) dictionary.read_all(decoded);
+  if (decoded.empty() && rows.size() >= kMinRowCountForFullDecoding) {
+    decoded.reserve(dictionary.get_size());
+    dictionary.visit_addresses([&](const NumericAddress& address) { decoded.push_back(address); });
+  }
   for (const uint64_t index : std::span(indexes).first(rows.size())) {
     *output++ = decoded.empty() ? dictionary.get_address(index) : decoded[index];
   }
