@@ -38,6 +38,11 @@ void MergedBatch::select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t
   }
 }
 
+void MergedBatch::remove_secondary_rows(std::vector<uint32_t>& rows) {
+  if (kind_ != RowKind::kFlows || rows.empty() || get_overlay() == nullptr) return;
+  std::erase_if(rows, [&](uint32_t row) { return !overlay_->get_flow_rows().get_bit(row); });
+}
+
 void MergedBatch::read_column(BatchColumn column, RowSelection rows, uint64_t* output) {
   reader_.get_column(column).read_selection(rows, output);
   if (kind_ == RowKind::kFlows && get_overlay() != nullptr) {

@@ -26,6 +26,8 @@ class MergedBatch {
 
   // Replaces `rows` with those in [begin, end) that are rows of this kind.
   void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows);
+  // For merged flows, removes the records that do not represent a flow.
+  void remove_secondary_rows(std::vector<uint32_t>& rows);
 
   // Each writes one element per selected row. An integer `output` needs room for kBlockSize.
   void read_column(BatchColumn column, RowSelection rows, uint64_t* output);

@@ -31,22 +31,19 @@ AddressMatches search_each_range(const AddressDictionary& dictionary,
 // Both sequences are sorted, so an exponential search continues from the last position.
 AddressMatches search_each_address(const AddressDictionary& dictionary,
                                    std::span<const AddressRange> ranges) {
-  std::vector<NumericAddress> addresses;
-  dictionary.read_all(addresses);
   AddressMatches matches;
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    const NumericAddress& address = addresses[index];
+  dictionary.visit_addresses([&, next_index = size_t{0}](const NumericAddress& address) mutable {
+    const size_t index = next_index++;
     size_t step = 1;
     for (; step <= ranges.size() && ranges[step - 1].last < address; step *= 2) {
       ranges = ranges.subspan(step);
     }
     const auto candidates = ranges.first(std::min(step - 1, ranges.size()));
     ranges = {std::ranges::lower_bound(candidates, address, {}, &AddressRange::last), ranges.end()};
-    if (ranges.empty()) break;
-    if (address < ranges.front().first) continue;
-    matches.resize(addresses.size());
+    if (ranges.empty() || address < ranges.front().first) return;
+    matches.resize(dictionary.get_size());
     matches[index] = true;
-  }
+  });
   return matches;
 }
 
@@ -55,6 +52,37 @@ AddressMatches match_addresses(const AddressDictionary& dictionary, const Prefix
   return ranges.size() * kAddressesPerSearch < dictionary.get_size()
              ? search_each_range(dictionary, ranges)
              : search_each_address(dictionary, ranges);
+}
+
+// Replaces `rows` with those in [begin, end) that have a matching address. Much cheaper than
+// filter_by_address on all rows if few match.
+void find_rows_by_address(const BatchReader& reader, const std::array<AddressMatches, 2>& matches,
+                          uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) {
+  rows.clear();
+  if (const std::span<const uint8_t> is_accepted = matches[0]; !is_accepted.empty()) {
+    const auto get_match = [&](uint32_t row) {
+      return &is_accepted[std::min<size_t>(reader.get_source_index(row), is_accepted.size() - 1)];
+    };
+    const uint8_t* last = get_match(end - 1);
+    const uint8_t* first = std::min(get_match(begin), last);
+    if (std::memchr(first, true, last + 1 - first) != nullptr) {
+      for (uint32_t row = begin; row < end; ++row) {
+        if (*get_match(row)) rows.push_back(row);
+      }
+    }
+  }
+  if (const std::span<const uint8_t> is_accepted = matches[1]; !is_accepted.empty()) {
+    const auto source_match_count = std::ssize(rows);
+    ValueBlock indexes;
+    reader.get_column(BatchColumn::kDestinationIndex)
+        .read_range(begin, end - begin, indexes.data());
+    for (uint32_t offset = 0; offset < end - begin; ++offset) {
+      if (indexes[offset] < is_accepted.size() && is_accepted[indexes[offset]])
+        rows.push_back(begin + offset);
+    }
+    std::inplace_merge(rows.begin(), rows.begin() + source_match_count, rows.end());
+    rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
+  }
 }
 
 void keep_matching_rows(const RowMatches& is_match, std::vector<uint32_t>& rows) {
@@ -117,8 +145,16 @@ void filter_batch(MergedBatch& batch, const RowFilter& filter,
   }
   std::vector<uint32_t> rows;
   for (uint32_t begin = 0; begin < reader.get_record_count(); begin += kBlockSize) {
-    batch.select_rows(begin, std::min(begin + kBlockSize, reader.get_record_count()), rows);
-    for (const auto& matches : address_matches) filter_by_address(batch, matches, rows);
+    const uint32_t end = std::min(begin + kBlockSize, reader.get_record_count());
+    if (address_matches.empty()) {
+      batch.select_rows(begin, end, rows);
+    } else {
+      find_rows_by_address(reader, address_matches[0], begin, end, rows);
+      batch.remove_secondary_rows(rows);
+    }
+    for (size_t index = 1; index < address_matches.size() && !rows.empty(); ++index) {
+      filter_by_address(batch, address_matches[index], rows);
+    }
     for (const auto& condition : filter.value_conditions) filter_by_value(batch, condition, rows);
     if (!rows.empty()) handle_rows(rows);
   }
