@@ -1,6 +1,7 @@
 #include "query/group_table.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowstitch {
 namespace {
@@ -10,23 +11,32 @@ constexpr size_t kBufferWordCount = 1024;
 
 }  // namespace
 
-void EntryTable::grow_table() {
-  slots_.assign(std::max(kMinSlotCount, slots_.size() * 2), 0);
-  entries_.reserve(slots_.size() / 2 * entry_size_);
+size_t EntryTable::find_slot(size_t position, uint32_t hash) const {
   const size_t mask = slots_.size() - 1;
-  for (uint32_t index = 0; index < entry_count_; ++index) {
-    size_t slot = entries_[index * entry_size_ + kHashWord] & mask;
-    while (slots_[slot] != 0) slot = (slot + 1) & mask;
-    slots_[slot] = index + 1;
+  position &= mask;
+  while (slots_[position].entry_number != 0 && slots_[position].hash != hash) {
+    position = (position + 1) & mask;
+  }
+  return position;
+}
+
+void EntryTable::grow_table() {
+  const size_t slot_count = std::max(kMinSlotCount, slots_.size() * 2);
+  entries_.reserve(slot_count / 2 * entry_size_);
+  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(slot_count))) {
+    if (slot.entry_number == 0) continue;
+    size_t position = slot.hash & (slot_count - 1);
+    while (slots_[position].entry_number != 0) position = (position + 1) & (slot_count - 1);
+    slots_[position] = slot;
   }
 }
 
 size_t EntryTable::add_entry(const uint64_t* entry) {
   if (entry_count_ == slots_.size() / 2) grow_table();
-  const size_t mask = slots_.size() - 1;
-  size_t slot = entry[kHashWord] & mask;
-  for (; slots_[slot] != 0; slot = (slot + 1) & mask) {
-    const size_t index = slots_[slot] - 1;
+  const auto hash = static_cast<uint32_t>(entry[kHashWord]);
+  size_t position = find_slot(hash, hash);
+  for (; slots_[position].entry_number != 0; position = find_slot(position + 1, hash)) {
+    const size_t index = slots_[position].entry_number - 1;
     uint64_t* total = &entries_[index * entry_size_];
     if (have_equal_keys(entry, total, entry_size_)) {
       add_entry_counters(entry, total);
@@ -34,8 +44,25 @@ size_t EntryTable::add_entry(const uint64_t* entry) {
     }
   }
   entries_.insert(entries_.end(), entry, entry + entry_size_);
-  slots_[slot] = entry_count_ + 1;
+  slots_[position] = {hash, entry_count_ + 1};
   return entry_count_++;
+}
+
+void EntryTable::add_entries(std::span<const uint64_t> entries) {
+  if (!slots_.empty()) {
+    const size_t mask = slots_.size() - 1;
+    for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
+      __builtin_prefetch(&slots_[entries[offset + kHashWord] & mask]);
+    }
+    for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
+      const uint32_t number = std::max(slots_[entries[offset + kHashWord] & mask].entry_number, 1U);
+      __builtin_prefetch(&entries_[(number - 1) * entry_size_]);
+      __builtin_prefetch(&entries_[number * entry_size_ - 1]);
+    }
+  }
+  for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
+    add_entry(&entries[offset]);
+  }
 }
 
 void GroupTable::Writer::add_entries(std::span<const uint64_t> entries) {
@@ -69,9 +96,7 @@ void GroupTable::add_stripe_entries(size_t stripe, std::vector<uint64_t>& entrie
   if (!has_overflowed()) {
     EntryTable& table = stripes_[stripe];
     const size_t previous_bytes = table.get_allocated_bytes();
-    for (size_t offset = 0; offset < entries.size(); offset += layout_.get_entry_size()) {
-      table.add_entry(&entries[offset]);
-    }
+    table.add_entries(entries);
     allocated_bytes_ += table.get_allocated_bytes() - previous_bytes;
   }
   entries.clear();

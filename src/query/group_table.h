@@ -25,18 +25,27 @@ class EntryTable {
 
   // Returns the index of the entry with this key; indexes are in order of first arrival.
   size_t add_entry(const uint64_t* entry);
+  // Overlaps the cache misses of all `entries`.
+  void add_entries(std::span<const uint64_t> entries);
   std::span<const uint64_t> get_entries() const { return entries_; }
   size_t get_allocated_bytes() const {
-    return entries_.capacity() * sizeof(uint64_t) + slots_.size() * sizeof(uint32_t);
+    return entries_.capacity() * sizeof(uint64_t) + slots_.size() * sizeof(Slot);
   }
 
  private:
+  struct Slot {
+    uint32_t hash = 0;
+    uint32_t entry_number = 0;  // The entry's index plus 1, or 0 in an empty slot.
+  };
+
+  // The first slot from `position` that is empty or has `hash`.
+  size_t find_slot(size_t position, uint32_t hash) const;
   void grow_table();
 
   size_t entry_size_;
   uint32_t entry_count_ = 0;
   std::vector<uint64_t> entries_;
-  std::vector<uint32_t> slots_;  // 1 + entry index, or 0. Linear probing.
+  std::vector<Slot> slots_;  // Linear probing.
 };
 
 // The entries of one GroupPartition, within a memory limit. Several threads may add entries at
