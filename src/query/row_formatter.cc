@@ -1,6 +1,7 @@
 #include "query/row_formatter.h"
 
 #include <absl/strings/escaping.h>
+#include <fmt/compile.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -15,6 +16,7 @@ namespace {
 constexpr size_t kMaxIngressCacheBytes = size_t{32} << 20;
 constexpr size_t kIngressCacheEntryBytes = 80;
 constexpr size_t kMaxTableRouterCount = 4;
+constexpr size_t kMaxCellSize = 128;  // With its prefix, and apart from router names.
 
 constexpr std::array<std::string_view, 3> kStatusNames = {"unique", "joined", "duplicate"};
 
@@ -24,12 +26,18 @@ bool is_router_field(Field field) {
 
 bool is_time_field(Field field) { return field == Field::kFirstUs || field == Field::kLastUs; }
 
-// Pads the cell that starts at `begin` and ends `output`. Numbers are aligned to the right.
-void pad_cell(Field field, size_t width, size_t begin, std::string& output) {
+char* write_text(std::string_view text, char* output) {
+  return std::copy(text.begin(), text.end(), output);
+}
+
+// Pads the cell [begin, end) and returns its new end. Numbers are aligned to the right.
+char* pad_cell(Field field, size_t width, char* begin, char* end) {
+  char* padded_end = std::max(end, begin + width);
+  std::fill(end, padded_end, ' ');
   const bool is_text = is_address_field(field) || is_router_field(field) || is_time_field(field) ||
                        field == Field::kStatus || field == Field::kIngressRouters;
-  output.insert(is_text ? output.size() : begin, width - std::min(width, output.size() - begin),
-                ' ');
+  if (!is_text) std::rotate(begin, end, padded_end);
+  return padded_end;
 }
 
 void end_table_line(std::string& output) {
@@ -48,6 +56,10 @@ RowFormatter::RowFormatter(ResultFormat format, const std::vector<Field>& fields
   for (const std::string& name : router_names_) router_texts_.push_back(escape_text(name));
   const bool is_table = format == ResultFormat::kTable;
   router_texts_.emplace_back(is_table ? "-" : is_json() ? "null" : "");
+  // Three router fields and a list of all routers, each with room for separators and escapes.
+  size_t names_size = 0;
+  for (const std::string& text : router_texts_) names_size += text.size() + 1;
+  line_.resize(4 * names_size + (fields.size() + 1) * kMaxCellSize);
   for (const Field field : fields) {
     const std::string_view name = get_field_name(field);
     OutputColumn column{field, columns_.empty() ? "" : is_table ? "  " : ","};
@@ -56,8 +68,8 @@ RowFormatter::RowFormatter(ResultFormat format, const std::vector<Field>& fields
       column.prefix += fmt::format("\"{}\":", name);
     } else {
       column.table_width = is_table ? std::max(name.size(), get_table_width(field)) : 0;
-      header_.append(column.prefix).append(name);
-      pad_cell(field, column.table_width, header_.size() - name.size(), header_);
+      char* end = pad_cell(field, column.table_width, line_.data(), write_text(name, line_.data()));
+      header_.append(column.prefix).append(line_.data(), end);
     }
     columns_.push_back(std::move(column));
   }
@@ -114,57 +126,50 @@ const std::string& RowFormatter::get_ingress_text(const FlowRow& row) {
   return position->second;
 }
 
-void RowFormatter::append_field(Field field, const FlowRow& row, uint64_t value,
-                                std::string& output) {
-  const auto append_plain_text = [&](std::string_view text) {
-    if (is_json()) output += '"';
-    output += text;
-    if (is_json()) output += '"';
+char* RowFormatter::write_field(Field field, const FlowRow& row, uint64_t value, char* output) {
+  const auto write_quote = [&](char* position) {
+    *position = '"';
+    return position + is_json();
   };
   if (is_address_field(field)) {
-    std::array<char, kIpAddressTextCapacity> text;
     const IpAddress& address = field == Field::kSrcAddr ? row.key.src_addr : row.key.dst_addr;
-    append_plain_text({text.data(), write_ip_address(text.data(), address, row.key.ip_version)});
-  } else if (is_router_field(field)) {
-    output += get_router_text(value);
-  } else if (field == Field::kIngressRouters) {
-    output += get_ingress_text(row);
-  } else if (field == Field::kStatus) {
-    append_plain_text(kStatusNames.at(value));
-  } else {
-    const fmt::format_int digits(value);
-    output.append(digits.data(), digits.size());
+    return write_quote(write_ip_address(write_quote(output), address, row.key.ip_version));
   }
+  if (is_router_field(field)) return write_text(get_router_text(value), output);
+  if (field == Field::kIngressRouters) return write_text(get_ingress_text(row), output);
+  if (field == Field::kStatus)
+    return write_quote(write_text(kStatusNames.at(value), write_quote(output)));
+  return fmt::format_to(output, FMT_COMPILE("{}"), value);
 }
 
-void RowFormatter::append_table_cell(const OutputColumn& column, const FlowRow& row, uint64_t value,
-                                     std::string& output) {
-  const size_t begin = output.size();
+char* RowFormatter::write_table_cell(const OutputColumn& column, const FlowRow& row, uint64_t value,
+                                     char* output) {
+  char* end = output;
   if (is_time_field(column.field)) {
-    output += format_time(static_cast<int64_t>(value));
+    end = write_text(format_time(static_cast<int64_t>(value)), output);
   } else if (column.field == Field::kTcpFlags) {
     constexpr std::string_view kFlagLetters = "FSRPAUEC";
     for (size_t bit = kFlagLetters.size(); bit-- > 0;) {
-      output += (value >> bit & 1) != 0 ? kFlagLetters[bit] : '.';
+      *end++ = (value >> bit & 1) != 0 ? kFlagLetters[bit] : '.';
     }
   } else {
-    append_field(column.field, row, value, output);
+    end = write_field(column.field, row, value, output);
   }
-  pad_cell(column.field, column.table_width, begin, output);
+  return pad_cell(column.field, column.table_width, output, end);
 }
 
 void RowFormatter::append_row(const FlowRow& row, const GroupCounts& counts, std::string& output) {
+  const bool is_table = format_ == ResultFormat::kTable;
+  char* end = line_.data();
   for (const OutputColumn& column : columns_) {
-    output += column.prefix;
+    end = write_text(column.prefix, end);
     const uint64_t value = get_field_value(column.field, row, counts);
-    if (format_ == ResultFormat::kTable) {
-      append_table_cell(column, row, value, output);
-    } else {
-      append_field(column.field, row, value, output);
-    }
+    end = is_table ? write_table_cell(column, row, value, end)
+                   : write_field(column.field, row, value, end);
   }
-  if (format_ == ResultFormat::kTable) return end_table_line(output);
-  output += is_json() ? "}\n" : "\n";
+  if (!is_table) end = write_text(is_json() ? "}\n" : "\n", end);
+  output.append(line_.data(), end - line_.data());
+  if (is_table) end_table_line(output);
 }
 
 }  // namespace flowstitch

@@ -39,9 +39,10 @@ class RowFormatter {
   const std::string& get_router_text(uint64_t router) const;
   std::string format_router_list(const std::vector<RouterId>& routers) const;
   const std::string& get_ingress_text(const FlowRow& row);
-  void append_field(Field field, const FlowRow& row, uint64_t value, std::string& output);
-  void append_table_cell(const OutputColumn& column, const FlowRow& row, uint64_t value,
-                         std::string& output);
+  // Each returns the end of the text that it wrote at `output`.
+  char* write_field(Field field, const FlowRow& row, uint64_t value, char* output);
+  char* write_table_cell(const OutputColumn& column, const FlowRow& row, uint64_t value,
+                         char* output);
 
   ResultFormat format_;
   std::vector<std::string> router_names_;
@@ -49,6 +50,7 @@ class RowFormatter {
   std::vector<std::string> router_texts_;  // Escaped. The last one stands for no router.
   std::vector<OutputColumn> columns_;
   std::string header_;
+  std::string line_;  // Has room for any row.
   std::map<Epoch, std::unordered_map<uint64_t, std::string>> ingress_texts_;  // By Context::pack.
   size_t ingress_text_bytes_ = 0;
 };
