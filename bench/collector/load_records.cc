@@ -5,12 +5,12 @@
 #include <atomic>
 #include <cstdio>
 
+#include "base/parallel.h"
 #include "batch/batch_encoder.h"
 #include "batch/shard.h"
 #include "bench/collector/ipfix_sender.h"
 #include "bench/collector/synthetic_records.h"
 #include "flow/address.h"
-#include "merge/parallel.h"
 #include "net/node_runtime.h"
 #include "upload/uploader.h"
 

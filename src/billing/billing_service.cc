@@ -4,7 +4,7 @@
 #include <condition_variable>
 
 #include "base/log.h"
-#include "merge/parallel.h"
+#include "base/parallel.h"
 #include "protocol/message.h"
 
 namespace flowstitch {

@@ -8,8 +8,8 @@
 #include <span>
 #include <vector>
 
+#include "base/parallel.h"
 #include "batch/batch_reader.h"
-#include "merge/parallel.h"
 
 namespace flowstitch {
 

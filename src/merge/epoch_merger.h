@@ -3,8 +3,8 @@
 #include <optional>
 #include <string>
 
+#include "base/parallel.h"
 #include "merge/merge_input.h"
-#include "merge/parallel.h"
 #include "merge/part_selector.h"
 
 namespace flowstitch {

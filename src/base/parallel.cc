@@ -1,4 +1,4 @@
-#include "merge/parallel.h"
+#include "base/parallel.h"
 
 #include <sched.h>
 #include <unistd.h>
