@@ -1,12 +1,33 @@
 #include "batch/column.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowstitch {
 namespace {
 
 // Decoding a whole range is cheaper than random access once 1 in this many values is selected.
 constexpr uint32_t kRangeDecodingRatio = 4;
+
+// This many packed values fill a whole number of bytes.
+constexpr uint32_t kGroupSize = 8;
+
+// With a constant width, every offset and shift is an immediate operand.
+template <uint32_t kWidth>
+void unpack_groups(const char* bits, uint32_t group_count, uint64_t* output) {
+  for (; group_count > 0; --group_count, bits += kWidth, output += kGroupSize) {
+#pragma GCC unroll 8
+    for (uint32_t index = 0; index < kGroupSize; ++index) {
+      output[index] = load_packed_bits(bits, index * kWidth) & get_width_mask(kWidth);
+    }
+  }
+}
+
+// Indexed by width.
+constexpr auto kUnpackers = []<uint32_t... kWidths>(std::integer_sequence<uint32_t, kWidths...>) {
+  return std::array{&unpack_groups<kWidths>...};
+}
+(std::make_integer_sequence<uint32_t, 65>());
 
 void check_header(const ColumnHeader& header, uint32_t size) {
   if (size > kMaxColumnSize || header.encoding > ColumnEncoding::kDictionary ||
@@ -36,7 +57,7 @@ Column::Column(ByteCursor& cursor, uint32_t size) : header_(cursor.read_value<Co
   for (size_t index = 0; index < header_.level_count; ++index) {
     Level& level = levels_[index];
     level.width = header_.widths[index];
-    level.mask = level.width == 64 ? UINT64_MAX : (uint64_t{1} << level.width) - 1;
+    level.mask = get_width_mask(level.width);
     level.bits = cursor.read_bytes(size * level.width / 8 + sizeof(uint64_t));
     if (index + 1 == header_.level_count) break;
     level.continuations = RankBitmap(cursor, size);
@@ -66,10 +87,20 @@ uint64_t Column::get_value(uint32_t index) const {
   return table_ != nullptr ? get_table_value(value) : header_.base + value;
 }
 
+void Column::Level::unpack_range(uint32_t begin, uint32_t count, uint64_t* output) const {
+  const uint32_t end = begin + count;
+  for (; begin < end && begin % kGroupSize != 0; ++begin) *output++ = get_bits(begin);
+  const uint32_t group_count = (end - begin) / kGroupSize;
+  kUnpackers[width](bits + size_t{begin} / kGroupSize * width, group_count, output);
+  for (uint32_t index = group_count * kGroupSize; begin + index < end; ++index) {
+    output[index] = get_bits(begin + index);
+  }
+}
+
 void Column::read_level(size_t level_index, uint32_t begin, uint32_t count,
                         uint64_t* output) const {
   const Level level = levels_[level_index];
-  for (uint32_t index = 0; index < count; ++index) output[index] = level.get_bits(begin + index);
+  level.unpack_range(begin, count, output);
   if (level_index + 1 == header_.level_count || count == 0) return;
 
   const RankBitmap& bitmap = level.continuations;

@@ -43,6 +43,14 @@ struct ColumnHeader {
 // Whether one unaligned 8-byte load holds every packed value of `width` bits.
 constexpr bool is_valid_width(unsigned width) { return width <= 57 || width == 64; }
 
+constexpr uint64_t get_width_mask(unsigned width) {
+  return width == 0 ? 0 : UINT64_MAX >> (64 - width);
+}
+
+inline uint64_t load_packed_bits(const char* bits, uint32_t bit_offset) {
+  return load_value<uint64_t>(bits + bit_offset / 8) >> bit_offset % 8;
+}
+
 // A view of an encoded column. Indexes must be less than its size.
 class Column {
  public:
@@ -63,10 +71,8 @@ class Column {
     uint32_t width = 0;
     RankBitmap continuations;
 
-    uint64_t get_bits(uint32_t index) const {
-      const uint32_t offset = index * width;
-      return load_value<uint64_t>(bits + offset / 8) >> offset % 8 & mask;
-    }
+    uint64_t get_bits(uint32_t index) const { return load_packed_bits(bits, index * width) & mask; }
+    void unpack_range(uint32_t begin, uint32_t count, uint64_t* output) const;
   };
 
   void read_level(size_t level_index, uint32_t begin, uint32_t count, uint64_t* output) const;

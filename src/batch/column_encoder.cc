@@ -87,7 +87,7 @@ void append_low_bits(const std::vector<uint64_t>& values, unsigned width, std::s
   output.resize(offset + values.size() * width / 8 + sizeof(uint64_t));
   if (width == 0) return;
   char* position = output.data() + offset;
-  const uint64_t mask = UINT64_MAX >> (64 - width);
+  const uint64_t mask = get_width_mask(width);
   uint64_t pending_bits = 0;
   unsigned pending_width = 0;
   for (const uint64_t value : values) {

@@ -150,7 +150,7 @@ ResultRow GroupLayout::make_result_row(const uint64_t* entry) const {
   ResultRow result{{.counters = {entry[kPacketsWord], entry[kBytesWord]}}, {entry[kFlowCountWord]}};
   for (const auto& [field, word, shift, width, address_word] : positions_) {
     if (word >= group_size_) break;
-    set_field_value(field, entry[word] >> shift & UINT64_MAX >> (64 - width), result.row);
+    set_field_value(field, entry[word] >> shift & get_width_mask(width), result.row);
     if (!is_address_field(field)) continue;
     const NumericAddress address{.high = entry[address_word], .low = entry[address_word + 1]};
     (field == Field::kSrcAddr ? result.row.key.src_addr : result.row.key.dst_addr) =
