@@ -1,12 +1,55 @@
 #include "batch/batch_encoder.h"
 
 #include <algorithm>
+#include <numeric>
+#include <tuple>
+#include <utility>
 
 #include "batch/address_dictionary.h"
 #include "batch/batch_format.h"
 
 namespace flowstitch {
 namespace {
+
+// Sorts each run of adjacent elements of `order` that have equal `get_run_key`. Stable.
+template <typename RunProjection, typename SortProjection>
+void sort_runs(std::vector<uint16_t>& order, RunProjection get_run_key,
+               SortProjection get_sort_key) {
+  for (auto begin = order.begin(); begin != order.end();) {
+    const auto run_key = get_run_key(*begin);
+    const auto end = std::find_if(begin + 1, order.end(),
+                                  [&](uint16_t index) { return get_run_key(index) != run_key; });
+    if (!std::ranges::is_sorted(begin, end, {}, get_sort_key)) {
+      std::ranges::stable_sort(begin, end, {}, get_sort_key);
+    }
+    begin = end;
+  }
+}
+
+// A stable sort of indexes into `keys`: a radix sort on the IP version and the first 32 bits of the
+// address, then a comparison sort of the IPv6 addresses that share those bits.
+void sort_by_address(const std::vector<NumericKey>& keys, NumericAddress NumericKey::*address,
+                     std::vector<uint16_t>& order) {
+  constexpr unsigned kPrefixWidth = 33;
+  constexpr unsigned kDigitWidth = 11;
+  std::vector<uint64_t> prefixes(keys.size());
+  std::ranges::transform(keys, prefixes.begin(), [&](const NumericKey& key) {
+    return uint64_t{(key.*address).ip_version == 6} << 32 | (key.*address).high >> 32;
+  });
+  std::vector<uint16_t> sorted(order.size());
+  for (unsigned shift = 0; shift < kPrefixWidth; shift += kDigitWidth) {
+    std::array<uint32_t, 1 << kDigitWidth> offsets{};
+    for (const uint64_t prefix : prefixes) ++offsets[(prefix >> shift) % offsets.size()];
+    for (uint32_t total = 0; uint32_t & offset : offsets) total += std::exchange(offset, total);
+    for (const uint16_t index : order) {
+      sorted[offsets[(prefixes[index] >> shift) % offsets.size()]++] = index;
+    }
+    order.swap(sorted);
+  }
+  sort_runs(
+      order, [&](uint16_t index) { return prefixes[index]; },
+      [&](uint16_t index) -> const NumericAddress& { return keys[index].*address; });
+}
 
 class BatchEncoder {
  public:
@@ -33,15 +76,6 @@ class BatchEncoder {
     std::vector<uint64_t> previous_last_us;
   };
 
-  // Returns the record indexes by ascending `get_sort_key(index)`.
-  template <typename Projection>
-  std::vector<uint16_t> sort_indexes(Projection get_sort_key) const {
-    std::vector<uint16_t> order(record_count_);
-    for (uint32_t index = 0; index < record_count_; ++index) order[index] = index;
-    std::ranges::stable_sort(order, std::less<>(), get_sort_key);
-    return order;
-  }
-
   void write_column(std::vector<uint64_t> values, ColumnEncoding encoding) {
     append_column(std::move(values), encoding, output_);
     writer_.end_section();
@@ -60,16 +94,14 @@ class BatchEncoder {
   }
 
   // Returns the dictionary index of each record's destination.
-  std::vector<uint16_t> write_destinations(const std::vector<NumericKey>& keys) {
-    AddressDictionaryBuilder dictionary;
+  std::vector<uint16_t> index_destinations(const std::vector<NumericKey>& keys,
+                                           const std::vector<uint16_t>& order,
+                                           AddressDictionaryBuilder& dictionary) const {
     std::vector<uint16_t> dictionary_indexes(record_count_);
-    for (const uint16_t index :
-         sort_indexes([&](uint16_t index) -> auto& { return keys[index].destination; })) {
+    for (const uint16_t index : order) {
       dictionary.add_address(keys[index].destination);
       dictionary_indexes[index] = static_cast<uint16_t>(dictionary.get_size() - 1);
     }
-    dictionary.append_to(output_);
-    writer_.end_section();
     return dictionary_indexes;
   }
 
@@ -80,9 +112,19 @@ class BatchEncoder {
     for (uint32_t index = 0; index < record_count_; ++index) {
       keys.push_back(make_numeric_key(get_record_(index).key));
     }
-    auto order = sort_indexes([&](uint16_t index) -> auto& { return keys[index]; });
+    std::vector<uint16_t> order(record_count_);
+    std::iota(order.begin(), order.end(), 0);
+    sort_by_address(keys, &NumericKey::destination, order);
+    AddressDictionaryBuilder destinations;
+    const std::vector<uint16_t> destination_indexes = index_destinations(keys, order, destinations);
+    sort_by_address(keys, &NumericKey::source, order);
+    sort_runs(
+        order,
+        [&](uint16_t index) { return std::tie(destination_indexes[index], keys[index].source); },
+        [&](uint16_t index) -> const NumericKey& { return keys[index]; });
     write_sources(keys, order);
-    const std::vector<uint16_t> destination_indexes = write_destinations(keys);
+    destinations.append_to(output_);
+    writer_.end_section();
     const auto write_field = [&](ColumnEncoding encoding, auto get_field) {
       std::vector<uint64_t> values(record_count_);
       std::ranges::transform(order, values.begin(), get_field);
