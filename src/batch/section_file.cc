@@ -1,6 +1,9 @@
 #include "batch/section_file.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Makes XXH3 choose its vector instructions at run time.
+#endif
 
 #include "batch/byte_io.h"
 
