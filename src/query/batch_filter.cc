@@ -29,11 +29,12 @@ AddressMatches search_each_range(const AddressDictionary& dictionary,
 }
 
 // Both sequences are sorted, so an exponential search continues from the last position.
-AddressMatches search_each_address(const AddressDictionary& dictionary,
-                                   std::span<const AddressRange> ranges) {
+AddressMatches search_each_address(const AddressDictionary& dictionary, const PrefixSet& prefixes) {
+  std::span<const AddressRange> ranges = prefixes.get_ranges();
   AddressMatches matches;
   dictionary.visit_addresses([&, next_index = size_t{0}](const NumericAddress& address) mutable {
     const size_t index = next_index++;
+    if (!prefixes.may_contain(address)) return;
     size_t step = 1;
     for (; step <= ranges.size() && ranges[step - 1].last < address; step *= 2) {
       ranges = ranges.subspan(step);
@@ -51,7 +52,7 @@ AddressMatches match_addresses(const AddressDictionary& dictionary, const Prefix
   const std::vector<AddressRange>& ranges = prefixes.get_ranges();
   return ranges.size() * kAddressesPerSearch < dictionary.get_size()
              ? search_each_range(dictionary, ranges)
-             : search_each_address(dictionary, ranges);
+             : search_each_address(dictionary, prefixes);
 }
 
 // Replaces `rows` with those in [begin, end) that have a matching address. Much cheaper than

@@ -13,6 +13,7 @@ namespace {
 
 constexpr uint32_t kIpv4BitCount = 32;
 constexpr uint32_t kIpv6BitCount = 128;
+constexpr size_t kBlocksPerRange = 64;
 
 uint32_t get_bit_count(uint64_t ip_version) {
   return ip_version == 4 ? kIpv4BitCount : kIpv6BitCount;
@@ -93,6 +94,14 @@ PrefixSet::PrefixSet(std::vector<AddressRange> ranges) {
       ranges_.push_back(range);
     } else {
       ranges_.back().last = std::max(ranges_.back().last, range.last);
+    }
+  }
+  occupied_blocks_.resize(std::bit_ceil(ranges_.size()) * kBlocksPerRange);
+  block_shift_ = 64 - std::countr_zero(occupied_blocks_.size());
+  for (const AddressRange& range : ranges_) {
+    for (size_t index = get_block_index(range.first); index <= get_block_index(range.last);
+         ++index) {
+      occupied_blocks_[index] = true;
     }
   }
 }
