@@ -7,7 +7,7 @@ namespace flowstitch {
 namespace {
 
 // From this many selected rows in a block, decoding a whole dictionary once beats random access.
-constexpr size_t kMinRowCountForFullDecoding = kBlockSize / 4;
+constexpr size_t kMinRowCountForFullDecoding = kBlockSize / 8;
 
 }  // namespace
 

@@ -5,17 +5,28 @@
 namespace flowstitch {
 namespace {
 
+struct RunningTotals {
+  uint64_t flow_count;
+  uint64_t packets;
+  uint64_t bytes;
+};
+
 unsigned get_field_width(Field field) {
   if (field == Field::kEpoch) return 64;
   return field == Field::kVersion ? 32 : 16;
 }
 
+// For an address, the values are indexes into its dictionary.
 void read_field(Field field, MergedBatch& batch, RowSelection rows, ValueBlock& values) {
   const BatchInfo& info = batch.get_reader().get_info();
   const auto read_column = [&](BatchColumn column) {
     batch.read_column(column, rows, values.data());
   };
   switch (field) {
+    case Field::kSrcAddr:
+      return batch.read_address_indexes(Endpoint::kSource, rows, values.data());
+    case Field::kDstAddr:
+      return batch.read_address_indexes(Endpoint::kDestination, rows, values.data());
     case Field::kSrcPort:
       return read_column(BatchColumn::kSourcePort);
     case Field::kDstPort:
@@ -121,29 +132,44 @@ uint64_t GroupLayout::hash_entry(const uint64_t* entry) const {
 
 void GroupLayout::make_entries(MergedBatch& batch, RowSelection rows,
                                std::vector<uint64_t>& entries) const {
-  const size_t entry_size = entry_size_;
-  entries.assign(rows.size() * entry_size, 0);
-  for (const FieldPosition& position : positions_)
-    write_field(position, batch, rows, entries.data());
+  // Only the first row of each run with one key is decoded.
+  std::array<bool, kBlockSize> is_run_start{true};
+  for (const FieldPosition& position : positions_) {
+    ValueBlock values;
+    read_field(position.field, batch, rows, values);
+    for (size_t index = 1; index < rows.size(); ++index) {
+      is_run_start[index] |= values[index] != values[index - 1];
+    }
+  }
   ValueBlock packets;
   ValueBlock bytes;
   batch.read_column(BatchColumn::kPackets, rows, packets.data());
   batch.read_column(BatchColumn::kBytes, rows, bytes.data());
-  uint64_t* end = entries.data();
+
+  // Run lengths are unpredictable, so this loop keeps running totals instead of branching.
+  std::array<uint32_t, kBlockSize> first_rows;
+  std::array<RunningTotals, kBlockSize + 1> totals_before;
+  RunningTotals totals{};
+  size_t run_count = 0;
   for (size_t index = 0; index < rows.size(); ++index) {
-    uint64_t* entry = &entries[index * entry_size];
-    entry[kFlowCountWord] = 1;
-    entry[kPacketsWord] = packets[index];
-    entry[kBytesWord] = bytes[index];
-    if (index > 0 && have_equal_keys(entry, end - entry_size, entry_size)) {
-      add_entry_counters(entry, end - entry_size);
-      continue;
-    }
-    entry[kHashWord] = hash_entry(entry);
-    std::memmove(end, entry, entry_size * sizeof *entry);
-    end += entry_size;
+    first_rows[run_count] = rows[index];
+    totals_before[run_count] = totals;
+    run_count += is_run_start[index];
+    totals = {index + 1, totals.packets + packets[index], totals.bytes + bytes[index]};
   }
-  entries.resize(end - entries.data());
+  totals_before[run_count] = totals;
+
+  entries.assign(run_count * entry_size_, 0);
+  for (const FieldPosition& position : positions_) {
+    write_field(position, batch, {first_rows.data(), run_count}, entries.data());
+  }
+  for (size_t run = 0; run < run_count; ++run) {
+    uint64_t* entry = &entries[run * entry_size_];
+    entry[kHashWord] = hash_entry(entry);
+    entry[kFlowCountWord] = totals_before[run + 1].flow_count - totals_before[run].flow_count;
+    entry[kPacketsWord] = totals_before[run + 1].packets - totals_before[run].packets;
+    entry[kBytesWord] = totals_before[run + 1].bytes - totals_before[run].bytes;
+  }
 }
 
 ResultRow GroupLayout::make_result_row(const uint64_t* entry) const {

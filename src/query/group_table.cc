@@ -7,7 +7,6 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kMinSlotCount = 16;
-constexpr size_t kBufferWordCount = 1024;
 
 }  // namespace
 
@@ -72,16 +71,21 @@ void GroupTable::Writer::add_entries(std::span<const uint64_t> entries) {
     const uint64_t group_hash = entries[kHashWord] >> 32;
     if ((group_hash & (partition.count - 1)) != partition.index) continue;
     const size_t stripe = group_hash * kStripeCount >> 32;
-    std::vector<uint64_t>& buffer = buffers_[stripe];
-    buffer.insert(buffer.end(), entries.data(), entries.data() + entry_size);
-    if (buffer.size() + entry_size > kBufferWordCount) table_.add_stripe_entries(stripe, buffer);
+    uint32_t& word_count = buffered_word_counts_[stripe];
+    for (size_t word = 0; word < entry_size; ++word)
+      buffers_[stripe][word_count + word] = entries[word];
+    word_count += entry_size;
+    if (word_count + entry_size > kBufferWordCount) flush_stripe(stripe);
   }
 }
 
+void GroupTable::Writer::flush_stripe(size_t stripe) {
+  const size_t word_count = std::exchange(buffered_word_counts_[stripe], 0);
+  table_.add_stripe_entries(stripe, {buffers_[stripe].data(), word_count});
+}
+
 void GroupTable::Writer::flush_entries() {
-  for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
-    table_.add_stripe_entries(stripe, buffers_[stripe]);
-  }
+  for (size_t stripe = 0; stripe < kStripeCount; ++stripe) flush_stripe(stripe);
 }
 
 GroupTable::GroupTable(const GroupLayout& layout, GroupPartition partition,
@@ -91,15 +95,13 @@ GroupTable::GroupTable(const GroupLayout& layout, GroupPartition partition,
       memory_limit_bytes_(memory_limit_bytes),
       stripes_(kStripeCount, EntryTable(layout.get_entry_size())) {}
 
-void GroupTable::add_stripe_entries(size_t stripe, std::vector<uint64_t>& entries) {
+void GroupTable::add_stripe_entries(size_t stripe, std::span<const uint64_t> entries) {
   const std::lock_guard lock(mutexes_[stripe]);
-  if (!has_overflowed()) {
-    EntryTable& table = stripes_[stripe];
-    const size_t previous_bytes = table.get_allocated_bytes();
-    table.add_entries(entries);
-    allocated_bytes_ += table.get_allocated_bytes() - previous_bytes;
-  }
-  entries.clear();
+  if (has_overflowed()) return;
+  EntryTable& table = stripes_[stripe];
+  const size_t previous_bytes = table.get_allocated_bytes();
+  table.add_entries(entries);
+  allocated_bytes_ += table.get_allocated_bytes() - previous_bytes;
 }
 
 void GroupTable::visit_groups(size_t stripe,

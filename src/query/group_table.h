@@ -65,8 +65,13 @@ class GroupTable {
     void flush_entries();
 
    private:
+    static constexpr size_t kBufferWordCount = 504;  // Not a power of two, to use all cache sets.
+
+    void flush_stripe(size_t stripe);
+
     GroupTable& table_;
-    std::array<std::vector<uint64_t>, kStripeCount> buffers_;
+    std::array<std::array<uint64_t, kBufferWordCount>, kStripeCount> buffers_{};
+    std::array<uint32_t, kStripeCount> buffered_word_counts_{};
   };
 
   GroupTable(const GroupLayout& layout, GroupPartition partition, size_t memory_limit_bytes);
@@ -81,8 +86,7 @@ class GroupTable {
   void visit_groups(size_t stripe, const std::function<void(const ResultRow&)>& visit) const;
 
  private:
-  // Leaves `entries` empty.
-  void add_stripe_entries(size_t stripe, std::vector<uint64_t>& entries);
+  void add_stripe_entries(size_t stripe, std::span<const uint64_t> entries);
 
   const GroupLayout& layout_;
   const GroupPartition partition_;
