@@ -8,13 +8,24 @@
 namespace flowstitch {
 namespace {
 
-constexpr int64_t kDebounceIntervalsPerEpoch = 20;
-constexpr int64_t kMaxDebounceUs = 600 * kMillisecondUs;
-constexpr int64_t kPollsPerDebounceInterval = 4;
+constexpr int64_t kPollIntervalUs = 100 * kMillisecondUs;
+constexpr int64_t kMaxDebounceUs = 2 * kSecondUs;
+constexpr int64_t kDebounceIntervalsPerEpoch = 8;
+
+// The previous epoch shows how many routers are running.
+bool has_all_manifests(ObjectStore& store, Epoch epoch) {
+  const auto count_objects = [&](Epoch counted_epoch, ObjectKind kind) {
+    return get_objects(store.read_local(counted_epoch), kind).size();
+  };
+  const size_t previous_count = count_objects(epoch - 1, ObjectKind::kManifest);
+  return previous_count > 0 && count_objects(epoch, ObjectKind::kManifest) >= previous_count &&
+         count_objects(epoch, ObjectKind::kRoutingHistory) > 0;
+}
 
 void run_merges(const std::stop_token& stop_token, MergeService& merge_service, ObjectStore& store,
                 int64_t debounce_us) {
-  MergeSchedule schedule(debounce_us);
+  MergeSchedule schedule(kPollIntervalUs, debounce_us,
+                         std::bind_front(has_all_manifests, std::ref(store)));
   while (!stop_token.stop_requested()) {
     try {
       const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
@@ -26,7 +37,7 @@ void run_merges(const std::stop_token& stop_token, MergeService& merge_service, 
     } catch (const std::exception& error) {
       log_warning("background merge failed; the next request retries it: {}", error.what());
     }
-    std::this_thread::sleep_for(std::chrono::microseconds(debounce_us / kPollsPerDebounceInterval));
+    std::this_thread::sleep_for(std::chrono::microseconds(kPollIntervalUs));
   }
 }
 

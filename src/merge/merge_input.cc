@@ -5,7 +5,6 @@
 #include <algorithm>
 
 namespace flowstitch {
-namespace {
 
 std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind) {
   if (!snapshot) return {};
@@ -13,8 +12,6 @@ std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, 
   return {std::ranges::lower_bound(snapshot->objects, kind, {}, get_kind),
           std::ranges::upper_bound(snapshot->objects, kind, {}, get_kind)};
 }
-
-}  // namespace
 
 std::span<const StoredObject> MergeInput::get_batches() const {
   return get_objects(snapshot, ObjectKind::kBatch);

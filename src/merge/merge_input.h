@@ -7,6 +7,9 @@
 
 namespace flowstitch {
 
+// Empty if `snapshot` is null.
+std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind);
+
 // The saved objects that determine the merged flows of one epoch.
 struct MergeInput {
   EpochSnapshotPointer snapshot;

@@ -23,18 +23,21 @@ void MergeSchedule::update_digests(int64_t now_us, std::vector<EpochDigest> dige
   }
   digests_ = std::move(digests);
   for (const EpochDigest& entry : changed) {
-    due_times_us_[entry.epoch] = now_us + debounce_us_;
+    change_times_us_[entry.epoch] = now_us;
     if (std::ranges::binary_search(digests_, entry.epoch + 1, {}, &EpochDigest::epoch)) {
-      due_times_us_[entry.epoch + 1] = now_us + debounce_us_;
+      change_times_us_[entry.epoch + 1] = now_us;
     }
   }
 }
 
 std::optional<Epoch> MergeSchedule::pop_due_epoch(int64_t now_us) {
-  const auto position = std::ranges::find_if(
-      due_times_us_, [&](const auto& entry) { return entry.second <= now_us; });
-  if (position == due_times_us_.end()) return std::nullopt;
-  return due_times_us_.extract(position).key();
+  const auto position = std::ranges::find_if(change_times_us_, [&](const auto& entry) {
+    const int64_t unchanged_us = now_us - entry.second;
+    return unchanged_us >= max_debounce_us_ ||
+           (unchanged_us >= min_debounce_us_ && has_all_manifests_(entry.first));
+  });
+  if (position == change_times_us_.end()) return std::nullopt;
+  return change_times_us_.extract(position).key();
 }
 
 }  // namespace flowstitch

@@ -147,7 +147,7 @@ TEST_F(MergeServiceTest, BackgroundMergerPreparesAnEpochWithoutARequest) {
 }
 
 TEST(MergeScheduleTest, WaitsUntilAnEpochStopsChangingAndThenRevisesTheNextOneFirst) {
-  MergeSchedule schedule(100);
+  MergeSchedule schedule(10, 100, [](Epoch) { return false; });
   schedule.update_digests(0, {{7, 1}, {8, 1}});
   schedule.update_digests(90, {{7, 2}, {8, 1}});
   EXPECT_EQ(schedule.pop_due_epoch(189), std::nullopt);
@@ -155,6 +155,14 @@ TEST(MergeScheduleTest, WaitsUntilAnEpochStopsChangingAndThenRevisesTheNextOneFi
   EXPECT_EQ(schedule.pop_due_epoch(190), 8);
   EXPECT_EQ(schedule.pop_due_epoch(190), 7);
   EXPECT_EQ(schedule.pop_due_epoch(1000), std::nullopt);
+}
+
+TEST(MergeScheduleTest, MergesSoonerOnceAllManifestsHaveArrived) {
+  MergeSchedule schedule(10, 100, [](Epoch epoch) { return epoch == 7; });
+  schedule.update_digests(0, {{7, 1}, {9, 1}});
+  EXPECT_EQ(schedule.pop_due_epoch(9), std::nullopt);
+  EXPECT_EQ(schedule.pop_due_epoch(10), 7);
+  EXPECT_EQ(schedule.pop_due_epoch(99), std::nullopt);
 }
 
 }  // namespace
