@@ -1,5 +1,6 @@
 #include "merge/merge_service.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include "base/file.h"
@@ -125,6 +126,8 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
     throw_corruption(input, error);
   }
   save_overlay(input.get_epoch(), overlay);
+  // Each merge thread freed its buffers into another arena, where they would stay resident.
+  malloc_trim(0);
   // The mapped file is preferred, because a caller may hold many epochs at once.
   const MergedEpochPointer saved = find_merged_epoch(input);
   return saved ? saved : open_overlay(input, overlay);
