@@ -3,10 +3,10 @@
 #include <cstdio>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "coverage/epoch_report.h"
 #include "formats/network_files.h"
 #include "history/history_builder.h"
-#include "merge/parallel.h"
 #include "tests/coverage/reference_coverage.h"
 #include "tests/planner/test_networks.h"
 

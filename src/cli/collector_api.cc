@@ -7,11 +7,11 @@
 #include "api/peer_clients.h"
 #include "api/server.h"
 #include "api/web_routes.h"
+#include "base/parallel.h"
 #include "billing/billing_routes.h"
 #include "config/secrets.h"
 #include "coverage/report_refresher.h"
 #include "merge/background_merger.h"
-#include "merge/parallel.h"
 #include "query/query_routes.h"
 
 namespace flowstitch {

@@ -6,7 +6,7 @@
 #include <optional>
 
 #include "base/hash_ranges.h"
-#include "merge/parallel.h"
+#include "base/parallel.h"
 #include "protocol/manifest.pb.h"
 #include "protocol/message.h"
 #include "protocol/range_table.h"

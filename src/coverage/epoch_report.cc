@@ -7,8 +7,8 @@
 #include <cmath>
 
 #include "base/error.h"
+#include "base/parallel.h"
 #include "coverage/path_evaluation.h"
-#include "merge/parallel.h"
 
 namespace flowstitch {
 namespace {
