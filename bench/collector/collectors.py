@@ -118,7 +118,8 @@ def run_collectors(directory: Path, router_count: int) -> Iterator[Collectors]:
     links = (f"r{index // 4},r{index},1\n" for index in range(1, router_count))
     links_path.write_text("source,target,weight\n" + "".join(links))
     layout = ["--output", config_path.parent, "--first-port", find_free_ports()]
-    measure_command([PROGRAM, "init", "--topology", links_path, *layout])
+    if not config_path.exists():
+        measure_command([PROGRAM, "init", "--topology", links_path, *layout])
     with ExitStack() as stack:
         for index in reversed(range(REPLICA_COUNT)):
             data_directory = directory / f"collector-{index}"

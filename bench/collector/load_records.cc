@@ -1,5 +1,5 @@
 // Sends the same synthetic records to a running deployment or to an IPFIX collector:
-//   load_records upload CONFIG_PATH SEED EPOCH ROUTER_COUNT
+//   load_records upload CONFIG_PATH SEED EPOCH ROUTER_COUNT [SEARCHED_RANK]
 //   load_records ipfix UDP_PORT SEED EPOCH ROUTER_COUNT
 // `upload` prints the expected query results as JSON.
 #include <atomic>
@@ -17,14 +17,16 @@
 namespace flowstitch {
 namespace {
 
-constexpr uint64_t kSearchedRank = 6000;  // About 100 of 5 million flows have this address.
+constexpr uint64_t kDefaultSearchedRank = 6000;  // About 100 of 5 million flows have this address.
 constexpr size_t kMaxThreadCount = 32;
+constexpr size_t kRouterOffsetPerEpoch = 37;
 constexpr int64_t kTickIntervalUs = 20 * kMillisecondUs;
 
 struct Workload {
   uint64_t seed = 0;
   Epoch epoch = 0;
   size_t router_count = 0;
+  uint64_t searched_rank = 0;
 };
 
 struct ExpectedResults {
@@ -77,13 +79,15 @@ void upload_batches(const Deployment& deployment, RouterId router,
 }
 
 void upload_workload(const Deployment& deployment, const Workload& workload) {
-  ExpectedResults expected{make_ranked_address(workload.seed, kSearchedRank, 4)};
+  ExpectedResults expected{make_ranked_address(workload.seed, workload.searched_rank, 4)};
   std::vector<std::vector<UploadObject>> batches(workload.router_count);
   run_tasks(batches.size(), {get_usable_core_count(kMaxThreadCount)},
             [&](size_t router, size_t /*thread_index*/) {
               batches[router] = make_batches(deployment, workload, router, expected);
             });
-  for (size_t router = 0; router < batches.size(); ++router) {
+  for (size_t index = 0; index < batches.size(); ++index) {
+    // Loaders of different epochs should not connect as the same router at once.
+    const size_t router = (index + workload.epoch * kRouterOffsetPerEpoch) % batches.size();
     upload_batches(deployment, router, std::move(batches[router]));
   }
   fmt::print(R"({{"flows":{},"bytes":{},"searched_address":"{}","searched_flow_count":{}}})",
@@ -93,7 +97,8 @@ void upload_workload(const Deployment& deployment, const Workload& workload) {
 
 void load_records(const std::vector<std::string>& arguments) {
   const Workload workload{std::stoull(arguments.at(2)), std::stoull(arguments.at(3)),
-                          std::stoull(arguments.at(4))};
+                          std::stoull(arguments.at(4)),
+                          arguments.size() > 5 ? std::stoull(arguments[5]) : kDefaultSearchedRank};
   if (arguments[0] == "upload") return upload_workload(load_deployment(arguments[1]), workload);
   IpfixSender sender(std::stoi(arguments[1]));
   for (size_t router = 0; router < workload.router_count; ++router) {
