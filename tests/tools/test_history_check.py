@@ -145,6 +145,15 @@ def test_check_fails_on_corrupted_history(check_name, corrupt_history):
     assert checker.check_history(history)[check_name].violations
 
 
+def test_only_queries_require_the_quorum_of_another_shard():
+    history = build_history()
+    add_fault("kill", "collector:3")(history)
+    add_fault("pause", "collector:5")(history)
+    violations = checker.check_history(history)["refusals"].violations
+    kinds = {violation.partition("(")[0] for violation in violations}
+    assert kinds == {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
+
+
 def test_history_file_round_trip(tmp_path):
     model.write_history(tmp_path / "history.jsonl.gz", build_history())
     assert model.read_history(tmp_path / "history.jsonl.gz") == build_history()

@@ -37,6 +37,7 @@ class Clients:
         self._tls_context = ssl.create_default_context(cafile=cluster["authority_path"])
         token = Path(cluster["token_path"]).read_text().strip()
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "text/csv"}
+        self._reported_epochs: set[int] = set()
         self._round_ids = itertools.count(1)
         self._customer_indexes = itertools.count()
 
@@ -125,15 +126,17 @@ class Clients:
             self.send_request(random.randrange(len(self._hosts)), "customers", "/v1/customers")
 
     def run_report_poller(self, collector: int) -> None:
+        """Polls the open epoch, the last ended one, and any whose report no poller has received."""
+        epochs = self._setup.list_epochs()
         while not self.stop_event.wait(REPORT_POLL_SECONDS):
-            open_epoch = self._get_open_epoch()
-            for kind, epoch in (
-                ("report", open_epoch),
-                ("report", open_epoch - 1),
-                ("epochs", open_epoch - 1),
-            ):
-                if epoch in self._setup.list_epochs():
-                    self.send_request(collector, kind, f"/v1/{kind}?epoch={epoch}", epoch)
+            last_epoch = self._get_open_epoch() - 1
+            for epoch in range(epochs.start, min(last_epoch + 2, epochs.stop)):
+                if epoch >= last_epoch or epoch not in self._reported_epochs:
+                    target = f"/v1/report?epoch={epoch}"
+                    if self.send_request(collector, "report", target, epoch).status == 200:
+                        self._reported_epochs.add(epoch)
+            if last_epoch in epochs:
+                self.send_request(collector, "epochs", f"/v1/epochs?epoch={last_epoch}", last_epoch)
 
     def run_event_reader(self, path: Path) -> None:
         """Records each batch that a router logs as saved. `end_us` follows the acknowledgement."""

@@ -1,10 +1,12 @@
 """Checks of publication times, refusals and gaps against the injected faults."""
 
-from .history import History
+from collections import Counter
+
+from .history import History, Operation, get_shard
 from .order_checks import Results
 
 REPORT_DEADLINE_US = 30_000_000
-REPLICAS_PER_SHARD = 3
+REGISTRY_SHARD = 0
 
 
 def check_report_times(history: History) -> Results:
@@ -17,20 +19,29 @@ def check_report_times(history: History) -> Results:
         yield None if is_valid else f"the first report of epoch {epoch} has delay_us = {delay_us}"
 
 
+def is_shard_required(operation: Operation, shard: int) -> bool:
+    if operation.kind in ("register", "customers"):
+        return shard == REGISTRY_SHARD
+    if operation.kind in ("report", "routers", "versions"):
+        return shard == get_shard(operation.collector)
+    return True
+
+
 def check_refusals(history: History) -> Results:
-    """A replica gives no answer while it is partitioned or both of its peers are faulty."""
+    """No request succeeds on a partitioned replica, or while a required shard has no quorum."""
+    faults = [fault for fault in history.faults if fault.node.startswith("collector:")]
     for operation in history.operations:
         if operation.kind == "saved":
             continue
-        faulty_nodes = {
-            fault.node
-            for fault in history.faults
+        faulty_collectors = {
+            int(fault.node.removeprefix("collector:"))
+            for fault in faults
             if fault.start_us < operation.start_us and operation.end_us < fault.end_us
         }
-        node = f"collector:{operation.collector}"
-        first_index = operation.collector - operation.collector % REPLICAS_PER_SHARD
-        replicas = {f"collector:{first_index + offset}" for offset in range(REPLICAS_PER_SHARD)}
-        if node in faulty_nodes or replicas - {node} <= faulty_nodes:
+        if operation.collector in faulty_collectors or any(
+            count > 1 and is_shard_required(operation, shard)
+            for shard, count in Counter(map(get_shard, faulty_collectors)).items()
+        ):
             yield f"{operation} succeeded without a quorum" if operation.status == 200 else None
 
 
@@ -52,16 +63,18 @@ def check_gaps(history: History) -> Results:
 
 
 def check_overflow_gaps(history: History) -> Results:
-    """A router that shed flows has a gap in every later report."""
-    shedding_times_us: dict[tuple[int, str], int] = {}
+    """A router that shed flows has a gap in every later report of the same shard."""
+    shedding_times_us: dict[tuple[int, int, str], int] = {}
     for answer in sorted(history.list_answers("routers"), key=lambda answer: answer.end_us):
         for row in answer.body["routers"]:
             if row["has_manifest"] and row["retained_share"] < 1:
-                shedding_times_us.setdefault((answer.epoch, row["router"]), answer.end_us)
+                key = (get_shard(answer.collector), answer.epoch, row["router"])
+                shedding_times_us.setdefault(key, answer.end_us)
     for report in history.list_answers("report"):
         listed = {gap["router"] for gap in report.body["gaps"] if gap["refused_flow_count"]}
-        for (epoch, router), time_us in shedding_times_us.items():
-            if epoch == report.epoch and time_us < report.start_us:
+        for (shard, epoch, router), time_us in shedding_times_us.items():
+            is_same_report = (shard, epoch) == (get_shard(report.collector), report.epoch)
+            if is_same_report and time_us < report.start_us:
                 yield None if router in listed else f"{report} counts no refused flows of {router}"
 
 

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Any
 
 FORMAT_VERSION = 1
+REPLICAS_PER_SHARD = 3
 KEY_FIELDS = ("src_addr", "dst_addr", "src_port", "dst_port", "protocol")
 SAMPLE_CUSTOMER = "sample"  # Holds Setup.sample_prefix.
 SERVER_CUSTOMER = "servers"  # Holds the prefix that operations of kind `total` filter by.
@@ -19,6 +20,10 @@ FlowKey = tuple[Any, ...]
 
 def get_flow_key(row: Row) -> FlowKey:
     return tuple(row[name] for name in KEY_FIELDS)
+
+
+def get_shard(collector: int) -> int:
+    return collector // REPLICAS_PER_SHARD
 
 
 @dataclass

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator, Mapping
 from dataclasses import replace
 from typing import Any
 
-from .history import History, Operation, get_flow_key
+from .history import History, Operation, get_flow_key, get_shard
 
 Results = Iterator[str | None]
 Counts = Mapping[Any, int]
@@ -82,6 +82,8 @@ def check_monotonic_rows(history: History) -> Results:
 
 
 def check_monotonic_reports(history: History) -> Results:
+    """Each shard receives manifests separately, so one may understate more than another."""
+
     def get_progress(report: Operation) -> Counts:
         if report.status == 404:
             return {}
@@ -91,7 +93,9 @@ def check_monotonic_reports(history: History) -> Results:
     reports = [
         item for item in history.operations if item.kind == "report" and item.status in (200, 404)
     ]
-    return compare_with_predecessors(reports, reports, get_progress)
+    for shard in {get_shard(report.collector) for report in reports}:
+        selected = [report for report in reports if get_shard(report.collector) == shard]
+        yield from compare_with_predecessors(selected, selected, get_progress)
 
 
 def check_versions(history: History) -> Results:
@@ -128,7 +132,7 @@ def check_saved_batches(history: History) -> Results:
     return compare_with_predecessors(
         sources,
         history.list_answers("epochs", "router_totals"),
-        lambda item: item.body if item.kind == "saved" else count_records(item),
+        lambda item: dict(item.body) if item.kind == "saved" else count_records(item),
         has_record_count,
     )
 

@@ -1,12 +1,12 @@
-"""Disjoint prefixes of the synthetic traffic, whose IPv4 clients are uniform in 64.0.0.0/2."""
+"""Disjoint prefixes of the synthetic traffic, whose IPv4 clients are uniform in 64.0.0.0/3."""
 
 import math
 from functools import cache
 from ipaddress import ip_address, ip_network
 
 SERVER_PREFIX = "128.0.0.0/2"
-CLIENT_PREFIX_LENGTH = 2
-SAMPLE_FLOW_COUNT = 500
+CLIENT_PREFIX_LENGTH = 3
+SAMPLE_FLOW_COUNT = 1000
 
 
 def select_sample_prefix(flow_count: float) -> str:

@@ -52,7 +52,7 @@ def build_setup(scenario_directory: Path, scenario: Row, cluster: Row) -> Setup:
 
 def list_faults(scenario: Row, start_us: int, testbed_log: str) -> list[Fault]:
     """The testbed logs a fault after applying it, and never ends it before the scheduled time."""
-    events = sorted(scenario.get("event", []), key=lambda event: event["at"])
+    events = sorted(scenario.get("event", []), key=lambda event: float(event["at"]))
     faults = []
     for timestamp, kind, node in FAULT_START_PATTERN.findall(testbed_log):
         if node.startswith(("router:", "collector:")):
