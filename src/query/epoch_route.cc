@@ -8,7 +8,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr int64_t kDefaultDurationUs = 3600 * kSecondUs;
+constexpr int64_t kDefaultListedDurationUs = 3600 * kSecondUs;
 
 using EpochStatuses = std::map<Epoch, EpochStatus>;
 
@@ -61,7 +61,7 @@ ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
   const Timing& timing = context.deployment.timing;
   const bool is_local = request.get_flag("local_shard");
   const EpochRange range =
-      parse_epoch_range(request, timing, context.get_time_us(), kDefaultDurationUs);
+      parse_epoch_range(request, timing, context.get_time_us(), kDefaultListedDurationUs);
   EpochStatuses statuses;
   add_local_statuses(merge_service, range, request.get_flag("wait"), statuses);
   if (!is_local && range.get_epoch_count() > 0)
