@@ -13,6 +13,9 @@ constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
 constexpr int64_t kDeadlineUs = 400 * kMillisecondUs;
 constexpr int64_t kRoutineSolvesPerEpoch = 4;
 constexpr double kCoverageTolerance = 1e-6;
+// The level solver counts a gain at each end of a range that shifts, even if the range is empty.
+// Undiscounted, its first answer to a surge is too small. See journal/surge-response.md.
+constexpr double kGainDiscount = 0.6;
 // Load is steady if no router's traffic changes by more than this share in an epoch.
 constexpr double kSteadyLoadChange = 0.15;
 
@@ -105,7 +108,7 @@ PlanInput Replanner::make_input(const PlanRequest& request) const {
   input.remaining_epoch_share = get_epoch_share(end_us - estimate_next_release_us(request));
   // A new owner also records the new flows that arrive before the release.
   input.rerecorded_flow_share =
-      estimate_active_flow_share(traffic_) + get_epoch_share(request.delivery_us);
+      kGainDiscount * (estimate_active_flow_share(traffic_) + get_epoch_share(request.delivery_us));
   input.is_load_transient = true;
   return input;
 }

@@ -6,12 +6,24 @@ namespace flowstitch {
 namespace {
 
 constexpr int64_t kSendsPerReportInterval = 4;
+// A filling table gets relief only after two deliveries: the version's and the release's.
+constexpr int64_t kMoveSendsPerReportInterval = 25;
 constexpr size_t kDelaySamplesPerRouter = 2;
 constexpr double kDeliveryQuantile = 0.98;
 constexpr int64_t kMinAcknowledgementTimeoutUs = 2 * kSecondUs;
 
 int64_t get_acknowledgement_timeout_us(const Timing& timing) {
   return std::max(timing.epoch_us / 4, kMinAcknowledgementTimeoutUs);
+}
+
+// The router ignores the ranges of the versions that it holds, so a release is a few bytes.
+Message make_assignment_message(std::span<const VersionPointer> versions, RouterId router,
+                                const RouterState& state) {
+  pb::Assignment assignment = make_assignment(versions, router, state.incarnation);
+  for (pb::VersionRanges& version : *assignment.mutable_versions()) {
+    if (version.version() <= state.newest_version) version.clear_ranges();
+  }
+  return make_message(Channel::kControl, assignment);
 }
 
 bool have_equal_ranges(const Version& left, const Version& right, RouterId router) {
@@ -32,6 +44,9 @@ Rollout::Rollout(const ControllerConfig& config, const RouterTracker& routers, T
 
 void Rollout::add_version(int64_t now_us, VersionPointer version) {
   progress_[version->get_number()].send_us = now_us;
+  if (versions_.empty() || version->get_info().moved_share() > 0) {
+    last_move_version_ = version->get_number();
+  }
   versions_.push_back(std::move(version));
   restart_deliveries();
 }
@@ -53,7 +68,7 @@ void Rollout::handle_report(int64_t now_us, RouterId router) {
       state.newest_version < delivery.newest_version) {
     return;
   }
-  if (is_reachable(now_us, router)) {
+  if (delivery.is_urgent && is_reachable(now_us, router)) {
     delay_samples_us_.push_back(std::abs(now_us - *delivery.first_send_us));
     if (delay_samples_us_.size() > kDelaySamplesPerRouter * deliveries_.size()) {
       delay_samples_us_.pop_front();
@@ -67,12 +82,16 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
   const uint32_t oldest_version = versions_.front()->get_number();
   const uint32_t newest_version = versions_.back()->get_number();
   // Repeats do not wait for a timeout: the slowest router determines how long both owners record.
-  const int64_t interval_us = get_report_interval_us(config_.timing) / kSendsPerReportInterval;
+  const int64_t report_interval_us = get_report_interval_us(config_.timing);
   bool needs_check = false;
   for (RouterId router = 0; router < deliveries_.size(); ++router) {
     const RouterState& state = routers_.get_state(router);
     Delivery& delivery = deliveries_[router];
     const NodeId destination{Role::kRouter, router};
+    const bool is_urgent =
+        state.oldest_version < last_move_version_ && is_reachable(now_us, router);
+    const int64_t interval_us =
+        report_interval_us / (is_urgent ? kMoveSendsPerReportInterval : kSendsPerReportInterval);
     if (!routers_.is_reporting(now_us, router) ||
         (state.oldest_version >= oldest_version && state.newest_version >= newest_version)) {
       delivery = {};
@@ -81,11 +100,11 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
     } else if (!delivery.last_send_us ||
                (has_elapsed(now_us, *delivery.last_send_us, interval_us) &&
                 transport_.get_queued_bytes(destination) == 0)) {
-      if (!delivery.first_send_us) delivery = {now_us, now_us, oldest_version, newest_version};
+      if (!delivery.first_send_us) {
+        delivery = {now_us, now_us, oldest_version, newest_version, is_urgent};
+      }
       delivery.last_send_us = now_us;
-      transport_.send_message(
-          destination,
-          make_message(Channel::kControl, make_assignment(versions_, router, state.incarnation)));
+      transport_.send_message(destination, make_assignment_message(versions_, router, state));
     }
   }
   return needs_check;

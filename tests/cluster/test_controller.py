@@ -1,0 +1,65 @@
+"""Draining, key rotation, failover and fencing on real processes, with etcd."""
+
+import os
+import signal
+import time
+
+from cluster_support import append_table, generate_scenario, start_cluster, wait_until
+
+
+def get_controller_status(cluster):
+    return cluster.get_json("/v1/status")["controller"]
+
+
+def list_versions(cluster):
+    return cluster.get_json("/v1/versions", **{"from": "1h"})["versions"]
+
+
+def wait_for_traffic(cluster):
+    wait_until(lambda: time.time() * 1e6 > cluster.description["start_us"])
+
+
+def test_drain_key_rotation_and_failover_miss_no_flow(tmp_path):
+    options = ["--epochs", 8, "--epoch-seconds", 3, "--budget", 4000]
+    with start_cluster(generate_scenario(tmp_path, *options), tmp_path / "run") as cluster:
+        wait_for_traffic(cluster)
+        first_status = get_controller_status(cluster)
+        router = first_status["routers"][0]["router"]
+        assert cluster.run_client("drain", router) == f"{router} is drained\n"
+        cluster.run_client("drain", "no-such-router", expected_status=2)
+
+        leader = cluster.description["nodes"][f"controller-{first_status['leader_index']}"]
+        os.kill(leader["process_id"], signal.SIGSTOP)
+        try:
+            wait_until(
+                lambda: get_controller_status(cluster)["leader_term"] > first_status["leader_term"]
+            )
+        finally:
+            os.kill(leader["process_id"], signal.SIGCONT)
+        assert "hash key 2" in cluster.run_client("rotate-key")
+
+        summary = cluster.wait_for_summary()
+        assert summary["violations"] == []
+        assert summary["worst_missing_flow_share"] == 0
+        last_epoch = summary["epochs"][-1]["epoch"]
+        rotation = next(filter(None, (row["next_hash_key"] for row in list_versions(cluster))))
+        assert rotation["id"] == 2 and rotation["first_epoch"] <= last_epoch
+        epochs = {row["epoch"] for row in cluster.read_dump("records") if row["router"] == router}
+        assert cluster.first_epoch in epochs and last_epoch not in epochs
+        assert cluster.run_client("drain", router, "--return") == f"{router} is active\n"
+
+
+def test_fence_restores_coverage_while_router_is_down(tmp_path):
+    options = ["--epochs", 10, "--epoch-seconds", 2, "--budget", 4000]
+    scenario_path = generate_scenario(tmp_path, *options)
+    router = (tmp_path / "links.csv").read_text().splitlines()[1].split(",")[0]
+    append_table(
+        scenario_path, "event", at=1.0, kind="kill", node=f"router:{router}", duration=18.0
+    )
+    with start_cluster(scenario_path, tmp_path / "run") as cluster:
+        summary = cluster.wait_for_summary()
+        assert summary["violations"] == []
+        missing_counts = [epoch["missing_flow_count"] for epoch in summary["epochs"]]
+        assert min(missing_counts[:4]) > 0
+        assert missing_counts[-2] == 0
+        wait_until(lambda: get_controller_status(cluster)["versions"][-1]["cause"] == "return")
