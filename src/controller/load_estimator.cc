@@ -38,10 +38,12 @@ void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb:
       context.open_continued_count = 0;
       context.inherited_count = std::max(context.continued_count, 0.0);
     }
-  } else if (load.time_us() > router.time_us) {
+  } else if (load.time_us() - router.time_us >= get_report_interval_us(timing_) / 2) {
     add_interval(router, load);
   } else if (router.time_us - load.time_us() < timing_.epoch_us) {
-    return;  // Only a larger step backwards starts a new series.
+    // A router that lags reports intervals too short for a rate. They add to the next one, unless
+    // its clock has stepped far backwards.
+    return;
   }
   router.time_us = load.time_us();
   for (int index = 0; index < load.hops_size(); ++index) {
@@ -86,6 +88,9 @@ void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& l
       if (is_undisturbed(router, context)) {
         context.continued_count = seen_count;
         context.inherited_count = 0;
+      }
+      if (timing_.get_epoch(load.time_us()) == key_rotation_epoch_) {
+        context.inherited_count = std::max(context.continued_count, 0.0);
       }
     }
     const double excess_count = context.new_flows.compute_excess(new_count, duration, weight);

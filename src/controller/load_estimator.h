@@ -7,7 +7,7 @@
 
 #include "controller/controller_config.h"
 #include "controller/rate_filter.h"
-#include "protocol/control.pb.h"
+#include "protocol/control.h"
 
 namespace flowstitch {
 
@@ -40,6 +40,9 @@ class LoadEstimator {
   LoadEstimator(const Timing& timing, size_t router_count, bool has_prior);
 
   void add_load(RouterId router, uint64_t incarnation, const pb::RouterLoad& load);
+
+  // Under a new hash key, routers recognize no flow of the preceding epoch.
+  void set_key_rotation_epoch(Epoch epoch) { key_rotation_epoch_ = epoch; }
 
   // Moves the estimates as a route change at `time_us` moves the loads of a model from `before` to
   // `after`. Both are ascending by Context::pack(). With `before` empty, this sets a prior.
@@ -74,6 +77,7 @@ class LoadEstimator {
   bool is_undisturbed(const RouterEstimate& router, const ContextEstimate& context) const;
 
   Timing timing_;
+  Epoch key_rotation_epoch_ = 0;
   std::vector<RouterEstimate> routers_;
 };
 

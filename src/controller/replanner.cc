@@ -170,6 +170,7 @@ PlanResult Replanner::review_plan(const PlanRequest& request, PlanInput input) {
     return result;
   }
   const pb::VersionInfo& info = request.current->get_info();
+  estimator_.set_key_rotation_epoch(info.hash_keys().next_key_epoch());
   const RangeAssignment& current = get_assignment(request.current);
   result.evaluation = planner_.evaluate(input, current);
   // Most route changes need no move, because a plan has ranges for the detours too.

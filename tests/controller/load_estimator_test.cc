@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "controller/demand_model.h"
+#include "controller/flow_conservation.h"
 #include "tests/controller/model_router.h"
 
 namespace flowstitch {
@@ -60,6 +61,15 @@ TEST_F(LoadEstimatorTest, RouteChangeMovesEstimatesBeforeAnyReport) {
                                 {{{kContext, 20'000}, {kDetour, 60'000}}});
   EXPECT_NEAR(get_flow_count(0), kFlowCount / 4, 0.02 * kFlowCount);
   EXPECT_EQ(get_flow_count(1), 60'000);
+}
+
+TEST(FlowConservationTest, ScalesTransitContextsToIngressRate) {
+  std::vector<TrafficEstimate> traffic = {
+      {{kNoRouter, 0, 1}, 100}, {{0, 1, 2}, 100}, {{0, 1, 3}, 300}, {{4, 1, 3}, 50}};
+  reconcile_access_links(traffic);
+  EXPECT_EQ(traffic[1].new_flow_rate, 25);
+  EXPECT_EQ(traffic[2].new_flow_rate, 75);
+  EXPECT_EQ(traffic[3].new_flow_rate, 50);
 }
 
 TEST(DemandModelTest, UniformPriorGivesGravityModel) {
