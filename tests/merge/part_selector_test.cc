@@ -5,19 +5,19 @@
 namespace flowstitch {
 namespace {
 
-constexpr Timing kTiming{.epoch_us = 10'000, .clock_error_us = 4, .path_delay_us = 2};
-constexpr Epoch kEpoch = 1'000'000;
+constexpr Timing kSelectorTiming{.epoch_us = 10'000, .clock_error_us = 4, .path_delay_us = 2};
+constexpr Epoch kSelectorEpoch = 1'000'000;
 
 // Times are relative to the epoch's start.
 RecordPart make_part(RouterId router, uint64_t bytes, int64_t first_us, int64_t last_us) {
-  const int64_t start_us = kTiming.get_start_us(kEpoch);
+  const int64_t start_us = kSelectorTiming.get_start_us(kSelectorEpoch);
   return {{1, bytes, start_us + first_us, start_us + last_us}, {.router = router}};
 }
 
 uint64_t sum_counted_bytes(std::vector<RecordPart> parts,
                            const std::vector<RecordPart>& previous_parts = {},
                            bool may_share_path = true) {
-  PartSelector(kTiming, kEpoch, [&](auto&, auto&) {
+  PartSelector(kSelectorTiming, kSelectorEpoch, [&](auto&, auto&) {
     return may_share_path;
   }).select_parts(parts, previous_parts);
   uint64_t bytes = 0;
@@ -53,7 +53,7 @@ TEST(PartSelectorTest, WidensTheGuardForAClockBeyondItsBound) {
   EXPECT_EQ(sum_counted_bytes(parts), 12);
   parts[1].clock_error_us = 94;
   EXPECT_EQ(sum_counted_bytes(parts), 7);
-  parts[1].clock_error_us = kTiming.epoch_us;
+  parts[1].clock_error_us = kSelectorTiming.epoch_us;
   EXPECT_EQ(sum_counted_bytes(parts), 5);
 }
 

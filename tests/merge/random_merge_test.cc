@@ -15,7 +15,7 @@ namespace flowstitch {
 namespace {
 
 // Short epochs and small integers make exact ties at the guard interval frequent.
-constexpr Timing kTiming{.epoch_us = 60, .clock_error_us = 2, .path_delay_us = 1};
+constexpr Timing kShortTiming{.epoch_us = 60, .clock_error_us = 2, .path_delay_us = 1};
 constexpr Epoch kFirstEpoch = 1'000'000;
 constexpr Epoch kEpochCount = 3;
 constexpr RouterId kRouterCount = 5;
@@ -31,7 +31,7 @@ class RandomNetwork {
  public:
   explicit RandomNetwork(uint64_t seed) : random_(seed) {
     for (RouterId router = 0; router < kRouterCount; ++router) {
-      const int64_t error_us = draw(6) == 0 ? 3 + draw(40) : kTiming.clock_error_us;
+      const int64_t error_us = draw(6) == 0 ? 3 + draw(40) : kShortTiming.clock_error_us;
       clock_errors_us_[router] = error_us;
       clock_offsets_us_[router] = (draw(3) - 1) * error_us;
     }
@@ -80,18 +80,18 @@ class RandomNetwork {
   int64_t draw(int64_t limit) { return static_cast<int64_t>(random_() % limit); }
 
   bool is_usable(const TracedPart& part) const {
-    return 2 * clock_errors_us_[part.router] + kTiming.path_delay_us <= kTiming.epoch_us;
+    return 2 * clock_errors_us_[part.router] + kShortTiming.path_delay_us <= kShortTiming.epoch_us;
   }
 
   bool is_within_history(Epoch epoch, const TracedPart& part) const {
-    const int64_t excess_us = clock_errors_us_[part.router] - kTiming.clock_error_us;
-    return kTiming.get_epoch(part.counters.first_us - excess_us) == epoch &&
-           kTiming.get_epoch(part.counters.last_us + excess_us) == epoch;
+    const int64_t excess_us = clock_errors_us_[part.router] - kShortTiming.clock_error_us;
+    return kShortTiming.get_epoch(part.counters.first_us - excess_us) == epoch &&
+           kShortTiming.get_epoch(part.counters.last_us + excess_us) == epoch;
   }
 
   bool are_disjoint(Epoch epoch, const TracedPart& first, const TracedPart& second) const {
-    const int64_t guard_us =
-        clock_errors_us_[first.router] + clock_errors_us_[second.router] + kTiming.path_delay_us;
+    const int64_t guard_us = clock_errors_us_[first.router] + clock_errors_us_[second.router] +
+                             kShortTiming.path_delay_us;
     return first.router == second.router ||
            first.counters.last_us + guard_us < second.counters.first_us ||
            second.counters.last_us + guard_us < first.counters.first_us ||
@@ -104,7 +104,8 @@ class RandomNetwork {
     std::map<std::pair<Epoch, RouterId>, FlowRecord> records;
     int64_t recording_routers = draw(1 << kRouterCount);
     size_t path_index = 0;
-    int64_t time_us = kTiming.get_start_us(kFirstEpoch) + draw(kEpochCount * kTiming.epoch_us);
+    int64_t time_us =
+        kShortTiming.get_start_us(kFirstEpoch) + draw(kEpochCount * kShortTiming.epoch_us);
     for (int64_t packet_index = draw(40); packet_index >= 0;
          --packet_index, time_us += 1 + draw(7)) {
       if (draw(5) == 0) recording_routers ^= 1 << draw(kRouterCount);
@@ -112,8 +113,8 @@ class RandomNetwork {
       for (const RouterId router : paths_[path_index]) {
         if ((recording_routers >> router & 1) == 0) continue;
         const int64_t local_us =
-            time_us + clock_offsets_us_[router] + draw(kTiming.path_delay_us + 1);
-        FlowRecord& record = records[{kTiming.get_epoch(local_us), router}];
+            time_us + clock_offsets_us_[router] + draw(kShortTiming.path_delay_us + 1);
+        FlowRecord& record = records[{kShortTiming.get_epoch(local_us), router}];
         record.part_count +=
             record.parts[0].packets > 0 && record.part_count < kMaxPartCount && draw(4) == 0;
         record.tcp_flags |= 1 << draw(8);
@@ -161,8 +162,8 @@ void check_epoch(RandomNetwork& network, Epoch epoch, std::map<FlowKey, Counters
   const PathPredicate may_share_path = [&](const Context& first, const Context& second) {
     return network.may_share_path(first.router, second.router);
   };
-  const std::string overlay = merge_epoch(input, kTiming, may_share_path);
-  ASSERT_TRUE(overlay == merge_epoch(input, kTiming, may_share_path, {{3}, 32}))
+  const std::string overlay = merge_epoch(input, kShortTiming, may_share_path);
+  ASSERT_TRUE(overlay == merge_epoch(input, kShortTiming, may_share_path, {{3}, 32}))
       << "the options changed the result";
 
   const MergedEpoch merged(input, SharedBytes(overlay));
