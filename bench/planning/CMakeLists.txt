@@ -1,4 +1,4 @@
-foreach(program planning_bench)
+foreach(program planning_baselines planning_bench)
   add_executable(${program} ${program}.cc)
   target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${program} PRIVATE flowstitch_planner)

@@ -8,7 +8,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr double kTolerance = 1e-9;
+constexpr double kSimplexTolerance = 1e-9;
 constexpr double kMinPivot = 1e-7;
 constexpr double kNegligible = 1e-13;
 constexpr double kMaxResidual = 2e-8;
@@ -42,7 +42,7 @@ std::optional<size_t> select_violation(std::span<const double> violations, doubl
   double best_score = 0;
   for (size_t index = 0; index < violations.size(); ++index) {
     const double violation = sign * violations[index];
-    if (violation <= kTolerance) continue;
+    if (violation <= kSimplexTolerance) continue;
     if (selected && violation * violation <= best_score * weights[index]) continue;
     best_score = violation * violation / weights[index];
     selected = index;
@@ -57,7 +57,7 @@ std::optional<size_t> select_least_ratio(size_t count, const DistanceGetter& get
   double max_ratio = std::numeric_limits<double>::infinity();
   for (size_t index = 0; index < count; ++index) {
     if (get_rate(index) <= kMinPivot) continue;
-    const double distance = std::max(get_distance(index) + kTolerance, 0.0);
+    const double distance = std::max(get_distance(index) + kSimplexTolerance, 0.0);
     max_ratio = std::min(max_ratio, distance / get_rate(index));
   }
   std::optional<size_t> selected;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
 #include "base/file.h"
 #include "base/time.h"
 #include "formats/network_files.h"
@@ -132,6 +133,15 @@ std::string format_limits(const PlanInput& input, const PlanReport& report) {
          format_list("Budgets that would give full coverage", budget_lines);
 }
 
+double count_unroutable_flows(const PlanInput& input) {
+  double flow_count = 0;
+  for (const Demand& demand : input.demands) flow_count += demand.flow_count;
+  for (const ContextLoad& load : input.loads) {
+    if (load.context.previous == kNoRouter) flow_count -= load.flow_count;
+  }
+  return std::round(flow_count);
+}
+
 std::string format_summary(const OfflinePlanRequest& request, const PlanInput& input,
                            const PlanReport& report) {
   const PlanEvaluation& evaluation = report.plan.evaluation;
@@ -142,6 +152,9 @@ std::string format_summary(const OfflinePlanRequest& request, const PlanInput& i
   if (request.demands_path.empty()) {
     text += fmt::format("Assumed equal demands that total {:.0f}% of the budgets; see --demands.\n",
                         100 * kAssumedUtilization);
+  }
+  if (const double flow_count = count_unroutable_flows(input); flow_count > 0) {
+    text += fmt::format("{:.0f} flows have no route and are not counted.\n", flow_count);
   }
   if (evaluation.has_overlap) text += "Ranges overlap: some flows are recorded more than once.\n";
   if (!report.plan.is_converged) text += "A longer --time-limit may give a better plan.\n";
@@ -166,6 +179,9 @@ PlanInput read_plan_input(const OfflinePlanRequest& request, Planner& planner) {
 }
 
 std::string write_offline_plan(const OfflinePlanRequest& request) {
+  if (std::isnan(request.time_limit_seconds) || std::isnan(request.options.min_coverage_cap)) {
+    throw InputError("--time-limit and --min-coverage-cap must be numbers");
+  }
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   Planner planner(request.options);
   const PlanInput input = read_plan_input(request, planner);

@@ -11,10 +11,7 @@ namespace flowstitch {
 namespace {
 
 constexpr int kInitialCutCount = 32;
-constexpr size_t kColdSearchCount = 4;
-constexpr size_t kResolveSearchCount = 16;
-constexpr size_t kSearchWorkLimit = 1'000'000;
-constexpr float kPriceSmoothing = 0.85F;
+
 constexpr double kMinReducedCost = 1e-6;
 // Positive, so that patterns also cover the paths without traffic.
 constexpr float kIdleContextWeight = 1e-12F;
@@ -22,10 +19,7 @@ constexpr float kIdleContextWeight = 1e-12F;
 constexpr int kMaxRowRoundCount = 4;
 constexpr size_t kMaxRoundCount = 3000;
 constexpr double kMaxMinCoverageLoss = 0.005;
-constexpr double kFullCoverage = 1 - 1e-6;
 
-// A stage ends when this many rounds together gain less than its minimum.
-constexpr size_t kStallRoundCount = 25;
 constexpr double kMinFirstStageGain = 5e-4;
 constexpr double kMinSecondStageGain = 1e-5;
 constexpr double kMinResolveGain = 5e-4;
@@ -40,6 +34,17 @@ constexpr double kHeadroomWeight = 0.01;
 constexpr MasterObjective kSteadyObjective{.min_coverage_weight = 6, .moved_flow_cost = 0.2};
 constexpr MasterObjective kTransientObjective{.min_coverage_weight = 0.2, .moved_flow_cost = 0.01};
 constexpr double kNextEpochWeight = 0.5;
+
+struct SearchEffort {
+  size_t search_count;    // Per round.
+  size_t work_limit;      // Per search.
+  float price_smoothing;  // The weight of earlier rounds' duals.
+  size_t stall_round_count;
+};
+
+constexpr SearchEffort kColdEffort{4, 1'000'000, 0.85F, 25};
+// Each block needs its own patterns, so a re-solve makes many short searches.
+constexpr SearchEffort kResolveEffort{32, 100'000, 0.5F, 6};
 
 struct PricingTask {
   size_t block = 0;
@@ -57,21 +62,23 @@ class ColumnGeneration {
         conflicts_(conflicts),
         blocks_(std::move(blocks)),
         is_resolve_(is_resolve),
+        effort_(is_resolve ? kResolveEffort : kColdEffort),
         order_(compute_link_order(problem.graph, OrderScope::kRouted)),
         master_(problem, blocks_, is_resolve) {}
 
-  // Adds the pattern that results from removing the conflicts of `contexts` and filling its gaps.
+  // Removes the conflicts of `contexts`, and adds the result with and without its gaps filled.
   void add_initial_pattern(size_t block, Pattern contexts) {
     std::vector<float> weights(problem_.flow_counts.begin(), problem_.flow_counts.end());
     restrict_weights(block, weights);
-    std::ranges::stable_sort(contexts, std::greater{}, [&](ContextId id) { return weights[id]; });
+    // The busier of two contexts yields: after a reroute it is the one that overloads its router.
+    std::ranges::stable_sort(contexts, {}, [&](ContextId id) { return weights[id]; });
     const Pattern filled = improve_pattern(conflicts_, weights, contexts, 0, 1);
     std::erase_if(contexts, [&](ContextId id) { return !std::ranges::binary_search(filled, id); });
     if (contexts.size() < filled.size()) add_pattern(block, std::move(contexts));
     add_pattern(block, filled);
   }
 
-  // Adds patterns until kStallRoundCount rounds together gain less than `min_gain`. Returns false
+  // Adds patterns until stall_round_count rounds together gain less than `min_gain`. Returns false
   // if there is no solution yet.
   bool optimize(const MasterObjective& objective, double min_gain,
                 const DeadlineCheck& is_stage_expired = {}) {
@@ -83,13 +90,13 @@ class ColumnGeneration {
       values.push_back(best_->value);
       const bool is_settled = best_->value + min_gain >= solution->relaxed_value;
       const bool has_stalled =
-          values.size() > kStallRoundCount &&
-          values.back() - values[values.size() - 1 - kStallRoundCount] < min_gain;
+          values.size() > effort_.stall_round_count &&
+          values.back() - values[values.size() - 1 - effort_.stall_round_count] < min_gain;
       if (problem_.is_expired() || (has_stalled && is_settled) || values.size() == kMaxRoundCount)
         break;
 
       if (is_stage_expired && is_stage_expired()) break;
-      if (!generate_patterns(*solution, kPriceSmoothing)) generate_patterns(*solution, 0);
+      if (!generate_patterns(*solution, effort_.price_smoothing)) generate_patterns(*solution, 0);
     }
     return best_.has_value();
   }
@@ -169,8 +176,7 @@ class ColumnGeneration {
     std::vector<double> widths;
     for (const Slice& slice : solution.slices) widths.push_back(slice.width);
     std::discrete_distribution<size_t> distribution(widths.begin(), widths.end());
-    while (tasks.size() < std::min(is_resolve_ ? kResolveSearchCount : kColdSearchCount,
-                                   solution.slices.size() + 1)) {
+    while (tasks.size() < std::min(effort_.search_count, solution.slices.size() + 1)) {
       const Slice& slice = solution.slices[distribution(random_)];
       add_task(slice.block, slice.pattern);
     }
@@ -184,7 +190,7 @@ class ColumnGeneration {
     task.result = improve_pattern(
         conflicts_, weights,
         task.start ? *task.start : find_cut_pattern(problem_.graph, order_, weights),
-        kSearchWorkLimit, task.seed);
+        effort_.work_limit, task.seed);
     add_frozen_owners(task.block, task.result);
     const Prices& prices = master_.get_prices();
     const double weight = sum_weights(task.result, compute_block_weights(task.block, prices));
@@ -215,6 +221,7 @@ class ColumnGeneration {
   const ConflictGraph& conflicts_;
   std::vector<Block> blocks_;
   bool is_resolve_;
+  SearchEffort effort_;
   LinkOrder order_;
   MasterProblem master_;
   Prices smoothed_prices_;

@@ -13,7 +13,6 @@
 namespace flowstitch {
 namespace {
 
-constexpr double kFullCoverage = 1 - 1e-6;
 constexpr double kMinLimitingWeight = 0.001;
 // What a plan must gain to give up protection against reroutes, or to move the whole hash space.
 constexpr double kMinOverflowReduction = 0.2;

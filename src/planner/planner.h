@@ -51,9 +51,15 @@ struct PlanInput {
 };
 
 struct PlannerOptions {
-  double min_coverage_cap = 1;  // Above this minimum path coverage, only total coverage counts.
-  bool allow_overlap = false;   // Fills gaps from idle tables at the cost of duplicate records.
-  int thread_count = 1;         // Does not affect the result of a solve without a deadline.
+  // Above this minimum path coverage, only total coverage counts. It gains up to 3 points of total
+  // coverage on meshes. Off (1), because quiet paths then drop to the cap; lower it where billing
+  // matters more than searches. See journal/planner-options.md.
+  double min_coverage_cap = 1;
+  // Closes gaps by recording some flows at two routers. Off, because one version then yields
+  // duplicate raw records, which merge removes; turn it on where a plan has gaps and only merged
+  // flows are used. See journal/planner-options.md.
+  bool allow_overlap = false;
+  int thread_count = 1;  // Does not affect the result of a solve without a deadline.
 };
 
 // An assignment's expected result under one PlanInput. Coverage does not deduct shedding.

@@ -6,7 +6,7 @@ namespace {
 // Headroom is sized for a link's traffic tripling until a new version has replaced the plan.
 constexpr double kSurgeIncrease = 2;
 constexpr double kReactionEpochShare = 0.3;
-constexpr double kTransientNextEpochWeight = 0.05;
+constexpr double kTransientNextEpochWeight = 0.3;
 
 }  // namespace
 

@@ -22,7 +22,7 @@ struct Slice {
   double width = 0;  // As a share of the hash space.
 };
 
-// Merges the narrowest slices into their neighbours, which bounds fragmentation over re-solves.
+// Merges narrow slices into similar neighbours, which bounds fragmentation over re-solves.
 std::vector<Block> list_current_blocks(const PlanningProblem& problem);
 
 // Places `slices` consecutively in their blocks, then assigns ranges to the spare contexts.

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <ClpSimplex.hpp>
+#include <map>
 #include <set>
 
 #include "planner/closure.h"
@@ -210,6 +211,86 @@ TEST(LinearProgram, ReportsUnboundedAndInfeasiblePrograms) {
   EXPECT_NEAR(program.get_value(0), 2, 1e-6);
   program.add_row(std::vector{-1.0}, -3);
   EXPECT_FALSE(program.solve());
+}
+
+// The LP with one column for every pattern and one row for every router and path.
+class CompletePatternProgram {
+ public:
+  CompletePatternProgram(const TestNetwork& network, double budget)
+      : router_count_(network.topology.get_router_count()) {
+    visit_paths(network, [&](const std::vector<Context>& path, double flow_count) {
+      for (const Context& context : path) {
+        contexts_[context].path_set |= uint64_t{1} << path_count_;
+        contexts_[context].utilization += flow_count / budget;
+      }
+      ++path_count_;
+    });
+    program_.setLogLevel(0);
+    for (size_t row = 0; row < router_count_ + path_count_; ++row) {
+      program_.addRow(0, nullptr, nullptr, -COIN_DBL_MAX, row < router_count_ ? 1 : 0);
+      if (row >= router_count_) add_entry(row, 1);
+    }
+    column_starts_.push_back(rows_.size());
+    add_patterns(contexts_.begin(), 0, std::vector<double>(router_count_));
+  }
+
+  double maximize_min_coverage() {
+    std::vector<double> costs(column_starts_.size() - 1);
+    costs[0] = -1;
+    program_.addColumns(costs.size(), nullptr, nullptr, costs.data(), column_starts_.data(),
+                        rows_.data(), coefficients_.data());
+    program_.primal();
+    return -program_.objectiveValue();
+  }
+
+ private:
+  struct ContextUse {
+    uint64_t path_set = 0;
+    double utilization = 0;
+  };
+
+  void add_entry(size_t row, double coefficient) {
+    rows_.push_back(static_cast<int>(row));
+    coefficients_.push_back(coefficient);
+  }
+
+  void add_patterns(std::map<Context, ContextUse>::const_iterator entry, uint64_t path_set,
+                    std::vector<double> utilizations) {
+    if (entry == contexts_.end()) {
+      for (size_t router = 0; router < router_count_; ++router)
+        add_entry(router, utilizations[router]);
+      for (size_t path = 0; path < path_count_; ++path) {
+        if ((path_set >> path & 1) != 0) add_entry(router_count_ + path, -1);
+      }
+      column_starts_.push_back(rows_.size());
+      return;
+    }
+    add_patterns(std::next(entry), path_set, utilizations);
+    if ((entry->second.path_set & path_set) != 0) return;
+    utilizations[entry->first.router] += entry->second.utilization;
+    add_patterns(std::next(entry), path_set | entry->second.path_set, utilizations);
+  }
+
+  size_t router_count_;
+  size_t path_count_ = 0;
+  std::map<Context, ContextUse> contexts_;
+  ClpSimplex program_;
+  std::vector<int> column_starts_ = {0};
+  std::vector<int> rows_;
+  std::vector<double> coefficients_;
+};
+
+TEST(Planner, ReachesTheOptimumOverAllPatternsOnSmallRings) {
+  constexpr double kBudget = 28'000;
+  constexpr double kSecondStageLoss = 0.005;
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    const TestNetwork network = make_network({.site_count = 5}, seed);
+    Planner planner;
+    const Plan plan = planner.solve(make_plan_input(planner, network, kBudget));
+    const double optimum = CompletePatternProgram(network, kBudget).maximize_min_coverage();
+    EXPECT_LE(plan.evaluation.min_coverage, optimum + 1e-5) << seed;
+    EXPECT_GE(plan.evaluation.min_coverage, optimum - kSecondStageLoss - 1e-3) << seed;
+  }
 }
 
 TEST(Planner, CoverageStaysBelowTheBoundWithPathTags) {

@@ -87,7 +87,7 @@ TEST(Planner, MinCoverageCapTradesMinimumForTotalCoverage) {
 }
 
 TEST(Planner, StaysValidThroughRandomEventsAndRouterModes) {
-  for (uint32_t seed = 0; seed < 6; ++seed) {
+  for (uint32_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     TestNetwork base = make_network(seed % 2 == 0 ? kHierarchy : kMesh, seed);
@@ -106,7 +106,8 @@ TEST(Planner, StaysValidThroughRandomEventsAndRouterModes) {
         capacity.used_record_count = budget * (1 - input.remaining_epoch_share);
         if (random() % 12 == 0) capacity.mode = static_cast<RouterMode>(1 + random() % 2);
       }
-      plan = planner.solve(input, plan.assignment);
+      int check_count = 0;
+      plan = planner.solve(input, plan.assignment, [&] { return ++check_count > 100; });
       expect_valid_plan(network, input, plan);
       for (const ContextRanges& entry : plan.assignment) {
         ASSERT_NE(input.routers[entry.context.router].mode, RouterMode::kExcluded);

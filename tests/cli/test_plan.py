@@ -1,0 +1,108 @@
+"""Tests of `flowstitch plan`."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).resolve().parents[2]
+SHARED = ROOT.parent / "shared"
+FULL_COVERAGE_INSTANCES = ["small", "four-plane", "three-tier"]
+LIMITED_INSTANCES = ["dual-core", "rocketfuel-1239", "flat-mesh", "cogent-rings"]
+
+needs_shared_data = pytest.mark.skipif(not SHARED.is_dir(), reason="../shared is absent")
+
+
+def run_plan(directory, topology, *options):
+    command = [ROOT / "build/flowstitch", "plan", "--topology", topology, *options]
+    return subprocess.run(
+        [*command, "--output", directory / "plan.json"], capture_output=True, text=True, timeout=120
+    )
+
+
+def compute_plan(directory, topology, *options):
+    result = run_plan(directory, topology, *options)
+    assert result.returncode == 0, result.stderr
+    return json.loads((directory / "plan.json").read_text()), result.stdout
+
+
+@pytest.fixture
+def line_network(tmp_path):
+    (tmp_path / "links.csv").write_text('source,target,weight\na,"b ""1""",1\n"b ""1""",c,1\n')
+    (tmp_path / "demands.csv").write_text("source,target,flows\na,c,600\n")
+    return tmp_path / "links.csv", "--demands", tmp_path / "demands.csv"
+
+
+def test_names_the_limiting_routers_and_sufficient_budgets(tmp_path, line_network):
+    plan, summary = compute_plan(tmp_path, *line_network, "--budget", "100")
+    assert plan["min_coverage"] == pytest.approx(0.5, abs=1e-5)
+    assert {row["router"] for row in plan["limiting_routers"]} == {"a", 'b "1"', "c"}
+    assert "Budgets that would give full coverage" in summary
+
+    budget = max(row["full_coverage_budget"] for row in plan["routers"])
+    assert 200 <= budget <= 210
+    plan, _ = compute_plan(tmp_path, *line_network, "--budget", str(budget))
+    assert (plan["min_coverage"], plan["limiting_routers"]) == (1, [])
+
+
+def test_reads_budgets_per_router(tmp_path, line_network):
+    budgets = tmp_path / "budgets.csv"
+    budgets.write_text("router,budget\nc,500\n")
+    plan, _ = compute_plan(tmp_path, *line_network, "--budget", "100", "--budgets", budgets)
+    assert plan["min_coverage"] == 1
+    assert [row["budget"] for row in plan["routers"]] == [100, 100, 500]
+    assert all(row["expected_record_count"] <= row["budget"] for row in plan["routers"])
+
+
+def test_states_its_assumption_without_demands(tmp_path, line_network):
+    plan, summary = compute_plan(tmp_path, line_network[0])
+    assert plan["min_coverage"] == 1
+    assert "Assumed equal demands" in summary
+
+
+def test_reports_demands_between_disconnected_routers(tmp_path, line_network):
+    line_network[0].write_text("source,target,weight\na,b,1\nc,d,1\n")
+    _, summary = compute_plan(tmp_path, *line_network)
+    assert "600 flows have no route" in summary
+
+
+@pytest.mark.parametrize(
+    "option",
+    [
+        ("--budget", "0"),
+        ("--time-limit", "-1"),
+        ("--time-limit", "nan"),
+        ("--min-coverage-cap", "2"),
+    ],
+)
+def test_rejects_an_invalid_option(tmp_path, line_network, option):
+    result = run_plan(tmp_path, *line_network, *option)
+    assert result.returncode == 2
+    assert option[0] in result.stderr
+    assert not (tmp_path / "plan.json").exists()
+
+
+@needs_shared_data
+@pytest.mark.parametrize("name", FULL_COVERAGE_INSTANCES + LIMITED_INSTANCES)
+def test_independent_checker_accepts_the_plan(tmp_path, name):
+    links, demands = (SHARED / f"data/instances/{name}/{stem}.csv" for stem in ("links", "demands"))
+    budget = ["--budget", "3500" if name == "small" else "150000"]
+    time_limit = "10" if name in FULL_COVERAGE_INSTANCES else "3"
+    plan, _ = compute_plan(
+        tmp_path, links, "--demands", demands, "--time-limit", time_limit, *budget
+    )
+    checker = [sys.executable, SHARED / "tools/check_plan.py"]
+    subprocess.run([*checker, links, demands, tmp_path / "plan.json", *budget], check=True)
+    assert plan["min_coverage"] >= (1 if name in FULL_COVERAGE_INSTANCES else 0.2)
+
+
+@needs_shared_data
+@pytest.mark.parametrize(
+    "name", ["3356.json", "DeutscheTelekom.gml", "Kdl.graphml", "rf3257_real_hard.graph"]
+)
+def test_covers_public_topologies_without_demands(tmp_path, name):
+    plan, _ = compute_plan(tmp_path, SHARED / "data/topologies" / name)
+    assert (plan["min_coverage"], plan["has_overlap"]) == (1, False)
+    assert plan["peak_utilization"] <= 1
