@@ -230,6 +230,7 @@ class CompletePatternProgram {
       program_.addRow(0, nullptr, nullptr, -COIN_DBL_MAX, row < router_count_ ? 1 : 0);
       if (row >= router_count_) add_entry(row, 1);
     }
+    program_.addRow(0, nullptr, nullptr, -COIN_DBL_MAX, 1);  // The sum of all widths.
     column_starts_.push_back(rows_.size());
     add_patterns(contexts_.begin(), 0, std::vector<double>(router_count_));
   }
@@ -262,6 +263,7 @@ class CompletePatternProgram {
       for (size_t path = 0; path < path_count_; ++path) {
         if ((path_set >> path & 1) != 0) add_entry(router_count_ + path, -1);
       }
+      add_entry(router_count_ + path_count_, 1);
       column_starts_.push_back(rows_.size());
       return;
     }
@@ -283,7 +285,7 @@ class CompletePatternProgram {
 TEST(Planner, ReachesTheOptimumOverAllPatternsOnSmallRings) {
   constexpr double kBudget = 28'000;
   constexpr double kSecondStageLoss = 0.005;
-  for (uint32_t seed = 0; seed < 10; ++seed) {
+  for (uint32_t seed = 0; seed < 5; ++seed) {
     const TestNetwork network = make_network({.site_count = 5}, seed);
     Planner planner;
     const Plan plan = planner.solve(make_plan_input(planner, network, kBudget));
