@@ -26,7 +26,7 @@ void ResultWriter::write_start(const std::string& summary_json) {
   }
   if (query_.format == ResultFormat::kJson)
     start += R"({"summary":)" + summary_json + R"(,"rows":[)" + '\n';
-  if (!start.empty()) sink_(start);
+  unsent_start_ = std::move(start);
 }
 
 void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index) {
@@ -52,7 +52,7 @@ void ResultWriter::write_result(const ResultRow& result, size_t thread_index) {
 
 void ResultWriter::write_end() {
   for (ThreadState& thread : threads_) flush_buffer(thread.buffer);
-  std::string end = query_.format == ResultFormat::kJson ? "]}\n" : "";
+  std::string end = unsent_start_ + (query_.format == ResultFormat::kJson ? "]}\n" : "");
   if (query_.format == ResultFormat::kBinary) append_frame(FrameType::kEnd, {}, end);
   if (!end.empty()) sink_(end);
 }
@@ -60,9 +60,11 @@ void ResultWriter::write_end() {
 void ResultWriter::flush_buffer(std::string& buffer) {
   if (buffer.empty()) return;
   const std::lock_guard lock(sink_mutex_);
-  const bool is_first = !std::exchange(has_written_row_, true);
-  const bool has_excess_comma = is_first && query_.format == ResultFormat::kJson;
-  sink_(std::string_view(buffer).substr(has_excess_comma ? 1 : 0));
+  if (!std::exchange(has_written_row_, true)) {
+    const size_t leading_comma_size = query_.format == ResultFormat::kJson ? 1 : 0;
+    buffer.replace(0, leading_comma_size, std::exchange(unsent_start_, {}));
+  }
+  sink_(buffer);
   buffer.clear();
 }
 

@@ -17,6 +17,7 @@ class ResultWriter {
   ResultWriter(const Query& query, const RowFormatter& formatter, size_t thread_count,
                const ByteSink& sink);
 
+  // Sent with the first rows. Until then, a failure lets the client try another replica.
   void write_start(const std::string& summary_json);
   // Threads with different indexes may call these at once.
   void write_rows(std::span<const FlowRow> rows, size_t thread_index);
@@ -36,6 +37,7 @@ class ResultWriter {
   const ByteSink& sink_;
   std::vector<ThreadState> threads_;
   std::mutex sink_mutex_;
+  std::string unsent_start_;
   bool has_written_row_ = false;
 };
 
