@@ -76,6 +76,12 @@ void add_collector_command(CLI::App& app) {
       .add_option("--retention-bytes", maintenance.retention_bytes,
                   "Size above which the oldest flows are deleted, such as 500GB. Default: no limit")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
+  command
+      .add_option("--scrub-bytes-per-second", maintenance.scrub_bytes_per_second,
+                  "Read rate of the daily verification of all stored objects")
+      ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   command.callback([options] { run_collector(*options); });
 }
 

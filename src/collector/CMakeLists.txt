@@ -1,1 +1,1 @@
-add_module(collector MODULES storage TEST_MODULES upload)
+add_module(collector MODULES batch storage TEST_MODULES upload)

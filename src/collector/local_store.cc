@@ -7,7 +7,11 @@
 namespace flowstitch {
 namespace {
 
-constexpr size_t kMaxLoadedIndexCount = 256;
+constexpr size_t kMaxLoadedIndexCount = 128;
+// Bounds the time for which one call of write_index_files delays the writing of objects.
+constexpr int kMaxIndexWriteCount = 64;
+// Holds one empty file, whose name is the first retained epoch.
+constexpr const char* kRetentionDirectory = "first-retained-epoch";
 
 }  // namespace
 
@@ -19,6 +23,7 @@ auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
     result = visit(entry->second);
     if (entry->second.take_loss()) {
       epochs_with_loss_.insert(epoch);
+      unindexed_epochs_.insert(epoch);
       ++loss_count_;
     }
     limit_loaded_indexes(epoch);
@@ -30,9 +35,14 @@ LocalStore::LocalStore(Disk& disk) : disk_(disk) {
   for (const std::string& name : disk_.list_directory("epochs")) {
     const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
     if (name != std::to_string(epoch)) continue;
-    epochs_.try_emplace(epoch, disk_, epoch).first->second.unload_index();
-    unindexed_epochs_.insert(epoch);
-    resized_epochs_.insert(epoch);
+    StoredEpoch& stored = epochs_.try_emplace(epoch, disk_, epoch).first->second;
+    if (stored.is_index_loaded()) unindexed_epochs_.insert(epoch);
+    stored.unload_index();
+    used_bytes_ += epoch_bytes_[epoch] = disk_.get_used_bytes(get_epoch_directory(epoch));
+  }
+  for (const std::string& name : disk_.list_directory(kRetentionDirectory)) {
+    const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
+    first_retained_epoch_ = std::max(first_retained_epoch_.load(), epoch);
   }
 }
 
@@ -62,6 +72,11 @@ std::vector<ObjectId> LocalStore::list_ids(Epoch epoch, ObjectKind kind) {
 
 bool LocalStore::contains_object(const ObjectId& id) {
   return visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.contains_object(id); });
+}
+
+std::optional<uint64_t> LocalStore::find_verified_checksum(const ObjectId& id) {
+  return visit_epoch(id.epoch,
+                     [&](StoredEpoch& stored) { return stored.find_verified_checksum(id); });
 }
 
 std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id) {
@@ -123,31 +138,30 @@ void LocalStore::write_epoch(Epoch epoch, std::span<const ObjectRecord> records)
     throw;
   }
   open_segments_[epoch] = segment;
-  unindexed_epochs_.insert(epoch);
   visit_epoch(epoch, [&](StoredEpoch& stored) {
+    unindexed_epochs_.insert(epoch);
     stored.add_objects(segment.number, segment.size, locations);
     return resized_epochs_.insert(epoch).second;
   });
 }
 
-void LocalStore::write_index_files(Epoch end) {
-  while (!unindexed_epochs_.empty() && *unindexed_epochs_.begin() < end) {
-    const Epoch epoch = unindexed_epochs_.extract(unindexed_epochs_.begin()).value();
-    const auto sizes =
-        visit_epoch(epoch, [](StoredEpoch& stored) { return stored.get_segment_sizes(); });
-    for (const auto& [segment, size] : sizes) {
-      const std::string path = get_index_path(epoch, segment);
-      if (!read_index_file(disk_, path, size).empty()) continue;
-      const SharedBytes file = disk_.map_file(get_segment_path(epoch, segment));
-      const std::string index =
-          encode_locations(scan_object_file(file.view().substr(0, size)).objects);
-      disk_.remove_path(path);
-      disk_.append_to_file(path, std::array<std::string_view, 1>{index});
-    }
+void LocalStore::write_index_files() {
+  for (int write_count = 0; write_count < kMaxIndexWriteCount; ++write_count) {
+    const std::optional<Epoch> epoch = take_unindexed_epoch();
+    if (!epoch) return;
+    const auto index =
+        visit_epoch(*epoch, [](StoredEpoch& stored) { return std::optional(stored.copy_index()); });
+    if (index) write_index_file(disk_, *epoch, *index);
   }
 }
 
-void LocalStore::apply_retention(Epoch first, uint64_t max_bytes, Epoch first_protected) {
+std::optional<Epoch> LocalStore::take_unindexed_epoch() {
+  const std::scoped_lock lock(mutex_);
+  if (unindexed_epochs_.empty()) return std::nullopt;
+  return unindexed_epochs_.extract(std::prev(unindexed_epochs_.end())).value();
+}
+
+void LocalStore::measure_resized_epochs() {
   // A cache file appears some time after mark_size_changed, so each epoch is measured twice.
   std::set<Epoch> resized_epochs = std::move(previously_resized_epochs_);
   {
@@ -159,6 +173,11 @@ void LocalStore::apply_retention(Epoch first, uint64_t max_bytes, Epoch first_pr
     const uint64_t bytes = disk_.get_used_bytes(get_epoch_directory(epoch));
     used_bytes_ += bytes - std::exchange(epoch_bytes_[epoch], bytes);
   }
+}
+
+void LocalStore::apply_retention(Epoch first, uint64_t max_bytes, Epoch first_protected) {
+  measure_resized_epochs();
+  const size_t epoch_count = epoch_bytes_.size();
   first_retained_epoch_ = std::max(first_retained_epoch_.load(), std::min(first, first_protected));
   for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch); entry != epoch_bytes_.end();
        entry = epoch_bytes_.erase(entry)) {
@@ -176,6 +195,16 @@ void LocalStore::apply_retention(Epoch first, uint64_t max_bytes, Epoch first_pr
     disk_.remove_path(get_epoch_directory(epoch));
     used_bytes_ -= bytes;
   }
+  if (epoch_bytes_.size() < epoch_count) save_first_retained_epoch();
+}
+
+// Keeps the next catch-up from fetching the deleted epochs again. It follows the deletion, which
+// must work on a full disk.
+void LocalStore::save_first_retained_epoch() {
+  const std::string path = fmt::format("{}/{}", kRetentionDirectory, first_retained_epoch_.load());
+  disk_.remove_path(kRetentionDirectory);
+  disk_.append_to_file(path, {});
+  disk_.sync_file(path);
 }
 
 void LocalStore::limit_loaded_indexes(Epoch used_epoch) {

@@ -24,6 +24,8 @@ class LocalStore {
   std::pair<EpochSelection, std::vector<ObjectId>> read_inventory(Epoch epoch);
   std::vector<ObjectId> list_ids(Epoch epoch, ObjectKind kind);
   bool contains_object(const ObjectId& id);
+  // Like read_verified_object, but reads the content only once per process.
+  std::optional<uint64_t> find_verified_checksum(const ObjectId& id);
   // Empty if the object is missing or fails its checksum, which discards it.
   std::optional<ObjectRecord> read_verified_object(const ObjectId& id);
   // Has no objects if the epoch does not exist.
@@ -42,8 +44,8 @@ class LocalStore {
 
   // Appends and syncs the records. After an error, some may be durable.
   void write_objects(std::vector<ObjectRecord> records);
-  // Writes the missing index files of the epochs before `end`, which shorten the next start.
-  void write_index_files(Epoch end);
+  // Updates the index files of some changed epochs, newest first, which shortens the next start.
+  void write_index_files();
   // Deletes the timed epochs before `first`, and further old ones while more than `max_bytes` are
   // used, but none from `first_protected` on.
   void apply_retention(Epoch first, uint64_t max_bytes, Epoch first_protected);
@@ -58,6 +60,9 @@ class LocalStore {
   template <typename Visit>
   auto visit_epoch(Epoch epoch, Visit visit);
   void write_epoch(Epoch epoch, std::span<const ObjectRecord> records);
+  std::optional<Epoch> take_unindexed_epoch();
+  void measure_resized_epochs();
+  void save_first_retained_epoch();
   void limit_loaded_indexes(Epoch used_epoch);
 
   Disk& disk_;
@@ -70,11 +75,11 @@ class LocalStore {
   std::deque<Epoch> loaded_epochs_;  // Most recently used first.
   std::set<Epoch> epochs_with_loss_;
   std::set<Epoch> resized_epochs_;
+  std::set<Epoch> unindexed_epochs_;
 
   // Used only by the methods that change files. A process appends only to segments that it
   // created, so no record follows a torn one.
   std::map<Epoch, OpenSegment> open_segments_;
-  std::set<Epoch> unindexed_epochs_;
   std::set<Epoch> previously_resized_epochs_;
   std::map<Epoch, uint64_t> epoch_bytes_;
 };

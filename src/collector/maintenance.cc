@@ -33,7 +33,7 @@ void Maintenance::start_retention(int64_t now_us) {
         try {
           store.apply_retention(newest_epoch + 1 - std::min(newest_epoch, retained_count),
                                 max_bytes, open_epoch - kProtectedEpochCount);
-          store.write_index_files(open_epoch - kProtectedEpochCount);
+          store.write_index_files();
         } catch (const Error& error) {
           log_error("store maintenance failed: {}", error.what());
         }

@@ -53,7 +53,7 @@ size_t PeerGroup::fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<con
       continue;
     }
     ++missing_count;
-    if (writer_.is_pending(id) || is_requested(id)) continue;
+    if (writer_.is_pending(id) || is_requested(peer, id)) continue;
     queues_[peer].scheduled.try_emplace(id, is_urgent ? now_us : now_us + retry_interval_us_ / 2);
   }
   return missing_count;
@@ -61,10 +61,12 @@ size_t PeerGroup::fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<con
 
 void PeerGroup::send_fetch_requests(int64_t now_us) {
   for (const ReplicaIndex peer : get_peers()) {
-    auto& [scheduled, requested] = queues_[peer];
-    std::erase_if(requested, [&](const auto& entry) {
-      return std::abs(now_us - entry.second) >= 2 * retry_interval_us_;
-    });
+    auto& [scheduled, requested, progress_us, has_timed_out] = queues_[peer];
+    if (!requested.empty() && std::abs(now_us - progress_us) >= retry_interval_us_) {
+      requested.clear();
+      has_timed_out = true;
+    }
+    if (requested.empty()) progress_us = now_us;
     if (!writer_.can_accept(now_us) || requested.size() > kFetchWindow / 2) continue;
     std::vector<ObjectId> ids;
     for (auto entry = scheduled.begin();
@@ -72,8 +74,8 @@ void PeerGroup::send_fetch_requests(int64_t now_us) {
       const auto [id, due_us] = *entry++;
       if (now_us < due_us && due_us - now_us <= retry_interval_us_) continue;
       scheduled.erase(id);
-      if (is_requested(id) || writer_.is_present(id)) continue;
-      requested[id] = now_us;
+      if (is_requested(peer, id) || writer_.is_present(id)) continue;
+      requested.insert(id);
       ids.push_back(id);
     }
     if (ids.empty()) continue;
@@ -94,18 +96,22 @@ void PeerGroup::handle_fetch_request(ReplicaIndex peer, std::string_view encoded
   }
 }
 
-void PeerGroup::handle_copy(int64_t now_us, const pb::ObjectCopy& copy,
+void PeerGroup::handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,
                             const SharedBytes& content) {
   const ObjectId id = decode_object_id(copy.id());
   for (FetchQueue& queue : queues_) queue.requested.erase(id);
+  queues_[peer].progress_us = now_us;
+  queues_[peer].has_timed_out = false;
   ++copy_count_;
   writer_.add_object(now_us, id, content, copy.checksum());
   send_fetch_requests(now_us);
 }
 
-bool PeerGroup::is_requested(const ObjectId& id) const {
-  return std::ranges::any_of(queues_,
-                             [&](const FetchQueue& queue) { return queue.requested.contains(id); });
+bool PeerGroup::is_requested(ReplicaIndex peer, const ObjectId& id) const {
+  return std::ranges::any_of(get_peers(), [&](ReplicaIndex asked_peer) {
+    const FetchQueue& queue = queues_[asked_peer];
+    return queue.requested.contains(id) && (asked_peer == peer || !queue.has_timed_out);
+  });
 }
 
 }  // namespace flowstitch

@@ -41,17 +41,21 @@ class PeerGroup {
                        bool is_urgent);
   void send_fetch_requests(int64_t now_us);
   void handle_fetch_request(ReplicaIndex peer, std::string_view encoded_ids);
-  void handle_copy(int64_t now_us, const pb::ObjectCopy& copy, const SharedBytes& content);
+  void handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,
+                   const SharedBytes& content);
 
   uint64_t get_copy_count() const { return copy_count_; }
 
  private:
   struct FetchQueue {
     std::map<ObjectId, int64_t, std::greater<>> scheduled;  // With the earliest time to ask.
-    std::map<ObjectId, int64_t> requested;                  // With the time of the request.
+    std::set<ObjectId> requested;
+    int64_t progress_us = 0;     // Of the last copy, or of the request that ended an idle period.
+    bool has_timed_out = false;  // Until its next copy. The other peer is then asked as well.
   };
 
-  bool is_requested(const ObjectId& id) const;
+  // True if a request to `peer` for `id` would be redundant.
+  bool is_requested(ReplicaIndex peer, const ObjectId& id) const;
 
   ReplicaIndex self_;
   uint16_t first_collector_index_;

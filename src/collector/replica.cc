@@ -152,7 +152,7 @@ void Replica::handle_replication(int64_t now_us, NodeId source, const Message& m
   } else if (header.has_sync_reply()) {
     handle_sync_reply(now_us, header.incarnation(), header.sync_reply());
   } else if (header.has_copy()) {
-    peers_.handle_copy(now_us, header.copy(), message.payload);
+    peers_.handle_copy(now_us, peer, header.copy(), message.payload);
   } else {
     peers_.handle_fetch_request(peer, header.requested_ids());
   }

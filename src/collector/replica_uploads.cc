@@ -1,8 +1,11 @@
 // The part of Replica that answers routers, controllers and the feed.
 #include <algorithm>
 
+#include "base/log.h"
+#include "batch/batch_reader.h"
 #include "collector/replica.h"
 #include "protocol/fence.h"
+#include "protocol/manifest.pb.h"
 #include "protocol/object_ids.h"
 
 namespace flowstitch {
@@ -20,6 +23,23 @@ bool is_authorized(NodeId writer, const ObjectId& id) {
          (id.kind == ObjectKind::kVersion || id.kind == ObjectKind::kFence);
 }
 
+// A stored object that cannot be decoded would fail every query or report of its epoch.
+bool is_well_formed(const ObjectId& id, std::string_view content) {
+  try {
+    if (id.kind == ObjectKind::kManifest) parse_proto<pb::Manifest>(content);
+    if (id.kind != ObjectKind::kBatch) return true;
+    const BatchReader reader(content);
+    reader.load_all_sections();
+    const BatchInfo& info = reader.get_info();
+    const ObjectId stated_id{info.epoch, id.kind, info.router, info.incarnation, info.sequence};
+    if (stated_id != id) throw InputError("its content is {}", format_object_id(stated_id));
+    return true;
+  } catch (const Error& error) {
+    log_error("refusing {}: {}", format_object_id(id), error.what());
+    return false;
+  }
+}
+
 }  // namespace
 
 void Replica::handle_upload(int64_t now_us, NodeId source, const Message& message) {
@@ -31,14 +51,23 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
   // A restarted replica does not catch up on later epochs, so none may be acknowledged early.
   if (id.kind != ObjectKind::kFence &&
       id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) {
-    return;
+    return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   }
-  if (!writer_.is_present(id)) {
+  const std::optional<uint64_t> stored_checksum = store_.find_verified_checksum(id);
+  if (stored_checksum && stored_checksum != upload.checksum() && is_router_object(id)) {
+    log_error("refusing {}: it is stored with other content", format_object_id(id));
+    return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+  }
+  if (!stored_checksum && !writer_.is_pending(id)) {
     if (is_refused(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
     if (!writer_.can_accept(now_us)) return;
     if (upload.is_probe()) return send_upload_reply(source, id, pb::UploadReply::MISSING);
+    if (!is_well_formed(id, message.payload.view())) {
+      return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+    }
     writer_.add_object(now_us, id, message.payload, upload.checksum());
   }
+  if (!is_caught_up(id.epoch, id.epoch)) send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   unanswered_uploads_.emplace(id, source);
 }
 

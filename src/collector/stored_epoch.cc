@@ -14,35 +14,34 @@ uint64_t hash_id(const ObjectId& id) { return compute_checksum(encode_object_id(
 
 }  // namespace
 
-std::vector<ObjectLocation> read_index_file(Disk& disk, const std::string& path,
-                                            uint64_t segment_size) {
-  if (disk.get_used_bytes(path) == 0) return {};
-  return decode_locations(disk.map_file(path).view(), segment_size);
-}
-
-std::string get_epoch_directory(Epoch epoch) { return fmt::format("epochs/{}", epoch); }
-
 std::string get_segment_path(Epoch epoch, uint32_t segment) {
   return fmt::format("{}/{}.objects", get_epoch_directory(epoch), segment);
 }
 
-std::string get_index_path(Epoch epoch, uint32_t segment) {
-  return fmt::format("{}/{}.index", get_epoch_directory(epoch), segment);
-}
-
 StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
+  EpochIndex summary =
+      read_index_file(disk_, epoch_, IndexParts::kWithoutEntries).value_or(EpochIndex());
   for (const std::string& name : disk_.list_directory(get_epoch_directory(epoch_))) {
     const auto segment = static_cast<uint32_t>(std::strtoul(name.c_str(), nullptr, 10));
     const std::string path = get_segment_path(epoch_, segment);
-    next_segment_ = std::max(next_segment_, segment + 1);
     if (!path.ends_with("/" + name)) continue;
     const uint64_t size = segment_sizes_[segment] = disk_.get_used_bytes(path);
     last_position_ = std::max(last_position_, RecordPosition{segment, size});
-    // An index file is written only after its segment is durable.
-    if (read_index_file(disk_, get_index_path(epoch_, segment), size).empty())
-      disk_.sync_file(path);
+    if (size != summary.segment_sizes[segment]) disk_.sync_file(path);
   }
-  read_entries();
+  // The number of a deleted segment is not reused while the index file still describes it.
+  if (!summary.segment_sizes.empty()) next_segment_ = summary.segment_sizes.rbegin()->first + 1;
+  digest_ = summary.digest;
+  object_count_ = summary.object_count;
+  if (summary.segment_sizes != segment_sizes_) read_entries();
+}
+
+std::optional<uint64_t> StoredEpoch::find_verified_checksum(const ObjectId& id) {
+  if (!contains_object(id)) return std::nullopt;
+  IndexEntry& entry = index_->entries.at(id);
+  if (verify_entry(entry)) return entry.checksum;
+  discard_object(id);
+  return std::nullopt;
 }
 
 std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
@@ -57,7 +56,7 @@ std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
 
 std::optional<ObjectRecord> StoredEpoch::read_object(const ObjectId& id) {
   if (!contains_object(id)) return std::nullopt;
-  const Entry& entry = index_->entries.at(id);
+  const IndexEntry& entry = index_->entries.at(id);
   return ObjectRecord{{id, entry.checksum, entry.size}, map_content(entry)};
 }
 
@@ -73,17 +72,20 @@ EpochSnapshotPointer StoredEpoch::make_snapshot(const EpochSelection& selection)
         !std::ranges::binary_search(selection.later_ids, id)) {
       continue;
     }
-    SharedBytes content = map_content(entry);
-    if (id.kind != ObjectKind::kBatch && !std::exchange(entry.is_verified, true) &&
-        compute_checksum(content.view()) != entry.checksum) {
+    if (id.kind != ObjectKind::kBatch && !verify_entry(entry)) {
       corrupt_ids.push_back(id);
       continue;
     }
     snapshot.digest += hash_id(id);
-    snapshot.objects.push_back({id, std::move(content)});
+    snapshot.objects.push_back({id, map_content(entry)});
   }
   for (const ObjectId& id : corrupt_ids) discard_object(id);
   return index.snapshot = std::make_shared<const EpochSnapshot>(std::move(snapshot));
+}
+
+EpochIndex StoredEpoch::copy_index() {
+  const Index& index = load_index();
+  return {segment_sizes_, digest_, object_count_, index.entries};
 }
 
 void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
@@ -92,7 +94,7 @@ void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
   segment_sizes_[segment] = segment_size;
   last_position_ = {segment, segment_size};
   for (const auto& [info, offset] : objects) {
-    const Entry entry{{segment, offset}, info.checksum, info.size, true};
+    const IndexEntry entry{{segment, offset}, info.checksum, info.size, true};
     if (index.entries.emplace(info.id, entry).second) digest_ += hash_id(info.id);
   }
   object_count_ = index.entries.size();
@@ -119,40 +121,58 @@ StoredEpoch::Index& StoredEpoch::load_index() {
   return *index_;
 }
 
-// A later record of the same id replaces a corrupt one.
 void StoredEpoch::read_entries() {
-  Index index;
-  for (const auto& [segment, size] : segment_sizes_) {
-    for (const auto& [info, offset] : read_locations(segment, size)) {
-      if (discarded_positions_.contains({segment, offset})) {
-        index.entries.erase(info.id);
-      } else {
-        index.entries[info.id] = {{segment, offset}, info.checksum, info.size};
-      }
-    }
+  for (auto& [segment, size] : segment_sizes_) {
+    size = std::min(size, disk_.get_used_bytes(get_segment_path(epoch_, segment)));
   }
+  EpochIndex stored = read_index_file(disk_, epoch_, IndexParts::kAll).value_or(EpochIndex());
+  const auto is_truncated = [&](const auto& indexed_segment) {
+    const auto& [segment, size] = indexed_segment;
+    return !segment_sizes_.contains(segment) || segment_sizes_.at(segment) < size;
+  };
+  if (std::ranges::any_of(stored.segment_sizes, is_truncated)) stored = {};
+  for (const auto& [segment, size] : segment_sizes_) {
+    scan_segment(segment, stored.segment_sizes[segment], size, stored.entries);
+  }
+  std::erase_if(stored.entries, [&](const auto& entry) {
+    return discarded_positions_.contains(entry.second.position);
+  });
   digest_ = 0;
-  for (const auto& [id, entry] : index.entries) digest_ += hash_id(id);
-  object_count_ = index.entries.size();
-  index_ = std::move(index);
+  for (const auto& [id, entry] : stored.entries) digest_ += hash_id(id);
+  object_count_ = stored.entries.size();
+  index_ = Index{std::move(stored.entries)};
 }
 
-std::vector<ObjectLocation> StoredEpoch::read_locations(uint32_t segment, uint64_t size) {
+// A power loss can leave a valid header before content that never reached the disk, so the content
+// is verified too. A later record of the same id replaces a corrupt one.
+void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
+                               IndexEntries& entries) {
+  if (begin == end) return;
   const std::string path = get_segment_path(epoch_, segment);
-  size = std::min(size, disk_.get_used_bytes(path));
-  std::vector<ObjectLocation> locations =
-      read_index_file(disk_, get_index_path(epoch_, segment), size);
-  if (!locations.empty() || size == 0) return locations;
-  ObjectFileScan scan = scan_object_file(disk_.map_file(path).view().substr(0, size));
+  const SharedBytes tail = disk_.map_file(path).substr(begin, end - begin);
+  ObjectFileScan scan = scan_object_file(tail.view());
+  for (const auto& [info, offset] : scan.objects) {
+    if (has_valid_content(tail.view(), {info, offset})) {
+      entries[info.id] = {{segment, begin + offset}, info.checksum, info.size, true};
+    } else {
+      scan.unreadable_bytes += info.size;
+    }
+  }
   if (scan.unreadable_bytes > 0) {
     log_warning("{} has {} unreadable bytes, from an interrupted write or corruption", path,
                 scan.unreadable_bytes);
   }
-  return std::move(scan.objects);
+}
+
+bool StoredEpoch::verify_entry(IndexEntry& entry) {
+  if (!entry.is_verified) {
+    entry.is_verified = compute_checksum(map_content(entry).view()) == entry.checksum;
+  }
+  return entry.is_verified;
 }
 
 // Content that is missing from the file comes back short, and then fails its checksum.
-SharedBytes StoredEpoch::map_content(const Entry& entry) {
+SharedBytes StoredEpoch::map_content(const IndexEntry& entry) {
   const auto [segment, offset] = entry.position;
   SharedBytes& mapping = index_->mappings[segment];
   if (mapping.size() < offset + entry.size) {

@@ -110,22 +110,9 @@ ObjectFileScan scan_object_file(std::string_view file) {
   return scan;
 }
 
-std::string encode_locations(std::span<const ObjectLocation> objects) {
-  std::string bytes;
-  for (const ObjectLocation& object : objects) bytes += encode_header(object.info).get_bytes();
-  return bytes;
-}
-
-std::vector<ObjectLocation> decode_locations(std::string_view bytes, uint64_t file_size) {
-  std::vector<ObjectLocation> objects;
-  uint64_t offset = 0;
-  while (const std::optional<ObjectInfo> info = decode_header(bytes)) {
-    objects.push_back({*info, offset + sizeof(Header)});
-    offset += get_record_size(*info);
-    bytes.remove_prefix(sizeof(Header));
-  }
-  if (offset != file_size) objects.clear();
-  return objects;
+bool has_valid_content(std::string_view file, const ObjectLocation& location) {
+  const auto& [info, offset] = location;
+  return offset <= file.size() && compute_checksum(file.substr(offset, info.size)) == info.checksum;
 }
 
 }  // namespace flowstitch

@@ -45,9 +45,6 @@ std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,
 // Throws InputError for a record of an unknown format version.
 ObjectFileScan scan_object_file(std::string_view file);
 
-// The headers of `objects` back to back, which spare a scan of the file's scattered headers.
-std::string encode_locations(std::span<const ObjectLocation> objects);
-// Returns an empty list if `bytes` is damaged or does not describe exactly `file_size` bytes.
-std::vector<ObjectLocation> decode_locations(std::string_view bytes, uint64_t file_size);
+bool has_valid_content(std::string_view file, const ObjectLocation& location);
 
 }  // namespace flowstitch

@@ -105,8 +105,13 @@ class PosixDisk final : public Disk {
   }
 
  private:
+  // After a failed writeback Linux keeps the pages cached and marks them clean. They are evicted,
+  // so that a later process verifies what the disk holds.
   static void sync_path(const fs::path& path) {
-    check_result(fsync(open_file(path, O_RDONLY).get()) == 0, "sync", path);
+    const FileDescriptor file = open_file(path, O_RDONLY);
+    const bool is_synced = fsync(file.get()) == 0;
+    if (!is_synced) posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // Preserves errno.
+    check_result(is_synced, "sync", path);
   }
 
   fs::path root_;

@@ -81,8 +81,7 @@ std::optional<SharedBytes> Spool::read_content(GroupId id, size_t object_index) 
   const auto& [info, offset] = group.objects[object_index];
   try {
     const SharedBytes file = disk_->map_file(get_group_path(id));
-    SharedBytes content = file.substr(std::min<uint64_t>(offset, file.size()), info.size);
-    if (compute_checksum(content.view()) == info.checksum) return content;
+    if (has_valid_content(file.view(), {info, offset})) return file.substr(offset, info.size);
     log_error("{} in {} fails its checksum", format_object_id(info.id), get_group_path(id));
   } catch (const Error& error) {
     log_error("{}", error.what());

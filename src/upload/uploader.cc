@@ -77,6 +77,7 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
       reply.status() == pb::UploadReply::DURABLE ? reply.incarnations(replica) : 0,
       reply.status() == pb::UploadReply::REFUSED};
   if (reply.status() == pb::UploadReply::MISSING) collector.queued.insert(upload.info.id);
+  if (reply.status() == pb::UploadReply::DEFERRED) collector.deferred[upload.info.id] = now_us;
   evaluate_replies(now_us, upload);
   send_queued(now_us);
   deliver_results(now_us);
@@ -91,15 +92,8 @@ void Uploader::handle_tick(int64_t now_us) {
     }
   }
   for (uint16_t index = 0; index < collectors_.size(); ++index) {
-    if (collectors_[index].in_flight.empty() ||
-        transport_.get_queued_bytes({Role::kCollector, index}) >= kWindowBytes) {
-      continue;
-    }
-    for (auto& [id, sent_us] : collectors_[index].in_flight) {
-      if (std::abs(now_us - sent_us) < get_probe_interval_us(options_.timing)) continue;
-      sent_us = now_us;
-      send_upload(index, uploads_.at(id).info, std::nullopt);
-    }
+    send_probes(now_us, index, collectors_[index].in_flight);
+    send_probes(now_us, index, collectors_[index].deferred);
   }
   send_queued(now_us);
   deliver_results(now_us);
@@ -159,6 +153,7 @@ void Uploader::enqueue_upload(const Upload& upload) {
 
 void Uploader::cancel_transfer(Collector& collector, const Upload& upload) {
   collector.queued.erase(upload.info.id);
+  collector.deferred.erase(upload.info.id);
   if (collector.in_flight.erase(upload.info.id) > 0) collector.in_flight_bytes -= upload.info.size;
 }
 
@@ -191,7 +186,7 @@ void Uploader::finish_upload(int64_t now_us, Upload& upload, bool is_saved) {
     const bool is_refused = std::ranges::any_of(
         upload.replies, [](const auto& entry) { return entry.second.is_refusal; });
     log_warning("{} is not saved: {}", format_object_id(upload.info.id),
-                is_refused ? "the collectors refuse it (a fence or retention)"
+                is_refused ? "the collectors refuse it (a fence, retention or malformed content)"
                            : "the spool is full or damaged");
   }
   --group.pending_count;
@@ -211,6 +206,19 @@ void Uploader::release_manifests(int64_t now_us, GroupProgress& group) {
     } else {
       enqueue_upload(uploads_.at(id));
     }
+  }
+}
+
+void Uploader::send_probes(int64_t now_us, uint16_t collector_index,
+                           std::map<ObjectId, int64_t>& send_times) {
+  if (send_times.empty() ||
+      transport_.get_queued_bytes({Role::kCollector, collector_index}) >= kWindowBytes) {
+    return;
+  }
+  for (auto& [id, sent_us] : send_times) {
+    if (std::abs(now_us - sent_us) < get_probe_interval_us(options_.timing)) continue;
+    sent_us = now_us;
+    send_upload(collector_index, uploads_.at(id).info, std::nullopt);
   }
 }
 

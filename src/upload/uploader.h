@@ -76,6 +76,7 @@ class Uploader final : public StateMachine {
   struct Collector {
     std::set<ObjectId> queued;
     std::map<ObjectId, int64_t> in_flight;  // With the time of the last send.
+    std::map<ObjectId, int64_t> deferred;   // The same, but outside the window.
     uint64_t in_flight_bytes = 0;
     uint64_t incarnation = 0;  // The greatest that any replica has reported.
   };
@@ -88,6 +89,8 @@ class Uploader final : public StateMachine {
   void evaluate_replies(int64_t now_us, Upload& upload);
   void finish_upload(int64_t now_us, Upload& upload, bool is_saved);
   void release_manifests(int64_t now_us, GroupProgress& group);
+  void send_probes(int64_t now_us, uint16_t collector_index,
+                   std::map<ObjectId, int64_t>& send_times);
   void send_queued(int64_t now_us);
   void send_upload(uint16_t collector_index, const ObjectInfo& info,
                    std::optional<SharedBytes> content);
