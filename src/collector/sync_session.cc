@@ -146,15 +146,22 @@ pb::SyncReply answer_sync_request(int64_t now_us, ReplicaIndex peer, const pb::S
   for (int index = 0; index < request.epochs_size(); ++index) {
     digest_differences[request.epochs(index)] = request.digests(index);
   }
-  for (const auto& selection : store.select_epochs(request.first_epoch(), request.last_epoch())) {
-    digest_differences[selection.epoch] -= selection.digest;
+  const Epoch first_retained_epoch =
+      std::max(request.first_retained_epoch(), store.get_first_retained_epoch());
+  // The newest difference lies within one more epoch than the request lists. Without that limit,
+  // the catch-up of an empty replica takes time quadratic in the number of epochs.
+  for (const auto& [first, last] :
+       {std::pair(request.first_epoch(), std::min(request.last_epoch(), kFirstTimedEpoch - 1)),
+        std::pair(std::max(request.first_epoch(), first_retained_epoch), request.last_epoch())}) {
+    for (const auto& selection : store.select_epochs(first, last, request.epochs_size() + 1)) {
+      digest_differences[selection.epoch] -= selection.digest;
+    }
   }
   pb::SyncReply reply;
   reply.set_request_id(request.request_id());
   reply.set_missing_count(
       peers.fetch_objects(now_us, peer, decode_object_ids(request.offered_ids()), false));
-  reply.set_first_retained_epoch(
-      std::max(request.first_retained_epoch(), store.get_first_retained_epoch()));
+  reply.set_first_retained_epoch(first_retained_epoch);
   for (const auto& [epoch, difference] : digest_differences) {
     if (difference == 0 || is_expired(epoch, reply.first_retained_epoch())) continue;
     reply.set_has_difference(true);
