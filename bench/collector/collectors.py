@@ -7,7 +7,7 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,7 +17,7 @@ PROGRAM = BUILD_DIRECTORY / "flowstitch"
 LOADER = BUILD_DIRECTORY / "load_records"
 EPOCH_SECONDS = 60
 REPLICA_COUNT = 3
-PORT_COUNT = 20
+PORT_COUNT = 40
 FIRST_PORTS = range(21000, 30000, PORT_COUNT)  # Below the ephemeral ports.
 
 
@@ -93,8 +93,28 @@ class Collectors:
     def get_config_path(self) -> Path:
         return self.directory / "config" / "deployment.toml"
 
+    def initialize_deployment(self, *options: object) -> None:
+        """`options` go to `flowstitch init`."""
+        links_path = self.directory / "links.csv"
+        links = (f"r{index // 4},r{index},1\n" for index in range(1, self.router_count))
+        links_path.write_text("source,target,weight\n" + "".join(links))
+        layout = ["--output", self.get_config_path().parent, "--first-port", find_free_ports()]
+        measure_command([PROGRAM, "init", "--topology", links_path, *layout, *options])
+
+    def get_data_directory(self, index: int) -> Path:
+        return self.directory / f"collector-{index}"
+
+    def run_replica(
+        self, index: int, *options: object, launcher: Sequence[object] = ()
+    ) -> AbstractContextManager[int]:
+        """See run_process. `launcher` is a command prefix, such as taskset with its options."""
+        directory = self.get_data_directory(index)
+        paths = ["--config", self.get_config_path(), "--data-directory", directory]
+        command = [*launcher, PROGRAM, "collector", "--index", index, *paths, *options]
+        return run_process(command, directory.with_suffix(".log"))
+
     def get_stored_bytes(self) -> int:
-        return get_directory_bytes(self.directory / "collector-0")
+        return get_directory_bytes(self.get_data_directory(0))
 
     def upload_epoch(self, seed: int, epoch: int) -> dict[str, Any]:
         """Return the expected query results."""
@@ -113,26 +133,9 @@ class Collectors:
 @contextmanager
 def run_collectors(directory: Path, router_count: int) -> Iterator[Collectors]:
     collectors = Collectors(directory, router_count)
-    config_path = collectors.get_config_path()
-    links_path = directory / "links.csv"
-    links = (f"r{index // 4},r{index},1\n" for index in range(1, router_count))
-    links_path.write_text("source,target,weight\n" + "".join(links))
-    layout = ["--output", config_path.parent, "--first-port", find_free_ports()]
-    if not config_path.exists():
-        measure_command([PROGRAM, "init", "--topology", links_path, *layout])
+    if not collectors.get_config_path().exists():
+        collectors.initialize_deployment()
     with ExitStack() as stack:
         for index in reversed(range(REPLICA_COUNT)):
-            data_directory = directory / f"collector-{index}"
-            options = [
-                "--index",
-                index,
-                "--config",
-                config_path,
-                "--data-directory",
-                data_directory,
-            ]
-            process = run_process(
-                [PROGRAM, "collector", *options], data_directory.with_suffix(".log")
-            )
-            collectors.process_id = stack.enter_context(process)
+            collectors.process_id = stack.enter_context(collectors.run_replica(index))
         yield collectors
