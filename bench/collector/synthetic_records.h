@@ -20,6 +20,13 @@ inline IpAddress make_ranked_address(uint64_t seed, uint64_t rank, uint8_t ip_ve
   return NumericAddress{6, bits >> 3 | uint64_t{1} << 61, mix_hash(bits, rank)}.get_bytes();
 }
 
+// A bijection whose results look random.
+inline uint32_t permute_number(uint32_t number) {
+  constexpr uint32_t kOddMultiplier = 0x9E3779B1;
+  for (int round = 0; round < 3; ++round) number = (number ^ number >> 15) * kOddMultiplier;
+  return number;
+}
+
 // Sources and destinations have log-uniform ranks up to a million, 15% of flows are IPv6, both
 // ports are random, and packet counts are Pareto distributed.
 inline std::vector<FlowRecord> generate_records(uint64_t seed, Epoch epoch, RouterId router) {
@@ -30,13 +37,16 @@ inline std::vector<FlowRecord> generate_records(uint64_t seed, Epoch epoch, Rout
   };
   const Timing timing;
   std::vector<FlowRecord> records(kRecordsPerRouter);
+  // Independent ports would give two records the same key in 4% of epochs of 5 million.
+  uint32_t record_number = mix_hash(seed, epoch) + router * kRecordsPerRouter;
   for (FlowRecord& record : records) {
     FlowKey& key = record.key;
     key.ip_version = draw_share() < 0.15 ? 6 : 4;
     key.src_addr = make_ranked_address(seed, draw_rank(1e6), key.ip_version);
     key.dst_addr = make_ranked_address(seed, draw_rank(1e6), key.ip_version);
-    key.src_port = random();
-    key.dst_port = random();
+    const uint32_t ports = permute_number(record_number++);
+    key.src_port = ports >> 16;
+    key.dst_port = ports;
     const bool is_tcp = draw_share() < 0.8;
     key.protocol = is_tcp ? 6 : 17;
     record.tcp_flags = is_tcp ? random() % 32 : 0;
