@@ -43,7 +43,6 @@ struct SearchEffort {
 };
 
 constexpr SearchEffort kColdEffort{4, 1'000'000, 0.85F, 25};
-constexpr size_t kMaxWorkLimit = 8'000'000;
 // Each block needs its own patterns, so a re-solve makes many short searches.
 constexpr SearchEffort kResolveEffort{32, 100'000, 0.5F, 6};
 
@@ -63,7 +62,7 @@ class ColumnGeneration {
         conflicts_(conflicts),
         blocks_(std::move(blocks)),
         is_resolve_(is_resolve),
-
+        effort_(is_resolve ? kResolveEffort : kColdEffort),
         order_(compute_link_order(problem.graph, OrderScope::kRouted)),
         master_(problem, blocks_, is_resolve) {}
 
@@ -86,7 +85,6 @@ class ColumnGeneration {
     master_.set_objective(objective);
     if (best_) best_->value = -std::numeric_limits<double>::infinity();
     smoothed_prices_ = {};
-    effort_ = is_resolve_ ? kResolveEffort : kColdEffort;
     std::vector<double> values;
     while (const std::optional<MasterSolution> solution = solve_master(min_gain)) {
       values.push_back(best_->value);
@@ -94,13 +92,8 @@ class ColumnGeneration {
       const bool has_stalled =
           values.size() > effort_.stall_round_count &&
           values.back() - values[values.size() - 1 - effort_.stall_round_count] < min_gain;
-      if (problem_.is_expired() || values.size() == kMaxRoundCount) break;
-      if (has_stalled && is_settled) {
-        // A caller that sets a deadline offers that time for deeper searches.
-        if (is_resolve_ || !problem_.deadline_check || effort_.work_limit >= kMaxWorkLimit) break;
-        effort_.work_limit *= 2;
-        values.clear();
-      }
+      if (problem_.is_expired() || (has_stalled && is_settled) || values.size() == kMaxRoundCount)
+        break;
 
       if (is_stage_expired && is_stage_expired()) break;
       if (!generate_patterns(*solution, effort_.price_smoothing)) generate_patterns(*solution, 0);
@@ -228,7 +221,7 @@ class ColumnGeneration {
   const ConflictGraph& conflicts_;
   std::vector<Block> blocks_;
   bool is_resolve_;
-  SearchEffort effort_{};
+  SearchEffort effort_;
   LinkOrder order_;
   MasterProblem master_;
   Prices smoothed_prices_;
