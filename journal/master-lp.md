@@ -1,0 +1,53 @@
+# The pattern LP: solver, pricing and re-solves
+
+Figures are minimum / total coverage. They come from single runs on a busy two-core machine, so
+the limits are CPU seconds unless stated.
+
+## First version (tag `baseline`)
+
+Clp, cut pricing, and a local search that inserts a context, evicts its conflicts and refills.
+With a 10 s wall limit: cogent-rings .821 / .979, rocketfuel-1239 .809 / .986, flat-mesh
+.662 / .922 and dual-core .939 / .989. Each missed one of its two targets.
+
+## What was tried, in order
+
+| Change | Result |
+|---|---|
+| A dense tableau instead of Clp | Clp and its libraries took 61% of the time of the small random tests; the tableau takes about 10% on flat-mesh. Coverage did not improve (flat-mesh .660 / .922). Clp remains as the tests' reference. |
+| Local search follows every gaining insertion after the forced one | cogent-rings stayed at .8213. Kept, but its gain was never shown by itself. |
+| Accepting moves that lose up to 20% of the inserted weight | Still .8213. Removed before it was committed. |
+| Total coverage weighted 0.001 instead of 0.05 in the first stage | Still .8213. |
+| An exact conflict graph (92147ef) | cogent-rings .883 and rocketfuel-1239 .824 in 3.4 s. |
+| The first stage ends at half of the time | flat-mesh .671 / .925 in 9 s, where the second stage never began, became .649 / .952 in 12 s. |
+| The second stage may spend the whole 0.005 | cogent-rings .883 / .981 became .878 / .982. |
+| Searches of 0.5 instead of 2 million steps, with dual smoothing 0.85 instead of 0.7 | The minimum on flat-mesh went from .667 to .671. 1 million steps and 0.85 are in use. |
+| Doubling the search depth at each stall (78e10b7) | A ring of 300 routers gained 0.0001 and dual-core 0.003, in five times the time. Removed. |
+
+The wrong guess was that pricing was stuck in a local optimum. Four different searches that end at
+the same four digits have found the optimum of the problem that they were given. The conflict search
+took a context as downstream if it shared a target with its predecessor and with the root, although
+the root may reach that target by another route. That added false conflicts. Worse, a false context
+could mark a link as visited and hide true conflicts, and a cluster on rings.toml got overlapping
+ranges. The end-to-end tests had not noticed; the graph is now compared with path enumeration.
+
+## Re-solves
+
+Each slice in force is a block with its own width row, and a pattern belongs to one block. The LP
+therefore knows exactly which flows a pattern moves, and which contexts a frozen router holds. The
+price is that each block needs its own patterns. After tripling the largest ingress of
+cogent-rings, with 0.4 s, total coverage net of shedding rose from .89 to:
+
+| Blocks | Searches per round × steps, smoothing | Total | Moved flows |
+|--:|---|--:|--:|
+| 128 | 16 × 1,000,000, 0.85 | .977 | 29% |
+| 128 | 32 × 100,000, 0.5 | .987 | 32% |
+| 64 (chosen) | 32 × 100,000, 0.5 | .987 | 32% |
+| 24 | 32 × 100,000, 0.5 | .986 | 31% |
+| 64 | 32 × 20,000, 0.5 | .985 | 30% |
+
+Link failures were expected to be the hard case on rings. Three of them left the old plan at .98.
+The damage came from links that return: no path crossed them, so their contexts seemed uncovered and
+owned every hash, and a router was forecast at four times its budget. Such a link now takes the
+masks of the router's other links.
+
+Not tried: planning for the union of the present paths and those with all links up.
