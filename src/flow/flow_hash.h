@@ -20,11 +20,13 @@ struct FlowHash {
 
   bool operator==(const FlowHash&) const = default;
 
+  uint64_t get_bits() const { return uint64_t{priority} << 32 | position; }
+
   // Returns 64 bits for an index or a sketch. They stay uniform when the flows are restricted to
   // some positions and priorities, and differ for each `salt`.
   uint64_t mix_bits(uint32_t salt) const {
     constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
-    const uint64_t product = ((uint64_t{priority} << 32 | position) + salt) * kMultiplier;
+    const uint64_t product = (get_bits() + salt) * kMultiplier;
     return product ^ product >> 32;
   }
 };

@@ -42,10 +42,10 @@ void join_smallest_parts(NewestFirstParts& parts) {
 
 }  // namespace
 
-FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity)
-    : slots_(validate_capacity(capacity)),
-      details_(capacity),
-      index_(kIndexEntriesPerSlot * capacity),
+FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity, PageSize page_size)
+    : slots_(validate_capacity(capacity), page_size),
+      details_(capacity, page_size),
+      index_(kIndexEntriesPerSlot * capacity, page_size),
       closed_parts_(split_capacity),
       slot_mask_(std::bit_ceil(capacity + 1) - 1) {}
 
@@ -135,7 +135,9 @@ void FlowTable::clear() {
 }
 
 void FlowTable::grow_capacity() {
-  FlowTable grown(2 * record_count_, 0);
+  // Unused slots are not resident, so large steps save copies at little cost.
+  constexpr uint32_t kSmallRecordCount = 65536;
+  FlowTable grown((record_count_ < kSmallRecordCount ? 16 : 2) * record_count_, 0, PageSize::kHuge);
   std::copy(slots_.begin(), slots_.end(), grown.slots_.begin());
   std::copy(details_.begin(), details_.end(), grown.details_.begin());
   slots_ = std::move(grown.slots_);

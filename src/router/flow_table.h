@@ -24,7 +24,7 @@ class FlowTable {
   static constexpr uint32_t kMaxCapacity = uint32_t{1} << 28;
 
   // While the records have `split_capacity` closed parts in all, they ignore further splits.
-  FlowTable(uint32_t capacity, uint32_t split_capacity);
+  FlowTable(uint32_t capacity, uint32_t split_capacity, PageSize page_size = PageSize::kDefault);
 
   uint32_t get_record_count() const { return record_count_; }
   size_t get_capacity() const { return slots_.size(); }
@@ -57,7 +57,7 @@ class FlowTable {
   void request_split(SlotIndex slot) { slots_[slot].is_split_pending = 1; }
 
   void clear();
-  // Doubles the capacity of a full table. Throws InputError at kMaxCapacity.
+  // Raises the capacity of a full table. Throws InputError at kMaxCapacity.
   void grow_capacity();
 
   // The next two functions dismantle a table while it is encoded, so that the encoded records take

@@ -22,13 +22,21 @@ int release_read_only_segments(dl_phdr_info* object, size_t /*size*/, void* /*da
   return 0;
 }
 
+void advise_whole_pages(void* start, size_t size, int advice) {
+  const size_t page_size = getpagesize();
+  if (std::align(page_size, page_size, start, size) != nullptr) {
+    madvise(start, size / page_size * page_size, advice);
+  }
+}
+
 }  // namespace
 
 void release_pages(void* start, size_t size) {
-  const size_t page_size = getpagesize();
-  if (size >= kMinReleaseBytes && std::align(page_size, page_size, start, size) != nullptr) {
-    madvise(start, size / page_size * page_size, MADV_DONTNEED);
-  }
+  if (size >= kMinReleaseBytes) advise_whole_pages(start, size, MADV_DONTNEED);
+}
+
+void request_huge_pages(void* start, size_t size) {
+  advise_whole_pages(start, size, MADV_HUGEPAGE);
 }
 
 void configure_prompt_release() { mallopt(M_MMAP_THRESHOLD, kMinReleaseBytes); }

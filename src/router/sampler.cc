@@ -89,7 +89,7 @@ void Sampler::find_contexts() {
       continue;
     }
     traffic_[context].is_observed = true;
-    epoch_flows_.prefetch_register(batch_.hashes[index].mix_bits(0));
+    epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
     accepted_.packets[count++] = {static_cast<uint16_t>(index), context};
   }
   accepted_.size = count;
@@ -116,11 +116,11 @@ void Sampler::select_packets() {
 }
 
 void Sampler::find_new_flows() {
-  new_flows_.copy_matching(accepted_, [this](size_t index, ContextIndex context) {
-    return epoch_flows_.is_changed_by(batch_.hashes[index].mix_bits(0));
+  new_flows_.copy_matching(accepted_, [this](size_t index, ContextIndex /*context*/) {
+    return epoch_flows_.is_changed_by(batch_.hashes[index].get_bits());
   });
   for (const auto [index, context] : new_flows_.get_packets()) {
-    recent_flows_.prefetch_register(batch_.hashes[index].mix_bits(0));
+    recent_flows_.prefetch_register(batch_.hashes[index].get_bits());
   }
 }
 
@@ -133,7 +133,7 @@ void Sampler::predict_slots() {
 // An item that does not change `epoch_flows_` cannot change its superset `recent_flows_`.
 void Sampler::count_new_flows() {
   for (const auto [index, context] : new_flows_.get_packets()) {
-    const uint64_t item = batch_.hashes[index].mix_bits(0);
+    const uint64_t item = batch_.hashes[index].get_bits();
     traffic_[context].flow_count += epoch_flows_.add_item(item);
     traffic_[context].new_flow_count += recent_flows_.add_item(item);
   }
