@@ -44,6 +44,7 @@ to open a store in tmpfs, three runs on a busy 2-core machine:
 | Store | Index per segment | Summary per epoch |
 |---|--:|--:|
 | 1,440 epochs of 1,500 objects | 0.71 to 0.74 s | 0.11 to 0.14 s |
+| 21,600 epochs of 20 objects | not run | 1.21 to 1.36 s |
 
 The index also covers a prefix of a growing segment, so the stricter start-up scan reads only what was
 appended in the last quarter of an epoch.
