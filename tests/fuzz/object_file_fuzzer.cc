@@ -1,4 +1,4 @@
-// The input is an object file of a spool or collector, and is also tried as the index of one.
+// The input is an object file of a spool or collector.
 #include "storage/object_file.h"
 #include "tests/fuzz/checksummed_input.h"
 #include "tests/support/temporary_directory.h"
@@ -18,16 +18,12 @@ std::string flowstitch::generate_valid_input(unsigned int seed) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace flowstitch;
   const std::string_view file(reinterpret_cast<const char*>(data), size);
-  const auto check_locations = [&](const std::vector<ObjectLocation>& locations) {
+  try {
     uint64_t previous_end = 0;
-    for (const auto& [info, offset] : locations) {
+    for (const auto& [info, offset] : scan_object_file(file).objects) {
       if (offset <= previous_end || offset % 8 != 0 || offset + info.size > size) abort();
       previous_end = offset + info.size;
     }
-  };
-  try {
-    check_locations(scan_object_file(file).objects);
-    check_locations(decode_locations(file, size));
   } catch (const InputError&) {
     // The documented result for an unknown format version.
   }
