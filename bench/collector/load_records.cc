@@ -1,7 +1,8 @@
 // Sends the same synthetic records to a running deployment or to an IPFIX collector:
-//   load_records upload CONFIG_PATH SEED EPOCH ROUTER_COUNT [SEARCHED_RANK]
+//   load_records upload CONFIG_PATH SEED EPOCH ROUTER_COUNT
+//   load_records upload-period CONFIG_PATH SEED FIRST_EPOCH ROUTER_COUNT EPOCH_COUNT
 //   load_records ipfix UDP_PORT SEED EPOCH ROUTER_COUNT
-// `upload` prints the expected query results as JSON.
+// An upload prints the expected query results as JSON.
 #include <atomic>
 #include <cstdio>
 
@@ -17,16 +18,16 @@
 namespace flowstitch {
 namespace {
 
-constexpr uint64_t kDefaultSearchedRank = 6000;  // About 100 of 5 million flows have this address.
+constexpr uint64_t kSearchedRank = 6000;  // About 100 of 5 million flows have this address.
+constexpr uint64_t kRareRank = 900'000;   // About 100 of 720 million.
 constexpr size_t kMaxThreadCount = 32;
-constexpr size_t kRouterOffsetPerEpoch = 37;
+
 constexpr int64_t kTickIntervalUs = 20 * kMillisecondUs;
 
 struct Workload {
   uint64_t seed = 0;
   Epoch epoch = 0;
   size_t router_count = 0;
-  uint64_t searched_rank = 0;
 };
 
 struct ExpectedResults {
@@ -78,28 +79,47 @@ void upload_batches(const Deployment& deployment, RouterId router,
   if (pending_count > 0) throw Error("the upload was interrupted");
 }
 
+void print_expected_results(const ExpectedResults& expected, uint64_t flow_count) {
+  fmt::print(R"({{"flows":{},"bytes":{},"searched_address":"{}","searched_flow_count":{}}})",
+             flow_count, expected.byte_count.load(),
+             format_ip_address(expected.searched_address, 4), expected.searched_flow_count.load());
+}
+
 void upload_workload(const Deployment& deployment, const Workload& workload) {
-  ExpectedResults expected{make_ranked_address(workload.seed, workload.searched_rank, 4)};
+  ExpectedResults expected{make_ranked_address(workload.seed, kSearchedRank, 4)};
   std::vector<std::vector<UploadObject>> batches(workload.router_count);
   run_tasks(batches.size(), {get_usable_core_count(kMaxThreadCount)},
             [&](size_t router, size_t /*thread_index*/) {
               batches[router] = make_batches(deployment, workload, router, expected);
             });
-  for (size_t index = 0; index < batches.size(); ++index) {
-    // Loaders of different epochs should not connect as the same router at once.
-    const size_t router = (index + workload.epoch * kRouterOffsetPerEpoch) % batches.size();
+  for (size_t router = 0; router < batches.size(); ++router) {
     upload_batches(deployment, router, std::move(batches[router]));
   }
-  fmt::print(R"({{"flows":{},"bytes":{},"searched_address":"{}","searched_flow_count":{}}})",
-             workload.router_count * kRecordsPerRouter, expected.byte_count.load(),
-             format_ip_address(expected.searched_address, 4), expected.searched_flow_count.load());
+  print_expected_results(expected, workload.router_count * kRecordsPerRouter);
+}
+
+// Each router keeps its connections for all epochs.
+void upload_period(const Deployment& deployment, const Workload& workload, size_t epoch_count) {
+  ExpectedResults expected{make_ranked_address(workload.seed, kRareRank, 4)};
+  const auto upload_router = [&](size_t router, size_t /*thread_index*/) {
+    std::vector<UploadObject> batches;
+    for (Epoch epoch = workload.epoch; epoch < workload.epoch + epoch_count; ++epoch) {
+      std::ranges::move(make_batches(deployment, {workload.seed, epoch}, router, expected),
+                        std::back_inserter(batches));
+    }
+    upload_batches(deployment, router, std::move(batches));
+  };
+  run_tasks(workload.router_count, {get_usable_core_count(kMaxThreadCount)}, upload_router);
+  print_expected_results(expected, epoch_count * workload.router_count * kRecordsPerRouter);
 }
 
 void load_records(const std::vector<std::string>& arguments) {
   const Workload workload{std::stoull(arguments.at(2)), std::stoull(arguments.at(3)),
-                          std::stoull(arguments.at(4)),
-                          arguments.size() > 5 ? std::stoull(arguments[5]) : kDefaultSearchedRank};
+                          std::stoull(arguments.at(4))};
   if (arguments[0] == "upload") return upload_workload(load_deployment(arguments[1]), workload);
+  if (arguments[0] == "upload-period") {
+    return upload_period(load_deployment(arguments[1]), workload, std::stoull(arguments.at(5)));
+  }
   IpfixSender sender(std::stoi(arguments[1]));
   for (size_t router = 0; router < workload.router_count; ++router) {
     sender.send_records(generate_records(workload.seed, workload.epoch, router));

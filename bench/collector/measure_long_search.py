@@ -4,34 +4,28 @@ import argparse
 import os
 import tempfile
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from collectors import EPOCH_SECONDS, LOADER, Collectors, measure_command, run_collectors
+from collectors import (
+    EPOCH_SECONDS,
+    LOADER,
+    Collectors,
+    measure_command,
+    read_cpu_seconds,
+    run_collectors,
+)
 from measure_collector import print_figure
 
-RARE_RANK = 900_000  # About 100 of 720 million flows have this address.
+RECORDS_PER_ROUTER = 30_000
 WARM_REPEATS = 7
-LOADER_COUNT = 10
 
 
 def upload_epochs(collectors: Collectors, seed: int, epochs: range) -> tuple[str, int]:
     """Return the rare address and its number of flows."""
-    commands = [
-        [
-            LOADER,
-            "upload",
-            collectors.get_config_path(),
-            seed,
-            epoch,
-            collectors.router_count,
-            RARE_RANK,
-        ]
-        for epoch in epochs
-    ]
-    with ThreadPoolExecutor(LOADER_COUNT) as executor:
-        results = [run.parse_rows()[0] for run in executor.map(measure_command, commands)]
-    return results[0]["searched_address"], sum(row["searched_flow_count"] for row in results)
+    workload = [seed, epochs.start, collectors.router_count, len(epochs)]
+    command = [LOADER, "upload-period", collectors.get_config_path(), *workload]
+    (expected,) = measure_command(command).parse_rows()
+    return expected["searched_address"], expected["searched_flow_count"]
 
 
 def measure_search_ms(
@@ -65,6 +59,9 @@ def main() -> None:
         with run_collectors(Path(directory), arguments.routers) as collectors:
             search = (epochs, *upload_epochs(collectors, arguments.seed, epochs))
             measure_search_ms(collectors, *search)  # Waits for the remaining merges.
+            record_count = arguments.routers * RECORDS_PER_ROUTER * len(epochs)
+            rate = record_count / read_cpu_seconds(collectors.process_id) / 1e6
+            print_figure("ingest and merge", [rate], "M records/CPU s")
             warm_ms = [measure_search_ms(collectors, *search) for _ in range(WARM_REPEATS)]
             print_figure("warm search", warm_ms, "wall ms")
         evict_cached_pages(Path(directory))

@@ -1,0 +1,64 @@
+# Speed of merge and queries
+
+## Grouping by key range
+
+Merge must find equal keys among up to 150 million records. A global array of hashes would take
+1.2 GB, and fetching the duplicates afterwards would miss the cache on every field. Batches are
+sorted by key, so merge instead cuts the key space at sampled boundaries and groups one range at a
+time, each with a small hash table. The first estimate for that was 20 ns per record. It was wrong:
+the first version read every key field by random access, and `Column::get_value` was 27% of a
+collector's CPU time.
+
+## Changes
+
+Unless stated, figures are collector CPU milliseconds for 5 million flows, on a two-core machine
+that was heavily loaded. The same code varied by up to 2x between runs there, so only large
+differences mean anything. The first four changes were timed together, but each affects another query.
+
+| Change | Before | After |
+|---|--:|--:|
+| Merge hashes decoded column ranges, with a 16-bit hash per destination (ingest and merge) | 3,003 and 3,512 | 1,516 and 2,542 |
+| Address search finds its rows without selecting all rows first | 24 | 15 |
+| Group table prefetches slots and entries (top sources; top ports) | 675; 705 | 386; 359 |
+| Rows are formatted in a fixed line buffer (CSV) | 3,374 | 2,495 |
+
+Four more changes were timed only together, on four cores of a quiet 32-core VM, in CPU milliseconds
+of client and collector: one unpacking function per bit width, checksums with run-time vector
+dispatch, a bitmap in front of the prefix search, and one group entry per run of equal keys.
+
+| Query | `baseline` | All eight changes |
+|---|--:|--:|
+| Address search | 44 | 37 |
+| 100,000 prefixes | 311 | 208 |
+| Top 10 sources | 671 | 380 |
+| Top 10 ports | 564 | 299 |
+| Top 10 scanners | 1,888 | 1,346 |
+| One port | 65 | 84 |
+| Top 10 flows | 53 | 58 |
+| All flows as CSV | 3,761 | 3,767 |
+
+The quiet machine did not confirm the formatter's gain. The two plain column scans did not improve
+either, so the unpacking functions have no demonstrated gain.
+
+## What remains
+
+- An address search is mostly fixed cost. On the small machine a search with no match took 28 ms, of
+  which 22 were the client's start and TLS handshake.
+- In `bench/ingest/run` every router connects anew for each epoch, and libcrypto was 32% of the
+  collector's time. Real routers keep their connections.
+- Top sources still goes through one hash table of all sources. Aggregating by key range, as merge
+  does, would keep the table in the cache; it was not built.
+- A flow with two records costs about 1 microsecond to resolve by random access: merge alone took 55
+  to 69 ns per record without duplicates and 227 to 268 ns with 20% extra records.
+
+## When to merge
+
+One debounce interval of 0.6 s was both a fixed delay and too short for a loaded machine, where
+uploads can pause for longer. Merge now starts 0.1 s after the last expected manifest, and otherwise
+waits 2 s.
+
+## A benchmark check that failed
+
+The totals were once 5,009,999 flows instead of 5,010,000, with the right bytes. Sorting the
+generator's keys showed two equal ones, which merge had rightly joined. Ports now come from a
+permutation. At `baseline`, about 4% of epochs still fail that check.
