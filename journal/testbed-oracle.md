@@ -47,8 +47,14 @@ The aim was at most 1% of flows, plus the share of the routers that were down. I
 | Flows that the down routers recorded or lost, over all flows | 26 | 22.6% |
 
 A report gives up a range for the whole epoch if it went unrecorded for a moment, so a short outage
-of a busy router costs its share of flows, not 1/N. `summary.json` has both shares, and the scenario
-runner applies the first and prints both.
+of a busy router costs its share of flows, not 1/N. A 40-router fault scenario sat on the limit of the
+first reading: 0.0340, 0.0342, 0.0344 and a failing 0.0352 against 0.035, because its killed router
+owns 5.4% of the flows.
+
+An independent review of the proposed second reading found it right in kind but looser, and set two
+conditions: the allowance must not come from the report under test, and lost flows must not add to
+it. The tests therefore allow 1% plus the flows that the down routers did record in that epoch.
+`summary.json` and the scenario runner still give the first reading too.
 
 The four that exceed even the second reading all have surges of 10 or 40 times with overflowing
 tables. Ranges move between routers with different retained shares, and the report must assume the

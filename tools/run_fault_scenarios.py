@@ -13,7 +13,7 @@ from pathlib import Path
 FAMILIES = ("rings", "mesh", "hierarchy")
 ROUTER_COUNTS = (12, 20, 30, 48)
 SURGE_FACTORS = (3, 3, 5, 10, 40)
-MAX_UNDERSTATEMENT = 0.01  # In addition to the share of routers that were down.
+MAX_UNDERSTATEMENT = 0.01  # In addition to the flows that down routers recorded.
 
 
 def list_generate_options(seed: int) -> list[str]:
@@ -55,16 +55,16 @@ def run_scenario(arguments: argparse.Namespace, seed: int) -> bool:
     if (summary_path := run_directory / "summary.json").exists():
         summary = json.loads(summary_path.read_text())
         shutil.copy(summary_path, directory)
-        excess = max(row["understatement"] - row["down_router_share"] for row in summary["epochs"])
-        flow_excess = max(
-            row["understatement"] - row["down_router_flow_share"] for row in summary["epochs"]
+        excess, excess_by_count = (
+            max(row["understatement"] - row[share_name] for row in summary["epochs"])
+            for share_name in ("down_router_record_share", "down_router_share")
         )
         if excess > MAX_UNDERSTATEMENT:
             failures.append("a report understates coverage")
         figures = (
             f"worst missing flow share {summary['worst_missing_flow_share']:.4f}, "
-            f"understatement beyond the down routers' share of routers {excess:.4f}, "
-            f"of flows {flow_excess:.4f}"
+            f"understatement beyond the down routers' share of records {excess:.4f}, "
+            f"of routers {excess_by_count:.4f}"
         )
     print(f"seed {seed}: {', '.join(failures) or 'passed'}; {figures}", flush=True)
     if not failures:

@@ -48,14 +48,11 @@ std::set<RouterId> list_down_routers(const Scenario& scenario, size_t epoch_inde
   return routers;
 }
 
-// The share of the epoch's flows that `routers` recorded or lost.
-double compute_flow_share(const std::set<RouterId>& routers, const EpochVerdict& verdict) {
-  double flow_count = 0;
-  for (const RouterId router : routers) flow_count += verdict.record_counts[router];
-  for (const auto& [gap, missing_count] : verdict.missing_flow_counts_by_gap) {
-    if (routers.contains(gap.first)) flow_count += missing_count;
-  }
-  return compute_share(flow_count, verdict.true_flow_count);
+// The share of the epoch's flows that `routers` recorded.
+double compute_record_share(const std::set<RouterId>& routers, const EpochVerdict& verdict) {
+  double record_count = 0;
+  for (const RouterId router : routers) record_count += verdict.record_counts[router];
+  return compute_share(record_count, verdict.true_flow_count);
 }
 
 Json describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
@@ -93,8 +90,8 @@ Json describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t 
                  compute_share(down_routers.size(), scenario.topology.get_router_count())}};
   if (!summary.verdict.epochs.empty()) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
-    epoch["down_router_flow_share"] =
-        compute_flow_share(down_routers, summary.verdict.epochs[index]);
+    epoch["down_router_record_share"] =
+        compute_record_share(down_routers, summary.verdict.epochs[index]);
   }
   if (!summary.offline_coverages.empty()) {
     epoch["offline_coverage"] = summary.offline_coverages[index];

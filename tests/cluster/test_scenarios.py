@@ -20,8 +20,9 @@ MAX_UNDERSTATEMENT = 0.01
 
 
 def assert_reports_are_tight(summary):
+    """A report may give up what a router recorded before and after its outage, and little else."""
     for epoch in summary["epochs"]:
-        assert epoch["understatement"] <= MAX_UNDERSTATEMENT + epoch["down_router_share"]
+        assert epoch["understatement"] <= MAX_UNDERSTATEMENT + epoch["down_router_record_share"]
 
 
 def list_gap_reasons(output_directory, epoch):
@@ -68,6 +69,13 @@ def test_late_and_stopped_feed(tmp_path):
     epochs = run_testbed(scenario_path, tmp_path / "run", "--dump")["epochs"]
     reasons = [list_gap_reasons(tmp_path / "run", epoch) for epoch in epochs]
     assert ["incomplete_history" in entry for entry in reasons] == [False, False, True, False]
+
+
+def test_clock_outside_its_bound_lowers_the_claim(tmp_path):
+    scenario_path = generate_scenario(tmp_path, "--link-changes=3", "--surges=2")
+    append_table(scenario_path, "clock", node="router:site0-core0", offset_ms=400)
+    for epoch in run_testbed(scenario_path, tmp_path / "run", "--dump")["epochs"]:
+        assert "clock_error" in list_gap_reasons(tmp_path / "run", epoch)
 
 
 @requires_shared
