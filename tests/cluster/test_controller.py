@@ -28,7 +28,7 @@ def test_drain_key_rotation_and_failover_miss_no_flow(tmp_path):
         assert cluster.run_client("drain", router) == f"{router} is drained\n"
         cluster.run_client("drain", "no-such-router", expected_status=2)
 
-        leader = cluster.description["nodes"][f"controller-{first_status['leader_index']}"]
+        leader = cluster.description["nodes"][f"controller:{first_status['leader_index']}"]
         os.kill(leader["process_id"], signal.SIGSTOP)
         try:
             wait_until(
