@@ -2,6 +2,7 @@
 // link event and a surge with a version that reaches routers over seconds.
 #include <cstdio>
 
+#include "api/path_listing.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "coverage/epoch_report.h"
@@ -104,6 +105,20 @@ void check_path(const EpochInputs& inputs, const RoutedPath& path, double covera
   }
 }
 
+void time_path_listing(const Topology& topology, const EpochReport& report) {
+  Deployment deployment;
+  for (const std::string& name : topology.router_names) deployment.routers.push_back({name});
+  for (const PathSelection& selection : {PathSelection{}, {.limit = 50, .has_details = true}}) {
+    const int64_t start_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID);
+    size_t byte_count = 0;
+    write_paths(deployment, report, selection,
+                [&](std::string_view bytes) { byte_count += bytes.size(); });
+    fmt::print("{} as JSON: {} KiB in {} ms\n", selection.limit ? "worst paths" : "all paths",
+               byte_count >> 10,
+               (read_clock_us(CLOCK_PROCESS_CPUTIME_ID) - start_us) / kMillisecondUs);
+  }
+}
+
 void run_benchmark(const std::vector<std::string>& arguments) {
   const TestNetwork network = load_network(arguments);
   const EpochInputs inputs =
@@ -132,6 +147,7 @@ void run_benchmark(const std::vector<std::string>& arguments) {
       }
     });
   }
+  time_path_listing(network.topology, report);
   size_t input_bytes = 0;
   for (const StoredObject& object : snapshot.objects) input_bytes += object.content.size();
   fmt::print("{} routers, {} routing states, {} KiB of input, {} paths, {} fully covered\n",

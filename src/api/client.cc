@@ -1,7 +1,10 @@
 #include "api/client.h"
 
+#include <thread>
+
 #include "api/json_text.h"
 #include "base/error.h"
+#include "base/sleep.h"
 #include "http/client.h"
 
 namespace flowstitch {
@@ -11,6 +14,24 @@ namespace {
 // it. The first round passes over it quickly; the second allows for slow hosts and networks.
 constexpr int64_t kConnectTimeoutsUs[] = {500 * kMillisecondUs, 5 * kSecondUs};
 constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent until it ends.
+constexpr std::chrono::seconds kProbeInterval{2};
+constexpr int64_t kProbeTimeoutPerConnectTimeout = 10;
+
+// Tells a slow answer from a collector that was paused after the handshake, by probing it on a
+// second connection until `stop` is requested.
+void abort_if_unresponsive(const std::stop_token& stop, HttpClientOptions options,
+                           HttpClient& client) {
+  options.connect_timeout_us *= kProbeTimeoutPerConnectTimeout;
+  options.read_timeout_us = options.connect_timeout_us;
+  while (sleep_unless_stopped(stop, kProbeInterval)) {
+    try {
+      HttpClient(options).send_request({.path = "/healthz"});
+    } catch (const Error&) {
+      if (!stop.stop_requested()) client.abort_request();
+      return;
+    }
+  }
+}
 
 }  // namespace
 
@@ -51,17 +72,23 @@ std::string ApiClient::fetch(const ApiRequest& request) const {
 
 void ApiClient::send_request(const Address& address, int64_t connect_timeout_us,
                              const ApiRequest& request, const ByteSink& sink) const {
-  HttpClient client({.address = address,
-                     .tls = {.authority_path = authority_path_},
-                     .bearer_token = token_,
-                     .connect_timeout_us = connect_timeout_us,
-                     .read_timeout_us = kReadTimeoutUs});
+  const HttpClientOptions options{.address = address,
+                                  .tls = {.authority_path = authority_path_},
+                                  .bearer_token = token_,
+                                  .connect_timeout_us = connect_timeout_us,
+                                  .read_timeout_us = kReadTimeoutUs};
+  HttpClient client(options);
+  std::jthread prober(abort_if_unresponsive, options, std::ref(client));
+  const auto receive_bytes = [&](std::string_view bytes) {
+    prober.request_stop();  // No failover is possible any more, so waiting is the only chance.
+    sink(bytes);
+  };
   const HttpResponse response =
       client.send_request({.method = request.method,
                            .path = request.path,
                            .parameters = {request.parameters.begin(), request.parameters.end()},
                            .body = request.body},
-                          sink);
+                          receive_bytes);
   if (response.status == kHttpOk) return;
   const std::string message = parse_error_body(response.body);
   switch (response.status) {

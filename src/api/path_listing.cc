@@ -60,6 +60,7 @@ void visit_matching_paths(const EpochReport& report, const PathSelection& select
                           const EpochReport::Visitor& visit_path) {
   for (const RouterId egress : report.get_edge_routers()) {
     if (selection.egress && egress != selection.egress) continue;
+    if (selection.below && report.get_egress_coverage(egress) >= selection.below) continue;
     report.visit_paths(egress, [&](const RoutedPath& path, double coverage) {
       if ((!selection.below || coverage < selection.below) &&
           (!selection.ingress || path.routers.front() == selection.ingress) &&
@@ -73,14 +74,13 @@ void visit_matching_paths(const EpochReport& report, const PathSelection& select
 void visit_worst_paths(const EpochReport& report, const PathSelection& selection,
                        const EpochReport::Visitor& visit_path) {
   std::multimap<double, std::pair<std::vector<RouterId>, std::vector<TimeInterval>>> paths;
-  visit_matching_paths(report, selection, [&](const RoutedPath& path, double coverage) {
-    if (paths.size() == selection.limit) {
-      if (coverage >= paths.rbegin()->first) return;
-      paths.erase(std::prev(paths.end()));
-    }
+  PathSelection candidates = selection;  // Its bound falls once `paths` is full.
+  visit_matching_paths(report, candidates, [&](const RoutedPath& path, double coverage) {
+    if (paths.size() == selection.limit) paths.erase(std::prev(paths.end()));
     paths.insert({coverage,
                   {{path.routers.begin(), path.routers.end()},
                    {path.intervals.begin(), path.intervals.end()}}});
+    if (paths.size() == selection.limit) candidates.below = paths.rbegin()->first;
   });
   for (const auto& [coverage, path] : paths) visit_path({path.first, path.second}, coverage);
 }

@@ -39,6 +39,23 @@ void remove_negotiation_headers(const httplib::Request& request) {
   mutable_request.ranges.clear();
 }
 
+// The library buffers a request's line and headers without a limit, before any token check. One
+// thread serves a connection from start to end, so the connection's allowance is thread-local.
+constexpr int64_t kMaxHeaderBytes = 64 << 10;
+thread_local int64_t allowed_input_bytes = 0;
+
+void reset_input_allowance(const SSL* /*connection*/, int event, int /*value*/) {
+  if ((event & SSL_CB_HANDSHAKE_START) != 0) allowed_input_bytes = kMaxHeaderBytes;
+}
+
+void count_input_record(int is_output, int /*version*/, int content_type, const void* bytes,
+                        size_t size, SSL* connection, void* /*argument*/) {
+  if (is_output != 0 || content_type != SSL3_RT_HEADER || size != SSL3_RT_HEADER_LENGTH) return;
+  const auto* header = static_cast<const uint8_t*>(bytes);  // Ends with the record's length.
+  allowed_input_bytes -= header[size - 2] << 8 | header[size - 1];
+  if (allowed_input_bytes < 0) shutdown(SSL_get_fd(connection), SHUT_RDWR);
+}
+
 }  // namespace
 
 class ApiServer::Implementation : public httplib::SSLServer {
@@ -80,6 +97,8 @@ class ApiServer::Implementation : public httplib::SSLServer {
  private:
   void configure_connections() {
     SSL_CTX_set_min_proto_version(ssl_context(), TLS1_2_VERSION);
+    SSL_CTX_set_info_callback(ssl_context(), reset_input_allowance);
+    SSL_CTX_set_msg_callback(ssl_context(), count_input_record);
     new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
     set_tcp_nodelay(true);
     set_keep_alive_max_count(kMaxRequestsPerConnection);
@@ -97,6 +116,7 @@ class ApiServer::Implementation : public httplib::SSLServer {
   void register_handlers() {
     set_pre_routing_handler([this](const httplib::Request& request, httplib::Response& response) {
       remove_negotiation_headers(request);
+      allowed_input_bytes = kMaxHeaderBytes;  // For the next request.
       if (admit_request(request, response)) return HandlerResponse::Unhandled;
       response.set_header("Connection", "close");  // The request's body has not been read.
       return HandlerResponse::Handled;
@@ -143,6 +163,9 @@ class ApiServer::Implementation : public httplib::SSLServer {
       set_error(response, kHttpContentTooLarge,
                 fmt::format("the body exceeds {} bytes", kMaxRequestBodyBytes));
     } else {
+      // The factor allows for the overhead of TLS records.
+      const auto body_bytes = request.get_header_value<uint64_t>("Content-Length");
+      if (!route->is_public) allowed_input_bytes += 2 * static_cast<int64_t>(body_bytes);
       return true;
     }
     return false;

@@ -110,6 +110,10 @@ std::optional<double> EpochReport::get_pair_coverage(RouterId ingress, RouterId 
   return std::isinf(coverage) ? std::nullopt : std::optional(coverage);
 }
 
+double EpochReport::get_egress_coverage(RouterId egress) const {
+  return std::ranges::min(egresses_[egress].pair_coverages);
+}
+
 void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const {
   auto coverage = egresses_[egress].path_coverages.begin();
   paths_.visit_paths(egress, [&](const RoutedPath& path) { visit_path(path, *coverage++); });

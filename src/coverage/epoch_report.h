@@ -41,6 +41,9 @@ class EpochReport {
   // The least coverage of the paths between two edge routers; empty if there is no path.
   std::optional<double> get_pair_coverage(RouterId ingress, RouterId egress) const;
 
+  // The least coverage of the paths to the edge router `egress`.
+  double get_egress_coverage(RouterId egress) const;
+
   // Visits the paths to the edge router `egress`.
   void visit_paths(RouterId egress, const Visitor& visit_path) const;
 

@@ -1,9 +1,8 @@
 #include "coverage/report_refresher.h"
 
-#include <condition_variable>
-
 #include "base/error.h"
 #include "base/log.h"
+#include "base/sleep.h"
 
 namespace flowstitch {
 namespace {
@@ -11,11 +10,8 @@ namespace {
 constexpr std::chrono::seconds kRefreshInterval{1};
 
 void refresh_until_stopped(const std::stop_token& stop, ReportService& reports) {
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  std::condition_variable_any timer;
   std::string last_error;
-  while (!timer.wait_for(lock, stop, kRefreshInterval, [&] { return stop.stop_requested(); })) {
+  while (sleep_unless_stopped(stop, kRefreshInterval)) {
     try {
       reports.refresh_reports();
       last_error.clear();

@@ -12,7 +12,7 @@ constexpr int64_t kPublishTimeoutUs = kSecondUs;
 // of the time. The arrival of the last input revises it at once.
 constexpr int64_t kMinRevisionIntervalUs = 200 * kMillisecondUs;
 constexpr int64_t kIdleTimePerComputeTime = 3;
-constexpr size_t kMaxCachedReportCount = 6;
+constexpr size_t kMaxCachedReportCount = 4;
 // Older epochs are read from a quorum again only if this replica's objects have changed.
 constexpr Epoch kRecentEpochCount = 3;
 constexpr Epoch kRefreshedEpochCount = 60;
@@ -84,7 +84,22 @@ void ReportService::refresh_reports() {
     const std::lock_guard lock(mutex_);
     latest_summary_ = summaries.back();
   }
+  backfill_summary(open_epoch - kRefreshedEpochCount - 1);
   summaries_.save_summaries();
+}
+
+// A replica that lost its disk restores objects but no summaries. This computes one per call,
+// newest first, so that the first request for a long period need not compute thousands.
+void ReportService::backfill_summary(Epoch last) {
+  const auto epochs =
+      store_.list_local_epochs(kFirstTimedEpoch, std::min(last, backfilled_epoch_ - 1));
+  for (auto entry = epochs.rbegin(); entry != epochs.rend(); ++entry) {
+    backfilled_epoch_ = entry->epoch;
+    if (summaries_.find_summary(entry->epoch) == nullptr) {
+      get_summaries(entry->epoch, entry->epoch);
+      return;
+    }
+  }
 }
 
 void ReportService::collect_metrics(Metrics& metrics) const {

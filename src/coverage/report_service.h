@@ -28,7 +28,8 @@ class ReportService {
   // Ascending. Omits the epochs in [first, last] that have no objects or no report yet.
   std::vector<CoverageSummaryPointer> get_summaries(Epoch first, Epoch last);
 
-  // Computes recent reports ahead of requests and saves summaries. Call it periodically.
+  // Computes reports ahead of requests and saves their summaries. Call it periodically, from one
+  // thread.
   void refresh_reports();
 
   // Describes the last refresh. Does not block.
@@ -47,12 +48,14 @@ class ReportService {
   EpochReportPointer publish_report(const EpochSnapshot& snapshot);
   CoverageSummaryPointer publish_summary(const EpochSnapshot& snapshot);
   std::shared_ptr<CachedReport> get_cached_report(Epoch epoch);
+  void backfill_summary(Epoch last);
 
   const CoverageConfig config_;
   ObjectStore& store_;
   HistoryBuilder& history_builder_;
   const std::function<int64_t()> get_time_us_;
   SummaryCache summaries_;
+  Epoch backfilled_epoch_ = UINT64_MAX;  // The oldest that backfill_summary has reached.
 
   mutable std::mutex mutex_;
   std::list<std::shared_ptr<CachedReport>> reports_;  // Most recently used first.

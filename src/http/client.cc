@@ -30,6 +30,8 @@ HttpClient::HttpClient(const HttpClientOptions& options)
 
 HttpClient::~HttpClient() = default;
 
+void HttpClient::abort_request() { client_->stop(); }
+
 HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBodySink& sink) {
   httplib::Request message;
   message.method = request.method;

@@ -54,6 +54,9 @@ class HttpClient {
   // UnavailableError if the connection fails, times out or ends before the response is complete.
   HttpResponse send_request(const HttpRequest& request, const HttpBodySink& sink = {});
 
+  // Makes a send_request that is running on another thread fail.
+  void abort_request();
+
  private:
   std::string origin_;
   std::unique_ptr<httplib::SSLClient> client_;

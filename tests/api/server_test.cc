@@ -3,6 +3,9 @@
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
 
+#include <future>
+#include <thread>
+
 #include "api/client.h"
 #include "config/secrets.h"
 #include "http/client.h"
@@ -69,6 +72,22 @@ TEST_F(ServerTest, RejectsUnknownParametersAndOversizedBodies) {
   EXPECT_THROW(fetch_from({address}), InputError);
 }
 
+TEST_F(ServerTest, ClosesAConnectionWithOversizedHeadersButAcceptsTheLargestBody) {
+  const Address address = start_echo_server();
+  // Without the limit, the server would read the whole header and then answer.
+  HttpClient oversized_client(
+      {address, {deployment_.get_authority_path()}, std::string(1 << 20, 'x')});
+  EXPECT_THROW(oversized_client.send_request({"POST", "/v1/test"}), UnavailableError);
+
+  HttpClient client({address, {deployment_.get_authority_path()}, kToken});
+  const std::string name(4000, 'n');
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_EQ(client.send_request({"POST", "/v1/test", {{"name", name}}}).body, name);
+  }
+  request_.body.assign(kMaxRequestBodyBytes, 'x');
+  EXPECT_EQ(fetch_from({address}).size(), kMaxRequestBodyBytes);
+}
+
 TEST_F(ServerTest, FailsOverPastAPausedCollectorAndOneWithoutAQuorum) {
   // A socket that listens and never accepts behaves like that of a stopped process.
   const int listener = socket(AF_INET, SOCK_STREAM, 0);
@@ -83,6 +102,24 @@ TEST_F(ServerTest, FailsOverPastAPausedCollectorAndOneWithoutAQuorum) {
             "body");
   EXPECT_THROW(fetch_from({unavailable}), UnavailableError);
   close(listener);
+}
+
+TEST_F(ServerTest, FailsOverIfACollectorStopsAnsweringDuringARequest) {
+  std::promise<void> request_arrived;
+  std::promise<void> test_ended;
+  const Address stalled = start_server([&](const ApiRequest&) {
+    request_arrived.set_value();
+    test_ended.get_future().wait_for(std::chrono::seconds(60));
+    return ApiResponse{"late"};
+  });
+  const Address healthy = start_echo_server();
+  // The destructor closes the listening socket at once and then waits for the handler.
+  const std::jthread stopper([&] {
+    request_arrived.get_future().wait_for(std::chrono::seconds(60));
+    servers_.front().reset();
+  });
+  EXPECT_EQ(fetch_from({stalled, healthy}), "body");
+  test_ended.set_value();
 }
 
 TEST_F(ServerTest, ReportsAnAbortedStreamInsteadOfAShortOrRepeatedResult) {

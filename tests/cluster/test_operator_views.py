@@ -65,10 +65,12 @@ def test_status_ranks_the_restarted_router_first(cluster):
     assert f"controller-{status['controller']['leader_index']} leads" in table
 
 
-def send_request(cluster, method, target, token):
+def send_request(cluster, method, target, token, **headers):
     address = urlsplit(cluster.api_urls[0]).netloc
     connection = http.client.HTTPSConnection(address, context=cluster.tls_context)
-    connection.request(method.upper(), target, headers={"Authorization": f"Bearer {token}"})
+    connection.request(
+        method.upper(), target, headers={"Authorization": f"Bearer {token}", **headers}
+    )
     status = connection.getresponse().status
     connection.close()
     return status
@@ -86,6 +88,11 @@ def test_openapi_describes_exactly_the_served_methods_and_their_security(cluster
                 assert operation["security"] == []
                 public_paths.add(path)
     assert public_paths == {"/healthz", "/v1/openapi.json"}
+
+
+def test_a_long_range_header_is_ignored(cluster):
+    ranges = "bytes=" + ",".join(["0-"] * 2700)
+    assert send_request(cluster, "get", "/v1/openapi.json", "", Range=ranges) == 200
 
 
 class Page:

@@ -154,6 +154,15 @@ TEST_F(ReportTest, DoesNotRecomputeForUnrelatedObjects) {
   EXPECT_EQ(get_metric(reports, "coverage_reports_total"), 1);
 }
 
+TEST_F(ReportTest, BackfillsOneOldSummaryPerRefresh) {
+  for (const Epoch age : {500, 900})
+    EpochInputs(kTiming, kEpoch - age, topology).save_objects(store);
+  for (const int expected_count : {1, 2, 2}) {
+    reports.refresh_reports();
+    EXPECT_EQ(get_metric(reports, "coverage_reports_total"), expected_count);
+  }
+}
+
 TEST_F(ReportTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
   constexpr Epoch kEpochCount = 40;
   for (Epoch epoch = kEpoch - kEpochCount; epoch < kEpoch; ++epoch) {
