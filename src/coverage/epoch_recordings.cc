@@ -7,14 +7,13 @@
 
 #include "base/hash_ranges.h"
 #include "base/parallel.h"
+#include "protocol/format_versions.h"
 #include "protocol/manifest.pb.h"
 #include "protocol/message.h"
 #include "protocol/range_table.h"
 
 namespace flowstitch {
 namespace {
-
-constexpr uint32_t kManifestFormatVersion = 1;
 
 struct DecodedManifest {
   ObjectId id;

@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/format_versions.h"
+
 namespace flowstitch {
-namespace {
-
-constexpr uint32_t kRoutingHistoryFormatVersion = 1;
-
-}  // namespace
+namespace {}  // namespace
 
 void encode_links(std::span<const Link> links,
                   google::protobuf::RepeatedPtrField<pb::LinkState>& states) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/format_versions.h"
 #include "protocol/manifest.pb.h"
 #include "protocol/message.h"
 #include "protocol/routing.pb.h"
@@ -10,7 +11,6 @@
 namespace flowstitch {
 namespace {
 
-constexpr uint32_t kRoutingHistoryFormatVersion = 1;
 constexpr size_t kMaxRecentStateCount = 24;
 constexpr int64_t kMaxTimeErrorUs = 86'400 * kSecondUs;
 

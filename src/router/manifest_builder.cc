@@ -2,12 +2,12 @@
 
 #include <utility>
 
+#include "protocol/format_versions.h"
 #include "protocol/range_table.h"
 
 namespace flowstitch {
 namespace {
 
-constexpr uint32_t kManifestFormatVersion = 1;
 constexpr size_t kMaxDropCount = 256;  // Further drops widen the last one.
 
 pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {
