@@ -13,5 +13,10 @@ before the tuning in [surge-response.md](surge-response.md). Flows shed, as a sh
 | Mid-epoch | 0 | 0 | 0.55% | 0.09% | 0 | 0 |
 | Boundaries only | 0 | 0 | 0.81% | 0.94% | 0.006% | 0 |
 
-Mid-epoch versions are the default. The other variant stays behind its switch, so that the comparison
+On real processes, `small-churn.toml` did not separate them. In one run each, neither missed a flow,
+and boundary versions missed fewer bytes: 0.004% against 0.22%. That network has enough headroom for
+its surges, so a move in mid-epoch only loses the packets around its cutover.
+
+Mid-epoch versions are the default, because missing flows matter most. The other variant stays behind
+its switch for networks with ample budgets, and so that the comparison
 can be repeated on other traffic.

@@ -26,7 +26,7 @@ struct ControllerConfig {
   uint32_t fence_after_epochs = 3;
   // Delays each version so that its cutover falls on an epoch boundary, where a move records no
   // flow a second time. Off because a surge then overflows tables for the rest of its epoch. Turn
-  // it on only to compare the two. See journal/version-timing.md.
+  // it on to miss fewer bytes with ample budgets. See journal/version-timing.md.
   bool cuts_over_at_epoch_boundaries = false;
 
   RouterId get_router_count() const { return static_cast<RouterId>(record_budgets.size()); }
