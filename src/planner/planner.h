@@ -51,8 +51,8 @@ struct PlanInput {
 };
 
 struct PlannerOptions {
-  // Above this minimum path coverage, only total coverage counts. It gains up to 3 points of total
-  // coverage on meshes. Off (1), because quiet paths then drop to the cap; lower it where billing
+  // Above this minimum path coverage, only total coverage counts. It gains up to 1.6 points of
+  // total coverage. Off (1), because quiet paths then drop to the cap; lower it where billing
   // matters more than searches. See journal/planner-options.md.
   double min_coverage_cap = 1;
   // Closes gaps by recording some flows at two routers. Off, because one version then yields
