@@ -60,6 +60,15 @@ many ranges, showed that it would miss the deadline.
 
 ## Polling
 
-Manifests arrive one by one, and each changes the report. A replica therefore revises an incomplete
-report for at most a quarter of the time, and at once when the last input arrives. The revision hashes
-only manifests, histories and fences, so batches and versions cause no computation.
+Manifests arrive one by one, and each changes the report. The revision hashes only manifests,
+histories and fences, so batches and versions cause no computation. Three first choices were wrong:
+
+- To limit computation, a replica answered from its previous report for a while, on the argument that
+  an old report only understates. The independent history check saw 305 manifests from one replica and
+  then 258 from another. Requests now wait out the interval and read the quorum again.
+- An epoch without a history used the newest topology that the process had read. The same check saw
+  120 and later 106 paths under one revision, because a later link failure leaked in. The stand-in is
+  now the last history saved before the epoch, and its id is part of the revision.
+- Six whole reports were cached, and polls used them. At 1,000 routers with full tables a collector's
+  memory rose by about 490 MiB per epoch; the reports' share of that was not measured. Polls now use
+  the summaries, and two reports are kept.

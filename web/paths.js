@@ -42,10 +42,14 @@ function formatPathName(path) {
 /** @param {Path} path */
 function listPathCells(path) {
   const {formatCause, formatCoverage, formatLoss, getCoverageClass} = format;
+  const losses = [...path.losses].sort((left, right) => right.share - left.share);
+  const lossTexts = losses.map((loss) => `${formatLoss(loss.share)} ${formatCause(loss)}`);
+  const lossCell = createElement('span', '', lossTexts.join(', ') || '–');
+  lossCell.title = lossTexts.join('\n');
   return [
     createMarker(getCoverageClass(path.coverage), formatCoverage(path.coverage)),
     formatPathName(path),
-    path.losses.map((loss) => `${formatLoss(loss.share)} ${formatCause(loss)}`).join(', ') || '–',
+    lossCell,
   ];
 }
 

@@ -63,14 +63,10 @@ PathSelection parse_path_selection(const Deployment& deployment, const ApiReques
           request.get_flag("details")};
 }
 
-ApiResponse serve_report(const Deployment& deployment, const EpochReportPointer& report,
-                         const ApiRequest& request) {
+ApiResponse serve_paths(const Deployment& deployment, const EpochReportPointer& report,
+                        const ApiRequest& request) {
   std::string summary = format_json(describe_summary(deployment, report->get_summary()));
   const PathSelection selection = parse_path_selection(deployment, request);
-  const bool has_path_parameter = request.parameters.size() > request.parameters.count("epoch");
-  if (request.get_text("paths") ? !request.get_flag("paths") : !has_path_parameter) {
-    return {summary};
-  }
   summary.pop_back();
   return {.write_body = [&deployment, report, selection, summary](const ByteSink& sink) {
     sink(summary + ",\"paths\":[");
@@ -102,18 +98,33 @@ ApiResponse serve_routers(const Deployment& deployment, const EpochReportPointer
                        {"routers", describe_routers(deployment, *report)}})};
 }
 
-ApiResponse serve_epoch(const ApiContext& context, ReportService& reports, ReportHandler handler,
-                        const ApiRequest& request) {
-  if (!request.get_text("epoch")) {
-    return handler(context.deployment, reports.get_latest_report(), request);
-  }
-  const Epoch epoch =
-      parse_epoch_range(request, context.deployment.timing, context.get_time_us(), 0).first;
-  if (const EpochReportPointer report = reports.get_report(epoch)) {
-    return handler(context.deployment, report, request);
-  }
+Epoch select_epoch(const ApiContext& context, ReportService& reports, const ApiRequest& request) {
+  if (!request.get_text("epoch")) return reports.find_latest_epoch();
+  return parse_epoch_range(request, context.deployment.timing, context.get_time_us(), 0).first;
+}
+
+ApiResponse make_unpublished_response(Epoch epoch) {
   return {.body = format_error_body(fmt::format("epoch {} has no report yet", epoch)),
           .status = kHttpNotFound};
+}
+
+ApiResponse serve_epoch(const ApiContext& context, ReportService& reports, ReportHandler handler,
+                        const ApiRequest& request) {
+  const Epoch epoch = select_epoch(context, reports, request);
+  const EpochReportPointer report = reports.get_report(epoch);
+  return report ? handler(context.deployment, report, request) : make_unpublished_response(epoch);
+}
+
+ApiResponse serve_report(const ApiContext& context, ReportService& reports,
+                         const ApiRequest& request) {
+  const bool has_path_parameter = request.parameters.size() > request.parameters.count("epoch");
+  if (request.get_text("paths") ? request.get_flag("paths") : has_path_parameter) {
+    return serve_epoch(context, reports, serve_paths, request);
+  }
+  const Epoch epoch = select_epoch(context, reports, request);
+  const CoverageSummaryPointer summary = reports.get_summary(epoch);
+  if (!summary) return make_unpublished_response(epoch);
+  return {format_json(describe_summary(context.deployment, *summary))};
 }
 
 }  // namespace
@@ -138,7 +149,7 @@ ApiRoutes make_coverage_routes(const ApiContext& context, ReportService& reports
             {"below", "Only paths with less than this coverage", "number"},
             {"limit", "Only this many paths, by ascending coverage", "integer"},
             {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
-           bind_report(serve_report),
+           std::bind_front(serve_report, std::cref(context), std::ref(reports)),
            "The report, with one path per line. Status 404 until it is published"},
           {"GET",
            "/v1/report/pairs",

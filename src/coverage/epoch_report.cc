@@ -50,7 +50,7 @@ uint64_t compute_report_revision(const EpochSnapshot& snapshot) {
   for (const auto& [id, content] : snapshot.objects) {
     if (id.kind == ObjectKind::kManifest || id.kind == ObjectKind::kRoutingHistory ||
         id.kind == ObjectKind::kFence) {
-      const std::array<uint64_t, 4> fields = {static_cast<uint64_t>(id.kind), id.source,
+      const std::array<uint64_t, 5> fields = {id.epoch, static_cast<uint64_t>(id.kind), id.source,
                                               id.incarnation, id.sequence};
       revision = XXH3_64bits_withSeed(fields.data(), sizeof(fields), revision);
     }

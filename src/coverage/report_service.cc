@@ -1,6 +1,7 @@
 #include "coverage/report_service.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "coverage/summary_metrics.h"
 
@@ -8,18 +9,20 @@ namespace flowstitch {
 namespace {
 
 constexpr int64_t kPublishTimeoutUs = kSecondUs;
-// While manifests are arriving, a report is revised at most this often, and for at most a quarter
-// of the time. The arrival of the last input revises it at once.
-constexpr int64_t kMinRevisionIntervalUs = 200 * kMillisecondUs;
-constexpr int64_t kIdleTimePerComputeTime = 3;
-constexpr size_t kMaxCachedReportCount = 4;
+// While manifests are arriving, requests wait between revisions, so that computing takes about a
+// third of the time. The arrival of the last input ends the wait.
+constexpr int64_t kIdleTimePerComputeTime = 2;
+constexpr int64_t kMaxIdleUs = kSecondUs;
+constexpr int64_t kInputPollIntervalUs = 50 * kMillisecondUs;
+constexpr size_t kMaxCachedReportCount =
+    2;  // With their paths; one can take hundreds of megabytes.
 // Older epochs are read from a quorum again only if this replica's objects have changed.
 constexpr Epoch kRecentEpochCount = 3;
 constexpr Epoch kRefreshedEpochCount = 60;
 constexpr size_t kMaxEpochsPerRead = 32;
 
 bool is_current(const pb::CoverageSummary& summary, const EpochSnapshot& snapshot) {
-  return summary.snapshot_digest() == snapshot.digest ||
+  return summary.revision() == snapshot.digest ||
          summary.revision() == compute_report_revision(snapshot);
 }
 
@@ -35,15 +38,21 @@ ReportService::ReportService(const CoverageConfig& config, ObjectStore& store,
 
 EpochReportPointer ReportService::get_report(Epoch epoch) {
   if (get_time_us_() < config_.timing.get_end_us(epoch)) return nullptr;
-  const auto snapshots = store_.read_quorum(epoch, epoch);
-  if (snapshots.empty()) return publish_report({.epoch = epoch});
-  return publish_report(*snapshots.front());
+  return publish_report(read_epoch(epoch));
 }
 
-EpochReportPointer ReportService::get_latest_report() {
-  for (Epoch epoch = config_.timing.get_epoch(get_time_us_()) - 1;; --epoch) {
-    if (EpochReportPointer report = get_report(epoch)) return report;
-  }
+CoverageSummaryPointer ReportService::get_summary(Epoch epoch) {
+  if (get_time_us_() < config_.timing.get_end_us(epoch)) return nullptr;
+  const EpochSnapshotPointer snapshot = read_epoch(epoch);
+  if (!snapshot->objects.empty()) return publish_summary(snapshot);
+  const EpochReportPointer report = publish_report(snapshot);  // It gets no cache directory.
+  return report ? CoverageSummaryPointer(report, &report->get_summary()) : nullptr;
+}
+
+Epoch ReportService::find_latest_epoch() {
+  Epoch epoch = config_.timing.get_epoch(get_time_us_()) - 1;
+  while (get_summary(epoch) == nullptr) --epoch;
+  return epoch;
 }
 
 std::vector<CoverageSummaryPointer> ReportService::get_summaries(Epoch first, Epoch last) {
@@ -56,7 +65,7 @@ std::vector<CoverageSummaryPointer> ReportService::get_summaries(Epoch first, Ep
   const auto read_through = [&](Epoch epoch) {
     if (epoch < unread_epoch) return;
     for (const EpochSnapshotPointer& snapshot : store_.read_quorum(unread_epoch, epoch)) {
-      if (auto summary = publish_summary(*snapshot)) summaries.push_back(std::move(summary));
+      if (auto summary = publish_summary(snapshot)) summaries.push_back(std::move(summary));
     }
     unread_epoch = epoch + 1;
     unread_count = 0;
@@ -111,32 +120,67 @@ void ReportService::collect_metrics(Metrics& metrics) const {
   if (latest_summary_) add_summary_metrics(config_.timing, *latest_summary_, metrics);
 }
 
-EpochReportPointer ReportService::publish_report(const EpochSnapshot& snapshot) {
-  const bool has_all_inputs = has_all_report_inputs(snapshot, config_.router_count);
-  const int64_t timeout_us = has_all_inputs ? 0 : kPublishTimeoutUs + config_.timing.get_guard_us();
-  if (get_time_us_() < config_.timing.get_end_us(snapshot.epoch) + timeout_us) return nullptr;
+EpochSnapshotPointer ReportService::read_epoch(Epoch epoch) {
+  const auto snapshots = store_.read_quorum(epoch, epoch);
+  return snapshots.empty() ? std::make_shared<EpochSnapshot>(EpochSnapshot{epoch}) : snapshots[0];
+}
 
-  const std::shared_ptr<CachedReport> cached = get_cached_report(snapshot.epoch);
-  const std::lock_guard report_lock(cached->mutex);
-  const int64_t start_us = get_time_us_();
-  const bool is_throttled =
-      !has_all_inputs && std::abs(start_us - cached->computed_us) < cached->revision_interval_us;
-  // A concurrent request may have read the store later and reached this point first.
-  const bool is_superseded =
-      !snapshot.objects.empty() && snapshot.objects.size() < cached->object_count;
-  if (cached->report &&
-      (is_throttled || is_superseded || is_current(cached->report->get_summary(), snapshot))) {
-    return cached->report;
+// An epoch without a routing history is reported on the last routes that were saved before it.
+EpochSnapshotPointer ReportService::add_earlier_history(const EpochSnapshotPointer& snapshot) {
+  const auto is_history = [](const StoredObject& object) {
+    return object.id.kind == ObjectKind::kRoutingHistory;
+  };
+  if (std::ranges::any_of(snapshot->objects, is_history)) return snapshot;
+  for (const Epoch epoch_count : {Epoch{1}, Epoch{kMaxEpochsPerRead}}) {
+    const auto earlier = store_.read_quorum(snapshot->epoch - epoch_count, snapshot->epoch - 1);
+    for (auto candidate = earlier.rbegin(); candidate != earlier.rend(); ++candidate) {
+      EpochSnapshot extended{snapshot->epoch, snapshot->digest};
+      std::ranges::copy_if((*candidate)->objects, std::back_inserter(extended.objects), is_history);
+      if (extended.objects.empty()) continue;
+      std::ranges::copy(snapshot->objects, std::back_inserter(extended.objects));
+      return std::make_shared<EpochSnapshot>(std::move(extended));
+    }
   }
+  return snapshot;
+}
+
+EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapshot,
+                                                    int64_t timeout_us) {
+  for (; timeout_us >= kInputPollIntervalUs; timeout_us -= kInputPollIntervalUs) {
+    if (has_all_report_inputs(*snapshot, config_.router_count)) break;
+    std::this_thread::sleep_for(std::chrono::microseconds(kInputPollIntervalUs));
+    snapshot = read_epoch(snapshot->epoch);
+  }
+  return snapshot;
+}
+
+// The result reflects every object of `snapshot`, and possibly later ones.
+EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) {
+  const bool has_all_inputs = has_all_report_inputs(*snapshot, config_.router_count);
+  const int64_t timeout_us = has_all_inputs ? 0 : kPublishTimeoutUs + config_.timing.get_guard_us();
+  if (get_time_us_() < config_.timing.get_end_us(snapshot->epoch) + timeout_us) return nullptr;
+
+  const std::shared_ptr<CachedReport> cached = get_cached_report(snapshot->epoch);
+  const std::lock_guard report_lock(cached->mutex);
+  if (cached->report) {
+    // A concurrent request may have read the store later and reached this point first.
+    const bool is_superseded =
+        !snapshot->objects.empty() && snapshot->objects.size() < cached->object_count;
+    if (is_superseded ||
+        is_current(cached->report->get_summary(), *add_earlier_history(snapshot))) {
+      return cached->report;
+    }
+    snapshot =
+        wait_for_inputs(snapshot, std::min(cached->next_revision_us - get_time_us_(), kMaxIdleUs));
+    cached->report.reset();
+  }
+  const EpochSnapshotPointer inputs = add_earlier_history(snapshot);
+  const int64_t start_us = get_time_us_();
   cached->report =
-      std::make_shared<EpochReport>(config_, snapshot, history_builder_.build_history(snapshot));
-  cached->object_count = snapshot.objects.size();
-  cached->computed_us = get_time_us_();
-  const int64_t compute_us = std::max<int64_t>(cached->computed_us - start_us, 0);
-  // A pause of the process inflates compute_us.
-  cached->revision_interval_us =
-      std::max(kMinRevisionIntervalUs,
-               std::min(kIdleTimePerComputeTime * compute_us, config_.timing.epoch_us / 10));
+      std::make_shared<EpochReport>(config_, *inputs, history_builder_.build_history(*inputs));
+  cached->object_count = snapshot->objects.size();
+  const int64_t compute_us = std::max<int64_t>(get_time_us_() - start_us, 0);
+  cached->next_revision_us = start_us + (1 + kIdleTimePerComputeTime) * compute_us;
 
   const std::lock_guard lock(mutex_);
   ++report_count_;
@@ -144,21 +188,19 @@ EpochReportPointer ReportService::publish_report(const EpochSnapshot& snapshot) 
   return cached->report;
 }
 
-CoverageSummaryPointer ReportService::publish_summary(const EpochSnapshot& snapshot) {
-  CoverageSummaryPointer known = summaries_.find_summary(snapshot.epoch);
-  if (known && known->snapshot_digest() == snapshot.digest) return known;
+CoverageSummaryPointer ReportService::publish_summary(const EpochSnapshotPointer& snapshot) {
+  CoverageSummaryPointer known = summaries_.find_summary(snapshot->epoch);
   auto summary = std::make_shared<pb::CoverageSummary>();
-  if (known && is_current(*known, snapshot)) {
+  if (known && is_current(*known, *add_earlier_history(snapshot))) {
+    if (known->snapshot_digest() == snapshot->digest) return known;
     *summary = *known;
   } else if (const EpochReportPointer report = publish_report(snapshot)) {
     *summary = report->get_summary();
   } else {
     return nullptr;
   }
-  if (is_current(*summary, snapshot)) {
-    summary->set_snapshot_digest(snapshot.digest);
-    summaries_.add_summary(summary);
-  }
+  summary->set_snapshot_digest(snapshot->digest);
+  summaries_.add_summary(summary);
   return summary;
 }
 

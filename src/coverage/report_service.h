@@ -23,7 +23,10 @@ class ReportService {
 
   // Returns nullptr until the report is published.
   EpochReportPointer get_report(Epoch epoch);
-  EpochReportPointer get_latest_report();
+  CoverageSummaryPointer get_summary(Epoch epoch);
+
+  // The latest epoch whose report is published.
+  Epoch find_latest_epoch();
 
   // Ascending. Omits the epochs in [first, last] that have no objects or no report yet.
   std::vector<CoverageSummaryPointer> get_summaries(Epoch first, Epoch last);
@@ -41,12 +44,14 @@ class ReportService {
     std::mutex mutex;  // Held while the report is computed.
     EpochReportPointer report;
     size_t object_count = 0;
-    int64_t computed_us = 0;
-    int64_t revision_interval_us = 0;
+    int64_t next_revision_us = 0;
   };
 
-  EpochReportPointer publish_report(const EpochSnapshot& snapshot);
-  CoverageSummaryPointer publish_summary(const EpochSnapshot& snapshot);
+  EpochSnapshotPointer read_epoch(Epoch epoch);
+  EpochSnapshotPointer add_earlier_history(const EpochSnapshotPointer& snapshot);
+  EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t timeout_us);
+  EpochReportPointer publish_report(EpochSnapshotPointer snapshot);
+  CoverageSummaryPointer publish_summary(const EpochSnapshotPointer& snapshot);
   std::shared_ptr<CachedReport> get_cached_report(Epoch epoch);
   void backfill_summary(Epoch last);
 

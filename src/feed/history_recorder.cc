@@ -6,8 +6,6 @@
 #include "protocol/format_versions.h"
 
 namespace flowstitch {
-namespace {}  // namespace
-
 void encode_links(std::span<const Link> links,
                   google::protobuf::RepeatedPtrField<pb::LinkState>& states) {
   for (const Link& link : links) {

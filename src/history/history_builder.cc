@@ -27,6 +27,24 @@ void apply_links(const LinkStates& links, size_t router_count, Topology& topolog
   }
 }
 
+pb::RoutingHistory parse_feed_history(const StoredObject& object) {
+  auto feed_history = parse_proto<pb::RoutingHistory>(object.content.view());
+  if (feed_history.format_version() != kRoutingHistoryFormatVersion) {
+    throw InputError("routing history has format version {}, expected {}",
+                     feed_history.format_version(), kRoutingHistoryFormatVersion);
+  }
+  return feed_history;
+}
+
+Topology read_last_topology(const StoredObject& object, size_t router_count) {
+  const pb::RoutingHistory feed_history = parse_feed_history(object);
+  Topology topology;
+  apply_links(feed_history.initial_links(), router_count, topology);
+  for (const auto& event : feed_history.events())
+    apply_links(event.links(), router_count, topology);
+  return topology;
+}
+
 // Throws InputError for the first observed context of the manifest that lies on no path.
 void check_observed_contexts(const StoredObject& object, const EpochHistory& history,
                              const std::vector<std::string>& router_names) {
@@ -50,24 +68,27 @@ void check_observed_contexts(const StoredObject& object, const EpochHistory& his
 
 HistoryBuilder::HistoryBuilder(const Timing& timing, const Topology& initial_topology,
                                std::vector<bool> is_edge)
-    : timing_(timing),
-      router_names_(initial_topology.router_names),
-      is_edge_(std::move(is_edge)),
-      newest_topology_(initial_topology) {}
+    : timing_(timing), initial_topology_(initial_topology), is_edge_(std::move(is_edge)) {}
 
 EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot) {
   auto history = std::make_shared<EpochHistory>();
   try {
+    bool is_observed = false;
     bool is_spanned = false;
     for (const StoredObject& object : snapshot.objects) {
       if (object.id.kind != ObjectKind::kRoutingHistory) continue;
+      if (object.id.epoch < snapshot.epoch) {
+        add_period(read_last_topology(object, is_edge_.size()), 0, 0, *history);
+        continue;
+      }
+      is_observed = true;
       is_spanned = add_feed_history(object, *history) || is_spanned;
     }
-    if (history->states.empty()) throw InputError("the topology feed has saved no history");
+    if (!is_observed) throw InputError("the topology feed has saved no history");
     if (!is_spanned) throw InputError("the topology feed observed only part of the epoch");
     for (const StoredObject& object : snapshot.objects) {
       if (object.id.kind == ObjectKind::kManifest) {
-        check_observed_contexts(object, *history, router_names_);
+        check_observed_contexts(object, *history, initial_topology_.router_names);
       }
     }
     return history;
@@ -75,12 +96,7 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
     history->incomplete_reason = error.what();
   }
 
-  if (history->states.empty()) {
-    std::unique_lock lock(mutex_);
-    const Topology topology = newest_topology_;
-    lock.unlock();
-    add_period(topology, 0, 0, *history);
-  }
+  if (history->states.empty()) add_period(initial_topology_, 0, 0, *history);
   history->periods.clear();
   for (size_t state_index = 0; state_index < history->states.size(); ++state_index) {
     history->periods.push_back(
@@ -90,11 +106,7 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
 }
 
 bool HistoryBuilder::add_feed_history(const StoredObject& object, EpochHistory& history) {
-  const auto feed_history = parse_proto<pb::RoutingHistory>(object.content.view());
-  if (feed_history.format_version() != kRoutingHistoryFormatVersion) {
-    throw InputError("routing history has format version {}, expected {}",
-                     feed_history.format_version(), kRoutingHistoryFormatVersion);
-  }
+  const pb::RoutingHistory feed_history = parse_feed_history(object);
   const int64_t error_us = feed_history.time_error_us();
   if (error_us < 0 || error_us > kMaxTimeErrorUs) {
     throw InputError("routing history has time_error_us {}", error_us);
@@ -124,12 +136,6 @@ bool HistoryBuilder::add_feed_history(const StoredObject& object, EpochHistory& 
     apply_links(event.links(), is_edge_.size(), topology);
   }
   end_period(feed_history.end_us());
-
-  const std::lock_guard lock(mutex_);
-  if (feed_history.end_us() > newest_topology_us_) {
-    newest_topology_us_ = feed_history.end_us();
-    newest_topology_ = std::move(topology);
-  }
   return feed_history.begin_us() <= first_us && feed_history.end_us() >= last_us;
 }
 

@@ -19,11 +19,10 @@ class HistoryBuilder {
 
   // Reads the RoutingHistory objects and the manifests of `snapshot`. The history is complete if
   // one feed process observed the epoch and its guard intervals, and its paths explain every
-  // context on which a manifest shows traffic. Completeness and may_share_path depend on
-  // `snapshot` alone.
+  // context on which a manifest shows traffic. The result depends on `snapshot` alone.
   //
-  // Without a RoutingHistory object, the only state is the newest one that this builder has read,
-  // or the initial topology.
+  // A RoutingHistory object of an earlier epoch, which the caller may add, contributes its last
+  // state. Without any such object, the only state is the initial topology.
   EpochHistoryPointer build_history(const EpochSnapshot& snapshot);
 
  private:
@@ -34,13 +33,11 @@ class HistoryBuilder {
   RoutingStatePointer get_state(std::vector<Link> links);
 
   const Timing timing_;
-  const std::vector<std::string> router_names_;
+  const Topology initial_topology_;
   const std::vector<bool> is_edge_;
 
   std::mutex mutex_;
   std::list<RoutingStatePointer> recent_states_;  // Most recently used first.
-  Topology newest_topology_;
-  int64_t newest_topology_us_ = 0;
 };
 
 }  // namespace flowstitch

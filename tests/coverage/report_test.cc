@@ -130,7 +130,7 @@ TEST_F(ReportTest, PublishesAtTheEpochsEndIfAllInputsAreSaved) {
   EXPECT_EQ(reports.get_report(kEpoch), nullptr);
   EXPECT_TRUE(reports.get_summaries(kEpoch, kEpoch).empty());
   ++now_us;
-  EXPECT_EQ(reports.get_latest_report()->get_summary().epoch(), kEpoch);
+  EXPECT_EQ(reports.find_latest_epoch(), kEpoch);
 }
 
 TEST_F(ReportTest, PublishesAfterATimeoutAndRevises) {
@@ -145,6 +145,32 @@ TEST_F(ReportTest, PublishesAfterATimeoutAndRevises) {
   const auto summary = reports.get_summaries(kEpoch, kEpoch).at(0);
   EXPECT_EQ(get_min_coverage(*summary), 1);
   EXPECT_NE(summary->revision(), early_summary->revision());
+}
+
+TEST_F(ReportTest, ReflectsEveryManifestThatWasSavedBeforeTheRequest) {
+  now_us += kAfterTimeoutUs;
+  EpochInputs arrived(kTiming, kEpoch, topology);
+  for (const auto& entry : inputs.manifests) {
+    arrived.manifests.insert(entry);
+    arrived.save_objects(store);
+    EXPECT_EQ(reports.get_summary(kEpoch)->manifest_count(), arrived.manifests.size());
+  }
+}
+
+TEST_F(ReportTest, UsesOnlyEarlierRoutesForAnEpochWithoutAHistory) {
+  const auto save_link_failure = [&](Epoch epoch) {
+    EpochInputs other_inputs(kTiming, epoch, topology);
+    other_inputs.add_link_event(kSecondUs, {0, 1, 1, false});
+    other_inputs.save_objects(store);
+    history_builder.build_history(other_inputs.make_snapshot());
+  };
+  inputs.has_history = false;
+  save_link_failure(kEpoch + 1);
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(reports.get_summary(kEpoch)->path_count(), 4);
+  save_link_failure(kEpoch - 3);
+  EXPECT_EQ(reports.get_summary(kEpoch)->path_count(), 2);
+  EXPECT_NE(reports.get_summary(kEpoch)->revision(), summary.revision());
 }
 
 TEST_F(ReportTest, DoesNotRecomputeForUnrelatedObjects) {

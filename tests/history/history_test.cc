@@ -137,12 +137,12 @@ TEST_F(SquareHistoryTest, WidensPeriodsByTheTimeError) {
   EXPECT_EQ(history->periods.at(1).begin_us, inputs_.start_us + 9 * kSecondUs);
 }
 
-TEST_F(SquareHistoryTest, FallsBackToTheNewestKnownRoutes) {
+TEST_F(SquareHistoryTest, FallsBackToTheInitialTopologyWhateverItHasReadBefore) {
   inputs_.add_link_event(kSecondUs, {0, 1, 1, false});
   build_history();
   inputs_.has_history = false;
   expect_incomplete("no history");
-  EXPECT_TRUE(build_history()->states.at(0)->has_context(kThroughC));
+  EXPECT_TRUE(build_history()->states.at(0)->has_context(kThroughB));
 }
 
 }  // namespace
