@@ -87,8 +87,12 @@ search in 0.8 s.
 testbed applied their faults seconds late and in bursts. In `wipes` it erased all three replicas
 within 0.4 s. That lost the first epoch, a version and the registrations, as it must, and the checks
 reported each loss. `shards` had no wrong answer, but both runs had reports later than 30 s, and
-the oracle missed a gap for a router that was killed only after the last epoch. Check
+the oracle expected a gap for a router that was killed only after the last epoch. Check
 `max_fault_lag_seconds` in `run/summary.json` before interpreting a failure.
+
+Both scenarios ran again on the 2 cores, unchanged, at commit 4edfa70. `wipes` passed (1,110
+requests). `shards` passed every history check (2,578 requests) but failed the oracle, which uses
+scheduled fault times: it expected a gap in epoch 4 for a partition that began 0.7 s after that epoch.
 
 ## Findings
 
@@ -99,6 +103,9 @@ the oracle missed a gap for a router that was killed only after the last epoch. 
 2. **One revision named two different reports.** An epoch without any routing history had 120 paths
    after 1 s, and 106 after 17 s on a restarted replica. Such a report lists the paths of the newest
    known topology, which was not part of the revision and could postdate the epoch.
+
+Commit 72e0603 addresses both: a request waits and reads the quorum again, and the substitute routes
+come from an earlier epoch and are part of the revision. All runs above precede that commit.
 
 ## Mistakes in the check itself
 
