@@ -50,3 +50,10 @@ by itself.
 
 When both links of a context move the same way, the descent counts the shift as newly owned hashes
 even if the context owns none. This overstates the cost of moving the core's level.
+
+## Open: the slowest surges
+
+On four-plane the median re-solve after a surge takes 24 to 34 ms, but p99 is 195 to 224 ms against
+a target of 100 ms. It was 119 to 132 ms before the next epoch's weight became 0.3. The slow cases
+have not been profiled. The likely cause is that a surge of the largest ingress overflows under the
+first order, so that the larger problem of the second order is solved too.
