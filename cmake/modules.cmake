@@ -1,3 +1,14 @@
+# add_unit_test(NAME SOURCE...) builds the GoogleTest program NAME_test.
+add_custom_target(unit_tests)
+function(add_unit_test name)
+  add_executable(${name}_test ${ARGN})
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  target_compile_options(${name}_test PRIVATE -Og)  # Assertions take long to optimize.
+  target_link_libraries(${name}_test PRIVATE GTest::gtest_main)
+  add_dependencies(unit_tests ${name}_test)
+  add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+endfunction()
+
 # add_module(NAME [MODULES module...] [PACKAGES pkg-config-name...] [LIBRARIES library...]
 #            [TEST_MODULES module...])
 #
@@ -22,6 +33,7 @@ function(add_module name)
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory}
               ${schema}
       DEPENDS ${schema})
+    set_source_files_properties(${outputs} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
     list(APPEND sources ${outputs})
   endforeach()
 
@@ -37,10 +49,7 @@ function(add_module name)
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)
   if(FLOWSTITCH_BUILD_TESTS AND test_sources)
-    add_executable(${name}_test ${test_sources})
-    target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
-    target_link_libraries(${name}_test PRIVATE ${target} ${ARG_TEST_MODULES} ${packages}
-                                               GTest::gtest_main)
-    add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    add_unit_test(${name} ${test_sources})
+    target_link_libraries(${name}_test PRIVATE ${target} ${ARG_TEST_MODULES} ${packages})
   endif()
 endfunction()

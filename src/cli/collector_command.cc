@@ -8,7 +8,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr int64_t kTickIntervalUs = 20 * kMillisecondUs;
+constexpr int64_t kCollectorTickUs = 20 * kMillisecondUs;
 constexpr double kDaySeconds = 86'400;
 
 struct CollectorOptions {
@@ -54,7 +54,7 @@ void run_collector(const CollectorOptions& options) {
                             runtime.get_time_us() - timing.epoch_us / 2);
   });
   runtime.post_task([&] { store.open(); });
-  runtime.run({&replica, &versions, api.get()}, kTickIntervalUs);
+  runtime.run({&replica, &versions, api.get()}, kCollectorTickUs);
 }
 
 void add_collector_command(CLI::App& app) {
@@ -85,7 +85,7 @@ void add_collector_command(CLI::App& app) {
   command.callback([options] { run_collector(*options); });
 }
 
-const CommandRegistration kRegistration(add_collector_command);
+const CommandRegistration kCollectorCommand(add_collector_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -9,7 +9,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr int64_t kTickIntervalUs = 10 * kMillisecondUs;
+constexpr int64_t kControllerTickUs = 10 * kMillisecondUs;
 
 struct ControllerOptions {
   NodeOptions node;
@@ -55,12 +55,12 @@ void run_controller(const ControllerOptions& options) {
     controller.emplace(std::move(config),
                        ControllerEnvironment{runtime.get_transport(), *etcd, etcd_executor,
                                              planner_executor, start_deadline});
-    runtime.run({&*controller}, kTickIntervalUs);
+    runtime.run({&*controller}, kControllerTickUs);
   }
   controller->resign_leadership();
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kControllerCommand([](CLI::App& app) {
   const auto options = std::make_shared<ControllerOptions>();
   ControllerConfig& config = options->config;
   CLI::App& command = *app.add_subcommand("controller", "Run one controller");

@@ -9,7 +9,7 @@ namespace flowstitch {
 namespace {
 
 // Sources are read at each tick, so this bounds the delay of an event.
-constexpr int64_t kTickIntervalUs = 5 * kMillisecondUs;
+constexpr int64_t kFeedTickUs = 5 * kMillisecondUs;
 
 struct FeedCommandOptions {
   NodeOptions node;
@@ -48,7 +48,7 @@ void run_feed(const FeedCommandOptions& options) {
                     read_ospf_router_map(options.ospf_routers_path, deployment.get_router_names()),
                     feed)
               : make_event_line_source(STDIN_FILENO, deployment.timing, feed);
-  runtime.run({source.get(), &feed, &*uploader}, kTickIntervalUs);
+  runtime.run({source.get(), &feed, &*uploader}, kFeedTickUs);
 }
 
 void add_feed_command(CLI::App& app) {
@@ -72,7 +72,7 @@ void add_feed_command(CLI::App& app) {
   command.callback([options] { run_feed(*options); });
 }
 
-const CommandRegistration kRegistration(add_feed_command);
+const CommandRegistration kFeedCommand(add_feed_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -72,7 +72,7 @@ void rotate_key(const MaintenanceOptions& options) {
       key_id, kHashKeysFileName);
 }
 
-const CommandRegistration kRegistration([](CLI::App& app) {
+const CommandRegistration kMaintenanceCommands([](CLI::App& app) {
   const auto options = std::make_shared<MaintenanceOptions>();
   CLI::App& drain =
       *app.add_subcommand("drain", "Move a router's ranges to other routers before maintenance");

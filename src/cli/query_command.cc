@@ -58,7 +58,7 @@ void add_query_command(CLI::App& app) {
   command.callback([options] { run_query(*options); });
 }
 
-const CommandRegistration kRegistration(add_query_command);
+const CommandRegistration kQueryCommand(add_query_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -13,7 +13,7 @@ namespace {
 using Fields = std::vector<std::string_view>;
 
 // The leading fields of edge and demand rows. Node rows start with the label too.
-enum Field : size_t { kLabel, kSource, kTarget, kValue, kFieldCount };
+enum Field : size_t { kLabel, kSourceToken, kTargetToken, kValueToken, kFieldCount };
 
 struct Section {
   std::string_view name;
@@ -80,7 +80,8 @@ GraphBuilder parse_repetita_graph(std::string_view text) {
     builder.add_node(std::to_string(node_count++), fields[kLabel]);
   };
   const auto add_edge = [&](const Fields& fields) {
-    builder.add_edge(fields[kSource], fields[kTarget], parse_number(fields[kValue], "weight"),
+    builder.add_edge(fields[kSourceToken], fields[kTargetToken],
+                     parse_number(fields[kValueToken], "weight"),
                      /*is_directed=*/true);
   };
   read_sections(text, {{"NODES", 1, add_node}, {"EDGES", kFieldCount, add_edge}});
@@ -94,8 +95,8 @@ std::vector<Demand> parse_repetita_demands(std::string_view text, size_t router_
   };
   std::vector<Demand> demands;
   const auto add_demand = [&](const Fields& fields) {
-    demands.push_back({parse_index(fields[kSource]), parse_index(fields[kTarget]),
-                       parse_number(fields[kValue], "bw")});
+    demands.push_back({parse_index(fields[kSourceToken]), parse_index(fields[kTargetToken]),
+                       parse_number(fields[kValueToken], "bw")});
   };
   read_sections(text, {{"DEMANDS", kFieldCount, add_demand}});
   return demands;

@@ -19,11 +19,11 @@ constexpr int kMaxColumnIdleCount = 60;
 constexpr double kTransientOverloadCost = 0.9;
 constexpr double kMaxTransientOverload = 0.25;
 
+}  // namespace
+
 enum class RowKind { kBlock, kBudget, kOpenEpochBudget, kPath, kFloor, kColumnBound };
 // The first three kinds have one column each, whose index is the enumerator's value.
 enum ColumnKind { kMinCoverage, kHeadroom, kShortfall, kOverload, kOpenEpochOverflow, kPattern };
-
-}  // namespace
 
 struct MasterProblem::Row {
   RowKind kind;

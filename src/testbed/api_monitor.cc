@@ -16,7 +16,7 @@ constexpr int64_t kPollIntervalUs = 50 * kMillisecondUs;
 constexpr int64_t kMaxPollIntervalUs = 5 * kSecondUs;
 constexpr int64_t kAgePerPollInterval = 40;  // Older epochs are polled less often.
 constexpr int64_t kPollLeadUs = kSecondUs;   // Before an epoch's end or a fault of the leader.
-constexpr int64_t kReadTimeoutUs = 60 * kSecondUs;
+constexpr int64_t kPollTimeoutUs = 60 * kSecondUs;
 constexpr uint64_t kMaxFullListingPathCount = 100'000;
 
 }  // namespace
@@ -41,7 +41,7 @@ ApiMonitor::ApiMonitor(const Scenario& scenario, const Deployment& deployment, i
 void ApiMonitor::run_poll_loop(const std::stop_token& stop_token, PollStep step,
                                size_t collector_index) {
   std::optional<ResultClient> client;
-  if (!try_request([&] { client.emplace(deployment_, collector_index, kReadTimeoutUs); })) return;
+  if (!try_request([&] { client.emplace(deployment_, collector_index, kPollTimeoutUs); })) return;
   for (; !stop_token.stop_requested(); usleep(kPollIntervalUs)) {
     for (size_t index = epochs_.size(); index-- > 0 && !stop_token.stop_requested();) {
       try_request([&] { (this->*step)(*client, collector_index, index); });
@@ -164,7 +164,7 @@ std::vector<ObservedEpoch> ApiMonitor::collect_epochs() {
   std::vector<ObservedEpoch> results;
   for (size_t index = 0; index < epochs_.size(); ++index) {
     for (size_t collector = 0; collector < deployment_.collectors.size(); ++collector) {
-      ResultClient client(deployment_, collector, kReadTimeoutUs);
+      ResultClient client(deployment_, collector, kPollTimeoutUs);
       if (try_request([&] { read_report(client, collector, index, Listing::kAllPaths); })) break;
     }
     results.push_back(std::move(epochs_[index].observed));

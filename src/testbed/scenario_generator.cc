@@ -17,7 +17,7 @@ namespace flowstitch {
 namespace {
 
 constexpr double kMinEpochSeconds = 4;
-constexpr double kMaxEpochSeconds = 60;
+constexpr double kMaxDefaultEpochSeconds = 60;
 // The default epoch is long enough for a small machine to stay below these rates.
 constexpr double kMaxFlowsPerSecond = 100'000;
 constexpr double kMaxRoutersPerSecond = 25;
@@ -201,8 +201,9 @@ GenerateOptions resolve_defaults(GenerateOptions options, const Topology& topolo
     const double seconds =
         std::max(static_cast<double>(options.flow_count) / kMaxFlowsPerSecond,
                  static_cast<double>(options.router_count) / kMaxRoutersPerSecond);
-    options.epoch_seconds = std::clamp(std::ceil(seconds), kMinEpochSeconds, kMaxEpochSeconds);
-    while (std::fmod(kMaxEpochSeconds, options.epoch_seconds) != 0) ++options.epoch_seconds;
+    options.epoch_seconds =
+        std::clamp(std::ceil(seconds), kMinEpochSeconds, kMaxDefaultEpochSeconds);
+    while (std::fmod(kMaxDefaultEpochSeconds, options.epoch_seconds) != 0) ++options.epoch_seconds;
   }
   if (options.record_budget == 0) {
     options.record_budget = static_cast<uint32_t>(

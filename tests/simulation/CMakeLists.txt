@@ -8,6 +8,5 @@ target_link_libraries(simulation PUBLIC flowstitch_collector flowstitch_controll
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE simulation)
 
-add_executable(simulation_test simulation_test.cc)
-target_link_libraries(simulation_test PRIVATE simulation GTest::gtest_main)
-add_test(NAME simulation COMMAND simulation_test)
+add_unit_test(simulation simulation_test.cc)
+target_link_libraries(simulation_test PRIVATE simulation)

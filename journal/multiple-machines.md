@@ -1,0 +1,22 @@
+# Questions for more than one machine
+
+1. Do acknowledged records survive a real power loss? On one machine, killing a process keeps the page
+   cache, so a missing fsync would go unnoticed; the simulation only models it.
+2. Does the report deadline hold with 80 ms between sites? An epoch's upload takes several windows and
+   then the manifest, and each quorum read adds round trips. Loopback hides all of them.
+
+The smallest cluster for both is three machines, one per replica and site.
+
+## Results
+
+Three VMs of 4 cores, each its own site, with 80 ms of round trip between all pairs; commit `920045f`.
+Their network is tunnelled in software and slower than a real one. Each test ran once.
+
+**Power loss.** `load_routers` uploaded full tables from 8 routers and logged each acknowledged batch on
+an unaffected disk. In the middle of the upload all three machines lost power at once, which discarded
+their unsynced writes. They held 137, 122 and 80 MiB, and had caught up within 4 s of the restart.
+`bench/collector/verify_saved.py` read all 218 acknowledged batches back from each replica.
+
+**80 ms.** The first two epochs of `suvara.toml`, with the 400 routers spread over the three sites, had a
+complete report after 4.8 s and 4.0 s and answered a query after 5.8 s and 5.6 s. The replay itself lagged
+by up to 1.8 s. The oracle's read-back of all flows over those links was not awaited.
