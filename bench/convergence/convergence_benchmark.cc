@@ -80,7 +80,7 @@ class LinkEvent {
     for (int64_t& time_us : switch_times_us_) time_us = kEventUs + random_() % (convergence_us + 1);
     for (const Topology& topology : topologies_) {
       history_.states.push_back(
-          std::make_shared<RoutingState>(topology.links, std::vector(kRouterCount, true)));
+          std::make_shared<RoutingState>(topology.links, std::vector(kRouterCount, true), nullptr));
     }
   }
 

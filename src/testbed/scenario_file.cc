@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "config/deployment.h"
 #include "formats/network_files.h"
 #include "testbed/scenario.h"
 
@@ -17,7 +18,6 @@ constexpr size_t kMaxFileBytes = size_t{16} << 20;
 constexpr double kMaxEpochSeconds = 3600;
 constexpr int64_t kMaxEpochCount = 10'000;
 constexpr double kMaxSeconds = kMaxEpochSeconds * kMaxEpochCount;
-constexpr int64_t kMaxRecordBudget = 100'000'000;
 constexpr double kMaxMeanPacketCount = 1000;
 constexpr double kMaxSurgeFactor = 10'000;
 constexpr double kMaxClockOffsetMs = 3'600'000;

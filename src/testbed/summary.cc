@@ -7,7 +7,7 @@
 namespace flowstitch {
 namespace {
 
-using Json = nlohmann::ordered_json;
+using OrderedJson = nlohmann::ordered_json;
 
 // Seconds from an epoch's end.
 struct EpochDelays {
@@ -31,10 +31,10 @@ EpochDelays compute_delays(const Scenario& scenario, const Observations& observa
   return delays;
 }
 
-Json convert_to_json(std::optional<double> value) { return value ? Json(*value) : Json(); }
+OrderedJson convert_to_json(std::optional<double> value) { return value ? OrderedJson(*value) : OrderedJson(); }
 
-std::string format_json(const Json& document) {
-  return document.dump(1, ' ', false, Json::error_handler_t::replace) + '\n';
+std::string format_json(const OrderedJson& document) {
+  return document.dump(1, ' ', false, OrderedJson::error_handler_t::replace) + '\n';
 }
 
 std::set<RouterId> list_down_routers(const Scenario& scenario, size_t epoch_index) {
@@ -55,12 +55,12 @@ double compute_record_share(const std::set<RouterId>& routers, const EpochVerdic
   return compute_share(record_count, verdict.true_flow_count);
 }
 
-Json describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
-  Json causes = Json::array();
+OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
+  OrderedJson causes = OrderedJson::array();
   for (const auto& [gap, flow_count] : verdict.missing_flow_counts_by_gap) {
     const auto& [router, reason] = gap;
     causes.push_back(
-        {{"router", router == kNoRouter ? Json() : Json(scenario.topology.router_names[router])},
+        {{"router", router == kNoRouter ? OrderedJson() : OrderedJson(scenario.topology.router_names[router])},
          {"reason", reason},
          {"flow_count", flow_count}});
   }
@@ -76,11 +76,11 @@ Json describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
           {"missing_flows_by_gap", causes}};
 }
 
-Json describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
+OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
   const int64_t start_us = summary.start_us + scenario.get_epoch_span(index).begin_us;
   const EpochDelays delays = compute_delays(scenario, summary.observations, index);
   const std::set<RouterId> down_routers = list_down_routers(scenario, index);
-  Json epoch = {{"epoch", start_us / scenario.epoch_us},
+  OrderedJson epoch = {{"epoch", start_us / scenario.epoch_us},
                 {"start_us", start_us},
                 {"first_report_delay_seconds", convert_to_json(delays.first_report)},
                 {"report_delay_seconds", convert_to_json(delays.complete_report)},
@@ -100,13 +100,13 @@ Json describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t 
 }
 
 // The first version that knows each link change, and the first that load causes in each surge.
-Json describe_reactions(const Scenario& scenario, const Observations& observations) {
-  Json reactions = Json::array();
+OrderedJson describe_reactions(const Scenario& scenario, const Observations& observations) {
+  OrderedJson reactions = OrderedJson::array();
   const auto add_reaction = [&](const char* kind, int64_t time_us, const auto& is_reaction) {
     const auto entry = std::ranges::find_if(observations.versions, [&](const auto& candidate) {
       return is_reaction(candidate.second);
     });
-    Json reaction = {{"kind", kind}, {"at", convert_to_seconds(time_us)}};
+    OrderedJson reaction = {{"kind", kind}, {"at", convert_to_seconds(time_us)}};
     if (entry != observations.versions.end()) {
       reaction["version"] = entry->first;
       reaction["delay_seconds"] = convert_to_seconds(entry->second.send_us - time_us);
@@ -128,18 +128,18 @@ Json describe_reactions(const Scenario& scenario, const Observations& observatio
   return reactions;
 }
 
-Json describe_resources(const std::vector<ResourceSample>& samples) {
-  Json peaks = Json::object();
-  Json series = Json::array();
+OrderedJson describe_resources(const std::vector<ResourceSample>& samples) {
+  OrderedJson peaks = OrderedJson::object();
+  OrderedJson series = OrderedJson::array();
   for (const ResourceSample& sample : samples) {
-    Json entry = {{"at", convert_to_seconds(sample.time_us)}};
+    OrderedJson entry = {{"at", convert_to_seconds(sample.time_us)}};
     for (const auto& [role, usage] : sample.roles) {
       entry[role] = {{"cpu_seconds", usage.cpu_seconds},
                      {"total_resident_bytes", usage.total_resident_bytes},
                      {"max_resident_bytes", usage.max_resident_bytes},
                      {"max_anonymous_bytes", usage.max_anonymous_bytes}};
       for (const auto& [name, value] : entry[role].items()) {
-        if (Json& peak = peaks[role][name]; peak.is_null() || peak < value) peak = value;
+        if (OrderedJson& peak = peaks[role][name]; peak.is_null() || peak < value) peak = value;
       }
     }
     series.push_back(entry);
@@ -161,7 +161,7 @@ std::string format_flow_count(uint64_t flow_count, uint64_t true_flow_count) {
 
 std::string format_cluster_json(const Deployment& deployment, const Cluster& cluster,
                                 int64_t start_us) {
-  Json document = {
+  OrderedJson document = {
       {"start_us", start_us},
       {"epoch_us", deployment.timing.epoch_us},
       {"config_path", deployment.get_config_path()},
@@ -171,7 +171,7 @@ std::string format_cluster_json(const Deployment& deployment, const Cluster& clu
     document["api_urls"].push_back("https://" + format_address(collector.api_address));
   }
   for (const auto& [process, node] : cluster.get_nodes()) {
-    Json& entry = document["nodes"][node.name];
+    OrderedJson& entry = document["nodes"][node.name];
     entry = {{"process_id", node.process_id},
              {"arguments", node.command.arguments},
              {"data_directory", node.get_data_directory()},
@@ -182,7 +182,7 @@ std::string format_cluster_json(const Deployment& deployment, const Cluster& clu
 }
 
 std::string format_summary_json(const Scenario& scenario, const RunSummary& summary) {
-  Json document = {{"violations", summary.verdict.violations}};
+  OrderedJson document = {{"violations", summary.verdict.violations}};
   if (!summary.verdict.epochs.empty()) {
     document["worst_missing_flow_share"] = summary.verdict.worst_missing_flow_share;
     document["missing_byte_share"] = summary.verdict.missing_byte_share;
