@@ -127,6 +127,22 @@ ApiResponse serve_report(const ApiContext& context, ReportService& reports,
   return {format_json(describe_summary(context.deployment, *summary))};
 }
 
+// The first epoch from `first` on that no shard has deleted. Shards apply retention separately, but
+// always keep the last two ended epochs.
+Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
+  const Timing& timing = context.deployment.timing;
+  const Epoch first_protected = timing.get_epoch(context.get_time_us()) - 2;
+  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
+    if (shard == context.get_local_shard() || first >= first_protected) continue;
+    std::string body;
+    context.call_shard(shard, {.path = "/v1/replica"}, [&](auto bytes) { body += bytes; });
+    const Json oldest_us = Json::parse(body).at("oldest_us");
+    const Epoch oldest = oldest_us.is_null() ? first_protected : timing.get_epoch(oldest_us);
+    first = std::clamp(oldest, first, first_protected);
+  }
+  return first;
+}
+
 }  // namespace
 
 ApiRoutes make_coverage_routes(const ApiContext& context, ReportService& reports) {
@@ -165,10 +181,11 @@ ApiRoutes make_coverage_routes(const ApiContext& context, ReportService& reports
            "One entry per router"}};
 }
 
-PeriodCoverage compute_period_coverage(const Deployment& deployment, ReportService& reports,
+PeriodCoverage compute_period_coverage(const ApiContext& context, ReportService& reports,
                                        const EpochRange& range) {
+  const Epoch first = find_first_retained_epoch(context, range.first);
   const Json period =
-      describe_period(deployment, range, reports.get_summaries(range.first, range.last));
+      describe_period(context.deployment, range, reports.get_summaries(first, range.last));
   return {period["min_coverage"], period["expected_coverage"], format_json(period)};
 }
 

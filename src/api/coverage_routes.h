@@ -9,7 +9,7 @@ namespace flowstitch {
 ApiRoutes make_coverage_routes(const ApiContext& context, ReportService& reports);
 
 // Implements ApiContext::get_period_coverage.
-PeriodCoverage compute_period_coverage(const Deployment& deployment, ReportService& reports,
+PeriodCoverage compute_period_coverage(const ApiContext& context, ReportService& reports,
                                        const EpochRange& range);
 
 }  // namespace flowstitch

@@ -39,7 +39,7 @@ class CollectorApi : public StateMachine {
                  std::bind_front(&NodeRuntime::get_time_us, &runtime),
                  std::bind_front(&PeerClients::call_shard, &peers_),
                  [this](const EpochRange& range) {
-                   return compute_period_coverage(context_.deployment, reports_, range);
+                   return compute_period_coverage(context_, reports_, range);
                  }},
         reports_({deployment.timing, deployment.routers.size(), context_.get_local_shard(),
                   get_usable_core_count(kMaxReportThreadCount)},
