@@ -45,11 +45,16 @@ either, so the unpacking functions have no demonstrated gain.
 - An address search is mostly fixed cost. On the small machine a search with no match took 28 ms, of
   which 22 were the client's start and TLS handshake.
 - In `bench/ingest/run` every router connects anew for each epoch, and libcrypto was 32% of the
-  collector's time. Real routers keep their connections.
+  collector's time. Lasting connections were expected to raise the rate well above 3.75 million
+  records per CPU second, but `bench/long_search/run` gave 3.16 with one connection per router, 720
+  million records and all 32 cores busy. That run was not profiled.
 - Top sources still goes through one hash table of all sources. Aggregating by key range, as merge
   does, would keep the table in the cache; it was not built.
 - A flow with two records costs about 1 microsecond to resolve by random access: merge alone took 55
   to 69 ns per record without duplicates and 227 to 268 ns with 20% extra records.
+
+On one core instead of four, the search took 27 CPU ms and top sources 347. A rare address in 720
+million flows took 46 ms with a warm page cache and 419 ms with a cold one, on the first attempt.
 
 ## When to merge
 

@@ -57,6 +57,10 @@ std::string format_query_summary(const std::string& summary_json) {
                   format_coverage(coverage.at("expected_coverage")),
                   format_coverage(coverage.at("min_coverage")));
   if (!coverage.at("is_final")) text += "More records may still arrive for this period.\n";
+  const uint64_t unreported_count = coverage.at("epoch_count").get<uint64_t>() -
+                                    coverage.at("reported_epoch_count").get<uint64_t>();
+  if (unreported_count > 0)
+    text += fmt::format("Gap: {} epoch(s) have no report\n", unreported_count);
   const nlohmann::json& gaps = coverage.at("gaps");
   const size_t listed_count = std::min(gaps.size(), kMaxListedGapCount);
   for (size_t index = 0; index < listed_count; ++index) {

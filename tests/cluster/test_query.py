@@ -46,7 +46,7 @@ def test_address_search_finds_the_true_flows_with_their_context_and_ingress(clus
         ("# Blocklist\n# Updated daily\n\n", "{}\r\n", "utf-8"),
         ("; Blocklist\n", "{} ; entry 1\n", "utf-8"),
         ("Known servers;\r\n;\r\nFamily;IP Address\r\n", 'bot;" {} "\r\n', "utf-8-sig"),
-        ("CIDR\tNote\r\n", "{}\tseen\r\n", "utf-16"),
+        ("CIDR\tNote\r\n", "{}\tseen\r\n", "utf-8"),
     ],
 )
 def test_prefix_file_with_100000_entries(cluster, tmp_path, header, line, encoding):
@@ -97,7 +97,10 @@ def test_every_answer_states_its_coverage(cluster, output_format):
 def test_invalid_input_names_the_cause(cluster, tmp_path):
     path = tmp_path / "prefixes.txt"
     path.write_text("192.0.2.0/24\n192.0.2.300\n")
+    utf16_path = tmp_path / "utf16.txt"
+    utf16_path.write_text("192.0.2.0/24\n", encoding="utf-16")
     for options, message in [
+        (["--prefix-file", utf16_path], "save it as CSV in UTF-8"),
         (["--prefix-file", path], "prefixes.txt:2: '192.0.2.300' is not an IP address"),
         (["--group-by", "source"], "is not one of epoch, src_addr"),
     ]:
