@@ -135,6 +135,9 @@ pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
   schedule.set_key_id(std::max(get_hash_key_id(current, epoch), kFirstHashKeyId));
   const uint32_t requested_id = election_.get_requests().hash_key_id;
   if (requested_id == 0 || requested_id == schedule.key_id()) return schedule;
+  // A rotation must supersede all ranges in force. Otherwise a router could record under an earlier
+  // version with the new key, while one that missed the rotation uses the former key.
+  if (rollout_.get_versions().size() != 1) return schedule;
   // Ranges are disjoint only under one key, so every router that may record must switch.
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     if (!fencing_.is_fenced(now_us, router) &&
@@ -175,6 +178,13 @@ VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, Pla
   const PlanEvaluation& evaluation = last_result_.evaluation;
   pb::StoredVersion stored;
   pb::VersionInfo& info = *stored.mutable_info() = proposal.info;
+  if (last_result_.changes_ranges &&
+      info.hash_keys().next_key_epoch() > get_newest_info().hash_keys().next_key_epoch()) {
+    // The rotation waits for a version that moves no range; see choose_hash_keys.
+    info.mutable_hash_keys()->clear_next_key_id();
+    info.mutable_hash_keys()->clear_next_key_epoch();
+    info.set_cause(find_cause(get_newest_info(), info));
+  }
   if (info.cause().empty()) info.set_cause(last_result_.answers_overload ? "load" : "improvement");
   info.set_version(choose_version_number());
   info.set_commit_us(now_us);

@@ -6,7 +6,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr double kFullCoverage = 1 - 1e-6;
+constexpr double kFullCoverage = 1 - 1e-12;  // A gap of one hash, 2^-32, is below it.
 constexpr double kNegligibleLoss = 1e-5;
 // A rollout takes a tenth of an epoch or more, so a table is at risk well before it is full.
 constexpr double kRiskUtilization = 0.85;

@@ -28,6 +28,10 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       next_report_us_(now_us) {
   recorder_.withhold_budget(
       options.previous_stop.get_record_count(options.timing.get_epoch(now_us)));
+  // An earlier process may have exported any epoch that has ended in true time, with a full budget.
+  check_clock(now_us);
+  first_epoch_ = options.timing.get_epoch(
+      now_us + std::min(clock_error_us_, options.timing.epoch_us) + options.timing.clock_error_us);
 }
 
 void Router::handle_message(int64_t now_us, NodeId source, const Message& message) {
@@ -40,6 +44,7 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   if (received.router_incarnation() != options_.incarnation) return;
 
   check_clock(now_us);
+  if (options_.timing.get_epoch(latest_us_) < first_epoch_) return;
   adopt_deferred_assignment();
   RouterAssignment joined =
       join_assignment(deferred_ ? deferred_->assignment : assignment_, received, hash_keys_);
@@ -55,6 +60,7 @@ void Router::handle_tick(int64_t now_us) {
   check_clock(now_us);
   adopt_deferred_assignment();
   recorder_.process_packets(now_us);
+  release_closed_epoch(now_us + options_.timing.clock_error_us - clock_error_us_);
 
   const int64_t interval_us = get_report_interval_us(options_.timing);
   next_report_us_ = std::min(next_report_us_, now_us + interval_us);
@@ -67,6 +73,7 @@ void Router::handle_tick(int64_t now_us) {
 StopRecord Router::stop_recording(int64_t now_us) {
   handle_tick(now_us);
   recorder_.stop_recording();
+  release_closed_epoch(INT64_MAX);
   const Epoch epoch = options_.timing.get_epoch(recorder_.get_processed_us());
   return {epoch, options_.previous_stop.get_record_count(epoch) +
                      recorder_.get_sampler().get_record_count()};
@@ -124,12 +131,21 @@ void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) 
   }
   const ExportOptions export_options{options_.sampler.router, options_.incarnation,
                                      options_.shard_seed, options_.shard_count};
-  environment_.handle_closed_epoch(
-      now_us_, encode_epoch(export_options, epoch, sampler, std::move(manifest)));
+  release_closed_epoch(INT64_MAX);
+  closed_objects_ = encode_epoch(export_options, epoch, sampler, std::move(manifest));
   try {
     hash_keys_ = environment_.load_hash_keys();
   } catch (const Error& error) {
     log_warning("keeping the previous hash keys: {}", error.what());
+  }
+}
+
+// With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so that
+// a process that starts later cannot record in it again.
+void Router::release_closed_epoch(int64_t earliest_time_us) {
+  if (!closed_objects_.empty() &&
+      options_.timing.get_end_us(closed_objects_.back().object.id.epoch) <= earliest_time_us) {
+    environment_.handle_closed_epoch(now_us_, std::exchange(closed_objects_, {}));
   }
 }
 

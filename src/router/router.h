@@ -63,6 +63,7 @@ class Router final : public StateMachine {
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
   void adopt_deferred_assignment();
   void export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest);
+  void release_closed_epoch(int64_t earliest_time_us);
   void send_report(bool includes_load);
   void request_version();
   void send_unless_congested(NodeId destination, const Message& message);
@@ -74,6 +75,8 @@ class Router final : public StateMachine {
   RouterAssignment assignment_;
   std::optional<DeferredAssignment> deferred_;
   ClosedEpochTotals totals_;
+  std::vector<UploadObject> closed_objects_;  // Of at most one epoch; see release_closed_epoch.
+  Epoch first_epoch_ = 0;                     // In which this process may record.
   uint64_t report_sequence_ = 0;
   int64_t now_us_;     // The last reading of the clock.
   int64_t latest_us_;  // The greatest one.

@@ -31,7 +31,9 @@ EpochDelays compute_delays(const Scenario& scenario, const Observations& observa
   return delays;
 }
 
-OrderedJson convert_to_json(std::optional<double> value) { return value ? OrderedJson(*value) : OrderedJson(); }
+OrderedJson convert_to_json(std::optional<double> value) {
+  return value ? OrderedJson(*value) : OrderedJson();
+}
 
 std::string format_json(const OrderedJson& document) {
   return document.dump(1, ' ', false, OrderedJson::error_handler_t::replace) + '\n';
@@ -60,7 +62,8 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
   for (const auto& [gap, flow_count] : verdict.missing_flow_counts_by_gap) {
     const auto& [router, reason] = gap;
     causes.push_back(
-        {{"router", router == kNoRouter ? OrderedJson() : OrderedJson(scenario.topology.router_names[router])},
+        {{"router", router == kNoRouter ? OrderedJson()
+                                        : OrderedJson(scenario.topology.router_names[router])},
          {"reason", reason},
          {"flow_count", flow_count}});
   }
@@ -81,13 +84,13 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
   const EpochDelays delays = compute_delays(scenario, summary.observations, index);
   const std::set<RouterId> down_routers = list_down_routers(scenario, index);
   OrderedJson epoch = {{"epoch", start_us / scenario.epoch_us},
-                {"start_us", start_us},
-                {"first_report_delay_seconds", convert_to_json(delays.first_report)},
-                {"report_delay_seconds", convert_to_json(delays.complete_report)},
-                {"query_delay_seconds", convert_to_json(delays.query)},
-                {"report_count", summary.observations.epochs[index].reports.size()},
-                {"down_router_share",
-                 compute_share(down_routers.size(), scenario.topology.get_router_count())}};
+                       {"start_us", start_us},
+                       {"first_report_delay_seconds", convert_to_json(delays.first_report)},
+                       {"report_delay_seconds", convert_to_json(delays.complete_report)},
+                       {"query_delay_seconds", convert_to_json(delays.query)},
+                       {"report_count", summary.observations.epochs[index].reports.size()},
+                       {"down_router_share",
+                        compute_share(down_routers.size(), scenario.topology.get_router_count())}};
   if (!summary.verdict.epochs.empty()) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
     epoch["down_router_record_share"] =

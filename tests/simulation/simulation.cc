@@ -31,7 +31,7 @@ std::string find_divergence(Cluster& cluster, Epoch epoch) {
   for (const pb::Gap& gap : summary.gaps()) {
     if (has_ample_budget ||
         (gap.reason() != pb::Gap::OVERFLOW && gap.reason() != pb::Gap::UNASSIGNED)) {
-      return fmt::format("router {} has the gap {}", gap.router(),
+      return fmt::format("router {} loses {} to the gap {}", gap.router(), gap.expected_loss(),
                          pb::Gap::Reason_Name(gap.reason()));
     }
   }
