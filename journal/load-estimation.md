@@ -28,3 +28,13 @@ evaluation finds a gap, an overlap or a table at risk; at 400 routers it is sent
 
 On rings a repair is needed, and in the first run each one moved up to 30% of all flows, twice for a
 flap of 3 s. The end of a flap now returns to the plan from before it.
+
+With all changes of this entry, a generator that keeps up and an exact conflict graph in the planner,
+the worst epoch of `rings.toml` went from 7.60% to 2.27% missing. Their separate gains were not
+measured. No epoch is more than 0.15 points below an offline plan for its true traffic. Five are above
+it, because the offline plan maximizes the worst path first, whereas a re-solve in mid-epoch favours
+the total: planned minimum coverage fell from 0.90 to as little as 0.73.
+
+One weakness remains there. The traffic of the first 84 s is steady, yet it caused four versions in
+the first 13 s and one more early in the second epoch, while continued flows were still being learned.
+On rings the limiting tables are planned to be exactly full, so a small error in the estimate is a loss.
