@@ -51,7 +51,9 @@ The controller now charges 0.6, weights the next epoch by 0.3, and repeats 25 ti
 ranges move. The differences within a column are chance, so these are values from the middle of the
 flat region, not the best cell. A run on real processes with these values answered the surge after
 1.45 s with a version that moved 37% of all flows, released it 2.9 s later, and then forecast 0.98 for
-the fullest table. Its VM was lost before the end, so it gave no final figure.
+the fullest table. Its VM was lost before the end, so it gave no final figure. A later run of the same
+scenario with two collector faults added, on a busy VM where the generator lagged by up to 3.2 s,
+missed 1,525 flows in the third epoch (0.012%), none in the others, and 0.042% of bytes.
 
 ## Wrong guesses and limits
 
