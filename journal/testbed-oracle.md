@@ -60,3 +60,8 @@ The four that exceed even the second reading all have surges of 10 or 40 times w
 tables. Ranges move between routers with different retained shares, and the report must assume the
 worst owner for every flow, while real flows are spread over all owners. A tighter figure would need
 to know when the flows were active, and would no longer be a lower bound.
+
+Under the final criterion, 19 of the same 30 seeds pass (17 under the first reading), again with no
+violation. Only one of the 11 failures was examined: in seed 26 a client received a report with 2
+manifests after one with 29, and the oracle took it as the last. That run predates the change that
+keeps a collector from answering with a report older than its quorum read.

@@ -1,0 +1,40 @@
+# The whole cluster on two cores, and with 1,000 routers
+
+## Questions
+
+Does a 400-router scenario with 12 million flows per epoch run in real time on two cores? Do 1,000
+routers with full tables give a complete report in 5 s and queryable flows in 20 s on 32 cores?
+
+## Runs
+
+Two 32-core VMs of the same type were used, both shared with other jobs except where noted. The
+second was about three times slower: in the same 1,000-router scenario, etcd took 80 CPU seconds
+against 24, and the unchanged generator 1,847 against 526. Figures from different VMs therefore say
+nothing about the code. Runs on the second have the faster packet path and merge.
+
+| Run | VM | Complete report | Queryable | Replay lag |
+|---|---|--:|--:|--:|
+| 400 routers with faults | first | 0.8 to 4.3 s | 1.3 to 4.8 s | 1.9 s |
+| 400 routers, epochs without a fault | second, saturated | 2.7 to 4.7 s | 3.3 to 9.2 s | |
+| The same run, a collector killed at the epoch's end | | 3.3 s | 4.8 s | |
+| The same run, a collector paused at the epoch's end | | 4.0 s | 5.6 s | |
+| 400 routers on two cores | first | 4.5 to 27 s | 7 to 36 s | 25 s |
+| 400 routers on two cores | second, saturated | 42 to 159 s | | 177 s, stopped |
+| 1,000 routers, 180 million flows, before reports used threads | first | 11 to 13 s | 22 to 23 s | |
+| 1,000 routers, full tables | first | 5.8 to 7.6 s | 16 to 21 s | 3.0 s |
+| 1,000 routers, full tables | second, alone | 31 to 73 s | 40 to 80 s | 55 s |
+
+## Findings
+
+- Two cores are marginal. On the first VM the run used 692 of about 780 CPU seconds: routers 369,
+  testbed 129, collectors 113, controllers 61, etcd 17. It kept every promise and had caught up by
+  the end. On the second it fell behind steadily, with no function above 6% of the profile.
+- Reports of 1,000 routers miss 5 s, and queries are at the limit of 20 s. On the second VM most of
+  the delay was replay lag; six generator threads were probably too few there.
+- A collector that missed one epoch of 150 million records caught up in 11 s under load.
+- With two epochs retained, a collector's anonymous memory grew by about 490 MiB per epoch, to 3.4
+  GiB. In the later run, after merge began to return freed memory, it was between 0.9 and 1.7 GiB in
+  mid-epoch. The largest router went from 39 to 30 MiB.
+- Three replicas write 10 GB per epoch, so five epochs did not fit the 24 GB disk. Those runs kept two
+  epochs, put one replica on tmpfs and skipped the oracle. The two-epoch run was checked in full, in
+  four minutes, and kept every promise.
