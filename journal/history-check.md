@@ -107,6 +107,13 @@ scheduled fault times: it expected a gap in epoch 4 for a partition that began 0
 Commit 72e0603 addresses both: a request waits and reads the quorum again, and the substitute routes
 come from an earlier epoch and are part of the revision. All runs above precede that commit.
 
+## Runs after the fixes
+
+| Commit | Scenario | Result |
+|---|---|---|
+| `36f9b3e` | Suvara with faults, seed 90210, 25,195 requests | All applicable checks and the oracle passed. |
+| `2020c73`, the last change to the product | The six small scenarios, with the digit 7 appended to each seed | All passed. |
+
 ## Mistakes in the check itself
 
 - `refusals` required the answering collector's shard to have a quorum for `/v1/customers`, which

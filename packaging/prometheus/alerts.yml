@@ -36,7 +36,7 @@ groups:
           runbook: docs/monitoring.md#coveragelow
       - alert: FlowstitchRoutingHistoryIncomplete
         expr: min(flowstitch_routing_history_incomplete) == 1
-        for: 2m
+        for: 5m
         labels:
           severity: warning
         annotations:

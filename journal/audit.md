@@ -1,0 +1,24 @@
+# Audit of release 0.1.0
+
+journal/history-check.md has the evidence for each promise to clients, and journal/simulation.md the
+simulation's findings.
+
+| Check | Result |
+|---|---|
+| Minimal Debian 12 root file system, ordinary user with sudo, no other files | `scripts/package` installed its packages and built. `scripts/demo` took 23 to 27 s on two cores. The installed package ran `generate` and `testbed` outside the checkout. |
+| 13 invalid invocations: missing, binary and endless files, and wrong options | Each gave status 2 and named the cause. |
+| 30 random fault scenarios at `2020c73` | No violation by the oracle or the independent checker. In nine, a report understated coverage by more than 1% beyond the down routers' records; the most was 19%. |
+| cpp-httplib 0.11 | It buffers request headers without limit before the token is checked. The API now cuts a connection at 64 KiB. The optional metrics listener has no such limit. |
+| Retention with several shards | A query could lack a deleted shard's flows and claim full coverage. Fixed for queries and billing. |
+| ASan and UBSan | All unit and simulation tests pass. |
+| TSan, on a cluster with faults and in the query and billing tests | One report, on a static object inside the uninstrumented cpp-httplib library. It is probably that object's one-time initialization, whose guard TSan cannot see. |
+| clang-tidy 14 | It cannot parse GCC 12's ranges library, so CI uses version 16. |
+
+## Not done
+
+- The systemd units never ran under systemd. The procedures of docs/deployment.md ran as plain processes,
+  and the rolling upgrade restarted the same build.
+- The code was not read against the documentation of OpenSSL, eBPF and IPFIX line by line. IPFIX was
+  checked against nfcapd, and etcd against a real cluster.
+- The nine understatements were not examined one by one. Coverage takes the least value over the epoch,
+  which is loose when ranges move away from a table that has overflowed.
