@@ -12,6 +12,7 @@ simulation's findings.
 | Retention with several shards | A query could lack a deleted shard's flows and claim full coverage. Fixed for queries and billing. |
 | ASan and UBSan | All unit and simulation tests pass. |
 | TSan, on a cluster with faults and in the query and billing tests | One report, on a static object inside the uninstrumented cpp-httplib library. It is probably that object's one-time initialization, whose guard TSan cannot see. |
+| TSan, unit tests of the threaded modules | `net`, `api`, `merge`, `coverage` and `billing` pass. `query` was stopped unfinished after 100 s. |
 | clang-tidy 14 | It cannot parse GCC 12's ranges library, so CI uses version 16. |
 
 ## Not done

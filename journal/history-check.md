@@ -113,6 +113,7 @@ come from an earlier epoch and are part of the revision. All runs above precede 
 |---|---|---|
 | `36f9b3e` | Suvara with faults, seed 90210, 25,195 requests | All applicable checks and the oracle passed. |
 | `2020c73`, the last change to the product | The six small scenarios, with the digit 7 appended to each seed | All passed. |
+| `2020c73` | Suvara with faults, seed 55021, 26,178 requests | All applicable checks and the oracle passed. |
 
 ## Mistakes in the check itself
 
