@@ -45,6 +45,7 @@ struct Totals {
   uint64_t incomplete_history_count = 0;
   uint64_t rerouted_flow_count = 0;
   uint64_t looped_packet_count = 0;
+  uint64_t undercounted_flow_count = 0;
   uint64_t overcounted_flow_count = 0;
   uint64_t excess_packet_count = 0;
   uint64_t max_excess_packet_count = 0;
@@ -82,6 +83,7 @@ class LinkEvent {
       history_.states.push_back(
           std::make_shared<RoutingState>(topology.links, std::vector(kRouterCount, true), nullptr));
     }
+    history_.mixed_routes.emplace(history_.states);
   }
 
   void simulate_flows(Totals& totals) {
@@ -100,12 +102,7 @@ class LinkEvent {
     }
     totals.incomplete_history_count += !history_.is_complete();
     totals.rerouted_flow_count += flows.size();
-    for (const FlowRecordings& recordings : flows) {
-      const uint64_t excess_count = count_excess_packets(recordings);
-      totals.overcounted_flow_count += excess_count > 0;
-      totals.excess_packet_count += excess_count;
-      totals.max_excess_packet_count = std::max(totals.max_excess_packet_count, excess_count);
-    }
+    for (const FlowRecordings& recordings : flows) merge_flow(recordings, totals);
   }
 
  private:
@@ -131,8 +128,7 @@ class LinkEvent {
       const std::vector<Context> path = forward_packet(flow, send_us);
       for (int64_t time_us = send_us; const Context& context : path) {
         routers.insert(context.router);
-        if (!history_.states[0]->has_context(context) &&
-            !history_.states[1]->has_context(context)) {
+        if (!history_.explains_context(context)) {
           history_.incomplete_reason = "a context that lies on no path carried traffic";
         }
         if (const auto owner = recordings.find(context); owner != recordings.end()) {
@@ -145,7 +141,7 @@ class LinkEvent {
     }
   }
 
-  uint64_t count_excess_packets(const FlowRecordings& recordings) const {
+  void merge_flow(const FlowRecordings& recordings, Totals& totals) const {
     std::vector<RecordPart> parts;
     for (const auto& [context, recording] : recordings)
       parts.push_back({recording.counters, context});
@@ -158,7 +154,11 @@ class LinkEvent {
       merged_count += part.counters.packets;
       packets.merge(std::set(recordings.at(part.context).send_times_us));
     }
-    return merged_count - packets.size();
+    const uint64_t excess_count = merged_count - packets.size();
+    totals.undercounted_flow_count += !std::ranges::all_of(parts, &RecordPart::is_counted);
+    totals.overcounted_flow_count += excess_count > 0;
+    totals.excess_packet_count += excess_count;
+    totals.max_excess_packet_count = std::max(totals.max_excess_packet_count, excess_count);
   }
 
   std::mt19937_64 random_;
@@ -178,10 +178,10 @@ void run_benchmark(uint64_t seed) {
     }
     fmt::print(
         "convergence in {} ms: {} of {} histories incomplete, {} looped packets, {} of {} "
-        "rerouted flows overcounted by {} packets in all and at most {} each\n",
+        "rerouted flows overcounted by {} packets in all and at most {} each, {} undercounted\n",
         convergence_ms, totals.incomplete_history_count, kEventCount, totals.looped_packet_count,
         totals.overcounted_flow_count, totals.rerouted_flow_count, totals.excess_packet_count,
-        totals.max_excess_packet_count);
+        totals.max_excess_packet_count, totals.undercounted_flow_count);
   }
 }
 

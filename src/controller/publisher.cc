@@ -85,9 +85,9 @@ void Publisher::release_versions(int64_t now_us) {
       is_releasing_ ? std::nullopt : rollout_.find_releasable_version(now_us);
   if (!version) return;
   is_releasing_ = true;
-  election_.release_versions_before(*version, [this, version](int64_t commit_us) {
+  election_.release_versions_before(*version, [this, version, now_us](int64_t commit_us) {
     is_releasing_ = false;
-    rollout_.release_versions_before(*version);
+    rollout_.release_versions_before(*version, now_us);
     log_info("released the versions before {}, {:.3f} s after it was sent", *version,
              convert_to_seconds(commit_us - rollout_.get_send_us(*version)));
   });

@@ -13,19 +13,12 @@ constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
 constexpr int64_t kDeadlineUs = 400 * kMillisecondUs;
 constexpr int64_t kRoutineSolvesPerEpoch = 4;
 constexpr double kCoverageTolerance = 1e-6;
-// The level solver counts a gain at each end of a range that shifts, even if the range is empty.
-// Undiscounted, its first answer to a surge is too small. See journal/surge-response.md.
-constexpr double kGainDiscount = 0.6;
 // Load is steady if no router's traffic changes by more than this share in an epoch.
 constexpr double kSteadyLoadChange = 0.15;
 
-// A release follows the last acknowledgement, and reaches a typical router in half that time.
-int64_t estimate_release_us(int64_t cutover_us, const PlanRequest& request) {
-  return cutover_us + request.delivery_us / 2;
-}
-
+// A release takes effect retroactively, from about the cutover time.
 int64_t estimate_next_release_us(const PlanRequest& request) {
-  return estimate_release_us(request.now_us + request.delivery_us, request);
+  return request.now_us + request.delivery_us;
 }
 
 RangeAssignment decode_assignment(const Version& version, RouterId router_count) {
@@ -108,7 +101,7 @@ PlanInput Replanner::make_input(const PlanRequest& request) const {
   input.remaining_epoch_share = get_epoch_share(end_us - estimate_next_release_us(request));
   // A new owner also records the new flows that arrive before the release.
   input.rerecorded_flow_share =
-      kGainDiscount * (estimate_active_flow_share(traffic_) + get_epoch_share(request.delivery_us));
+      estimate_active_flow_share(traffic_) + get_epoch_share(request.delivery_us);
   input.is_load_transient = true;
   return input;
 }
@@ -187,8 +180,8 @@ PlanResult Replanner::review_plan(const PlanRequest& request, PlanInput input) {
     return result;
   }
 
-  const PlanQuality quality = forecast_quality(
-      request, current, result.evaluation, estimate_release_us(info.cutover_us(), request), input);
+  const PlanQuality quality =
+      forecast_quality(request, current, result.evaluation, info.cutover_us(), input);
   input.is_load_transient = !detect_steady_epoch(request, input);
   const int64_t routine_interval_us = config_.timing.epoch_us / kRoutineSolvesPerEpoch;
   if (is_forced || !input.is_load_transient || has_deteriorated(quality, last_solved_quality_) ||

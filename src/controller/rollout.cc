@@ -6,7 +6,7 @@ namespace flowstitch {
 namespace {
 
 constexpr int64_t kSendsPerReportInterval = 4;
-// A filling table gets relief only after two deliveries: the version's and the release's.
+// A filling table gets relief only once the slowest router has the version.
 constexpr int64_t kMoveSendsPerReportInterval = 25;
 constexpr size_t kDelaySamplesPerRouter = 2;
 constexpr double kDeliveryQuantile = 0.98;
@@ -17,9 +17,10 @@ int64_t get_acknowledgement_timeout_us(const Timing& timing) {
 }
 
 // The router ignores the ranges of the versions that it holds, so a release is a few bytes.
-Message make_assignment_message(std::span<const VersionPointer> versions, RouterId router,
-                                const RouterState& state) {
+Message make_assignment_message(std::span<const VersionPointer> versions, int64_t release_us,
+                                RouterId router, const RouterState& state) {
   pb::Assignment assignment = make_assignment(versions, router, state.incarnation);
+  assignment.set_release_us(release_us);
   for (pb::VersionRanges& version : *assignment.mutable_versions()) {
     if (version.version() <= state.newest_version) version.clear_ranges();
   }
@@ -51,7 +52,8 @@ void Rollout::add_version(int64_t now_us, VersionPointer version) {
   restart_deliveries();
 }
 
-void Rollout::release_versions_before(uint32_t version) {
+void Rollout::release_versions_before(uint32_t version, int64_t release_us) {
+  release_us_ = release_us;
   std::erase_if(versions_, [&](const auto& other) { return other->get_number() < version; });
   progress_.erase(progress_.begin(), progress_.lower_bound(version));
   restart_deliveries();
@@ -104,7 +106,8 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
         delivery = {now_us, now_us, oldest_version, newest_version, is_urgent};
       }
       delivery.last_send_us = now_us;
-      transport_.send_message(destination, make_assignment_message(versions_, router, state));
+      transport_.send_message(destination,
+                              make_assignment_message(versions_, release_us_, router, state));
     }
   }
   return needs_check;
@@ -135,8 +138,10 @@ std::optional<uint32_t> Rollout::find_releasable_version(int64_t now_us) {
       continue;
     }
     held_us = std::min(held_us.value_or(now_us), now_us);
-    const int64_t second_split_us = version.get_info().cutover_us() + guard_us;
-    if (now_us >= std::max(*held_us, second_split_us) + guard_us) releasable = version.get_number();
+    // One guard interval allows for the difference between two clocks, and reports deduct another.
+    if (now_us >= std::max(*held_us, version.get_info().cutover_us()) + 2 * guard_us) {
+      releasable = version.get_number();
+    }
   }
   return releasable;
 }

@@ -21,8 +21,8 @@ class Rollout {
 
   // `version` must be committed, saved and newer than the others.
   void add_version(int64_t now_us, VersionPointer version);
-  // The release must be committed.
-  void release_versions_before(uint32_t version);
+  // The release must be committed. `release_us` is when find_releasable_version returned `version`.
+  void release_versions_before(uint32_t version, int64_t release_us);
 
   // Call after the tracker has accepted a report.
   void handle_report(int64_t now_us, RouterId router);
@@ -68,6 +68,7 @@ class Rollout {
   Transport& transport_;
   std::vector<VersionPointer> versions_;
   uint32_t last_move_version_ = 0;  // The newest version that moves ranges.
+  int64_t release_us_ = 0;          // Of the last release; 0 before the first one of this term.
   std::map<uint32_t, Progress> progress_;
   std::vector<Delivery> deliveries_;  // Indexed by RouterId.
   std::deque<int64_t> delay_samples_us_;

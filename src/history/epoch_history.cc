@@ -5,12 +5,18 @@
 
 namespace flowstitch {
 
+bool EpochHistory::explains_context(const Context& context) const {
+  const auto has_context = [&](const auto& routes) { return routes->has_context(context); };
+  return std::ranges::any_of(states, has_context) || (mixed_routes && has_context(mixed_routes));
+}
+
 bool EpochHistory::may_share_path(const Context& first, const Context& second) const {
   if (!is_complete() || first == second) return true;
-  return std::ranges::any_of(states, [&](const RoutingStatePointer& state) {
-    return state->has_contexts_in_order(first, second) ||
-           state->has_contexts_in_order(second, first);
-  });
+  const auto has_both = [&](const auto& routes) {
+    return routes->has_contexts_in_order(first, second) ||
+           routes->has_contexts_in_order(second, first);
+  };
+  return mixed_routes ? has_both(mixed_routes) : std::ranges::any_of(states, has_both);
 }
 
 std::vector<RouterId> EpochHistory::find_ingress_routers(const Context& context) const {

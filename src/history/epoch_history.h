@@ -2,9 +2,11 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "history/mixed_routes.h"
 #include "history/routing_state.h"
 
 namespace flowstitch {
@@ -24,11 +26,16 @@ struct EpochHistory {
   std::vector<RoutingPeriod> periods;
   std::string incomplete_reason;  // Empty if the history is complete.
 
+  // Set if there are several states and a route change is not instantaneous for every packet.
+  std::optional<MixedRoutes> mixed_routes;
+
   bool is_complete() const { return incomplete_reason.empty(); }
 
-  // False only if the history is complete and none of its paths has both contexts, which proves
-  // that they saw no packet in common. True for equal contexts. Usually takes constant time per
-  // routing state.
+  // Whether `context` lies on a path or a mixed route.
+  bool explains_context(const Context& context) const;
+
+  // False only if the history is complete and no path or mixed route has both contexts, which
+  // proves that they saw no packet in common.
   bool may_share_path(const Context& first, const Context& second) const;
 
   // The edge routers whose traffic can reach `context` under any of the states, ascending.

@@ -45,7 +45,16 @@ Topology read_last_topology(const StoredObject& object, size_t router_count) {
   return topology;
 }
 
-// Throws InputError for the first observed context of the manifest that lies on no path.
+// True if one packet can meet several states: they overlap in time, or it is in flight at a change.
+bool can_mix_states(const EpochHistory& history, const Timing& timing) {
+  const auto can_mix = [&](const RoutingPeriod& earlier, const RoutingPeriod& later) {
+    return earlier.state_index != later.state_index &&
+           later.begin_us < earlier.end_us + timing.path_delay_us;
+  };
+  return std::ranges::adjacent_find(history.periods, can_mix) != history.periods.end();
+}
+
+// Throws InputError for the first observed context of the manifest that no route explains.
 void check_observed_contexts(const StoredObject& object, const EpochHistory& history,
                              const std::vector<std::string>& router_names) {
   const auto get_name = [&](RouterId router) {
@@ -55,8 +64,7 @@ void check_observed_contexts(const StoredObject& object, const EpochHistory& his
   const auto manifest = parse_proto<pb::Manifest>(object.content.view());
   for (const uint32_t hops : manifest.observed_hops()) {
     const Context context = unpack_hops(object.id.source, hops);
-    if (std::ranges::none_of(history.states,
-                             [&](const auto& state) { return state->has_context(context); })) {
+    if (!history.explains_context(context)) {
       throw InputError("router {} saw traffic from {} to {}, which no known route explains",
                        get_name(context.router), get_name(context.previous),
                        get_name(context.next));
@@ -86,6 +94,7 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
     }
     if (!is_observed) throw InputError("the topology feed has saved no history");
     if (!is_spanned) throw InputError("the topology feed observed only part of the epoch");
+    if (can_mix_states(*history, timing_)) history->mixed_routes.emplace(history->states);
     for (const StoredObject& object : snapshot.objects) {
       if (object.id.kind == ObjectKind::kManifest) {
         check_observed_contexts(object, *history, initial_topology_.router_names);

@@ -56,6 +56,12 @@ class ContextGraph {
   const Context& get_context(ContextId id) const { return contexts_[id]; }
   RouterId get_router(ContextId id) const { return contexts_[id].router; }
   const ContextArc& get_arc(ContextId id) const { return arcs_[id]; }
+  // Whether the context sends packets back to their previous hop. It must own no range: in a
+  // transient routing loop it would count a packet on every pass.
+  bool is_reversal(ContextId id) const {
+    return contexts_[id].previous == contexts_[id].next && contexts_[id].next != kNoRouter;
+  }
+
   // All contexts, ascending by Context::pack().
   std::span<const ContextId> get_sorted_ids() const { return sorted_ids_; }
   // Returns kNoContext if the topology lacks a router or link of `context`.

@@ -103,8 +103,8 @@ class LevelDescent {
     trial_cost_ += start.move_cost * (added_rise + added_fall);
     for (const LevelTerm& term : model_.terms[variable]) {
       RouterLoad& load = get_trial_load(term.router);
-      load.record_count += (term.gain - term.loss) * (after - before);
-      load.gained_count += term.gain * added_rise + term.loss * added_fall;
+      load.record_count += term.records_per_rise * (after - before);
+      load.gained_count += term.gain_per_rise * added_rise + term.gain_per_fall * added_fall;
     }
     if (model_.allows_inversion) add_trial_inversions(variable, after - before, tie_distance);
     previous_levels_.emplace_back(variable, levels_[variable]);

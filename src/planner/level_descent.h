@@ -20,11 +20,12 @@ struct LevelVariable {
   double move_cost = 0;  // Per level of distance from the start.
 };
 
-// The records that `router` gains and loses per level that a variable rises.
+// How each level by which a variable differs from its start changes the RouterLoad of `router`.
 struct LevelTerm {
   RouterId router = 0;
-  double gain = 0;
-  double loss = 0;
+  double records_per_rise = 0;
+  double gain_per_rise = 0;
+  double gain_per_fall = 0;
 };
 
 // Requires level[upstream] <= level[downstream]. If LevelModel::allows_inversion, each level by

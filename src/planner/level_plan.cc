@@ -105,8 +105,16 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
     const double count_per_level = (problem.flow_counts[id] + added_count) / kMaxLevel;
     const Level width = model.variables[downstream].level - model.variables[upstream].level;
     model.router_loads[router].record_count += count_per_level * std::max(width, 0);
-    get_term(upstream, router).loss += count_per_level;
-    get_term(downstream, router).gain += count_per_level;
+    // A range gains what either end moves outward, but an empty one gains only its new width.
+    const double offset_count = width > 0 ? 0 : count_per_level;
+    const auto add_term = [&](uint32_t variable, double records, double rise, double fall) {
+      LevelTerm& term = get_term(variable, router);
+      term.records_per_rise += records;
+      term.gain_per_rise += rise;
+      term.gain_per_fall += fall;
+    };
+    add_term(upstream, -count_per_level, -offset_count, count_per_level);
+    add_term(downstream, count_per_level, count_per_level, -offset_count);
     model.variables[downstream].move_cost += moved_flow_cost * count_per_level;
     if (model.allows_inversion && count_per_level > 0) {
       model.constraints.push_back({upstream, downstream, router, count_per_level});
@@ -198,7 +206,10 @@ RangesByContext compute_level_ranges(const PlanningProblem& problem, const Level
   RangesByContext ranges(problem.graph.get_context_count());
   for (ContextId id = 0; id < ranges.size(); ++id) {
     const ContextArc arc = problem.graph.get_arc(id);
-    if (get_width(plan.levels, arc) == 0 || problem.get_mode(id) == RouterMode::kExcluded) continue;
+    if (get_width(plan.levels, arc) == 0 || problem.get_mode(id) == RouterMode::kExcluded ||
+        problem.graph.is_reversal(id)) {
+      continue;
+    }
     const uint64_t begin = plan.levels[arc.tail] * kHashesPerLevel;
     const uint64_t end = plan.levels[arc.head] * kHashesPerLevel;
     const RouterId router = problem.graph.get_router(id);

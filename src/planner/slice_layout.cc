@@ -99,7 +99,7 @@ void assign_spare_ranges(const ContextGraph& graph, RangesByContext& ranges) {
     const std::vector<uint64_t> before = predict_covered_masks(graph, masks, Direction::kUpstream);
     const std::vector<uint64_t> after = predict_covered_masks(graph, masks, Direction::kDownstream);
     for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
-      group.append_ranges(~(before[id] | after[id]), ranges[id]);
+      if (!graph.is_reversal(id)) group.append_ranges(~(before[id] | after[id]), ranges[id]);
     }
   }
 }

@@ -36,6 +36,7 @@ struct RouterAssignment {
   NumberedHashKey key;
   NumberedHashKey next_key;  // Applies from `next_key_epoch`, unless its id is 0.
   Epoch next_key_epoch = 0;
+  int64_t release_us = INT64_MAX;  // From this time on, the released versions were redundant.
 
   const NumberedHashKey& get_key(Epoch epoch) const {
     return next_key.id != 0 && epoch >= next_key_epoch ? next_key : key;

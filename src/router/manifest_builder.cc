@@ -39,6 +39,11 @@ void ManifestBuilder::end_periods(int64_t time_us, uint32_t first_remaining_vers
   }
 }
 
+int64_t ManifestBuilder::get_begin_us(uint32_t version) const {
+  const auto get_number = [](const Period& period) { return period.version->number; };
+  return std::ranges::find(periods_, version, get_number)->begin_us;
+}
+
 void ManifestBuilder::add_drop(const CaptureDrop& drop) {
   if (drops_.size() < kMaxDropCount) {
     drops_.push_back(drop);

@@ -21,6 +21,8 @@ class ManifestBuilder {
   // From `time_us` on, exactly the ascending, non-empty `versions` are recorded.
   void set_versions(int64_t time_us, std::span<const RouterVersionPointer> versions);
   void end_periods(int64_t time_us, uint32_t first_remaining_version);
+  // Since when `version`, one of the last call of set_versions, has been recorded.
+  int64_t get_begin_us(uint32_t version) const;
   void add_drop(const CaptureDrop& drop);
   // Applies to every unfinished epoch through `last_epoch`.
   void add_clock_error(Epoch last_epoch, int64_t error_us);

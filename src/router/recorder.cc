@@ -136,9 +136,21 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
     if (previous) schedule_splits(*previous, *version);
     previous = version;
   }
+  const bool is_release = assignment.get_oldest_version() > assignment_.get_oldest_version();
   assignment_ = std::move(assignment);
   sampler_.set_versions(assignment_.versions);
   manifest_.set_versions(processed_us_, assignment_.versions);
+  if (is_release) apply_release();
+}
+
+// Frees the slots that the released versions have filled while the release was in transit. A router
+// whose ranges do not change may receive the remaining version only together with the release.
+void Recorder::apply_release() {
+  const uint32_t oldest_version = assignment_.get_oldest_version();
+  const int64_t end_us = std::max(assignment_.release_us, manifest_.get_begin_us(oldest_version));
+  if (end_us >= processed_us_) return;
+  sampler_.erase_unowned_records(end_us);
+  manifest_.end_periods(end_us, oldest_version);
 }
 
 void Recorder::schedule_splits(const RouterVersion& previous, const RouterVersion& next) {

@@ -60,6 +60,7 @@ class Recorder {
   void open_epoch();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
+  void apply_release();
   void schedule_splits(const RouterVersion& previous, const RouterVersion& next);
 
   Timing timing_;

@@ -47,6 +47,13 @@ void Sampler::set_versions(std::span<const RouterVersionPointer> versions) {
   selection_ = Selection(versions, contexts_);
 }
 
+void Sampler::erase_unowned_records(int64_t since_us) {
+  shedder_.erase_records(table_, [&](SlotIndex slot) {
+    return !selection_.owns_position(table_.get_context(slot), table_.get_hash(slot).position) &&
+           table_.get_record(slot, epoch_start_us_).parts[0].first_us >= since_us;
+  });
+}
+
 void Sampler::split_counters(const RangesByHops& ranges) {
   std::vector<const HashRanges*> context_ranges(contexts_.get_context_count());
   for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {

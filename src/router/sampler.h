@@ -46,6 +46,9 @@ class Sampler {
   void set_hash_key(const HashKey& hash_key) { hasher_ = FlowHasher(hash_key); }
   // Records the union of the ascending `versions` from now on.
   void set_versions(std::span<const RouterVersionPointer> versions);
+  // Erases the records that no version owns and whose first packet is from `since_us` or later.
+  void erase_unowned_records(int64_t since_us);
+
   // The next packet of each record in `ranges` starts a new part.
   void split_counters(const RangesByHops& ranges);
   void split_all_counters();

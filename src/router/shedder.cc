@@ -28,6 +28,14 @@ SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, Cont
   return slot;
 }
 
+void Shedder::erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches) {
+  table.visit_slots([&](SlotIndex slot) {
+    if (!is_shed(table.get_hash(slot)) && matches(slot)) table.erase_record(slot);
+  });
+  candidates_.clear();
+  candidate_floor_ = threshold_;
+}
+
 SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
                                     FlowHash hash, uint32_t version) {
   const uint64_t missed_bytes = reserve_.get_min_bytes();

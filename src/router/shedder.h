@@ -31,6 +31,10 @@ class Shedder {
   SlotIndex admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                        FlowHash hash, uint32_t version);
 
+  // Erases the records for which matches(SlotIndex) holds, except those of the large flow reserve.
+  // They do not count as refused.
+  void erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches);
+
   void count_refusal(FlowHash hash, uint64_t packet_count, uint64_t byte_count) {
     refusals_.flow_count += refused_flows_.add_item(hash.mix_bits(0));
     refusals_.packet_count += packet_count;

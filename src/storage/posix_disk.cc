@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
+#include <mutex>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
@@ -36,7 +37,6 @@ class PosixDisk final : public Disk {
  public:
   explicit PosixDisk(const std::string& directory) : root_(directory) {
     create_directory_tree(root_);
-    sync_path(root_ / "..");
     lock_ = open_file(root_, O_RDONLY);
     if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
       throw InputError("another process uses the data directory {}", directory);
@@ -78,7 +78,11 @@ class PosixDisk final : public Disk {
   }
 
   void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
-    create_directory_tree((root_ / path).parent_path());
+    if (access((root_ / path).c_str(), F_OK) != 0) {
+      create_directory_tree((root_ / path).parent_path());
+      const std::lock_guard lock(mutex_);
+      linked_path_.clear();
+    }
     const FileDescriptor file = open_file(root_ / path, O_WRONLY | O_CREAT | O_APPEND);
     for (std::string_view part : parts) {
       while (!part.empty()) {
@@ -92,10 +96,15 @@ class PosixDisk final : public Disk {
 
   // Since Linux 4.17, fsync on a new descriptor reports a writeback error that nobody has seen.
   void sync_file(const std::string& path) override {
+    sync_path(root_ / path);
+    const std::lock_guard lock(mutex_);
+    if (path == linked_path_) return;
     for (fs::path entry = path; !entry.empty(); entry = entry.parent_path()) {
-      sync_path(root_ / entry);
+      sync_path(root_ / entry.parent_path());
     }
-    sync_path(root_);
+    if (!is_root_linked_) sync_path(root_ / "..");
+    is_root_linked_ = true;
+    linked_path_ = path;
   }
 
   void remove_path(const std::string& path) override {
@@ -116,6 +125,11 @@ class PosixDisk final : public Disk {
 
   fs::path root_;
   FileDescriptor lock_;
+
+  // The last file whose directory entries were all synced. Further appends to it need one fsync.
+  std::mutex mutex_;
+  std::string linked_path_;
+  bool is_root_linked_ = false;
 };
 
 }  // namespace

@@ -138,6 +138,18 @@ void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_
   std::ranges::stable_sort(reports, {}, &ObservedReport::received_us);
 }
 
+// Requests run concurrently, so a slow answer with an earlier revision can arrive after the final
+// revision. That one is then listed again, with the time of this read.
+void ApiMonitor::read_final_report(ResultClient& client, size_t collector_index,
+                                   size_t epoch_index) {
+  read_report(client, collector_index, epoch_index, Listing::kAllPaths);
+  EpochState& epoch = epochs_[epoch_index];
+  std::vector<ObservedReport>& reports = epoch.observed.reports;
+  const auto report =
+      std::ranges::find(reports, epoch.views[collector_index].revision, &ObservedReport::revision);
+  if (reports.end() - report > 1) reports.emplace_back(*report).received_us = get_time_us();
+}
+
 uint16_t ApiMonitor::get_leader_index() const {
   const std::lock_guard lock(mutex_);
   return leader_.index;
@@ -165,7 +177,7 @@ std::vector<ObservedEpoch> ApiMonitor::collect_epochs() {
   for (size_t index = 0; index < epochs_.size(); ++index) {
     for (size_t collector = 0; collector < deployment_.collectors.size(); ++collector) {
       ResultClient client(deployment_, collector, kPollTimeoutUs);
-      if (try_request([&] { read_report(client, collector, index, Listing::kAllPaths); })) break;
+      if (try_request([&] { read_final_report(client, collector, index); })) break;
     }
     results.push_back(std::move(epochs_[index].observed));
   }

@@ -39,10 +39,16 @@ bool ModelRouter::accept_assignment(const pb::Assignment& assignment) {
       united[context] = unite_ranges(united[context], ranges);
     }
   }
+  const int64_t release_us =
+      std::max(assignment.release_us(), timing_.get_start_us(timing_.get_epoch(time_us_)));
+  const auto redundant_us = static_cast<double>(
+      assignment.release_us() == 0 ? 0 : std::max<int64_t>(time_us_ - release_us, 0));
   for (const auto& [context, counts] : counts_) {
-    if (!united.contains(context)) continue;
-    offered_count_ += counts.active_flow_count *
-                      compute_hash_share(subtract_ranges(united[context], get_ranges(context)));
+    const HashRanges ranges = united.contains(context) ? united[context] : HashRanges();
+    offered_count_ -= counts.flows_per_us * redundant_us *
+                      compute_hash_share(subtract_ranges(get_ranges(context), ranges));
+    offered_count_ +=
+        counts.active_flow_count * compute_hash_share(subtract_ranges(ranges, get_ranges(context)));
   }
   ranges_ = std::move(united);
   return true;
@@ -65,11 +71,13 @@ void ModelRouter::add_traffic(int64_t begin_us, int64_t end_us,
   const double duration = get_phase(end_us) - get_phase(begin_us);
   const double appeared_share = std::sqrt(get_phase(end_us));
   const double appearing_share = appeared_share - std::sqrt(get_phase(begin_us));
+  for (auto& [context, counts] : counts_) counts.flows_per_us = 0;
   const auto add_flows = [&](Context context, double expected_count, bool is_new) {
     if (expected_count <= 0) return;
     const uint64_t count =
         kCountWeight * std::poisson_distribution<uint64_t>(expected_count / kCountWeight)(random);
     Counts& counts = counts_[context];
+    counts.flows_per_us += expected_count / static_cast<double>(end_us - begin_us);
     counts.flow_count += count;
     counts.new_flow_count += is_new ? count : 0;
     offered_count_ += expected_count * compute_hash_share(get_ranges(context));

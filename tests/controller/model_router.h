@@ -38,6 +38,7 @@ class ModelRouter {
     uint64_t flow_count = 0;
     uint64_t new_flow_count = 0;
     double active_flow_count = 0;
+    double flows_per_us = 0;  // In the last call of add_traffic.
   };
 
   Timing timing_;

@@ -50,8 +50,8 @@ TEST(RandomHistoryTest, MatchesPathEnumerationForAllPairsOfContexts) {
         ingress_routers[context].insert(path.front());
       }
     }
-    const auto history =
-        HistoryBuilder(kTiming, topology, is_edge).build_history(inputs.make_snapshot());
+    const auto history = HistoryBuilder({.path_delay_us = 0}, topology, is_edge)
+                             .build_history(inputs.make_snapshot());
     for (const Context& first : contexts) {
       const std::set<Context>& expected = companions[first];
       for (const Context& second : contexts) {
@@ -64,6 +64,59 @@ TEST(RandomHistoryTest, MatchesPathEnumerationForAllPairsOfContexts) {
                 !expected.empty());
       ASSERT_TRUE(
           std::ranges::includes(history->find_ingress_routers(first), ingress_routers[first]));
+    }
+  }
+}
+
+// Adds the ordered pairs of contexts of all walks that continue `walk` toward `egress`.
+void enumerate_mixed_walks(const EpochHistory& history, RouterId egress, Context context,
+                           std::vector<Context> walk,
+                           std::set<std::pair<Context, Context>>& pairs) {
+  std::set<RouterId> next_hops;
+  if (context.router == egress) next_hops.insert(kNoRouter);
+  for (const RoutingStatePointer& state : history.states) {
+    const auto distances = state->get_distances_to(egress);
+    for (const auto& [source, target, weight, is_up] : state->get_links()) {
+      if (source == context.router && distances[target] + weight == distances[source]) {
+        next_hops.insert(target);
+      }
+    }
+  }
+  for (const RouterId next : next_hops) {
+    context.next = next;
+    for (const Context& earlier : walk) pairs.emplace(earlier, context);
+    if (next == kNoRouter || std::ranges::count(walk, context) > 0) continue;
+    walk.push_back(context);
+    enumerate_mixed_walks(history, egress, {context.router, next}, walk, pairs);
+    walk.pop_back();
+  }
+}
+
+TEST(RandomHistoryTest, MatchesWalkEnumerationWhileRoutersConverge) {
+  constexpr RouterId kRouterCount = 6;
+  const std::vector<Context> contexts = list_all_contexts(kRouterCount);
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    std::mt19937 random(seed);
+    const Topology topology = make_random_topology(kRouterCount, random);
+    EpochInputs inputs(kTiming, kFirstTimedEpoch, topology);
+    for (const int64_t time_us : {kSecondUs, 2 * kSecondUs}) {
+      inputs.add_link_event(time_us, make_random_link(kRouterCount, random));
+    }
+    const auto history = HistoryBuilder(kTiming, topology, std::vector(kRouterCount, true))
+                             .build_history(inputs.make_snapshot());
+    std::set<std::pair<Context, Context>> pairs;
+    for (RouterId ingress = 0; ingress < kRouterCount; ++ingress) {
+      for (RouterId egress = 0; egress < kRouterCount; ++egress) {
+        enumerate_mixed_walks(*history, egress, {kNoRouter, ingress}, {}, pairs);
+      }
+    }
+    for (const Context& first : contexts) {
+      for (const Context& second : contexts) {
+        if (second <= first) continue;
+        ASSERT_EQ(history->may_share_path(first, second),
+                  pairs.contains({first, second}) || pairs.contains({second, first}))
+            << "seed " << seed;
+      }
     }
   }
 }
@@ -99,6 +152,15 @@ TEST_F(SquareHistoryTest, ProvesReroutedContextsDisjoint) {
   EXPECT_EQ(history->incomplete_reason, "");
   EXPECT_FALSE(history->may_share_path(kThroughB, kThroughC));
   EXPECT_EQ(history->find_ingress_routers(kThroughC), std::vector<RouterId>{0});
+}
+
+TEST_F(SquareHistoryTest, ExplainsAPacketThatReturnsFromAFailedLink) {
+  inputs_.add_link_event(kSecondUs, {1, 3, 1, false});
+  inputs_.add_manifest(1).add_observed_hops(pack_hops(0, 0));
+  const auto history = build_history();
+  EXPECT_EQ(history->incomplete_reason, "");
+  EXPECT_TRUE(history->may_share_path({kNoRouter, 0, 1}, kThroughC));
+  EXPECT_FALSE(history->may_share_path(kThroughB, kThroughC));
 }
 
 TEST_F(SquareHistoryTest, IsIncompleteWithUnexplainedTraffic) {

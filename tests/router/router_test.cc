@@ -83,6 +83,7 @@ class RouterTest : public testing::Test, public Transport {
                      uint64_t incarnation = kIncarnation, Role role = Role::kController) {
     pb::Assignment assignment;
     assignment.set_router_incarnation(incarnation);
+    assignment.set_release_us(release_ms_ * kMillisecondUs);
     assignment.mutable_hash_keys()->set_key_id(1);
     assignment.mutable_hash_keys()->MergeFrom(key_schedule_);
     for (const Version& version : versions) {
@@ -148,6 +149,7 @@ class RouterTest : public testing::Test, public Transport {
   QueueSource source_;
   std::map<uint32_t, HashKey> keys_ = {{1, kTestHashKey}, {2, {2}}};
   pb::HashKeySchedule key_schedule_;
+  int64_t release_ms_ = 0;
   int64_t clock_error_us_ = kTiming.clock_error_us;
   std::vector<pb::RouterReport> reports_;
   size_t version_request_count_ = 0;
@@ -187,6 +189,33 @@ TEST_F(RouterTest, FormerOwnerSplitsMovedRangesAtTheCutoverAndStopsAtTheRelease)
     EXPECT_EQ(record.version, 1);
   }
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 3000}, {2, 1000, 4000}}));
+}
+
+TEST_F(RouterTest, ErasesWhatReleasedRangesAdmittedWhileTheReleaseWasInTransit) {
+  add_packets({2099}, 20);
+  add_packets({2100}, 60);
+  send_versions(0, {{1, get_all_hashes()}});
+  send_versions(1000, {{1, get_all_hashes()}, {2, kLowerHalf, 2000}});
+  release_ms_ = 2100;
+  send_versions(3000, {{2, kLowerHalf, 2000}});
+  run_tick(4000);
+  std::vector<FlowRecord> records = get_records(0);
+  const auto has_both_packets = [](const FlowRecord& record) {
+    return get_part_packets(record) == Numbers{2};
+  };
+  EXPECT_EQ(std::erase_if(records, has_both_packets), 20);
+  EXPECT_GT(records.size(), 10);
+  for (const FlowRecord& record : records) EXPECT_TRUE(is_in_lower_half(record));
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 2100}, {2, 1000, 4000}}));
+  EXPECT_EQ(get_manifest(0).refused_packet_count(), 0);
+}
+
+TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsRelease) {
+  send_versions(0, {{1, kLowerHalf}});
+  release_ms_ = 2100;
+  send_versions(3000, {{2, kLowerHalf, 2000}});
+  run_tick(4000);
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 3000}, {2, 3000, 4000}}));
 }
 
 TEST_F(RouterTest, NewOwnerRecordsFromReceiptAndSplitsAGuardIntervalAfterTheCutover) {
