@@ -26,6 +26,9 @@ struct RouterVersion {
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;
 
+// By number, the released versions that are still recorded, and when each became redundant.
+using ReleaseTimes = std::map<uint32_t, int64_t>;
+
 struct NumberedHashKey {
   uint32_t id = 0;
   HashKey bytes{};

@@ -28,7 +28,10 @@ class FlowTable {
 
   uint32_t get_record_count() const { return record_count_; }
   size_t get_capacity() const { return slots_.size(); }
-  bool is_full() const { return record_count_ + withheld_slot_count_ >= slots_.size(); }
+  bool has_free_slots(size_t count) const {
+    return record_count_ + withheld_slot_count_ + count <= slots_.size();
+  }
+  bool is_full() const { return !has_free_slots(1); }
   // Makes an empty table full `count` records earlier, until clear().
   void withhold_slots(uint32_t count) { withheld_slot_count_ = count; }
 

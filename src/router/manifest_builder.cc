@@ -20,28 +20,14 @@ pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {
 
 }  // namespace
 
-void ManifestBuilder::set_versions(int64_t time_us,
-                                   std::span<const RouterVersionPointer> versions) {
+void ManifestBuilder::begin_period(int64_t time_us, RouterVersionPointer version) {
   if (periods_.empty()) recording_since_us_ = time_us;
-  end_periods(time_us, versions.front()->number);
-  for (const RouterVersionPointer& version : versions) {
-    if (periods_.empty() || version->number > periods_.back().version->number) {
-      periods_.push_back({version, time_us});
-    }
-  }
+  const uint32_t number = version->number;
+  periods_[number] = {std::move(version), time_us};
 }
 
-void ManifestBuilder::end_periods(int64_t time_us, uint32_t first_remaining_version) {
-  for (Period& period : periods_) {
-    if (period.version->number < first_remaining_version) {
-      period.end_us = std::min(period.end_us, time_us);
-    }
-  }
-}
-
-int64_t ManifestBuilder::get_begin_us(uint32_t version) const {
-  const auto get_number = [](const Period& period) { return period.version->number; };
-  return std::ranges::find(periods_, version, get_number)->begin_us;
+void ManifestBuilder::end_all_periods(int64_t time_us) {
+  for (auto& [number, period] : periods_) period.end_us = std::min(period.end_us, time_us);
 }
 
 void ManifestBuilder::add_drop(const CaptureDrop& drop) {
@@ -60,17 +46,17 @@ void ManifestBuilder::add_clock_error(Epoch last_epoch, int64_t error_us) {
 
 void ManifestBuilder::write_periods(Epoch epoch, pb::Manifest& manifest) {
   const int64_t epoch_end_us = timing_.get_end_us(epoch);
-  for (const Period& period : periods_) {
+  for (const auto& [number, period] : periods_) {
     const int64_t begin_us = std::max(period.begin_us, timing_.get_start_us(epoch));
     const int64_t end_us = std::min(period.end_us, epoch_end_us);
     if (begin_us >= end_us) continue;
     pb::RecordingPeriod& message = *manifest.add_periods();
-    message.set_version(period.version->number);
+    message.set_version(number);
     message.set_begin_us(begin_us);
     message.set_end_us(end_us);
     *message.mutable_ranges() = encode_ranges(period.version->ranges);
   }
-  std::erase_if(periods_, [&](const Period& period) { return period.end_us <= epoch_end_us; });
+  std::erase_if(periods_, [&](const auto& entry) { return entry.second.end_us <= epoch_end_us; });
 }
 
 void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) {

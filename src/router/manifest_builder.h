@@ -18,11 +18,14 @@ class ManifestBuilder {
   ManifestBuilder(const Timing& timing, uint32_t record_budget)
       : timing_(timing), record_budget_(record_budget) {}
 
-  // From `time_us` on, exactly the ascending, non-empty `versions` are recorded.
-  void set_versions(int64_t time_us, std::span<const RouterVersionPointer> versions);
-  void end_periods(int64_t time_us, uint32_t first_remaining_version);
-  // Since when `version`, one of the last call of set_versions, has been recorded.
-  int64_t get_begin_us(uint32_t version) const;
+  // `version` must be newer than all earlier ones.
+  void begin_period(int64_t time_us, RouterVersionPointer version);
+
+  // Both need a version whose period has begun and not ended.
+  int64_t get_begin_us(uint32_t version) const { return periods_.at(version).begin_us; }
+  void end_period(int64_t time_us, uint32_t version) { periods_.at(version).end_us = time_us; }
+
+  void end_all_periods(int64_t time_us);
   void add_drop(const CaptureDrop& drop);
   // Applies to every unfinished epoch through `last_epoch`.
   void add_clock_error(Epoch last_epoch, int64_t error_us);
@@ -43,7 +46,7 @@ class ManifestBuilder {
   Timing timing_;
   uint32_t record_budget_;
   int64_t recording_since_us_ = 0;
-  std::vector<Period> periods_;  // Ascending by version.
+  std::map<uint32_t, Period> periods_;  // By version.
   std::vector<CaptureDrop> drops_;
   std::map<Epoch, int64_t> clock_errors_us_;
 };

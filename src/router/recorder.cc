@@ -57,7 +57,7 @@ void Recorder::process_packets(int64_t now_us) {
 }
 
 void Recorder::stop_recording() {
-  manifest_.end_periods(processed_us_, UINT32_MAX);
+  manifest_.end_all_periods(processed_us_);
   handle_epoch_(epoch_, sampler_, manifest_.finish_epoch(epoch_, sampler_, hash_key_id_));
 }
 
@@ -79,6 +79,7 @@ void Recorder::read_source() {
   const uint64_t previous_discard_count = count_discards();
   std::array<Packet, kReadPacketCount> packets;
   while (const size_t count = source_.read_packets(packets, limit_us_)) {
+    if (!sampler_.get_table().has_free_slots(count)) revoke_released_versions();
     sampler_.process_packets({packets.data(), count});
   }
   if (const uint64_t discard_count = count_discards() - previous_discard_count) {
@@ -119,6 +120,8 @@ void Recorder::open_epoch() {
 }
 
 void Recorder::close_epoch(int64_t now_us) {
+  for (auto& [version, release_us] : release_times_us_) release_us = processed_us_;
+  stop_released_versions();
   handle_epoch_(epoch_, sampler_, manifest_.finish_epoch(epoch_, sampler_, hash_key_id_));
   ++epoch_;
   if (timing_.get_epoch(now_us) > epoch_ + kMaxBacklogEpochCount) {
@@ -133,24 +136,49 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
       assignment_.versions.empty() ? nullptr : assignment_.versions.back();
   for (const RouterVersionPointer& version : assignment.versions) {
     if (version->number <= assignment_.get_newest_version()) continue;
+    manifest_.begin_period(processed_us_, version);
     if (previous) schedule_splits(*previous, *version);
     previous = version;
   }
-  const bool is_release = assignment.get_oldest_version() > assignment_.get_oldest_version();
-  assignment_ = std::move(assignment);
-  sampler_.set_versions(assignment_.versions);
-  manifest_.set_versions(processed_us_, assignment_.versions);
-  if (is_release) apply_release();
+  const RouterAssignment former = std::exchange(assignment_, std::move(assignment));
+  for (const RouterVersionPointer& version : former.versions) {
+    if (version->number < assignment_.get_oldest_version()) release_version(version);
+  }
+  select_versions();
+  if (sampler_.get_retained_share() < 1) revoke_released_versions();
 }
 
-// Frees the slots that the released versions have filled while the release was in transit. A router
-// whose ranges do not change may receive the remaining version only together with the release.
-void Recorder::apply_release() {
-  const uint32_t oldest_version = assignment_.get_oldest_version();
-  const int64_t end_us = std::max(assignment_.release_us, manifest_.get_begin_us(oldest_version));
-  if (end_us >= processed_us_) return;
-  sampler_.erase_unowned_records(end_us);
-  manifest_.end_periods(end_us, oldest_version);
+void Recorder::release_version(const RouterVersionPointer& version) {
+  const RouterVersion& successor = *assignment_.versions.front();
+  if (subtract_context_ranges(version->ranges, successor.ranges).empty()) {
+    return manifest_.end_period(processed_us_, version->number);
+  }
+  int64_t release_us = std::max(assignment_.release_us, manifest_.get_begin_us(successor.number));
+  for (const auto& [number, earlier_us] : release_times_us_) {
+    release_us = std::max(release_us, earlier_us);
+  }
+  released_versions_.push_back(version);
+  release_times_us_[version->number] = std::min(release_us, processed_us_);
+}
+
+// Frees the slots that the released versions have filled since they became redundant.
+void Recorder::revoke_released_versions() {
+  if (sampler_.get_optional_record_count() > 0) sampler_.erase_optional_records();
+  stop_released_versions();
+}
+
+void Recorder::stop_released_versions() {
+  if (released_versions_.empty()) return;
+  for (const auto& [version, time_us] : release_times_us_) manifest_.end_period(time_us, version);
+  released_versions_.clear();
+  release_times_us_.clear();
+  select_versions();
+}
+
+void Recorder::select_versions() {
+  std::vector<RouterVersionPointer> versions = released_versions_;
+  std::ranges::copy(assignment_.versions, std::back_inserter(versions));
+  sampler_.set_versions(versions, release_times_us_);
 }
 
 void Recorder::schedule_splits(const RouterVersion& previous, const RouterVersion& next) {

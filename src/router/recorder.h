@@ -60,7 +60,10 @@ class Recorder {
   void open_epoch();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
-  void apply_release();
+  void release_version(const RouterVersionPointer& version);
+  void revoke_released_versions();
+  void stop_released_versions();
+  void select_versions();
   void schedule_splits(const RouterVersion& previous, const RouterVersion& next);
 
   Timing timing_;
@@ -73,6 +76,10 @@ class Recorder {
   int64_t processed_us_;
   uint32_t hash_key_id_;
   RouterAssignment assignment_;
+  // Released versions are recorded for the rest of the epoch while the table has room. A moved
+  // range then still has one owner for the whole epoch, whatever happens to its new owner.
+  std::vector<RouterVersionPointer> released_versions_;
+  ReleaseTimes release_times_us_;
   std::deque<ScheduledAssignment> scheduled_assignments_;
   std::multimap<int64_t, RangesByHops> scheduled_splits_;
   // Another router may have counted the packets before this time in the preceding epoch. Splitting

@@ -47,7 +47,7 @@ pb::RouterLoad measure_load(const Recorder& recorder) {
   const Sampler& sampler = recorder.get_sampler();
   pb::RouterLoad load;
   load.set_time_us(recorder.get_processed_us());
-  load.set_record_count(sampler.get_record_count());
+  load.set_record_count(sampler.get_record_count() - sampler.get_optional_record_count());
   load.set_record_budget(sampler.get_table().get_capacity());
   load.set_retained_share(sampler.get_retained_share());
   load.set_new_flow_weight(sampler.get_new_flow_weight());

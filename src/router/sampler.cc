@@ -43,15 +43,25 @@ void Sampler::start_epoch(int64_t start_us) {
   }
 }
 
-void Sampler::set_versions(std::span<const RouterVersionPointer> versions) {
+void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
+                           ReleaseTimes release_times_us) {
   selection_ = Selection(versions, contexts_);
+  release_times_us_ = std::move(release_times_us);
+  optional_record_count_ = 0;
+  if (release_times_us_.empty()) return;
+  table_.visit_slots([&](SlotIndex slot) { optional_record_count_ += is_record_optional(slot); });
 }
 
-void Sampler::erase_unowned_records(int64_t since_us) {
-  shedder_.erase_records(table_, [&](SlotIndex slot) {
-    return !selection_.owns_position(table_.get_context(slot), table_.get_hash(slot).position) &&
-           table_.get_record(slot, epoch_start_us_).parts[0].first_us >= since_us;
-  });
+bool Sampler::is_record_optional(SlotIndex slot) const {
+  const auto release = release_times_us_.find(
+      selection_.find_version(table_.get_context(slot), table_.get_hash(slot).position));
+  return release != release_times_us_.end() &&
+         table_.get_record(slot, epoch_start_us_).parts[0].first_us >= release->second;
+}
+
+void Sampler::erase_optional_records() {
+  shedder_.erase_records(table_, std::bind_front(&Sampler::is_record_optional, this));
+  optional_record_count_ = 0;
 }
 
 void Sampler::split_counters(const RangesByHops& ranges) {
@@ -167,6 +177,7 @@ inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, Context
   const SlotIndex slot = table_.find_slot(parsed.key, context, hash, predicted);
   if (slot != kNoSlot) return slot;
   const uint32_t version = selection_.find_version(context, hash.position);
+  optional_record_count_ += release_times_us_.contains(version);
   return shedder_.admit_flow(table_, parsed, context, hash, version);
 }
 

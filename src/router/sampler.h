@@ -44,10 +44,11 @@ class Sampler {
   void withhold_budget(uint32_t record_count) { table_.withhold_slots(record_count); }
   // The open epoch must have no records.
   void set_hash_key(const HashKey& hash_key) { hasher_ = FlowHasher(hash_key); }
-  // Records the union of the ascending `versions` from now on.
-  void set_versions(std::span<const RouterVersionPointer> versions);
-  // Erases the records that no version owns and whose first packet is from `since_us` or later.
-  void erase_unowned_records(int64_t since_us);
+  // Records the union of the ascending `versions` from now on. A record is optional if only
+  // released versions own it, and its first packet is not earlier than their release.
+  void set_versions(std::span<const RouterVersionPointer> versions,
+                    ReleaseTimes release_times_us = {});
+  void erase_optional_records();
 
   // The next packet of each record in `ranges` starts a new part.
   void split_counters(const RangesByHops& ranges);
@@ -73,6 +74,7 @@ class Sampler {
   }
 
   uint32_t get_record_count() const { return table_.get_record_count(); }
+  uint32_t get_optional_record_count() const { return optional_record_count_; }
   double get_retained_share() const { return shedder_.get_retained_share(); }
   const Refusals& get_refusals() const { return shedder_.get_refusals(); }
   double get_new_flow_weight() const { return recent_flows_.get_next_increase(); }
@@ -98,6 +100,7 @@ class Sampler {
     size_t size = 0;
   };
 
+  bool is_record_optional(SlotIndex slot) const;
   void find_contexts();
   void select_packets();
   void find_new_flows();
@@ -119,6 +122,8 @@ class Sampler {
   DistinctSketch epoch_flows_;           // The flows of the open epoch.
   DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
   Selection selection_;
+  ReleaseTimes release_times_us_;
+  uint32_t optional_record_count_ = 0;
   FlowTable table_;
   Shedder shedder_;
   int64_t epoch_start_us_ = 0;

@@ -177,34 +177,39 @@ TEST_F(RouterTest, ExportsAManifestForEveryEmptyEpoch) {
   EXPECT_EQ(get_periods(2), (std::vector<Numbers>{{1, 8000, 12'000}}));
 }
 
-TEST_F(RouterTest, FormerOwnerSplitsMovedRangesAtTheCutoverAndStopsAtTheRelease) {
-  add_packets({500, 1999, 2000, 2500, 2999, 3000}, 40);
+TEST_F(RouterTest, FormerOwnerSplitsMovedRangesAtTheCutoverAndStopsAtTheEpochEnd) {
+  add_packets({500, 1999, 2000, 2500, 3000, 4000}, 40);
   send_versions(0, {{1, get_all_hashes()}});
   send_versions(1000, {{1, get_all_hashes()}, {2, kLowerHalf, 2000}});
   send_versions(3000, {{2, kLowerHalf, 2000}});
-  run_tick(4000);
+  run_tick(8000);
   ASSERT_EQ(get_records(0).size(), 40);
   for (const FlowRecord& record : get_records(0)) {
-    EXPECT_EQ(get_part_packets(record), is_in_lower_half(record) ? Numbers{6} : (Numbers{2, 3}));
+    EXPECT_EQ(get_part_packets(record), is_in_lower_half(record) ? Numbers{5} : (Numbers{2, 3}));
     EXPECT_EQ(record.version, 1);
   }
-  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 3000}, {2, 1000, 4000}}));
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 4000}, {2, 1000, 4000}}));
+  for (const FlowRecord& record : get_records(1)) EXPECT_TRUE(is_in_lower_half(record));
+  EXPECT_EQ(get_periods(1), (std::vector<Numbers>{{2, 4000, 8000}}));
 }
 
-TEST_F(RouterTest, ErasesWhatReleasedRangesAdmittedWhileTheReleaseWasInTransit) {
+TEST_F(RouterTest, AFillingTableErasesWhatReleasedRangesAdmittedSinceTheRelease) {
   add_packets({2099}, 20);
-  add_packets({2100}, 60);
+  add_packets({2100}, 90);
+  add_packets({3500}, 130);
   send_versions(0, {{1, get_all_hashes()}});
   send_versions(1000, {{1, get_all_hashes()}, {2, kLowerHalf, 2000}});
   release_ms_ = 2100;
   send_versions(3000, {{2, kLowerHalf, 2000}});
+  run_tick(3400);
+  EXPECT_NEAR(reports_.back().load().record_count(), 20 + 70 / 2.0, 15);
   run_tick(4000);
   std::vector<FlowRecord> records = get_records(0);
-  const auto has_both_packets = [](const FlowRecord& record) {
-    return get_part_packets(record) == Numbers{2};
+  const auto is_required = [](const FlowRecord& record) {
+    return record.parts[0].first_us < 2100 * kMillisecondUs;
   };
-  EXPECT_EQ(std::erase_if(records, has_both_packets), 20);
-  EXPECT_GT(records.size(), 10);
+  EXPECT_EQ(std::erase_if(records, is_required), 20);
+  EXPECT_GT(records.size(), 40);
   for (const FlowRecord& record : records) EXPECT_TRUE(is_in_lower_half(record));
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 2100}, {2, 1000, 4000}}));
   EXPECT_EQ(get_manifest(0).refused_packet_count(), 0);
