@@ -9,6 +9,15 @@ function(add_unit_test name)
   add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endfunction()
 
+# import_package(NAME) defines the target PkgConfig::NAME. Abseil is linked statically, because
+# loading its 13 shared libraries would add a quarter to the start of every command.
+function(import_package name)
+  if(name MATCHES "^absl_")
+    set(CMAKE_FIND_LIBRARY_SUFFIXES .a .so)
+  endif()
+  pkg_check_modules(${name} REQUIRED QUIET IMPORTED_TARGET GLOBAL ${name})
+endfunction()
+
 # add_module(NAME [MODULES module...] [PACKAGES pkg-config-name...] [LIBRARIES library...]
 #            [TEST_MODULES module...])
 #
@@ -41,11 +50,12 @@ function(add_module name)
   target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${target} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(${target} PUBLIC ${ARG_MODULES} ${ARG_LIBRARIES})
-  if(ARG_PACKAGES)
-    pkg_check_modules(${name}_packages REQUIRED QUIET IMPORTED_TARGET GLOBAL ${ARG_PACKAGES})
-    set(packages PkgConfig::${name}_packages)
-    target_link_libraries(${target} PRIVATE ${packages})
-  endif()
+  set(packages)
+  foreach(package IN LISTS ARG_PACKAGES)
+    import_package(${package})
+    list(APPEND packages PkgConfig::${package})
+  endforeach()
+  target_link_libraries(${target} PRIVATE ${packages})
 
   file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)
   if(FLOWSTITCH_BUILD_TESTS AND test_sources)

@@ -6,7 +6,7 @@ import resource
 import socket
 import subprocess
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -116,10 +116,17 @@ class Collectors:
     def get_stored_bytes(self) -> int:
         return get_directory_bytes(self.get_data_directory(0))
 
-    def upload_epoch(self, seed: int, epoch: int) -> dict[str, Any]:
-        """Return the expected query results."""
-        command = [LOADER, "upload", self.get_config_path(), seed, epoch, self.router_count]
-        return measure_command(command).parse_rows()[0]
+    def upload_epochs(self, seed: int, first_epoch: int) -> Generator[dict[str, Any], None, None]:
+        """Upload one epoch per step, over the same connections. Yield the expected results."""
+        command = [LOADER, "upload", self.get_config_path(), seed, first_epoch, self.router_count]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(
+            list(map(str, command)), stdin=pipe, stdout=pipe, text=True
+        ) as loader:
+            for line in loader.stdout or ():
+                yield json.loads(line)
+                print(file=loader.stdin, flush=True)
+        raise SystemExit(f"{command} exited with status {loader.returncode}")
 
     def measure_query(self, options: Sequence[object], keeps_output: bool = True) -> Measurement:
         """Its CPU time is that of the client process plus that of the collector."""

@@ -2,7 +2,8 @@
 //   load_records upload CONFIG_PATH SEED EPOCH ROUTER_COUNT
 //   load_records upload-period CONFIG_PATH SEED FIRST_EPOCH ROUTER_COUNT EPOCH_COUNT
 //   load_records ipfix UDP_PORT SEED EPOCH ROUTER_COUNT
-// An upload prints the expected query results as JSON.
+// An upload prints the expected query results as a line of JSON. For each line on standard input,
+// `upload` then sends the next epoch over the same connections, as routers do.
 #include <atomic>
 #include <cstdio>
 
@@ -65,13 +66,17 @@ std::vector<UploadObject> make_batches(const Deployment& deployment, const Workl
 }
 
 // Uses the router's own certificate and connections, as a router process does.
-void upload_batches(const Deployment& deployment, RouterId router,
+std::unique_ptr<NodeRuntime> create_runtime(const Deployment& deployment, RouterId router) {
+  return std::make_unique<NodeRuntime>(deployment, NodeId{Role::kRouter, router}, RuntimeOptions());
+}
+
+void upload_batches(const Deployment& deployment, NodeRuntime& runtime,
                     std::vector<UploadObject> batches) {
-  NodeRuntime runtime(deployment, {Role::kRouter, router}, {});
   size_t pending_count = batches.size();
   Uploader uploader({deployment.timing, deployment.get_shard_count()}, runtime.get_transport(),
                     [&](int64_t /*now_us*/, const UploadResult& result) {
-                      if (!result.is_saved) throw Error("a batch of router {} was refused", router);
+                      if (!result.is_saved)
+                        throw Error("a batch of router {} was refused", result.id.source);
                       if (--pending_count == 0) runtime.stop();
                     });
   uploader.add_objects(runtime.get_time_us(), std::move(batches));
@@ -80,12 +85,14 @@ void upload_batches(const Deployment& deployment, RouterId router,
 }
 
 void print_expected_results(const ExpectedResults& expected, uint64_t flow_count) {
-  fmt::print(R"({{"flows":{},"bytes":{},"searched_address":"{}","searched_flow_count":{}}})",
+  fmt::print(R"({{"flows":{},"bytes":{},"searched_address":"{}","searched_flow_count":{}}})"
+             "\n",
              flow_count, expected.byte_count.load(),
              format_ip_address(expected.searched_address, 4), expected.searched_flow_count.load());
 }
 
-void upload_workload(const Deployment& deployment, const Workload& workload) {
+void upload_epoch(const Deployment& deployment, const Workload& workload,
+                  std::span<const std::unique_ptr<NodeRuntime>> runtimes) {
   ExpectedResults expected{make_ranked_address(workload.seed, kSearchedRank, 4)};
   std::vector<std::vector<UploadObject>> batches(workload.router_count);
   run_tasks(batches.size(), {get_usable_core_count(kMaxThreadCount)},
@@ -93,12 +100,24 @@ void upload_workload(const Deployment& deployment, const Workload& workload) {
               batches[router] = make_batches(deployment, workload, router, expected);
             });
   for (size_t router = 0; router < batches.size(); ++router) {
-    upload_batches(deployment, router, std::move(batches[router]));
+    upload_batches(deployment, *runtimes[router], std::move(batches[router]));
   }
   print_expected_results(expected, workload.router_count * kRecordsPerRouter);
 }
 
-// Each router keeps its connections for all epochs.
+void upload_workload(const Deployment& deployment, Workload workload) {
+  std::vector<std::unique_ptr<NodeRuntime>> runtimes;
+  for (size_t router = 0; router < workload.router_count; ++router) {
+    runtimes.push_back(create_runtime(deployment, router));
+  }
+  setlinebuf(stdout);
+  do {
+    upload_epoch(deployment, workload, runtimes);
+    ++workload.epoch;
+  } while (getchar() != EOF);
+}
+
+// Uploads all epochs at once.
 void upload_period(const Deployment& deployment, const Workload& workload, size_t epoch_count) {
   ExpectedResults expected{make_ranked_address(workload.seed, kRareRank, 4)};
   const auto upload_router = [&](size_t router, size_t /*thread_index*/) {
@@ -107,7 +126,7 @@ void upload_period(const Deployment& deployment, const Workload& workload, size_
       std::ranges::move(make_batches(deployment, {workload.seed, epoch}, router, expected),
                         std::back_inserter(batches));
     }
-    upload_batches(deployment, router, std::move(batches));
+    upload_batches(deployment, *create_runtime(deployment, router), std::move(batches));
   };
   run_tasks(workload.router_count, {get_usable_core_count(kMaxThreadCount)}, upload_router);
   print_expected_results(expected, epoch_count * workload.router_count * kRecordsPerRouter);

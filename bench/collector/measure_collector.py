@@ -27,9 +27,8 @@ def print_figure(name: str, values: list[float], unit: str) -> None:
     print(f"{name}: {min(values):.2f} to {max(values):.2f}, median {median:.2f} {unit}", flush=True)
 
 
-def load_epoch(collectors: Collectors, seed: int, epoch: int) -> dict[str, Any]:
-    """Upload one epoch, have it merged, and check its totals. Return the expected results."""
-    expected = collectors.upload_epoch(seed, epoch)
+def merge_epoch(collectors: Collectors, epoch: int, expected: dict[str, Any]) -> dict[str, Any]:
+    """Have an uploaded epoch merged, and check its totals. Return `expected`."""
     options = ["--epoch", epoch, "--total", "--format", "jsonl"]
     (totals,) = collectors.measure_query(options).parse_rows()
     if any(totals[field] != expected[field] for field in ("flows", "bytes")):
@@ -39,9 +38,11 @@ def load_epoch(collectors: Collectors, seed: int, epoch: int) -> dict[str, Any]:
 
 def measure_ingest(arguments: argparse.Namespace, collectors: Collectors, last_epoch: int) -> None:
     rates, peer_rates, peer_sizes = [], [], []
-    for epoch in range(last_epoch - arguments.repeats + 1, last_epoch + 1):
+    first_epoch = last_epoch - arguments.repeats
+    uploads = collectors.upload_epochs(arguments.seed, first_epoch)
+    for epoch in range(first_epoch, last_epoch + 1):
         before = read_cpu_seconds(collectors.process_id)
-        flow_count = load_epoch(collectors, arguments.seed, epoch)["flows"]
+        flow_count = merge_epoch(collectors, epoch, next(uploads))["flows"]
         rates.append(flow_count / (read_cpu_seconds(collectors.process_id) - before) / 1e6)
         if arguments.peer:
             directory = collectors.directory / f"nfcapd-{epoch}"
@@ -50,11 +51,13 @@ def measure_ingest(arguments: argparse.Namespace, collectors: Collectors, last_e
             peer_rates.append(flow_count / cpu_seconds / 1e6)
             peer_sizes.append(get_directory_bytes(directory) / flow_count)
             nfdump_peer.check_flow_count(directory, flow_count)
+    uploads.close()
     if arguments.peer:
         print_figure("nfcapd storage", peer_sizes, "bytes/flow")
         print_figure("nfcapd ingest", peer_rates, "M records/CPU s")
     print(f"storage: {collectors.get_stored_bytes() / flow_count / len(rates):.2f} bytes/flow")
-    print_figure("ingest and merge", rates, "M records/CPU s")
+    print(f"first epoch, with a TLS handshake per router: {rates[0]:.2f} M records/CPU s")
+    print_figure("ingest and merge", rates[1:], "M records/CPU s")
 
 
 def compare_query(
@@ -96,7 +99,7 @@ def list_other_queries(directory: Path) -> dict[str, list[object]]:
 
 
 def measure_queries(arguments: argparse.Namespace, collectors: Collectors, epoch: int) -> None:
-    expected = load_epoch(collectors, arguments.seed, epoch)
+    expected = merge_epoch(collectors, epoch, next(collectors.upload_epochs(arguments.seed, epoch)))
     address = expected["searched_address"]
     peer_search = peer_top = None
     if arguments.peer:

@@ -62,6 +62,12 @@ void AddressDictionary::read_range(uint32_t begin, uint32_t count, NumericAddres
   }
 }
 
+void AddressDictionary::read_all(NumericAddress* output) const {
+  for (uint32_t begin = 0; begin < size_; begin += kBlockSize) {
+    read_range(begin, std::min(kBlockSize, size_ - begin), output + begin);
+  }
+}
+
 uint32_t AddressDictionary::find_lower_bound(const NumericAddress& address) const {
   return find_partition_point(0, size_,
                               [&](uint32_t index) { return get_address(index) < address; });

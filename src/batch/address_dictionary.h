@@ -35,6 +35,9 @@ class AddressDictionary {
   NumericAddress get_address(uint64_t index) const;
   // Decodes [begin, begin + count), with count <= kBlockSize.
   void read_range(uint32_t begin, uint32_t count, NumericAddress* output) const;
+  // `output` must have room for get_size() addresses.
+  void read_all(NumericAddress* output) const;
+
   // Calls `visit` with each address, ascending.
   template <typename Visitor>
   void visit_addresses(Visitor visit) const {

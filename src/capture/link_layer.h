@@ -22,7 +22,8 @@ inline IpHeaderLocation find_ip_header(uint16_t link_type, ByteView frame) {
   if (link_type == kLinkTypeRawIp) return {ParseStatus::kParsed, frame};
   if (link_type == kLinkTypeEthernet && frame.size() >= kEtherTypeOffset + 2) {
     const uint16_t ether_type = read_big_endian_16(frame, kEtherTypeOffset);
-    if (ether_type == kEtherTypeIpv4 || ether_type == kEtherTypeIpv6) {
+    // One branch for both types, which a mix of IPv4 and IPv6 does not mispredict.
+    if (std::min(ether_type ^ kEtherTypeIpv4, ether_type ^ kEtherTypeIpv6) == 0) {
       return {ParseStatus::kParsed, frame.subspan(kEtherTypeOffset + 2)};
     }
   }

@@ -5,17 +5,15 @@
 #include <cstring>
 
 #include "capture/byte_view.h"
+#include "capture/ip_layout.h"
 #include "capture/link_layer.h"
+#include "capture/vector_parser.h"
 
 namespace flowstitch {
 namespace {
 
-constexpr size_t kIpv4HeaderSize = 20;
-constexpr size_t kIpv6HeaderSize = 40;
 constexpr size_t kIpv6FragmentHeaderSize = 8;
-constexpr uint16_t kIpv4FragmentOffsetMask = 0x1FFF;
 constexpr uint16_t kIpv6FragmentOffsetMask = 0xFFF8;
-constexpr size_t kTcpFlagsOffset = 13;
 
 enum class PortLayout : uint8_t { kNone, kTwoPorts, kTypeAndCode };
 
@@ -30,29 +28,20 @@ constexpr auto kPortLayouts = [] {
   return layouts;
 }();
 
-void parse_transport(uint8_t protocol, ByteView header, ParsedPacket& parsed) {
-  if (kPortLayouts[protocol] == PortLayout::kTwoPorts && header.size() >= 4) {
-    const uint8_t flag_mask = -static_cast<uint8_t>(protocol == IPPROTO_TCP);
-    if (header.size() > kTcpFlagsOffset) parsed.tcp_flags = header[kTcpFlagsOffset] & flag_mask;
-    parsed.key.src_port = read_big_endian_16(header, 0);
-    parsed.key.dst_port = read_big_endian_16(header, 2);
-  } else if (kPortLayouts[protocol] == PortLayout::kTypeAndCode && header.size() >= 2) {
-    parsed.key.dst_port = read_big_endian_16(header, 0);
+void read_address(const uint8_t* field, const IpLayout& layout, IpAddress& address) {
+  for (size_t index = 0; index < 2; ++index) {
+    uint64_t word = 0;
+    memcpy(&word, field + index * layout.address_word_step, sizeof word);
+    word &= layout.address_masks[index];
+    memcpy(&address[index * sizeof word], &word, sizeof word);
   }
 }
 
-ParseStatus parse_ipv4(ByteView header, ParsedPacket& parsed) {
-  if (header.size() < kIpv4HeaderSize) return ParseStatus::kTruncated;
-  const size_t header_size = size_t{4} * (header[0] & 0x0F);
-  if (header_size < kIpv4HeaderSize) return ParseStatus::kMalformed;
-  parsed.ip_length = read_big_endian_16(header, 2);
-  parsed.key.protocol = header[9];
-  memcpy(parsed.key.src_addr.data(), &header[12], 4);
-  memcpy(parsed.key.dst_addr.data(), &header[16], 4);
-  if ((read_big_endian_16(header, 6) & kIpv4FragmentOffsetMask) == 0) {
-    parse_transport(header[9], skip_bytes(header, header_size), parsed);
-  }
-  return ParseStatus::kParsed;
+void parse_two_ports(uint8_t protocol, ByteView header, ParsedPacket& parsed) {
+  const size_t has_flags = size_t{protocol == IPPROTO_TCP} & (header.size() > kTcpFlagsOffset);
+  parsed.tcp_flags = header[kTcpFlagsOffset & -has_flags] & -has_flags;
+  parsed.key.src_port = read_big_endian_16(header, 0);
+  parsed.key.dst_port = read_big_endian_16(header, 2);
 }
 
 // Returns 0 if `protocol` is not an extension header. `length_field` is the header's second byte.
@@ -71,26 +60,24 @@ size_t get_extension_header_size(uint8_t protocol, size_t length_field) {
   }
 }
 
-ParseStatus parse_ipv6(ByteView header, ParsedPacket& parsed) {
-  if (header.size() < kIpv6HeaderSize) return ParseStatus::kTruncated;
-  parsed.ip_length = read_big_endian_16(header, 4) + kIpv6HeaderSize;
-  parsed.key.ip_version = 6;
-  parsed.key.protocol = header[6];
-  memcpy(parsed.key.src_addr.data(), &header[8], sizeof(IpAddress));
-  memcpy(parsed.key.dst_addr.data(), &header[24], sizeof(IpAddress));
-  ByteView payload = skip_bytes(header, kIpv6HeaderSize);
-  while (payload.size() >= 4) {
+// Handles IPv6 extension headers, ICMP and truncated payloads.
+[[gnu::noinline]] void parse_uncommon_payload(ByteView payload, ParsedPacket& parsed) {
+  while (parsed.key.ip_version == 6 && payload.size() >= 4) {
     const size_t extension_size = get_extension_header_size(parsed.key.protocol, payload[1]);
     if (extension_size == 0) break;
     const bool is_non_first_fragment =
         parsed.key.protocol == IPPROTO_FRAGMENT &&
         (read_big_endian_16(payload, 2) & kIpv6FragmentOffsetMask) != 0;
     parsed.key.protocol = payload[0];
-    if (is_non_first_fragment) return ParseStatus::kParsed;
+    if (is_non_first_fragment) return;
     payload = skip_bytes(payload, extension_size);
   }
-  parse_transport(parsed.key.protocol, payload, parsed);
-  return ParseStatus::kParsed;
+  const PortLayout layout = kPortLayouts[parsed.key.protocol];
+  if (layout == PortLayout::kTwoPorts && payload.size() >= 4) {
+    parse_two_ports(parsed.key.protocol, payload, parsed);
+  } else if (layout == PortLayout::kTypeAndCode && payload.size() >= 2) {
+    parsed.key.dst_port = read_big_endian_16(payload, 0);
+  }
 }
 
 }  // namespace
@@ -98,32 +85,47 @@ ParseStatus parse_ipv6(ByteView header, ParsedPacket& parsed) {
 ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
   const auto [status, header] = find_ip_header(packet.link_type, {packet.data, packet.size});
   if (status != ParseStatus::kParsed) return status;
-  if (header.empty()) return ParseStatus::kTruncated;
-  parsed = {};
-  switch (header[0] >> 4) {
-    case 4:
-      return parse_ipv4(header, parsed);
-    case 6:
-      return parse_ipv6(header, parsed);
-    default:
-      return ParseStatus::kMalformed;
+  if (header.empty()) [[unlikely]]
+    return ParseStatus::kTruncated;
+  const IpLayout& layout = kIpLayouts[header[0]];
+  if (header.size() < layout.min_size) [[unlikely]]
+    return ParseStatus::kTruncated;
+  if (layout.header_size == 0) [[unlikely]]
+    return ParseStatus::kMalformed;
+
+  const uint8_t protocol = header[layout.protocol_offset];
+  FlowKey& key = parsed.key;
+  read_address(&header[layout.source_offset], layout, key.src_addr);
+  read_address(&header[layout.destination_offset], layout, key.dst_addr);
+  key.src_port = key.dst_port = key.padding = 0;
+  key.protocol = protocol;
+  key.ip_version = layout.ip_version;
+  parsed.ip_length = read_big_endian_16(header, layout.length_offset) + layout.uncounted_size;
+  parsed.tcp_flags = 0;
+  parsed.copy_metadata(packet);
+  if ((read_big_endian_16(header, 6) & layout.fragment_offset_mask) != 0) [[unlikely]] {
+    return ParseStatus::kParsed;
   }
+  if (kPortLayouts[protocol] == PortLayout::kTwoPorts && header.size() >= layout.header_size + 4U)
+      [[likely]] {
+    parse_two_ports(protocol, header.subspan(layout.header_size), parsed);
+  } else {
+    parse_uncommon_payload(skip_bytes(header, layout.header_size), parsed);
+  }
+  return ParseStatus::kParsed;
 }
 
-[[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, size_t count,
-                                      ParsedPacket* parsed, ParseStatusCounts& status_counts) {
-  constexpr size_t kPrefetchDistance = 48;
-  constexpr size_t kLastHeaderOffset = 63;
+[[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
+                                      ParseStatusCounts& status_counts) {
   ParsedPacket* next = parsed;
-  for (size_t index = 0; index < count; ++index) {
-    if (index + 2 * kPrefetchDistance < packets.size()) {
-      __builtin_prefetch(&packets[index + 2 * kPrefetchDistance]);
-      __builtin_prefetch(packets[index + kPrefetchDistance].data);
-      __builtin_prefetch(packets[index + kPrefetchDistance].data + kLastHeaderOffset);
-    }
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const size_t common_count = parse_common_packets(packets.subspan(index), next);
+    next += common_count;
+    index += common_count;
+    if (index == packets.size()) break;
     const ParseStatus status = parse_packet(packets[index], *next);
     if (status == ParseStatus::kParsed) [[likely]] {
-      next++->packet = &packets[index];
+      ++next;
     } else {
       ++status_counts[static_cast<size_t>(status)];
     }

@@ -24,19 +24,24 @@ inline constexpr std::array<std::string_view, 5> kParseStatusNames = {
 
 using ParseStatusCounts = std::array<uint64_t, kParseStatusNames.size()>;
 
-struct ParsedPacket {
+struct alignas(64) ParsedPacket {
   FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
   uint32_t ip_length = 0;  // As declared in the IP header, whatever was captured.
   uint8_t tcp_flags = 0;
-  const Packet* packet = nullptr;  // Set by parse_packets.
+  int64_t time_us = 0;
+  uint32_t hops = 0;  // A result of pack_hops.
+
+  void copy_metadata(const Packet& packet) {
+    time_us = packet.time_us;
+    hops = pack_hops(packet.previous, packet.next);
+  }
 };
 
 // Reads no byte past `packet.size`. `parsed` is meaningful only if the result is kParsed.
 ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);
 
-// Parses the first `count` of `packets`, and prefetches the headers of those that follow. Writes
-// the IP packets to consecutive elements at `parsed`, and returns their number.
-size_t parse_packets(std::span<const Packet> packets, size_t count, ParsedPacket* parsed,
+// Writes the IP packets to consecutive elements at `parsed`, and returns their number.
+size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
                      ParseStatusCounts& status_counts);
 
 }  // namespace flowstitch

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 
+#include "base/heap.h"
 #include "cli/collector_api.h"
 #include "cli/node_options.h"
 #include "collector/replicated_store.h"
@@ -29,6 +30,8 @@ ReplicaStatus describe_replica(const ReplicaHealth& health, const MaintenanceOpt
 }
 
 void run_collector(const CollectorOptions& options) {
+  constexpr int kMaxHeapBlockBytes = 32 << 20;  // The limit of glibc.
+  retain_freed_memory(kMaxHeapBlockBytes);
   const Deployment deployment = load_deployment(options.node.config_path);
   const Timing& timing = deployment.timing;
   NodeRuntime runtime(deployment, {Role::kCollector, options.index}, options.node.runtime);

@@ -28,7 +28,10 @@ int run_command(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
-    return run_command(argument_count, arguments);
+    // OpenSSL's exit handler would add a tenth to the time of a short query.
+    const int status = run_command(argument_count, arguments);
+    fflush(nullptr);
+    std::_Exit(status);
   } catch (const std::exception& error) {
     fprintf(stderr, "error: %s\n", error.what());
     const bool is_input_error = dynamic_cast<const flowstitch::InputError*>(&error) != nullptr;

@@ -1,5 +1,6 @@
 #include <latch>
 
+#include "base/heap.h"
 #include "cli/node_options.h"
 #include "config/secrets.h"
 #include "live/live_source.h"
@@ -67,7 +68,8 @@ void wait_for_tasks(TaskExecutor& executor) {
 }
 
 void run_router(const RouterCommandOptions& options) {
-  configure_prompt_release();
+  // Keeping the encoder's buffers takes 3 MiB, which a live router needs for its capture queue.
+  retain_freed_memory(options.is_live() ? 128 << 10 : 2 << 20);
   const Deployment deployment = load_deployment(options.node.config_path);
   const NodeId self{Role::kRouter, deployment.get_router_id(options.name)};
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
@@ -101,7 +103,7 @@ void run_router(const RouterCommandOptions& options) {
           },
       .handle_recording_start =
           [&](int64_t now_us, uint32_t version) {
-            release_startup_code();
+            release_code_pages();
             if (event_log) event_log->log_recording_start(now_us, version);
           }};
   const int64_t now_us = runtime.get_time_us();

@@ -28,13 +28,21 @@ LoadEstimator::LoadEstimator(const Timing& timing, size_t router_count, bool has
 
 void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb::RouterLoad& load) {
   RouterEstimate& router = routers_[router_id];
-  if (router.incarnation != incarnation) {
+  const bool has_restarted = router.incarnation != incarnation;
+  if (has_restarted) {
+    for (auto& [hops, context] : router.contexts) context.reported = {};
+  }
+  for (int index = 0; index < load.hops_size(); ++index) {
+    router.contexts[load.hops(index)].reported = {load.flow_counts(index),
+                                                  load.new_flow_counts(index)};
+  }
+  if (has_restarted) {
     router.incarnation = incarnation;
     // A router whose first report shows continued flows was running before this controller.
     router.has_traffic = !std::ranges::equal(load.flow_counts(), load.new_flow_counts());
     router.start_us = 0;
     for (auto& [hops, context] : router.contexts) {
-      context.flow_count = context.new_flow_count = 0;
+      context.processed = context.reported;
       context.open_continued_count = 0;
       context.inherited_count = std::max(context.continued_count, 0.0);
     }
@@ -46,11 +54,6 @@ void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb:
     return;
   }
   router.time_us = load.time_us();
-  for (int index = 0; index < load.hops_size(); ++index) {
-    ContextEstimate& context = router.contexts[load.hops(index)];
-    context.flow_count = load.flow_counts(index);
-    context.new_flow_count = load.new_flow_counts(index);
-  }
 }
 
 void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& load) const {
@@ -68,21 +71,13 @@ void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& l
       1 - duration / (get_counted_duration(end_age) - get_counted_duration(begin_age));
   const bool closes_epoch = timing_.get_epoch(load.time_us()) > timing_.get_epoch(router.time_us);
 
-  std::map<uint32_t, int> indexes;
-  for (int index = 0; index < load.hops_size(); ++index) {
-    indexes[load.hops(index)] = index;
-    router.contexts.try_emplace(load.hops(index));
-  }
   for (auto& [hops, context] : router.contexts) {
-    double count = 0;
-    double new_count = 0;
-    if (const auto entry = indexes.find(hops); entry != indexes.end()) {
-      const auto get_increase = [](uint64_t now, uint64_t before) {
-        return static_cast<double>(now - std::min(now, before));
-      };
-      count = get_increase(load.flow_counts(entry->second), context.flow_count);
-      new_count = get_increase(load.new_flow_counts(entry->second), context.new_flow_count);
-    }
+    const auto get_increase = [](uint64_t now, uint64_t before) {
+      return static_cast<double>(now - std::min(now, before));
+    };
+    const CumulativeCounts before = std::exchange(context.processed, context.reported);
+    const double count = get_increase(context.reported.flow_count, before.flow_count);
+    const double new_count = get_increase(context.reported.new_flow_count, before.new_flow_count);
     if (closes_epoch) {
       const double seen_count = std::exchange(context.open_continued_count, 0);
       if (is_undisturbed(router, context)) {

@@ -25,8 +25,7 @@ struct TrafficEstimate {
 // Flows in a whole epoch at the present rates.
 std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic);
 
-// The share of an epoch's flows that are in progress at any instant. A range's new owner records
-// them a second time.
+// The share of an epoch's flows that are in progress at any instant.
 double estimate_active_flow_share(std::span<const TrafficEstimate> traffic);
 
 // Turns the routers' cumulative counts into flows per epoch on each context.
@@ -53,9 +52,14 @@ class LoadEstimator {
   std::vector<TrafficEstimate> list_traffic() const;
 
  private:
-  struct ContextEstimate {
-    uint64_t flow_count = 0;  // As last reported.
+  struct CumulativeCounts {
+    uint64_t flow_count = 0;
     uint64_t new_flow_count = 0;
+  };
+
+  struct ContextEstimate {
+    CumulativeCounts reported;
+    CumulativeCounts processed;  // As reported at RouterEstimate::time_us.
     RateFilter new_flows;
     double continued_count = 0;       // Expected in an epoch.
     double open_continued_count = 0;  // Seen so far in the open epoch.

@@ -101,7 +101,8 @@ PlanInput Replanner::make_input(const PlanRequest& request) const {
   input.remaining_epoch_share = get_epoch_share(end_us - estimate_next_release_us(request));
   // A new owner also records the new flows that arrive before the release.
   input.rerecorded_flow_share =
-      estimate_active_flow_share(traffic_) + get_epoch_share(request.delivery_us);
+      estimate_rerecorded_flow_share(end_us - timing.epoch_us, tables_, traffic_) +
+      get_epoch_share(request.delivery_us);
   input.is_load_transient = true;
   return input;
 }

@@ -26,6 +26,11 @@ struct ForecastInput {
   int64_t release_us = 0;  // When routers will stop recording the oldest assignment.
 };
 
+// The share of an epoch's flows that are in progress and already have a record in the open epoch. A
+// range's new owner records them a second time. It is 0 at an epoch's start.
+double estimate_rerecorded_flow_share(int64_t epoch_start_us, std::span<const TableState> tables,
+                                      std::span<const TrafficEstimate> traffic);
+
 // The flows that each table is offered in the open epoch, shed ones included, if rates stay as
 // they are and no further version follows. Indexed by RouterId.
 std::vector<double> forecast_record_counts(const ForecastInput& input);

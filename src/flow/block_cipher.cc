@@ -2,6 +2,8 @@
 
 #include <openssl/evp.h>
 
+#include <cstring>
+
 #include "base/error.h"
 
 #ifdef __x86_64__
@@ -35,6 +37,31 @@ class OpenSslCipher final : public BlockCipher {
 };
 
 #ifdef __x86_64__
+constexpr size_t kRoundCount = 10;
+
+// Several blocks in one register.
+struct Avx2State {
+  [[gnu::target("avx2,vaes")]] void apply_round(size_t round, const __m128i& round_key) {
+    const __m256i key = _mm256_broadcastsi128_si256(round_key);
+    bits = round == 0            ? bits ^ key
+           : round < kRoundCount ? _mm256_aesenc_epi128(bits, key)
+                                 : _mm256_aesenclast_epi128(bits, key);
+  }
+
+  __m256i bits;
+};
+
+struct Avx512State {
+  [[gnu::target("avx512f,vaes")]] void apply_round(size_t round, const __m128i& round_key) {
+    const __m512i key = _mm512_maskz_broadcast_i32x4(UINT16_MAX, round_key);
+    bits = round == 0            ? bits ^ key
+           : round < kRoundCount ? _mm512_aesenc_epi128(bits, key)
+                                 : _mm512_aesenclast_epi128(bits, key);
+  }
+
+  __m512i bits;
+};
+
 class VectorCipher final : public BlockCipher {
  public:
   explicit VectorCipher(const CipherKey& key) {
@@ -42,30 +69,38 @@ class VectorCipher final : public BlockCipher {
     expand_key<1>();
   }
 
-  [[gnu::target("avx2,vaes")]] void encrypt_blocks(std::span<CipherBlock> blocks) override {
-    constexpr size_t kVectorCount = kBlocksPerStep / 2;
+  void encrypt_blocks(std::span<CipherBlock> blocks) override {
+    __builtin_cpu_supports("avx512f") ? encrypt_with_avx512(blocks) : encrypt_with_avx2(blocks);
+  }
+
+ private:
+  [[gnu::target("avx2,vaes"), gnu::flatten]] void encrypt_with_avx2(std::span<CipherBlock> blocks) {
+    encrypt_states<Avx2State>(blocks);
+  }
+
+  [[gnu::target("avx512f,vaes"), gnu::flatten]] void encrypt_with_avx512(
+      std::span<CipherBlock> blocks) {
+    encrypt_states<Avx512State>(blocks);
+  }
+
+  template <typename State>
+  void encrypt_states(std::span<CipherBlock> blocks) {
+    constexpr size_t kBlocksPerState = sizeof(State) / sizeof(CipherBlock);
+    constexpr size_t kStateCount = kBlocksPerStep / kBlocksPerState;
     for (size_t offset = 0; offset < blocks.size(); offset += kBlocksPerStep) {
-      auto* vectors = reinterpret_cast<__m256i*>(&blocks[offset]);
-      __m256i states[kVectorCount];
+      std::array<State, kStateCount> states;
 #pragma GCC unroll 11
       for (size_t round = 0; round <= kRoundCount; ++round) {
-        const __m256i key = _mm256_broadcastsi128_si256(round_keys_[round]);
 #pragma GCC unroll 8
-        for (size_t index = 0; index < kVectorCount; ++index) {
-          if (round == 0) {
-            states[index] = _mm256_xor_si256(_mm256_loadu_si256(vectors + index), key);
-          } else if (round < kRoundCount) {
-            states[index] = _mm256_aesenc_epi128(states[index], key);
-          } else {
-            _mm256_storeu_si256(vectors + index, _mm256_aesenclast_epi128(states[index], key));
-          }
+        for (size_t index = 0; index < kStateCount; ++index) {
+          CipherBlock* block = &blocks[offset + index * kBlocksPerState];
+          if (round == 0) memcpy(&states[index].bits, block, sizeof(State));
+          states[index].apply_round(round, round_keys_[round]);
+          if (round == kRoundCount) memcpy(block, &states[index].bits, sizeof(State));
         }
       }
     }
   }
-
- private:
-  static constexpr size_t kRoundCount = 10;
 
   template <size_t kRound>
   [[gnu::target("aes")]] void expand_key() {

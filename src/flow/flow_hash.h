@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -39,16 +41,64 @@ class FlowHasher {
 
   explicit FlowHasher(const HashKey& key);
 
-  // Sets hashes[i] for each keys[i], of at most kMaxKeyCount. Does not allocate.
-  void hash_keys(std::span<const FlowKey* const> keys, std::span<FlowHash> hashes);
+  // Sets hashes[i] to the hash of get_key(items[i]), for at most kMaxKeyCount items. Does not
+  // allocate.
+  template <typename Item, typename Projection = std::identity>
+  void hash_keys(std::span<const Item> items, FlowHash* hashes, Projection get_key = {});
 
   FlowHash hash_key(const FlowKey& key);
 
  private:
-  void encrypt_prefix(size_t count);
+  using Blocks = std::array<CipherBlock, kMaxKeyCount>;
 
+  // The IP version in this block determines the number of blocks that follow.
+  static CipherBlock encode_first_block(const FlowKey& key) {
+    const auto words = std::bit_cast<std::array<uint64_t, 5>>(key);
+    return {words[2] << 32 | static_cast<uint32_t>(words[0]), words[4]};
+  }
+
+  static CipherBlock chain_block(const CipherBlock& block, const IpAddress& address) {
+    const auto words = std::bit_cast<CipherBlock>(address);
+    return {block[0] ^ words[0], block[1] ^ words[1]};
+  }
+
+  void encrypt_prefix(Blocks& blocks, size_t count);
+
+  alignas(64) Blocks blocks_{};
+  alignas(64) Blocks ipv6_blocks_{};
   std::unique_ptr<BlockCipher> cipher_;
-  alignas(32) std::array<CipherBlock, kMaxKeyCount> blocks_{};
 };
+
+template <typename Item, typename Projection>
+void FlowHasher::hash_keys(std::span<const Item> items, FlowHash* hashes, Projection get_key) {
+  std::array<uint16_t, kMaxKeyCount> ipv6_indexes;
+  size_t ipv6_count = 0;
+  for (size_t index = 0; index < items.size(); ++index) {
+    const FlowKey& key = get_key(items[index]);
+    blocks_[index] = encode_first_block(key);
+    ipv6_indexes[ipv6_count] = static_cast<uint16_t>(index);
+    ipv6_count += key.ip_version == 6;
+  }
+  encrypt_prefix(blocks_, items.size());
+
+  // The IPv6 keys continue with both addresses.
+  for (size_t rank = 0; rank < ipv6_count; ++rank) {
+    const size_t index = ipv6_indexes[rank];
+    ipv6_blocks_[rank] = chain_block(blocks_[index], get_key(items[index]).src_addr);
+  }
+  encrypt_prefix(ipv6_blocks_, ipv6_count);
+  for (size_t rank = 0; rank < ipv6_count; ++rank) {
+    ipv6_blocks_[rank] =
+        chain_block(ipv6_blocks_[rank], get_key(items[ipv6_indexes[rank]]).dst_addr);
+  }
+  encrypt_prefix(ipv6_blocks_, ipv6_count);
+
+  for (size_t index = 0; index < items.size(); ++index) {
+    hashes[index] = std::bit_cast<FlowHash>(blocks_[index][0]);
+  }
+  for (size_t rank = 0; rank < ipv6_count; ++rank) {
+    hashes[ipv6_indexes[rank]] = std::bit_cast<FlowHash>(ipv6_blocks_[rank][0]);
+  }
+}
 
 }  // namespace flowstitch

@@ -13,9 +13,8 @@ constexpr size_t kMinMeanSliceWordCount = 16;
 
 class FilterProbe {
  public:
-  FilterProbe(const NumericAddress& address, size_t slice_count) {
-    const uint64_t hash = hash_address(0, address);
-    position_ = (hash >> 32) * slice_count;
+  // `hash` is hash_address(0, address).
+  FilterProbe(uint64_t hash, size_t slice_count) : position_((hash >> 32) * slice_count) {
 #pragma GCC unroll 8
     for (int index = 0; index < kProbeBitCount; ++index) {
       mask_ |= uint64_t{1} << (hash >> 6 * index) % 64;
@@ -33,45 +32,48 @@ class FilterProbe {
   uint64_t mask_ = 0;
 };
 
-size_t get_filter_word_count(const BatchReader& batch) {
-  return (batch.get_sources().get_size() + batch.get_destinations().get_size()) * kBitsPerAddress /
-         64;
-}
-
-std::vector<uint64_t> build_filter(const BatchReader& batch, size_t slice_count,
-                                   size_t slice_word_count) {
-  std::vector<uint64_t> words(slice_count * slice_word_count);
-  const auto add_address = [&](const NumericAddress& address) {
-    const FilterProbe probe(address, slice_count);
-    words[probe.get_slice_index() * slice_word_count + probe.get_word_index(slice_word_count)] |=
-        probe.get_mask();
-  };
-  batch.get_sources().visit_addresses(add_address);
-  batch.get_destinations().visit_addresses(add_address);
-  return words;
-}
+size_t get_filter_word_count(size_t address_count) { return address_count * kBitsPerAddress / 64; }
 
 }  // namespace
 
-void write_address_index(std::span<const BatchReader> batches, const ThreadOptions& threads,
-                         SectionWriter& writer) {
+AddressIndexBuilder::AddressIndexBuilder(std::span<const BatchReader> batches)
+    : filters_(batches.size()) {
   size_t word_count = 0;
-  for (const BatchReader& batch : batches) word_count += get_filter_word_count(batch);
-  const size_t slice_count = word_count / (batches.size() * kMinMeanSliceWordCount + 1) + 1;
-  std::vector<uint32_t> slice_word_counts(batches.size());
-  std::vector<std::vector<uint64_t>> filters(batches.size());
-  run_tasks(batches.size(), threads, [&](size_t index, size_t /*thread_index*/) {
-    slice_word_counts[index] = get_filter_word_count(batches[index]) / slice_count + 1;
-    filters[index] = build_filter(batches[index], slice_count, slice_word_counts[index]);
-  });
+  for (const BatchReader& batch : batches) {
+    word_count +=
+        get_filter_word_count(batch.get_sources().get_size() + batch.get_destinations().get_size());
+  }
+  slice_count_ = word_count / (batches.size() * kMinMeanSliceWordCount + 1) + 1;
+}
 
-  append_values(slice_word_counts, writer.get_output());
+void AddressIndexBuilder::add_batch(size_t batch_index, const BatchKeys& keys) {
+  const size_t slice_count = slice_count_;
+  const size_t slice_word_count =
+      get_filter_word_count(keys.get_address_hashes().size()) / slice_count + 1;
+  std::vector<uint64_t> words(slice_count * slice_word_count);
+  for (const uint64_t hash : keys.get_address_hashes()) {
+    const FilterProbe probe(hash, slice_count);
+    words[probe.get_slice_index() * slice_word_count + probe.get_word_index(slice_word_count)] |=
+        probe.get_mask();
+  }
+  filters_[batch_index] = std::move(words);
+}
+
+void AddressIndexBuilder::write_sections(SectionWriter& writer) const {
+  std::string& output = writer.get_output();
+  size_t file_size =
+      output.size() + (slice_count_ + 2 * filters_.size() + 8) * sizeof(SectionEntry);
+  for (const std::vector<uint64_t>& words : filters_) file_size += std::span(words).size_bytes();
+  output.reserve(file_size);
+
+  for (const std::vector<uint64_t>& words : filters_) {
+    append_value(static_cast<uint32_t>(words.size() / slice_count_), output);
+  }
   writer.end_section();
-  for (size_t slice = 0; slice < slice_count; ++slice) {
-    for (size_t index = 0; index < batches.size(); ++index) {
-      const uint64_t* words = &filters[index][slice * slice_word_counts[index]];
-      writer.get_output().append(reinterpret_cast<const char*>(words),
-                                 slice_word_counts[index] * sizeof *words);
+  for (size_t slice = 0; slice < slice_count_; ++slice) {
+    for (const std::vector<uint64_t>& words : filters_) {
+      const size_t slice_size = std::span(words).size_bytes() / slice_count_;
+      output.append(reinterpret_cast<const char*>(words.data()) + slice * slice_size, slice_size);
     }
     writer.end_section();
   }
@@ -86,7 +88,7 @@ std::vector<size_t> search_address_index(const SectionReader& sections, size_t f
   if (slices.empty()) throw CorruptDataError("the address index has no slice");
   std::vector<bool> is_candidate(batch_count);
   for (const NumericAddress& address : addresses) {
-    const FilterProbe probe(address, slices.size());
+    const FilterProbe probe(hash_address(0, address), slices.size());
     std::string_view& slice = slices[probe.get_slice_index()];
     if (slice.empty()) slice = sections.read_section(first_section + 1 + probe.get_slice_index());
     ByteCursor cursor(slice);

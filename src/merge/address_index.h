@@ -8,14 +8,25 @@
 #include <span>
 #include <vector>
 
-#include "base/parallel.h"
-#include "batch/batch_reader.h"
+#include "merge/batch_keys.h"
 
 namespace flowstitch {
 
-// Appends the index. No section may follow it.
-void write_address_index(std::span<const BatchReader> batches, const ThreadOptions& threads,
-                         SectionWriter& writer);
+class AddressIndexBuilder {
+ public:
+  // Each batch must then be added.
+  explicit AddressIndexBuilder(std::span<const BatchReader> batches);
+
+  // Threads may add different batches at once.
+  void add_batch(size_t batch_index, const BatchKeys& keys);
+
+  // No section may follow the index.
+  void write_sections(SectionWriter& writer) const;
+
+ private:
+  size_t slice_count_ = 0;
+  std::vector<std::vector<uint64_t>> filters_;
+};
 
 // Returns the ascending indexes of the batches that may have any of `addresses` as a source or a
 // destination. The index starts at `first_section`. Throws CorruptDataError.

@@ -14,7 +14,7 @@ namespace {
 constexpr size_t kMaxCachedPairCount = 1 << 18;
 constexpr size_t kMinPartitionSize = 25'000;
 // Each partition costs a binary search in each batch.
-constexpr size_t kMinPartitionRowsPerBatch = 192;
+constexpr size_t kMinPartitionRowsPerBatch = 64;
 
 // Each copy of the result has its own cache.
 PathPredicate add_cache(const PathPredicate& may_share_path) {
@@ -41,10 +41,17 @@ class EpochMerger {
     open_batches();
     const size_t partition_size = options_.partition_size.value_or(
         std::max(kMinPartitionSize, changes_.size() * kMinPartitionRowsPerBatch));
-    const KeyPartitions partitions(get_own_batches(), partition_size, options_.threads);
+    KeyPartitions partitions(get_own_batches(), partition_size);
+    AddressIndexBuilder address_index(get_own_batches());
+    std::vector<BatchKeys> keys(options_.threads.thread_count);
+    run_tasks(changes_.size(), options_.threads, [&](size_t index, size_t thread_index) {
+      keys[thread_index].decode_batch(batches_[index]);
+      partitions.add_batch(index, keys[thread_index]);
+      address_index.add_batch(index, keys[thread_index]);
+    });
     resolve_flows(partitions);
     remove_records_with_unusable_clocks();
-    return write_overlay();
+    return write_overlay(address_index);
   }
 
  private:
@@ -70,21 +77,22 @@ class EpochMerger {
     for (uint32_t index = 0; index < changes_.size(); ++index) {
       if (!selector_.is_clock_unusable(batches_[index].get_info().clock_error_us)) continue;
       for (uint32_t row = 0; row < batches_[index].get_record_count(); ++row) {
-        const RecordReference record{index, row};
-        if (changes_[index].states[row] == 0) resolver.resolve_flow({&record, 1});
+        if (changes_[index].states[row] != 0) continue;
+        const LoadedRecord record{{index, row}, batches_[index].read_record(row)};
+        resolver.resolve_flow(std::array{&record});
       }
     }
   }
 
   // The previous epoch's records that may share a packet with this epoch's, by partition.
-  std::vector<std::vector<RecordReference>> find_boundary_records(const KeyPartitions& partitions) {
+  std::vector<std::vector<HashedRecord>> find_boundary_records(const KeyPartitions& partitions) {
     int64_t max_clock_error_us = 0;
     for (const BatchReader& batch : get_own_batches()) {
       const int64_t error_us = batch.get_info().clock_error_us;
       if (selector_.is_clock_unusable(error_us)) continue;
       max_clock_error_us = std::max(max_clock_error_us, error_us);
     }
-    std::vector<std::vector<RecordReference>> records(partitions.get_partition_count());
+    std::vector<std::vector<HashedRecord>> records(partitions.get_partition_count());
     std::mutex mutex;
     const size_t previous_count = batches_.size() - changes_.size();
     run_tasks(previous_count, options_.threads, [&](size_t task_index, size_t /*thread_index*/) {
@@ -93,13 +101,16 @@ class EpochMerger {
       const int64_t error_us = batch.get_info().clock_error_us;
       if (selector_.is_clock_unusable(error_us)) return;
       const int64_t guard_us = selector_.get_guard_us(error_us, max_clock_error_us);
-      std::vector<std::pair<size_t, uint32_t>> rows;
+      std::vector<std::pair<size_t, HashedRecord>> rows;
       for (const uint32_t row : find_rows_ending_from(batch, start_us_ - guard_us)) {
-        rows.emplace_back(partitions.find_partition(batch.read_key(row)), row);
+        const NumericKey key = batch.read_key(row);
+        rows.push_back({partitions.find_partition(key),
+                        {{batch_index, row}, partitions.compute_key_hash(key)}});
       }
       const std::lock_guard lock(mutex);
-      for (const auto& [partition, row] : rows) records[partition].push_back({batch_index, row});
+      for (const auto& [partition, record] : rows) records[partition].push_back(record);
     });
+    for (auto& partition : records) std::ranges::sort(partition, {}, &HashedRecord::reference);
     return records;
   }
 
@@ -132,7 +143,7 @@ class EpochMerger {
               });
   }
 
-  std::string write_overlay() {
+  std::string write_overlay(const AddressIndexBuilder& address_index) {
     std::vector<std::string> overlays(changes_.size());
     std::vector<size_t> flow_counts(changes_.size());
     run_tasks(changes_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
@@ -154,7 +165,7 @@ class EpochMerger {
       writer.end_section();
     }
     overlays.clear();
-    write_address_index(get_own_batches(), options_.threads, writer);
+    address_index.write_sections(writer);
     return writer.finish_file();
   }
 

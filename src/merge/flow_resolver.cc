@@ -10,14 +10,13 @@ FlowResolver::FlowResolver(std::span<const BatchReader> batches, std::span<Batch
                            PartSelector selector)
     : batches_(batches), changes_(changes), selector_(std::move(selector)) {}
 
-void FlowResolver::read_group(std::span<const RecordReference> group) {
+void FlowResolver::read_group(RecordGroup group) {
   contributions_.clear();
   parts_.clear();
   previous_parts_.clear();
-  FlowRecord record;
-  for (const RecordReference& reference : group) {
+  for (const LoadedRecord* loaded : group) {
+    const auto& [reference, record] = *loaded;
     const BatchReader& batch = batches_[reference.batch_index];
-    batch.read_values(reference.row, record);
     const bool is_previous = reference.batch_index >= changes_.size();
     if (!is_previous) contributions_.push_back({reference, record.tcp_flags, record.part_count});
     for (const Counters& counters : std::span(record.parts).first(record.part_count)) {
@@ -60,8 +59,9 @@ void FlowResolver::write_changes() {
   changes.overrides.push_back(flow);
 }
 
-void FlowResolver::resolve_flow(std::span<const RecordReference> group) {
-  if (group.front().batch_index >= changes_.size()) return;  // It ended in the previous epoch.
+void FlowResolver::resolve_flow(RecordGroup group) {
+  if (group[0]->reference.batch_index >= changes_.size())
+    return;  // It ended in the previous epoch.
   read_group(group);
   selector_.select_parts(parts_, previous_parts_);
   const RecordPart* part = parts_.data();

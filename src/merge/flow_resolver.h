@@ -25,8 +25,7 @@ class FlowResolver {
   FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
                PartSelector selector);
 
-  // `group` is ascending.
-  void resolve_flow(std::span<const RecordReference> group);
+  void resolve_flow(RecordGroup group);
 
  private:
   struct Contribution {
@@ -38,7 +37,7 @@ class FlowResolver {
     Counters counted;
   };
 
-  void read_group(std::span<const RecordReference> group);
+  void read_group(RecordGroup group);
   void write_changes();
 
   std::span<const BatchReader> batches_;

@@ -1,10 +1,10 @@
 #include "merge/key_partitions.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <random>
 #include <utility>
-
-#include "batch/binary_search.h"
 
 namespace flowstitch {
 namespace {
@@ -12,13 +12,7 @@ namespace {
 constexpr size_t kSamplesPerPartition = 32;
 constexpr size_t kMinSlotsPerEntry = 4;
 constexpr size_t kPrefetchDistance = 16;
-
-// Omits the protocol, which rarely distinguishes flows. Keys with equal hashes are compared in
-// full.
-uint32_t hash_key(uint64_t seed, const NumericAddress& source, uint16_t destination_hash,
-                  uint64_t src_port, uint64_t dst_port) {
-  return mix_hash(hash_address(seed, source), src_port << 32 | dst_port << 16 | destination_hash);
-}
+constexpr uint32_t kNoEntry = UINT32_MAX;
 
 std::vector<NumericKey> choose_boundaries(std::span<const BatchReader> batches,
                                           size_t partition_size) {
@@ -41,35 +35,21 @@ std::vector<NumericKey> choose_boundaries(std::span<const BatchReader> batches,
   return boundaries;
 }
 
-bool is_row_before(const BatchReader& batch, uint32_t row, const NumericKey& key) {
-  const NumericAddress source = batch.get_sources().get_address(batch.get_source_index(row));
-  return source != key.source ? source < key.source : batch.read_key(row) < key;
-}
-
 }  // namespace
 
-KeyPartitions::KeyPartitions(std::span<const BatchReader> batches, size_t partition_size,
-                             const ThreadOptions& threads)
+KeyPartitions::KeyPartitions(std::span<const BatchReader> batches, size_t partition_size)
     : boundaries_(choose_boundaries(batches, partition_size)),
-      first_rows_(batches.size()),
-      destination_hashes_(batches.size()) {
-  run_tasks(batches.size(), threads, [&](size_t batch_index, size_t /*thread_index*/) {
-    const BatchReader& batch = batches[batch_index];
-    std::vector<uint16_t>& first_rows = first_rows_[batch_index];
-    first_rows.push_back(0);
-    for (const NumericKey& boundary : boundaries_) {
-      first_rows.push_back(
-          find_partition_point(first_rows.back(), batch.get_record_count(),
-                               [&](uint32_t row) { return is_row_before(batch, row, boundary); }));
-    }
-    first_rows.push_back(batch.get_record_count());
+      first_rows_((get_partition_count() + 1) * batches.size()),
+      key_hashes_(batches.size()) {}
 
-    std::vector<uint16_t>& hashes = destination_hashes_[batch_index];
-    hashes.reserve(batch.get_destinations().get_size());
-    batch.get_destinations().visit_addresses([&](const NumericAddress& address) {
-      hashes.push_back(hash_address(hash_seed_, address));
-    });
-  });
+void KeyPartitions::add_batch(size_t batch_index, const BatchKeys& keys) {
+  key_hashes_[batch_index] = keys.compute_key_hashes(hash_seed_);
+  size_t row = 0;
+  for (size_t partition = 0; partition < get_partition_count(); ++partition) {
+    row = partition < boundaries_.size() ? keys.find_lower_bound(row, boundaries_[partition])
+                                         : key_hashes_[batch_index].size();
+    first_rows_[(partition + 1) * get_batch_count() + batch_index] = static_cast<uint16_t>(row);
+  }
 }
 
 size_t KeyPartitions::find_partition(const NumericKey& key) const {
@@ -77,97 +57,75 @@ size_t KeyPartitions::find_partition(const NumericKey& key) const {
 }
 
 KeyGrouper::KeyGrouper(std::span<const BatchReader> batches, const KeyPartitions& partitions)
-    : batches_(batches), partitions_(partitions), sources_(kBlockSize) {}
+    : batches_(batches), partitions_(partitions) {}
 
-void KeyGrouper::add_entries(uint32_t batch_index, uint32_t begin, uint32_t count) {
-  const BatchReader& batch = batches_[batch_index];
-  const uint32_t first_source = batch.get_source_index(begin);
-  batch.get_sources().read_range(
-      first_source, batch.get_source_index(begin + count - 1) + 1 - first_source, sources_.data());
-  ValueBlock destinations;
-  ValueBlock src_ports;
-  ValueBlock dst_ports;
-  batch.get_column(BatchColumn::kDestinationIndex).read_range(begin, count, destinations.data());
-  batch.get_column(BatchColumn::kSourcePort).read_range(begin, count, src_ports.data());
-  batch.get_column(BatchColumn::kDestinationPort).read_range(begin, count, dst_ports.data());
-  const std::span<const uint16_t> hashes = partitions_.get_destination_hashes(batch_index);
-  for (uint64_t& destination : std::span(destinations).first(count)) {
-    destination = hashes[std::min(destination, hashes.size() - 1)];
-  }
-
-  const RankBitmap runs = batch.get_source_runs();
-  const uint64_t seed = partitions_.get_hash_seed();
-  const NumericAddress* source = sources_.data();
-  entries_.resize(entries_.size() + count);
-  Entry* entries = &entries_[entries_.size() - count];
-  for (uint32_t index = 0; index < count; ++index) {
-    entries[index] = {
-        {batch_index, begin + index},
-        hash_key(seed, *source, destinations[index], src_ports[index], dst_ports[index])};
-    source += runs.get_bit(begin + index + 1);
-  }
-}
-
-void KeyGrouper::find_repeated_hashes() {
-  slots_.assign(std::bit_ceil(entries_.size() * kMinSlotsPerEntry), kNoEntry);
-  const size_t mask = slots_.size() - 1;
-  first_repeated_indexes_.clear();
-  for (uint32_t index = 0; index < entries_.size(); ++index) {
-    if (index + kPrefetchDistance < entries_.size()) {
-      __builtin_prefetch(&slots_[entries_[index + kPrefetchDistance].key_hash & mask]);
+void KeyGrouper::mark_repeated_hashes() {
+  slots_.assign(std::bit_ceil(hashes_.size() * kMinSlotsPerEntry), kNoEntry);
+  is_repeated_.assign(hashes_.size(), false);
+  const std::span hashes(hashes_);
+  const std::span slots(slots_);
+  const size_t mask = slots.size() - 1;
+  for (uint32_t index = 0; index < hashes.size(); ++index) {
+    if (index + kPrefetchDistance < hashes.size()) {
+      __builtin_prefetch(&slots[hashes[index + kPrefetchDistance] & mask]);
     }
-    Entry& entry = entries_[index];
-    size_t slot = entry.key_hash & mask;
-    while (slots_[slot] != kNoEntry && entries_[slots_[slot]].key_hash != entry.key_hash) {
+    size_t slot = hashes[index] & mask;
+    while (slots[slot] != kNoEntry && hashes[slots[slot]] != hashes[index])
       slot = (slot + 1) & mask;
-    }
-    if (slots_[slot] == kNoEntry) {
-      slots_[slot] = index;
-      continue;
-    }
-    entry.next_index = std::exchange(entries_[slots_[slot]].next_index, index);
-    if (entry.next_index == kNoEntry) first_repeated_indexes_.push_back(slots_[slot]);
+    if (slots[slot] != kNoEntry) is_repeated_[slots[slot]] = is_repeated_[index] = true;
+    slots[slot] = index;
   }
 }
 
-void KeyGrouper::split_group_by_key(const GroupHandler& handle_group) {
-  const auto read_key = [&](const RecordReference& record) {
-    return batches_[record.batch_index].read_key(record.row);
+// Reading batch after batch, instead of flow after flow, keeps each batch's columns in the cache.
+void KeyGrouper::load_marked_records(size_t partition,
+                                     std::span<const HashedRecord> extra_records) {
+  records_.clear();
+  const auto load_record = [&](RecordReference reference) {
+    records_.push_back({reference, batches_[reference.batch_index].read_record(reference.row)});
   };
-  for (auto begin = group_.begin(); begin != group_.end();) {
-    const NumericKey key = read_key(*begin);
-    const auto end = std::partition(begin + 1, group_.end(),
-                                    [&](const auto& record) { return read_key(record) == key; });
-    std::sort(begin, end);
-    if (end - begin > 1) handle_group({begin, end});
-    begin = end;
-  }
-}
-
-void KeyGrouper::find_groups(size_t partition, std::span<const RecordReference> extra_records,
-                             const GroupHandler& handle_group) {
-  entries_.clear();
+  const uint8_t* marks = is_repeated_.data();
   for (uint32_t batch_index = 0; batch_index < partitions_.get_batch_count(); ++batch_index) {
     const uint32_t end = partitions_.get_first_row(batch_index, partition + 1);
-    for (uint32_t begin = partitions_.get_first_row(batch_index, partition); begin < end;
-         begin += kBlockSize) {
-      add_entries(batch_index, begin, std::min(kBlockSize, end - begin));
+    for (uint32_t row = partitions_.get_first_row(batch_index, partition); row < end; ++row) {
+      if (*marks++ != 0) load_record({batch_index, row});
     }
   }
-  for (const RecordReference& record : extra_records) {
-    const uint64_t seed = partitions_.get_hash_seed();
-    const NumericKey key = batches_[record.batch_index].read_key(record.row);
-    entries_.push_back({record, hash_key(seed, key.source, hash_address(seed, key.destination),
-                                         key.src_port, key.dst_port)});
+  for (const HashedRecord& record : extra_records) {
+    if (*marks++ != 0) load_record(record.reference);
   }
-  find_repeated_hashes();
-  for (uint32_t index : first_repeated_indexes_) {
-    group_.clear();
-    for (; index != kNoEntry; index = entries_[index].next_index) {
-      group_.push_back(entries_[index].record);
+}
+
+void KeyGrouper::group_records_by_key(const GroupHandler& handle_group) {
+  absl::flat_hash_map<std::string_view, uint32_t> first_indexes(records_.size());
+  std::vector<uint32_t> next_indexes(records_.size());
+  for (uint32_t index = records_.size(); index-- > 0;) {
+    const FlowKey& key = records_[index].record.key;
+    const auto entry =
+        first_indexes.try_emplace({reinterpret_cast<const char*>(&key), sizeof key}, kNoEntry);
+    next_indexes[index] = std::exchange(entry.first->second, index);
+  }
+  std::vector<const LoadedRecord*> group;
+  for (auto [key, index] : first_indexes) {
+    for (group.clear(); index != kNoEntry; index = next_indexes[index]) {
+      group.push_back(&records_[index]);
     }
-    split_group_by_key(handle_group);
+    if (group.size() > 1) handle_group(group);
   }
+}
+
+void KeyGrouper::find_groups(size_t partition, std::span<const HashedRecord> extra_records,
+                             const GroupHandler& handle_group) {
+  hashes_.clear();
+  for (uint32_t batch_index = 0; batch_index < partitions_.get_batch_count(); ++batch_index) {
+    const auto hashes = partitions_.get_key_hashes(batch_index).begin();
+    hashes_.insert(hashes_.end(), hashes + partitions_.get_first_row(batch_index, partition),
+                   hashes + partitions_.get_first_row(batch_index, partition + 1));
+  }
+  for (const HashedRecord& record : extra_records) hashes_.push_back(record.key_hash);
+  mark_repeated_hashes();
+  load_marked_records(partition, extra_records);
+  group_records_by_key(handle_group);
 }
 
 }  // namespace flowstitch

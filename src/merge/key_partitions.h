@@ -1,4 +1,4 @@
-// Finds the records that share a flow key, in memory that does not grow with the epoch.
+// Finds the records that share a flow key, in about 4 bytes of memory per record.
 //
 // Batches are sorted by key, so a range of keys is a range of rows in each of them. Each partition
 // is one such range, small enough for its hash table to stay in the processor's cache.
@@ -9,8 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "base/parallel.h"
-#include "batch/batch_reader.h"
+#include "merge/batch_keys.h"
 
 namespace flowstitch {
 
@@ -21,68 +20,76 @@ struct RecordReference {
   auto operator<=>(const RecordReference&) const = default;
 };
 
+struct HashedRecord {
+  RecordReference reference;
+  uint32_t key_hash = 0;
+};
+
+struct LoadedRecord {
+  RecordReference reference;
+  FlowRecord record;
+};
+
+// The records of one flow, ascending by reference.
+using RecordGroup = std::span<const LoadedRecord* const>;
+
 class KeyPartitions {
  public:
-  // Partitions have about `partition_size` records.
-  KeyPartitions(std::span<const BatchReader> batches, size_t partition_size,
-                const ThreadOptions& threads);
+  // Partitions have about `partition_size` records. Each batch must then be added.
+  KeyPartitions(std::span<const BatchReader> batches, size_t partition_size);
+
+  // Threads may add different batches at once.
+  void add_batch(size_t batch_index, const BatchKeys& keys);
 
   size_t get_partition_count() const { return boundaries_.size() + 1; }
-  size_t get_batch_count() const { return first_rows_.size(); }
+  size_t get_batch_count() const { return key_hashes_.size(); }
   size_t find_partition(const NumericKey& key) const;
+
   // `partition` may equal the partition count, which gives the end of the batch.
   uint32_t get_first_row(size_t batch_index, size_t partition) const {
-    return first_rows_[batch_index][partition];
+    return first_rows_[partition * get_batch_count() + batch_index];
   }
 
-  // A short hash of each address in the batch's destination dictionary. Reading one costs a single
-  // cache miss, where decoding the address costs several dependent ones.
-  std::span<const uint16_t> get_destination_hashes(size_t batch_index) const {
-    return destination_hashes_[batch_index];
+  // By row.
+  std::span<const uint32_t> get_key_hashes(size_t batch_index) const {
+    return key_hashes_[batch_index];
   }
-  // Random, so that chosen flows cannot collide. It does not affect the groups.
-  uint64_t get_hash_seed() const { return hash_seed_; }
+
+  uint32_t compute_key_hash(const NumericKey& key) const {
+    return BatchKeys::compute_key_hash(hash_seed_, key);
+  }
 
  private:
-  uint64_t hash_seed_ = generate_hash_seed();
-  std::vector<NumericKey> boundaries_;  // The least key of each partition after the first.
-  std::vector<std::vector<uint16_t>> first_rows_;
-  std::vector<std::vector<uint16_t>> destination_hashes_;
+  uint64_t hash_seed_ = generate_hash_seed();  // It does not affect the groups.
+  std::vector<NumericKey> boundaries_;         // The least key of each partition after the first.
+  std::vector<uint16_t> first_rows_;
+  std::vector<std::vector<uint32_t>> key_hashes_;
 };
 
 // Holds one thread's buffers.
 class KeyGrouper {
  public:
-  using GroupHandler = std::function<void(std::span<const RecordReference> group)>;
+  using GroupHandler = std::function<void(RecordGroup group)>;
 
   // `batches` starts with those of `partitions`.
   KeyGrouper(std::span<const BatchReader> batches, const KeyPartitions& partitions);
 
-  // Passes each set of two or more records with one key, in ascending order, to `handle_group`.
-  // `extra_records` belong to `partition` but to batches beyond those that were partitioned.
-  void find_groups(size_t partition, std::span<const RecordReference> extra_records,
+  // Passes each set of two or more records with one key to `handle_group`.
+  // The ascending `extra_records` belong to `partition`, but to batches that were not partitioned.
+  void find_groups(size_t partition, std::span<const HashedRecord> extra_records,
                    const GroupHandler& handle_group);
 
  private:
-  static constexpr uint32_t kNoEntry = UINT32_MAX;
-
-  struct Entry {
-    RecordReference record;
-    uint32_t key_hash = 0;
-    uint32_t next_index = kNoEntry;  // Another entry with this hash.
-  };
-
-  void add_entries(uint32_t batch_index, uint32_t begin, uint32_t count);
-  void find_repeated_hashes();
-  void split_group_by_key(const GroupHandler& handle_group);
+  void mark_repeated_hashes();
+  void load_marked_records(size_t partition, std::span<const HashedRecord> extra_records);
+  void group_records_by_key(const GroupHandler& handle_group);
 
   std::span<const BatchReader> batches_;
   const KeyPartitions& partitions_;
-  std::vector<NumericAddress> sources_;
-  std::vector<Entry> entries_;
-  std::vector<uint32_t> slots_;  // Entry indexes, with linear probing.
-  std::vector<uint32_t> first_repeated_indexes_;
-  std::vector<RecordReference> group_;
+  std::vector<uint32_t> hashes_;      // Of the partition's records, batch after batch.
+  std::vector<uint8_t> is_repeated_;  // Parallel to hashes_.
+  std::vector<uint32_t> slots_;       // Indexes into hashes_, with linear probing.
+  std::vector<LoadedRecord> records_;
 };
 
 }  // namespace flowstitch

@@ -1,10 +1,10 @@
 #include "merge/merge_service.h"
 
-#include <malloc.h>
 #include <unistd.h>
 
 #include "base/file.h"
 #include "base/file_mapping.h"
+#include "base/heap.h"
 #include "base/log.h"
 #include "batch/batch_reader.h"
 
@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxMergeThreadCount = 8;
 constexpr int kMergeNiceIncrement = 2;
 constexpr size_t kEpochsPerRead = 64;
+// Each thread frees its buffers into another arena, so free memory would grow without a limit.
+constexpr size_t kMaxFreeHeapBytes = size_t{768} << 20;
 
 }  // namespace
 
@@ -126,8 +128,7 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
     throw_corruption(input, error);
   }
   save_overlay(input.get_epoch(), overlay);
-  // Each merge thread freed its buffers into another arena, where they would stay resident.
-  malloc_trim(0);
+  trim_heap(kMaxFreeHeapBytes);
   // The mapped file is preferred, because a caller may hold many epochs at once.
   const MergedEpochPointer saved = find_merged_epoch(input);
   return saved ? saved : open_overlay(input, overlay);

@@ -54,7 +54,14 @@ void MergedBatch::read_address_indexes(Endpoint endpoint, RowSelection rows,
                                        uint64_t* output) const {
   if (endpoint == Endpoint::kSource) {
     const RankBitmap runs = reader_.get_source_runs();
-    std::ranges::transform(rows, output, [&](uint32_t row) { return runs.get_rank(row + 1) - 1; });
+    if (!rows.empty() && rows.back() - rows.front() < rows.size()) {
+      uint64_t source_index = uint64_t{runs.get_rank(rows.front())} - 1;
+      std::ranges::transform(rows, output,
+                             [&](uint32_t row) { return source_index += runs.get_bit(row); });
+    } else {
+      std::ranges::transform(rows, output,
+                             [&](uint32_t row) { return runs.get_rank(row + 1) - 1; });
+    }
   } else {
     reader_.get_column(BatchColumn::kDestinationIndex).read_selection(rows, output);
   }
@@ -68,8 +75,8 @@ void MergedBatch::read_addresses(Endpoint endpoint, RowSelection rows, NumericAd
   const AddressDictionary& dictionary = get_dictionary(endpoint);
   std::vector<NumericAddress>& decoded = decoded_dictionaries_[static_cast<size_t>(endpoint)];
   if (decoded.empty() && rows.size() >= kMinRowCountForFullDecoding) {
-    decoded.reserve(dictionary.get_size());
-    dictionary.visit_addresses([&](const NumericAddress& address) { decoded.push_back(address); });
+    decoded.resize(dictionary.get_size());
+    dictionary.read_all(decoded.data());
   }
   for (const uint64_t index : std::span(indexes).first(rows.size())) {
     *output++ = decoded.empty() ? dictionary.get_address(index) : decoded[index];

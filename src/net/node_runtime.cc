@@ -91,6 +91,7 @@ class NodeRuntime::Implementation final : public Transport {
     signals_.async_wait([this](std::error_code, int) { io_context_.stop(); });
     deliver_tick(tick_interval_us);
     io_context_.run();
+    io_context_.restart();
   }
 
   asio::io_context& get_io_context() { return io_context_; }
@@ -117,7 +118,9 @@ class NodeRuntime::Implementation final : public Transport {
   void deliver_tick(int64_t interval_us) {
     tick_timer_.expires_after(std::chrono::microseconds(interval_us));
     for (StateMachine* machine : machines_) machine->handle_tick(get_time_us());
-    tick_timer_.async_wait([this, interval_us](std::error_code) { deliver_tick(interval_us); });
+    tick_timer_.async_wait([this, interval_us](std::error_code error) {
+      if (!error) deliver_tick(interval_us);
+    });
   }
 
   // Runs on a thread of the metrics server.

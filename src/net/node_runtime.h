@@ -38,7 +38,8 @@ class NodeRuntime {
   Transport& get_transport();
 
   // Passes every message and tick to each of `machines` until SIGINT, SIGTERM or stop().
-  // Rethrows any exception of a machine or task, except an InputError caused by a message.
+  // Rethrows any exception of a machine or task, except an InputError caused by a message. It
+  // may be called again after it has returned; the connections stay open.
   void run(const std::vector<StateMachine*>& machines, int64_t tick_interval_us);
 
   // The remaining methods are thread-safe.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "batch/binary_search.h"
+
 namespace flowstitch {
 namespace {
 
@@ -55,23 +57,37 @@ AddressMatches match_addresses(const AddressDictionary& dictionary, const Prefix
              : search_each_address(dictionary, prefixes);
 }
 
+AddressMatches match_buckets(const AddressDictionary& dictionary,
+                             const BucketCondition& condition) {
+  AddressMatches matches(dictionary.get_size());
+  dictionary.visit_addresses([match = matches.data(), is_accepted = condition.is_accepted.data()](
+                                 const NumericAddress& address) mutable {
+    *match++ = is_accepted[BucketCondition::get_bucket(address)];
+  });
+  return matches;
+}
+
+// Appends the rows in [begin, end) whose source is accepted. Each source is one run of rows.
+void find_rows_by_source(const BatchReader& reader, const AddressMatches& matches, uint32_t begin,
+                         uint32_t end, std::vector<uint32_t>& rows) {
+  const std::string_view is_accepted(
+      reinterpret_cast<const char*>(matches.data()),
+      std::min<size_t>(matches.size(), reader.get_source_index(end - 1) + 1));
+  for (uint32_t row = begin; row < end;) {
+    const size_t source = is_accepted.find('\1', reader.get_source_index(row));
+    if (source == std::string_view::npos) return;
+    const auto is_before = [&](uint32_t other) { return reader.get_source_index(other) < source; };
+    if (is_before(row)) row = find_partition_point(row, end - 1, is_before);
+    rows.push_back(row++);
+  }
+}
+
 // Replaces `rows` with those in [begin, end) that have a matching address. Much cheaper than
 // filter_by_address on all rows if few match.
 void find_rows_by_address(const BatchReader& reader, const std::array<AddressMatches, 2>& matches,
                           uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) {
   rows.clear();
-  if (const std::span<const uint8_t> is_accepted = matches[0]; !is_accepted.empty()) {
-    const auto get_match = [&](uint32_t row) {
-      return &is_accepted[std::min<size_t>(reader.get_source_index(row), is_accepted.size() - 1)];
-    };
-    const uint8_t* last = get_match(end - 1);
-    const uint8_t* first = std::min(get_match(begin), last);
-    if (std::memchr(first, true, last + 1 - first) != nullptr) {
-      for (uint32_t row = begin; row < end; ++row) {
-        if (*get_match(row)) rows.push_back(row);
-      }
-    }
-  }
+  if (!matches[0].empty()) find_rows_by_source(reader, matches[0], begin, end, rows);
   if (const std::span<const uint8_t> is_accepted = matches[1]; !is_accepted.empty()) {
     const auto source_match_count = std::ssize(rows);
     ValueBlock indexes;
@@ -144,6 +160,11 @@ void filter_batch(MergedBatch& batch, const RowFilter& filter,
     }
     if (sources.empty() && destinations.empty()) return;
   }
+  if (const std::optional<BucketCondition>& condition = filter.bucket_condition) {
+    address_matches.emplace_back()[static_cast<size_t>(condition->endpoint)] =
+        match_buckets(batch.get_dictionary(condition->endpoint), *condition);
+  }
+
   std::vector<uint32_t> rows;
   for (uint32_t begin = 0; begin < reader.get_record_count(); begin += kBlockSize) {
     const uint32_t end = std::min(begin + kBlockSize, reader.get_record_count());

@@ -7,6 +7,13 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kMinSlotCount = 16;
+constexpr size_t kPrefetchEntryCount = 24;
+
+std::optional<size_t> find_counter_word(Field field) {
+  if (field == Field::kBytes) return kBytesWord;
+  if (field == Field::kPackets) return kPacketsWord;
+  return field == Field::kFlows ? std::optional(kFlowCountWord) : std::nullopt;
+}
 
 }  // namespace
 
@@ -19,11 +26,16 @@ size_t EntryTable::find_slot(size_t position, uint32_t hash) const {
   return position;
 }
 
-void EntryTable::grow_table() {
+[[gnu::noinline]] void EntryTable::grow_table() {
   const size_t slot_count = std::max(kMinSlotCount, slots_.size() * 2);
   entries_.reserve(slot_count / 2 * entry_size_);
-  for (const Slot& slot : std::exchange(slots_, std::vector<Slot>(slot_count))) {
-    if (slot.entry_number == 0) continue;
+  std::vector<Slot> former_slots = std::exchange(slots_, std::vector<Slot>(slot_count));
+  // Half of the slots are empty, so a branch on that would be mispredicted.
+  for (size_t count = 0; const Slot slot : former_slots) {
+    former_slots[count] = slot;
+    count += slot.entry_number != 0;
+  }
+  for (const Slot& slot : std::span(former_slots).first(entry_count_)) {
     size_t position = slot.hash & (slot_count - 1);
     while (slots_[position].entry_number != 0) position = (position + 1) & (slot_count - 1);
     slots_[position] = slot;
@@ -47,20 +59,25 @@ size_t EntryTable::add_entry(const uint64_t* entry) {
   return entry_count_++;
 }
 
-void EntryTable::add_entries(std::span<const uint64_t> entries) {
-  if (!slots_.empty()) {
-    const size_t mask = slots_.size() - 1;
-    for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
-      __builtin_prefetch(&slots_[entries[offset + kHashWord] & mask]);
+[[gnu::flatten]] void EntryTable::add_entries(std::span<const uint64_t> entries) {
+  if (slots_.empty()) grow_table();
+  // A pipeline of three stages: prefetch the slot, prefetch its entry, and add.
+  const size_t entry_size = entry_size_;
+  const size_t lead = kPrefetchEntryCount * entry_size;
+  const auto get_slot = [&](size_t offset) {
+    return &slots_[entries[offset + kHashWord] & (slots_.size() - 1)];
+  };
+  for (size_t offset = 0; offset < entries.size() + 2 * lead; offset += entry_size) {
+    if (offset < entries.size()) __builtin_prefetch(get_slot(offset));
+    if (offset - lead < entries.size()) {
+      const Slot* slot = get_slot(offset - lead);
+      slot +=
+          (slot->hash != static_cast<uint32_t>(entries[offset - lead])) & (slot != &slots_.back());
+      const uint32_t number = slot->entry_number == 0 ? entry_count_ + 1 : slot->entry_number;
+      __builtin_prefetch(entries_.data() + (number - 1) * entry_size);
+      __builtin_prefetch(entries_.data() + number * entry_size - 1);
     }
-    for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
-      const uint32_t number = std::max(slots_[entries[offset + kHashWord] & mask].entry_number, 1U);
-      __builtin_prefetch(&entries_[(number - 1) * entry_size_]);
-      __builtin_prefetch(&entries_[number * entry_size_ - 1]);
-    }
-  }
-  for (size_t offset = 0; offset < entries.size(); offset += entry_size_) {
-    add_entry(&entries[offset]);
+    if (offset >= 2 * lead) add_entry(&entries[offset - 2 * lead]);
   }
 }
 
@@ -104,7 +121,7 @@ void GroupTable::add_stripe_entries(size_t stripe, std::span<const uint64_t> ent
   allocated_bytes_ += table.get_allocated_bytes() - previous_bytes;
 }
 
-void GroupTable::visit_groups(size_t stripe,
+void GroupTable::visit_groups(size_t stripe, const TopRows* top_rows,
                               const std::function<void(const ResultRow&)>& visit) const {
   std::span<const uint64_t> entries = get_entries(stripe);
   const size_t group_size = layout_.get_group_size();
@@ -121,7 +138,11 @@ void GroupTable::visit_groups(size_t stripe,
     }
     entries = groups.get_entries();
   }
+  const std::optional<size_t> order_word =
+      top_rows ? find_counter_word(top_rows->get_field()) : std::nullopt;
   for (size_t index = 0; index * group_size < entries.size(); ++index) {
+    if (order_word && entries[index * group_size + *order_word] < top_rows->get_threshold())
+      continue;
     ResultRow result = layout_.make_result_row(&entries[index * group_size]);
     if (!distinct_counts.empty()) result.counts.distinct_count = distinct_counts[index];
     visit(result);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "query/group_layout.h"
+#include "query/top_rows.h"
 
 namespace flowstitch {
 
@@ -65,7 +66,7 @@ class GroupTable {
     void flush_entries();
 
    private:
-    static constexpr size_t kBufferWordCount = 504;  // Not a power of two, to use all cache sets.
+    static constexpr size_t kBufferWordCount = 1016;  // Not a power of two, to use all cache sets.
 
     void flush_stripe(size_t stripe);
 
@@ -83,7 +84,9 @@ class GroupTable {
   std::span<const uint64_t> get_entries(size_t stripe) const {
     return stripes_[stripe].get_entries();
   }
-  void visit_groups(size_t stripe, const std::function<void(const ResultRow&)>& visit) const;
+  // With `top_rows`, it may skip the groups that those would not keep.
+  void visit_groups(size_t stripe, const TopRows* top_rows,
+                    const std::function<void(const ResultRow&)>& visit) const;
 
  private:
   void add_stripe_entries(size_t stripe, std::span<const uint64_t> entries);

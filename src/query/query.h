@@ -6,6 +6,7 @@
 
 #include "api/time_range.h"
 #include "batch/batch_format.h"
+#include "merge/merged_batch.h"
 #include "query/field.h"
 #include "query/prefix_set.h"
 
@@ -23,10 +24,27 @@ struct ValueCondition {
   std::vector<bool> is_accepted;  // By value.
 };
 
+// Holds if the bucket of the address at `endpoint` is accepted.
+struct BucketCondition {
+  static constexpr size_t kBucketCount = 1 << 15;
+  static size_t get_bucket(const NumericAddress& address) {
+    return hash_address(0, address) % kBucketCount;
+  }
+
+  Endpoint endpoint = Endpoint::kSource;
+  std::vector<uint8_t> is_accepted;
+};
+
+// `counter` is kPackets or kBytes.
+constexpr BatchColumn get_counter_column(Field counter) {
+  return counter == Field::kBytes ? BatchColumn::kBytes : BatchColumn::kPackets;
+}
+
 // A row matches if every condition holds.
 struct RowFilter {
   std::vector<AddressCondition> address_conditions;
   std::vector<ValueCondition> value_conditions;
+  std::optional<BucketCondition> bucket_condition;
   std::vector<RouterId> routers;  // Empty for any recording router.
 };
 

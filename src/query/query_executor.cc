@@ -4,6 +4,8 @@
 
 #include "query/top_rows.h"
 
+#include "query/address_buckets.h"
+
 namespace flowstitch {
 namespace {
 
@@ -26,14 +28,16 @@ QueryExecutor::QueryExecutor(const ApiContext& context, MergeService& merge_serv
   }
 }
 
-void QueryExecutor::scan_shards(const ApiRequest& request,
-                                const SelectionHandler& handle_local_rows,
-                                const DecoderFactory& make_decoder) const {
-  if (query_.range.get_epoch_count() == 0) return;
+uint64_t QueryExecutor::scan_shards(const ApiRequest& request,
+                                    const SelectionHandler& handle_local_rows,
+                                    const DecoderFactory& make_decoder) const {
+  if (query_.range.get_epoch_count() == 0) return 0;
+  uint64_t revision = 0;
   const size_t shard_count = remote_shards_.size() + 1;
   run_tasks(shard_count, {shard_count}, [&](size_t index, size_t /*thread_index*/) {
     if (index == remote_shards_.size()) {
-      return scan_shard(merge_service_, query_, limits_.threads, handle_local_rows);
+      revision = scan_shard(merge_service_, query_, limits_.threads, handle_local_rows);
+      return;
     }
     lower_thread_priority(limits_.threads.nice_increment);
     RowStreamDecoder decoder = make_decoder(limits_.threads.thread_count + index);
@@ -41,6 +45,7 @@ void QueryExecutor::scan_shards(const ApiRequest& request,
                         [&](std::string_view bytes) { decoder.add_bytes(bytes); });
     decoder.check_end();
   });
+  return revision;
 }
 
 void QueryExecutor::stream_rows(const RowHandler& handle_rows) const {
@@ -61,18 +66,45 @@ void QueryExecutor::stream_rows(const RowHandler& handle_rows) const {
       });
 }
 
+std::optional<std::vector<ResultRow>> QueryExecutor::find_top_groups_by_buckets() const {
+  if (!remote_shards_.empty() || query_.range.get_epoch_count() == 0) return std::nullopt;
+  const auto buckets = find_largest_buckets(merge_service_, query_, limits_.threads);
+  if (!buckets) return std::nullopt;
+  Query narrowed_query = query_;
+  narrowed_query.filter.bucket_condition = buckets->condition;
+  const QueryExecutor narrowed(context_, merge_service_, limits_, {}, narrowed_query, {});
+
+  const std::lock_guard lock(*limits_.aggregation_limiter);
+  const GroupLayout layout(query_, generate_hash_seed());
+  GroupTable table(layout, {}, limits_.group_memory_bytes);
+  if (narrowed.fill_table(layout, {}, table) != buckets->revision || table.has_overflowed()) {
+    return std::nullopt;
+  }
+  TopRows top_rows(*query_.order_by, query_.limit);
+  for (size_t stripe = 0; stripe < GroupTable::kStripeCount; ++stripe) {
+    table.visit_groups(stripe, &top_rows, std::bind_front(&TopRows::add_row, &top_rows));
+  }
+  std::vector<ResultRow> groups = top_rows.take_rows();
+  const auto is_proven = [&](const ResultRow& group) {
+    return get_field_value(top_rows.get_field(), group.row, group.counts) > buckets->excluded_bound;
+  };
+  const size_t proven_count = std::ranges::count_if(groups, is_proven);
+  if (buckets->excluded_bound > 0 && proven_count < query_.limit) return std::nullopt;
+  return groups;
+}
+
 std::vector<ResultRow> QueryExecutor::find_top_rows() const {
+  if (auto groups = find_top_groups_by_buckets()) return std::move(*groups);
   TopRows top_rows(*query_.order_by, query_.limit);
   if (query_.is_aggregate) {
-    stream_groups(
-        [&](const ResultRow& group, size_t /*thread_index*/) { top_rows.add_row(group); });
+    stream_groups([&](const ResultRow& group, size_t /*thread_index*/) { top_rows.add_row(group); },
+                  &top_rows);
     return top_rows.take_rows();
   }
   const auto add_rows = [&](std::span<const FlowRow> rows) {
     for (const FlowRow& row : rows) top_rows.add_row({row});
   };
-  const auto column =
-      query_.order_by == Field::kBytes ? BatchColumn::kBytes : BatchColumn::kPackets;
+  const BatchColumn column = get_counter_column(top_rows.get_field());
   const auto add_large_rows = [&](MergedBatch& batch, RowSelection rows, size_t /*thread_index*/) {
     ValueBlock values;
     batch.read_column(column, rows, values.data());
@@ -89,8 +121,8 @@ std::vector<ResultRow> QueryExecutor::find_top_rows() const {
   return top_rows.take_rows();
 }
 
-void QueryExecutor::fill_table(const GroupLayout& layout, const ApiRequest& request,
-                               GroupTable& table) const {
+uint64_t QueryExecutor::fill_table(const GroupLayout& layout, const ApiRequest& request,
+                                   GroupTable& table) const {
   std::vector writers(get_thread_count(), GroupTable::Writer(table));
   std::vector<std::vector<uint64_t>> entries(get_thread_count());
   const auto add_rows = [&](MergedBatch& batch, RowSelection rows, size_t thread_index) {
@@ -107,11 +139,12 @@ void QueryExecutor::fill_table(const GroupLayout& layout, const ApiRequest& requ
     std::memcpy(entries[thread_index].data(), payload.data(), payload.size());
     writers[thread_index].add_entries(entries[thread_index]);
   };
-  scan_shards(request, add_rows, [&](size_t thread_index) {
+  const uint64_t revision = scan_shards(request, add_rows, [&](size_t thread_index) {
     return RowStreamDecoder([](auto /*rows*/) { throw Error("a shard sent rows, not groups"); },
                             std::bind_front(add_frame, thread_index));
   });
   for (GroupTable::Writer& writer : writers) writer.flush_entries();
+  return revision;
 }
 
 void QueryExecutor::aggregate_partition(
@@ -149,12 +182,12 @@ void QueryExecutor::aggregate_partition(
   }
 }
 
-void QueryExecutor::stream_groups(const GroupHandler& handle_group) const {
+void QueryExecutor::stream_groups(const GroupHandler& handle_group, const TopRows* top_rows) const {
   std::atomic<bool> has_group = false;
   aggregate_partition(generate_hash_seed() & INT64_MAX, {}, [&](const GroupTable& table) {
     run_tasks(GroupTable::kStripeCount, limits_.threads, [&](size_t stripe, size_t thread_index) {
       if (!table.get_entries(stripe).empty()) has_group = true;
-      table.visit_groups(stripe,
+      table.visit_groups(stripe, top_rows,
                          [&](const ResultRow& group) { handle_group(group, thread_index); });
     });
   });

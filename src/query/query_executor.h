@@ -44,7 +44,7 @@ class QueryExecutor {
   std::vector<ResultRow> find_top_rows() const;
   // For a query without order_by, depending on is_aggregate.
   void stream_rows(const RowHandler& handle_rows) const;
-  void stream_groups(const GroupHandler& handle_group) const;
+  void stream_groups(const GroupHandler& handle_group, const TopRows* top_rows = nullptr) const;
 
   // Passes tables that together hold the groups of `partition` to `handle_table`, one at a time.
   void aggregate_partition(uint64_t hash_seed, GroupPartition partition,
@@ -53,9 +53,13 @@ class QueryExecutor {
  private:
   using DecoderFactory = std::function<RowStreamDecoder(size_t thread_index)>;
 
-  void scan_shards(const ApiRequest& request, const SelectionHandler& handle_local_rows,
-                   const DecoderFactory& make_decoder) const;
-  void fill_table(const GroupLayout& layout, const ApiRequest& request, GroupTable& table) const;
+  // Returns nothing if the query does not suit address buckets, or they cannot prove the result.
+  std::optional<std::vector<ResultRow>> find_top_groups_by_buckets() const;
+  // Returns the local shard's revision.
+  uint64_t scan_shards(const ApiRequest& request, const SelectionHandler& handle_local_rows,
+                       const DecoderFactory& make_decoder) const;
+  uint64_t fill_table(const GroupLayout& layout, const ApiRequest& request,
+                      GroupTable& table) const;
 
   const ApiContext& context_;
   MergeService& merge_service_;

@@ -23,15 +23,17 @@ std::vector<size_t> find_candidate_batches(const MergedEpoch& epoch, const RowFi
 
 }  // namespace
 
-void scan_shard(MergeService& merge_service, const Query& query, const ThreadOptions& threads,
-                const SelectionHandler& handle_rows) {
+uint64_t scan_shard(MergeService& merge_service, const Query& query, const ThreadOptions& threads,
+                    const SelectionHandler& handle_rows) {
+  uint64_t revision = 0;
   std::atomic<bool> is_finished = false;
   for (const auto& [first, last] :
        merge_service.split_period(query.range.first, query.range.last)) {
-    if (is_finished) return;
+    if (is_finished) break;
     const std::vector<MergedEpochPointer> epochs = merge_service.read_epochs(first, last);
     std::vector<std::pair<const MergedEpoch*, size_t>> batches;
     for (const MergedEpochPointer& epoch : epochs) {
+      revision = mix_hash(revision, epoch->get_revision());
       for (const size_t batch_index : find_candidate_batches(*epoch, query.filter)) {
         batches.emplace_back(epoch.get(), batch_index);
       }
@@ -46,6 +48,7 @@ void scan_shard(MergeService& merge_service, const Query& query, const ThreadOpt
       });
     });
   }
+  return revision;
 }
 
 }  // namespace flowstitch

@@ -13,8 +13,8 @@ using SelectionHandler =
     std::function<bool(MergedBatch& batch, RowSelection rows, size_t thread_index)>;
 
 // Passes the local shard's rows that match the range and the filter of `query` to `handle_rows`.
-// Throws UnavailableError.
-void scan_shard(MergeService& merge_service, const Query& query, const ThreadOptions& threads,
-                const SelectionHandler& handle_rows);
+// Returns a hash of the revisions of the scanned epochs. Throws UnavailableError.
+uint64_t scan_shard(MergeService& merge_service, const Query& query, const ThreadOptions& threads,
+                    const SelectionHandler& handle_rows);
 
 }  // namespace flowstitch

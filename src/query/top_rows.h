@@ -14,6 +14,8 @@ class TopRows {
  public:
   TopRows(Field order_by, uint64_t limit) : order_{order_by}, limit_(limit) {}
 
+  Field get_field() const { return order_.field; }
+
   // No row with a lower value will be kept.
   uint64_t get_threshold() const { return threshold_.load(std::memory_order_relaxed); }
 

@@ -9,6 +9,8 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kIndexEntriesPerSlot = 2;
+// These slots stay resident while a table is encoded. Releasing them would not lower the peak.
+constexpr uint32_t kResidentSlotCount = 65536;
 
 uint32_t validate_capacity(uint32_t capacity) {
   if (capacity == 0 || capacity > FlowTable::kMaxCapacity) {
@@ -49,7 +51,7 @@ FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity, PageSize page_s
       closed_parts_(split_capacity),
       slot_mask_(std::bit_ceil(capacity + 1) - 1) {}
 
-FlowTable::IndexProbe FlowTable::start_probe(SlotIndex slot) const {
+inline FlowTable::IndexProbe FlowTable::start_probe(SlotIndex slot) const {
   return start_probe(get_context(slot), get_hash(slot));
 }
 
@@ -63,8 +65,8 @@ SlotIndex FlowTable::search_index(const FlowKey& key, ContextIndex context, Flow
   return kNoSlot;
 }
 
-void FlowTable::add_index_entry(SlotIndex slot) {
-  auto [position, tag] = start_probe(slot);
+void FlowTable::add_index_entry(SlotIndex slot, IndexProbe probe) {
+  auto [position, tag] = probe;
   while (index_[position] != 0) position = get_next_position(position);
   index_[position] = tag | (slot + 1);
 }
@@ -96,7 +98,7 @@ SlotIndex FlowTable::insert_record(const FlowKey& key, ContextIndex context, Flo
   ++record_count_;
   slots_[slot] = {.key = attach_context(key, context), .first_us = UINT32_MAX};
   details_[slot] = {hash, version, 0};
-  add_index_entry(slot);
+  add_index_entry(slot, start_probe(context, hash));
   return slot;
 }
 
@@ -144,11 +146,11 @@ void FlowTable::grow_capacity() {
   details_ = std::move(grown.details_);
   index_ = std::move(grown.index_);
   slot_mask_ = grown.slot_mask_;
-  visit_slots([this](SlotIndex slot) { add_index_entry(slot); });
+  visit_slots([this](SlotIndex slot) { add_index_entry(slot, start_probe(slot)); });
 }
 
 uint32_t FlowTable::move_to_last_slots(const std::function<bool(SlotIndex)>& matches) {
-  index_.release_from(0);
+  if (used_slot_count_ > kResidentSlotCount) index_.release_from(0);
   SlotIndex first_moved = used_slot_count_;
   for (SlotIndex slot = used_slot_count_; slot-- > 0;) {
     if (slots_[slot].packets == 0 || !matches(slot)) continue;
@@ -161,8 +163,9 @@ uint32_t FlowTable::move_to_last_slots(const std::function<bool(SlotIndex)>& mat
 
 void FlowTable::release_last_slots(uint32_t count) {
   used_slot_count_ -= count;
-  slots_.release_from(used_slot_count_);
-  details_.release_from(used_slot_count_);
+  if (used_slot_count_ + count <= kResidentSlotCount) return;
+  slots_.release_from(std::max(used_slot_count_, kResidentSlotCount));
+  details_.release_from(std::max(used_slot_count_, kResidentSlotCount));
 }
 
 FlowKey FlowTable::get_key(SlotIndex slot) const { return attach_context(slots_[slot].key, 0); }

@@ -95,9 +95,10 @@ class FlowTable {
     uint32_t first_us;
     uint32_t last_us;
     uint64_t bytes;
+    // If tcp_flags filled a whole byte, its separate store would stall the update of `packets`.
+    uint64_t is_split_pending : 1;
     uint64_t tcp_flags : 8;
-    uint64_t is_split_pending : 8;
-    uint64_t packets : 48;  // 0 in a free slot.
+    uint64_t packets : 55;  // 0 in a free slot.
   };
   static_assert(sizeof(Slot) == 64);
 
@@ -118,7 +119,7 @@ class FlowTable {
   size_t get_next_position(size_t position) const;
   bool holds_flow(SlotIndex slot, const FlowKey& key, ContextIndex context) const;
   SlotIndex search_index(const FlowKey& key, ContextIndex context, FlowHash hash) const;
-  void add_index_entry(SlotIndex slot);
+  void add_index_entry(SlotIndex slot, IndexProbe probe);
   void remove_index_entry(SlotIndex slot);
   void close_part(SlotIndex slot);
 

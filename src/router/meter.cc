@@ -4,6 +4,7 @@ namespace flowstitch {
 namespace {
 
 constexpr uint32_t kInitialTableCapacity = 4;
+constexpr size_t kSlotPrefetchDistance = 40;
 
 }  // namespace
 
@@ -15,34 +16,32 @@ void Meter::process_packets(std::span<const Packet> packets) {
     packets = batch_.load_frames(packets, hasher_);
     for (size_t begin = 0; begin < batch_.size;) begin = process_epoch_run(begin);
     if (options_.reorder_window_us && batch_.size > 0) {
-      emit_epochs_before(batch_.parsed[batch_.size - 1].packet->time_us -
-                         *options_.reorder_window_us);
+      emit_epochs_before(batch_.parsed[batch_.size - 1].time_us - *options_.reorder_window_us);
     }
   }
 }
 
 size_t Meter::process_epoch_run(size_t begin) {
-  const int64_t start_us =
-      batch_.parsed[begin].packet->time_us / options_.epoch_us * options_.epoch_us;
+  const int64_t start_us = batch_.parsed[begin].time_us / options_.epoch_us * options_.epoch_us;
   FlowTable& table = tables_.try_emplace(start_us, kInitialTableCapacity, 0).first->second;
   size_t end = begin;
   for (; end < batch_.size; ++end) {
-    const int64_t offset_us = batch_.parsed[end].packet->time_us - start_us;
+    const int64_t offset_us = batch_.parsed[end].time_us - start_us;
     if (offset_us < 0 || offset_us >= options_.epoch_us) break;
     table.prefetch_index(0, batch_.hashes[end]);
   }
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots;
-  for (size_t index = begin; index < end; ++index) {
-    predicted_slots[index] = table.predict_slot(0, batch_.hashes[index]);
-  }
-  for (size_t index = begin; index < end; ++index) {
+  for (size_t index = begin, predicted_end = begin; index < end; ++index) {
+    for (; predicted_end < std::min(index + kSlotPrefetchDistance, end); ++predicted_end) {
+      predicted_slots[predicted_end] = table.predict_slot(0, batch_.hashes[predicted_end]);
+    }
     const ParsedPacket& parsed = batch_.parsed[index];
     SlotIndex slot = table.find_slot(parsed.key, 0, batch_.hashes[index], predicted_slots[index]);
     if (slot == kNoSlot) {
       if (table.is_full()) table.grow_capacity();
       slot = table.insert_record(parsed.key, 0, batch_.hashes[index], 0);
     }
-    table.count_packet(slot, parsed, static_cast<uint32_t>(parsed.packet->time_us - start_us));
+    table.count_packet(slot, parsed, static_cast<uint32_t>(parsed.time_us - start_us));
   }
   return end;
 }

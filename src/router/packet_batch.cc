@@ -4,11 +4,10 @@ namespace flowstitch {
 
 std::span<const Packet> PacketBatch::load_frames(std::span<const Packet> frames,
                                                  FlowHasher& hasher) {
-  std::array<const FlowKey*, kCapacity> keys;
   const size_t frame_count = std::min(frames.size(), kCapacity);
-  size = parse_packets(frames, frame_count, parsed.data(), status_counts);
-  for (size_t index = 0; index < kCapacity; ++index) keys[index] = &parsed[index].key;
-  hasher.hash_keys({keys.data(), size}, hashes);
+  size = parse_packets(frames.first(frame_count), parsed.data(), status_counts);
+  hasher.hash_keys<ParsedPacket>({parsed.data(), size}, hashes.data(),
+                                 [](const auto& packet) -> const FlowKey& { return packet.key; });
   return frames.subspan(frame_count);
 }
 

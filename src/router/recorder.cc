@@ -5,7 +5,7 @@
 namespace flowstitch {
 namespace {
 
-constexpr size_t kReadPacketCount = 256;
+constexpr size_t kReadPacketCount = 512;
 // While the source stalls, the last of this many assignments is replaced by each newer one.
 constexpr size_t kMaxScheduledAssignmentCount = 32;
 // A router that is further behind, as after a forward clock step, skips to the present.

@@ -1,7 +1,6 @@
 #include "router/resident_memory.h"
 
 #include <link.h>
-#include <malloc.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -39,8 +38,6 @@ void request_huge_pages(void* start, size_t size) {
   advise_whole_pages(start, size, MADV_HUGEPAGE);
 }
 
-void configure_prompt_release() { mallopt(M_MMAP_THRESHOLD, kMinReleaseBytes); }
-
-void release_startup_code() { dl_iterate_phdr(release_read_only_segments, nullptr); }
+void release_code_pages() { dl_iterate_phdr(release_read_only_segments, nullptr); }
 
 }  // namespace flowstitch

@@ -16,11 +16,9 @@ void release_pages(void* start, size_t size);
 // resident size up.
 void request_huge_pages(void* start, size_t size);
 
-// Makes the allocator return each large buffer to the kernel when it is freed.
-void configure_prompt_release();
-
 // Unmaps the read-only pages of the program and its libraries. Most of them are used only by the
-// dynamic linker and at startup; the others return from the page cache when they are needed.
-void release_startup_code();
+// dynamic linker and for TLS handshakes; the others return from the page cache when they are
+// needed.
+void release_code_pages();
 
 }  // namespace flowstitch

@@ -1,13 +1,16 @@
 #include "router/router.h"
 
+#include "base/heap.h"
 #include "base/log.h"
 #include "protocol/control.h"
+#include "router/resident_memory.h"
 
 namespace flowstitch {
 namespace {
 
 // Recording stands still after a backward step, until the clock has caught up.
 constexpr int64_t kMaxBackwardStepUs = 120 * kSecondUs;
+constexpr uint32_t kLargeTableRecordCount = 100'000;
 
 NumberedHashKey get_newest_key(const std::map<uint32_t, HashKey>& hash_keys) {
   if (hash_keys.empty()) throw InputError("hash.keys holds no key");
@@ -67,6 +70,7 @@ void Router::handle_tick(int64_t now_us) {
   if (now_us < next_report_us_) return;
   next_report_us_ = std::max(next_report_us_ + interval_us, now_us + interval_us / 2);
   send_report(true);
+  if (recorder_.get_sampler().get_record_count() > kLargeTableRecordCount) trim_heap(0);
   if (assignment_.versions.empty()) request_version();
 }
 
@@ -132,6 +136,8 @@ void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) 
   const ExportOptions export_options{options_.sampler.router, options_.incarnation,
                                      options_.shard_seed, options_.shard_count};
   release_closed_epoch(INT64_MAX);
+  // Encoding a large table is the peak of the process's memory.
+  if (sampler.get_record_count() > kLargeTableRecordCount) release_code_pages();
   closed_objects_ = encode_epoch(export_options, epoch, sampler, std::move(manifest));
   try {
     hash_keys_ = environment_.load_hash_keys();

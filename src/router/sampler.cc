@@ -21,8 +21,8 @@ uint32_t get_split_capacity(uint32_t record_budget) {
 }  // namespace
 
 Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
-    : router_(options.router),
-      hasher_(hash_key),
+    : hasher_(hash_key),
+      router_(options.router),
       contexts_(options.max_context_count),
       traffic_(options.max_context_count),
       epoch_flows_(get_sketch_register_count(options.record_budget)),
@@ -86,70 +86,54 @@ void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
     // The stages of the sketches and of the table alternate, so that each prefetch has time.
-    find_contexts();
-    select_packets();
-    find_new_flows();
+    classify_packets(packets);
     predict_slots();
     count_new_flows();
     record_selected_packets();
   }
 }
 
-void Sampler::find_contexts() {
-  size_t count = 0;
-  for (size_t index = 0; index < batch_.size; ++index) {
-    const Packet& packet = *batch_.parsed[index].packet;
-    const ContextIndex context =
-        contexts_.find_or_add_context(pack_hops(packet.previous, packet.next));
+// Both tests depend on the hash, so a branch on them would often be mispredicted. This loop has few
+// cache misses of its own, so it also prefetches the next batch.
+void Sampler::classify_packets(std::span<const Packet> upcoming_packets) {
+  size_t selected_count = 0;
+  size_t new_flow_count = 0;
+  for (size_t index = 0, size = batch_.size; index < size; ++index) {
+    PacketBatch::prefetch_frame(upcoming_packets, index);
+    const ParsedPacket& packet = batch_.parsed[index];
+    const ContextIndex context = contexts_.find_or_add_context(packet.hops);
     if (context == kNoContext || packet.time_us < earliest_us_) [[unlikely]] {
       ++(context == kNoContext ? untracked_packet_count_ : late_packet_count_);
       continue;
     }
     traffic_[context].is_observed = true;
-    epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
-    accepted_.packets[count++] = {static_cast<uint16_t>(index), context};
+    packet_contexts_[index] = context;
+    const FlowHash hash = batch_.hashes[index];
+    selected_.indexes[selected_count] = static_cast<uint16_t>(index);
+    selected_count += selection_.may_own(context, hash.position);
+    new_flows_.indexes[new_flow_count] = static_cast<uint16_t>(index);
+    new_flow_count += epoch_flows_.is_changed_by(hash.get_bits());
   }
-  accepted_.size = count;
-}
-
-template <typename Predicate>
-void Sampler::PacketList::copy_matching(const PacketList& source, Predicate matches) {
-  size_t count = 0;
-  // The predicates depend on the hash, so a branch on them would often be mispredicted.
-  for (const Entry entry : source.get_packets()) {
-    packets[count] = entry;
-    count += matches(entry.index, entry.context);
+  selected_.size = selected_count;
+  new_flows_.size = new_flow_count;
+  for (const size_t index : selected_.get_indexes()) {
+    table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
   }
-  size = count;
-}
-
-void Sampler::select_packets() {
-  selected_.copy_matching(accepted_, [this](size_t index, ContextIndex context) {
-    return selection_.may_own(context, batch_.hashes[index].position);
-  });
-  for (const auto [index, context] : selected_.get_packets()) {
-    table_.prefetch_index(context, batch_.hashes[index]);
-  }
-}
-
-void Sampler::find_new_flows() {
-  new_flows_.copy_matching(accepted_, [this](size_t index, ContextIndex /*context*/) {
-    return epoch_flows_.is_changed_by(batch_.hashes[index].get_bits());
-  });
-  for (const auto [index, context] : new_flows_.get_packets()) {
+  for (const size_t index : new_flows_.get_indexes()) {
     recent_flows_.prefetch_register(batch_.hashes[index].get_bits());
   }
 }
 
 void Sampler::predict_slots() {
-  for (const auto [index, context] : selected_.get_packets()) {
-    predicted_slots_[index] = table_.predict_slot(context, batch_.hashes[index]);
+  for (const size_t index : selected_.get_indexes()) {
+    predicted_slots_[index] = table_.predict_slot(packet_contexts_[index], batch_.hashes[index]);
   }
 }
 
 // An item that does not change `epoch_flows_` cannot change its superset `recent_flows_`.
 void Sampler::count_new_flows() {
-  for (const auto [index, context] : new_flows_.get_packets()) {
+  for (const size_t index : new_flows_.get_indexes()) {
+    const ContextIndex context = packet_contexts_[index];
     const uint64_t item = batch_.hashes[index].get_bits();
     traffic_[context].flow_count += epoch_flows_.add_item(item);
     traffic_[context].new_flow_count += recent_flows_.add_item(item);
@@ -157,7 +141,8 @@ void Sampler::count_new_flows() {
 }
 
 void Sampler::record_selected_packets() {
-  for (const auto [index, context] : selected_.get_packets()) {
+  for (const size_t index : selected_.get_indexes()) {
+    const ContextIndex context = packet_contexts_[index];
     const ParsedPacket& parsed = batch_.parsed[index];
     const FlowHash hash = batch_.hashes[index];
     if (!selection_.owns_position(context, hash.position)) continue;
@@ -165,7 +150,7 @@ void Sampler::record_selected_packets() {
     if (slot == kNoSlot) {
       shedder_.count_refusal(hash, 1, parsed.ip_length);
     } else {
-      const int64_t offset_us = parsed.packet->time_us - epoch_start_us_;
+      const int64_t offset_us = parsed.time_us - epoch_start_us_;
       table_.count_packet(slot, parsed, static_cast<uint32_t>(offset_us));
     }
   }

@@ -87,35 +87,26 @@ class Sampler {
  private:
   // Some of the packets of `batch_`.
   struct PacketList {
-    struct Entry {
-      uint16_t index;
-      ContextIndex context;
-    };
+    std::span<const uint16_t> get_indexes() const { return {indexes.data(), size}; }
 
-    std::span<const Entry> get_packets() const { return {packets.data(), size}; }
-    template <typename Predicate>
-    void copy_matching(const PacketList& source, Predicate matches);
-
-    std::array<Entry, PacketBatch::kCapacity> packets{};
+    std::array<uint16_t, PacketBatch::kCapacity> indexes{};
     size_t size = 0;
   };
 
   bool is_record_optional(SlotIndex slot) const;
-  void find_contexts();
-  void select_packets();
-  void find_new_flows();
+  void classify_packets(std::span<const Packet> upcoming_packets);
   void predict_slots();
   void count_new_flows();
   void record_selected_packets();
   SlotIndex find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context, FlowHash hash,
                                SlotIndex predicted);
 
-  RouterId router_;
   FlowHasher hasher_;
   PacketBatch batch_;
-  PacketList accepted_;   // The packets that are not discarded.
+  RouterId router_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.
+  std::array<ContextIndex, PacketBatch::kCapacity> packet_contexts_{};
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
   ContextTable contexts_;
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.

@@ -1,6 +1,9 @@
 #include "storage/object_file.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>
+#endif
 
 #include <array>
 #include <cstring>

@@ -25,6 +25,7 @@ size_t RingSource::read_packets(std::span<Packet> packets, int64_t limit_us) {
 }
 
 size_t RingSource::read_lane(size_t lane_index, std::span<Packet> packets) {
+  constexpr size_t kPrefetchBytes = 2048;
   RingLane& lane = memory_.get_lane(lane_index);
   const size_t lane_bytes = memory_.get_lane_bytes();
   const uint64_t end_position = lane.write_position.load(std::memory_order_acquire);
@@ -34,6 +35,7 @@ size_t RingSource::read_lane(size_t lane_index, std::span<Packet> packets) {
   while (position < end_position && packet_count < packets.size()) {
     const auto& entry = *reinterpret_cast<const RingEntry*>(lane.get_data() + offset);
     if (entry.time_us >= limit_us_) break;
+    __builtin_prefetch(lane.get_data() + std::min(offset + kPrefetchBytes, lane_bytes));
     const uint8_t* data = lane.get_data() + offset + sizeof(RingEntry);
     if (entry.link_type == kDropLinkType) {
       CaptureDrop drop;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "tests/support/frame_builder.h"
 
 namespace flowstitch {
@@ -133,6 +135,40 @@ TEST(PacketParserTest, NamesTheReasonForAnUnparsedFrame) {
   for (const uint8_t first_byte : {0x44, 0x55}) {
     frame[0] = first_byte;
     EXPECT_EQ(parse_frame(frame).status, ParseStatus::kMalformed);
+  }
+}
+
+// parse_packets uses vector instructions where the processor has them, and parse_packet does not.
+TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
+  std::mt19937 random(1);
+  for (int iteration = 0; iteration < 50'000; ++iteration) {
+    FlowKey key{.src_port = static_cast<uint16_t>(random()),
+                .dst_port = static_cast<uint16_t>(random()),
+                .protocol = random() % 2 == 0 ? uint8_t{6} : uint8_t{17},
+                .ip_version = random() % 2 == 0 ? uint8_t{4} : uint8_t{6}};
+    std::ranges::generate(key.src_addr, std::ref(random));
+    std::ranges::generate(key.dst_addr, std::ref(random));
+    const uint16_t link_type = random() % 2 == 0 ? kLinkTypeEthernet : kLinkTypeRawIp;
+    Frame frame = build_ip_headers(key, 60 + random() % 65'000, static_cast<uint8_t>(random()));
+    if (link_type == kLinkTypeEthernet) {
+      frame =
+          concatenate_frames({build_ethernet_header(key.ip_version == 4 ? 0x0800 : 0x86DD), frame});
+    }
+    frame[random() % frame.size()] ^= 1 << random() % 8;
+    frame.resize(random() % 100);
+    const Packet packet{iteration, frame.data(), static_cast<uint16_t>(frame.size()), link_type, 1,
+                        2};
+
+    ParsedPacket expected;
+    const ParseStatus status = parse_packet(packet, expected);
+    ParsedPacket actual;
+    ParseStatusCounts counts{};
+    const size_t parsed_count = parse_packets({&packet, 1}, &actual, counts);
+    ASSERT_EQ(counts[static_cast<size_t>(status)], 1) << iteration;
+    const auto get_fields = [](const ParsedPacket& parsed) {
+      return std::tie(parsed.key, parsed.ip_length, parsed.tcp_flags, parsed.time_us, parsed.hops);
+    };
+    ASSERT_TRUE(parsed_count == 0 || get_fields(actual) == get_fields(expected)) << iteration;
   }
 }
 

@@ -51,10 +51,9 @@ TEST(FlowHashTest, EveryBatchSizeMatchesTheDefinition) {
     HashKey hash_key{};
     std::ranges::generate(hash_key, std::ref(random));
     std::vector<FlowKey> keys(key_count);
-    std::vector<const FlowKey*> key_pointers;
-    for (FlowKey& key : keys) key_pointers.push_back(&(key = generate_key(random)));
+    for (FlowKey& key : keys) key = generate_key(random);
     std::vector<FlowHash> hashes(key_count);
-    FlowHasher(hash_key).hash_keys(key_pointers, hashes);
+    FlowHasher(hash_key).hash_keys<FlowKey>(keys, hashes.data());
     for (size_t index = 0; index < key_count; ++index) {
       ASSERT_EQ(hashes[index], compute_reference_hash(hash_key, keys[index]));
     }

@@ -188,6 +188,17 @@ TEST_P(QueryResultTest, AggregatesExactlyWithinTheMemoryLimit) {
   });
 }
 
+// Equal flow counts give ties that address buckets cannot decide, and skewed bytes give none.
+TEST_P(QueryResultTest, TopGroupsAreThePrefixOfTheFullOrder) {
+  for (const char* key : {"src_addr", "dst_addr", "dst_port,src_addr"}) {
+    for (const char* counter : {"flows", "packets", "bytes"}) {
+      Lines expected = fetch_lines({{"group_by", key}, {"order_by", counter}});
+      expected.resize(7);
+      EXPECT_EQ(fetch_lines({{"group_by", key}, {"order_by", counter}, {"top", "7"}}), expected);
+    }
+  }
+}
+
 TEST_P(QueryResultTest, RefusesOneGroupThatExceedsTheMemoryLimit) {
   EXPECT_THROW(fetch_lines({{"distinct", "src_port"}}), InputError);
 }

@@ -1,0 +1,15 @@
+// A page fault costs more than processing the page's records, so each node keeps the heap memory
+// that it frees for its next epoch. See journal/page-faults.md.
+#pragma once
+
+#include <cstddef>
+
+namespace flowstitch {
+
+// Affects the whole process: blocks of up to `max_block_bytes` stay in the heap when freed.
+void retain_freed_memory(int max_block_bytes);
+
+// Returns the heap's free memory to the kernel if there is more than `max_free_bytes` of it.
+void trim_heap(size_t max_free_bytes);
+
+}  // namespace flowstitch
