@@ -101,7 +101,8 @@ void MergedBatch::apply_states(RowSelection rows) {
   }
 }
 
-std::span<const FlowRow> MergedBatch::read_rows(RowSelection rows) {
+std::span<const FlowRow> MergedBatch::read_rows(RowSelection rows,
+                                                std::span<const BatchColumn> skipped_columns) {
   rows_.resize(rows.size());
   std::vector<NumericAddress> sources(rows.size());
   std::vector<NumericAddress> destinations(rows.size());
@@ -110,7 +111,12 @@ std::span<const FlowRow> MergedBatch::read_rows(RowSelection rows) {
   std::array<ValueBlock, kBatchColumnCount> columns;
   for (auto index = static_cast<size_t>(BatchColumn::kSourcePort); index < columns.size();
        ++index) {
-    read_column(static_cast<BatchColumn>(index), rows, columns[index].data());
+    const auto column = static_cast<BatchColumn>(index);
+    if (std::ranges::count(skipped_columns, column) > 0) {
+      std::fill_n(columns[index].begin(), rows.size(), 0);
+    } else {
+      read_column(column, rows, columns[index].data());
+    }
   }
   const BatchInfo& info = reader_.get_info();
   for (size_t index = 0; index < rows.size(); ++index) {

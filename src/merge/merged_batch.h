@@ -33,8 +33,10 @@ class MergedBatch {
   void read_column(BatchColumn column, RowSelection rows, uint64_t* output);
   void read_address_indexes(Endpoint endpoint, RowSelection rows, uint64_t* output) const;
   void read_addresses(Endpoint endpoint, RowSelection rows, NumericAddress* output);
-  // The result is valid until the next call.
-  std::span<const FlowRow> read_rows(RowSelection rows);
+  // The result is valid until the next call. The fields of `skipped_columns` are 0, which saves the
+  // verification of their sections.
+  std::span<const FlowRow> read_rows(RowSelection rows,
+                                     std::span<const BatchColumn> skipped_columns = {});
 
  private:
   // Null if merge changed nothing in this batch.

@@ -11,6 +11,22 @@ namespace {
 
 constexpr uint32_t kPartitionSplitFactor = 4;
 
+// Of the large columns, those that the result does not show.
+std::vector<BatchColumn> list_unused_columns(const Query& query) {
+  const auto omits_fields = [&](std::initializer_list<Field> fields) {
+    return query.format != ResultFormat::kBinary &&
+           std::ranges::find_first_of(query.fields, fields) == query.fields.end();
+  };
+  std::vector<BatchColumn> columns;
+  if (omits_fields({Field::kFirstUs, Field::kLastUs})) {
+    columns = {BatchColumn::kFirstUs, BatchColumn::kDurationUs};
+  }
+  if (omits_fields({Field::kPrevious, Field::kNext, Field::kIngressRouters})) {
+    columns.push_back(BatchColumn::kHops);
+  }
+  return columns;
+}
+
 }  // namespace
 
 QueryExecutor::QueryExecutor(const ApiContext& context, MergeService& merge_service,
@@ -49,6 +65,7 @@ uint64_t QueryExecutor::scan_shards(const ApiRequest& request,
 }
 
 void QueryExecutor::stream_rows(const RowHandler& handle_rows) const {
+  const std::vector<BatchColumn> unused_columns = list_unused_columns(query_);
   std::atomic<uint64_t> row_count = 0;
   const auto pass_rows = [&](std::span<const FlowRow> rows, size_t thread_index) {
     const uint64_t remaining_count =
@@ -59,7 +76,7 @@ void QueryExecutor::stream_rows(const RowHandler& handle_rows) const {
   scan_shards(
       shard_request_,
       [&](MergedBatch& batch, RowSelection rows, size_t thread_index) {
-        return pass_rows(batch.read_rows(rows), thread_index);
+        return pass_rows(batch.read_rows(rows, unused_columns), thread_index);
       },
       [&](size_t thread_index) {
         return RowStreamDecoder([&, thread_index](auto rows) { pass_rows(rows, thread_index); });
