@@ -32,8 +32,17 @@ struct ApiContext {
   // Call it before reading the flows that it describes: the saved objects only grow, so the figures
   // then hold for the answer. Throws UnavailableError.
   std::function<PeriodCoverage(const EpochRange& range)> get_period_coverage;
+  // The first epoch from `first` on that no other shard has deleted. Throws UnavailableError.
+  std::function<Epoch(Epoch first)> find_first_retained_epoch;
 
   uint16_t get_local_shard() const { return collector_index / kReplicaCount; }
+
+  // Returns the response body of call_shard.
+  std::string fetch_from_shard(uint16_t shard, const ApiRequest& request) const {
+    std::string body;
+    call_shard(shard, request, [&](std::string_view bytes) { body += bytes; });
+    return body;
+  }
 };
 
 }  // namespace flowstitch

@@ -19,14 +19,15 @@ constexpr int64_t kDefaultPointCount = 1440;
 constexpr int64_t kMaxPointCount = 50'000;
 constexpr int64_t kMaxPathLimit = 100'000;
 
-ApiResponse serve_period(const ApiContext& context, ReportService& reports,
-                         const ApiRequest& request) {
+ApiResponse serve_period(const CoverageSources& sources, const ApiRequest& request) {
+  const ApiContext& context = sources.context;
   const Timing& timing = context.deployment.timing;
   EpochRange range = parse_epoch_range(request, timing, context.get_time_us(),
                                        kDefaultEpochCount * timing.epoch_us);
   const auto point_count = static_cast<uint64_t>(
       request.get_integer("points", 1, kMaxPointCount).value_or(kDefaultPointCount));
-  const auto summaries = reports.get_summaries(range.first, range.last);
+  const auto summaries = sources.reports.get_summaries(
+      std::max(range.first, sources.get_first_retained_epoch()), range.last);
   if (!summaries.empty() && !request.get_text("epoch")) {
     if (!request.get_text("from")) range.first = summaries.front()->epoch();
     // The report of the last ended epoch may be about to be published.
@@ -98,8 +99,9 @@ ApiResponse serve_routers(const Deployment& deployment, const EpochReportPointer
                        {"routers", describe_routers(deployment, *report)}})};
 }
 
-Epoch select_epoch(const ApiContext& context, ReportService& reports, const ApiRequest& request) {
-  if (!request.get_text("epoch")) return reports.find_latest_epoch();
+Epoch select_epoch(const CoverageSources& sources, const ApiRequest& request) {
+  if (!request.get_text("epoch")) return sources.reports.find_latest_epoch();
+  const ApiContext& context = sources.context;
   return parse_epoch_range(request, context.deployment.timing, context.get_time_us(), 0).first;
 }
 
@@ -108,51 +110,42 @@ ApiResponse make_unpublished_response(Epoch epoch) {
           .status = kHttpNotFound};
 }
 
-ApiResponse serve_epoch(const ApiContext& context, ReportService& reports, ReportHandler handler,
-                        const ApiRequest& request) {
-  const Epoch epoch = select_epoch(context, reports, request);
-  const EpochReportPointer report = reports.get_report(epoch);
-  return report ? handler(context.deployment, report, request) : make_unpublished_response(epoch);
+ApiResponse make_deleted_response(Epoch epoch) {
+  return {.body = format_error_body(fmt::format("epoch {} is not retained by every shard", epoch)),
+          .status = kHttpNotFound};
 }
 
-ApiResponse serve_report(const ApiContext& context, ReportService& reports,
-                         const ApiRequest& request) {
+ApiResponse serve_epoch(const CoverageSources& sources, ReportHandler handler,
+                        const ApiRequest& request) {
+  const Epoch epoch = select_epoch(sources, request);
+  if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
+  const EpochReportPointer report = sources.reports.get_report(epoch);
+  if (!report) return make_unpublished_response(epoch);
+  return handler(sources.context.deployment, report, request);
+}
+
+ApiResponse serve_report(const CoverageSources& sources, const ApiRequest& request) {
   const bool has_path_parameter = request.parameters.size() > request.parameters.count("epoch");
   if (request.get_text("paths") ? request.get_flag("paths") : has_path_parameter) {
-    return serve_epoch(context, reports, serve_paths, request);
+    return serve_epoch(sources, serve_paths, request);
   }
-  const Epoch epoch = select_epoch(context, reports, request);
-  const CoverageSummaryPointer summary = reports.get_summary(epoch);
+  const Epoch epoch = select_epoch(sources, request);
+  if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
+  const CoverageSummaryPointer summary = sources.reports.get_summary(epoch);
   if (!summary) return make_unpublished_response(epoch);
-  return {format_json(describe_summary(context.deployment, *summary))};
-}
-
-// The first epoch from `first` on that no shard has deleted. Shards apply retention separately, but
-// always keep the last two ended epochs.
-Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
-  const Timing& timing = context.deployment.timing;
-  const Epoch first_protected = timing.get_epoch(context.get_time_us()) - 2;
-  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
-    if (shard == context.get_local_shard() || first >= first_protected) continue;
-    std::string body;
-    context.call_shard(shard, {.path = "/v1/replica"}, [&](auto bytes) { body += bytes; });
-    const Json oldest_us = Json::parse(body).at("oldest_us");
-    const Epoch oldest = oldest_us.is_null() ? first_protected : timing.get_epoch(oldest_us);
-    first = std::clamp(oldest, first, first_protected);
-  }
-  return first;
+  return {format_json(describe_summary(sources.context.deployment, *summary))};
 }
 
 }  // namespace
 
-ApiRoutes make_coverage_routes(const ApiContext& context, ReportService& reports) {
+ApiRoutes make_coverage_routes(const CoverageSources& sources) {
   const auto bind_report = [&](ReportHandler handler) {
-    return std::bind_front(serve_epoch, std::cref(context), std::ref(reports), handler);
+    return std::bind_front(serve_epoch, sources, handler);
   };
   const ApiParameter epoch{"epoch", "Default: the latest reported epoch", "integer"};
   return {{"GET", "/v1/coverage", "Coverage and gaps of a period",
            add_time_range_parameters({{"points", "Greatest length of the series", "integer"}}),
-           std::bind_front(serve_period, std::cref(context), std::ref(reports)),
+           std::bind_front(serve_period, sources),
            "The period's totals, its 100 largest gaps, and the totals of its equal parts"},
           {"GET",
            "/v1/report",
@@ -165,7 +158,7 @@ ApiRoutes make_coverage_routes(const ApiContext& context, ReportService& reports
             {"below", "Only paths with less than this coverage", "number"},
             {"limit", "Only this many paths, by ascending coverage", "integer"},
             {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
-           std::bind_front(serve_report, std::cref(context), std::ref(reports)),
+           std::bind_front(serve_report, sources),
            "The report, with one path per line. Status 404 until it is published"},
           {"GET",
            "/v1/report/pairs",
@@ -183,7 +176,7 @@ ApiRoutes make_coverage_routes(const ApiContext& context, ReportService& reports
 
 PeriodCoverage compute_period_coverage(const ApiContext& context, ReportService& reports,
                                        const EpochRange& range) {
-  const Epoch first = find_first_retained_epoch(context, range.first);
+  const Epoch first = context.find_first_retained_epoch(range.first);
   const Json period =
       describe_period(context.deployment, range, reports.get_summaries(first, range.last));
   return {period["min_coverage"], period["expected_coverage"], format_json(period)};

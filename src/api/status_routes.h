@@ -1,7 +1,6 @@
 #pragma once
 
 #include "api/api_context.h"
-#include "coverage/report_service.h"
 #include "versions/version_service.h"
 
 namespace flowstitch {
@@ -16,7 +15,6 @@ struct ReplicaStatus {
 
 // All members are thread-safe and outlive the routes.
 struct StatusSources {
-  ReportService& reports;
   const VersionService& versions;
   std::function<ReplicaStatus()> get_replica_status;
   // Returns the body of another collector's /v1/replica. Throws Error after a short timeout.

@@ -1,10 +1,10 @@
 #include "billing/billing_service.h"
 
 #include <algorithm>
-#include <condition_variable>
 
 #include "base/log.h"
 #include "base/parallel.h"
+#include "base/sleep.h"
 #include "protocol/message.h"
 
 namespace flowstitch {
@@ -13,18 +13,23 @@ namespace {
 constexpr int64_t kRequestUpdateTimeoutUs = 20 * kSecondUs;
 constexpr ThreadOptions kLowPriority{.nice_increment = 15};
 
-// Throws InputError if a customer of `before` has other addresses in `after`.
-void check_customers_unchanged(const CustomerTable& before, const CustomerTable& after,
-                               int64_t final_until_us) {
-  std::set<uint64_t> keys;
-  for (const auto& customer : after.get_customers()) keys.insert(customer.key);
-  for (const auto& customer : before.get_customers()) {
-    if (keys.contains(customer.key)) continue;
-    throw InputError(
-        "the totals of customer '{}' before {} are final, because retention has deleted those "
-        "flows; a change of its addresses needs a later from",
-        customer.name, format_time(final_until_us));
+struct AddressChange {
+  std::string customer;
+  int64_t time_us = 0;
+};
+
+// The first time in [start_us, end_us) at which `after` changes a customer of `before`.
+std::optional<AddressChange> find_first_change(Registry& before, Registry& after, int64_t start_us,
+                                               int64_t end_us) {
+  for (int64_t time_us = start_us; time_us < end_us;
+       time_us = *after.get_change_times().upper_bound(time_us)) {
+    std::set<uint64_t> keys;
+    for (const auto& customer : after.get_table(time_us).get_customers()) keys.insert(customer.key);
+    for (const auto& customer : before.get_table(time_us).get_customers()) {
+      if (!keys.contains(customer.key)) return AddressChange{customer.name, time_us};
+    }
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -52,23 +57,32 @@ void BillingService::update_totals(Epoch last, const std::function<bool()>& shou
 pb::Registration BillingService::read_registrations() const {
   if (context_.get_local_shard() == kRegistryShard) return store_.read_registrations();
   return parse_proto<pb::Registration>(
-      fetch_from_shard(kRegistryShard, {.path = kRegistrationsPath}));
+      context_.fetch_from_shard(kRegistryShard, {.path = kRegistrationsPath}));
 }
 
-void BillingService::add_registration(const pb::Registration& registration) const {
+void BillingService::check_final_totals(const pb::Registration& registration) const {
   pb::Registration registrations = store_.read_registrations();
   Registry before(registrations);
   registrations.MergeFrom(registration);
   Registry after(registrations);
-  if (const EpochRange billed = store_.get_totals_range(); billed.get_epoch_count() > 0) {
-    const int64_t final_until_us = timing_.get_start_us(get_oldest_retained_epoch());
-    const std::set<int64_t>& change_times = after.get_change_times();
-    for (int64_t time_us = timing_.get_start_us(billed.first); time_us < final_until_us;
-         time_us = *change_times.upper_bound(time_us)) {
-      check_customers_unchanged(before.get_table(time_us), after.get_table(time_us),
-                                final_until_us);
-    }
-  }
+  const EpochRange billed = store_.get_totals_range();
+  if (billed.get_epoch_count() == 0) return;
+  const int64_t from_us =
+      std::ranges::min(registration.assignments(), {}, &pb::PrefixAssignment::from_us).from_us();
+  const auto change = find_first_change(
+      before, after, std::max(from_us, timing_.get_start_us(billed.first)), context_.get_time_us());
+  if (!change) return;
+  const int64_t final_until_us = timing_.get_start_us(context_.find_first_retained_epoch(
+      std::max(timing_.get_epoch(change->time_us), get_oldest_retained_epoch())));
+  if (change->time_us >= final_until_us) return;
+  throw InputError(
+      "the totals of customer '{}' before {} are final, because retention has deleted those "
+      "flows; a change of its addresses needs a later from",
+      change->customer, format_time(final_until_us));
+}
+
+void BillingService::add_registration(const pb::Registration& registration) const {
+  check_final_totals(registration);
   store_.append_registration(registration);
 }
 
@@ -119,13 +133,7 @@ pb::EpochTotalsList BillingService::fetch_totals(uint16_t shard, const EpochRang
   ApiRequest request{.path = kShardTotalsPath};
   request.parameters.emplace("timeout_us", std::to_string(timeout_us));
   set_epoch_range(request, timing_, range);
-  return parse_proto<pb::EpochTotalsList>(fetch_from_shard(shard, request));
-}
-
-std::string BillingService::fetch_from_shard(uint16_t shard, const ApiRequest& request) const {
-  std::string body;
-  context_.call_shard(shard, request, [&](std::string_view bytes) { body += bytes; });
-  return body;
+  return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
 }
 
 Epoch BillingService::get_oldest_retained_epoch() const {
@@ -139,10 +147,7 @@ Epoch BillingService::get_oldest_retained_epoch() const {
 void BillingService::run_background_updates(const std::stop_token& stop_token) {
   const auto should_stop = [&] { return stop_token.stop_requested(); };
   const Epoch lag = 2 + context_.collector_index % kReplicaCount;
-  std::mutex mutex;
-  std::unique_lock lock(mutex);
-  while (!std::condition_variable_any().wait_for(
-      lock, stop_token, std::chrono::microseconds(timing_.epoch_us), should_stop)) {
+  while (sleep_unless_stopped(stop_token, std::chrono::microseconds(timing_.epoch_us))) {
     try {
       update_totals(timing_.get_epoch(context_.get_time_us()) - lag, should_stop);
     } catch (const std::exception& error) {

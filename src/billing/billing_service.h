@@ -32,7 +32,7 @@ class BillingService {
 
  private:
   pb::EpochTotalsList fetch_totals(uint16_t shard, const EpochRange& range, int64_t timeout_us);
-  std::string fetch_from_shard(uint16_t shard, const ApiRequest& request) const;
+  void check_final_totals(const pb::Registration& registration) const;
   Epoch get_oldest_retained_epoch() const;
   void run_background_updates(const std::stop_token& stop_token);
 

@@ -6,6 +6,7 @@
 #include "api/openapi.h"
 #include "api/peer_clients.h"
 #include "api/server.h"
+#include "api/shard_retention.h"
 #include "api/web_routes.h"
 #include "base/parallel.h"
 #include "billing/billing_routes.h"
@@ -40,7 +41,9 @@ class CollectorApi : public StateMachine {
                  std::bind_front(&PeerClients::call_shard, &peers_),
                  [this](const EpochRange& range) {
                    return compute_period_coverage(context_, reports_, range);
-                 }},
+                 },
+                 [this](Epoch first) { return find_first_retained_epoch(context_, first); }},
+        retention_monitor_(context_),
         reports_({deployment.timing, deployment.routers.size(), context_.get_local_shard(),
                   get_usable_core_count(kMaxReportThreadCount)},
                  store, history_builder_, context_.get_time_us),
@@ -53,11 +56,14 @@ class CollectorApi : public StateMachine {
 
   void start_server(const VersionService& versions,
                     std::function<ReplicaStatus()> get_replica_status) {
+    const CoverageSources coverage_sources{
+        context_, reports_,
+        std::bind_front(&RetentionMonitor::get_first_retained_epoch, &retention_monitor_)};
     const StatusSources status_sources{
-        reports_, versions, std::move(get_replica_status),
+        versions, std::move(get_replica_status),
         std::bind_front(&PeerClients::fetch_replica_status, &peers_)};
     const std::vector<ApiRoutes> route_groups = {
-        make_coverage_routes(context_, reports_),
+        make_coverage_routes(coverage_sources),
         make_status_routes(context_, status_sources),
         make_query_routes(context_, merge_service_),
         make_billing_routes(context_, billing_),
@@ -84,6 +90,7 @@ class CollectorApi : public StateMachine {
   PeerClients peers_;
   HistoryBuilder history_builder_;
   ApiContext context_;
+  RetentionMonitor retention_monitor_;
   ReportService reports_;
   std::jthread report_refresher_;
   MergeService merge_service_;

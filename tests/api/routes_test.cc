@@ -4,6 +4,7 @@
 
 #include "api/coverage_routes.h"
 #include "api/openapi.h"
+#include "api/shard_retention.h"
 #include "console/coverage_text.h"
 #include "tests/coverage/line_network.h"
 
@@ -35,7 +36,9 @@ class RoutesTest : public testing::Test, protected LineNetwork {
 
   Deployment deployment_{.routers = {{"a"}, {"b\"", 100, false}, {"c"}}};
   ApiContext context_{deployment_, 0, store, history_builder, get_time_us};
-  ApiRoutes routes_ = make_coverage_routes(context_, reports);
+  Epoch first_retained_epoch_ = kFirstTimedEpoch;
+  ApiRoutes routes_ =
+      make_coverage_routes({context_, reports, [this] { return first_retained_epoch_; }});
 };
 
 TEST_F(RoutesTest, ListsOnePathPerLineOnlyOnRequest) {
@@ -87,6 +90,30 @@ TEST_F(RoutesTest, CountsEpochsWithoutAReportAsUncovered) {
   ASSERT_EQ(period["series"].size(), 2);
   EXPECT_EQ(period["series"][1]["expected_coverage"], 0.875 / 2);
   EXPECT_NE(format_series_text(period.dump()).find("1 of 4 epochs reported"), std::string::npos);
+}
+
+TEST_F(RoutesTest, OmitsEpochsThatAnotherShardHasDeleted) {
+  first_retained_epoch_ = kEpoch + 1;
+  const Parameters epoch = {{"epoch", std::to_string(kEpoch)}};
+  EXPECT_EQ(fetch_json("/v1/coverage", epoch)["expected_coverage"], 0);
+  for (const char* path : {"/v1/report", "/v1/report/pairs", "/v1/report/routers"}) {
+    EXPECT_EQ(call_route(path, epoch).status, kHttpNotFound) << path;
+  }
+}
+
+TEST_F(RoutesTest, ConfirmsAnotherShardsDeletionByAQuorumRead) {
+  deployment_.collectors.resize(size_t{2} * kReplicaCount);
+  now_us = kTiming.get_start_us(kEpoch + 100);
+  std::map<std::string, Json> responses;
+  context_.call_shard = [&](uint16_t /*shard*/, const ApiRequest& request, const ByteSink& sink) {
+    sink(responses.at(request.path).dump());
+  };
+  responses["/v1/replica"]["oldest_us"] = kTiming.get_start_us(kEpoch + 50);
+  EXPECT_EQ(find_first_retained_epoch(context_, kEpoch + 60), kEpoch + 60);
+  Json& quorum_epochs = responses["/v1/epochs"]["epochs"] = Json::array();
+  EXPECT_EQ(find_first_retained_epoch(context_, kEpoch), kEpoch + 50);
+  quorum_epochs.push_back({{"epoch", kEpoch + 10}});  // The replica is catching up.
+  EXPECT_EQ(find_first_retained_epoch(context_, kEpoch), kEpoch + 10);
 }
 
 TEST_F(RoutesTest, DescribesEveryRouteAndParameter) {

@@ -28,7 +28,8 @@ class BillingTest : public testing::Test {
                   [&test](uint16_t shard, const ApiRequest& request, const ByteSink& sink) {
                     sink(test.send_request(request, shard));
                   },
-                  [&test](const EpochRange&) { return test.coverage_; }} {}
+                  [&test](const EpochRange&) { return test.coverage_; },
+                  [&test](Epoch first) { return std::max(first, test.first_retained_epoch_); }} {}
 
     MemoryObjectStore store;
     HistoryBuilder histories{kTiming, {{"a"}, {}}, {true}};
@@ -74,6 +75,7 @@ class BillingTest : public testing::Test {
   Deployment deployment_{.collectors = std::vector<CollectorConfig>(2 * kReplicaCount)};
   int64_t now_us_ = kJanuaryUs + 60 * kSecondUs;
   PeriodCoverage coverage_{1, 1};
+  Epoch first_retained_epoch_ = kFirstTimedEpoch;  // Of the other shard.
   uint16_t sequence_ = 0;
   std::array<Shard, 2> shards_{Shard(*this, 0), Shard(*this, kReplicaCount)};
 };
@@ -120,6 +122,17 @@ TEST_F(BillingTest, FollowsRevisionsAndOutlivesRetention) {
 
   EXPECT_THROW(register_prefixes("customer,prefix,from\nb,10.1.0.0/16,2027-01-01\n"), InputError);
   EXPECT_NO_THROW(register_prefixes("customer,prefix,from\nb,11.0.0.0/8,2027-01-01\n"));
+}
+
+TEST_F(BillingTest, KeepsTotalsWhoseFlowsOnlyAnotherShardHasDeleted) {
+  register_prefixes("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  for (const uint16_t shard : {0, 1}) add_flow(shard, 0, "10.0.0.1", "1.1.1.1", 300);
+  EXPECT_EQ(read_rows("/v1/billing"), "a,0,600,0,16,16,1,1.0,1.0,0\n");
+  shards_[1].store.remove_epoch(kFirstEpoch);
+  first_retained_epoch_ = kFirstEpoch + 1;
+  EXPECT_THROW(register_prefixes("customer,prefix,from\na,11.0.0.0/8,2027-01-01\n"), InputError);
+  register_prefixes("customer,prefix,from\na,11.0.0.0/8,2027-01-01T00:01Z\n");
+  EXPECT_EQ(read_rows("/v1/billing"), "a,0,600,0,16,16,1,1.0,1.0,0\n");
 }
 
 TEST_F(BillingTest, SavesNoRowOfAnInvalidRegistration) {
