@@ -60,7 +60,7 @@ void run_controller(const ControllerOptions& options) {
   controller->resign_leadership();
 }
 
-const CommandRegistration kControllerCommand([](CLI::App& app) {
+void add_controller_command(CLI::App& app) {
   const auto options = std::make_shared<ControllerOptions>();
   ControllerConfig& config = options->config;
   CLI::App& command = *app.add_subcommand("controller", "Run one controller");
@@ -85,7 +85,9 @@ const CommandRegistration kControllerCommand([](CLI::App& app) {
   command.add_flag("--epoch-boundary-versions", config.cuts_over_at_epoch_boundaries,
                    "Start versions only on epoch boundaries; misses more flows in surges");
   command.callback([options] { run_controller(*options); });
-});
+}
+
+const CommandRegistration kControllerCommand(add_controller_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval(200);
 
-struct MaintenanceOptions {
+struct MaintenanceCommandOptions {
   std::string config_path;
   std::string router_name;
   bool is_return = false;
@@ -33,7 +33,7 @@ auto run_on_any_member(const Deployment& deployment, Operation operation) {
   }
 }
 
-void drain_router(const MaintenanceOptions& options) {
+void drain_router(const MaintenanceCommandOptions& options) {
   const Deployment deployment = load_deployment(options.config_path);
   const RouterId router = deployment.get_router_id(options.router_name);
   const auto etcd = make_gateway_client(deployment, deployment.get_operator_directory());
@@ -60,7 +60,7 @@ void drain_router(const MaintenanceOptions& options) {
   fmt::print("{} is {}\n", options.router_name, options.is_return ? "active" : "drained");
 }
 
-void rotate_key(const MaintenanceOptions& options) {
+void rotate_key(const MaintenanceCommandOptions& options) {
   const Deployment deployment = load_deployment(options.config_path);
   const auto etcd = make_gateway_client(deployment, deployment.get_operator_directory());
   // Fails before any key file changes if etcd is unreachable.
@@ -72,8 +72,8 @@ void rotate_key(const MaintenanceOptions& options) {
       key_id, kHashKeysFileName);
 }
 
-const CommandRegistration kMaintenanceCommands([](CLI::App& app) {
-  const auto options = std::make_shared<MaintenanceOptions>();
+void add_maintenance_commands(CLI::App& app) {
+  const auto options = std::make_shared<MaintenanceCommandOptions>();
   CLI::App& drain =
       *app.add_subcommand("drain", "Move a router's ranges to other routers before maintenance");
   add_config_option(drain, options->config_path);
@@ -90,7 +90,9 @@ const CommandRegistration kMaintenanceCommands([](CLI::App& app) {
   rotate.add_option("--key-id", options->key_id, "Switch to this existing key instead")
       ->check(CLI::PositiveNumber);
   rotate.callback([options] { rotate_key(*options); });
-});
+}
+
+const CommandRegistration kMaintenanceCommands(add_maintenance_commands);
 
 }  // namespace
 }  // namespace flowstitch

@@ -1,8 +1,7 @@
-#include <algorithm>
 #include <cstdio>
 #include <memory>
-#include <thread>
 
+#include "base/parallel.h"
 #include "cli/command.h"
 #include "planner/offline_plan.h"
 
@@ -13,8 +12,7 @@ constexpr unsigned kMaxThreadCount = 8;
 
 void add_plan_command(CLI::App& app) {
   const auto request = std::make_shared<OfflinePlanRequest>();
-  request->options.thread_count =
-      static_cast<int>(std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
+  request->options.thread_count = static_cast<int>(get_usable_core_count(kMaxThreadCount));
   CLI::App& command = *app.add_subcommand("plan", "Compute hash ranges for a topology offline");
   command
       .add_option("--topology", request->topology_path,

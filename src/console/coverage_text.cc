@@ -1,6 +1,6 @@
 #include "console/coverage_text.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -55,17 +55,16 @@ std::string format_totals(const Json& totals) {
 std::string format_paths(const Json& paths) {
   std::vector<TextRow> rows = {{"COVERAGE", "PATH", "LOSS"}};
   for (const Json& path : paths) {
-    std::string routers;
-    for (const Json& router : path.at("routers")) {
-      routers += (routers.empty() ? "" : " > ") + router.get<std::string>();
-    }
-    std::string losses;
+    const std::vector<std::string> routers = path.at("routers");
+    std::vector<std::string> losses;
     for (const Json& loss : path.at("losses")) {
-      losses += fmt::format("{}{} {}", losses.empty() ? "" : ", ", format_loss(loss.at("share")),
-                            loss.at("reason").get<std::string>());
-      if (!loss.at("router").is_null()) losses += " at " + loss.at("router").get<std::string>();
+      const Json& router = loss.at("router");
+      losses.push_back(fmt::format("{} {}{}", format_loss(loss.at("share")),
+                                   loss.at("reason").get<std::string>(),
+                                   router.is_null() ? "" : " at " + router.get<std::string>()));
     }
-    rows.push_back({format_coverage(path.at("coverage")), routers, losses});
+    rows.push_back({format_coverage(path.at("coverage")), fmt::to_string(fmt::join(routers, " > ")),
+                    fmt::to_string(fmt::join(losses, ", "))});
   }
   return paths.empty() ? "" : "\n" + format_text_table("><<", rows);
 }

@@ -1,1 +1,1 @@
-add_module(coverage MODULES history merge protocol PACKAGES libxxhash)
+add_module(coverage MODULES history protocol PACKAGES libxxhash)

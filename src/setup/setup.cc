@@ -38,9 +38,10 @@ void apply_inputs(Deployment& deployment, const NetworkInputs& inputs) {
     topology.set_link({ids[link.source], ids[link.target], link.weight});
   }
   if (!inputs.budgets_path.empty()) {
-    const std::vector<uint32_t> budgets = read_budgets(inputs.budgets_path, topology, 0);
+    constexpr uint32_t kUnlisted = UINT32_MAX;
+    const std::vector<uint32_t> budgets = read_budgets(inputs.budgets_path, topology, kUnlisted);
     for (size_t id = 0; id < budgets.size(); ++id) {
-      if (budgets[id] != 0) deployment.routers[id].record_budget = budgets[id];
+      if (budgets[id] != kUnlisted) deployment.routers[id].record_budget = budgets[id];
     }
   }
   std::vector<Demand> demands;
