@@ -3,13 +3,10 @@ import io
 import json
 import struct
 import subprocess
-from pathlib import Path
 
-import pytest
+from cluster_support import PROGRAM, SHARED, requires_shared
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAM = ROOT / "build" / "flowstitch"
-CAPTURE_DIRECTORY = ROOT.parent / "shared" / "data" / "captures"
+CAPTURE_DIRECTORY = SHARED / "data" / "captures"
 PCAP_HEADER = struct.pack("<IHHIIII", 0xA1B2C3D4, 2, 4, 0, 0, 96, 101)
 
 
@@ -27,7 +24,7 @@ def parse_rows(result):
     return [json.loads(line) for line in result.stdout.splitlines()]
 
 
-@pytest.mark.skipif(not CAPTURE_DIRECTORY.exists(), reason="needs the public captures")
+@requires_shared
 def test_public_captures_have_the_expected_totals():
     expectations = list(csv.DictReader((CAPTURE_DIRECTORY / "expected.csv").read_text().split()))
     assert expectations

@@ -3,20 +3,16 @@
 import json
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
+from cluster_support import PROGRAM, SHARED, requires_shared
 
-ROOT = Path(__file__).resolve().parents[2]
-SHARED = ROOT.parent / "shared"
 FULL_COVERAGE_INSTANCES = ["small", "four-plane", "three-tier"]
 LIMITED_INSTANCES = ["dual-core", "rocketfuel-1239", "flat-mesh", "cogent-rings"]
 
-needs_shared_data = pytest.mark.skipif(not SHARED.is_dir(), reason="../shared is absent")
-
 
 def run_plan(directory, topology, *options):
-    command = [ROOT / "build/flowstitch", "plan", "--topology", topology, *options]
+    command = [PROGRAM, "plan", "--topology", topology, *options]
     return subprocess.run(
         [*command, "--output", directory / "plan.json"], capture_output=True, text=True, timeout=120
     )
@@ -84,7 +80,7 @@ def test_rejects_an_invalid_option(tmp_path, line_network, option):
     assert not (tmp_path / "plan.json").exists()
 
 
-@needs_shared_data
+@requires_shared
 @pytest.mark.parametrize("name", FULL_COVERAGE_INSTANCES + LIMITED_INSTANCES)
 def test_independent_checker_accepts_the_plan(tmp_path, name):
     links, demands = (SHARED / f"data/instances/{name}/{stem}.csv" for stem in ("links", "demands"))
@@ -98,7 +94,7 @@ def test_independent_checker_accepts_the_plan(tmp_path, name):
     assert plan["min_coverage"] >= (1 if name in FULL_COVERAGE_INSTANCES else 0.2)
 
 
-@needs_shared_data
+@requires_shared
 @pytest.mark.parametrize(
     "name", ["3356.json", "DeutscheTelekom.gml", "Kdl.graphml", "rf3257_real_hard.graph"]
 )

@@ -1,15 +1,14 @@
 import json
 import subprocess
-from pathlib import Path
 
 import pytest
+from cluster_support import PROGRAM, SHARED, requires_shared
 
-ROOT = Path(__file__).resolve().parents[2]
-TOPOLOGY_DIRECTORY = ROOT.parent / "shared" / "data" / "topologies"
+TOPOLOGY_DIRECTORY = SHARED / "data" / "topologies"
 
 
 def run_topology(path, output_format, text=None):
-    command = [ROOT / "build" / "flowstitch", "topology", path, "--format", output_format]
+    command = [PROGRAM, "topology", path, "--format", output_format]
     return subprocess.run(command, input=text, capture_output=True, text=True)
 
 
@@ -31,7 +30,7 @@ def test_invalid_file_gives_status_2_and_its_line():
     assert '/dev/stdin:2: weight "x"' in result.stderr
 
 
-@pytest.mark.skipif(not TOPOLOGY_DIRECTORY.exists(), reason="the public topologies are absent")
+@requires_shared
 @pytest.mark.parametrize(
     "name, expected_counts",
     [

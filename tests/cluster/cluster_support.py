@@ -53,12 +53,12 @@ def parse_json_lines(text):
     return [json.loads(line) for line in text.splitlines()]
 
 
-def wait_until(get_value, timeout_seconds=RUN_TIMEOUT_SECONDS):
+def wait_until(get_value, timeout_seconds=RUN_TIMEOUT_SECONDS, poll_seconds=0.05):
     """Returns the first true result of `get_value`."""
     deadline = time.monotonic() + timeout_seconds
     while not (value := get_value()):
         assert time.monotonic() < deadline, f"no true result within {timeout_seconds} s"
-        time.sleep(0.05)
+        time.sleep(poll_seconds)
     return value
 
 

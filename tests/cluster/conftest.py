@@ -1,5 +1,9 @@
+import sys
+
 import pytest
-from cluster_support import generate_scenario, start_cluster
+from cluster_support import REPOSITORY, generate_scenario, start_cluster
+
+sys.path.append(str(REPOSITORY / "bench/collector"))  # For collectors and verify_saved.
 
 
 @pytest.fixture(scope="session")

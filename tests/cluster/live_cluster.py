@@ -18,7 +18,7 @@ from live_network import (
     ROUTER_IDS,
     SERVER_ADDRESS,
     LiveNetwork,
-    wait_until,
+    poll_until,
 )
 
 TRAFFIC_COMMAND = [sys.executable, Path(__file__).with_name("live_traffic.py")]
@@ -108,7 +108,7 @@ class LiveCluster:
                 return None
             return report if is_expected(report) else None
 
-        return wait_until(find_report)
+        return poll_until(find_report)
 
     def wait_for_full_coverage(self, path):
         self.network.wait_for_route(path)

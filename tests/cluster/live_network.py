@@ -10,11 +10,11 @@ Every router also has a link to the management namespace.
 import os
 import signal
 import subprocess
-import time
-from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
-from typing import TypeVar
+
+from cluster_support import wait_until
 
 FRR_DIRECTORY = Path("/usr/lib/frr")
 ROUTER_IDS = {"a": "10.255.0.1", "b": "10.255.0.2", "c": "10.255.0.3"}
@@ -28,16 +28,8 @@ CLIENT_ADDRESS = "10.1.0.2"
 SERVER_ADDRESS = "10.2.0.2"
 MANAGEMENT_ADDRESS = "10.200.0.1"
 
-Result = TypeVar("Result")
-
-
-def wait_until(get_result: Callable[[], Result | None], timeout_seconds: float = 60) -> Result:
-    """Return the first true value of get_result."""
-    deadline = time.monotonic() + timeout_seconds
-    while not (result := get_result()):
-        assert time.monotonic() < deadline, f"no result within {timeout_seconds} s"
-        time.sleep(0.2)
-    return result
+# A poll usually starts a process.
+poll_until = partial(wait_until, timeout_seconds=60, poll_seconds=0.2)
 
 
 class LiveNetwork:
@@ -109,13 +101,13 @@ class LiveNetwork:
                 f"--vty_socket={directory}",
                 "--vty_port=0",
             )
-            wait_until((directory / f"{daemon}.vty").exists)
+            poll_until((directory / f"{daemon}.vty").exists)
 
     def wait_for_route(self, routers: list[str]) -> None:
         """Wait until `routers` is the path from the client to the server, and back."""
         for first, second in zip(routers, routers[1:]):
-            wait_until(lambda: f"to-{second}" in self.run_ip(first, "route show 10.2.0.0/24"))
-            wait_until(lambda: f"to-{first}" in self.run_ip(second, "route show 10.1.0.0/24"))
+            poll_until(lambda: f"to-{second}" in self.run_ip(first, "route show 10.2.0.0/24"))
+            poll_until(lambda: f"to-{first}" in self.run_ip(second, "route show 10.1.0.0/24"))
 
 
 def stop_process(process: subprocess.Popen[bytes]) -> None:

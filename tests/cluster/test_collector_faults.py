@@ -5,18 +5,13 @@ import resource
 import shutil
 import signal
 import subprocess
-import sys
 import time
-import tomllib
 from contextlib import ExitStack
 
 import pytest
-from cluster_support import REPOSITORY, wait_until
-
-sys.path.append(str(REPOSITORY / "bench/collector"))
-
-from collectors import Collectors  # noqa: E402
-from verify_saved import ROUTER_LOADER, parse_batches, read_batches  # noqa: E402
+from cluster_support import wait_until
+from collector_processes import CollectorProcesses
+from verify_saved import ROUTER_LOADER, parse_batches, read_batches
 
 EPOCH_SECONDS = 4
 ROUTER_COUNT = 2
@@ -24,7 +19,7 @@ ROUTER_COUNT = 2
 IGNORE_SIZE_SIGNAL = ["env", "--ignore-signal=XFSZ"]
 
 
-class Shard(Collectors):
+class Shard(CollectorProcesses):
     def __init__(self, directory):
         super().__init__(directory, ROUTER_COUNT)
         self.initialize_deployment("--epoch-seconds", EPOCH_SECONDS)
@@ -54,10 +49,8 @@ class Shard(Collectors):
 
     def read_replica(self, index, epoch):
         """The batches that one replica returns, or None if it refuses to answer."""
-        config = tomllib.loads(self.get_config_path().read_text())
-        url = "https://" + config["collector"][index]["api_address"]
         try:
-            return read_batches(epoch, ["--config", self.get_config_path(), "--url", url])
+            return read_batches(epoch, self.get_client_options(index))
         except SystemExit:
             return None
 

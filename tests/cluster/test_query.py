@@ -110,10 +110,21 @@ def test_invalid_input_names_the_cause(cluster, tmp_path):
         assert message in result.stderr
 
 
-@pytest.mark.skipif(not shutil.which("duckdb"), reason="duckdb is not installed")
-def test_csv_pipes_into_duckdb(cluster):
-    statement = "SELECT dst_port, sum(bytes) AS bytes FROM read_csv('/dev/stdin') GROUP BY dst_port"
+@pytest.mark.parametrize(
+    ("command", "table"),
+    [
+        (["sqlite3", "-csv", "-header", ":memory:", ".import /dev/stdin flows"], "flows"),
+        pytest.param(
+            ["duckdb", "-csv", "-c"],
+            "read_csv('/dev/stdin')",
+            marks=pytest.mark.skipif(not shutil.which("duckdb"), reason="Debian 12 lacks duckdb"),
+        ),
+    ],
+    ids=["sqlite", "duckdb"],
+)
+def test_csv_pipes_into_a_sql_engine(cluster, command, table):
+    statement = f"SELECT dst_port, sum(bytes) AS bytes FROM {table} GROUP BY dst_port"
     rows = cluster.run_client("query", "--from", "1d", "--format", "csv")
-    output = subprocess.check_output(["duckdb", "-csv", "-c", statement], input=rows, text=True)
+    output = subprocess.check_output([*command, statement], input=rows, text=True)
     expected = sum_bytes(cluster.read_dump("flows"), "dst_port")
     assert sum_bytes(csv.DictReader(output.splitlines()), "dst_port") == expected

@@ -1,8 +1,7 @@
 import json
-from contextlib import ExitStack
 
 from cluster_support import parse_json_lines, wait_until
-from stored_release import DATA_DIRECTORY, FIRST_EPOCH, restore_collectors
+from stored_release import DATA_DIRECTORY, FIRST_EPOCH, run_restored_collectors
 
 
 def select_fields(rows, fields):
@@ -10,11 +9,8 @@ def select_fields(rows, fields):
 
 
 def test_data_of_release_0_1_0_opens_whole(tmp_path):
-    collectors = restore_collectors(tmp_path)
     period = [f"--from={FIRST_EPOCH * 4}", f"--to={(FIRST_EPOCH + 2) * 4}"]
-    with ExitStack() as stack:
-        for index in range(3):
-            stack.enter_context(collectors.run_replica(index, "--retention-days=36500"))
+    with run_restored_collectors(tmp_path) as collectors:
 
         def read_output(command, output_format):
             options = [*period, f"--format={output_format}"]
