@@ -1,1 +1,1 @@
-add_module(net MODULES config protocol PACKAGES openssl cpp-httplib prometheus-cpp-core)
+add_module(net MODULES config http protocol PACKAGES openssl cpp-httplib prometheus-cpp-core)

@@ -1,14 +1,13 @@
 #include "net/metrics_server.h"
 
-#include <httplib.h>
 #include <prometheus/text_serializer.h>
 
-#include "base/error.h"
+#include "http/server.h"
 
 namespace flowstitch {
 namespace {
 
-constexpr size_t kThreadCount = 2;
+constexpr size_t kMaxMetricsConnectionCount = 32;
 
 std::string format_metrics(const Metrics& metrics) {
   std::vector<prometheus::MetricFamily> families;
@@ -30,16 +29,8 @@ std::string format_metrics(const Metrics& metrics) {
 }  // namespace
 
 MetricsServer::MetricsServer(const Address& address, const Source& source)
-    : server_(std::make_unique<httplib::Server>()) {
-  server_->new_task_queue = [] { return new httplib::ThreadPool(kThreadCount); };
-  server_->set_keep_alive_max_count(1);
-  server_->set_payload_max_length(0);
-  // The default, SO_REUSEPORT, would let two nodes share a port without an error.
-  server_->set_socket_options([](int descriptor) {
-    const int is_enabled = 1;
-    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-  });
-  // This handler runs before a request body is read, so no client can make the node buffer one.
+    : server_(
+          std::make_unique<HttpServer>(HttpServerOptions{"metrics", kMaxMetricsConnectionCount})) {
   server_->set_pre_routing_handler([source](const auto& request, httplib::Response& response) {
     if (request.path != "/metrics" && request.path != "/healthz") {
       response.status = 404;
@@ -52,17 +43,9 @@ MetricsServer::MetricsServer(const Address& address, const Source& source)
     }
     return httplib::Server::HandlerResponse::Handled;
   });
-  if (!server_->bind_to_port(address.host, address.port)) {
-    throw Error("cannot listen on metrics address {}: {}", format_address(address),
-                strerror(errno));
-  }
-  listener_ = std::async(std::launch::async, [this] { server_->listen_after_bind(); });
-  // stop() has no effect until the listener runs.
-  while (!server_->is_running() &&
-         listener_.wait_for(std::chrono::milliseconds(1)) == std::future_status::timeout) {
-  }
+  port_ = server_->start_listening(address);
 }
 
-MetricsServer::~MetricsServer() { server_->stop(); }
+MetricsServer::~MetricsServer() = default;
 
 }  // namespace flowstitch

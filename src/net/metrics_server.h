@@ -1,18 +1,15 @@
 #pragma once
 
 #include <functional>
-#include <future>
 #include <memory>
 #include <optional>
 
 #include "base/metrics.h"
 #include "config/deployment.h"
 
-namespace httplib {
-class Server;
-}
-
 namespace flowstitch {
+
+class HttpServer;
 
 // Serves GET /metrics and /healthz over plain HTTP, on its own threads, until it is destroyed.
 class MetricsServer {
@@ -20,12 +17,15 @@ class MetricsServer {
   // Returns nothing if the node does not respond; both endpoints then answer 503.
   using Source = std::function<std::optional<Metrics>()>;
 
+  // Port 0 selects a free port.
   MetricsServer(const Address& address, const Source& source);
   ~MetricsServer();
 
+  uint16_t get_port() const { return port_; }
+
  private:
-  std::unique_ptr<httplib::Server> server_;
-  std::future<void> listener_;
+  std::unique_ptr<HttpServer> server_;
+  uint16_t port_ = 0;
 };
 
 }  // namespace flowstitch

@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 
 #include <cstring>
+#include <future>
 #include <random>
 
 #include "base/file.h"

@@ -2,11 +2,13 @@
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <future>
 #include <thread>
 
 #include "api/client.h"
+#include "base/file_descriptor.h"
 #include "config/secrets.h"
 #include "http/client.h"
 #include "tests/support/temporary_directory.h"
@@ -86,6 +88,35 @@ TEST_F(ServerTest, ClosesAConnectionWithOversizedHeadersButAcceptsTheLargestBody
   }
   request_.body.assign(kMaxRequestBodyBytes, 'x');
   EXPECT_EQ(fetch_from({address}).size(), kMaxRequestBodyBytes);
+}
+
+TEST_F(ServerTest, AnswersWhileStalledHandshakesOccupyEverySlot) {
+  constexpr int kStalledCount = 520;
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+  const Address address = start_echo_server();
+  const sockaddr_in target{AF_INET, htons(address.port), {htonl(INADDR_LOOPBACK)}};
+  std::vector<FileDescriptor> sockets;
+  for (int index = 0; index < kStalledCount; ++index) {
+    const int descriptor = sockets.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    ASSERT_EQ(connect(descriptor, reinterpret_cast<const sockaddr*>(&target), sizeof(target)), 0);
+  }
+  EXPECT_EQ(fetch_from({address}), "body");
+}
+
+TEST_F(ServerTest, ReportsAWrongTokenForARequestWithTheLargestBody) {
+  request_.body.assign(kMaxRequestBodyBytes, 'x');
+  EXPECT_THROW(fetch_from({start_echo_server()}, "wrong"), InputError);
+}
+
+TEST_F(ServerTest, SendsBodiesOfEverySizeAroundATlsRecord) {
+  HttpClient client({start_echo_server(), {deployment_.get_authority_path()}, kToken});
+  for (size_t size = 16'382; size <= 16'387; ++size) {
+    const std::string body(size, 'x');
+    EXPECT_EQ(client.send_request({"POST", "/v1/test", {}, body}).body, body);
+  }
 }
 
 TEST_F(ServerTest, FailsOverPastAPausedCollectorAndOneWithoutAQuorum) {
