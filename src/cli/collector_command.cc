@@ -1,6 +1,9 @@
 #include <absl/cleanup/cleanup.h>
 
+#include <filesystem>
+
 #include "base/heap.h"
+#include "base/log.h"
 #include "cli/collector_api.h"
 #include "cli/node_options.h"
 #include "collector/replicated_store.h"
@@ -29,6 +32,18 @@ ReplicaStatus describe_replica(const ReplicaHealth& health, const MaintenanceOpt
   return status;
 }
 
+MaintenanceOptions resolve_maintenance_options(const CollectorOptions& options,
+                                               uint64_t used_bytes) {
+  MaintenanceOptions maintenance = options.maintenance;
+  if (maintenance.retention_bytes == UINT64_MAX) {
+    maintenance.retention_bytes = compute_default_retention_bytes(
+        std::filesystem::space(options.node.data_directory).capacity, used_bytes);
+  }
+  log_info("the store has {} bytes; above {} the oldest epochs are deleted", used_bytes,
+           maintenance.retention_bytes);
+  return maintenance;
+}
+
 void run_collector(const CollectorOptions& options) {
   constexpr int kMaxHeapBlockBytes = 32 << 20;  // The limit of glibc.
   retain_freed_memory(kMaxHeapBlockBytes);
@@ -37,10 +52,11 @@ void run_collector(const CollectorOptions& options) {
   NodeRuntime runtime(deployment, {Role::kCollector, options.index}, options.node.runtime);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   LocalStore local_store(*disk);
+  const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);
   WorkerExecutor version_executor(runtime);
-  Replica replica({options.index, timing, options.maintenance},
+  Replica replica({options.index, timing, maintenance},
                   {runtime.get_transport(), local_store, write_executor, scrub_executor},
                   runtime.get_time_us());
   ReplicatedStore store(replica, local_store, options.node.data_directory, [&](auto task) {
@@ -53,7 +69,7 @@ void run_collector(const CollectorOptions& options) {
     version_executor.stop();
   };
   api = start_collector_api(deployment, options.index, runtime, store, versions, [&] {
-    return describe_replica(replica.get_health(), options.maintenance,
+    return describe_replica(replica.get_health(), maintenance,
                             runtime.get_time_us() - timing.epoch_us / 2);
   });
   runtime.post_task([&] { store.open(); });
@@ -77,7 +93,8 @@ void add_collector_command(CLI::App& app) {
       ->default_str(fmt::format("{}", convert_to_seconds(maintenance.retention_us) / kDaySeconds));
   command
       .add_option("--retention-bytes", maintenance.retention_bytes,
-                  "Size above which the oldest flows are deleted, such as 500GB. Default: no limit")
+                  "Size above which the oldest flows are deleted, such as 500GB. "
+                  "Default: 90% of the file system")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   command
       .add_option("--scrub-bytes-per-second", maintenance.scrub_bytes_per_second,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/error.h"
+#include "base/log.h"
 
 namespace flowstitch {
 namespace {
@@ -81,7 +82,7 @@ std::optional<uint64_t> LocalStore::find_verified_checksum(const ObjectId& id) {
 
 std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id) {
   auto record = visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.read_object(id); });
-  if (!record || compute_checksum(record->content.view()) == record->info.checksum) return record;
+  if (!record || has_checksum(record->content.view(), record->info.checksum)) return record;
   return visit_epoch(id.epoch, [&](StoredEpoch& stored) {
     stored.discard_object(id);
     return std::optional<ObjectRecord>();
@@ -184,6 +185,11 @@ void LocalStore::apply_retention(Epoch first, uint64_t max_bytes, Epoch first_pr
     const auto [epoch, bytes] = *entry;
     if (epoch >= first_retained_epoch_ && (used_bytes_ <= max_bytes || epoch >= first_protected)) {
       break;
+    }
+    if (epoch >= first_retained_epoch_) {
+      ++early_deletion_count_;
+      log_warning("deleting epoch {} before its retention age: {} bytes exceed the limit of {}",
+                  epoch, used_bytes_.load(), max_bytes);
     }
     first_retained_epoch_ = std::max(first_retained_epoch_.load(), epoch + 1);
     {

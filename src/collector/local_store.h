@@ -37,6 +37,8 @@ class LocalStore {
   // Earlier timed epochs have been deleted.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
   uint64_t get_used_bytes() const { return used_bytes_; }
+  // The number of epochs that the size limit has deleted.
+  uint64_t get_early_deletion_count() const { return early_deletion_count_; }
   // Makes apply_retention measure the epoch's directory again.
   void mark_size_changed(Epoch epoch);
 
@@ -69,6 +71,7 @@ class LocalStore {
   std::atomic<uint64_t> loss_count_ = 0;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> early_deletion_count_ = 0;
 
   std::mutex mutex_;
   std::map<Epoch, StoredEpoch> epochs_;

@@ -9,8 +9,14 @@ namespace {
 // The ended epochs that retention never deletes: the last one, and the one that its merge reads.
 constexpr Epoch kProtectedEpochCount = 2;
 constexpr size_t kScrubObjectsPerTask = 64;
+constexpr uint64_t kDefaultCapacityPercent = 90;
 
 }  // namespace
+
+uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_bytes) {
+  if (capacity_bytes == 0) return UINT64_MAX;
+  return std::max(capacity_bytes / 100 * kDefaultCapacityPercent, used_bytes);
+}
 
 void Maintenance::handle_tick(int64_t now_us) {
   if (now_us >= next_retention_us_) start_retention(now_us);

@@ -12,6 +12,10 @@ struct MaintenanceOptions {
   int64_t scrub_interval_us = 86'400 * kSecondUs;  // Least time between the starts of two passes.
 };
 
+// The size limit for a store of `used_bytes` on a file system of `capacity_bytes`, which is 0 if
+// unknown. It ignores free space, so that another program's files never cause a deletion.
+uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_bytes);
+
 // Retention, index files and scrubbing.
 class Maintenance {
  public:
@@ -25,6 +29,7 @@ class Maintenance {
         scrub_executor_(scrub_executor) {}
 
   void handle_tick(int64_t now_us);
+  uint64_t get_retention_bytes() const { return options_.retention_bytes; }
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
 
  private:

@@ -86,6 +86,10 @@ void Replica::collect_metrics(Metrics& metrics) const {
              catch_up_sessions_.empty());
   add_metric("replica_write_failed", "1 if the last write failed", !writer_.get_error().empty());
   add_metric("replica_used_bytes", "Size of the stored epochs", store_.get_used_bytes());
+  add_metric("replica_limit_bytes", "Size above which the oldest epochs are deleted",
+             maintenance_.get_retention_bytes());
+  add_metric("replica_early_deletions_total", "Epochs deleted before their retention age",
+             store_.get_early_deletion_count());
   add_metric("replica_written_bytes_total", "Bytes made durable", writer_.get_written_bytes());
   add_metric("replica_copied_objects_total", "Objects received from other replicas",
              peers_.get_copy_count());

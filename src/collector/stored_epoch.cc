@@ -166,7 +166,7 @@ void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
 
 bool StoredEpoch::verify_entry(IndexEntry& entry) {
   if (!entry.is_verified) {
-    entry.is_verified = compute_checksum(map_content(entry).view()) == entry.checksum;
+    entry.is_verified = has_checksum(map_content(entry).view(), entry.checksum);
   }
   return entry.is_verified;
 }

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "storage/readable_memory.h"
 
 namespace flowstitch {
 namespace {
@@ -79,6 +80,10 @@ uint64_t compute_checksum(std::string_view content) {
   return XXH3_64bits(content.data(), content.size());
 }
 
+bool has_checksum(std::string_view content, uint64_t checksum) {
+  return is_memory_readable(content) && compute_checksum(content) == checksum;
+}
+
 std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,
                                            std::span<const ObjectRecord> records,
                                            uint64_t& file_size) {
@@ -100,8 +105,19 @@ std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,
 
 ObjectFileScan scan_object_file(std::string_view file) {
   ObjectFileScan scan;
+  uint64_t readable_end = 0;
   for (uint64_t offset = 0; offset < file.size();) {
-    const std::optional<ObjectInfo> info = decode_header(file.substr(offset));
+    const std::string_view header = file.substr(offset, sizeof(Header));
+    if (offset + header.size() > readable_end) {
+      if (!is_memory_readable(header)) {
+        const size_t skipped_bytes = get_page_remainder(header.data());
+        offset += skipped_bytes;
+        scan.unreadable_bytes += skipped_bytes;
+        continue;
+      }
+      readable_end = offset + get_page_remainder(header.data());
+    }
+    const std::optional<ObjectInfo> info = decode_header(header);
     if (info && offset + get_record_size(*info) <= file.size()) {
       scan.objects.push_back({*info, offset + sizeof(Header)});
       offset += get_record_size(*info);
@@ -115,7 +131,7 @@ ObjectFileScan scan_object_file(std::string_view file) {
 
 bool has_valid_content(std::string_view file, const ObjectLocation& location) {
   const auto& [info, offset] = location;
-  return offset <= file.size() && compute_checksum(file.substr(offset, info.size)) == info.checksum;
+  return offset <= file.size() && has_checksum(file.substr(offset, info.size), info.checksum);
 }
 
 }  // namespace flowstitch

@@ -31,10 +31,12 @@ struct ObjectLocation {
 
 struct ObjectFileScan {
   std::vector<ObjectLocation> objects;
-  uint64_t unreadable_bytes = 0;  // In a torn tail or after a corrupt header.
+  uint64_t unreadable_bytes = 0;  // In a torn tail or after a corrupt or unreadable header.
 };
 
 uint64_t compute_checksum(std::string_view content);
+// For content in a file mapping. Also false if the file cannot be read there.
+bool has_checksum(std::string_view content, uint64_t checksum);
 
 // Appends `records` to a file of `file_size` bytes, without a sync, and updates `file_size`.
 std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,

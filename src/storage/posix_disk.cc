@@ -46,8 +46,9 @@ class PosixDisk final : public Disk {
   std::vector<std::string> list_directory(const std::string& directory) override {
     std::vector<std::string> names;
     std::error_code error;
-    for (const auto& entry : fs::directory_iterator(root_ / directory, error)) {
-      names.push_back(entry.path().filename());
+    for (fs::directory_iterator entry(root_ / directory, error), end; entry != end;
+         entry.increment(error)) {
+      names.push_back(entry->path().filename());
     }
     if (error && error != std::errc::no_such_file_or_directory) {
       throw Error("cannot list {}: {}", (root_ / directory).string(), error.message());

@@ -135,6 +135,7 @@ TEST_F(ReplicationTest, RetentionByAgeKeepsPermanentObjectsAndRefusesExpiredUplo
   Contents expected = get_contents({objects.end() - 8, objects.end()});
   expected.merge(get_contents({customer}));
   EXPECT_EQ(read_quorum(1), expected);
+  EXPECT_EQ(get_process(1).store->get_early_deletion_count(), 0);
   upload_objects({make_batch(kEpoch - 9, 1)});
   EXPECT_EQ(get_result(make_batch(kEpoch - 9, 1)), false);
 }
@@ -144,11 +145,18 @@ TEST_F(ReplicationTest, PeersDoNotUndoRetentionBySizeEvenAfterARestart) {
   const uint64_t max_bytes = get_disk(0).get_used_bytes("epochs") / 2;
   start_replica(0, {.retention_bytes = max_bytes});
   run_for(3 * kSecondUs);
+  EXPECT_EQ(get_process(0).store->get_early_deletion_count(), 10);
   start_replica(0);
   run_for(3 * kSecondUs);
   EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), max_bytes);
   EXPECT_TRUE(has_valid_copy(0, objects.back()));
   EXPECT_TRUE(has_valid_copy(1, objects.front()));
+}
+
+TEST(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
+  EXPECT_EQ(compute_default_retention_bytes(1000, 10), 900);
+  EXPECT_EQ(compute_default_retention_bytes(1000, 950), 950);
+  EXPECT_EQ(compute_default_retention_bytes(0, 10), UINT64_MAX);
 }
 
 }  // namespace

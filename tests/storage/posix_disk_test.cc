@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <filesystem>
+
 #include "base/error.h"
 #include "storage/object_file.h"
 #include "tests/support/temporary_directory.h"
@@ -32,6 +34,28 @@ TEST(PosixDiskTest, RecordsAreAlignedAndStayMappedAfterRemoval) {
     EXPECT_EQ(offset % 8, 0);
     EXPECT_EQ(file.view().substr(offset, info.size), records[info.id.sequence].content.view());
   }
+}
+
+// A page past the end of a file fails as one with an unreadable sector does.
+TEST(PosixDiskTest, UnreadablePagesCountAsCorruption) {
+  const TemporaryDirectory directory;
+  const auto disk = open_disk(directory.get_path());
+  constexpr uint32_t kSize = 200'000;
+  const SharedBytes content(std::string(kSize, 'x'));
+  const std::vector<ObjectRecord> records(3,
+                                          {{{}, compute_checksum(content.view()), kSize}, content});
+  uint64_t file_size = 0;
+  const auto locations = append_records(*disk, "objects", records, file_size);
+  const SharedBytes file = disk->map_file("objects");
+  std::filesystem::resize_file(std::filesystem::path(directory.get_path()) / "objects",
+                               locations[1].offset + 1);
+
+  EXPECT_TRUE(has_valid_content(file.view(), locations[0]));
+  EXPECT_FALSE(has_valid_content(file.view(), locations[1]));
+  EXPECT_FALSE(has_valid_content(file.view(), locations[2]));
+  const ObjectFileScan scan = scan_object_file(file.view());
+  EXPECT_EQ(scan.objects.size(), 2);
+  EXPECT_GT(scan.unreadable_bytes, kSize);
 }
 
 TEST(PosixDiskTest, DirectoryHasOneUserAtATime) {
