@@ -99,10 +99,11 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
            << "\n  key-file: " << std::quoted(tls.key_path);
   const EtcdMemberConfig& member = deployment.etcd_members[member_index];
   // With --config-file, etcd 3.4 serves the JSON gateway only if the file enables it.
+  // A member keeps its log in memory until a snapshot: by default 100,000 entries, or gigabytes.
   write_file(
       deployment.get_etcd_config_path(member_index),
       fmt::format("name: etcd-{0}\ndata-dir: data\nlogger: zap\nlog-level: warn\n"
-                  "enable-grpc-gateway: true\npre-vote: true\n"
+                  "enable-grpc-gateway: true\npre-vote: true\nsnapshot-count: 1000\n"
                   "auto-compaction-mode: revision\nauto-compaction-retention: '100'\n"
                   "listen-client-urls: {1}\nadvertise-client-urls: https://{2}\n"
                   "listen-peer-urls: {3}\ninitial-advertise-peer-urls: https://{4}\n"

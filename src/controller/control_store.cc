@@ -102,18 +102,25 @@ bool ControlStore::commit_version(const Version& version) {
   size_t chunk_index = 0;
   for (; content.size() > kChunkBytes; content.remove_prefix(kChunkBytes), ++chunk_index) {
     const EtcdPut put{get_chunk_key(chunk_index), std::string(content.substr(0, kChunkBytes))};
-    if (!run_as_leader({.puts = {put}}).has_succeeded) return false;
+    if (!write_as_leader({.puts = {put}})) return false;
   }
   // An interrupted commit of the same number may have left more chunks.
   const std::string last_key = prefix + std::string(kLastChunkName);
-  return run_as_leader({.deletions = {{get_chunk_key(chunk_index), last_key}},
-                        .puts = {{last_key, std::string(content)}}})
-      .has_succeeded;
+  return write_as_leader({.deletions = {{get_chunk_key(chunk_index), last_key}},
+                          .puts = {{last_key, std::string(content)}}});
 }
 
 bool ControlStore::release_versions_before(uint32_t version) {
-  return run_as_leader({.deletions = {{kVersionPrefix, get_version_prefix(version)}}})
-      .has_succeeded;
+  return write_as_leader({.deletions = {{kVersionPrefix, get_version_prefix(version)}}});
+}
+
+bool ControlStore::write_as_leader(EtcdTransaction transaction) {
+  try {
+    return run_as_leader(std::move(transaction)).has_succeeded;
+  } catch (const UnavailableError&) {
+    term_ = 0;
+    throw;
+  }
 }
 
 EtcdResult ControlStore::run_as_leader(EtcdTransaction transaction) {

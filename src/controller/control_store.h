@@ -30,8 +30,8 @@ struct Term {
 };
 
 // One controller's session. Its writes take effect only while it holds the leader key. After a
-// write has thrown, the caller must campaign again before the next one: that ends the term, so a
-// delayed write cannot take effect out of order.
+// write has thrown, further ones fail until the next campaign, which ends the term in etcd. So no
+// write overtakes a lost or delayed one.
 class ControlStore {
  public:
   ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t lease_seconds);
@@ -48,6 +48,7 @@ class ControlStore {
   bool release_versions_before(uint32_t version);
 
  private:
+  bool write_as_leader(EtcdTransaction transaction);
   EtcdResult run_as_leader(EtcdTransaction transaction);
 
   EtcdClient& etcd_;

@@ -94,5 +94,14 @@ TEST_F(ControlStoreTest, LargeVersionIsCommittedWholeOrNotAtAll) {
   EXPECT_TRUE(read_unreleased_versions(etcd_).at(0)->content.view() == version->content.view());
 }
 
+TEST_F(ControlStoreTest, NoCommitFollowsOneWithAnUnknownOutcome) {
+  ASSERT_TRUE(first_.run_campaign());
+  etcd_.remaining_count = 0;
+  EXPECT_THROW(first_.commit_version(*make_version(1)), UnavailableError);
+  etcd_.remaining_count = INT_MAX;
+  EXPECT_FALSE(first_.commit_version(*make_version(2)));
+  EXPECT_TRUE(first_.run_campaign().value().versions.empty());
+}
+
 }  // namespace
 }  // namespace flowstitch
