@@ -22,8 +22,10 @@ using Clock = std::chrono::steady_clock;
 
 // Datagrams go out in bursts of this duration, which a default receive buffer holds.
 constexpr std::chrono::microseconds kBurstDuration(500);
-// Time for the ICMP error that answers the first datagram if no collector listens.
+// Sends to a stopped collector succeed until its ICMP error or TCP reset arrives. The first message
+// after an idle period holds only templates, and the records wait this long for that error.
 constexpr std::chrono::milliseconds kRefusalTimeout(300);
+constexpr std::chrono::seconds kMinIdleDuration(1);
 
 template <typename Protocol>
 class SocketDestination : public Destination {
@@ -38,11 +40,14 @@ class SocketDestination : public Destination {
   }
 
   void send_message(std::string_view message) override {
+    const bool was_idle = Clock::now() - last_send_time_ >= kMinIdleDuration;
     std::error_code error;
     while (!message.empty() && !error) {
       message.remove_prefix(socket_.send(asio::buffer(message), 0, error));
     }
     check_error(error);
+    if (was_idle) std::this_thread::sleep_for(kRefusalTimeout);
+    last_send_time_ = Clock::now();
   }
 
  private:
@@ -53,6 +58,7 @@ class SocketDestination : public Destination {
   std::string target_;
   asio::io_context io_context_;
   typename Protocol::socket socket_{io_context_};
+  Clock::time_point last_send_time_;
 };
 
 class UdpDestination final : public SocketDestination<asio::ip::udp> {
@@ -62,11 +68,9 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
 
   void send_message(std::string_view message) override {
     const Clock::time_point now = Clock::now();
-    const bool is_first = next_send_time_ == Clock::time_point();
     if (next_send_time_ > now + kBurstDuration) std::this_thread::sleep_until(next_send_time_);
     SocketDestination::send_message(message);
-    next_send_time_ = is_first ? now + kRefusalTimeout
-                               : std::max(next_send_time_, now - kBurstDuration) + interval_;
+    next_send_time_ = std::max(next_send_time_, now - kBurstDuration) + interval_;
   }
 
  private:
@@ -91,6 +95,13 @@ class FileDestination final : public Destination {
     const off_t end = lseek(stream_.native_handle(), 0, SEEK_CUR);
     std::ignore = ftruncate(stream_.native_handle(), end - static_cast<off_t>(written_bytes));
     throw Error("cannot write to {}: {}", path_, error.message());
+  }
+
+  void sync_messages() override {
+    // EINVAL stands for a pipe or a terminal.
+    if (fsync(stream_.native_handle()) != 0 && errno != EINVAL) {
+      throw Error("cannot sync {}: {}", path_, strerror(errno));
+    }
   }
 
  private:

@@ -13,6 +13,8 @@ class Destination {
 
   // Throws UnavailableError if the collector is not reachable, and Error if a file write fails.
   virtual void send_message(std::string_view message) = 0;
+  // Makes the sent messages durable, if the destination is a file. Throws Error.
+  virtual void sync_messages() {}
 };
 
 // `target` is udp://HOST:PORT, tcp://HOST:PORT, "-" for standard output, or a file to append to

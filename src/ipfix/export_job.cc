@@ -3,6 +3,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "api/time_range.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "ipfix/exporter.h"
@@ -37,10 +38,8 @@ class ApiFlowSource final : public FlowSource {
   }
 
   bool is_complete(const EpochRange& range) override {
-    const ApiRequest request{
-        .path = "/v1/coverage",
-        .parameters = {{"epoch", std::to_string(range.first)},
-                       {"epoch_count", std::to_string(range.get_epoch_count())}}};
+    ApiRequest request{.path = "/v1/coverage"};
+    set_epoch_range(request, Timing(), range);
     return nlohmann::json::parse(client_.fetch(request)).at("is_final");
   }
 

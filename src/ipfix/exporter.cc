@@ -40,6 +40,7 @@ void Exporter::export_changes(ExportState& state, std::span<const EpochRevision>
         state.mark_exported(start_us, "");
         ExportLog log(state.get_log_path(start_us));
         export_epoch(epoch, &log);
+        destination_.sync_messages();
         log.sync_file();
         state.mark_exported(start_us, revision);
       }

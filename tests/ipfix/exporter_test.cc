@@ -52,6 +52,8 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
     }
   }
 
+  void sync_messages() override { synced_ = received_; }
+
   void decode_record(uint64_t set_id, std::string_view& set) {
     if (set_id == 2) {
       auto& fields = templates_[take_integer(set, 2)];
@@ -76,6 +78,7 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
   TemporaryDirectory directory_;
   BytesByPort flows_;
   BytesByPort received_;
+  BytesByPort synced_;
   std::map<uint64_t, std::vector<std::pair<uint64_t, uint64_t>>> templates_;
   bool is_complete_ = false;
   int read_count_ = 0;
@@ -90,6 +93,11 @@ TEST_F(ExporterTest, ResumesWithinAnEpochWithoutLossOrRepetition) {
   EXPECT_GT(received_.size(), 100);
   export_revision("a");
   EXPECT_EQ(received_, flows_);
+}
+
+TEST_F(ExporterTest, SyncsTheDestinationAfterAnEpoch) {
+  export_revision("a");
+  EXPECT_EQ(synced_, flows_);
 }
 
 TEST_F(ExporterTest, SendsOnlyTheGrowthOfARevisedEpoch) {
