@@ -24,6 +24,7 @@ constexpr int64_t kMaxTimeUs = 253'402'300'799 * kSecondUs;  // The end of the y
 
 struct Interface {
   uint16_t link_type = 0;
+  uint32_t snap_length = 0;  // 0 for no limit.
   __int128 ticks_per_second = kSecondUs;
   int64_t offset_seconds = 0;
 
@@ -122,7 +123,9 @@ class PcapngDecoder : public CaptureDecoder {
     if (interfaces_.size() == kMaxInterfaceCount) {
       throw InputError("the section has more than {} interfaces", kMaxInterfaceCount);
     }
-    Interface interface { .link_type = order_.read_integer<uint16_t>(body, 0) };
+    Interface interface;
+    interface.link_type = order_.read_integer<uint16_t>(body, 0);
+    interface.snap_length = order_.read_integer<uint32_t>(body, 4);
     for (ByteView options = body.subspan(kFixedSize); options.size() >= kOptionHeaderSize;) {
       const auto code = order_.read_integer<uint16_t>(options, 0);
       const size_t size = order_.read_integer<uint16_t>(options, 2);
@@ -162,10 +165,14 @@ class PcapngDecoder : public CaptureDecoder {
   Packet decode_simple_packet(ByteView body) const {
     constexpr size_t kFixedSize = 4;
     require_body_size(body, kFixedSize);
-    const size_t frame_size =
+    const Interface& interface = get_interface(0);
+    size_t frame_size =
         std::min<size_t>(order_.read_integer<uint32_t>(body, 0), body.size() - kFixedSize);
+    // The rest of the body is padding.
+    if (interface.snap_length != 0)
+      frame_size = std::min<size_t>(frame_size, interface.snap_length);
     return make_captured_packet(time_us_, body.subspan(kFixedSize, frame_size),
-                                get_interface(0).link_type);
+                                interface.link_type);
   }
 
   FileByteOrder order_;

@@ -111,6 +111,14 @@ TEST_P(CaptureFileTest, ReadsPcapngSectionsWithTheirOwnByteOrderAndInterfaces) {
   EXPECT_EQ(packets_, expected);
 }
 
+TEST_P(CaptureFileTest, ExcludesThePaddingOfATruncatedSimplePacket) {
+  add_section();
+  add_block(1, {join_fields(101, 0), /*snap length*/ 5});
+  add_block(3, {1500, 0, 0});
+  EXPECT_EQ(read_capture(), "");
+  EXPECT_EQ(packets_, (std::vector<PacketSummary>{{0, 101, 5}}));
+}
+
 TEST_P(CaptureFileTest, RejectsOtherFiles) {
   for (const char* content : {"", "source,target\n"}) {
     bytes_ = content;
