@@ -13,7 +13,7 @@ from pathlib import Path
 FAMILIES = ("rings", "mesh", "hierarchy")
 ROUTER_COUNTS = (12, 20, 30, 48)
 SURGE_FACTORS = (3, 3, 5, 10, 40)
-MAX_UNDERSTATEMENT = 0.01  # In addition to the flows that down routers recorded.
+MAX_UNDERSTATEMENT = 0.01  # In addition to the flows that only down routers recorded.
 
 
 def list_generate_options(seed: int) -> list[str]:
@@ -36,6 +36,7 @@ def run_scenario(arguments: argparse.Namespace, seed: int) -> bool:
     directory = arguments.output / f"seed-{seed}"
     scenario_path, run_directory = directory / "scenario.toml", directory / "run"
     run_options = ["--dump", f"--output={run_directory}", f"--shards={2 if seed % 7 == 0 else 1}"]
+    run_options += arguments.testbed_options
     commands = {
         "generate": [arguments.program, "generate", f"--output={directory}"]
         + list_generate_options(seed),
@@ -57,13 +58,13 @@ def run_scenario(arguments: argparse.Namespace, seed: int) -> bool:
         shutil.copy(summary_path, directory)
         excess, excess_by_count = (
             max(row["understatement"] - row[share_name] for row in summary["epochs"])
-            for share_name in ("down_router_record_share", "down_router_share")
+            for share_name in ("down_router_flow_share", "down_router_share")
         )
         if excess > MAX_UNDERSTATEMENT:
             failures.append("a report understates coverage")
         figures = (
             f"worst missing flow share {summary['worst_missing_flow_share']:.4f}, "
-            f"understatement beyond the down routers' share of records {excess:.4f}, "
+            f"understatement beyond the down routers' share of flows {excess:.4f}, "
             f"of routers {excess_by_count:.4f}"
         )
     print(f"seed {seed}: {', '.join(failures) or 'passed'}; {figures}", flush=True)
@@ -82,6 +83,7 @@ def main() -> int:
     parser.add_argument(
         "--checker", type=Path, help="Python program that also checks SCENARIO DUMP_DIRECTORY"
     )
+    parser.add_argument("testbed_options", nargs="*", help="after --, for `flowstitch testbed`")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ThreadPoolExecutor(arguments.jobs) as pool:

@@ -128,7 +128,7 @@ class LinkEvent {
       const std::vector<Context> path = forward_packet(flow, send_us);
       for (int64_t time_us = send_us; const Context& context : path) {
         routers.insert(context.router);
-        if (!history_.explains_context(context)) {
+        if (!history_.has_path_with(context)) {
           history_.incomplete_reason = "a context that lies on no path carried traffic";
         }
         if (const auto owner = recordings.find(context); owner != recordings.end()) {

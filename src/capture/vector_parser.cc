@@ -87,7 +87,7 @@ constexpr std::array<PacketPattern, 4> kPacketPatterns = {
       INT64_MAX & (UINT64_MAX << (link_size == 0 ? kWindowIpOffset : 0));
   size_t count = 0;
   for (const Packet& packet : packets) {
-    if (packet.size < link_size + kIpv4HeaderSize) break;
+    if (packet.link_type != link_type || packet.size < link_size + kIpv4HeaderSize) break;
     const uint8_t* header = packet.data + link_size;
     const size_t size = packet.size - link_size;
     const size_t is_ipv6 = header[0] >> 5 & 1;

@@ -9,6 +9,6 @@ file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${PROJECT_SOURCE_DIR}/src
 list(TRANSFORM modules REPLACE "(.*)/CMakeLists.txt" "flowstitch_\\1")
 list(REMOVE_ITEM modules flowstitch_cli)
 target_link_libraries(flowstitch PRIVATE ${modules})
-# The dynamic linker searches libraries in link order, and these three define most symbols.
-target_link_options(flowstitch PRIVATE -lcrypto -lc -lstdc++)
+# The dynamic linker searches libraries in link order, and these two define most symbols.
+target_link_options(flowstitch PRIVATE -lcrypto -lstdc++)
 install(TARGETS flowstitch)

@@ -1,1 +1,1 @@
-add_module(controller MODULES planner protocol upload versions)
+add_module(controller MODULES etcd planner protocol upload versions)

@@ -5,13 +5,13 @@
 
 namespace flowstitch {
 
-bool EpochHistory::explains_context(const Context& context) const {
-  const auto has_context = [&](const auto& routes) { return routes->has_context(context); };
-  return std::ranges::any_of(states, has_context) || (mixed_routes && has_context(mixed_routes));
+bool EpochHistory::has_path_with(const Context& context) const {
+  return std::ranges::any_of(states,
+                             [&](const auto& state) { return state->has_context(context); });
 }
 
 bool EpochHistory::may_share_path(const Context& first, const Context& second) const {
-  if (!is_complete() || first == second) return true;
+  if ((!is_complete() && !mixed_routes) || first == second) return true;
   const auto has_both = [&](const auto& routes) {
     return routes->has_contexts_in_order(first, second) ||
            routes->has_contexts_in_order(second, first);

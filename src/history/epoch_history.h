@@ -22,20 +22,20 @@ struct RoutingPeriod {
 // The routes of one epoch and of a guard interval on each side. Thread-safe while const.
 struct EpochHistory {
   std::vector<RoutingStatePointer> states;  // Distinct; never empty.
-  // In an incomplete history every state has one period, which spans the epoch.
+  // If routes are unknown, every state has one period, which spans the epoch.
   std::vector<RoutingPeriod> periods;
   std::string incomplete_reason;  // Empty if the history is complete.
 
-  // Set if there are several states and a route change is not instantaneous for every packet.
+  // Set if a route change is not instantaneous for every packet, and these routes explain all
+  // traffic. The history is still incomplete if only they do, because a report does not list them.
   std::optional<MixedRoutes> mixed_routes;
 
   bool is_complete() const { return incomplete_reason.empty(); }
 
-  // Whether `context` lies on a path or a mixed route.
-  bool explains_context(const Context& context) const;
+  bool has_path_with(const Context& context) const;
 
-  // False only if the history is complete and no path or mixed route has both contexts, which
-  // proves that they saw no packet in common.
+  // False only if every route that packets took is known and none has both contexts, which proves
+  // that they saw no packet in common.
   bool may_share_path(const Context& first, const Context& second) const;
 
   // The edge routers whose traffic can reach `context` under any of the states, ascending.

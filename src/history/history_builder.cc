@@ -55,7 +55,8 @@ bool can_mix_states(const EpochHistory& history, const Timing& timing) {
 }
 
 // Throws InputError for the first observed context of the manifest that no route explains.
-void check_observed_contexts(const StoredObject& object, const EpochHistory& history,
+// Marks the history as incomplete if only a mixed route does.
+void check_observed_contexts(const StoredObject& object, EpochHistory& history,
                              const std::vector<std::string>& router_names) {
   const auto get_name = [&](RouterId router) {
     if (router < router_names.size()) return router_names[router];
@@ -64,11 +65,14 @@ void check_observed_contexts(const StoredObject& object, const EpochHistory& his
   const auto manifest = parse_proto<pb::Manifest>(object.content.view());
   for (const uint32_t hops : manifest.observed_hops()) {
     const Context context = unpack_hops(object.id.source, hops);
-    if (!history.explains_context(context)) {
-      throw InputError("router {} saw traffic from {} to {}, which no known route explains",
-                       get_name(context.router), get_name(context.previous),
-                       get_name(context.next));
+    if (history.has_path_with(context)) continue;
+    const std::string observation =
+        fmt::format("router {} saw traffic from {} to {}", get_name(context.router),
+                    get_name(context.previous), get_name(context.next));
+    if (!history.mixed_routes || !history.mixed_routes->has_context(context)) {
+      throw InputError("{}, which no known route explains", observation);
     }
+    history.incomplete_reason = observation + " while routes converged";
   }
 }
 
@@ -103,6 +107,7 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
     return history;
   } catch (const InputError& error) {
     history->incomplete_reason = error.what();
+    history->mixed_routes.reset();
   }
 
   if (history->states.empty()) add_period(initial_topology_, 0, 0, *history);

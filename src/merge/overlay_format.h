@@ -7,7 +7,7 @@
 
 namespace flowstitch {
 
-inline constexpr SectionFormat kOverlayFormat{{'F', 'S', 'O', 'V'}, 1};
+inline constexpr SectionFormat kOverlayFormat{{'F', 'S', 'O', 'V'}, 2};
 
 struct OverlayHeader {
   uint64_t revision = 0;

@@ -148,17 +148,17 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
   if (sampler_.get_retained_share() < 1) revoke_released_versions();
 }
 
+// Release times never decrease, so no period that has ended claims a record that is erased later. A
+// router whose ranges do not change may receive the successor only together with the release.
 void Recorder::release_version(const RouterVersionPointer& version) {
   const RouterVersion& successor = *assignment_.versions.front();
+  last_release_us_ = std::max({last_release_us_, manifest_.get_begin_us(successor.number),
+                               std::min(assignment_.release_us, processed_us_)});
   if (subtract_context_ranges(version->ranges, successor.ranges).empty()) {
-    return manifest_.end_period(processed_us_, version->number);
-  }
-  int64_t release_us = std::max(assignment_.release_us, manifest_.get_begin_us(successor.number));
-  for (const auto& [number, earlier_us] : release_times_us_) {
-    release_us = std::max(release_us, earlier_us);
+    return manifest_.end_period(last_release_us_, version->number);
   }
   released_versions_.push_back(version);
-  release_times_us_[version->number] = std::min(release_us, processed_us_);
+  release_times_us_[version->number] = last_release_us_;
 }
 
 // Frees the slots that the released versions have filled since they became redundant.

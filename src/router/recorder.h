@@ -80,6 +80,7 @@ class Recorder {
   // range then still has one owner for the whole epoch, whatever happens to its new owner.
   std::vector<RouterVersionPointer> released_versions_;
   ReleaseTimes release_times_us_;
+  int64_t last_release_us_ = 0;
   std::deque<ScheduledAssignment> scheduled_assignments_;
   std::multimap<int64_t, RangesByHops> scheduled_splits_;
   // Another router may have counted the packets before this time in the preceding epoch. Splitting

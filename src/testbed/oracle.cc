@@ -2,9 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
-#include <future>
-
+#include "base/parallel.h"
 #include "testbed/report_checker.h"
 #include "testbed/row_checker.h"
 
@@ -35,6 +33,7 @@ std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_i
     if (!truth.is_counted(counters, epoch_index)) return;
     ++verdict.true_flow_count;
     verdict.missing_flow_count += is_missing;
+    verdict.down_router_flow_count += !is_missing && !rows.has_healthy_record(flow_id);
     if (uint32_t& unused_budget = unused_budgets[flow.selector.source]; unused_budget > 0) {
       --unused_budget;
       ++verdict.ingress_only_flow_count;
@@ -95,17 +94,10 @@ std::vector<std::string> check_counters(const Traffic& traffic,
 RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
                      const EpochRowReader& read_rows) {
   std::vector<EpochResult> results(truth.get_scenario().epoch_count);
-  std::atomic<size_t> next_index = 0;
-  std::vector<std::future<void>> workers(
-      std::clamp(std::thread::hardware_concurrency(), 1U, kMaxThreadCount));
-  for (std::future<void>& worker : workers) {
-    worker = std::async(std::launch::async, [&] {
-      for (size_t index = next_index++; index < results.size(); index = next_index++) {
-        results[index] = check_epoch(truth, observations, read_rows, index);
-      }
-    });
-  }
-  for (std::future<void>& worker : workers) worker.get();
+  run_tasks(results.size(), {get_usable_core_count(kMaxThreadCount)},
+            [&](size_t index, size_t /*thread_index*/) {
+              results[index] = check_epoch(truth, observations, read_rows, index);
+            });
 
   RunVerdict run;
   run.violations = check_counters(truth.get_traffic(), results);

@@ -21,6 +21,7 @@ struct EpochVerdict {
   uint64_t true_byte_count = 0;
   uint64_t merged_byte_count = 0;
   std::vector<uint64_t> record_counts;  // Indexed by RouterId.
+  uint64_t down_router_flow_count = 0;  // Recorded, but only by routers that were killed or paused.
   double peak_table_utilization = 0;
   double understatement = 1;  // The loss that the last report admits, less the true loss.
   // By the router and reason of the gaps on each missing flow's paths, divided equally among them.

@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "base/parallel.h"
 #include "testbed/ring_writer.h"
 
 namespace flowstitch {
@@ -65,7 +66,7 @@ size_t select_thread_count(const Scenario& scenario) {
   }
   const double rate = packet_count / convert_to_seconds(scenario.epoch_us);
   return 1 + std::min<size_t>(static_cast<size_t>(rate / kPacketRatePerThread),
-                              std::thread::hardware_concurrency() / 2);
+                              get_usable_core_count(SIZE_MAX) / 2);
 }
 
 }  // namespace

@@ -18,8 +18,10 @@ RowChecker::RowChecker(const GroundTruth& truth, const Observations& observation
       epoch_index_(epoch_index),
       verdict_(verdict),
       violations_(violations),
+      down_routers_(truth.get_scenario().list_down_routers(epoch_index)),
       merged_flows_(truth.get_traffic().get_flow_count()),
       recorded_flows_(merged_flows_.size()),
+      healthy_flows_(merged_flows_.size()),
       irregular_flows_(merged_flows_.size()),
       record_counts_(truth.get_scenario().topology.get_router_count()) {}
 
@@ -69,6 +71,7 @@ void RowChecker::add_records(std::span<const FlowRow> rows) {
       irregular_flows_[*flow_id] = true;
     }
     recorded_flows_[*flow_id] = true;
+    if (!down_routers_.contains(row.context.router)) healthy_flows_[*flow_id] = true;
     contribution_checksum_ -= weigh_counters(*flow_id, row.merged_packets, row.merged_bytes);
     const Owner owner(row.version, row.context.router);
     if (owner_entry == owner_indexes_.end() || owner_entry->first != owner) {

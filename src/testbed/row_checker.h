@@ -29,6 +29,8 @@ class RowChecker {
   void check_rows();
 
   bool has_merged_row(uint64_t flow_id) const { return merged_flows_[flow_id]; }
+  // Whether a router that was neither killed nor paused in this epoch recorded the flow.
+  bool has_healthy_record(uint64_t flow_id) const { return healthy_flows_[flow_id]; }
   void add_unrecorded_flow(const TrafficFlow& flow, const Counters& true_counters);
 
   // Skewed clocks move packets between epochs, so the caller must sum these over the run.
@@ -53,10 +55,12 @@ class RowChecker {
   size_t epoch_index_;
   EpochVerdict& verdict_;
   Violations& violations_;
+  std::set<RouterId> down_routers_;
 
   // Indexed by flow id.
   std::vector<bool> merged_flows_;
   std::vector<bool> recorded_flows_;
+  std::vector<bool> healthy_flows_;
   std::vector<bool> irregular_flows_;  // Those with anything but one record of status `unique`.
 
   std::vector<RecordEntry> records_;

@@ -24,6 +24,17 @@ const char* get_kind_name(FaultKind kind) {
   return kNames[static_cast<size_t>(kind)];
 }
 
+std::set<RouterId> Scenario::list_down_routers(size_t epoch_index) const {
+  std::set<RouterId> routers;
+  for (const Fault& fault : faults) {
+    if (fault.process.role == ProcessRole::kRouter && fault.kind != FaultKind::kPartition &&
+        fault.span.intersect(get_epoch_span(epoch_index)).get_length_us() >= 0) {
+      routers.insert(fault.process.index);
+    }
+  }
+  return routers;
+}
+
 int64_t Scenario::get_clock_offset_us(ProcessId process) const {
   if (const auto entry = clock_offsets_us.find(process); entry != clock_offsets_us.end()) {
     return entry->second;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -99,6 +100,9 @@ struct Scenario {
   TimeSpan get_traffic_span() const {
     return {clock_skew_us + 1, get_duration_us() - clock_skew_us};
   }
+  // Those that are killed or paused at some time of the epoch.
+  std::set<RouterId> list_down_routers(size_t epoch_index) const;
+
   int64_t get_clock_offset_us(ProcessId process) const;
   // The topology after the first `change_count` link changes.
   Topology build_topology(size_t change_count) const;

@@ -39,18 +39,7 @@ std::string format_json(const OrderedJson& document) {
   return document.dump(1, ' ', false, OrderedJson::error_handler_t::replace) + '\n';
 }
 
-std::set<RouterId> list_down_routers(const Scenario& scenario, size_t epoch_index) {
-  std::set<RouterId> routers;
-  for (const Scenario::Fault& fault : scenario.faults) {
-    if (fault.process.role == ProcessRole::kRouter && fault.kind != FaultKind::kPartition &&
-        fault.span.intersect(scenario.get_epoch_span(epoch_index)).get_length_us() >= 0) {
-      routers.insert(fault.process.index);
-    }
-  }
-  return routers;
-}
-
-// The share of the epoch's flows that `routers` recorded.
+// The records of `routers`, duplicates included, as a share of the epoch's flows.
 double compute_record_share(const std::set<RouterId>& routers, const EpochVerdict& verdict) {
   double record_count = 0;
   for (const RouterId router : routers) record_count += verdict.record_counts[router];
@@ -82,7 +71,7 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
 OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
   const int64_t start_us = summary.start_us + scenario.get_epoch_span(index).begin_us;
   const EpochDelays delays = compute_delays(scenario, summary.observations, index);
-  const std::set<RouterId> down_routers = list_down_routers(scenario, index);
+  const std::set<RouterId> down_routers = scenario.list_down_routers(index);
   OrderedJson epoch = {{"epoch", start_us / scenario.epoch_us},
                        {"start_us", start_us},
                        {"first_report_delay_seconds", convert_to_json(delays.first_report)},
@@ -93,8 +82,10 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
                         compute_share(down_routers.size(), scenario.topology.get_router_count())}};
   if (!summary.verdict.epochs.empty()) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
-    epoch["down_router_record_share"] =
-        compute_record_share(down_routers, summary.verdict.epochs[index]);
+    const EpochVerdict& verdict = summary.verdict.epochs[index];
+    epoch["down_router_flow_share"] =
+        compute_share(verdict.down_router_flow_count, verdict.true_flow_count);
+    epoch["down_router_record_share"] = compute_record_share(down_routers, verdict);
   }
   if (!summary.offline_coverages.empty()) {
     epoch["offline_coverage"] = summary.offline_coverages[index];

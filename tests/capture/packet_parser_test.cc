@@ -138,6 +138,16 @@ TEST(PacketParserTest, NamesTheReasonForAnUnparsedFrame) {
   }
 }
 
+TEST(PacketParserTest, EachPacketOfABatchHasItsOwnLinkType) {
+  const Frame frame = build_ip_headers(kIpv6Key, 200);
+  const auto size = static_cast<uint16_t>(frame.size());
+  const std::array packets = {Packet{0, frame.data(), size, kLinkTypeRawIp},
+                              Packet{0, frame.data(), size, kLinkTypeEthernet}};
+  std::array<ParsedPacket, 2> parsed;
+  ParseStatusCounts counts{};
+  EXPECT_EQ(parse_packets(packets, parsed.data(), counts), 1);
+}
+
 // parse_packets uses vector instructions where the processor has them, and parse_packet does not.
 TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
   std::mt19937 random(1);

@@ -22,7 +22,7 @@ MAX_UNDERSTATEMENT = 0.01
 def assert_reports_are_tight(summary):
     """A report may give up what a router recorded before and after its outage, and little else."""
     for epoch in summary["epochs"]:
-        assert epoch["understatement"] <= MAX_UNDERSTATEMENT + epoch["down_router_record_share"]
+        assert epoch["understatement"] <= MAX_UNDERSTATEMENT + epoch["down_router_flow_share"]
 
 
 def list_gap_reasons(output_directory, epoch):

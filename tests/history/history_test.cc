@@ -158,7 +158,7 @@ TEST_F(SquareHistoryTest, ExplainsAPacketThatReturnsFromAFailedLink) {
   inputs_.add_link_event(kSecondUs, {1, 3, 1, false});
   inputs_.add_manifest(1).add_observed_hops(pack_hops(0, 0));
   const auto history = build_history();
-  EXPECT_EQ(history->incomplete_reason, "");
+  EXPECT_TRUE(history->incomplete_reason.ends_with("while routes converged"));
   EXPECT_TRUE(history->may_share_path({kNoRouter, 0, 1}, kThroughC));
   EXPECT_FALSE(history->may_share_path(kThroughB, kThroughC));
 }

@@ -215,6 +215,18 @@ TEST_F(RouterTest, AFillingTableErasesWhatReleasedRangesAdmittedSinceTheRelease)
   EXPECT_EQ(get_manifest(0).refused_packet_count(), 0);
 }
 
+TEST_F(RouterTest, AnEarlierVersionWithEqualRangesClaimsNoErasedRecord) {
+  add_packets({2200}, 90);
+  add_packets({3500}, 130);
+  send_versions(0, {{1, get_all_hashes()}, {2, get_all_hashes()}, {3, kLowerHalf}});
+  release_ms_ = 1000;
+  send_versions(2500, {{2, get_all_hashes()}, {3, kLowerHalf}});
+  release_ms_ = 2100;
+  send_versions(3000, {{3, kLowerHalf}});
+  run_tick(4000);
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {2, 0, 2100}, {3, 0, 4000}}));
+}
+
 TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsRelease) {
   send_versions(0, {{1, kLowerHalf}});
   release_ms_ = 2100;

@@ -117,6 +117,23 @@ TEST_F(OracleTest, AcceptsAndMeasuresReportedLoss) {
             verdict.epochs[1].missing_flow_count);
 }
 
+TEST_F(OracleTest, DownRoutersShareCountsOnlyFlowsThatNoOtherRouterHolds) {
+  constexpr size_t kDownFlowCount = 40;
+  for (FlowRow& row : std::span(records_[2]).first(kDownFlowCount))
+    row.context.router = kKilledRouter;
+  FlowRow duplicate = records_[2].back();
+  duplicate.context.router = kKilledRouter;
+  records_[2].insert(records_[2].end(), {duplicate, records_[2].front()});
+  for (const size_t index : {1, 2}) {
+    const EpochVerdict exact = run_oracle().epochs[index];
+    EXPECT_EQ(exact.down_router_flow_count, index == 2 ? kDownFlowCount : 0);
+    const double share = compute_share(exact.down_router_flow_count, exact.true_flow_count);
+    for (auto& claim : observations_.epochs[index].reports[0].claims)
+      claim.coverage = 0.989 - share;
+    EXPECT_GT(run_oracle().epochs[index].understatement, 0.01 + share);
+  }
+}
+
 TEST_F(OracleTest, CatchesLostBatch) {
   std::erase_if(flows_[1], [](const FlowRow& row) { return row.context.router == kEgress; });
   records_[1] = flows_[1];
