@@ -19,6 +19,11 @@ uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_
 }
 
 void Maintenance::handle_tick(int64_t now_us) {
+  // The schedule moves with a clock that is set back.
+  const int64_t step_us = now_us - std::exchange(last_tick_us_, now_us);
+  for (int64_t* time_us : {&next_retention_us_, &next_scrub_us_, &scrub_start_us_}) {
+    if (step_us < 0 && *time_us != INT64_MAX) *time_us += step_us;
+  }
   if (now_us >= next_retention_us_) start_retention(now_us);
   if (now_us >= next_scrub_us_) start_scrub(now_us);
 }

@@ -41,6 +41,7 @@ class Maintenance {
   LocalStore& store_;
   TaskExecutor& write_executor_;
   TaskExecutor& scrub_executor_;
+  int64_t last_tick_us_ = 0;
   int64_t next_retention_us_ = 0;  // Both are INT64_MAX while their task runs.
   int64_t next_scrub_us_ = 0;
   int64_t scrub_start_us_ = 0;

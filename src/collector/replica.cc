@@ -2,6 +2,7 @@
 #include "collector/replica.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.h"
 
@@ -18,6 +19,7 @@ std::vector<EpochSnapshotPointer> make_snapshots(LocalStore& store, const Quorum
   if (!result.error.empty()) throw UnavailableError("{}", result.error);
   std::vector<EpochSnapshotPointer> snapshots;
   for (const EpochSelection& selection : result.selections) {
+    if (is_expired(selection.epoch, store.get_first_served_epoch())) continue;
     EpochSnapshotPointer snapshot = store.make_snapshot(selection);
     if (!snapshot->objects.empty()) snapshots.push_back(std::move(snapshot));
   }
@@ -75,7 +77,7 @@ void Replica::handle_tick(int64_t now_us) {
   maintenance_.handle_tick(now_us);
   const std::scoped_lock lock(health_mutex_);
   health_ = {catch_up_sessions_.empty(), writer_.get_error(), store_.get_used_bytes(),
-             store_.get_loss_count(), last_contact_us_};
+             last_contact_us_};
 }
 
 void Replica::collect_metrics(Metrics& metrics) const {
@@ -146,6 +148,7 @@ void Replica::handle_replication(int64_t now_us, NodeId source, const Message& m
   last_contact_us_[peer] = now_us;
   if (header.has_sync_request()) {
     const pb::SyncRequest& request = header.sync_request();
+    record_peer_retention(peer, header.incarnation(), request.first_retained_epoch());
     pb::Replication response;
     pb::SyncReply& reply = *response.mutable_sync_reply();
     reply = answer_sync_request(now_us, peer, request, store_, peers_);
@@ -154,12 +157,21 @@ void Replica::handle_replication(int64_t now_us, NodeId source, const Message& m
     reply.set_is_caught_up(is_caught_up(request.first_epoch(), request.last_epoch()));
     peers_.send_message(peer, std::move(response));
   } else if (header.has_sync_reply()) {
+    record_peer_retention(peer, header.incarnation(), header.sync_reply().first_retained_epoch());
     handle_sync_reply(now_us, header.incarnation(), header.sync_reply());
   } else if (header.has_copy()) {
     peers_.handle_copy(now_us, peer, header.copy(), message.payload);
   } else {
     peers_.handle_fetch_request(peer, header.requested_ids());
   }
+}
+
+// Otherwise the epochs in an answer would depend on which peer replies first, and a query could
+// state the coverage of an epoch whose rows it omits.
+void Replica::record_peer_retention(ReplicaIndex peer, uint64_t incarnation,
+                                    Epoch first_retained_epoch) {
+  peer_retentions_[peer] = std::max(peer_retentions_[peer], {incarnation, first_retained_epoch});
+  store_.set_first_served_epoch(std::ranges::max(peer_retentions_ | std::views::values));
 }
 
 void Replica::handle_sync_reply(int64_t now_us, uint64_t peer_incarnation,

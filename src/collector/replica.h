@@ -72,6 +72,7 @@ class Replica final : public StateMachine {
   void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status);
 
   void handle_replication(int64_t now_us, NodeId source, const Message& message);
+  void record_peer_retention(ReplicaIndex peer, uint64_t incarnation, Epoch first_retained_epoch);
   void handle_sync_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
 
   void advance_read(int64_t now_us, QuorumRead& read);
@@ -90,6 +91,8 @@ class Replica final : public StateMachine {
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;
+  // By replica: its newest incarnation and that one's first retained epoch.
+  std::array<std::pair<uint64_t, Epoch>, kReplicaCount> peer_retentions_{};
   std::array<int64_t, kReplicaCount> last_contact_us_{};
 
   mutable std::mutex health_mutex_;

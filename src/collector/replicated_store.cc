@@ -18,6 +18,7 @@ void ReplicatedStore::close() {
 std::vector<EpochDigest> ReplicatedStore::list_local_epochs(Epoch first, Epoch last) {
   std::vector<EpochDigest> digests;
   for (const EpochSelection& selection : store_.select_epochs(first, last)) {
+    if (is_expired(selection.epoch, store_.get_first_served_epoch())) continue;
     digests.push_back({selection.epoch, selection.digest});
   }
   return digests;

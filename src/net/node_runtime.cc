@@ -1,14 +1,12 @@
 #include "net/node_runtime.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
 #include <sys/resource.h>
 
-#include <cstring>
 #include <future>
 #include <random>
 
 #include "base/file.h"
+#include "base/file_mapping.h"
 #include "base/log.h"
 #include "config/certificate.h"
 #include "net/metrics_server.h"
@@ -22,14 +20,10 @@ namespace {
 
 constexpr auto kHealthTimeout = std::chrono::seconds(3);
 
-std::shared_ptr<const volatile char> map_partition_flag(const std::string& path) {
-  if (path.empty()) return nullptr;
+SharedBytes map_partition_flag(const std::string& path) {
+  if (path.empty()) return {};
   if (read_file(path).empty()) throw InputError("partition flag file {} is empty", path);
-  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  void* mapping = mmap(nullptr, 1, PROT_READ, MAP_SHARED, descriptor, 0);
-  close(descriptor);
-  if (mapping == MAP_FAILED) throw Error("cannot map {}: {}", path, strerror(errno));
-  return {static_cast<char*>(mapping), [](char* address) { munmap(address, 1); }};
+  return map_file(path);
 }
 
 NodeId check_node_exists(const Deployment& deployment, NodeId node) {
@@ -97,7 +91,10 @@ class NodeRuntime::Implementation final : public Transport {
 
   asio::io_context& get_io_context() { return io_context_; }
   int64_t get_time_us() const { return read_clock_us() + options_.faults.clock_offset_us; }
-  bool is_partitioned() const { return partition_flag_ && *partition_flag_ == '1'; }
+  bool is_partitioned() const {
+    return !partition_flag_.empty() &&
+           *static_cast<const volatile char*>(partition_flag_.data()) == '1';
+  }
 
  private:
   void deliver_message(NodeId source, const Message& message) {
@@ -146,7 +143,7 @@ class NodeRuntime::Implementation final : public Transport {
 
   const Deployment deployment_;
   const RuntimeOptions options_;
-  const std::shared_ptr<const volatile char> partition_flag_;
+  const SharedBytes partition_flag_;
   asio::io_context io_context_{1};
   asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   asio::steady_timer tick_timer_{io_context_};

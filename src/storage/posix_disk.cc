@@ -1,6 +1,5 @@
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -10,6 +9,7 @@
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/file_mapping.h"
 #include "storage/disk.h"
 
 namespace flowstitch {
@@ -69,13 +69,7 @@ class PosixDisk final : public Disk {
   }
 
   SharedBytes map_file(const std::string& path) override {
-    const FileDescriptor file = open_file(root_ / path, O_RDONLY);
-    const size_t size = lseek(file.get(), 0, SEEK_END);
-    if (size == 0) return {};
-    void* address = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
-    check_result(address != MAP_FAILED, "map", root_ / path);
-    return {std::shared_ptr<void>(address, [size](void* start) { munmap(start, size); }),
-            {static_cast<const char*>(address), size}};
+    return flowstitch::map_file(root_ / path);
   }
 
   void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {

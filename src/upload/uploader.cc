@@ -87,7 +87,7 @@ void Uploader::handle_tick(int64_t now_us) {
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     const auto& [group_id, group] = *entry++;
     if (group.pending_count == 0 &&
-        now_us - group.finished_us >= get_third_copy_timeout_us(options_.timing)) {
+        std::abs(now_us - group.finished_us) >= get_third_copy_timeout_us(options_.timing)) {
       remove_group(group_id);
     }
   }

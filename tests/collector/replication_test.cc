@@ -153,6 +153,32 @@ TEST_F(ReplicationTest, PeersDoNotUndoRetentionBySizeEvenAfterARestart) {
   EXPECT_TRUE(has_valid_copy(1, objects.front()));
 }
 
+TEST_F(ReplicationTest, ShortestRetentionAppliesWhicheverPeerAnswersUntilThatReplicaIsRefilled) {
+  const Contents all_contents = get_contents(upload_epochs(kEpoch - 20, kEpoch - 1));
+  start_replica(0, {.retention_bytes = 1});
+  run_for(3 * kSecondUs);
+  const Contents retained_contents = read_quorum(0);
+  ASSERT_LT(retained_contents.size(), all_contents.size());
+  stop_replica(0);
+  EXPECT_EQ(read_quorum(1), retained_contents);
+
+  get_disk(0).remove_path("first-retained-epoch");
+  start_replica(0);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(read_quorum(1), all_contents);
+}
+
+TEST_F(ReplicationTest, RetentionContinuesAfterTheClockIsSetBack) {
+  start_replica(0, {.retention_bytes = 1});
+  now_us_ += 1000 * kTiming.epoch_us;
+  run_for(kSecondUs);
+  now_us_ -= 1000 * kTiming.epoch_us;
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 9);
+  run_for(3 * kSecondUs);
+  EXPECT_TRUE(has_valid_copy(1, objects.front()));
+  EXPECT_EQ(get_process(0).store->get_early_deletion_count(), 1);
+}
+
 TEST(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
   EXPECT_EQ(compute_default_retention_bytes(1000, 10), 900);
   EXPECT_EQ(compute_default_retention_bytes(1000, 950), 950);
