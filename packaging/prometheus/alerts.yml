@@ -82,6 +82,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its disk"
           runbook: docs/monitoring.md#replicacannotwrite
+      - alert: FlowstitchReplicaNearSizeLimit
+        expr: flowstitch_replica_used_bytes > 0.9 * flowstitch_replica_limit_bytes
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} uses over 90% of its size limit"
+          runbook: docs/monitoring.md#replicanearsizelimit
+      - alert: FlowstitchRetentionShortened
+        expr: increase(flowstitch_replica_early_deletions_total[1h]) > 0
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} deletes epochs before their retention age"
+          runbook: docs/monitoring.md#retentionshortened
       - alert: FlowstitchReplicaCatchingUp
         expr: flowstitch_replica_caught_up == 0
         for: 30m

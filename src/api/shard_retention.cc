@@ -26,7 +26,7 @@ Epoch find_first_held_epoch(const ApiContext& context, uint16_t shard, EpochRang
 
   // That replica may be catching up, so only a quorum read proves that the epochs are deleted.
   ApiRequest request{.path = "/v1/epochs", .parameters = {{"local_shard", "true"}}};
-  set_epoch_range(request, timing, range);
+  set_epoch_range(request, range);
   const Json epochs = Json::parse(context.fetch_from_shard(shard, request)).at("epochs");
   return epochs.empty() ? range.last + 1 : epochs.front().at("epoch").get<Epoch>();
 }

@@ -91,7 +91,7 @@ EpochRange parse_epoch_range(const ApiRequest& request, const Timing& timing, in
           timing.get_epoch(std::min(to_us, last_end_us) - 1)};
 }
 
-void set_epoch_range(ApiRequest& request, const Timing& /*timing*/, const EpochRange& range) {
+void set_epoch_range(ApiRequest& request, const EpochRange& range) {
   for (const char* name : {"from", "to", "epoch", "epoch_count"}) request.parameters.erase(name);
   request.parameters.emplace("epoch", std::to_string(range.first));
   request.parameters.emplace("epoch_count", std::to_string(range.get_epoch_count()));

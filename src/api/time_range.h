@@ -36,6 +36,6 @@ EpochRange parse_epoch_range(const ApiRequest& request, const Timing& timing, in
                              int64_t default_duration_us);
 
 // Replaces the time range parameters, so that another shard selects exactly the non-empty `range`.
-void set_epoch_range(ApiRequest& request, const Timing& timing, const EpochRange& range);
+void set_epoch_range(ApiRequest& request, const EpochRange& range);
 
 }  // namespace flowstitch

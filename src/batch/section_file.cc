@@ -6,6 +6,7 @@
 #endif
 
 #include "batch/byte_io.h"
+#include "storage/readable_memory.h"
 
 namespace flowstitch {
 namespace {
@@ -17,6 +18,12 @@ struct Trailer {
 
 uint64_t compute_checksum(std::string_view bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+void check_readable(std::string_view bytes) {
+  if (!is_memory_readable(bytes)) {
+    throw CorruptDataError("cannot read {} bytes of the mapped file", bytes.size());
+  }
 }
 
 }  // namespace
@@ -38,6 +45,7 @@ std::string SectionWriter::finish_file() {
 
 SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format) {
   const std::string_view magic(format.magic.data(), format.magic.size());
+  check_readable(bytes.substr(0, sizeof format));
   if (bytes.size() < sizeof format + sizeof(Trailer) || !bytes.starts_with(magic)) {
     throw CorruptDataError("{} bytes are not an {} file", bytes.size(), magic);
   }
@@ -45,6 +53,7 @@ SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format
   if (version != format.version) {
     throw CorruptDataError("{} format version is {}, expected {}", magic, version, format.version);
   }
+  check_readable(bytes.substr(bytes.size() - sizeof(Trailer)));
   bytes.remove_suffix(sizeof(Trailer));
   const auto trailer = load_value<Trailer>(bytes.data() + bytes.size());
   section_count_ = trailer.section_count;
@@ -52,6 +61,7 @@ SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format
     throw CorruptDataError("section_count {} exceeds the file size", section_count_);
   }
   content_ = bytes.substr(0, bytes.size() - section_count_ * sizeof(SectionEntry));
+  check_readable(bytes.substr(content_.size()));
   if (compute_checksum(bytes.substr(content_.size())) != trailer.table_checksum) {
     throw CorruptDataError("checksum mismatch in the section table");
   }
@@ -67,6 +77,7 @@ std::string_view SectionReader::read_section(size_t index) const {
     throw CorruptDataError("section {} lies outside the file", index);
   }
   const std::string_view section = content_.substr(begin, entry.end_offset - begin);
+  check_readable(section);
   if (compute_checksum(section) != entry.checksum) {
     throw CorruptDataError("checksum mismatch in section {}", index);
   }

@@ -132,7 +132,7 @@ pb::EpochTotalsList BillingService::fetch_totals(uint16_t shard, const EpochRang
   if (shard == context_.get_local_shard()) return read_shard_totals(range, timeout_us);
   ApiRequest request{.path = kShardTotalsPath};
   request.parameters.emplace("timeout_us", std::to_string(timeout_us));
-  set_epoch_range(request, timing_, range);
+  set_epoch_range(request, range);
   return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
 }
 

@@ -39,7 +39,7 @@ class ApiFlowSource final : public FlowSource {
 
   bool is_complete(const EpochRange& range) override {
     ApiRequest request{.path = "/v1/coverage"};
-    set_epoch_range(request, Timing(), range);
+    set_epoch_range(request, range);
     return nlohmann::json::parse(client_.fetch(request)).at("is_final");
   }
 

@@ -38,7 +38,7 @@ void add_local_statuses(MergeService& merge_service, const EpochRange& range, bo
 
 void add_remote_statuses(const ApiContext& context, ApiRequest request, const EpochRange& range,
                          EpochStatuses& statuses) {
-  set_epoch_range(request, context.deployment.timing, range);
+  set_epoch_range(request, range);
   request.parameters.erase("local_shard");
   request.parameters.emplace("local_shard", "true");
   for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {

@@ -40,7 +40,7 @@ QueryExecutor::QueryExecutor(const ApiContext& context, MergeService& merge_serv
       remote_shards_(std::move(remote_shards)) {
   shard_request_.path += kShardPathSuffix;
   if (query_.range.get_epoch_count() > 0) {
-    set_epoch_range(shard_request_, context.deployment.timing, query_.range);
+    set_epoch_range(shard_request_, query_.range);
   }
 }
 

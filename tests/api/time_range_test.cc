@@ -47,7 +47,7 @@ TEST(TimeRangeTest, SelectsOverlappingEndedEpochs) {
 TEST(TimeRangeTest, ForwardsARangeToAShardWithASlowerClock) {
   const EpochRange range{kOpenEpoch - 3, kOpenEpoch};
   ApiRequest request{.parameters = {{"from", "4m"}}};
-  set_epoch_range(request, kTiming, range);
+  set_epoch_range(request, range);
   EXPECT_EQ(parse_range(request.parameters), range);
 }
 

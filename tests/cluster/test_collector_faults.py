@@ -101,6 +101,16 @@ def test_damaged_segment_is_restored_from_the_peers(shard, damage_segment):
     shard.wait_for_log(0, "corrupt")
 
 
+def test_segment_truncated_under_its_mapping_is_restored_without_a_restart(shard):
+    saved = shard.upload_batches(shard.epoch)
+    shard.wait_for_three_copies(shard.epoch)
+    assert shard.wait_for_answer(0, shard.epoch) == saved
+    (path,) = shard.list_segments(0, shard.epoch)
+    os.truncate(path, path.stat().st_size // 3)
+    assert shard.wait_for_answer(0, shard.epoch) == saved
+    shard.wait_for_log(0, "corrupt")
+
+
 def test_old_disk_answers_only_after_it_has_reached_both_peers(shard, tmp_path):
     shard.upload_batches(shard.epoch)
     shard.wait_for_three_copies(shard.epoch)
