@@ -6,18 +6,6 @@
 
 namespace flowstitch {
 
-bool AddressDictionaryBuilder::add_address(const NumericAddress& address) {
-  if (address == last_address_) return false;
-  last_address_ = address;
-  if (address.ip_version == 4) {
-    ipv4_.push_back(address.high >> 32);
-  } else {
-    ipv6_high_.push_back(address.high);
-    ipv6_low_.push_back(address.low);
-  }
-  return true;
-}
-
 void AddressDictionaryBuilder::append_to(std::string& output) {
   append_value(static_cast<uint32_t>(ipv4_.size()), output);
   append_value(static_cast<uint32_t>(get_size()), output);

@@ -11,14 +11,21 @@ namespace flowstitch {
 
 class AddressDictionaryBuilder {
  public:
-  // Addresses must arrive in ascending order. Returns false if `address` repeats the last one.
-  bool add_address(const NumericAddress& address);
+  // Addresses must arrive in ascending order. Both functions ignore a repetition of the last one.
+  void add_ipv4_address(uint64_t address) {
+    if (ipv4_.empty() || ipv4_.back() != address) ipv4_.push_back(address);
+  }
+
+  void add_ipv6_address(uint64_t high, uint64_t low) {
+    if (!ipv6_low_.empty() && ipv6_low_.back() == low && ipv6_high_.back() == high) return;
+    ipv6_high_.push_back(high);
+    ipv6_low_.push_back(low);
+  }
   size_t get_size() const { return ipv4_.size() + ipv6_high_.size(); }
   // Leaves the builder empty.
   void append_to(std::string& output);
 
  private:
-  NumericAddress last_address_{.ip_version = 0};
   std::vector<uint64_t> ipv4_;
   std::vector<uint64_t> ipv6_high_;
   std::vector<uint64_t> ipv6_low_;

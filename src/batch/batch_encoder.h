@@ -24,8 +24,9 @@ struct BatchInfo {
   bool operator==(const BatchInfo&) const = default;
 };
 
-// Returns the record with an index in [0, record_count). Called twice per index, in any order.
-using RecordGetter = std::function<FlowRecord(uint32_t index)>;
+// Returns the record with an index in [0, record_count). The result must stay valid until the next
+// call.
+using RecordGetter = std::function<const FlowRecord&(uint32_t index)>;
 
 // Every record must have `info.router` as its router, and `record_count` must not exceed
 // kMaxBatchRecordCount. Needs about 80 bytes of temporary memory per record besides the result.

@@ -16,14 +16,20 @@ constexpr uint64_t kLevelCostBits = 160;
 using LevelSizes = std::array<uint64_t, 65>;
 
 LevelSizes compute_level_sizes(const std::vector<uint64_t>& values, bool has_runs) {
-  std::array<uint64_t, 65> width_counts{};
+  // Neighbors mostly have equal widths, so one counter per width would serialize the loop.
+  std::array<std::array<uint32_t, 4>, 65> width_counts{};
+  const uint64_t run_mask = has_runs ? UINT64_MAX : 0;
   uint64_t previous = 0;
-  for (const uint64_t value : values) {
-    ++width_counts[std::bit_width(value ^ previous)];
-    if (has_runs) previous = value;
+  for (size_t index = 0; index < values.size(); ++index) {
+    const uint64_t bits = values[index] ^ previous;
+    ++width_counts[std::bit_width(bits | 1) - (bits == 0)][index % 4];
+    previous = values[index] & run_mask;
   }
   LevelSizes sizes{};
-  for (size_t shift = 64; shift-- > 0;) sizes[shift] = sizes[shift + 1] + width_counts[shift + 1];
+  for (size_t shift = 64; shift-- > 0;) {
+    const auto& counts = width_counts[shift + 1];
+    sizes[shift] = std::reduce(counts.begin(), counts.end(), sizes[shift + 1]);
+  }
   return sizes;
 }
 
@@ -63,6 +69,11 @@ std::vector<uint32_t> build_table(std::vector<uint64_t>& values) {
     uint32_t first_code = 0;
     uint32_t frequency = 0;
   };
+  if (!values.empty() && std::ranges::adjacent_find(values, std::not_equal_to()) == values.end()) {
+    const auto value = static_cast<uint32_t>(values[0]);
+    std::ranges::fill(values, 0);
+    return {value};
+  }
   absl::flat_hash_map<uint32_t, uint32_t> first_codes;
   std::vector<Entry> entries;
   for (uint64_t& value : values) {

@@ -21,14 +21,17 @@ std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch
   FlowTable& table = sampler.get_table();
   for (; info.shard < options.shard_count; ++info.shard) {
     uint32_t remaining_count = table.move_to_last_slots([&](SlotIndex slot) {
-      return get_flow_shard(table.get_key(slot), options.shard_seed, options.shard_count) ==
-             info.shard;
+      return info.shard + 1 == options.shard_count ||
+             get_flow_shard(table.get_key(slot), options.shard_seed, options.shard_count) ==
+                 info.shard;
     });
     for (; remaining_count > 0; ++info.sequence) {
       const uint32_t record_count = get_next_batch_size(remaining_count);
       const SlotIndex first_slot = table.get_used_slot_count() - record_count;
-      const auto get_record = [&](uint32_t index) {
-        return sampler.get_record(first_slot + index);
+      FlowRecord record;
+      const auto get_record = [&](uint32_t index) -> const FlowRecord& {
+        sampler.read_record(first_slot + index, record);
+        return record;
       };
       const ObjectId id{epoch, ObjectKind::kBatch, info.router, info.incarnation, info.sequence};
       const SharedBytes content(encode_batch(info, record_count, get_record));

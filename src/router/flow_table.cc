@@ -154,7 +154,7 @@ uint32_t FlowTable::move_to_last_slots(const std::function<bool(SlotIndex)>& mat
   SlotIndex first_moved = used_slot_count_;
   for (SlotIndex slot = used_slot_count_; slot-- > 0;) {
     if (slots_[slot].packets == 0 || !matches(slot)) continue;
-    --first_moved;
+    if (--first_moved == slot) continue;
     std::swap(slots_[slot], slots_[first_moved]);
     std::swap(details_[slot], details_[first_moved]);
   }
@@ -180,12 +180,13 @@ Counters FlowTable::sum_parts(SlotIndex slot) const {
   return total;
 }
 
-FlowRecord FlowTable::get_record(SlotIndex slot, int64_t epoch_start_us) const {
+void FlowTable::read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const {
   const Slot& source = slots_[slot];
-  FlowRecord record{.key = get_key(slot),
-                    .tcp_flags = static_cast<uint8_t>(source.tcp_flags),
-                    .part_count = 0,
-                    .version = details_[slot].version};
+  record.key = source.key;
+  record.key.padding = 0;
+  record.tcp_flags = source.tcp_flags;
+  record.part_count = 0;
+  record.version = details_[slot].version;
   const auto add_part = [&](const Part& part) {
     record.parts[record.part_count++] = {part.packets, part.bytes, epoch_start_us + part.first_us,
                                          epoch_start_us + part.last_us};
@@ -195,7 +196,6 @@ FlowRecord FlowTable::get_record(SlotIndex slot, int64_t epoch_start_us) const {
     add_part(closed_parts_.read_part(stack));
   }
   std::reverse(record.parts.begin(), record.parts.begin() + record.part_count);
-  return record;
 }
 
 }  // namespace flowstitch

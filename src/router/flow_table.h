@@ -85,8 +85,9 @@ class FlowTable {
   ContextIndex get_context(SlotIndex slot) const { return slots_[slot].key.padding; }
   // Only `packets` and `bytes` of the result are set.
   Counters sum_parts(SlotIndex slot) const;
-  // Leaves FlowRecord::context at its default.
-  FlowRecord get_record(SlotIndex slot, int64_t epoch_start_us) const;
+  // Leaves the context and the unused parts of `record` unchanged. Clearing them would take as long
+  // as the rest.
+  void read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const;
 
  private:
   // All that a packet of a known flow touches: the key and the open part, in one cache line.

@@ -51,8 +51,11 @@ void Meter::emit_epochs_before(int64_t time_us) {
     const int64_t start_us = tables_.begin()->first;
     const FlowTable& table = tables_.begin()->second;
     const auto epoch = static_cast<Epoch>(start_us / options_.epoch_us);
-    table.visit_slots(
-        [&](SlotIndex slot) { handle_record_(epoch, table.get_record(slot, start_us)); });
+    FlowRecord record;
+    table.visit_slots([&](SlotIndex slot) {
+      table.read_record(slot, start_us, record);
+      handle_record_(epoch, record);
+    });
     tables_.erase(tables_.begin());
   }
 }

@@ -55,8 +55,10 @@ void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
 bool Sampler::is_record_optional(SlotIndex slot) const {
   const auto release = release_times_us_.find(
       selection_.find_version(table_.get_context(slot), table_.get_hash(slot).position));
-  return release != release_times_us_.end() &&
-         table_.get_record(slot, epoch_start_us_).parts[0].first_us >= release->second;
+  if (release == release_times_us_.end()) return false;
+  FlowRecord record;
+  table_.read_record(slot, epoch_start_us_, record);
+  return record.parts[0].first_us >= release->second;
 }
 
 void Sampler::erase_optional_records() {
@@ -166,10 +168,9 @@ inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, Context
   return shedder_.admit_flow(table_, parsed, context, hash, version);
 }
 
-FlowRecord Sampler::get_record(SlotIndex slot) const {
-  FlowRecord record = table_.get_record(slot, epoch_start_us_);
+void Sampler::read_record(SlotIndex slot, FlowRecord& record) const {
+  table_.read_record(slot, epoch_start_us_, record);
   record.context = unpack_hops(router_, contexts_.get_hops(table_.get_context(slot)));
-  return record;
 }
 
 }  // namespace flowstitch

@@ -59,11 +59,16 @@ class Sampler {
 
   FlowTable& get_table() { return table_; }
   const FlowTable& get_table() const { return table_; }
-  FlowRecord get_record(SlotIndex slot) const;
+  // Leaves the unused parts of `record` unchanged.
+  void read_record(SlotIndex slot, FlowRecord& record) const;
   // Calls visit(const FlowRecord&) for each record of the open epoch.
   template <typename Visitor>
   void visit_records(Visitor visit) const {
-    table_.visit_slots([&](SlotIndex slot) { visit(get_record(slot)); });
+    table_.visit_slots([&](SlotIndex slot) {
+      FlowRecord record;
+      read_record(slot, record);
+      visit(record);
+    });
   }
   // Calls visit(uint32_t hops, const ContextTraffic&) for each known context.
   template <typename Visitor>

@@ -107,5 +107,20 @@ TEST(ShardTest, SpreadsFlowsEvenlyAndDependsOnTheSeed) {
   EXPECT_NEAR(moved_count, 6000, 200);
 }
 
+TEST(BatchTest, SortsManyIpv6AddressesThatShareAPrefixOfAnyLength) {
+  std::mt19937 random(1);
+  std::vector<FlowRecord> records(20'000, {.key = {.ip_version = 6}, .context = {.router = 0}});
+  for (uint16_t port = 0; FlowRecord & record : records) {
+    record.key.src_port = port++;
+    for (IpAddress* address : {&record.key.src_addr, &record.key.dst_addr}) {
+      std::ranges::generate(std::span(*address).subspan(random() % 17), std::ref(random));
+    }
+  }
+  const std::string batch = encode_batch({}, records);
+  std::ranges::sort(records, {},
+                    [](const FlowRecord& record) { return make_numeric_key(record.key); });
+  EXPECT_TRUE(decode_batch(batch) == records);
+}
+
 }  // namespace
 }  // namespace flowstitch

@@ -162,7 +162,9 @@ TEST(SamplerTest, JoinsTheSmallestPartsWhenSplitsExceedTheLimit) {
   }
   const std::array<Counters, 4> expected = {
       {{1, 1000, 0, 0}, {2, 300, 1, 2}, {1, 900, 3, 3}, {1, 500, 4, 4}}};
-  EXPECT_EQ(sampler.get_record(0).parts, expected);
+  FlowRecord record;
+  sampler.read_record(0, record);
+  EXPECT_EQ(record.parts, expected);
 }
 
 TEST(SamplerTest, PacketPathDoesNotAllocateWhileItSplitsAndSheds) {
