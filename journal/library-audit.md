@@ -79,8 +79,50 @@ Source: libbpf 1.1 (`ringbuf.c`, `bpf_tc_attach`), and the IETF draft of pcapng.
 | A callback's error consumes its record; a record in progress stops reading without an error | Both hold. | |
 | A simple packet block's data ends at the original length or the block's end | The interface's snap length limits it too, so up to 3 bytes of padding were parsed as headers. | `ExcludesThePaddingOfATruncatedSimplePacket` |
 
-## Not compared with a source
+Further sources: Linux's `Documentation/bpf/{ringbuf,bpf_design_QA}.rst` and
+`networking/segmentation-offloads.rst`, excerpts of `ringbuf_map_poll_kern` and `qdisc_pkt_len_init`,
+`linux/bpf.h`, netlink(7), glibc's `ifaddrs.c` (2019) and libpcap's `sf-pcap.c`.
 
-The Asio and OpenSSL transport, the eBPF filter, the netlink monitor, the pcap decoder and the `fsync`
-sequence were read without a finding, but their documentation was not opened. Clp is only the reference
-solver of the planner's tests.
+| Assumed | Result | Fix |
+|---|---|---|
+| Records arrive in reservation order, a full ring fails at once, and `poll` sees a reserved record | All hold. libbpf rounds the size up to a valid one. | |
+| The filter is within the verifier's limits | Its buffer has 280 of the 512 stack bytes. Only loading proves acceptance, and Linux 5.11 was not tried. | |
+| ENOBUFS reports lost notifications; an interrupted dump is not used | Both hold: `getifaddrs` discards a dump with `NLM_F_DUMP_INTR`. | |
+| `gso_size` divides the UDP payload unless the port is a known tunnel's | A tunnel may use any port. Its inner headers then added a segment, so the packet counter was too high. | A count above `gso_segs` is a capture drop; `TunnelOnAnUnknownUdpPortIsNotOvercounted` |
+| Every UDP segment has a UDP header | Not with UFO, and `__sk_buff` has no `gso_type`. Dropping all aggregated UDP would lose far more. | Documented |
+| The captured length precedes the original length in pcap | Only from version 2.4 on. | `ReadsTheLengthsOfAnOldPcapVersionInEitherOrder` |
+
+## OpenSSL and Asio
+
+Source: the manual pages of OpenSSL 3.0 (`SSL_get_error`, `SSL_CTX_set_verify`,
+`SSL_CTX_use_certificate`, `X509_VERIFY_PARAM_set_flags`, `X509_sign`, `BIO_f_ssl`, `EVP_EncryptInit`),
+Asio 1.22 (`engine.ipp`, `context.ipp`, `connect.hpp`, `resolver_service_base.ipp`) and `httplib.h`.
+
+| Assumed | Result | Fix |
+|---|---|---|
+| Both node peers are verified; Asio clears the error queue and reports truncation; AES works in place | All hold. | |
+| The HTTP client verifies the host | The library ignores the length of a certificate's address and also compares uninitialized bytes, so `7f00:1::` matches 127.0.0.1. The certificate must still come from the authority. | OpenSSL checks the host too; `ClientRejectsACertificateWhoseIpv6AddressStartsWithTheHost` |
+| The HTTP client starts with an empty error queue | The library never clears it. | Cleared per request |
+| Signing fails with the wrong authority key | `X509_sign` never sees the issuer's certificate, so a renewal replaced every certificate with an invalid one. | `RenewalWithAnotherAuthoritysKeyKeepsTheCertificates` |
+| Loading a key checks it against the certificate | A context holds one pair per algorithm. | `SSL_CTX_check_private_key` |
+| Connecting tries every address of a name | One timeout covered them all, so a first address that discards packets hid the others forever. | A timeout per address. With such an address first, `ConnectsToAHostName` passed in 2.2 s (one manual run). |
+| Connections resolve independently | One thread serves all queries. | Literal addresses skip it. Names still wait for each other. |
+
+## Durability
+
+Source: fsync(2) and close(2). No test injects these failures.
+
+| Assumed | Result | Fix |
+|---|---|---|
+| A failed `fsync` must not be retried | The collector leaves the segment, and the spool keeps its objects in memory. | |
+| `write` or `fsync` reports every error | NFS and quotas may report one only at `close`. | Checked |
+| Syncing the data directory's parent makes it durable | Not if the parent was created too. | Each new ancestor is synced |
+
+Left: the file is reopened for `fsync`. The manual page promises a writeback error only to descriptors
+that were open at the time; the kernel source for the wider rule of Linux 4.17 was not opened.
+
+## Clp
+
+Source: `ClpModel.hpp`. Only the planner's tests use Clp, and they set no iteration or time limit. They
+read the objective without checking `status()`, so a failed reference solve would look like an error
+of the planner.

@@ -7,9 +7,11 @@ namespace {
 constexpr uint32_t kMicrosecondMagic = 0xA1B2C3D4;
 constexpr uint32_t kNanosecondMagic = 0xA1B23C4D;
 constexpr size_t kFileHeaderSize = 24;
+constexpr size_t kPcapMinorVersionOffset = 6;
 constexpr size_t kLinkTypeOffset = 20;
 constexpr size_t kRecordHeaderSize = 16;
 constexpr size_t kCapturedLengthOffset = 8;
+constexpr size_t kOriginalLengthOffset = 12;
 
 class PcapDecoder : public CaptureDecoder {
  public:
@@ -20,7 +22,11 @@ class PcapDecoder : public CaptureDecoder {
     if (!has_file_header_) return decode_file_header(bytes);
     DecodeProgress progress{.required_byte_count = kRecordHeaderSize};
     while (progress.packet_count < packets.size() && bytes.size() >= kRecordHeaderSize) {
-      const size_t frame_size = order_.read_integer<uint32_t>(bytes, kCapturedLengthOffset);
+      auto frame_size = order_.read_integer<uint32_t>(bytes, kCapturedLengthOffset);
+      if (may_swap_lengths_) {
+        frame_size =
+            std::min(frame_size, order_.read_integer<uint32_t>(bytes, kOriginalLengthOffset));
+      }
       const size_t record_size = kRecordHeaderSize + frame_size;
       if (record_size > bytes.size()) {
         progress.required_byte_count = record_size;
@@ -42,6 +48,8 @@ class PcapDecoder : public CaptureDecoder {
     if (bytes.size() < kFileHeaderSize) return {.required_byte_count = kFileHeaderSize};
     // The upper half of the field describes the frame check sequence.
     link_type_ = static_cast<uint16_t>(order_.read_integer<uint32_t>(bytes, kLinkTypeOffset));
+    // Before version 2.4 the two lengths of a record may be in either order.
+    may_swap_lengths_ = order_.read_integer<uint16_t>(bytes, kPcapMinorVersionOffset) < 4;
     has_file_header_ = true;
     return {.consumed_byte_count = kFileHeaderSize};
   }
@@ -49,6 +57,7 @@ class PcapDecoder : public CaptureDecoder {
   FileByteOrder order_;
   bool has_nanoseconds_;
   bool has_file_header_ = false;
+  bool may_swap_lengths_ = false;
   uint16_t link_type_ = 0;
 };
 

@@ -116,6 +116,11 @@ void issue_certificate(const CertificateRequest& request) {
   const auto issuer = read_pem(request.files.authority_path, PEM_read_bio_X509, X509_free);
   const auto issuer_key =
       read_pem(request.authority_key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+  // X509_sign accepts any key, so a renewal would replace valid certificates with invalid ones.
+  if (X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {
+    throw InputError("{} is not the key of {}", request.authority_key_path,
+                     request.files.authority_path);
+  }
   const auto key = load_or_create_key(request.files.key_path);
   const auto certificate =
       create_certificate(request.common_name, key.get(), kCertificateValidityDays);

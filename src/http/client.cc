@@ -1,6 +1,7 @@
 #include "http/client.h"
 
 #include <httplib.h>
+#include <openssl/err.h>
 
 #include <chrono>
 #include <csignal>
@@ -17,6 +18,14 @@ HttpClient::HttpClient(const HttpClientOptions& options)
   if (!client_->is_valid()) {
     throw InputError("cannot load certificate {} with key {}", options.tls.certificate_path,
                      options.tls.key_path);
+  }
+  // The library's own check compares an IP address without its length, and with uninitialized
+  // bytes.
+  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(client_->ssl_context());
+  const std::string& host = options.address.host;
+  if (X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) != 1 &&
+      X509_VERIFY_PARAM_set1_host(parameters, host.c_str(), host.size()) != 1) {
+    throw InputError("{} is not a valid host name", host);
   }
   std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to the socket without MSG_NOSIGNAL.
   client_->set_ca_cert_path(options.tls.authority_path);
@@ -61,6 +70,7 @@ HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBody
     return !sink_exception;
   };
 
+  ERR_clear_error();  // SSL_get_error needs an empty queue, and the library never clears it.
   const httplib::Result result = client_->send(message);
   if (sink_exception) std::rethrow_exception(sink_exception);
   if (!result) {

@@ -75,7 +75,8 @@ HttpServer::HttpServer(HttpServerOptions options) : options_(std::move(options))
   SSL_CTX* context = tls_context_.get();
   if (context == nullptr ||
       SSL_CTX_use_certificate_chain_file(context, files.certificate_path.c_str()) != 1 ||
-      SSL_CTX_use_PrivateKey_file(context, files.key_path.c_str(), SSL_FILETYPE_PEM) != 1) {
+      SSL_CTX_use_PrivateKey_file(context, files.key_path.c_str(), SSL_FILETYPE_PEM) != 1 ||
+      SSL_CTX_check_private_key(context) != 1) {
     throw InputError("cannot load certificate {} with key {}", files.certificate_path,
                      files.key_path);
   }

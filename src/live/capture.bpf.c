@@ -76,6 +76,7 @@ static __always_inline int copy_headers(const struct __sk_buff* packet, __u32 of
   output.record.input_index = packet->ingress_ifindex;
   output.record.output_index = packet->ifindex;
   output.record.segment_size = packet->gso_size;
+  output.record.segment_count = packet->gso_segs;
   return bpf_ringbuf_output(&records, &output, sizeof(output.record) + size, BPF_RB_NO_WAKEUP) == 0;
 }
 

@@ -78,8 +78,9 @@ class LiveSource : public PacketSource {
     const auto previous = monitor_.find_neighbor(static_cast<int>(record.input_index), time_us);
     const auto next = monitor_.find_neighbor(static_cast<int>(record.output_index), time_us);
     const std::optional<Segments> segments =
-        record.segment_size == 0 ? Segments{.count = 1}
-                                 : compute_segments(headers, record.ip_size, record.segment_size);
+        record.segment_size == 0
+            ? Segments{.count = 1}
+            : compute_segments(headers, record.ip_size, record.segment_size, record.segment_count);
     if (previous && next && segments) {
       const Packet packet{.time_us = time_us, .previous = *previous, .next = *next};
       if (segments->count > 1) add_run(packet, headers, segments->count - 1, segments->ip_size);

@@ -106,11 +106,13 @@ std::optional<uint32_t> compute_header_size(std::span<const uint8_t> headers) {
 }  // namespace
 
 std::optional<Segments> compute_segments(std::span<const uint8_t> headers, uint32_t ip_size,
-                                         uint32_t segment_size) {
+                                         uint32_t segment_size, uint32_t kernel_count) {
   const std::optional<uint32_t> header_size = compute_header_size(headers);
   if (!header_size || *header_size > ip_size || *header_size + segment_size > UINT16_MAX) return {};
   const uint32_t payload_size = ip_size - *header_size;
   const uint32_t count = std::max((payload_size + segment_size - 1) / segment_size, 1U);
+  // The inner headers of a tunnel on an unknown UDP port would count as payload.
+  if (kernel_count != 0 && count > kernel_count) return {};
   return Segments{count, *header_size + segment_size, ip_size - (count - 1) * segment_size};
 }
 

@@ -2,11 +2,11 @@
 
 #include <netinet/tcp.h>
 
-#include <asio/connect.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
 #include <bit>
+#include <functional>
 
 #include "protocol/state_machine.h"
 
@@ -55,7 +55,7 @@ void Connection::start_client(NodeId peer, const Address& address, int64_t delay
   peer_ = peer;
   remote_address_ = address;
   timer_.expires_after(std::chrono::microseconds(delay_us));
-  timer_.async_wait(make_handler([this] { connect_socket(); }));
+  timer_.async_wait(make_handler([this] { resolve_address(); }));
 }
 
 void Connection::start_server() {
@@ -79,28 +79,53 @@ void Connection::close(const std::string& reason) {
   observer_.handle_close(*this, reason);
 }
 
-void Connection::set_timeout(int64_t timeout_us, const char* operation) {
-  timer_.expires_after(std::chrono::microseconds(timeout_us));
-  timer_.async_wait([self = shared_from_this(), operation](std::error_code error) {
-    if (!error && !self->is_established_) self->close(std::string(operation) + " timed out");
-  });
-}
-
-void Connection::connect_socket() {
+void Connection::resolve_address() {
+  // Asio resolves on one thread, where a literal address would wait for every slow DNS query.
+  std::error_code error;
+  const asio::ip::address literal = asio::ip::make_address(remote_address_.host, error);
+  if (!error) {
+    endpoints_ = {{literal, remote_address_.port}};
+    connect_socket();
+    return;
+  }
   resolver_.async_resolve(
       remote_address_.host, std::to_string(remote_address_.port),
       make_handler([this](const asio::ip::tcp::resolver::results_type& endpoints) {
-        set_timeout(kConnectTimeoutUs, "TCP connect");
-        asio::async_connect(stream_.next_layer(), endpoints,
-                            make_handler([this](const asio::ip::tcp::endpoint&) {
-                              start_handshake(asio::ssl::stream_base::client);
-                            }));
+        endpoints_.assign(endpoints.begin(), endpoints.end());
+        connect_socket();
       }));
+}
+
+// Each endpoint has its own timeout, so that one that discards packets does not hide the others.
+void Connection::connect_socket() {
+  timer_.expires_after(std::chrono::microseconds(kConnectTimeoutUs));
+  timer_.async_wait([self = shared_from_this(), count = endpoints_.size()](std::error_code error) {
+    if (!error && self->endpoints_.size() == count) self->stream_.next_layer().cancel(error);
+  });
+  stream_.next_layer().async_connect(
+      endpoints_.front(), std::bind_front(&Connection::finish_connect, shared_from_this()));
+}
+
+void Connection::finish_connect(std::error_code error) {
+  if (is_closed_) return;
+  if (!error) {
+    endpoints_.clear();
+    start_handshake(asio::ssl::stream_base::client);
+  } else if (endpoints_.size() > 1) {
+    endpoints_.erase(endpoints_.begin());
+    stream_.next_layer().close(error);
+    connect_socket();
+  } else {
+    close(error == asio::error::operation_aborted ? "TCP connect timed out" : error.message());
+  }
 }
 
 void Connection::start_handshake(asio::ssl::stream_base::handshake_type type) {
   configure_socket(stream_.next_layer().native_handle());
-  set_timeout(kHandshakeTimeoutUs, "TLS handshake");
+  timer_.expires_after(std::chrono::microseconds(kHandshakeTimeoutUs));
+  timer_.async_wait([self = shared_from_this()](std::error_code error) {
+    if (!error && !self->is_established_) self->close("TLS handshake timed out");
+  });
   stream_.async_handshake(type, make_handler([this] { finish_handshake(); }));
 }
 

@@ -11,6 +11,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "config/deployment.h"
 #include "protocol/message.h"
@@ -59,8 +60,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <typename Continuation>
   auto make_handler(Continuation continuation);
 
-  void set_timeout(int64_t timeout_us, const char* operation);
+  void resolve_address();
   void connect_socket();
+  void finish_connect(std::error_code error);
   void start_handshake(asio::ssl::stream_base::handshake_type type);
   void finish_handshake();
   void read_prefix();
@@ -74,6 +76,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionObserver& observer_;
   std::optional<NodeId> peer_;
   Address remote_address_;
+  std::vector<asio::ip::tcp::endpoint> endpoints_;  // The one being connected, then untried ones.
   bool is_established_ = false;
   bool is_closed_ = false;
   FramePrefix incoming_prefix_;

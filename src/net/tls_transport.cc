@@ -23,6 +23,10 @@ asio::ssl::context create_tls_context(const TlsFiles& files) {
     throw InputError("cannot load {}, {} and {}: {}", files.authority_path, files.certificate_path,
                      files.key_path, error.what());
   }
+  // Loading compares the key only with a certificate of the same algorithm.
+  if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
+    throw InputError("{} is not the key of {}", files.key_path, files.certificate_path);
+  }
   context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
   SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set_num_tickets(context.native_handle(), 0);

@@ -36,6 +36,11 @@ void create_directory_tree(const fs::path& path) {
 class PosixDisk final : public Disk {
  public:
   explicit PosixDisk(const std::string& directory) : root_(directory) {
+    unsynced_ancestors_ = {root_ / ".."};
+    for (fs::path entry = root_.parent_path(); !entry.empty() && access(entry.c_str(), F_OK) != 0;
+         entry = entry.parent_path()) {
+      unsynced_ancestors_.push_back(entry / "..");
+    }
     create_directory_tree(root_);
     lock_ = open_file(root_, O_RDONLY);
     if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
@@ -87,6 +92,10 @@ class PosixDisk final : public Disk {
         part.remove_prefix(written_bytes);
       }
     }
+    // NFS may report a write error only to the first close, and `file` discards the result of its
+    // own.
+    const int duplicate = fcntl(file.get(), F_DUPFD_CLOEXEC, 0);
+    check_result(duplicate >= 0 && close(duplicate) == 0, "write", root_ / path);
   }
 
   // Since Linux 4.17, fsync on a new descriptor reports a writeback error that nobody has seen.
@@ -97,8 +106,8 @@ class PosixDisk final : public Disk {
     for (fs::path entry = path; !entry.empty(); entry = entry.parent_path()) {
       sync_path(root_ / entry.parent_path());
     }
-    if (!is_root_linked_) sync_path(root_ / "..");
-    is_root_linked_ = true;
+    std::ranges::for_each(unsynced_ancestors_, sync_path);
+    unsynced_ancestors_.clear();
     linked_path_ = path;
   }
 
@@ -124,7 +133,8 @@ class PosixDisk final : public Disk {
   // The last file whose directory entries were all synced. Further appends to it need one fsync.
   std::mutex mutex_;
   std::string linked_path_;
-  bool is_root_linked_ = false;
+  // The parents of the root and of every directory that was created above it.
+  std::vector<fs::path> unsynced_ancestors_;
 };
 
 }  // namespace

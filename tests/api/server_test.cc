@@ -9,6 +9,7 @@
 
 #include "api/client.h"
 #include "base/file_descriptor.h"
+#include "config/certificate.h"
 #include "config/secrets.h"
 #include "http/client.h"
 #include "tests/support/temporary_directory.h"
@@ -54,6 +55,15 @@ class ServerTest : public testing::Test {
 TEST_F(ServerTest, PassesParametersAndBodyUnchanged) {
   request_.parameters = {{"name", "a+b,c &d=%41/é;"}};
   EXPECT_EQ(fetch_from({start_echo_server()}), "a+b,c &d=%41/é;body");
+}
+
+TEST_F(ServerTest, ClientRejectsACertificateWhoseIpv6AddressStartsWithTheHost) {
+  issue_certificate({"collector:0",
+                     {"7f00:1::"},
+                     deployment_.get_tls_files({Role::kCollector, 0}),
+                     deployment_.directory + "/authority/ca.key"});
+  HttpClient client({start_echo_server(), {deployment_.get_authority_path()}, kToken});
+  EXPECT_THROW(client.send_request({"POST", "/v1/test"}), UnavailableError);
 }
 
 TEST_F(ServerTest, RequiresTheExactToken) {

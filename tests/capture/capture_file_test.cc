@@ -78,6 +78,14 @@ TEST_P(CaptureFileTest, ReadsPcapRecordsThatSpanBufferRefills) {
   EXPECT_EQ(packets_, expected);
 }
 
+TEST_P(CaptureFileTest, ReadsTheLengthsOfAnOldPcapVersionInEitherOrder) {
+  add_words({0xA1B2C3D4, join_fields(2, 3), 0, 0, 4, 1});
+  add_words({0, 1, 60, 4, 0});
+  add_words({0, 2, 4, 60, 0});
+  EXPECT_EQ(read_capture(), "");
+  EXPECT_EQ(packets_, (std::vector<PacketSummary>{{1, 1, 4}, {2, 1, 4}}));
+}
+
 TEST_P(CaptureFileTest, ReturnsIntactPcapRecordsBeforeAnError) {
   add_words({0xA1B2C3D4, join_fields(2, 4), 0, 0, 0, 1});
   add_pcap_record(1, 2, 60);

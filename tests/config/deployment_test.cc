@@ -79,5 +79,14 @@ TEST_F(DeploymentTest, GivesNewRouterTheExistingKeysAndKeepsOtherCertificates) {
   EXPECT_NE(read_file(path), certificate);
 }
 
+TEST_F(DeploymentTest, RenewalWithAnotherAuthoritysKeyKeepsTheCertificates) {
+  const std::string path = deployment_.get_tls_files({Role::kRouter, 0}).certificate_path;
+  const std::string certificate = read_file(path);
+  write_file(deployment_.directory + "/authority/ca.key",
+             read_file(deployment_.directory + "/authority/etcd-ca.key"));
+  EXPECT_THROW(renew_certificates(deployment_), InputError);
+  EXPECT_EQ(read_file(path), certificate);
+}
+
 }  // namespace
 }  // namespace flowstitch

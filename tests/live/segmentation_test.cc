@@ -33,6 +33,14 @@ TEST(Segmentation, EverySegmentRepeatsAllHeaders) {
   }
 }
 
+TEST(Segmentation, TunnelOnAnUnknownUdpPortIsNotOvercounted) {
+  const Frame headers = build_ip_headers({.dst_port = 5555, .protocol = IPPROTO_UDP}, 100);
+  constexpr uint32_t kOuterHeaderBytes = 28;
+  constexpr uint32_t kInnerHeaderBytes = 40;
+  EXPECT_EQ(compute_segments(headers, kOuterHeaderBytes + 3000, 1000, 3).value().count, 3);
+  EXPECT_FALSE(compute_segments(headers, kOuterHeaderBytes + kInnerHeaderBytes + 3000, 1000, 3));
+}
+
 TEST(Segmentation, UnknownHeadersAreNotGuessed) {
   for (const FlowKey& key :
        {FlowKey{.dst_port = 4789, .protocol = IPPROTO_UDP}, FlowKey{.protocol = IPPROTO_ESP}}) {

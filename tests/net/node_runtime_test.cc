@@ -110,6 +110,12 @@ TEST_F(NodeRuntimeTest, ConnectsToServerThatStartsLater) {
   EXPECT_TRUE(EchoClient(deployment_).request_echo("", 30 * kSecondUs));
 }
 
+TEST_F(NodeRuntimeTest, ConnectsToAHostName) {
+  EchoServer server(deployment_);
+  deployment_.collectors[0].address.host = "localhost";
+  EXPECT_TRUE(EchoClient(deployment_).request_echo("", 30 * kSecondUs));
+}
+
 TEST_F(NodeRuntimeTest, RejectsClientOfAnotherAuthority) {
   const TemporaryDirectory other_directory;
   const Deployment other = create_deployment(other_directory.get_path(), address_);

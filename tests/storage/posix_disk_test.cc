@@ -58,6 +58,13 @@ TEST(PosixDiskTest, UnreadablePagesCountAsCorruption) {
   EXPECT_GT(scan.unreadable_bytes, kSize);
 }
 
+TEST(PosixDiskTest, SyncsBelowNewAncestorDirectories) {
+  const TemporaryDirectory directory;
+  const auto disk = open_disk(directory.get_path() + "/first/second/data/");
+  disk->append_to_file("file", {});
+  EXPECT_NO_THROW(disk->sync_file("file"));
+}
+
 TEST(PosixDiskTest, DirectoryHasOneUserAtATime) {
   const TemporaryDirectory directory;
   auto disk = open_disk(directory.get_path());
