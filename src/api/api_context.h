@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "api/route.h"
@@ -17,6 +18,7 @@ struct PeriodCoverage {
   double min_coverage = 0;       // A lower bound for every path in every epoch.
   double expected_coverage = 0;  // The mean over epochs and ingress-egress pairs.
   std::string json;              // An object with both figures, the period and its gaps.
+  std::optional<Epoch> first_reported_epoch;
 };
 
 // What a collector offers to route handlers. It outlives them, and all members are thread-safe.
@@ -30,7 +32,8 @@ struct ApiContext {
   // another replica until the first byte has been passed. Throws as ApiRoute::handle does.
   std::function<void(uint16_t shard, const ApiRequest& request, const ByteSink& sink)> call_shard;
   // Call it before reading the flows that it describes: the saved objects only grow, so the figures
-  // then hold for the answer. Throws UnavailableError.
+  // then hold for the answer, unless retention deletes first_reported_epoch. Throws
+  // UnavailableError.
   std::function<PeriodCoverage(const EpochRange& range)> get_period_coverage;
   // The first epoch from `first` on that no other shard has deleted. Throws UnavailableError.
   std::function<Epoch(Epoch first)> find_first_retained_epoch;

@@ -177,9 +177,10 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 PeriodCoverage compute_period_coverage(const ApiContext& context, ReportService& reports,
                                        const EpochRange& range) {
   const Epoch first = context.find_first_retained_epoch(range.first);
-  const Json period =
-      describe_period(context.deployment, range, reports.get_summaries(first, range.last));
-  return {period["min_coverage"], period["expected_coverage"], format_json(period)};
+  const auto summaries = reports.get_summaries(first, range.last);
+  const Json period = describe_period(context.deployment, range, summaries);
+  return {period["min_coverage"], period["expected_coverage"], format_json(period),
+          summaries.empty() ? std::nullopt : std::optional(summaries.front()->epoch())};
 }
 
 }  // namespace flowstitch

@@ -6,13 +6,13 @@
 #include "base/error.h"
 #include "base/log.h"
 #include "base/sleep.h"
+#include "protocol/retention.h"
 
 namespace flowstitch {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr Epoch kProtectedEpochCount = 2;  // The ended epochs that retention never deletes.
 constexpr int64_t kRetentionPollsPerEpoch = 4;
 
 // Returns the first epoch of `range` that `shard` holds, or the one after `range`.
@@ -41,6 +41,14 @@ Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
     first = find_first_held_epoch(context, shard, {first, first_protected - 1});
   }
   return first;
+}
+
+void check_epoch_retained(const ApiContext& context, Epoch epoch) {
+  if (context.store.list_local_epochs(epoch, epoch).empty() ||
+      context.find_first_retained_epoch(epoch) != epoch) {
+    throw UnavailableError(
+        "retention deleted epoch {} during the request; retry, or use a later `from`", epoch);
+  }
 }
 
 RetentionMonitor::RetentionMonitor(const ApiContext& context)

@@ -11,6 +11,9 @@ namespace flowstitch {
 // Implements ApiContext::find_first_retained_epoch.
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first);
 
+// Throws UnavailableError unless every shard still holds `epoch`, and hence all later epochs.
+void check_epoch_retained(const ApiContext& context, Epoch epoch);
+
 // Polls the other shards on its own thread, for requests that must not depend on their
 // availability.
 class RetentionMonitor {

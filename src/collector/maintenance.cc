@@ -2,12 +2,11 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "protocol/retention.h"
 
 namespace flowstitch {
 namespace {
 
-// The ended epochs that retention never deletes: the last one, and the one that its merge reads.
-constexpr Epoch kProtectedEpochCount = 2;
 constexpr size_t kScrubObjectsPerTask = 64;
 constexpr uint64_t kDefaultCapacityPercent = 90;
 

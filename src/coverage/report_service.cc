@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "coverage/summary_metrics.h"
+#include "history/earlier_history.h"
 
 namespace flowstitch {
 namespace {
@@ -125,25 +126,6 @@ EpochSnapshotPointer ReportService::read_epoch(Epoch epoch) {
   return snapshots.empty() ? std::make_shared<EpochSnapshot>(EpochSnapshot{epoch}) : snapshots[0];
 }
 
-// An epoch without a routing history is reported on the last routes that were saved before it.
-EpochSnapshotPointer ReportService::add_earlier_history(const EpochSnapshotPointer& snapshot) {
-  const auto is_history = [](const StoredObject& object) {
-    return object.id.kind == ObjectKind::kRoutingHistory;
-  };
-  if (std::ranges::any_of(snapshot->objects, is_history)) return snapshot;
-  for (const Epoch epoch_count : {Epoch{1}, Epoch{kMaxEpochsPerRead}}) {
-    const auto earlier = store_.read_quorum(snapshot->epoch - epoch_count, snapshot->epoch - 1);
-    for (auto candidate = earlier.rbegin(); candidate != earlier.rend(); ++candidate) {
-      EpochSnapshot extended{snapshot->epoch, snapshot->digest};
-      std::ranges::copy_if((*candidate)->objects, std::back_inserter(extended.objects), is_history);
-      if (extended.objects.empty()) continue;
-      std::ranges::copy(snapshot->objects, std::back_inserter(extended.objects));
-      return std::make_shared<EpochSnapshot>(std::move(extended));
-    }
-  }
-  return snapshot;
-}
-
 EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapshot,
                                                     int64_t timeout_us) {
   for (; timeout_us >= kInputPollIntervalUs; timeout_us -= kInputPollIntervalUs) {
@@ -167,14 +149,14 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
     const bool is_superseded =
         !snapshot->objects.empty() && snapshot->objects.size() < cached->object_count;
     if (is_superseded ||
-        is_current(cached->report->get_summary(), *add_earlier_history(snapshot))) {
+        is_current(cached->report->get_summary(), *add_earlier_history(store_, snapshot))) {
       return cached->report;
     }
     snapshot =
         wait_for_inputs(snapshot, std::min(cached->next_revision_us - get_time_us_(), kMaxIdleUs));
     cached->report.reset();
   }
-  const EpochSnapshotPointer inputs = add_earlier_history(snapshot);
+  const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
   const int64_t start_us = get_time_us_();
   cached->report =
       std::make_shared<EpochReport>(config_, *inputs, history_builder_.build_history(*inputs));
@@ -191,7 +173,7 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
 CoverageSummaryPointer ReportService::publish_summary(const EpochSnapshotPointer& snapshot) {
   CoverageSummaryPointer known = summaries_.find_summary(snapshot->epoch);
   auto summary = std::make_shared<pb::CoverageSummary>();
-  if (known && is_current(*known, *add_earlier_history(snapshot))) {
+  if (known && is_current(*known, *add_earlier_history(store_, snapshot))) {
     if (known->snapshot_digest() == snapshot->digest) return known;
     *summary = *known;
   } else if (const EpochReportPointer report = publish_report(snapshot)) {

@@ -48,7 +48,6 @@ class ReportService {
   };
 
   EpochSnapshotPointer read_epoch(Epoch epoch);
-  EpochSnapshotPointer add_earlier_history(const EpochSnapshotPointer& snapshot);
   EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t timeout_us);
   EpochReportPointer publish_report(EpochSnapshotPointer snapshot);
   CoverageSummaryPointer publish_summary(const EpochSnapshotPointer& snapshot);

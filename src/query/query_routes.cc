@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "api/shard_retention.h"
 #include "query/epoch_route.h"
 #include "query/ingress_resolver.h"
 #include "query/query_executor.h"
@@ -66,12 +67,19 @@ struct QueryEndpoint {
   RowKind kind;
 
   // An ordered result is computed here, so that a failure gives a status and a message.
-  ApiResponse make_response(const ExecutorPointer& executor,
-                            const std::string& summary_json) const {
+  ApiResponse make_response(const ExecutorPointer& executor, const std::string& summary_json,
+                            std::optional<Epoch> first_reported_epoch) const {
+    // The summary precedes the scan, and overstates coverage if an epoch is deleted between them.
+    const auto check_summary = [&context = context, first_reported_epoch] {
+      if (first_reported_epoch) check_epoch_retained(context, *first_reported_epoch);
+    };
     const auto top_rows = std::make_shared<std::vector<ResultRow>>();
-    if (executor->get_query().order_by) *top_rows = executor->find_top_rows();
-    const auto write_body = [&context = context, executor, top_rows,
-                             summary_json](const ByteSink& sink) {
+    if (executor->get_query().order_by) {
+      *top_rows = executor->find_top_rows();
+      check_summary();
+    }
+    const auto write_body = [&context = context, executor, top_rows, summary_json,
+                             check_summary](const ByteSink& sink) {
       const Query& query = executor->get_query();
       IngressResolver resolver(context.store, context.history_builder);
       const RowFormatter formatter(
@@ -86,6 +94,7 @@ struct QueryEndpoint {
       } else {
         executor->stream_rows(std::bind_front(&ResultWriter::write_rows, &writer));
       }
+      if (!query.order_by) check_summary();
       writer.write_end();
     };
     return {.content_type = kContentTypes[static_cast<size_t>(executor->get_query().format)],
@@ -101,7 +110,8 @@ struct QueryEndpoint {
     }
     const auto executor = std::make_shared<const QueryExecutor>(
         context, merge_service, limits, request, std::move(query), remote_shards);
-    ApiResponse response = make_response(executor, R"({"coverage":)" + coverage.json + '}');
+    ApiResponse response = make_response(executor, R"({"coverage":)" + coverage.json + '}',
+                                         coverage.first_reported_epoch);
     response.headers = {
         {"Flowstitch-Min-Coverage", fmt::to_string(coverage.min_coverage)},
         {"Flowstitch-Expected-Coverage", fmt::to_string(coverage.expected_coverage)}};
@@ -115,7 +125,7 @@ struct QueryEndpoint {
     const auto executor = std::make_shared<const QueryExecutor>(
         context, merge_service, shard_limits, request, std::move(query), std::vector<uint16_t>());
     return executor->get_query().is_aggregate ? make_group_response(request, executor)
-                                              : make_response(executor, {});
+                                              : make_response(executor, {}, std::nullopt);
   }
 };
 

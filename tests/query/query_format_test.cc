@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/query/sharded_api.h"
+#include "tests/support/epoch_inputs.h"
 
 namespace flowstitch {
 namespace {
@@ -72,6 +73,23 @@ TEST_F(QueryFormatTest, FailsInsteadOfOmittingAnUnavailableShard) {
   EXPECT_THROW(api_.fetch("/v1/flows", {}), UnavailableError);
   EXPECT_THROW(api_.fetch("/v1/flows", {{"total", "true"}}), UnavailableError);
   EXPECT_THROW(api_.fetch("/v1/epochs", {}), UnavailableError);
+}
+
+TEST_F(QueryFormatTest, FailsIfRetentionDeletesAReportedEpochBeforeTheScan) {
+  for (const uint16_t shard : {1, 0}) {
+    api_.expiring_shard = shard;
+    EXPECT_THROW(api_.fetch("/v1/flows", {}), UnavailableError);
+    EXPECT_THROW(api_.fetch("/v1/flows", {{"total", "true"}}), UnavailableError);
+    EXPECT_THROW(api_.fetch("/v1/records", {{"top", "1"}}), UnavailableError);
+  }
+}
+
+TEST_F(QueryFormatTest, IngressRoutersFollowTheLastSavedRoutesInAnEpochWithoutHistory) {
+  // With a direct link to the third router, the first no longer reaches it through the second.
+  const Topology triangle = make_symmetric_topology(3, {{0, 1}, {1, 2}, {0, 2}});
+  EpochInputs({}, ShardedApi::kFirstEpoch - 2, triangle).save_objects(api_.get_store(0));
+  EXPECT_EQ(api_.fetch("/v1/flows", {{"top", "1"}, {"fields", "ingress_routers"}}),
+            "{\"ingress_routers\":[\"=1+1\"]}\n");
 }
 
 TEST_F(QueryFormatTest, RefusesInvalidParameters) {

@@ -45,7 +45,10 @@ class ShardedApi {
     return response;
   }
 
+  MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
+
   std::optional<uint16_t> unavailable_shard;
+  std::optional<uint16_t> expiring_shard;  // Deletes kFirstEpoch once its coverage has been read.
 
  private:
   struct Shard {
@@ -59,8 +62,13 @@ class ShardedApi {
                   history_builder,
                   [] { return Timing().get_start_us(kFirstEpoch + kEpochCount); },
                   std::bind_front(&ShardedApi::call_shard, &api),
-                  [](const EpochRange&) {
-                    return PeriodCoverage{0.5, 0.75, kCoverageJson};
+                  [&api](const EpochRange&) {
+                    if (!api.expiring_shard) return PeriodCoverage{0.5, 0.75, kCoverageJson};
+                    api.get_store(*api.expiring_shard).remove_epoch(kFirstEpoch);
+                    return PeriodCoverage{0.5, 0.75, kCoverageJson, kFirstEpoch};
+                  },
+                  [&api, shard](Epoch first) {
+                    return api.expiring_shard.value_or(shard) == shard ? first : kFirstEpoch + 1;
                   }},
           routes(make_query_routes(context, merge_service, limits)) {}
 
