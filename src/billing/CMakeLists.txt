@@ -1,1 +1,1 @@
-add_module(billing MODULES api console formats merge query PACKAGES absl_time libxxhash)
+add_module(billing MODULES api batch console formats merge PACKAGES absl_time libxxhash)

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "query/prefix_set.h"
+#include "batch/address_range.h"
 
 namespace flowstitch {
 

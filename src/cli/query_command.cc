@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "cli/client_options.h"
+#include "console/coverage_text.h"
 #include "query/query_client.h"
 #include "query/query_parser.h"
 

@@ -1,5 +1,6 @@
 #include "collector/object_writer.h"
 
+#include "base/elapsed.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "protocol/object_ids.h"
@@ -25,7 +26,7 @@ void ObjectWriter::add_object(int64_t now_us, const ObjectId& id, const SharedBy
 
 bool ObjectWriter::can_accept(int64_t now_us) const {
   return pending_bytes_ < kMaxPendingBytes &&
-         (error_.empty() || std::abs(now_us - write_end_us_) >= retry_interval_us_);
+         (error_.empty() || has_elapsed(now_us, write_end_us_, retry_interval_us_));
 }
 
 void ObjectWriter::start_write() {

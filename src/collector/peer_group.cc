@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/elapsed.h"
 #include "protocol/object_ids.h"
 
 namespace flowstitch {
@@ -62,7 +63,7 @@ size_t PeerGroup::fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<con
 void PeerGroup::send_fetch_requests(int64_t now_us) {
   for (const ReplicaIndex peer : get_peers()) {
     auto& [scheduled, requested, progress_us, has_timed_out] = queues_[peer];
-    if (!requested.empty() && std::abs(now_us - progress_us) >= retry_interval_us_) {
+    if (!requested.empty() && has_elapsed(now_us, progress_us, retry_interval_us_)) {
       requested.clear();
       has_timed_out = true;
     }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/elapsed.h"
 #include "base/log.h"
 
 namespace flowstitch {
@@ -129,12 +130,12 @@ void Replica::handle_losses() {
 
 void Replica::advance_all(int64_t now_us) {
   handle_losses();
-  for (SyncSession& session : catch_up_sessions_) session.advance(now_us);
+  for (SyncSession& session : catch_up_sessions_) session.advance_sync(now_us);
   if (catch_up_sessions_.remove_if(std::mem_fn(&SyncSession::is_finished)) > 0 &&
       catch_up_sessions_.empty()) {
     log_info("caught up with both replicas");
   }
-  for (SyncSession& session : anti_entropy_sessions_) session.advance(now_us);
+  for (SyncSession& session : anti_entropy_sessions_) session.advance_sync(now_us);
   for (QuorumRead& read : reads_) advance_read(now_us, read);
   peers_.send_fetch_requests(now_us);
   send_acknowledgements();
@@ -198,7 +199,7 @@ void Replica::advance_read(int64_t now_us, QuorumRead& read) {
       (!read.written_id || store_.contains_object(*read.written_id))) {
     add_sessions(read.sessions, SyncMode::kQuorumRead, read.first, read.last);
   }
-  for (SyncSession& session : read.sessions) session.advance(now_us);
+  for (SyncSession& session : read.sessions) session.advance_sync(now_us);
 }
 
 std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const QuorumRead& read) const {
@@ -208,7 +209,7 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
       return QuorumResult{"", session.get_selections(), handled_loss_count_};
     progress_us = std::max(progress_us, session.get_progress_us());
   }
-  if (std::abs(now_us - progress_us) < kReadRetryCount * get_retry_interval_us(timing_)) {
+  if (!has_elapsed(now_us, progress_us, kReadRetryCount * get_retry_interval_us(timing_))) {
     return std::nullopt;
   }
   if (!writer_.get_error().empty()) return QuorumResult{writer_.get_error()};

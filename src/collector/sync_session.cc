@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/elapsed.h"
 #include "protocol/object_ids.h"
 
 namespace flowstitch {
@@ -36,7 +37,7 @@ void SyncSession::restart() {
   request_.reset();
 }
 
-void SyncSession::advance(int64_t now_us) {
+void SyncSession::advance_sync(int64_t now_us) {
   if (peer_incarnation_ != 0 && peer_incarnation_ != peers_.get_incarnations()[scope_.peer]) {
     // The peer may have lost what it listed. Objects that are fetched already stay valid.
     const Epoch end = end_;
@@ -45,7 +46,7 @@ void SyncSession::advance(int64_t now_us) {
   }
   if (transfer_) advance_transfer(now_us);
   if (request_) {
-    if (std::abs(now_us - request_us_) >= retry_interval_us_) send_request(now_us, *request_);
+    if (has_elapsed(now_us, request_us_, retry_interval_us_)) send_request(now_us, *request_);
   } else if (!transfer_ && !is_finished()) {
     send_comparison(now_us);
   }
@@ -68,7 +69,7 @@ void SyncSession::handle_reply(int64_t now_us, uint64_t peer_incarnation,
     progress_us_ = now_us;
   }
   request_.reset();
-  advance(now_us);
+  advance_sync(now_us);
 }
 
 void SyncSession::advance_transfer(int64_t now_us) {
@@ -83,7 +84,7 @@ void SyncSession::advance_transfer(int64_t now_us) {
     transfer_.reset();
     request_.reset();
   } else if (!request_ &&
-             std::abs(now_us - request_us_) >= retry_interval_us_ / kOffersPerRetryInterval) {
+             has_elapsed(now_us, request_us_, retry_interval_us_ / kOffersPerRetryInterval)) {
     // The range is empty. Even without an offer, the reply shows whether the epoch has expired.
     pb::SyncRequest request;
     request.set_request_id(peers_.allocate_request_id());

@@ -25,7 +25,7 @@ class SyncSession {
   SyncSession(const SyncScope& scope, const Timing& timing, LocalStore& store, PeerGroup& peers);
 
   // Sends or repeats a request if one is due.
-  void advance(int64_t now_us);
+  void advance_sync(int64_t now_us);
   // Ignores a reply to another session's request.
   void handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
   void restart();

@@ -119,4 +119,32 @@ std::string format_period_text(const std::string& body) {
   return text + format_gaps(period);
 }
 
+std::string format_query_summary(const std::string& summary_json) {
+  constexpr size_t kMaxListedGapCount = 10;
+  const auto coverage = Json::parse(summary_json).at("coverage");
+  std::string text =
+      fmt::format("Coverage from {} to {}: {} of flows expected, at least {} on every path\n",
+                  format_time(coverage.at("start_us")), format_time(coverage.at("end_us")),
+                  format_coverage(coverage.at("expected_coverage")),
+                  format_coverage(coverage.at("min_coverage")));
+  if (!coverage.at("is_final")) text += "More records may still arrive for this period.\n";
+  const uint64_t unreported_count = coverage.at("epoch_count").get<uint64_t>() -
+                                    coverage.at("reported_epoch_count").get<uint64_t>();
+  if (unreported_count > 0)
+    text += fmt::format("Gap: {} epoch(s) have no report\n", unreported_count);
+  const Json& gaps = coverage.at("gaps");
+  const size_t listed_count = std::min(gaps.size(), kMaxListedGapCount);
+  for (size_t index = 0; index < listed_count; ++index) {
+    const Json& gap = gaps[index];
+    text +=
+        fmt::format("Gap: {}{} in {} epoch(s), {} of flows\n", gap.at("reason").get<std::string>(),
+                    gap.at("router").is_null() ? "" : " at router " + gap.at("router").dump(),
+                    gap.at("epoch_count").get<uint64_t>(), format_loss(gap.at("expected_loss")));
+  }
+  if (const size_t gap_count = coverage.at("gap_count"); gap_count > listed_count) {
+    text += fmt::format("{} more gaps; see `flowstitch coverage`.\n", gap_count - listed_count);
+  }
+  return text;
+}
+
 }  // namespace flowstitch

@@ -13,4 +13,7 @@ std::string format_report_text(const std::string& body);
 std::string format_series_text(const std::string& body);
 std::string format_period_text(const std::string& body);
 
+// The period, coverage and gaps in the summary of a /v1/flows or /v1/records response.
+std::string format_query_summary(const std::string& summary_json);
+
 }  // namespace flowstitch

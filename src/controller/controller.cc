@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/link_states.h"
+
 namespace flowstitch {
 namespace {
 
@@ -23,22 +25,6 @@ void validate_load(const pb::RouterLoad& load) {
         "a load report has record_budget {}, time_us {}, new_flow_weight {} and retained_share {}",
         load.record_budget(), load.time_us(), load.new_flow_weight(), load.retained_share());
   }
-}
-
-Topology make_topology(const std::vector<std::string>& router_names,
-                       const pb::TopologyUpdate& update) {
-  Topology topology{router_names};
-  for (const pb::LinkState& link : update.links()) {
-    if (std::max(link.source(), link.target()) >= router_names.size() ||
-        link.source() == link.target() || link.weight() == 0) {
-      throw InputError(
-          "the feed reports a link from router {} to {} with weight {}, among {} routers",
-          link.source(), link.target(), link.weight(), router_names.size());
-    }
-    topology.set_link({static_cast<RouterId>(link.source()), static_cast<RouterId>(link.target()),
-                       link.weight(), link.is_up()});
-  }
-  return topology;
 }
 
 void require_role(NodeId source, Role role, std::string_view message_kind) {
@@ -114,7 +100,8 @@ void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport
 void Controller::handle_topology(const pb::TopologyUpdate& update) {
   const std::pair position(update.incarnation(), update.event_count());
   if (position <= feed_position_) return;
-  Topology topology = make_topology(config_.topology.router_names, update);
+  Topology topology{config_.topology.router_names};
+  apply_links(update.links(), topology.get_router_count(), topology);
   feed_position_ = position;
   // A feed that starts with the known links needs no new version.
   if (update.event_count() == 0 && topology == routes_->topology) return;

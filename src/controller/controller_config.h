@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <cstdlib>
 #include <vector>
 
+#include "base/elapsed.h"
 #include "base/time.h"
 #include "planner/planner.h"
 #include "topology/topology.h"
@@ -37,10 +37,5 @@ struct ControllerConfig {
     return std::clamp<int64_t>(timing.epoch_us / kLeasesPerEpoch / kSecondUs, 2, 5);
   }
 };
-
-// A clock that steps backwards ends the interval early instead of extending it.
-inline bool has_elapsed(int64_t now_us, int64_t start_us, int64_t interval_us) {
-  return std::abs(now_us - start_us) >= interval_us;
-}
 
 }  // namespace flowstitch

@@ -2,10 +2,11 @@
 
 #include <numeric>
 
+#include "planner/objective.h"
+
 namespace flowstitch {
 namespace {
 
-constexpr double kAssumedUtilization = 0.2;
 constexpr int kFitIterationCount = 4;
 
 void scale_to_totals(std::vector<Demand>& demands, RouterId Demand::*router,

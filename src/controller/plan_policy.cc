@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <cmath>
 
+#include "planner/objective.h"
+
 namespace flowstitch {
 namespace {
 
-constexpr double kFullCoverage = 1 - 1e-12;  // A gap of one hash, 2^-32, is below it.
+constexpr double kGaplessCoverage = 1 - 1e-12;  // A gap of one hash, 2^-32, is below it.
 constexpr double kNegligibleLoss = 1e-5;
 // A rollout takes a tenth of an epoch or more, so a table is at risk well before it is full.
 constexpr double kRiskUtilization = 0.85;
@@ -15,7 +17,6 @@ constexpr double kMinRiskChange = 0.002;      // One table at 90%.
 constexpr double kMinRelativeChange = 0.2;
 constexpr double kMinLossReduction = 0.002;
 constexpr double kMinScoreGain = 0.1;
-constexpr double kMinCoverageWeight = 4;
 constexpr double kImbalanceExponent = 8;
 constexpr double kMinImbalance = 0.05;  // One table at 69%.
 constexpr double kMaxImbalanceRatio = 0.5;
@@ -32,7 +33,7 @@ bool is_clearly_less(double value, double reference, double min_difference) {
 
 PlanQuality::PlanQuality(const PlanInput& input, const PlanEvaluation& evaluation)
     : is_load_transient(input.is_load_transient),
-      has_gaps(evaluation.min_coverage < kFullCoverage),
+      has_gaps(evaluation.min_coverage < kGaplessCoverage),
       min_coverage(evaluation.min_coverage / std::max(evaluation.peak_utilization, 1.0)),
       open_loss(input.remaining_epoch_share * (1 - evaluation.total_coverage)),
       steady_loss(1 - evaluation.total_coverage) {

@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/elapsed.h"
 #include "base/log.h"
+#include "protocol/link_states.h"
 
 namespace flowstitch {
 namespace {
@@ -68,7 +70,7 @@ void Feed::restart_observation(int64_t begin_us) {
 void Feed::handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) {}
 
 void Feed::handle_tick(int64_t now_us) {
-  if (last_update_us_ && std::abs(now_us - *last_update_us_) >= kHeartbeatIntervalUs) {
+  if (last_update_us_ && has_elapsed(now_us, *last_update_us_, kHeartbeatIntervalUs)) {
     send_update(now_us);
   }
 }

@@ -4,18 +4,9 @@
 #include <utility>
 
 #include "protocol/format_versions.h"
+#include "protocol/link_states.h"
 
 namespace flowstitch {
-void encode_links(std::span<const Link> links,
-                  google::protobuf::RepeatedPtrField<pb::LinkState>& states) {
-  for (const Link& link : links) {
-    pb::LinkState& state = *states.Add();
-    state.set_source(link.source);
-    state.set_target(link.target);
-    state.set_weight(link.weight);
-    state.set_is_up(link.is_up);
-  }
-}
 
 HistoryRecorder::HistoryRecorder(const Timing& timing, int64_t time_error_us,
                                  HistoryHandler handle_history)

@@ -22,9 +22,6 @@ struct FeedEvent {
 // Receives a serialized pb::RoutingHistory.
 using HistoryHandler = std::function<void(Epoch epoch, std::string history)>;
 
-void encode_links(std::span<const Link> links,
-                  google::protobuf::RepeatedPtrField<pb::LinkState>& states);
-
 // Divides an observation, which is a period in which no link event is missed, into one history per
 // epoch. A history never extends beyond the time that the source has confirmed.
 class HistoryRecorder {

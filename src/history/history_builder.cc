@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/format_versions.h"
+#include "protocol/link_states.h"
 #include "protocol/manifest.pb.h"
 #include "protocol/message.h"
 #include "protocol/routing.pb.h"
@@ -13,19 +14,6 @@ namespace {
 
 constexpr size_t kMaxRecentStateCount = 24;
 constexpr int64_t kMaxTimeErrorUs = 86'400 * kSecondUs;
-
-template <typename LinkStates>
-void apply_links(const LinkStates& links, size_t router_count, Topology& topology) {
-  for (const pb::LinkState& link : links) {
-    if (std::max(link.source(), link.target()) >= router_count || link.source() == link.target() ||
-        (link.is_up() && link.weight() == 0)) {
-      throw InputError("link from router {} to {} with weight {} is invalid among {} routers",
-                       link.source(), link.target(), link.weight(), router_count);
-    }
-    topology.set_link({static_cast<RouterId>(link.source()), static_cast<RouterId>(link.target()),
-                       link.weight(), link.is_up()});
-  }
-}
 
 pb::RoutingHistory parse_feed_history(const StoredObject& object) {
   auto feed_history = parse_proto<pb::RoutingHistory>(object.content.view());

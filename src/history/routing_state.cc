@@ -1,8 +1,6 @@
 #include "history/routing_state.h"
 
 #include <algorithm>
-#include <functional>
-#include <queue>
 #include <utility>
 
 namespace flowstitch {
@@ -26,8 +24,10 @@ std::span<const uint64_t> RoutingState::get_distances_to(RouterId target) const 
   if (!column.is_ready) {
     std::call_once(column.once, [&] {
       column.distances = find_reusable_distances(target);
-      if (!column.distances)
-        column.distances = std::make_shared<Distances>(compute_distances(target));
+      if (!column.distances) {
+        column.distances =
+            std::make_shared<Distances>(find_shortest_paths(incoming_links_, target).distances);
+      }
       column.is_ready = true;
     });
   }
@@ -41,7 +41,8 @@ bool RoutingState::has_context(const Context& context) const {
 bool RoutingState::has_contexts_in_order(const Context& first, const Context& second) const {
   const Segment head = make_segment(first);
   const Segment tail = make_segment(second);
-  if (head.is_end || tail.is_start || head.length + tail.length >= kInfiniteDistance) return false;
+  if (head.is_end || tail.is_start || head.length + tail.length >= kUnreachableDistance)
+    return false;
   uint64_t length = head.length + tail.length;
   if (first.next == second.router && second.previous == first.router) {
     length -= get_hop_length(first.router, second.router);
@@ -54,7 +55,7 @@ bool RoutingState::has_contexts_in_order(const Context& first, const Context& se
 std::vector<RouterId> RoutingState::find_ingress_routers(const Context& context) const {
   const Segment segment = make_segment(context);
   std::vector<RouterId> routers;
-  if (segment.length >= kInfiniteDistance) return routers;
+  if (segment.length >= kUnreachableDistance) return routers;
   if (segment.is_start) return {context.router};
   for (RouterId ingress = find_next_ingress(segment, 0); ingress != kNoRouter;
        ingress = find_next_ingress(segment, ingress + 1)) {
@@ -91,28 +92,10 @@ std::shared_ptr<const RoutingState::Distances> RoutingState::find_reusable_dista
   return similar_state->columns_[target].distances;
 }
 
-RoutingState::Distances RoutingState::compute_distances(RouterId target) const {
-  Distances distances(get_router_count(), kInfiniteDistance);
-  using Entry = std::pair<uint64_t, RouterId>;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> queue;
-  queue.emplace(distances[target] = 0, target);
-  while (!queue.empty()) {
-    const auto [distance, router] = queue.top();
-    queue.pop();
-    if (distance != distances[router]) continue;
-    for (const Link& link : incoming_links_[router]) {
-      if (distance + link.weight < distances[link.source]) {
-        queue.emplace(distances[link.source] = distance + link.weight, link.source);
-      }
-    }
-  }
-  return distances;
-}
-
 uint64_t RoutingState::get_hop_length(RouterId source, RouterId target) const {
   if (source == kNoRouter || target == kNoRouter) return 0;
   const Link* link = topology_.find_link(source, target);
-  return link != nullptr ? link->weight : kInfiniteDistance;
+  return link != nullptr ? link->weight : kUnreachableDistance;
 }
 
 RoutingState::Segment RoutingState::make_segment(const Context& context) const {
@@ -126,7 +109,7 @@ RoutingState::Segment RoutingState::make_segment(const Context& context) const {
 }
 
 bool RoutingState::has_segment(const Segment& segment) const {
-  if (segment.length >= kInfiniteDistance || (segment.is_start && !is_edge_[segment.first]) ||
+  if (segment.length >= kUnreachableDistance || (segment.is_start && !is_edge_[segment.first]) ||
       get_distances_to(segment.last)[segment.first] != segment.length) {
     return false;
   }

@@ -7,11 +7,10 @@
 #include <span>
 #include <vector>
 
+#include "topology/shortest_paths.h"
 #include "topology/topology.h"
 
 namespace flowstitch {
-
-inline constexpr uint64_t kInfiniteDistance = uint64_t{1} << 56;
 
 // The shortest paths between the edge routers of one topology. The distances to a router are
 // computed on first use, so that a question about one context costs no all-pairs computation.
@@ -27,7 +26,7 @@ class RoutingState {
   bool is_edge(RouterId router) const { return is_edge_[router]; }
   const std::vector<Link>& get_links() const { return topology_.links; }
 
-  // Indexed by source router; kInfiniteDistance where `target` is unreachable.
+  // Indexed by source router; kUnreachableDistance where `target` is unreachable.
   std::span<const uint64_t> get_distances_to(RouterId target) const;
 
   bool has_context(const Context& context) const;
@@ -41,7 +40,7 @@ class RoutingState {
   struct Segment {
     RouterId first = 0;
     RouterId last = 0;
-    uint64_t length = kInfiniteDistance;
+    uint64_t length = kUnreachableDistance;
     bool is_start = false;
     bool is_end = false;
   };
@@ -55,7 +54,6 @@ class RoutingState {
   };
 
   std::shared_ptr<const Distances> find_reusable_distances(RouterId target) const;
-  Distances compute_distances(RouterId target) const;
   uint64_t get_hop_length(RouterId source, RouterId target) const;
   Segment make_segment(const Context& context) const;
   // Returns kNoRouter if no further edge router has a shortest path that ends with `segment`.

@@ -1,11 +1,9 @@
 #include "ipfix/export_state.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "base/directory_lock.h"
 #include "base/error.h"
 #include "base/file.h"
 
@@ -20,10 +18,9 @@ constexpr const char* kStateFileName = "/state.json";
 
 ExportState::ExportState(std::string directory) : directory_(std::move(directory)) {
   std::filesystem::create_directories(directory_);
-  lock_ = FileDescriptor(open(directory_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw InputError("another export uses the state directory {}", directory_);
-  }
+  std::optional<FileDescriptor> lock = try_lock_directory(directory_);
+  if (!lock) throw InputError("another export uses the state directory {}", directory_);
+  lock_ = std::move(*lock);
   const std::string path = directory_ + kStateFileName;
   if (!std::filesystem::exists(path)) save_state();
   try {
@@ -75,9 +72,7 @@ void ExportState::finalize_through(int64_t start_us) {
 }
 
 void ExportState::save_state() const {
-  const nlohmann::json state{{"format_version", kFormatVersion},
-
-                             {"revisions", revisions_}};
+  const nlohmann::json state{{"format_version", kFormatVersion}, {"revisions", revisions_}};
   write_file(directory_ + kStateFileName, state.dump());
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "base/sleep.h"
 #include "merge/merge_schedule.h"
 
 namespace flowstitch {
@@ -37,7 +38,7 @@ void run_merges(const std::stop_token& stop_token, MergeService& merge_service, 
     } catch (const std::exception& error) {
       log_warning("background merge failed; the next request retries it: {}", error.what());
     }
-    std::this_thread::sleep_for(std::chrono::microseconds(kPollIntervalUs));
+    sleep_unless_stopped(stop_token, std::chrono::microseconds(kPollIntervalUs));
   }
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <span>
+#include <string_view>
 
 #include "base/time.h"
 #include "flow/record.h"
@@ -15,6 +17,10 @@ enum class RecordStatus : uint8_t {
   kJoined = 1,     // One of several that contribute.
   kDuplicate = 2,  // Contributes nothing.
 };
+
+// Indexed by RecordStatus.
+inline constexpr std::array<std::string_view, 3> kRecordStatusNames = {"unique", "joined",
+                                                                       "duplicate"};
 
 // A merged flow or a saved record. A merged flow has the context, version and status of the record
 // that contributes the most bytes, and the union of the TCP flags of all its records.

@@ -168,7 +168,7 @@ void LinearProgram::set_objective(std::vector<double> objective) {
   substitute_basis(objective_, reduced_costs_);
 }
 
-void LinearProgram::pivot(size_t row, size_t column) {
+void LinearProgram::apply_pivot(size_t row, size_t column) {
   std::vector<double>& pivot_row = tableau_[row];
   const double inverse = 1 / pivot_row[column];
   pivot_row[column] = 1;
@@ -212,7 +212,7 @@ bool LinearProgram::run_dual_simplex() {
     if (!row) return true;
     const std::optional<size_t> column = select_entering_column(*row, costs);
     if (!column) return false;
-    pivot(*row, *column);
+    apply_pivot(*row, *column);
     eliminate_column(costs, *column, tableau_[*row]);
     const double pivot_weight = std::exchange(weights[*row], 1);
     for (size_t other = 0; other < weights.size(); ++other) {
@@ -230,7 +230,7 @@ bool LinearProgram::run_primal_simplex() {
     if (!column) return true;
     const std::optional<size_t> row = select_leaving_row(*column);
     if (!row) return false;
-    pivot(*row, *column);
+    apply_pivot(*row, *column);
     const double pivot_weight = std::exchange(weights[*column], 1);
     for (size_t other = 0; other < weights.size(); ++other) {
       const double entry = tableau_[*row][other];
@@ -281,7 +281,7 @@ void LinearProgram::rebuild_tableau() {
     const auto get_magnitude = [&](size_t row) { return std::abs(tableau_[row][variable.index]); };
     const auto row = std::ranges::max_element(binding_rows, {}, get_magnitude);
     if (get_magnitude(*row) <= kMinPivot) continue;
-    pivot(*row, variable.index);
+    apply_pivot(*row, variable.index);
     binding_rows.erase(row);
   }
 }

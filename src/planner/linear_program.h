@@ -47,7 +47,7 @@ class LinearProgram {
   void renumber_variables(Variable removed);
   // Expresses a linear function of the columns by the nonbasic variables; returns its constant.
   double substitute_basis(std::span<const double> coefficients, std::vector<double>& result) const;
-  void pivot(size_t row, size_t column);
+  void apply_pivot(size_t row, size_t column);
   std::optional<size_t> select_leaving_row(size_t column) const;
   std::optional<size_t> select_entering_column(size_t row, std::span<const double> costs) const;
   bool run_dual_simplex();

@@ -11,12 +11,12 @@
 #include "base/time.h"
 #include "formats/network_files.h"
 #include "planner/context_graph.h"
+#include "planner/objective.h"
 
 namespace flowstitch {
 namespace {
 
 constexpr int kPlanFormatVersion = 1;
-constexpr double kAssumedUtilization = 0.2;
 constexpr size_t kMaxSummaryRouterCount = 10;
 constexpr double kUsableTimeShare = 0.95;
 constexpr double kBudgetSearchTimeShare = 0.1;

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "planner/master_problem.h"
+#include "planner/objective.h"
 
 namespace flowstitch {
 namespace {

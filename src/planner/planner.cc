@@ -6,6 +6,7 @@
 
 #include "planner/evaluation.h"
 #include "planner/level_plan.h"
+#include "planner/objective.h"
 #include "planner/overlap.h"
 #include "planner/pattern_plan.h"
 #include "planner/route_cache.h"
@@ -45,7 +46,6 @@ Candidate make_level_candidate(const PlanningProblem& problem, const LevelPlan& 
 }
 
 double compute_score(const PlanningProblem& problem, const Candidate& candidate) {
-  constexpr double kMinCoverageWeight = 4;
   return kMinCoverageWeight *
              std::min(candidate.evaluation.min_coverage, problem.options.min_coverage_cap) +
          candidate.evaluation.total_coverage;

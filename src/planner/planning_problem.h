@@ -8,8 +8,6 @@
 
 namespace flowstitch {
 
-inline constexpr double kFullCoverage = 1 - 1e-6;  // Allows for rounding errors.
-
 // Indexed by ContextId, spare contexts included.
 using RangesByContext = std::vector<HashRanges>;
 

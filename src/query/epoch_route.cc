@@ -43,9 +43,7 @@ void add_remote_statuses(const ApiContext& context, ApiRequest request, const Ep
   request.parameters.emplace("local_shard", "true");
   for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
     if (shard == context.get_local_shard()) continue;
-    std::string body;
-    context.call_shard(shard, request, [&](std::string_view bytes) { body += bytes; });
-    const auto response = nlohmann::json::parse(body);
+    const auto response = nlohmann::json::parse(context.fetch_from_shard(shard, request));
     for (const nlohmann::json& row : response.at("epochs")) {
       EpochStatus status{row.at("epoch"),
                          std::stoull(row.at("revision").get<std::string>(), nullptr, 16),

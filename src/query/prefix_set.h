@@ -4,20 +4,9 @@
 #include <string_view>
 #include <vector>
 
-#include "batch/numeric_key.h"
+#include "batch/address_range.h"
 
 namespace flowstitch {
-
-// The addresses in [first, last], which have one IP version.
-struct AddressRange {
-  NumericAddress first;
-  NumericAddress last;
-
-  bool operator==(const AddressRange&) const = default;
-};
-
-// Parses ADDRESS or ADDRESS/LENGTH, ignoring host bits. Throws InputError.
-AddressRange parse_address_range(std::string_view text);
 
 inline constexpr size_t kMaxPrefixListSize = 300'000;
 

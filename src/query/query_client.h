@@ -15,7 +15,4 @@ std::string stream_query(const ApiClient& client, ApiRequest request, const Byte
 void stream_flow_rows(const ApiClient& client, ApiRequest request,
                       const FlowRowHandler& handle_rows);
 
-// The period, coverage and gaps of a summary, as lines for a terminal.
-std::string format_query_summary(const std::string& summary_json);
-
 }  // namespace flowstitch

@@ -18,8 +18,6 @@ constexpr size_t kIngressCacheEntryBytes = 80;
 constexpr size_t kMaxTableRouterCount = 4;
 constexpr size_t kMaxCellSize = 128;  // With its prefix, and apart from router names.
 
-constexpr std::array<std::string_view, 3> kStatusNames = {"unique", "joined", "duplicate"};
-
 bool is_router_field(Field field) {
   return field == Field::kPrevious || field == Field::kRouter || field == Field::kNext;
 }
@@ -138,7 +136,7 @@ char* RowFormatter::write_field(Field field, const FlowRow& row, uint64_t value,
   if (is_router_field(field)) return write_text(get_router_text(value), output);
   if (field == Field::kIngressRouters) return write_text(get_ingress_text(row), output);
   if (field == Field::kStatus)
-    return write_quote(write_text(kStatusNames.at(value), write_quote(output)));
+    return write_quote(write_text(kRecordStatusNames.at(value), write_quote(output)));
   return fmt::format_to(output, FMT_COMPILE("{}"), value);
 }
 

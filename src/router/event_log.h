@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "base/file_descriptor.h"
 #include "protocol/object.h"
 
 namespace flowstitch {
@@ -12,9 +13,6 @@ class EventLog {
  public:
   // Throws InputError if `path` cannot be opened.
   EventLog(const std::string& path, const std::string& router_name);
-  EventLog(const EventLog&) = delete;
-  EventLog& operator=(const EventLog&) = delete;
-  ~EventLog();
 
   void log_recording_start(int64_t time_us, uint32_t version) const;
   void log_saved_batch(const ObjectId& id, uint32_t record_count) const;
@@ -22,7 +20,7 @@ class EventLog {
  private:
   void append_event(std::string_view event, const std::string& fields) const;
 
-  int descriptor_;
+  FileDescriptor descriptor_;
   std::string quoted_router_name_;
 };
 

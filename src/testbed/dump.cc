@@ -106,11 +106,10 @@ class DumpWriter {
   }
 
   std::string format_record_fields(const FlowRow& row) const {
-    constexpr std::array kStatusNames = {"unique", "joined", "duplicate"};
     return fmt::format(
         R"(,"version":{},"router":{},"merged_packets":{},"merged_bytes":{},"status":"{}")",
         row.version, quoted_names_.at(row.context.router), row.merged_packets, row.merged_bytes,
-        kStatusNames.at(static_cast<size_t>(row.status)));
+        kRecordStatusNames.at(static_cast<size_t>(row.status)));
   }
 
   const std::string& directory_;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "planner/objective.h"
 #include "planner/planner.h"
 
 namespace flowstitch {
@@ -9,7 +10,6 @@ namespace {
 
 constexpr int64_t kPlanTimeLimitUs = 10 * kSecondUs;
 constexpr int kMaxDeadlineCheckCount = 2000;  // Limits the search without reading a clock.
-constexpr double kFullCoverage = 1 - 1e-6;
 
 PlanEvaluation plan_demands(const Topology& topology, std::span<const Demand> demands,
                             std::span<const uint32_t> budgets, const DeadlineCheck& is_expired) {

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -12,6 +11,7 @@
 #include <functional>
 #include <sstream>
 
+#include "base/descriptor_limit.h"
 #include "base/error.h"
 #include "base/log.h"
 
@@ -55,10 +55,7 @@ sigset_t make_termination_signals() {
 }  // namespace
 
 ProcessSupervisor::ProcessSupervisor() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  raise_open_file_limit();
   signal(SIGPIPE, SIG_IGN);
   const sigset_t signals = make_termination_signals();
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);

@@ -1,11 +1,9 @@
 #include "testbed/run_directory.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include <algorithm>
 #include <filesystem>
 
+#include "base/directory_lock.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "config/secrets.h"
@@ -65,10 +63,8 @@ FileDescriptor acquire_output_directory(const std::string& path) {
   std::error_code error;
   fs::create_directories(directory, error);
   if (error) throw InputError("cannot create directory {}: {}", path, error.message());
-  FileDescriptor lock(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
-    throw InputError("another testbed is running in {}", path);
-  }
+  std::optional<FileDescriptor> lock = try_lock_directory(path);
+  if (!lock) throw InputError("another testbed is running in {}", path);
   const bool has_earlier_run = fs::exists(directory / kClusterFileName);
   for (const char* name : {kDeploymentDirectoryName, kNodeDirectoryName, kLogDirectoryName,
                            kEventLogName, kSummaryFileName, "truth.jsonl", "saved.jsonl",
@@ -80,7 +76,7 @@ FileDescriptor acquire_output_directory(const std::string& path) {
     fs::remove_all(directory / name);
   }
   write_file(directory / kClusterFileName, "{}\n");
-  return lock;
+  return std::move(*lock);
 }
 
 Deployment prepare_deployment(const Scenario& scenario, const TestbedOptions& options,

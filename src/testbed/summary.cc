@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "console/text_table.h"
+
 namespace flowstitch {
 namespace {
 
@@ -147,8 +149,7 @@ std::string format_delay(std::optional<double> seconds) {
 
 std::string format_flow_count(uint64_t flow_count, uint64_t true_flow_count) {
   const double missing_share = compute_share(true_flow_count - flow_count, true_flow_count);
-  // Rounded down, so that only a complete epoch shows 100%.
-  return fmt::format("{} ({:6.2f}%)", flow_count, std::floor((1 - missing_share) * 1e4) / 100);
+  return fmt::format("{} ({})", flow_count, format_coverage(1 - missing_share));
 }
 
 }  // namespace

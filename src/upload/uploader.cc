@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/elapsed.h"
 #include "base/log.h"
 #include "protocol/object_ids.h"
 #include "protocol/upload.pb.h"
@@ -87,7 +88,7 @@ void Uploader::handle_tick(int64_t now_us) {
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     const auto& [group_id, group] = *entry++;
     if (group.pending_count == 0 &&
-        std::abs(now_us - group.finished_us) >= get_third_copy_timeout_us(options_.timing)) {
+        has_elapsed(now_us, group.finished_us, get_third_copy_timeout_us(options_.timing))) {
       remove_group(group_id);
     }
   }
@@ -216,7 +217,7 @@ void Uploader::send_probes(int64_t now_us, uint16_t collector_index,
     return;
   }
   for (auto& [id, sent_us] : send_times) {
-    if (std::abs(now_us - sent_us) < get_probe_interval_us(options_.timing)) continue;
+    if (!has_elapsed(now_us, sent_us, get_probe_interval_us(options_.timing))) continue;
     sent_us = now_us;
     send_upload(collector_index, uploads_.at(id).info, std::nullopt);
   }

@@ -2,12 +2,12 @@
 
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
-#include <sys/resource.h>
 
 #include <future>
 #include <thread>
 
 #include "api/client.h"
+#include "base/descriptor_limit.h"
 #include "base/file_descriptor.h"
 #include "config/certificate.h"
 #include "config/secrets.h"
@@ -102,10 +102,7 @@ TEST_F(ServerTest, ClosesAConnectionWithOversizedHeadersButAcceptsTheLargestBody
 
 TEST_F(ServerTest, AnswersWhileStalledHandshakesOccupyEverySlot) {
   constexpr int kStalledCount = 520;
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
+  raise_open_file_limit();
   const Address address = start_echo_server();
   const sockaddr_in target{AF_INET, htons(address.port), {htonl(INADDR_LOOPBACK)}};
   std::vector<FileDescriptor> sockets;

@@ -1,9 +1,5 @@
-import sys
-
 import pytest
-from cluster_support import REPOSITORY, generate_scenario, start_cluster
-
-sys.path.append(str(REPOSITORY / "bench/collector"))  # For collectors and verify_saved.
+from cluster_support import generate_scenario, start_cluster
 
 
 @pytest.fixture(scope="session")

@@ -1,6 +1,7 @@
 #include "tests/controller/model_cluster.h"
 
 #include "base/hash_ranges.h"
+#include "protocol/link_states.h"
 #include "protocol/upload.pb.h"
 
 namespace flowstitch {
@@ -161,13 +162,7 @@ void ModelCluster::set_topology(const Topology& topology) {
   update.set_incarnation(1);
   update.set_event_count(++link_event_count_);
   update.set_last_event_us(now_us_);
-  for (const Link& link : topology.links) {
-    pb::LinkState& state = *update.add_links();
-    state.set_source(link.source);
-    state.set_target(link.target);
-    state.set_weight(link.weight);
-    state.set_is_up(link.is_up);
-  }
+  encode_links(topology.links, *update.mutable_links());
   for (uint16_t index = 0; index < controllers_.size(); ++index) {
     get_node({Role::kFeed})
         .send_message({Role::kController, index}, make_message(Channel::kTopology, update));

@@ -31,12 +31,13 @@ class RandomNetwork {
  public:
   explicit RandomNetwork(uint64_t seed) : random_(seed) {
     for (RouterId router = 0; router < kRouterCount; ++router) {
-      const int64_t error_us = draw(6) == 0 ? 3 + draw(40) : kShortTiming.clock_error_us;
+      const int64_t error_us =
+          draw_integer(6) == 0 ? 3 + draw_integer(40) : kShortTiming.clock_error_us;
       clock_errors_us_[router] = error_us;
-      clock_offsets_us_[router] = (draw(3) - 1) * error_us;
+      clock_offsets_us_[router] = (draw_integer(3) - 1) * error_us;
     }
     for (std::set<RouterId>& path : paths_) {
-      for (int hop = 0; hop < 2; ++hop) path.insert(draw(kRouterCount));
+      for (int hop = 0; hop < 2; ++hop) path.insert(draw_integer(kRouterCount));
     }
     for (uint32_t index = 0; index < kFlowCount; ++index) send_flow(make_flow_key(index * 97));
     for (const auto& [owner, records] : batches_) {
@@ -77,7 +78,7 @@ class RandomNetwork {
   std::map<std::pair<Epoch, FlowKey>, std::vector<TracedPart>> parts;
 
  private:
-  int64_t draw(int64_t limit) { return static_cast<int64_t>(random_() % limit); }
+  int64_t draw_integer(int64_t limit) { return static_cast<int64_t>(random_() % limit); }
 
   bool is_usable(const TracedPart& part) const {
     return 2 * clock_errors_us_[part.router] + kShortTiming.path_delay_us <= kShortTiming.epoch_us;
@@ -102,22 +103,22 @@ class RandomNetwork {
   // Packet `index` has 2^index bytes, so a sum of bytes shows whether a packet is in it twice.
   void send_flow(const FlowKey& key) {
     std::map<std::pair<Epoch, RouterId>, FlowRecord> records;
-    int64_t recording_routers = draw(1 << kRouterCount);
+    int64_t recording_routers = draw_integer(1 << kRouterCount);
     size_t path_index = 0;
     int64_t time_us =
-        kShortTiming.get_start_us(kFirstEpoch) + draw(kEpochCount * kShortTiming.epoch_us);
-    for (int64_t packet_index = draw(40); packet_index >= 0;
-         --packet_index, time_us += 1 + draw(7)) {
-      if (draw(5) == 0) recording_routers ^= 1 << draw(kRouterCount);
-      if (draw(8) == 0) path_index = draw(std::ssize(paths_));
+        kShortTiming.get_start_us(kFirstEpoch) + draw_integer(kEpochCount * kShortTiming.epoch_us);
+    for (int64_t packet_index = draw_integer(40); packet_index >= 0;
+         --packet_index, time_us += 1 + draw_integer(7)) {
+      if (draw_integer(5) == 0) recording_routers ^= 1 << draw_integer(kRouterCount);
+      if (draw_integer(8) == 0) path_index = draw_integer(std::ssize(paths_));
       for (const RouterId router : paths_[path_index]) {
         if ((recording_routers >> router & 1) == 0) continue;
         const int64_t local_us =
-            time_us + clock_offsets_us_[router] + draw(kShortTiming.path_delay_us + 1);
+            time_us + clock_offsets_us_[router] + draw_integer(kShortTiming.path_delay_us + 1);
         FlowRecord& record = records[{kShortTiming.get_epoch(local_us), router}];
-        record.part_count +=
-            record.parts[0].packets > 0 && record.part_count < kMaxPartCount && draw(4) == 0;
-        record.tcp_flags |= 1 << draw(8);
+        record.part_count += record.parts[0].packets > 0 && record.part_count < kMaxPartCount &&
+                             draw_integer(4) == 0;
+        record.tcp_flags |= 1 << draw_integer(8);
         add_counters({1, uint64_t{1} << packet_index, local_us, local_us},
                      record.parts[record.part_count - 1]);
       }

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <map>
 
+#include "protocol/link_states.h"
 #include "protocol/manifest.pb.h"
 #include "protocol/object_store.h"
 #include "protocol/range_table.h"
@@ -11,15 +13,6 @@
 #include "topology/topology.h"
 
 namespace flowstitch {
-
-inline pb::LinkState make_link_state(const Link& link) {
-  pb::LinkState state;
-  state.set_source(link.source);
-  state.set_target(link.target);
-  state.set_weight(link.weight);
-  state.set_is_up(link.is_up);
-  return state;
-}
 
 // Routers a, b, c, ... with each of `links` in both directions.
 inline Topology make_symmetric_topology(size_t router_count, const std::vector<Link>& links) {
@@ -48,7 +41,7 @@ struct EpochInputs {
     history.set_format_version(1);
     history.set_begin_us(start_us - timing.get_guard_us());
     history.set_end_us(timing.get_end_us(epoch) + timing.get_guard_us());
-    for (const Link& link : topology.links) *history.add_initial_links() = make_link_state(link);
+    encode_links(topology.links, *history.mutable_initial_links());
   }
 
   // Changes both directions of `link`.
@@ -56,8 +49,8 @@ struct EpochInputs {
     pb::LinkEvent& event = *history.add_events();
     event.set_number(history.events_size());
     event.set_time_us(start_us + time_us);
-    *event.add_links() = make_link_state(link);
-    *event.add_links() = make_link_state({link.target, link.source, link.weight, link.is_up});
+    const Link reverse{link.target, link.source, link.weight, link.is_up};
+    encode_links(std::array{link, reverse}, *event.mutable_links());
   }
 
   pb::Manifest& add_manifest(RouterId router) {

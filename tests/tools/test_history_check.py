@@ -1,14 +1,9 @@
 """Each history check passes on a consistent history and fails on a corrupted one."""
 
-import sys
 from copy import deepcopy
-from pathlib import Path
 
 import pytest
-
-sys.path.insert(0, str(Path(__file__).parents[2] / "tools"))
-
-from history_check import checker, history as model  # noqa: E402
+from history_check import checker, history as model
 
 EPOCH = 10
 SECOND_US = 1_000_000
