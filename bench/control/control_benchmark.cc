@@ -1,9 +1,10 @@
 // Runs the production controllers against model routers in simulated time, through the link events
 // and surges of a scenario, and prints the share of each epoch's flows that full tables shed.
+// Fails unless the routers end with the planned coverage on the final routes.
 //
 // Usage: control_benchmark SCENARIO [boundary] [no-demands] [overlap]
-#include <numeric>
-
+#include "base/error.h"
+#include "testbed/route_timeline.h"
 #include "testbed/scenario.h"
 #include "tests/controller/model_cluster.h"
 
@@ -29,6 +30,37 @@ std::vector<Demand> list_surge_demands(const Scenario& scenario,
 DeadlineCheck start_deadline(int64_t duration_us) {
   const int64_t end_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID) + duration_us;
   return [end_us] { return read_clock_us(CLOCK_PROCESS_CPUTIME_ID) >= end_us; };
+}
+
+// Lets the last rollout finish, then checks one path of every demand.
+void check_final_coverage(const Scenario& scenario, size_t link_event_count,
+                          ModelCluster& cluster) {
+  constexpr double kCoverageTolerance = 1e-6;
+  cluster.run_epochs(1);
+  double planned_coverage = 1;
+  const pb::ControllerStatus status = cluster.get_status();
+  for (const pb::VersionInfo& version : status.versions()) {
+    if (version.link_event_count() != link_event_count) {
+      throw Error("version {} reflects {} of {} link events", version.version(),
+                  version.link_event_count(), link_event_count);
+    }
+    planned_coverage = std::min(planned_coverage, version.min_coverage());
+  }
+  const RoutePeriod routes({}, scenario.build_topology(link_event_count));
+  uint32_t path_count = 0;
+  for (const Demand& demand : scenario.demands) {
+    const RouteSelector selector{demand.source, demand.target, /*ecmp_hash=*/path_count};
+    if (!routes.has_route(selector)) continue;
+    ++path_count;
+    std::vector<RouterId> path;
+    routes.visit_routers(selector, [&](RouterId router) { path.push_back(router); });
+    const double coverage = cluster.compute_coverage(path);
+    if (coverage < planned_coverage - kCoverageTolerance) {
+      throw Error("a path from router {} to {} has coverage {}, but {} is planned", demand.source,
+                  demand.target, coverage, planned_coverage);
+    }
+  }
+  fmt::print(stderr, "{} paths have a coverage of at least {:.4f}\n", path_count, planned_coverage);
 }
 
 void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) {
@@ -68,6 +100,7 @@ void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) 
   }
   fmt::print("{} versions, {:.4f}% of the demands shed in the worst epoch\n",
              cluster.list_versions().size(), 100 * worst_share);
+  check_final_coverage(scenario, change - scenario.link_changes.begin(), cluster);
 }
 
 }  // namespace
@@ -78,6 +111,11 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "usage: control_benchmark SCENARIO [boundary] [no-demands] [overlap]\n");
     return 2;
   }
-  flowstitch::run_scenario(flowstitch::load_scenario(arguments[1]),
-                           {arguments + 2, arguments + argument_count});
+  try {
+    flowstitch::run_scenario(flowstitch::load_scenario(arguments[1]),
+                             {arguments + 2, arguments + argument_count});
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "error: {}\n", error.what());
+    return 1;
+  }
 }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "base/parallel.h"
 #include "testbed/report_checker.h"
 #include "testbed/row_checker.h"
@@ -49,6 +51,24 @@ std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_i
   return tallies;
 }
 
+// Merge may remove all records of a flow only as duplicates of a record in an adjacent epoch.
+// Few epochs have such flows, so their neighbours are read again instead of being kept in memory.
+void check_removed_flows(const GroundTruth& truth, const EpochRowReader& read_rows,
+                         size_t epoch_index, std::span<const uint64_t> flow_ids,
+                         Violations& violations) {
+  std::set<FlowKey> keys;
+  for (const uint64_t flow_id : flow_ids) keys.insert(truth.get_traffic().get_key(flow_id));
+  for (const size_t index : {epoch_index - 1, epoch_index + 1}) {
+    if (keys.empty() || index >= truth.get_scenario().epoch_count) continue;
+    read_rows(index, RowKind::kFlows, [&](std::span<const FlowRow> rows) {
+      for (const FlowRow& row : rows) keys.erase(row.key);
+    });
+  }
+  for (const FlowKey& key : keys) {
+    violations.add_violation("flow {}: every record was removed", describe_flow_key(key));
+  }
+}
+
 EpochResult check_epoch(const GroundTruth& truth, const Observations& observations,
                         const EpochRowReader& read_rows, size_t epoch_index) {
   EpochVerdict verdict;
@@ -57,6 +77,7 @@ EpochResult check_epoch(const GroundTruth& truth, const Observations& observatio
   read_rows(epoch_index, RowKind::kFlows, std::bind_front(&RowChecker::add_flows, &rows));
   read_rows(epoch_index, RowKind::kRecords, std::bind_front(&RowChecker::add_records, &rows));
   rows.check_rows();
+  check_removed_flows(truth, read_rows, epoch_index, rows.take_removed_flow_ids(), violations);
   const std::vector<PathTally> tallies = tally_true_flows(truth, epoch_index, rows, verdict);
   check_reports(truth, epoch_index, observations.epochs[epoch_index].reports, tallies, verdict,
                 violations);

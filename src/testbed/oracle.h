@@ -35,7 +35,7 @@ struct RunVerdict {
   std::vector<std::string> violations;
 };
 
-// Checks several epochs at once. Each needs 8 bytes per record and 3 bits per flow of the run.
+// Checks several epochs at once. Each needs 8 bytes per record and 4 bits per flow of the run.
 RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
                      const EpochRowReader& read_rows);
 

@@ -113,6 +113,7 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
     routers_by_version[version].insert(router);
   }
   const size_t contributor_count = records.size() - status_counts[RecordStatus::kDuplicate];
+  if (contributor_count == 0) removed_flow_ids_.push_back(flow.id);
   if (status_counts[RecordStatus::kUnique] != (contributor_count == 1 ? 1 : 0)) {
     violations_.add_violation("flow {}: its {} contributing records have the wrong status",
                               describe_flow(flow.id), contributor_count);

@@ -35,6 +35,8 @@ class RowChecker {
 
   // Skewed clocks move packets between epochs, so the caller must sum these over the run.
   std::vector<CounterExcess> take_excesses() { return std::move(excesses_); }
+  // The flows whose records are all duplicates, ascending. An adjacent epoch must hold each.
+  std::vector<uint64_t> take_removed_flow_ids() { return std::move(removed_flow_ids_); }
 
  private:
   struct RecordEntry {
@@ -70,6 +72,7 @@ class RowChecker {
   // A random linear function of all merged counters less all contributions; 0 if they agree.
   uint64_t contribution_checksum_ = 0;
   std::vector<CounterExcess> excesses_;
+  std::vector<uint64_t> removed_flow_ids_;
 };
 
 }  // namespace flowstitch

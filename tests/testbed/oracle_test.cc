@@ -77,6 +77,19 @@ class OracleTest : public testing::Test {
     records_[1].push_back(row);
   }
 
+  // Marks the only record of a flow as a duplicate.
+  void remove_only_record(bool is_in_adjacent_epoch) {
+    const auto flow = std::ranges::find_if(flows_[1], [&](const FlowRow& row) {
+      const auto row_count = std::ranges::count(flows_[0], row.key, &FlowRow::key) +
+                             std::ranges::count(flows_[2], row.key, &FlowRow::key);
+      return (row_count > 0) == is_in_adjacent_epoch;
+    });
+    FlowRow& record = records_[1].at(flow - flows_[1].begin());
+    record.status = RecordStatus::kDuplicate;
+    record.merged_packets = record.merged_bytes = 0;
+    flow->counters = {};
+  }
+
   RunVerdict run_oracle() const {
     return check_run(truth_, observations_, [&](size_t index, RowKind kind, const auto& handle) {
       handle(kind == RowKind::kFlows ? flows_[index] : records_[index]);
@@ -152,6 +165,13 @@ TEST_F(OracleTest, CatchesDoubledRecordThatMergeAddsUp) {
 TEST_F(OracleTest, CatchesRecordDoubledUnderOneVersion) {
   add_removed_duplicate(/*version=*/1);
   expect_violation("recorded twice under version 1");
+}
+
+TEST_F(OracleTest, CatchesRemovalOfEveryRecordUnlessAnAdjacentEpochHasTheFlow) {
+  remove_only_record(/*is_in_adjacent_epoch=*/true);
+  EXPECT_EQ(join_violations(), "");
+  remove_only_record(/*is_in_adjacent_epoch=*/false);
+  expect_violation("every record was removed");
 }
 
 TEST_F(OracleTest, CatchesDoubledMergedRow) {
