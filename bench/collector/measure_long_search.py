@@ -66,9 +66,8 @@ def main() -> None:
             print_figure("warm search", warm_ms, "wall ms")
         evict_cached_pages(Path(directory))
         with run_collectors(Path(directory), arguments.routers) as collectors:
-            upload_epochs(
-                collectors, arguments.seed, range(end_epoch, end_epoch + 1)
-            )  # Waits for startup.
+            # The upload waits for startup.
+            upload_epochs(collectors, arguments.seed, range(end_epoch, end_epoch + 1))
             print_figure("cold search", [measure_search_ms(collectors, *search)], "wall ms")
 
 

@@ -60,8 +60,7 @@ def measure_shards(arguments: argparse.Namespace, shard_count: int, seed: int) -
             process_ids.append(
                 stack.enter_context(collectors.run_replica(index, launcher=launcher))
             )
-        rates = load_epoch(arguments, collectors, process_ids, seed)
-    return rates
+        return load_epoch(arguments, collectors, process_ids, seed)
 
 
 def main() -> None:

@@ -3,6 +3,7 @@
 // Fails unless the routers end with the planned coverage on the final routes.
 //
 // Usage: control_benchmark SCENARIO [boundary] [no-demands] [overlap]
+#include "base/deadline.h"
 #include "base/error.h"
 #include "testbed/route_timeline.h"
 #include "testbed/scenario.h"
@@ -25,11 +26,6 @@ std::vector<Demand> list_surge_demands(const Scenario& scenario,
     }
   }
   return demands;
-}
-
-DeadlineCheck start_deadline(int64_t duration_us) {
-  const int64_t end_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID) + duration_us;
-  return [end_us] { return read_clock_us(CLOCK_PROCESS_CPUTIME_ID) >= end_us; };
 }
 
 // Lets the last rollout finish, then checks one path of every demand.
@@ -72,7 +68,8 @@ void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) 
       .planner = {.allow_overlap = flags.contains("overlap")},
       .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
   if (!flags.contains("no-demands")) config.demands = scenario.demands;
-  ModelCluster cluster(config, scenario.demands, scenario.seed, start_deadline);
+  ModelCluster cluster(config, scenario.demands, scenario.seed,
+                       std::bind_front(make_deadline_check, CLOCK_PROCESS_CPUTIME_ID));
   double flow_count = 0;
   for (const Demand& demand : scenario.demands) flow_count += demand.flow_count;
 

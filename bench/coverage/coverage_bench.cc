@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "api/path_listing.h"
+#include "base/deadline.h"
 #include "base/error.h"
 #include "base/parallel.h"
 #include "coverage/epoch_report.h"
@@ -28,8 +29,7 @@ TestNetwork load_network(const std::vector<std::string>& arguments) {
     const Topology topology = read_topology(arguments[1]);
     return {topology, read_demands(arguments[2], topology)};
   }
-  const size_t site_count = (arguments.size() == 2 ? std::stoul(arguments[1]) : 400) / 20;
-  return make_network({site_count, site_count * 3 / 2, 4, 16 * site_count}, 1);
+  return make_benchmark_network(arguments.size() == 2 ? std::stoul(arguments[1]) : 400);
 }
 
 void add_version(EpochInputs& inputs, uint32_t version, const RangeAssignment& assignment,
@@ -68,9 +68,8 @@ EpochInputs simulate_epoch(TestNetwork network, double budget) {
       for (Demand& demand : network.demands) demand.flow_count *= demand.source == source ? 3 : 1;
     }
     const PlanInput input = make_plan_input(planner, network, budget);
-    const int64_t deadline_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID) + kPlanTimeLimitUs;
     plan = planner.solve(input, plan.assignment,
-                         [&] { return read_clock_us(CLOCK_PROCESS_CPUTIME_ID) > deadline_us; });
+                         make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kPlanTimeLimitUs));
     add_version(inputs, version, plan.assignment, random);
     for (const ContextLoad& load : input.loads) {
       if (load.flow_count > 0) observed_contexts.insert(load.context);

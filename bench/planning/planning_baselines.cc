@@ -3,6 +3,7 @@
 #include <bitset>
 #include <cstdio>
 
+#include "base/deadline.h"
 #include "base/time.h"
 #include "formats/network_files.h"
 #include "planner/evaluation.h"
@@ -69,16 +70,11 @@ PlanEvaluation evaluate_greedy_assignment(const PlanInput& input) {
 }
 
 PlanEvaluation evaluate_planner(const TestNetwork& network, PlannerOptions options) {
-  const auto make_deadline = [](int64_t duration_us) {
-    return [end_us = read_clock_us(CLOCK_MONOTONIC) + duration_us] {
-      return read_clock_us(CLOCK_MONOTONIC) > end_us;
-    };
-  };
   options.thread_count = 2;
   Planner planner(options);
   const PlanInput input = make_plan_input(planner, network, kBudget);
-  const Plan plan =
-      planner.solve(input, {}, make_deadline(kTimeLimitUs), make_deadline(kTimeLimitUs / 2));
+  const Plan plan = planner.solve(input, {}, make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs),
+                                  make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs / 2));
   return evaluate_by_enumeration(network, plan.assignment);
 }
 

@@ -23,13 +23,7 @@ TestNetwork load_network(const std::vector<std::string>& arguments) {
     const Topology topology = read_topology(arguments[0]);
     return {topology, read_demands(arguments[1], topology)};
   }
-  const size_t router_count = arguments.empty() ? 400 : std::stoul(arguments[0]);
-  const size_t site_count = router_count / 20;
-  return make_network({.site_count = site_count,
-                       .chord_count = site_count * 3 / 2,
-                       .plane_count = 4,
-                       .edge_router_count = router_count - 4 * site_count},
-                      1);
+  return make_benchmark_network(arguments.empty() ? 400 : std::stoul(arguments[0]));
 }
 
 void check_plan(const TestNetwork& network, const Plan& plan) {

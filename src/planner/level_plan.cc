@@ -142,7 +142,7 @@ LevelPlan build_plan(const PlanningProblem& problem, const LinkOrder& order,
   const PlanInput& input = problem.input;
   for (size_t router = 0; router < input.routers.size(); ++router) {
     const RouterCapacity& capacity = input.routers[router];
-    const double budget = capacity.mode == RouterMode::kExcluded ? 0 : capacity.record_budget;
+    const double budget = problem.get_usable_budget(router);
     const double open_epoch_load =
         input.remaining_epoch_share * plan.router_loads[router] +
         input.rerecorded_flow_share * solution.router_loads[router].gained_count;

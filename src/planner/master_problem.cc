@@ -21,12 +21,12 @@ constexpr double kMaxTransientOverload = 0.25;
 
 }  // namespace
 
-enum class RowKind { kBlock, kBudget, kOpenEpochBudget, kPath, kFloor, kColumnBound };
+enum class ConstraintKind { kBlock, kBudget, kOpenEpochBudget, kPath, kFloor, kColumnBound };
 // The first three kinds have one column each, whose index is the enumerator's value.
 enum ColumnKind { kMinCoverage, kHeadroom, kShortfall, kOverload, kOpenEpochOverflow, kPattern };
 
 struct MasterProblem::Row {
-  RowKind kind;
+  ConstraintKind kind;
   size_t index = 0;  // Of the block or router.
   std::vector<ContextId> path;
   ColumnKind bounded_kind = kPattern;
@@ -52,10 +52,10 @@ MasterProblem::MasterProblem(const PlanningProblem& problem, const std::vector<B
       flow_unit_(1 / std::max(problem.total_flow_count, 1.0)),
       has_budget_rows_(problem.graph.get_router_count()) {
   for (const ColumnKind kind : {kMinCoverage, kHeadroom, kShortfall}) add_column({kind});
-  add_row({RowKind::kColumnBound, 0, {}, kMinCoverage}, problem.options.min_coverage_cap);
-  add_row({RowKind::kColumnBound, 0, {}, kHeadroom}, 1);
+  add_row({ConstraintKind::kColumnBound, 0, {}, kMinCoverage}, problem.options.min_coverage_cap);
+  add_row({ConstraintKind::kColumnBound, 0, {}, kHeadroom}, 1);
   for (size_t block = 0; block < blocks.size(); ++block) {
-    add_row({RowKind::kBlock, block}, compute_hash_share({blocks[block].range}));
+    add_row({ConstraintKind::kBlock, block}, compute_hash_share({blocks[block].range}));
   }
 }
 
@@ -68,22 +68,22 @@ double MasterProblem::get_budget(size_t router) const {
 double MasterProblem::compute_coefficient(const Row& row, const Column& column) const {
   const bool has_same_index = row.index == column.index;
   switch (row.kind) {
-    case RowKind::kBlock:
+    case ConstraintKind::kBlock:
       return column.kind == kPattern && has_same_index;
-    case RowKind::kBudget:
+    case ConstraintKind::kBudget:
       if (column.kind == kPattern) return column.loads[row.index] / get_budget(row.index);
       return (column.kind == kHeadroom) - (column.kind == kOverload && has_same_index);
-    case RowKind::kOpenEpochBudget:
+    case ConstraintKind::kOpenEpochBudget:
       if (column.kind != kPattern) return -(column.kind == kOpenEpochOverflow && has_same_index);
       return (problem_.input.remaining_epoch_share * column.loads[row.index] +
               problem_.input.rerecorded_flow_share * column.gained_loads[row.index]) /
              get_budget(row.index);
-    case RowKind::kPath:
+    case ConstraintKind::kPath:
       if (column.kind != kPattern) return column.kind == kMinCoverage;
       return -std::ranges::any_of(row.path, [&](ContextId id) { return column.is_member[id]; });
-    case RowKind::kFloor:
+    case ConstraintKind::kFloor:
       return -(column.kind == kMinCoverage || column.kind == kShortfall);
-    case RowKind::kColumnBound:
+    case ConstraintKind::kColumnBound:
       return column.kind == row.bounded_kind && has_same_index;
   }
   return 0;
@@ -135,7 +135,8 @@ void MasterProblem::set_objective(const MasterObjective& objective) {
     coefficients.push_back(column.objective);
   }
   program_.set_objective(std::move(coefficients));
-  if (objective.min_coverage_floor > 0) add_row({RowKind::kFloor}, -objective.min_coverage_floor);
+  if (objective.min_coverage_floor > 0)
+    add_row({ConstraintKind::kFloor}, -objective.min_coverage_floor);
 }
 
 void MasterProblem::add_pattern(size_t block, Pattern pattern) {
@@ -168,10 +169,11 @@ bool MasterProblem::add_violated_budget_rows() {
     if (value == 0) continue;
     for (size_t router = 0; router < router_count; ++router) {
       const Column& column = columns_[index];
-      utilizations[router] += value * compute_coefficient({RowKind::kBudget, router}, column);
+      utilizations[router] +=
+          value * compute_coefficient({ConstraintKind::kBudget, router}, column);
       if (!is_resolve_) continue;
       open_utilizations[router] +=
-          value * compute_coefficient({RowKind::kOpenEpochBudget, router}, column);
+          value * compute_coefficient({ConstraintKind::kOpenEpochBudget, router}, column);
     }
   }
   const size_t row_count = rows_.size();
@@ -181,13 +183,13 @@ bool MasterProblem::add_violated_budget_rows() {
     if (has_budget_rows_[router]) continue;
     if (utilizations[router] <= 1 && open_utilizations[router] <= unused_share) continue;
     has_budget_rows_[router] = 1;
-    add_row({RowKind::kBudget, router}, 1);
+    add_row({ConstraintKind::kBudget, router}, 1);
     if (!is_resolve_) continue;
-    add_row({RowKind::kOpenEpochBudget, router}, unused_share);
+    add_row({ConstraintKind::kOpenEpochBudget, router}, unused_share);
     add_column({kOpenEpochOverflow, router});
     if (problem_.is_load_transient()) {
       add_column({kOverload, router});
-      add_row({RowKind::kColumnBound, router, {}, kOverload}, kMaxTransientOverload);
+      add_row({ConstraintKind::kColumnBound, router, {}, kOverload}, kMaxTransientOverload);
     }
   }
   return rows_.size() > row_count;
@@ -206,7 +208,7 @@ void MasterProblem::add_violated_path_rows(MasterSolution& solution, double clai
            kShortfallCost * std::max(0.0, objective_.min_coverage_floor - min_coverage);
   };
   solution.value += compute_value(solution.min_coverage) - compute_value(claimed_min_coverage);
-  for (CoveredPath& path : paths) add_row({RowKind::kPath, 0, std::move(path.contexts)}, 0);
+  for (CoveredPath& path : paths) add_row({ConstraintKind::kPath, 0, std::move(path.contexts)}, 0);
 }
 
 std::optional<MasterSolution> MasterProblem::solve() {
@@ -243,12 +245,12 @@ void MasterProblem::update_prices() {
     const Row& row = rows_[index];
     const double dual = program_.get_dual(index);
     for (const ContextId id : row.path) prices_.context_weights[id] += static_cast<float>(dual);
-    if (row.kind == RowKind::kBlock) {
+    if (row.kind == ConstraintKind::kBlock) {
       prices_.block_prices[row.index] = dual;
-    } else if (row.kind == RowKind::kBudget) {
+    } else if (row.kind == ConstraintKind::kBudget) {
       prices_.budget_prices[row.index] = dual;
       flow_values[row.index] -= dual / get_budget(row.index);
-    } else if (row.kind == RowKind::kOpenEpochBudget) {
+    } else if (row.kind == ConstraintKind::kOpenEpochBudget) {
       flow_values[row.index] -= problem_.input.remaining_epoch_share * dual / get_budget(row.index);
       move_costs[row.index] += problem_.input.rerecorded_flow_share * dual / get_budget(row.index);
     }
@@ -264,7 +266,7 @@ void MasterProblem::update_prices() {
 void MasterProblem::remove_unused_entries() {
   for (auto row = rows_.end(); row != rows_.begin();) {
     const size_t index = --row - rows_.begin();
-    if (row->kind != RowKind::kPath || program_.is_row_binding(index)) row->idle_count = 0;
+    if (row->kind != ConstraintKind::kPath || program_.is_row_binding(index)) row->idle_count = 0;
     if (++row->idle_count <= kMaxRowIdleCount) continue;
     program_.remove_row(index);
     row = rows_.erase(row);

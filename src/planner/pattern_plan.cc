@@ -1,10 +1,9 @@
 #include "planner/pattern_plan.h"
 
 #include <algorithm>
-#include <atomic>
-#include <future>
 #include <random>
 
+#include "base/parallel.h"
 #include "planner/master_problem.h"
 #include "planner/objective.h"
 
@@ -50,7 +49,6 @@ constexpr SearchEffort kResolveEffort{32, 100'000, 0.5F, 6};
 struct PricingTask {
   size_t block = 0;
   std::shared_ptr<const Pattern> start;  // Null to start from the best cut.
-
   uint32_t seed = 0;
   Pattern result;
 };
@@ -81,8 +79,8 @@ class ColumnGeneration {
 
   // Adds patterns until stall_round_count rounds together gain less than `min_gain`. Returns false
   // if there is no solution yet.
-  bool optimize(const MasterObjective& objective, double min_gain,
-                const DeadlineCheck& is_stage_expired = {}) {
+  bool optimize_objective(const MasterObjective& objective, double min_gain,
+                          const DeadlineCheck& is_stage_expired = {}) {
     master_.set_objective(objective);
     if (best_) best_->value = -std::numeric_limits<double>::infinity();
     smoothed_prices_ = {};
@@ -201,18 +199,10 @@ class ColumnGeneration {
   bool generate_patterns(const MasterSolution& solution, float smoothing) {
     smooth_prices(smoothing);
     std::vector<PricingTask> tasks = list_tasks(solution);
-    std::atomic<size_t> next_index = 0;
-    const auto run_tasks = [&] {
-      for (size_t index = next_index++; index < tasks.size(); index = next_index++) {
-        if (!problem_.is_expired()) run_task(tasks[index]);
-      }
-    };
-    std::vector<std::future<void>> workers;
-    for (int worker = 1; worker < problem_.options.thread_count; ++worker) {
-      workers.push_back(std::async(std::launch::async, run_tasks));
-    }
-    run_tasks();
-    for (std::future<void>& worker : workers) worker.get();
+    const ThreadOptions threads{static_cast<size_t>(std::max(problem_.options.thread_count, 1))};
+    run_tasks(tasks.size(), threads, [&](size_t index, size_t /*thread_index*/) {
+      if (!problem_.is_expired()) run_task(tasks[index]);
+    });
     std::erase_if(tasks, [](const PricingTask& task) { return task.result.empty(); });
     for (PricingTask& task : tasks) master_.add_pattern(task.block, std::move(task.result));
     return !tasks.empty();
@@ -245,7 +235,8 @@ std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
     if (problem.is_expired()) return std::nullopt;
     generation.add_initial_pattern(0, std::move(cut));
   }
-  if (!generation.optimize(kMinCoverageObjective, kMinFirstStageGain, problem.half_time_check)) {
+  if (!generation.optimize_objective(kMinCoverageObjective, kMinFirstStageGain,
+                                     problem.half_time_check)) {
     return std::nullopt;
   }
   const double min_coverage = generation.get_min_coverage();
@@ -253,7 +244,7 @@ std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
   const bool is_capped = min_coverage >= kFullCoverage * problem.options.min_coverage_cap;
   objective.min_coverage_floor = min_coverage - (is_capped ? 0 : kMaxMinCoverageLoss);
   objective.headroom_weight = min_coverage >= kFullCoverage ? kHeadroomWeight : 0;
-  if (!problem.is_expired()) generation.optimize(objective, kMinSecondStageGain);
+  if (!problem.is_expired()) generation.optimize_objective(objective, kMinSecondStageGain);
   return generation.build_plan();
 }
 
@@ -266,7 +257,7 @@ std::optional<PatternPlan> resolve_patterns(const PlanningProblem& problem,
   }
   MasterObjective objective = problem.is_load_transient() ? kTransientObjective : kSteadyObjective;
   objective.total_coverage_weight = problem.input.remaining_epoch_share + kNextEpochWeight;
-  if (!generation.optimize(objective, kMinResolveGain)) return std::nullopt;
+  if (!generation.optimize_objective(objective, kMinResolveGain)) return std::nullopt;
   return generation.build_plan();
 }
 

@@ -38,8 +38,7 @@ Candidate make_candidate(const PlanningProblem& problem, RangesByContext ranges,
 Candidate make_level_candidate(const PlanningProblem& problem, const LevelPlan& plan) {
   std::vector<double> overloaded_budgets;
   for (size_t router = 0; router < plan.router_loads.size(); ++router) {
-    const RouterCapacity& capacity = problem.input.routers[router];
-    const double budget = capacity.mode == RouterMode::kExcluded ? 0 : capacity.record_budget;
+    const double budget = problem.get_usable_budget(router);
     overloaded_budgets.push_back(plan.router_loads[router] > budget ? std::max(budget, 1.0) : 0);
   }
   return make_candidate(problem, compute_level_ranges(problem, plan), overloaded_budgets);

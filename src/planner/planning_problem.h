@@ -25,6 +25,10 @@ struct PlanningProblem {
   // The first plan is for the long term, whatever the input says.
   bool is_load_transient() const { return input.is_load_transient && has_current_ranges; }
   RouterMode get_mode(ContextId id) const { return input.routers[graph.get_router(id)].mode; }
+  double get_usable_budget(size_t router) const {
+    const RouterCapacity& capacity = input.routers[router];
+    return capacity.mode == RouterMode::kExcluded ? 0 : capacity.record_budget;
+  }
 
   const ContextGraph& graph;
   const PlanInput& input;

@@ -1,50 +1,13 @@
 #include "planner/route_cache.h"
 
 #include <algorithm>
-#include <cmath>
 #include <numeric>
 
-#include "base/error.h"
 #include "planner/adjacency.h"
+#include "planner/input_checks.h"
 
 namespace flowstitch {
 namespace {
-
-void check_count(double count, const char* name) {
-  if (!std::isfinite(count) || count < 0) {
-    throw InputError("{} is {}; it must be finite and not negative", name, count);
-  }
-}
-
-void check_router(RouterId router, const Topology& topology) {
-  if (router >= topology.get_router_count()) {
-    throw InputError("router id {} is not below the router count {}", router,
-                     topology.get_router_count());
-  }
-}
-
-void check_demands(std::span<const Demand> demands, const Topology& topology) {
-  for (const Demand& demand : demands) {
-    check_router(std::max(demand.source, demand.target), topology);
-    check_count(demand.flow_count, "flow_count");
-  }
-}
-
-void check_input(const PlanInput& input) {
-  if (input.routers.size() != input.topology.get_router_count()) {
-    throw InputError("the input has {} router capacities for {} routers", input.routers.size(),
-                     input.topology.get_router_count());
-  }
-  for (const RouterCapacity& capacity : input.routers) {
-    check_count(capacity.record_budget, "record_budget");
-    check_count(capacity.used_record_count, "used_record_count");
-  }
-  for (const RouterId router : input.edge_routers) check_router(router, input.topology);
-  for (const ContextLoad& load : input.loads) check_count(load.flow_count, "flow_count");
-  check_count(input.remaining_epoch_share, "remaining_epoch_share");
-  check_count(input.rerecorded_flow_share, "rerecorded_flow_share");
-  check_demands(input.demands, input.topology);
-}
 
 void sort_unique_routers(std::vector<RouterId>& routers) {
   std::ranges::sort(routers);
@@ -87,7 +50,7 @@ void RouteCache::build_graph(const Topology& topology, PathEndpoints endpoints) 
 }
 
 const ContextGraph& RouteCache::get_graph(const PlanInput& input) {
-  check_input(input);
+  check_plan_input(input);
   set_topology(input.topology);
   PathEndpoints endpoints{input.edge_routers};
   if (input.edge_routers.empty()) {

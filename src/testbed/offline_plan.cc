@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/deadline.h"
 #include "planner/objective.h"
 #include "planner/planner.h"
 
@@ -61,10 +62,9 @@ double compute_offline_coverage(const GroundTruth& truth, size_t epoch_index) {
   }
   double weighted_sum = 0;
   for (const auto& [links, duration_us] : durations_us) {
-    const int64_t deadline_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) + kPlanTimeLimitUs;
     const PlanEvaluation evaluation =
         plan_demands({scenario.topology.router_names, links}, demands, scenario.record_budgets,
-                     [&] { return read_clock_us(CLOCK_THREAD_CPUTIME_ID) > deadline_us; });
+                     make_deadline_check(CLOCK_THREAD_CPUTIME_ID, kPlanTimeLimitUs));
     weighted_sum += evaluation.total_coverage * static_cast<double>(duration_us);
   }
   return weighted_sum / static_cast<double>(scenario.epoch_us);

@@ -37,8 +37,8 @@ class ResultClient {
 
  private:
   // Returns nullopt for status 404.
-  std::optional<std::string> try_get(const std::string& path, HttpParameters parameters,
-                                     const HttpBodySink& sink = {});
+  std::optional<std::string> try_get_body(const std::string& path, HttpParameters parameters,
+                                          const HttpBodySink& sink = {});
   std::string get_body(const std::string& path, HttpParameters parameters,
                        const HttpBodySink& sink = {});
 

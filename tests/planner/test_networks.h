@@ -97,4 +97,14 @@ inline PlanInput make_plan_input(Planner& planner, const TestNetwork& network, d
           .routers = std::vector<RouterCapacity>(network.topology.get_router_count(), {budget})};
 }
 
+// Four planes, with one site per 20 routers.
+inline TestNetwork make_benchmark_network(size_t router_count) {
+  const size_t site_count = router_count / 20;
+  return make_network({.site_count = site_count,
+                       .chord_count = site_count * 3 / 2,
+                       .plane_count = 4,
+                       .edge_router_count = router_count - 4 * site_count},
+                      1);
+}
+
 }  // namespace flowstitch

@@ -41,7 +41,7 @@ class Clients:
         self._round_ids = itertools.count(1)
         self._customer_indexes = itertools.count()
 
-    def connect(self, collector: int) -> http.client.HTTPSConnection:
+    def create_connection(self, collector: int) -> http.client.HTTPSConnection:
         return http.client.HTTPSConnection(
             self._hosts[collector], timeout=REQUEST_TIMEOUT_SECONDS, context=self._tls_context
         )
@@ -52,7 +52,7 @@ class Clients:
         method = "GET" if body is None else "POST"
         operation = Operation(kind, read_clock_us(), 0, 0, None, epoch, collector)
         operation.request = f"{method} {target} {body or ''}".strip()
-        connection = self.connect(collector)
+        connection = self.create_connection(collector)
         try:
             connection.connect()
             operation.start_us = read_clock_us()
@@ -82,26 +82,26 @@ class Clients:
         round_id = next(self._round_ids)
         prefix = self._setup.sample_prefix
 
-        def read(kind: str, route: str, parameters: str = "") -> Operation:
+        def read_route(kind: str, route: str, parameters: str = "") -> Operation:
             target = f"/v1/{route}?epoch={epoch}{parameters}"
             operation = self.send_request(collector, kind, target, epoch)
             operation.round_id = round_id
             return operation
 
-        read("report", "report", "&paths=true" if includes_paths else "")
-        read("routers", "report/routers")
-        read("epochs", "epochs")
-        flows = read("flows", "flows", f"&format=json&address={prefix}")
-        read("records", "records", f"&format=json&address={prefix}")
+        read_route("report", "report", "&paths=true" if includes_paths else "")
+        read_route("routers", "report/routers")
+        read_route("epochs", "epochs")
+        flows = read_route("flows", "flows", f"&format=json&address={prefix}")
+        read_route("records", "records", f"&format=json&address={prefix}")
         if flows.status == 200 and flows.body["rows"]:
             endpoints = {row[end] for row in flows.body["rows"] for end in ("src_addr", "dst_addr")}
             addresses = sorted(item for item in endpoints if is_in_prefix(item, prefix))
             argument = ",".join(addresses[:SEARCHED_ADDRESS_COUNT])
-            read("search", "flows", f"&format=json&address={argument}").argument = argument
-        read("router_totals", "records", "&format=json&group_by=router")
-        read("total", "flows", f"&format=json&total=true&dst_addr={SERVER_PREFIX}")
-        read("billing", "billing")
-        read("epochs", "epochs")
+            read_route("search", "flows", f"&format=json&address={argument}").argument = argument
+        read_route("router_totals", "records", "&format=json&group_by=router")
+        read_route("total", "flows", f"&format=json&total=true&dst_addr={SERVER_PREFIX}")
+        read_route("billing", "billing")
+        read_route("epochs", "epochs")
 
     def read_registries(self, collector: int) -> None:
         self.send_request(collector, "customers", "/v1/customers")
