@@ -11,7 +11,7 @@ namespace {
 
 constexpr __uint128_t kLastAddress = ~__uint128_t{0};
 
-__uint128_t convert_to_integer(const NumericAddress& address) {
+__uint128_t get_left_aligned_bits(const NumericAddress& address) {
   return __uint128_t{address.high} << 64 | address.low;
 }
 
@@ -44,7 +44,8 @@ CustomerTable::CustomerTable(std::vector<CustomerPrefix> prefixes) {
 
 size_t CustomerTable::find_customer(const NumericAddress& address) const {
   const Partition& partition = address.ip_version == 4 ? ipv4_partition_ : ipv6_partition_;
-  const auto next_start = std::ranges::upper_bound(partition.starts, convert_to_integer(address));
+  const auto next_start =
+      std::ranges::upper_bound(partition.starts, get_left_aligned_bits(address));
   return partition.owners[next_start - partition.starts.begin() - 1];
 }
 
@@ -78,10 +79,10 @@ CustomerTable::Partition CustomerTable::build_partition(std::span<const Customer
   for (const auto& [range, name] : prefixes) {
     if (range.first.ip_version != ip_version) continue;
     const auto customer = std::ranges::lower_bound(customers_, name, {}, &Customer::name);
-    close_prefixes_before(convert_to_integer(range.first));
-    stack.push_back({convert_to_integer(range.last) | unused_bits,
+    close_prefixes_before(get_left_aligned_bits(range.first));
+    stack.push_back({get_left_aligned_bits(range.last) | unused_bits,
                      static_cast<uint32_t>(customer - customers_.begin())});
-    partition.add_boundary(convert_to_integer(range.first), stack.back().owner);
+    partition.add_boundary(get_left_aligned_bits(range.first), stack.back().owner);
   }
   close_prefixes_before(kLastAddress);
   return partition;
