@@ -60,7 +60,8 @@ def measure_shards(arguments: argparse.Namespace, shard_count: int, seed: int) -
             process_ids.append(
                 stack.enter_context(collectors.run_replica(index, launcher=launcher))
             )
-        return load_epoch(arguments, collectors, process_ids, seed)
+        rates = load_epoch(arguments, collectors, process_ids, seed)
+    return rates
 
 
 def main() -> None:
