@@ -13,110 +13,122 @@ namespace flowstitch {
 #ifdef __x86_64__
 namespace {
 
-// A window holds the EtherType, the headers that follow, and a last byte of zero.
-constexpr size_t kWindowIpOffset = 2;
-constexpr size_t kWindowZeroOffset = 63;
-using VectorBytes = std::array<uint8_t, 64>;
-static_assert(sizeof(ParsedPacket) == sizeof(VectorBytes));
+constexpr size_t kVectorSize = 16;
+constexpr size_t kPortsSize = 4;
+constexpr uint8_t kZeroByte = 0x80;  // In a shuffle.
+using VectorBytes = std::array<uint8_t, kVectorSize>;
 
-// Recognizes and converts the windows of one IP version and protocol.
-struct alignas(64) PacketPattern {
+// The third vector of a ParsedPacket has the rest of the key, the length and the flags.
+constexpr size_t kFieldsOffset = offsetof(FlowKey, src_port);
+static_assert(offsetof(ParsedPacket, time_us) == kFieldsOffset + kVectorSize);
+
+// Recognizes and converts the headers of one IP version and protocol, from four vectors.
+struct alignas(128) PacketPattern {
+  static constexpr size_t kSourceVectorOffset = 8;
+
   constexpr PacketPattern(uint8_t first_byte, uint8_t protocol) {
     const IpLayout& layout = kIpLayouts[first_byte];
-    set_expected_bits(layout, first_byte, protocol);
-    set_permutation(layout, protocol);
-    addends[offsetof(FlowKey, ip_version)] = layout.ip_version;
-    addends[offsetof(ParsedPacket, ip_length)] = layout.uncounted_size;
-  }
-
-  constexpr void set_expected_bits(const IpLayout& layout, uint8_t first_byte, uint8_t protocol) {
-    const auto expect_bits = [&](size_t offset, int value, int mask) {
-      expected[offset] = static_cast<uint8_t>(value);
-      compared_bits[offset] = static_cast<uint8_t>(mask);
-    };
     const bool is_ipv4 = layout.ip_version == 4;
-    const uint16_t ether_type = is_ipv4 ? kEtherTypeIpv4 : kEtherTypeIpv6;
-    expect_bits(0, ether_type >> 8, 0xFF);
-    expect_bits(1, ether_type, 0xFF);
-    expect_bits(kWindowIpOffset, first_byte, is_ipv4 ? 0xFF : 0xF0);
-    expect_bits(kWindowIpOffset + 6, 0, layout.fragment_offset_mask >> 8);
-    expect_bits(kWindowIpOffset + 7, 0, layout.fragment_offset_mask);
-    expect_bits(kWindowIpOffset + layout.protocol_offset, protocol, 0xFF);
+    ether_type = is_ipv4 ? kEtherTypeIpv4 : kEtherTypeIpv6;
+    min_size = layout.header_size + (protocol == IPPROTO_TCP ? kTcpFlagsOffset + 1 : kPortsSize);
+    destination_vector_offset = is_ipv4 ? kSourceVectorOffset : layout.destination_offset;
+    expected[0] = first_byte;
+    expected[layout.protocol_offset] = protocol;
+    compared_bits[0] = is_ipv4 ? 0xFF : 0xF0;
+    compared_bits[6] = layout.fragment_offset_mask >> 8;
+    compared_bits[7] = layout.fragment_offset_mask & 0xFF;
+    compared_bits[layout.protocol_offset] = 0xFF;
+    addends[offsetof(FlowKey, protocol) - kFieldsOffset] = protocol;
+    addends[offsetof(FlowKey, ip_version) - kFieldsOffset] = layout.ip_version;
+    addends[offsetof(ParsedPacket, ip_length) - kFieldsOffset] = layout.uncounted_size;
+    set_shuffles(layout, protocol);
   }
 
-  constexpr void set_permutation(const IpLayout& layout, uint8_t protocol) {
-    const auto copy_bytes = [&](size_t target, size_t source, size_t count) {
-      for (size_t index = 0; index < count; ++index) {
-        permutation[target + index] = static_cast<uint8_t>(kWindowIpOffset + source + index);
-      }
+  constexpr void set_shuffles(const IpLayout& layout, uint8_t protocol) {
+    for (VectorBytes* shuffle : {&source, &destination, &length, &transport})
+      shuffle->fill(kZeroByte);
+    for (int index = 0; index < layout.destination_offset - layout.source_offset; ++index) {
+      source[index] = layout.source_offset - kSourceVectorOffset + index;
+      destination[index] = layout.destination_offset - destination_vector_offset + index;
+    }
+    const auto copy_big_endian_16 = [](VectorBytes& shuffle, size_t target, uint8_t offset) {
+      shuffle[target - kFieldsOffset] = offset + 1;
+      shuffle[target - kFieldsOffset + 1] = offset;
     };
-    const auto copy_big_endian_16 = [&](size_t target, size_t source) {
-      copy_bytes(target, source + 1, 1);
-      copy_bytes(target + 1, source, 1);
-    };
-    const size_t address_size = layout.destination_offset - layout.source_offset;
-    permutation.fill(kWindowZeroOffset);
-    copy_bytes(offsetof(FlowKey, src_addr), layout.source_offset, address_size);
-    copy_bytes(offsetof(FlowKey, dst_addr), layout.destination_offset, address_size);
-    copy_big_endian_16(offsetof(FlowKey, src_port), layout.header_size);
-    copy_big_endian_16(offsetof(FlowKey, dst_port), layout.header_size + 2);
-    copy_bytes(offsetof(FlowKey, protocol), layout.protocol_offset, 1);
-    copy_big_endian_16(offsetof(ParsedPacket, ip_length), layout.length_offset);
+    const uint8_t ports_offset = layout.header_size + kVectorSize - min_size;
+    copy_big_endian_16(length, offsetof(ParsedPacket, ip_length), layout.length_offset);
+    copy_big_endian_16(transport, offsetof(FlowKey, src_port), ports_offset);
+    copy_big_endian_16(transport, offsetof(FlowKey, dst_port), ports_offset + 2);
     if (protocol == IPPROTO_TCP) {
-      copy_bytes(offsetof(ParsedPacket, tcp_flags), layout.header_size + kTcpFlagsOffset, 1);
+      transport[offsetof(ParsedPacket, tcp_flags) - kFieldsOffset] = ports_offset + kTcpFlagsOffset;
     }
   }
 
-  VectorBytes expected{};
+  VectorBytes expected{};  // In the first vector of the IP header.
   VectorBytes compared_bits{};
-  VectorBytes permutation{};  // For each byte of the ParsedPacket, its offset in the window.
-  VectorBytes addends{};      // Added to the result as 32-bit integers.
+  // For each byte of the result, its offset in the vector that holds these fields.
+  VectorBytes source{};
+  VectorBytes destination{};
+  VectorBytes length{};
+  VectorBytes transport{};  // Its vector ends at min_size.
+  VectorBytes addends{};    // Added to the third vector as 32-bit integers.
+  uint32_t min_size = 0;
+  uint32_t destination_vector_offset = 0;
+  uint16_t ether_type = 0;
 };
 
 constexpr std::array<PacketPattern, 4> kPacketPatterns = {
     {{0x45, IPPROTO_TCP}, {0x45, IPPROTO_UDP}, {0x60, IPPROTO_TCP}, {0x60, IPPROTO_UDP}}};
 
-[[gnu::target("avx512vbmi,avx512bw,bmi2")]] size_t match_patterns(std::span<const Packet> packets,
-                                                                  ParsedPacket* parsed) {
-  constexpr size_t kPortsSize = 4;
-  const uint16_t link_type = packets.front().link_type;
-  if (link_type != kLinkTypeEthernet && link_type != kLinkTypeRawIp) return 0;
-  const size_t link_size = link_type == kLinkTypeEthernet ? kEtherTypeOffset + 2 : 0;
-  // Bytes that are not loaded, such as the EtherType of raw IP, take their expected values.
-  const uint64_t loadable_bytes =
-      INT64_MAX & (UINT64_MAX << (link_size == 0 ? kWindowIpOffset : 0));
-  size_t count = 0;
+__m128i load_vector(const uint8_t* bytes) {
+  return _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes));
+}
+
+[[gnu::target("avx")]] __m128i shuffle_vector(const uint8_t* bytes, const VectorBytes& shuffle) {
+  return _mm_shuffle_epi8(load_vector(bytes), load_vector(shuffle.data()));
+}
+
+template <uint16_t kLinkType>
+[[gnu::target("avx"), gnu::flatten]] size_t match_patterns(std::span<const Packet> packets,
+                                                           ParsedPacket* parsed) {
+  constexpr size_t kLinkSize = kLinkType == kLinkTypeEthernet ? kEtherTypeOffset + 2 : 0;
+  ParsedPacket* result = parsed;
   for (const Packet& packet : packets) {
-    if (packet.link_type != link_type || packet.size < link_size + kIpv4HeaderSize) break;
-    const uint8_t* header = packet.data + link_size;
-    const size_t size = packet.size - link_size;
-    const size_t is_ipv6 = header[0] >> 5 & 1;
-    const IpLayout& layout = kIpLayouts[header[0]];
-    const PacketPattern& pattern =
-        kPacketPatterns[2 * is_ipv6 + header[layout.protocol_offset] % 2];
-    const __m512i expected = _mm512_load_si512(&pattern.expected);
-    const __m512i window = _mm512_mask_loadu_epi8(
-        expected, _bzhi_u64(loadable_bytes, std::min(kWindowIpOffset + size, kWindowZeroOffset)),
-        header - kWindowIpOffset);
-    const __m512i compared_bits = _mm512_load_si512(&pattern.compared_bits);
-    if (size < layout.header_size + kPortsSize ||
-        _mm512_test_epi32_mask(window ^ expected, compared_bits) != 0) {
+    const size_t size = packet.size;
+    if (packet.link_type != kLinkType || size < kLinkSize + kIpv4HeaderSize) break;
+    const uint8_t* header = packet.data + kLinkSize;
+    const size_t is_udp = header[kIpLayouts[header[0]].protocol_offset] % 2;
+    const PacketPattern& pattern = kPacketPatterns[(header[0] >> 4 & 2) + is_udp];
+    if (size < kLinkSize + pattern.min_size ||
+        (kLinkSize > 0 &&
+         read_big_endian_16({packet.data, size}, kEtherTypeOffset) != pattern.ether_type) ||
+        _mm_testz_si128(load_vector(header) ^ load_vector(pattern.expected.data()),
+                        load_vector(pattern.compared_bits.data())) == 0) {
       break;
     }
-    const __m512i fields =
-        _mm512_maskz_permutexvar_epi8(UINT64_MAX, _mm512_load_si512(&pattern.permutation), window);
-    ParsedPacket& result = parsed[count++];
-    _mm512_store_si512(&result, _mm512_add_epi32(fields, _mm512_load_si512(&pattern.addends)));
-    result.copy_metadata(packet);
+    const __m128i source =
+        shuffle_vector(header + PacketPattern::kSourceVectorOffset, pattern.source);
+    const __m128i destination =
+        shuffle_vector(header + pattern.destination_vector_offset, pattern.destination);
+    const __m128i fields =
+        shuffle_vector(header, pattern.length) |
+        shuffle_vector(header + pattern.min_size - kVectorSize, pattern.transport);
+    result->copy_metadata(packet);
+    auto* vectors = reinterpret_cast<__m128i*>(result++);
+    vectors[0] = source;
+    vectors[1] = destination;
+    vectors[2] = _mm_add_epi32(fields, load_vector(pattern.addends.data()));
   }
-  return count;
+  return result - parsed;
 }
 
 }  // namespace
 
 size_t parse_common_packets(std::span<const Packet> packets, ParsedPacket* parsed) {
-  const bool is_supported = __builtin_cpu_supports("avx512vbmi");
-  return is_supported && !packets.empty() ? match_patterns(packets, parsed) : 0;
+  if (packets.empty() || !__builtin_cpu_supports("avx")) return 0;
+  return packets[0].link_type == kLinkTypeEthernet
+             ? match_patterns<kLinkTypeEthernet>(packets, parsed)
+             : match_patterns<kLinkTypeRawIp>(packets, parsed);
 }
 #else
 size_t parse_common_packets(std::span<const Packet> /*packets*/, ParsedPacket* /*parsed*/) {
