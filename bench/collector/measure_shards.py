@@ -28,7 +28,9 @@ def load_epoch(
     epoch = int(time.time()) // EPOCH_SECONDS - 1
     first_core = max(SHARD_COUNTS) * REPLICA_COUNT * arguments.cores_per_replica
     launcher = pin_to_cores(range(first_core, len(CORES)) or range(len(CORES)))
-    workload = [seed, epoch, 0, arguments.routers, arguments.rounds]
+    shard_count = len(process_ids) // REPLICA_COUNT
+    round_count = arguments.rounds * (1 if arguments.fixed_load else shard_count)
+    workload = [seed, epoch, 0, arguments.routers, round_count]
     load = measure_command([*launcher, ROUTER_LOADER, collectors.get_config_path(), *workload])
     query = collectors.measure_query(["--epoch", epoch, "--total", "--format", "jsonl"])
     queryable_us = time.time() * 1e6
@@ -68,6 +70,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--routers", type=int, default=32)
     parser.add_argument("--rounds", type=int, default=8, help="of 120,000 records per router")
+    parser.add_argument(
+        "--fixed-load", action="store_true", help="do not repeat the rounds per shard"
+    )
     parser.add_argument("--cores-per-replica", type=int, default=1)
     parser.add_argument("--directory", help="for the data of all replicas")
     parser.add_argument("--repeats", type=int, default=3)

@@ -116,10 +116,13 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
 }
 
 [[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
-                                      ParseStatusCounts& status_counts) {
+                                      ParseStatusCounts& status_counts,
+                                      std::span<const Packet> upcoming_packets) {
+  if (upcoming_packets.size() < packets.size()) upcoming_packets = packets;
   ParsedPacket* next = parsed;
   for (size_t index = 0; index < packets.size(); ++index) {
-    const size_t common_count = parse_common_packets(packets.subspan(index), next);
+    const size_t common_count =
+        parse_common_packets(packets.subspan(index), next, &upcoming_packets[index]);
     next += common_count;
     index += common_count;
     if (index == packets.size()) break;

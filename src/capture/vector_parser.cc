@@ -90,10 +90,12 @@ __m128i load_vector(const uint8_t* bytes) {
 
 template <uint16_t kLinkType>
 [[gnu::target("avx"), gnu::flatten]] size_t match_patterns(std::span<const Packet> packets,
-                                                           ParsedPacket* parsed) {
+                                                           ParsedPacket* parsed,
+                                                           const Packet* upcoming_packets) {
   constexpr size_t kLinkSize = kLinkType == kLinkTypeEthernet ? kEtherTypeOffset + 2 : 0;
   ParsedPacket* result = parsed;
   for (const Packet& packet : packets) {
+    __builtin_prefetch(upcoming_packets++->data);
     const size_t size = packet.size;
     if (packet.link_type != kLinkType || size < kLinkSize + kIpv4HeaderSize) break;
     const uint8_t* header = packet.data + kLinkSize;
@@ -124,14 +126,16 @@ template <uint16_t kLinkType>
 
 }  // namespace
 
-size_t parse_common_packets(std::span<const Packet> packets, ParsedPacket* parsed) {
+size_t parse_common_packets(std::span<const Packet> packets, ParsedPacket* parsed,
+                            const Packet* upcoming_packets) {
   if (packets.empty() || !__builtin_cpu_supports("avx")) return 0;
-  return packets[0].link_type == kLinkTypeEthernet
-             ? match_patterns<kLinkTypeEthernet>(packets, parsed)
-             : match_patterns<kLinkTypeRawIp>(packets, parsed);
+  const auto match = packets[0].link_type == kLinkTypeEthernet ? match_patterns<kLinkTypeEthernet>
+                                                               : match_patterns<kLinkTypeRawIp>;
+  return match(packets, parsed, upcoming_packets);
 }
 #else
-size_t parse_common_packets(std::span<const Packet> /*packets*/, ParsedPacket* /*parsed*/) {
+size_t parse_common_packets(std::span<const Packet> /*packets*/, ParsedPacket* /*parsed*/,
+                            const Packet* /*upcoming_packets*/) {
   return 0;
 }
 #endif

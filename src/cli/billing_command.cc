@@ -60,7 +60,7 @@ void add_billing_command(CLI::App& app) {
   command.callback([&command, options] { run_billing(command, *options); });
 }
 
-const CommandRegistration kBillingCommand(add_billing_command);
+const CommandRegistration kBillingCommand("billing", add_billing_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -105,7 +105,7 @@ void add_collector_command(CLI::App& app) {
   command.callback([options] { run_collector(*options); });
 }
 
-const CommandRegistration kCollectorCommand(add_collector_command);
+const CommandRegistration kCollectorCommand("collector", add_collector_command);
 
 }  // namespace
 }  // namespace flowstitch

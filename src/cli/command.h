@@ -4,7 +4,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
-#include <vector>
+#include <map>
 
 namespace flowstitch {
 
@@ -12,15 +12,16 @@ namespace flowstitch {
 // InputError gives exit status 2 and any other gives 1.
 using CommandFactory = void (*)(CLI::App& app);
 
-inline std::vector<CommandFactory>& get_command_factories() {
-  static std::vector<CommandFactory> factories;
+// By the name of a command that the factory adds.
+inline std::map<std::string_view, CommandFactory>& get_command_factories() {
+  static std::map<std::string_view, CommandFactory> factories;
   return factories;
 }
 
 // Each *_command.cc file defines one constant of this type.
 struct CommandRegistration {
-  explicit CommandRegistration(CommandFactory factory) noexcept {
-    get_command_factories().push_back(factory);
+  CommandRegistration(const char* name, CommandFactory factory) noexcept {
+    get_command_factories().emplace(name, factory);
   }
 };
 

@@ -87,7 +87,7 @@ void add_controller_command(CLI::App& app) {
   command.callback([options] { run_controller(*options); });
 }
 
-const CommandRegistration kControllerCommand(add_controller_command);
+const CommandRegistration kControllerCommand("controller", add_controller_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -104,8 +104,8 @@ void add_coverage_command(CLI::App& app) {
   command.callback([options] { run_coverage(*options); });
 }
 
-const CommandRegistration kStatusRegistration(add_status_command);
-const CommandRegistration kCoverageRegistration(add_coverage_command);
+const CommandRegistration kStatusRegistration("status", add_status_command);
+const CommandRegistration kCoverageRegistration("coverage", add_coverage_command);
 
 }  // namespace
 }  // namespace flowstitch

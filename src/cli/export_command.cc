@@ -42,7 +42,7 @@ void add_export_command(CLI::App& app) {
   });
 }
 
-const CommandRegistration kExportCommand(add_export_command);
+const CommandRegistration kExportCommand("export", add_export_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -72,7 +72,7 @@ void add_feed_command(CLI::App& app) {
   command.callback([options] { run_feed(*options); });
 }
 
-const CommandRegistration kFeedCommand(add_feed_command);
+const CommandRegistration kFeedCommand("feed", add_feed_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -75,7 +75,7 @@ void add_init_command(CLI::App& app) {
   command.callback([options] { run_init(*options); });
 }
 
-const CommandRegistration kInitCommand(add_init_command);
+const CommandRegistration kInitCommand("init", add_init_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -12,7 +12,11 @@ int run_command(int argument_count, char** arguments) {
   CLI::App app("Network-wide flow sampling for backbone operators", "flowstitch");
   app.set_version_flag("--version", FLOWSTITCH_VERSION);
   app.require_subcommand(1);
-  for (const auto add_command : flowstitch::get_command_factories()) add_command(app);
+  const auto& factories = flowstitch::get_command_factories();
+  const std::string_view requested_name = argument_count > 1 ? arguments[1] : "";
+  for (const auto& [name, add_command] : factories) {
+    if (name == requested_name || !factories.contains(requested_name)) add_command(app);
+  }
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

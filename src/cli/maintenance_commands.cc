@@ -92,7 +92,7 @@ void add_maintenance_commands(CLI::App& app) {
   rotate.callback([options] { rotate_key(*options); });
 }
 
-const CommandRegistration kMaintenanceCommands(add_maintenance_commands);
+const CommandRegistration kMaintenanceCommands("drain", add_maintenance_commands);
 
 }  // namespace
 }  // namespace flowstitch

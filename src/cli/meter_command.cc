@@ -40,7 +40,7 @@ void add_meter_command(CLI::App& app) {
   command.callback([options] { run_meter(*options); });
 }
 
-const CommandRegistration kMeterCommand(add_meter_command);
+const CommandRegistration kMeterCommand("meter", add_meter_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -42,7 +42,7 @@ void add_plan_command(CLI::App& app) {
   command.callback([request] { fputs(write_offline_plan(*request).c_str(), stdout); });
 }
 
-const CommandRegistration kPlanCommand(add_plan_command);
+const CommandRegistration kPlanCommand("plan", add_plan_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -59,7 +59,7 @@ void add_query_command(CLI::App& app) {
   command.callback([options] { run_query(*options); });
 }
 
-const CommandRegistration kQueryCommand(add_query_command);
+const CommandRegistration kQueryCommand("query", add_query_command);
 
 }  // namespace
 }  // namespace flowstitch

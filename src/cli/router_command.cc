@@ -146,7 +146,7 @@ void add_router_command(CLI::App& app) {
   command.callback([options] { run_router(*options); });
 }
 
-const CommandRegistration kRouterCommand(add_router_command);
+const CommandRegistration kRouterCommand("router", add_router_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -91,8 +91,8 @@ void add_generate_command(CLI::App& app) {
   });
 }
 
-const CommandRegistration kGenerateRegistration(add_generate_command);
-const CommandRegistration kTestbedRegistration(add_testbed_command);
+const CommandRegistration kGenerateRegistration("generate", add_generate_command);
+const CommandRegistration kTestbedRegistration("testbed", add_testbed_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -53,7 +53,7 @@ void add_topology_command(CLI::App& app) {
   command->callback([options] { print_topology(*options); });
 }
 
-const CommandRegistration kTopologyCommand(add_topology_command);
+const CommandRegistration kTopologyCommand("topology", add_topology_command);
 
 }  // namespace
 }  // namespace flowstitch

@@ -1,4 +1,4 @@
-add_module(live MODULES base formats PACKAGES libbpf TEST_MODULES capture)
+add_module(live MODULES base capture formats PACKAGES libbpf)
 
 # capture_program.cc embeds the compiled eBPF object. Its map definitions need -g.
 find_program(BPF_COMPILER clang REQUIRED)

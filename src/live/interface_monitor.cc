@@ -12,6 +12,7 @@
 #include <set>
 #include <utility>
 
+#include "base/elapsed.h"
 #include "base/error.h"
 #include "base/log.h"
 #include "base/time.h"
@@ -77,7 +78,7 @@ bool InterfaceMonitor::maintain_filters(int64_t now_us) {
   const Notifications notifications = read_notifications();
   // A failed attempt causes notifications itself, so only the interval triggers the next one.
   const bool is_scan_due = (notifications.has_change && !has_attach_error_) ||
-                           std::abs(now_us - scan_us_) >= kScanIntervalUs;
+                           has_elapsed(now_us, scan_us_, kScanIntervalUs);
   const bool was_complete = !has_attach_error_ && !notifications.has_unverifiable_interface;
   return (!is_scan_due || scan_interfaces(now_us)) && was_complete;
 }

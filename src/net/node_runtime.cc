@@ -1,10 +1,9 @@
 #include "net/node_runtime.h"
 
-#include <sys/resource.h>
-
 #include <future>
 #include <random>
 
+#include "base/descriptor_limit.h"
 #include "base/file.h"
 #include "base/file_mapping.h"
 #include "base/log.h"
@@ -33,14 +32,6 @@ NodeId check_node_exists(const Deployment& deployment, NodeId node) {
   return node;
 }
 
-// A server holds one socket per router, which can exceed the usual soft limit of 1,024.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
-
 }  // namespace
 
 // As a Transport, it applies the injected faults in front of the TLS transport.
@@ -52,7 +43,7 @@ class NodeRuntime::Implementation final : public Transport {
         partition_flag_(map_partition_flag(options.faults.partition_flag_path)),
         transport_(io_context_, deployment_, check_node_exists(deployment, self),
                    std::bind_front(&Implementation::deliver_message, this)) {
-    raise_descriptor_limit();
+    raise_open_file_limit();  // A server holds one socket per router.
     const TlsFiles files = deployment.get_tls_files(self);
     certificate_expiry_seconds_ = std::min(read_certificate_expiry(files.certificate_path),
                                            read_certificate_expiry(files.authority_path));

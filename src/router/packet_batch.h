@@ -17,15 +17,6 @@ struct PacketBatch {
   // the remaining frames.
   std::span<const Packet> load_frames(std::span<const Packet> frames, FlowHasher& hasher);
 
-  // Prefetches the headers of frames[index], and the descriptor that lies one batch further.
-  [[gnu::always_inline]] static void prefetch_frame(std::span<const Packet> frames, size_t index) {
-    constexpr size_t kCacheLineSize = 64;
-    if (index >= frames.size()) return;
-    __builtin_prefetch(frames[index].data);
-    __builtin_prefetch(frames[index].data + kCacheLineSize);
-    __builtin_prefetch(&frames[std::min(index + kCapacity, frames.size() - 1)]);
-  }
-
   size_t size = 0;
   std::array<ParsedPacket, kCapacity> parsed{};
   std::array<FlowHash, kCapacity> hashes{};

@@ -18,6 +18,12 @@ uint32_t get_split_capacity(uint32_t record_budget) {
   return std::min(record_budget, std::max(kMinSplitCapacity, record_budget / 3));
 }
 
+[[gnu::always_inline]] inline void prefetch_descriptors(std::span<const Packet> packets) {
+  for (size_t index = 0; index < std::min(packets.size(), PacketBatch::kCapacity); index += 2) {
+    __builtin_prefetch(&packets[index]);
+  }
+}
+
 }  // namespace
 
 Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
@@ -91,17 +97,24 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     classify_packets(packets);
     predict_slots();
     count_new_flows();
+    prefetch_descriptors(packets.subspan(std::min(packets.size(), PacketBatch::kCapacity)));
     record_selected_packets();
   }
 }
 
-// Both tests depend on the hash, so a branch on them would often be mispredicted. This loop has few
-// cache misses of its own, so it also prefetches the next batch.
+// Both tests depend on the hash, so a branch on them would often be mispredicted. The parser and
+// this loop each prefetch one cache line of the next batch's frames, so that memory is busy during
+// both.
 void Sampler::classify_packets(std::span<const Packet> upcoming_packets) {
+  constexpr size_t kCacheLineSize = 64;
+  constexpr size_t kSketchPrefetchDistance = 16;
   size_t selected_count = 0;
   size_t new_flow_count = 0;
   for (size_t index = 0, size = batch_.size; index < size; ++index) {
-    PacketBatch::prefetch_frame(upcoming_packets, index);
+    if (index < upcoming_packets.size())
+      __builtin_prefetch(upcoming_packets[index].data + kCacheLineSize);
+    const size_t later_index = (index + kSketchPrefetchDistance) % PacketBatch::kCapacity;
+    epoch_flows_.prefetch_register(batch_.hashes[later_index].get_bits());
     const ParsedPacket& packet = batch_.parsed[index];
     const ContextIndex context = contexts_.find_or_add_context(packet.hops);
     if (context == kNoContext || packet.time_us < earliest_us_) [[unlikely]] {

@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -7,6 +6,7 @@
 #include <filesystem>
 #include <mutex>
 
+#include "base/directory_lock.h"
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "base/file_mapping.h"
@@ -42,10 +42,9 @@ class PosixDisk final : public Disk {
       unsynced_ancestors_.push_back(entry / "..");
     }
     create_directory_tree(root_);
-    lock_ = open_file(root_, O_RDONLY);
-    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
-      throw InputError("another process uses the data directory {}", directory);
-    }
+    std::optional<FileDescriptor> lock = try_lock_directory(directory);
+    if (!lock) throw InputError("another process uses the data directory {}", directory);
+    lock_ = std::move(*lock);
   }
 
   std::vector<std::string> list_directory(const std::string& directory) override {

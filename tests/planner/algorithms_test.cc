@@ -148,6 +148,7 @@ class MirroredProgram {
   void expect_equal_optima() {
     ASSERT_TRUE(program_.solve());
     reference_.primal();
+    ASSERT_TRUE(reference_.isProvenOptimal());
     double primal_value = 0;
     double dual_value = 0;
     for (int column = 0; column < reference_.getNumCols(); ++column) {
@@ -241,6 +242,7 @@ class CompletePatternProgram {
     program_.addColumns(costs.size(), nullptr, nullptr, costs.data(), column_starts_.data(),
                         rows_.data(), coefficients_.data());
     program_.primal();
+    EXPECT_TRUE(program_.isProvenOptimal());
     return -program_.objectiveValue();
   }
 
