@@ -36,3 +36,11 @@ The first encoder sorted twice by comparison and took 388 and 636 ns per record 
 busy two-core machine. A radix sort on the first 32 address bits took 269 ns there. The first attempt
 at it wrote the destination dictionary before the source sections, because it sorts destinations
 first; the reader's bitmap check caught that.
+
+## Encoding time
+
+With 1,000 full tables, encoding took about 90 CPU seconds at each epoch's end, and a live router's packets
+wait meanwhile. A third of it was one cache miss: records were fetched in key order. Reading them in memory
+order, and sorting 64-bit items instead of indexes into 56-byte keys, gives the same bytes in 157 to 249 ns per
+record instead of 319 to 360, on two noisy cores. The first version lost the IP version of an item when it
+sorted by later address words; a checksum of the output showed it, and a test now has such addresses.

@@ -46,14 +46,16 @@ by itself.
 - The next epoch's weight under a transient load was guessed as 0.05. In a sweep of the closed loop
   on suvara.toml, 0.3 was better, and 1 was worse than 0.3.
 
-## Known inaccuracy
+## The gain of a range that shifts
 
-When both links of a context move the same way, the descent counts the shift as newly owned hashes
-even if the context owns none. This overstates the cost of moving the core's level.
+The descent first counted a shift as newly owned hashes even if the context owned none. That overstated
+the cost of moving the core's level, and the controller made up for it with a factor of 0.6 that had
+been tuned on one scenario. An empty range gains exactly its new width, which is linear in the levels,
+so it now has its own coefficients and the factor is gone.
 
-## Open: the slowest surges
+A blend of the two formulas by the range's width was rejected on paper: it credits a narrow range for
+shrinking, which overstates the relief by up to 75%.
 
-On four-plane the median re-solve after a surge takes 24 to 34 ms, but p99 is 195 to 224 ms against
-a target of 100 ms. It was 119 to 132 ms before the next epoch's weight became 0.3. The slow cases
-have not been profiled. The likely cause is that a surge of the largest ingress overflows under the
-first order, so that the larger problem of the second order is solved too.
+The change also ended the slow re-solves. On four-plane, p99 after a surge fell from 195-224 ms to 73 ms.
+Our explanation, which we did not confirm by a profile of the old code, is that the larger move now
+removes the overflow under the first order, so that the second order need not be solved.

@@ -67,3 +67,38 @@ waits 2 s.
 The totals were once 5,009,999 flows instead of 5,010,000, with the right bytes. Sorting the
 generator's keys showed two equal ones, which merge had rightly joined. Ports now come from a
 permutation. At `baseline`, about 4% of epochs still fail that check.
+
+## Ingest: the handshakes
+
+A profile showed that about half of the ingest benchmark's CPU time was TLS handshakes, at 7 ms each. The
+benchmark connected anew for every batch, and the host's OpenSSL configuration prefers P-384, which has no
+assembly in OpenSSL 3.0. We left the choice of groups to the host. Routers connect once per process, so the
+benchmark now keeps its connections and prints the first epoch, with handshakes, separately.
+
+## Merge: one sequential pass per batch
+
+Merge decoded keys in windows of 192 rows across all batches, and decoded the dictionaries twice more for
+its hashes and the address index. It now decodes each batch once, keeps a 4-byte hash per record, and loads
+the records with repeated hashes batch by batch. With lasting connections, this gave 5.9 million records per
+CPU second where the old benchmark and code gave 1.7 on the same two cores; the first epoch gave 3.0.
+[page-faults.md](page-faults.md) has the next step.
+
+## Top sources
+
+CPU ms on two noisy cores, where unchanged code varied from 360 to 420:
+
+| Attempt | Result |
+|---|--:|
+| Pipelined prefetches in the group table, and no result row for groups below the threshold | 458: no gain |
+| Two scans: sum by 32,768 address buckets, then aggregate the 40 largest buckets | 168 |
+
+The table of 711,000 groups was limited by memory latency, however it was prefetched. The bucket sums are
+upper bounds, so the second scan proves its result or falls back to the full table. It also falls back if a
+late batch changes a revision between the scans.
+
+## One address
+
+The client is 34 of 54 CPU ms: 17 to start the process and 9 in libcrypto. Linking Abseil statically, skipping
+exit handlers and ordering libraries took the start from 11-15 to 8.5 ms. The collector now skips the
+checksums of columns that the result does not show. On the 32-core VM these together gave 28-34 ms against
+31-33, which is within the noise.

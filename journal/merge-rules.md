@@ -43,3 +43,21 @@ Two results were unexpected. Simultaneous convergence is not exact either: packe
 old and new routes, and 5 flows had one excess packet. And with any realistic convergence time, over
 80% of link events make the history incomplete, so merge then keeps only one of two records whose
 windows are within a guard interval of each other.
+
+## Mixed routes
+
+Too high a counter is a wrong result, however rare. The model above also hid a worse case: it assumed that
+a context which reverses a packet owns nothing, but level plans did give such contexts ranges. They no
+longer do.
+
+| Proof by paths | Overcounted of 4,258 | Flows that lose a part |
+|---|--:|---|
+| Paths of single states, off if the history is incomplete | 2 to 5 | All, in the 83% to 89% of events with an incomplete history |
+| Off near every link event (on paper) | 0 | All |
+| Walks that may change state at each hop, toward one egress | 0 | 40% to 43% |
+
+The last was built. A graph of the contexts that manifests show would need no routing model, but on a ring
+it connects every pair of owners.
+
+We first let mixed routes make the history complete, too. A review showed that a flow of one packet can then
+be missed while `min_coverage` is 1, so reports still call such an epoch incomplete.

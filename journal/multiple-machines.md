@@ -20,3 +20,9 @@ their unsynced writes. They held 137, 122 and 80 MiB, and had caught up within 4
 **80 ms.** The first two epochs of `suvara.toml`, with the 400 routers spread over the three sites, had a
 complete report after 4.8 s and 4.0 s and answered a query after 5.8 s and 5.6 s. The replay itself lagged
 by up to 1.8 s. The oracle's read-back of all flows over those links was not awaited.
+
+## Do shards scale?
+
+On one VM, twelve replicas share a kernel, memory bandwidth and a disk, and four shards reach at most 2.9
+times one ([collector-shards.md](collector-shards.md)). Only one host per replica can show whether the limit is
+that machine or the design. The smallest such cluster has twelve 1-core collectors and a few hosts for the load.

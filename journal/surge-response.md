@@ -67,3 +67,41 @@ missed 1,525 flows in the third epoch (0.012%), none in the others, and 0.042% o
   combinations shed 0.89% to 0.97%. There a link of r249 is down during the same surge.
 - `allow_overlap` avoids the problem, because it can relieve one site without moving the rest of the
   network. It stays off because raw records then hold duplicates outside version changes.
+
+## A release that applies retroactively, and only when needed
+
+With the values above, two runs missed 0.011% and 0.065% of the surge epoch. Three changes followed.
+
+1. **Retroactive release.** A full table used to get relief only after two deliveries. The release now
+   carries its time, and the router erases what released ranges admitted since. Those records are pure
+   duplicates, so the second delivery no longer matters.
+2. **The exact gain of empty ranges** ([level-plans.md](level-plans.md)) replaced the factor 0.6.
+3. **Erasing only when the table fills.** Most former owners have room, so they keep recording until the
+   epoch ends. That covers what an overflowing or crashing new owner loses, and the packets around the
+   cutover. At the same time, a move at an epoch's start stopped being charged for flows in progress.
+
+| Code | Worst epoch of `suvara.toml` | Bytes |
+|---|--:|--:|
+| Before | 0.011%, 0.065% | 0.068%, 0.046% |
+| With 1 and 2 | 0 | 0.038% |
+| With 3 too | 0 | 0.009% |
+
+The cost of 3 is storage and merge time: the surge epoch had 26% more records than flows, the next 11%,
+and the others at most 1.7%. Changes 1 and 2 were not measured apart.
+
+To check them on other inputs, the model ran twelve generated 200-router networks, each with a 3x surge
+at its largest router and tables 73% to 97% full beforehand. They were not used to choose any constant.
+
+| Worst epoch, % shed | | | | | | | | | | | | |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before | 0 | 0 | 0 | .05 | .15 | .23 | 1.09 | 1.09 | 1.14 | 1.16 | 1.43 | 1.85 |
+| With 1 and 2 | 0 | 0 | 0 | 0 | 0 | .20 | .61 | .89 | 1.02 | .93 | 1.19 | 1.95 |
+
+A review found a hole in the first version of 3. A version with unchanged ranges ended its manifest period
+on receipt of its release, and so still claimed records that a later release erased. Release times now
+never decrease.
+
+Two designs were rejected on paper. Idle routers could record standby ranges from the epoch's start, which
+would give a move the effect of advance knowledge, but it multiplies table updates in every epoch. And an
+overlapping plan could pass for a version change by labelling its gains with another version, but that
+would keep promise 1 only in name.

@@ -61,7 +61,13 @@ tables. Ranges move between routers with different retained shares, and the repo
 worst owner for every flow, while real flows are spread over all owners. A tighter figure would need
 to know when the flows were active, and would no longer be a lower bound.
 
-Under the final criterion, 19 of the same 30 seeds pass (17 under the first reading), again with no
+Under that criterion, 19 of the same 30 seeds pass (17 under the first reading), again with no
 violation. Only one of the 11 failures was examined: in seed 26 a client received a report with 2
 manifests after one with 29, and the oracle took it as the last. That run predates the change that
 keeps a collector from answering with a report older than its quorum read.
+
+A second independent review showed that the first reading cannot be met in general: with 20% of the
+flows on a path of two routers, a brief restart of one understates by 10%, against 3.5% allowed among 40
+routers. It also found the replacement too loose, because duplicates enlarged the allowance. The tests now
+allow 1% plus the flows that only down routers recorded, and an oracle test checks that definition.
+[understatement.md](understatement.md) examines the scenarios that exceed it.

@@ -6,8 +6,10 @@
 
 namespace flowstitch {
 
+inline constexpr int kMaxHeapBlockBytes = 32 << 20;  // The limit of glibc.
+
 // Affects the whole process: blocks of up to `max_block_bytes` stay in the heap when freed.
-void retain_freed_memory(int max_block_bytes);
+void retain_freed_memory(int max_block_bytes = kMaxHeapBlockBytes);
 
 // Returns the heap's free memory to the kernel if there is more than `max_free_bytes` of it.
 void trim_heap(size_t max_free_bytes);

@@ -45,8 +45,7 @@ MaintenanceOptions resolve_maintenance_options(const CollectorOptions& options,
 }
 
 void run_collector(const CollectorOptions& options) {
-  constexpr int kMaxHeapBlockBytes = 32 << 20;  // The limit of glibc.
-  retain_freed_memory(kMaxHeapBlockBytes);
+  retain_freed_memory();
   const Deployment deployment = load_deployment(options.node.config_path);
   const Timing& timing = deployment.timing;
   NodeRuntime runtime(deployment, {Role::kCollector, options.index}, options.node.runtime);

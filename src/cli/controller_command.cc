@@ -1,5 +1,6 @@
 #include <filesystem>
 
+#include "base/heap.h"
 #include "cli/node_options.h"
 #include "controller/controller.h"
 #include "etcd/gateway_client.h"
@@ -42,6 +43,7 @@ DeadlineCheck start_deadline(int64_t duration_us) {
 }
 
 void run_controller(const ControllerOptions& options) {
+  retain_freed_memory();
   const Deployment deployment = load_deployment(options.node.config_path);
   ControllerConfig config = complete_config(options.config, deployment);
   const NodeId self{Role::kController, config.index};

@@ -12,7 +12,7 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kMaxMergeThreadCount = 8;
-constexpr int kMergeNiceIncrement = 2;
+constexpr int kMergeNiceIncrement = 8;
 constexpr size_t kEpochsPerRead = 64;
 // Each thread frees its buffers into another arena, so free memory would grow without a limit.
 constexpr size_t kMaxFreeHeapBytes = size_t{768} << 20;

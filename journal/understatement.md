@@ -1,0 +1,45 @@
+# Why some reports understate by more than 1%
+
+## Problem
+
+An epoch's last report should give up at most 1% of the flows that are held, beyond those that only down
+routers recorded. Nine of the 30 scenarios of `tools/run_fault_scenarios.py` exceeded a looser form of
+that limit, by up to 19%, and nobody had looked at them.
+
+## Causes
+
+We listed the gaps and events of every failing epoch.
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| The testbed took a slow answer with an early revision for the last report | A report with 0 manifests arrived 1 ms after one with 48, from concurrent requests | The final read is listed last |
+| Overload of the test machine | Four clusters on two cores: restarts took 3 s, and routers were killed before they had closed the epoch before | Run at most one cluster per two cores. A node also no longer waits for an fsync before it starts |
+| A range moves away from a table that has overflowed | Seeds 4, 8, 14, 17, 24 and 29 | None; see below |
+| A killed router owned a hash, or lay on a flow's path, for only part of the epoch | Seeds 5, 8 and 20 | None: the flows are held by chance |
+
+## Attempts
+
+All on a 32-core VM with the same 30 seeds. The first three rows allow all records of the down routers,
+and the last two only the flows that no other router holds.
+
+| Variant | Within the limit | Worst excess |
+|---|--:|--:|
+| Release 0.1.0 | 21 | 19% |
+| Retroactive release, and the final read listed last | 22 | 15% |
+| Former owners also record until the epoch ends ([surge-response.md](surge-response.md)) | 22 | 11% |
+| The same, under the stricter limit | 21 | 12% |
+| The same with `--epoch-boundary-versions` | 26 | 2.5% |
+
+The last row shows that moves in mid-epoch cause nearly all of the excess. It is not the default, because
+it buys a tight report with lost flows: seed 24 misses 27.0% of its worst epoch instead of 9.5%, seed 30
+12.1% instead of 5.5%, and seed 4 73% instead of 64%. In seeds 8 and 14 the moves gained nothing.
+
+Two more ideas were rejected on paper. A separate shedding threshold for released ranges comes too late,
+because a 40x surge has lowered the threshold before any version arrives. Weighting owners by time or by
+their flow counts would be tight on average, but a router does not know paths, and one path can have all of
+its flows in the bad period. Promise 4 would then be broken.
+
+## Decision
+
+Reports keep the least weight over time. The limit is missed in epochs in which a table overflows or a
+router crashes while its ranges or paths change.
