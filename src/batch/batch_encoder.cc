@@ -13,8 +13,8 @@ namespace {
 
 class BatchEncoder {
  public:
-  BatchEncoder(uint32_t record_count, const RecordGetter& get_record)
-      : record_count_(record_count), get_record_(get_record) {}
+  BatchEncoder(uint32_t record_count, const RecordReader& read_record)
+      : record_count_(record_count), read_record_(read_record) {}
 
   std::string encode_records(const BatchInfo& info) {
     append_value(info, output_);
@@ -35,6 +35,12 @@ class BatchEncoder {
     std::vector<uint64_t> first_us;
     std::vector<uint64_t> previous_last_us;
   };
+
+  // The result is valid until the next call.
+  const FlowRecord& load_record(uint32_t index) {
+    read_record_(index, record_);
+    return record_;
+  }
 
   template <typename Getter>
   void write_column(const std::vector<uint16_t>& order, ColumnEncoding encoding, Getter get_value) {
@@ -60,7 +66,7 @@ class BatchEncoder {
   std::vector<uint16_t> write_keys() {
     KeyColumns keys(record_count_);
     for (uint32_t index = 0; index < record_count_; ++index) {
-      keys.set_key(index, make_numeric_key(get_record_(index).key));
+      keys.set_key(index, make_numeric_key(load_record(index).key));
     }
     KeyColumns::RankedAddresses sources;
     KeyColumns::RankedAddresses destinations;
@@ -99,7 +105,7 @@ class BatchEncoder {
     std::vector<bool> is_split(record_count_);
     // The records are read in index order, which is their order in memory.
     for (uint32_t index = 0; index < record_count_; ++index) {
-      const FlowRecord& record = get_record_(index);
+      const FlowRecord& record = load_record(index);
       if (record.context.router != router || record.part_count - 1U >= kMaxPartCount) {
         throw Error("cannot encode a record with router {} and part_count {} for router {}",
                     record.context.router, record.part_count, router);
@@ -132,7 +138,7 @@ class BatchEncoder {
 
   void write_splits(const std::vector<uint16_t>& order, const std::vector<bool>& is_split) {
     for (uint32_t row = 0; row < record_count_; ++row) {
-      if (is_split[order[row]]) add_parts(row, get_record_(order[row]));
+      if (is_split[order[row]]) add_parts(row, load_record(order[row]));
     }
     for (Split& split : splits_) {
       split.rows.append_to(output_);
@@ -145,7 +151,8 @@ class BatchEncoder {
   }
 
   const uint32_t record_count_;
-  const RecordGetter& get_record_;
+  const RecordReader& read_record_;
+  FlowRecord record_;
   SectionWriter writer_{kBatchFormat};
   std::string& output_ = writer_.get_output();
   std::vector<Split> splits_;
@@ -154,16 +161,16 @@ class BatchEncoder {
 }  // namespace
 
 std::string encode_batch(const BatchInfo& info, uint32_t record_count,
-                         const RecordGetter& get_record) {
+                         const RecordReader& read_record) {
   if (record_count > kMaxBatchRecordCount) {
     throw Error("record_count {} exceeds the batch limit {}", record_count, kMaxBatchRecordCount);
   }
-  return BatchEncoder(record_count, get_record).encode_records(info);
+  return BatchEncoder(record_count, read_record).encode_records(info);
 }
 
 std::string encode_batch(const BatchInfo& info, std::span<const FlowRecord> records) {
   return encode_batch(info, static_cast<uint32_t>(records.size()),
-                      [&](uint32_t index) -> const FlowRecord& { return records[index]; });
+                      [&](uint32_t index, FlowRecord& record) { record = records[index]; });
 }
 
 }  // namespace flowstitch

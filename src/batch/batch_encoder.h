@@ -24,15 +24,14 @@ struct BatchInfo {
   bool operator==(const BatchInfo&) const = default;
 };
 
-// Returns the record with an index in [0, record_count). The result must stay valid until the next
-// call.
-using RecordGetter = std::function<const FlowRecord&(uint32_t index)>;
+// Overwrites `record` with the one that has an index in [0, record_count).
+using RecordReader = std::function<void(uint32_t index, FlowRecord& record)>;
 
 // Every record must have `info.router` as its router, and `record_count` must not exceed
 // kMaxBatchRecordCount. Needs about 80 bytes of temporary memory per record besides the result.
 // Larger batches take fewer bytes per record.
 std::string encode_batch(const BatchInfo& info, uint32_t record_count,
-                         const RecordGetter& get_record);
+                         const RecordReader& read_record);
 std::string encode_batch(const BatchInfo& info, std::span<const FlowRecord> records);
 
 }  // namespace flowstitch

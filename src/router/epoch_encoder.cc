@@ -28,13 +28,11 @@ std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch
     for (; remaining_count > 0; ++info.sequence) {
       const uint32_t record_count = get_next_batch_size(remaining_count);
       const SlotIndex first_slot = table.get_used_slot_count() - record_count;
-      FlowRecord record;
-      const auto get_record = [&](uint32_t index) -> const FlowRecord& {
+      const auto read_record = [&](uint32_t index, FlowRecord& record) {
         sampler.read_record(first_slot + index, record);
-        return record;
       };
       const ObjectId id{epoch, ObjectKind::kBatch, info.router, info.incarnation, info.sequence};
-      const SharedBytes content(encode_batch(info, record_count, get_record));
+      const SharedBytes content(encode_batch(info, record_count, read_record));
       objects.push_back({{id, content}, info.shard, record_count});
 
       pb::BatchReference& reference = *manifest.add_batches();

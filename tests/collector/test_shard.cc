@@ -14,12 +14,10 @@ constexpr int64_t kStepUs = 5 * kMillisecondUs;
 StoredObject make_batch(Epoch epoch, uint32_t sequence, uint32_t record_count) {
   const BatchInfo info{
       .epoch = epoch, .incarnation = 1, .sequence = sequence, .router = kRouter.index};
-  std::string content = encode_batch(info, record_count, [&](uint32_t index) {
-    FlowRecord record;
+  std::string content = encode_batch(info, record_count, [&](uint32_t index, FlowRecord& record) {
     record.key.src_port = index;
     record.context.router = kRouter.index;
     record.parts[0] = {1, 40 + index, kTiming.get_start_us(epoch), kTiming.get_start_us(epoch)};
-    return record;
   });
   return {{epoch, ObjectKind::kBatch, kRouter.index, 1, sequence}, SharedBytes(std::move(content))};
 }
