@@ -12,8 +12,9 @@ While a scenario runs, each collector gets three concurrent clients that never f
 
 - A **poller** reads the newest reports and `/v1/epochs` ten times a second.
 - A **reader** picks an epoch and runs a *round*: report, per-router counts, revision, a prefix search
-  of flows and of records, an indexed address search, records per router, a total, the bill, and the
-  revision again. A round is *stable* if both revisions are equal. It also lists customers and versions.
+  of flows and of records, an indexed address search, records per router, a total, the top addresses,
+  the bill, and the revision again. A round is *stable* if both revisions are equal. It also lists
+  customers and versions.
 - A **writer** registers customers retroactively, then lists them on a random collector.
 
 Every request is saved with its response, start and end time. Routers' acknowledgements come from
@@ -32,6 +33,8 @@ every collector. "Earlier" below means that one operation ended before the other
 | Equal revisions have equal content | `equal_revisions` | Reports, and all rows of stable rounds, across replicas and time. |
 | No flow is recorded twice under one version | `single_owner` | One router per flow and version, in epochs whose routes the version was planned for. |
 | Duplicates are flagged and removed | `merged_rows` | One row per flow, equal to the sum of its records' contributions; a `duplicate` contributes nothing. |
+| Top-N results are exact | `top_groups` | The top 10 sources or destinations of the prefix, by flows, packets or bytes, equal those computed from its rows. |
+| | `pruned_groups` | The top 10 of the whole epoch lead the top 1,001, for which no group is pruned. Without `--dump`, only after recovery. |
 | Counters are never too high | `true_counters`* | Every row of every search, and each flow's sum over the run, against the truth. |
 | A router keeps its budget and reports refusals | `budgets`, `overflow_gaps` | Queried records per router; a retained share below 1 implies counted refusals. |
 | Coverage is published within 30 s | `report_times` | The first report arrives between 0 and 30 s after the epoch's end. |
@@ -44,22 +47,57 @@ every collector. "Earlier" below means that one operation ended before the other
 
 \* Needs `--dump`, so it does not run at Suvara scale.
 
-`tests/tools/test_history_check.py` corrupts a consistent history in 35 ways, at least one per check.
+`tests/tools/test_history_check.py` corrupts a consistent history in 40 ways, at least one per check.
 The tool prints each check's number of comparisons, which shows what a run did not exercise.
 
-Not checked: process memory, the accuracy of refusal counts, retention, key rotation, draining,
-withdrawals, 95th percentiles, IPFIX, clocks beyond their bound, and power loss (a killed process
-keeps its page cache). Row comparisons cover one prefix, with about 800 flows per epoch outside
-surges. The truth is the testbed generator's.
+Row comparisons cover one prefix, with about 800 flows per epoch outside surges. The truth is the
+testbed generator's. The testbed's own deployment has a path delay of 0, which disables mixed routes in
+merge; only runs with `--config` exercise them.
+
+## Promises outside the history check
+
+The tests below were identified by name and from the documents; this check did not run or review them.
+Paths are relative to `tests/`.
+
+| Promise | Evidence |
+|---|---|
+| Released ranges are recorded until the epoch ends or the table fills; erased records are not claimed | `router/router_test.cc`. Indirectly, `claimed_coverage` in `release`; no client can observe an erasure. |
+| A packet on a mix of old and new routes counts once | `history/history_test.cc`, `merge/random_merge_test.cc`, the convergence benchmark. **None from the testbed**, whose routes change at once. |
+| The batch encoder preserves every record | `batch/batch_test.cc`; `saved_batches`, `true_counters` and `claimed_coverage` |
+| The shortest retention applies; a deleted epoch is uncovered, stays deleted, and keeps its bill | `collector/replication_test.cc`, `api/routes_test.cc`, `billing/billing_test.cc`, `cluster/test_shard_retention.py`; the retention run below |
+| A query fails if its epoch is deleted meanwhile | `query/query_format_test.cc` |
+| Slow clients cannot occupy the HTTP listeners; size limits and tokens apply | `api/server_test.cc`, `net/metrics_server_test.cc`. `statuses` covers only well-behaved clients. |
+| Saved records survive power loss | The simulation. **None in these runs**: a killed process keeps its page cache. |
+| An old, corrupt or full disk causes no wrong answer | `cluster/test_collector_faults.py`, `storage/posix_disk_test.cc`, the simulation |
+| A deposed leader publishes nothing | `controller/control_store_test.cc`, the simulation; `versions` |
+| Recording and reporting need no leader; a share moves only after a fence | The scenarios `no-leader` and `fence` |
+| Draining and key rotation miss no flow | `cluster/test_controller.py` |
+| Adding a router, renewing certificates and replacing a collector lose nothing | `cluster/test_operations.py` |
+| A rolling upgrade keeps answers right | `cluster/test_stored_release.py` for stored data. **No automated test mixes releases**; see finding 3. |
+| A clock beyond its bound lowers the claim | `cluster/test_scenarios.py` |
+| The packet path does not allocate; refused flows are counted within 2%, their packets exactly | `router/sampler_test.cc`, the oracle. Resident memory has only benchmarks. |
+| Plans are disjoint on every path and within budgets | `planner/planner_test.cc`; `single_owner` |
+| The flow key is equal at every hop; live capture counts offloads and reports drops | `capture/`, `live/`, `cluster/test_live_cluster.py` |
+| A possibly missed link event makes the history incomplete | `feed/`; `listed_paths` in the scenario `feed` |
+| The hash key is never sent, logged or stored; etcd accepts only its own authority | `cluster/test_security.py` |
+| Filters, distinct counts and partitioned aggregations are exact | `query/`, `cluster/test_query.py` |
+| Longest-prefix billing, 95th percentiles and withdrawals | `billing/billing_test.cc`, `cluster/test_billing.py` |
+| IPFIX sends no counter twice | `ipfix/exporter_test.cc`, `cluster/test_export.py`. **None found under collector faults.** |
+| The example alerts fire as described | **None.** |
+| The README's speed, size and coverage figures | The benchmarks in docs/performance.md; not repeated here |
 
 ## Commands
 
 ```sh
 scenarios=tools/history_check/scenarios
-for name in wipes fence feed surge no-leader; do
+for name in wipes fence feed surge no-leader release ring; do
   tools/check_history.py --scenario $scenarios/$name.toml --output /tmp/history/$name --dump
 done
 tools/check_history.py --scenario $scenarios/shards.toml --output /tmp/history/shards --dump --shards=2
+flowstitch init --topology $scenarios/ring-links.csv --demands $scenarios/ring-demands.csv \
+  --budget 700 --epoch-seconds 4 --output /tmp/history/deployment    # a path delay of 150 ms
+tools/check_history.py --scenario $scenarios/ring.toml --output /tmp/history/delay --dump \
+  --config=/tmp/history/deployment/deployment.toml --host=127.0.0.1
 tools/check_history.py --output /tmp/history/feed    # checks a recorded history again
 ```
 
@@ -112,8 +150,76 @@ come from an earlier epoch and are part of the revision. All runs above precede 
 | Commit | Scenario | Result |
 |---|---|---|
 | `36f9b3e` | Suvara with faults, seed 90210, 25,195 requests | All applicable checks and the oracle passed. |
-| `2020c73`, the last change to the product | The six small scenarios, with the digit 7 appended to each seed | All passed. |
+| `2020c73`, the last change before 0.1.0 | The six small scenarios, with the digit 7 appended to each seed | All passed. |
 | `2020c73` | Suvara with faults, seed 55021, 26,178 requests | All applicable checks and the oracle passed. |
+
+## Runs after release 0.1.0
+
+These ran at commit `2fecdf9`, on 16 cores of the VM, up to four at a time. Small runs had their stores
+on tmpfs. No fault was more than 21 ms late. Each cell gives the number of requests and the result.
+
+| Scenario | Seed | Path delay 0 | Path delay 150 ms |
+|---|--:|---|---|
+| `release` | 93201 | 4,043: passed | 4,096: passed |
+| `ring` | 93202 | 3,018: passed | 3,118: **finding 4** |
+| Both with 25 times the demands and budgets | 932013, 932023 | 7,695: passed | |
+| The six earlier scenarios | The digit 3 appended | 22,069: passed | |
+| Suvara with eleven new faults | 640913 | 22,879: passed | |
+
+The Suvara run kept the link events and surges of the earlier ones. It missed 0.44% of all bytes, and
+its replay lagged by at most 0.8 s.
+
+| Epoch | Collector fault | First report | Complete report | Query | Missing flows |
+|--:|---|--:|--:|--:|--:|
+| 1 | | 2.07 s | 3.22 s | 3.71 s | 0 |
+| 2 | Killed 0.1 s before the end, for 25 s | 1.23 s | 1.43 s | 2.13 s | 0.15% |
+| 3 | | 1.10 s | 3.36 s | 6.39 s | 0.90% |
+| 4 | One wiped at 8 s; another paused 0.1 s before the end, for 28 s | 2.51 s | 4.73 s | 6.06 s | 0.27% |
+| 5 | Partitioned 1 s after the end, for 27 s | 1.74 s | 2.59 s | 3.52 s | 0.55% |
+| 6 | | 1.47 s | 2.81 s | 3.69 s | 0 |
+
+### Retention
+
+`shards` also ran with seed 93221 and `--collector-option=--retention-days=0.00014`, or 12 s. The oracle
+aborted the first attempt because rows changed while it read them, so the second used `--no-check` and
+has no truth. The checks do not model deletion: the order checks and `statuses` fail on deleted epochs
+and versions. Without the requests for epochs older than 12 s, only `versions` fails.
+
+A separate comparison of the 4,488 requests found that all 84 compared answers that claimed coverage
+held every earlier row. None of the rows that 32 answers omitted came back.
+`billing` exposed finding 5.
+
+### Mixed releases
+
+The testbed restarts a node from the path of its own program. Replacing that file once traffic has
+started turns each `kill` event into an upgrade. Every router, collector, controller and the feed was
+restarted in turn under link events and, except on the ring, surges. `/proc/PID/exe` confirmed the mix.
+
+| Direction | Order | Seed | Path delay 0 | Path delay 150 ms |
+|---|---|--:|---|---|
+| From 0.1.0 | Collectors, controllers, feed, routers | 93211 | 12,504: passed | 12,790: passed |
+| From 0.1.0, on the ring | The same | 93215 | 9,540: passed | 9,193: **findings 3 and 4** |
+| From 0.1.0 | Routers, feed, controllers, collectors | 93212 | 11,838: passed | |
+| To 0.1.0 | Controllers, collectors, feed, routers | 93213 | 12,659: passed | |
+| To 0.1.0 | Routers, feed, controllers, collectors | 93214 | 12,700: passed | |
+
+No run lost a saved record, overcounted a flow or overstated coverage.
+
+### Findings
+
+3. **Two releases gave different rows under one revision.** The revision hashed only object ids,
+   although mixed routes had changed the merge rules. `equal_revisions` failed 181 times. `billing`
+   failed 7 times: an upgraded collector billed 11,883,412 bytes where its query returned 11,881,460.
+4. **A published report became 404 on another replica.** Each replica applied the publication timeout
+   by its own clock. One answered 200, and another, asked 0.6 ms later with a clock 41 ms behind, 404.
+   The run without any 0.1.0 process showed the same after 7 ms.
+5. **The oldest retained epoch's counters rose when its predecessor was deleted.** One total went from
+   8,403,662 to 8,421,138 bytes with an equal flow count, while the bill kept the first figure.
+   `billing` failed 5 times. The probable cause is a new merge without the previous epoch's batches,
+   which counts parts that are not proven disjoint. Whether a flow was overcounted was not measured.
+
+No run above includes a fix for these. Finding 3 was predicted from the code, but the first upgrade on
+the ring passed. That led to the testbed's path delay of 0, and to the runs with 150 ms.
 
 ## Mistakes in the check itself
 

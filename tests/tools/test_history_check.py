@@ -19,6 +19,9 @@ ROUTERS = [
 ]
 EPOCHS = dict(epochs=[dict(revision="2", record_count=1)])
 BILL = dict(customer="sample", inbound_bytes=0, outbound_bytes=100, missing_epoch_count=0)
+GROUP = dict(src_addr=FLOW["src_addr"], flows=1, packets=2, bytes=100)
+TOP_KINDS = ("sample_top", "top", "unpruned_top")
+ARGUMENTS = dict(dict.fromkeys(TOP_KINDS, "src_addr,bytes"), search=FLOW["src_addr"])
 ROUND = [
     ("report", REPORT),
     ("routers", dict(routers=ROUTERS)),
@@ -28,6 +31,7 @@ ROUND = [
     ("search", dict(rows=[ROW])),
     ("router_totals", dict(rows=[dict(router="a", flows=1)])),
     ("total", dict(rows=[dict(bytes=100)])),
+    *((kind, dict(rows=[GROUP])) for kind in TOP_KINDS),
     ("billing", [BILL]),
     ("epochs", EPOCHS),
     ("customers", [dict(customer="sample")]),
@@ -51,7 +55,7 @@ def build_history():
     add_operation("report", {}, status=503, collector=2)
     for collector in (0, 1):
         for kind, body in ROUND:
-            argument = FLOW["src_addr"] if kind == "search" else ""
+            argument = ARGUMENTS.get(kind, "")
             add_operation(
                 kind, body, collector=collector, round_id=collector + 1, argument=argument
             )
@@ -108,6 +112,11 @@ CORRUPTIONS = [
     ("merged_rows", set_field("flows", "body", "rows", value=[ROW, ROW])),
     ("merged_rows", set_field("flows", "body", "rows", 0, "bytes", value=99)),
     ("merged_rows", set_field("records", "body", "rows", 0, "status", value="duplicate")),
+    ("top_groups", set_field("sample_top", "body", "rows", value=[])),
+    ("top_groups", set_field("sample_top", "body", "rows", 0, "packets", value=1)),
+    ("top_groups", set_field("sample_top", "body", "rows", 0, "src_addr", value="64.0.0.2")),
+    ("pruned_groups", set_field("top", "body", "rows", 0, "bytes", value=99)),
+    ("pruned_groups", set_field("top", "body", "rows", value=[GROUP, GROUP])),
     ("single_owner", set_field("records", "body", "rows", value=[ROW, dict(ROW, router="b")])),
     ("budgets", set_field("router_totals", "body", "rows", 0, "flows", value=2)),
     ("billing", set_field("billing", "body", 0, "outbound_bytes", value=99)),
@@ -146,7 +155,8 @@ def test_only_queries_require_the_quorum_of_another_shard():
     add_fault("pause", "collector:5")(history)
     violations = checker.check_history(history)["refusals"].violations
     kinds = {violation.partition("(")[0] for violation in violations}
-    assert kinds == {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
+    expected = {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
+    assert kinds == expected.union(TOP_KINDS)
 
 
 def test_history_file_round_trip(tmp_path):

@@ -15,6 +15,8 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     order_checks.check_registrations,
     content_checks.check_equal_revisions,
     content_checks.check_merged_rows,
+    content_checks.check_top_groups,
+    content_checks.check_pruned_groups,
     content_checks.check_single_owner,
     content_checks.check_budgets,
     content_checks.check_billing,

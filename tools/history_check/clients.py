@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from .history import SAMPLE_CUSTOMER, SERVER_CUSTOMER, Operation, Row, Setup
+from .history import SAMPLE_CUSTOMER, SERVER_CUSTOMER, TOP_GROUP_COUNT, Operation, Row, Setup
 from .prefixes import SERVER_PREFIX, get_customer_prefix, is_in_prefix
 
 REQUEST_TIMEOUT_SECONDS = 30
@@ -20,6 +20,7 @@ ROUNDS_PER_EPOCH = 6
 REGISTRATIONS_PER_EPOCH = 2
 SEARCHED_ADDRESS_COUNT = 8
 LATEST_EPOCH_PROBABILITY = 0.6
+UNPRUNED_GROUP_COUNT = 1001  # The least `top` for which a collector aggregates every group.
 
 
 def read_clock_us() -> int:
@@ -77,8 +78,13 @@ class Clients:
         operation.argument = customer
         return operation.status == 200
 
-    def read_round(self, collector: int, epoch: int, includes_paths: bool) -> None:
-        """Reads the claims about `epoch`, then its data between two reads of its revision."""
+    def read_round(
+        self, collector: int, epoch: int, includes_paths: bool, includes_unpruned: bool
+    ) -> None:
+        """Reads the claims about `epoch`, then its data between two reads of its revision.
+
+        `includes_paths` and `includes_unpruned` enable requests that are costly in large networks.
+        """
         round_id = next(self._round_ids)
         prefix = self._setup.sample_prefix
 
@@ -100,6 +106,17 @@ class Clients:
             read_route("search", "flows", f"&format=json&address={argument}").argument = argument
         read_route("router_totals", "records", "&format=json&group_by=router")
         read_route("total", "flows", f"&format=json&total=true&dst_addr={SERVER_PREFIX}")
+        field = random.choice(("src_addr", "dst_addr"))
+        counter = random.choice(("flows", "packets", "bytes"))
+        selections = {
+            "sample_top": f"top={TOP_GROUP_COUNT}&address={prefix}",
+            "top": f"top={TOP_GROUP_COUNT}",
+        }
+        if includes_unpruned:
+            selections["unpruned_top"] = f"top={UNPRUNED_GROUP_COUNT}"
+        for kind, selection in selections.items():
+            parameters = f"&format=json&group_by={field}&order_by={counter}&{selection}"
+            read_route(kind, "flows", parameters).argument = f"{field},{counter}"
         read_route("billing", "billing")
         read_route("epochs", "epochs")
 
@@ -107,14 +124,14 @@ class Clients:
         self.send_request(collector, "customers", "/v1/customers")
         self.send_request(collector, "versions", "/v1/versions?from=1h")
 
-    def run_reader(self, collector: int, includes_paths: bool) -> None:
+    def run_reader(self, collector: int, is_small_network: bool) -> None:
         setup = self._setup
         while not self._wait_randomly(ROUNDS_PER_EPOCH):
             epochs = range(setup.first_epoch, self._get_open_epoch())
             if epochs:
                 is_latest = random.random() < LATEST_EPOCH_PROBABILITY
                 epoch = epochs[-1] if is_latest else random.choice(epochs)
-                self.read_round(collector, epoch, includes_paths)
+                self.read_round(collector, epoch, is_small_network, is_small_network)
             self.read_registries(collector)
 
     def run_writer(self, collector: int) -> None:

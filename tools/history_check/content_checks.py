@@ -7,11 +7,12 @@ from collections import Counter, defaultdict
 from typing import Any
 
 from .history import SAMPLE_CUSTOMER, SERVER_CUSTOMER, FlowKey, History, Operation, Row
-from .history import get_flow_key
+from .history import TOP_GROUP_COUNT, get_flow_key
 from .order_checks import Results
 from .prefixes import is_in_prefix
 
 COUNTER_FIELDS = ("packets", "bytes")
+QUERY_KINDS = {"flows", "records", "search", "router_totals", "total", "sample_top", "top"}
 MAX_STANDARD_DEVIATIONS = 6
 
 
@@ -29,7 +30,7 @@ def check_equal_revisions(history: History) -> Results:
         for name, content in report.body.items():
             yield compare_content(report, report.body["revision"], name, content)
     for revision, answers in history.list_stable_rounds():
-        for kind in answers.keys() & {"flows", "records", "search", "router_totals", "total"}:
+        for kind in answers.keys() & QUERY_KINDS:
             rows = sorted(map(json.dumps, answers[kind].body["rows"]))
             yield compare_content(answers[kind], revision, "rows", rows)
 
@@ -55,6 +56,41 @@ def check_merged_rows(history: History) -> Results:
             for row in answers["flows"].body["rows"]
         }
         yield None if merged == sums else f"{answers['flows']} is not the sum of its records"
+
+
+def compare_top_groups(answer: Operation, groups: list[Row]) -> str | None:
+    """`answer` must list the largest of `groups` in descending order, with ties in any order."""
+    field, counter = answer.argument.split(",")
+    rows = answer.body["rows"]
+    values = [row[counter] for row in rows]
+    expected = sorted((group[counter] for group in groups), reverse=True)[:TOP_GROUP_COUNT]
+    if values != expected:
+        return f"{answer} has {counter} = {values}, expected {expected}"
+    unlisted = {group[field]: group for group in groups}
+    for row in rows:
+        if row != (group := unlisted.pop(row[field], None)):
+            return f"{answer} has the group {row}, expected {group}"
+    return None
+
+
+def check_top_groups(history: History) -> Results:
+    """The top groups of an address field equal those computed from the rows of the same filter."""
+    for _, answers in history.list_stable_rounds():
+        if not answers.keys() >= {"flows", "sample_top"}:
+            continue
+        field, _ = answers["sample_top"].argument.split(",")
+        totals: dict[str, Counter[str]] = defaultdict(Counter)
+        for row in answers["flows"].body["rows"]:
+            totals[row[field]].update(flows=1, packets=row["packets"], bytes=row["bytes"])
+        groups: list[Row] = [{field: address, **counters} for address, counters in totals.items()]
+        yield compare_top_groups(answers["sample_top"], groups)
+
+
+def check_pruned_groups(history: History) -> Results:
+    """The top groups of a whole epoch equal those of a query that aggregates every group."""
+    for _, answers in history.list_stable_rounds():
+        if answers.keys() >= {"top", "unpruned_top"}:
+            yield compare_top_groups(answers["top"], answers["unpruned_top"].body["rows"])
 
 
 def check_single_owner(history: History) -> Results:

@@ -11,6 +11,7 @@ from typing import Any
 FORMAT_VERSION = 1
 REPLICAS_PER_SHARD = 3
 KEY_FIELDS = ("src_addr", "dst_addr", "src_port", "dst_port", "protocol")
+TOP_GROUP_COUNT = 10
 SAMPLE_CUSTOMER = "sample"  # Holds Setup.sample_prefix.
 SERVER_CUSTOMER = "servers"  # Holds the prefix that operations of kind `total` filter by.
 
@@ -38,7 +39,7 @@ class Operation:
     epoch: int = 0  # 0 if the request names no epoch.
     collector: int = -1
     round_id: int = 0  # Equal for the sequential reads of one client in one epoch, else 0.
-    argument: str = ""  # The searched addresses, or the registered customer.
+    argument: str = ""  # Searched addresses, registered customer, or "GROUP_BY,ORDER_BY".
     request: str = ""
 
     def __str__(self) -> str:

@@ -110,7 +110,7 @@ def record_history(
         recovery_us = read_clock_us()
         for collector in range(setup.collector_count):
             for epoch in setup.list_epochs():
-                clients.read_round(collector, epoch, has_dump)
+                clients.read_round(collector, epoch, has_dump, includes_unpruned=True)
             clients.read_registries(collector)
     finally:
         testbed.send_signal(signal.SIGINT)
