@@ -221,6 +221,21 @@ No run lost a saved record, overcounted a flow or overstated coverage.
 No run above includes a fix for these. Finding 3 was predicted from the code, but the first upgrade on
 the ring passed. That led to the testbed's path delay of 0, and to the runs with 150 ms.
 
+### With the fixes for findings 3 and 4
+
+The revision includes the version of the merge rules, and a replica waits for the clock error bound
+before it answers 404. These runs had a path delay of 150 ms. The retention run was not repeated.
+
+| Scenario | Seed | Result |
+|---|--:|---|
+| `ring` | 93202, 93231 | 5,998: passed. Finding 4 is a rare race, so this is weak evidence. |
+| The upgrade on the ring | 93215 | 9,474: `billing` **failed** 4 of 816 comparisons; all other checks passed. |
+| 40 routers with churn | 269293 | 2,704: passed, with no missing flow and 0.112% of the bytes missing. With a path delay of 0: 0.047%. |
+
+All four failures came from collectors that still ran 0.1.0 after a peer's upgrade. They billed up to
+0.03% less than their own queries returned, probably from the totals that the peer had saved. No
+upgraded collector disagreed with its queries.
+
 ## Mistakes in the check itself
 
 - `refusals` required the answering collector's shard to have a quorum for `/v1/customers`, which
