@@ -38,3 +38,21 @@ nothing about the code. Runs on the second have the faster packet path and merge
 - Three replicas write 10 GB per epoch, so five epochs did not fit the 24 GB disk. Those runs kept two
   epochs, put one replica on tmpfs and skipped the oracle. The two-epoch run was checked in full, in
   four minutes, and kept every promise.
+
+## Release 0.2.0
+
+Merge and the batch encoder had become about twice as fast, so we expected both runs to improve. Neither met
+its target, on machines that cannot be compared with those above.
+
+| Run | Complete report | Queryable |
+|---|--:|--:|
+| 400 routers on a 2-core VM, 93 s of lag | 16 to 93 s | |
+| 400 routers on two cores of a busy 32-core VM | 16 to 61 s | 22 to 164 s |
+| 1,000 routers, mostly on one disk of 500 MB/s | 13.9 to 20.4 s | |
+| Two replicas on tmpfs | 11.3 to 19.7 s | 15.5 to 26.2 s |
+| All replicas on tmpfs | No faster; stopped for lack of memory | |
+| Four shards | 8.6 to 9.9 s; first epoch 13.4 s | |
+
+At an epoch's end, 1,000 routers sort, encode and encrypt 150 million records on the same 32 cores on which three
+replicas take in 10 GB, and the generator keeps running. A deployment spreads the routers' part over 1,000
+machines. All five epochs' record counts were read back and equalled the acknowledged ones.

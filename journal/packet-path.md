@@ -44,9 +44,27 @@ against 0.26 to 0.33, on the busy VM. That is within the noise.
 - nfpcapd and `meter` first disagreed: 207,610 flows against 150,000. nfpcapd writes a record for each DNS
   packet, so the generated capture avoids port 53.
 
+## Fewer instructions
+
+After those steps the profile was flat, and a Zen 3 core reached 31 million packets/s. These attempts followed.
+Most were timed only on the noisy 2-core VM, so their single gains are not known.
+
+| Attempt | Outcome |
+|---|---|
+| A scalar parser without branches | Replaced by the vector parser |
+| An AVX-512 parser that builds the key with one permutation | Committed in `3ff805c`. Zen 3 lacks AVX-512, which I learned only from the benchmark. |
+| The same with AVX shuffles | Kept, as the only vector parser |
+| AES on 512-bit vectors where available | Kept |
+| One loop for contexts, sketches and selection | Kept |
+| Header prefetches spread over the stages instead of one burst | Kept |
+| Huge pages | No gain |
+| `mmap` instead of `read` for `meter`'s capture | Slower: 79 to 108 ms against 57 |
+
+Together they give 34 million packets/s on Zen 3 and up to 45 on Zen 5, and 12.1 to 13.0 times nfpcapd.
+
 ## What remains
 
-Neither target is met. The profile is now flat: parsing 24%, the table 22%, hashing 20%, contexts and
-sketches 20%, selection 11%. No stall dominates, so the next factor needs fewer instructions per packet:
-parsing and the two hash tests on several packets per vector instruction. `meter` spends about 40% of its
+Neither target is met. On Zen 3 a packet takes 11 ns for its context, sketch and selection, 7 for the table, 6.3
+for parsing and 5 for hashing. The target allows 20 in total. The first stage includes the load sketch, which
+the target's list of stages does not name, but a router cannot run without it. `meter` spends about 40% of its
 time in the kernel, which reads the capture and writes the rows.

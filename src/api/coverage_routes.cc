@@ -20,6 +20,7 @@ constexpr int64_t kMaxPointCount = 50'000;
 constexpr int64_t kMaxPathLimit = 100'000;
 
 ApiResponse serve_period(const CoverageSources& sources, const ApiRequest& request) {
+  sources.reports.wait_for_publication_time();
   const ApiContext& context = sources.context;
   const Timing& timing = context.deployment.timing;
   EpochRange range = parse_epoch_range(request, timing, context.get_time_us(),
@@ -100,6 +101,7 @@ ApiResponse serve_routers(const Deployment& deployment, const EpochReportPointer
 }
 
 Epoch select_epoch(const CoverageSources& sources, const ApiRequest& request) {
+  sources.reports.wait_for_publication_time();
   if (!request.get_text("epoch")) return sources.reports.find_latest_epoch();
   const ApiContext& context = sources.context;
   return parse_epoch_range(request, context.deployment.timing, context.get_time_us(), 0).first;

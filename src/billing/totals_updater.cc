@@ -2,15 +2,18 @@
 
 #include <algorithm>
 
+#include "protocol/format_versions.h"
+
 namespace flowstitch {
 namespace {
 
 constexpr int64_t kReportDeadlineUs = 30 * kSecondUs;
 
 // A previous digest of 0 means that retention has deleted that epoch, which changes no flow.
+// Totals from later merge rules stay, so that replicas do not alternate during an upgrade.
 bool is_current(const pb::EpochTotals& totals, uint64_t digest, uint64_t previous_digest,
                 const CustomerTable& table) {
-  return totals.digest() == digest &&
+  return totals.digest() == digest && totals.merge_rules_version() >= kMergeRulesVersion &&
          (previous_digest == 0 || totals.previous_digest() == previous_digest) &&
          std::ranges::equal(totals.customer_keys(), table.get_customers(), {}, {},
                             &CustomerTable::Customer::key);
@@ -62,6 +65,7 @@ void TotalsUpdater::update_epoch(Epoch epoch, const CustomerTable& table, SavedT
   if (snapshots.empty() || snapshots.back()->epoch != epoch) return;
   pb::EpochTotals totals;
   totals.set_format_version(kBillingFormatVersion);
+  totals.set_merge_rules_version(kMergeRulesVersion);
   totals.set_epoch(epoch);
   totals.set_digest(snapshots.back()->digest);
   totals.set_previous_digest(snapshots.size() == 2 ? snapshots.front()->digest : 0);

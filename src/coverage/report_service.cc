@@ -121,6 +121,18 @@ void ReportService::collect_metrics(Metrics& metrics) const {
   if (latest_summary_) add_summary_metrics(config_.timing, *latest_summary_, metrics);
 }
 
+void ReportService::wait_for_publication_time() const {
+  const Timing& timing = config_.timing;
+  const int64_t now_us = get_time_us_();
+  int64_t wait_us = 0;
+  for (const int64_t timeout_us : {int64_t{0}, kPublishTimeoutUs + timing.get_guard_us()}) {
+    const int64_t remaining_us =
+        timing.get_end_us(timing.get_epoch(now_us - timeout_us)) + timeout_us - now_us;
+    if (remaining_us <= 2 * timing.clock_error_us) wait_us = std::max(wait_us, remaining_us);
+  }
+  std::this_thread::sleep_for(std::chrono::microseconds(wait_us));
+}
+
 EpochSnapshotPointer ReportService::read_epoch(Epoch epoch) {
   const auto snapshots = store_.read_quorum(epoch, epoch);
   return snapshots.empty() ? std::make_shared<EpochSnapshot>(EpochSnapshot{epoch}) : snapshots[0];

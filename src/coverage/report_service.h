@@ -21,6 +21,10 @@ class ReportService {
   ReportService(const CoverageConfig& config, ObjectStore& store, HistoryBuilder& history_builder,
                 std::function<int64_t()> get_time_us);
 
+  // Blocks while another replica's clock may have passed a publication time that this one has not:
+  // at most twice the clock error. Afterwards, the getters return what any replica has published.
+  void wait_for_publication_time() const;
+
   // Returns nullptr until the report is published.
   EpochReportPointer get_report(Epoch epoch);
   CoverageSummaryPointer get_summary(Epoch epoch);

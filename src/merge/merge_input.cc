@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/format_versions.h"
+
 namespace flowstitch {
 
 std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind) {
@@ -32,7 +34,7 @@ uint64_t MergeInput::compute_revision() const {
            static_cast<uint64_t>(id.kind) << 48 | uint64_t{id.source} << 32 | id.sequence});
     }
   }
-  return XXH3_64bits(ids.data(), std::span(ids).size_bytes());
+  return XXH3_64bits_withSeed(ids.data(), std::span(ids).size_bytes(), kMergeRulesVersion);
 }
 
 }  // namespace flowstitch

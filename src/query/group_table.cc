@@ -71,8 +71,8 @@ size_t EntryTable::add_entry(const uint64_t* entry) {
     if (offset < entries.size()) __builtin_prefetch(get_slot(offset));
     if (offset - lead < entries.size()) {
       const Slot* slot = get_slot(offset - lead);
-      slot +=
-          (slot->hash != static_cast<uint32_t>(entries[offset - lead])) & (slot != &slots_.back());
+      const bool has_next_slot = slot != &slots_.back();
+      slot += slot->hash != static_cast<uint32_t>(entries[offset - lead]) && has_next_slot;
       const uint32_t number = slot->entry_number == 0 ? entry_count_ + 1 : slot->entry_number;
       __builtin_prefetch(entries_.data() + (number - 1) * entry_size);
       __builtin_prefetch(entries_.data() + number * entry_size - 1);

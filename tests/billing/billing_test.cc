@@ -124,6 +124,22 @@ TEST_F(BillingTest, FollowsRevisionsAndOutlivesRetention) {
   EXPECT_NO_THROW(register_prefixes("customer,prefix,from\nb,11.0.0.0/8,2027-01-01\n"));
 }
 
+TEST_F(BillingTest, RecomputesTotalsOfEarlierMergeRulesOnly) {
+  register_prefixes("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  for (const uint16_t shard : {0, 1}) add_flow(shard, 0, "10.0.0.1", "1.1.1.1", 300);
+  const std::string rows = read_rows("/v1/billing");
+  const BillingStore store(shards_[0].store, kTiming, 1);
+  for (const int version_difference : {-1, 1}) {
+    SavedTotals saved = store.read_totals({kFirstEpoch, kFirstEpoch});
+    pb::EpochTotals& totals = saved.by_epoch.at(kFirstEpoch);
+    totals.set_merge_rules_version(totals.merge_rules_version() + version_difference);
+    totals.set_outbound_bytes(0, 600);
+    store.write_totals(totals, saved.next_sequence);
+    EXPECT_EQ(read_rows("/v1/billing"),
+              version_difference < 0 ? rows : "a,0,900,0,24,24,1,1.0,1.0,0\n");
+  }
+}
+
 TEST_F(BillingTest, KeepsTotalsWhoseFlowsOnlyAnotherShardHasDeleted) {
   register_prefixes("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
   for (const uint16_t shard : {0, 1}) add_flow(shard, 0, "10.0.0.1", "1.1.1.1", 300);

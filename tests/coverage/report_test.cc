@@ -214,5 +214,14 @@ TEST_F(ReportTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
   EXPECT_EQ(get_metric(restarted, "coverage_reports_total"), 2);
 }
 
+TEST_F(ReportTest, ReplicaWithSlowClockWaitsForWhatAnotherHasPublished) {
+  while (!reports.get_report(kEpoch)) now_us += kMillisecondUs;
+  const int64_t offset_us = now_us - 2 * kTiming.clock_error_us - read_clock_us();
+  ReportService slow({kTiming, 3}, store, history_builder,
+                     [&] { return read_clock_us() + offset_us; });
+  slow.wait_for_publication_time();
+  EXPECT_NE(slow.get_report(kEpoch), nullptr);
+}
+
 }  // namespace
 }  // namespace flowstitch
