@@ -29,11 +29,11 @@ constexpr auto kPortLayouts = [] {
 }();
 
 void read_address(const uint8_t* field, const IpLayout& layout, IpAddress& address) {
-  for (size_t index = 0; index < 2; ++index) {
-    uint64_t word = 0;
-    memcpy(&word, field + index * layout.address_word_step, sizeof word);
-    word &= layout.address_masks[index];
-    memcpy(&address[index * sizeof word], &word, sizeof word);
+  if (layout.ip_version == 6) {
+    memcpy(address.data(), field, address.size());
+  } else {
+    address = {};
+    memcpy(address.data(), field, sizeof(in_addr));
   }
 }
 
