@@ -1,4 +1,6 @@
-# Audit of release 0.1.0
+# Audits
+
+## Release 0.1.0
 
 journal/history-check.md has the evidence for each promise to clients, and journal/simulation.md the
 simulation's findings.
@@ -15,7 +17,7 @@ simulation's findings.
 | TSan, unit tests of the threaded modules | `net`, `api`, `merge`, `coverage` and `billing` pass. `query` was stopped unfinished after 100 s. |
 | clang-tidy 14 | It cannot parse GCC 12's ranges library, so CI uses version 16. |
 
-## Not done
+### Not done then
 
 - The systemd units never ran under systemd. The procedures of docs/deployment.md ran as plain processes,
   and the rolling upgrade restarted the same build.
@@ -23,3 +25,21 @@ simulation's findings.
   checked against nfcapd, and etcd against a real cluster.
 - The nine understatements were not examined one by one. Coverage takes the least value over the epoch,
   which is loose when ranges move away from a table that has overflowed.
+
+## Release 0.2.0
+
+[library-audit.md](library-audit.md) has the reading against library documentation,
+[design-review.md](design-review.md) the design review, and [understatement.md](understatement.md) the understatements.
+
+| Check | Result |
+|---|---|
+| 100,000 simulation seeds | All passed, before the three fixes below. |
+| ASan and UBSan | The new scalar parser read four bytes beyond a capture that ends with its IPv4 header. Fixed. |
+| History check, upgrade from 0.1.0 | Equal revisions had different rows, and bills were not recomputed. The rules' version is now part of both. A collector that still runs 0.1.0 serves the new bills beside its old rows. |
+| History check, skewed clocks | A published report became 404 on another replica. Requests now wait out the clock error. |
+| History check, retention | The oldest epoch's counters rise when its predecessor is deleted. Not fixed. Keeping one more epoch than answers show would fix it. |
+
+The history check found the last three only with a path delay of 150 ms. The testbed's default of 0 turns off the
+merge rule for mixed routes, and halves the missing bytes of `small-churn.toml` (0.047% against 0.112%).
+
+TSan and the clean root file system were not repeated, and the Suvara-scale history check preceded the fixes.

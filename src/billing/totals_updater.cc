@@ -9,7 +9,7 @@ namespace {
 
 constexpr int64_t kReportDeadlineUs = 30 * kSecondUs;
 
-// A previous digest of 0 means that retention has deleted that epoch, which changes no flow.
+// A previous digest of 0 means that retention has deleted that epoch; the saved totals stay.
 // Totals from later merge rules stay, so that replicas do not alternate during an upgrade.
 bool is_current(const pb::EpochTotals& totals, uint64_t digest, uint64_t previous_digest,
                 const CustomerTable& table) {
