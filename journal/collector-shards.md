@@ -23,3 +23,10 @@ A longer run (`--rounds 32`) would isolate the first, and one host per replica t
 
 One shard at one core per replica saves and merges 9 million records per second, against 2.5 million
 for 1,000 full tables per minute. Shards are therefore needed for disk capacity before throughput.
+
+## After the faster merge
+
+With the rewritten merge, the same load on tmpfs gave 11.4 million records per second on one shard and 30 to 33 on
+four: 2.6 to 2.9 times. We expected a load that grows with the shard count to remove the fixed costs and raise the
+ratio. It lowered it to between 1.5 and 2.5, which points to the shared kernel and memory.
+[multiple-machines.md](multiple-machines.md) has the run with one host per replica.

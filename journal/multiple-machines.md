@@ -26,3 +26,15 @@ by up to 1.8 s. The oracle's read-back of all flows over those links was not awa
 On one VM, twelve replicas share a kernel, memory bandwidth and a disk, and four shards reach at most 2.9
 times one ([collector-shards.md](collector-shards.md)). Only one host per replica can show whether the limit is
 that machine or the design. The smallest such cluster has twelve 1-core collectors and a few hosts for the load.
+
+Eight 4-core hosts each ran `load_routers CONFIG SEED EPOCH FIRST_ROUTER 4 8`, 30.72 million records in total, and
+one of them then repeated `query --total` until it had all flows. One and four shards alternated, with empty stores.
+
+| Seconds until | 1 shard | 4 shards | Ratio of medians |
+|---|--:|--:|--:|
+| Saved | 7.67, 8.33, 9.36 | 3.04, 2.44, 2.56 | 3.3 |
+| Merged | 9.73, 12.71, 11.97 | 4.97, 4.60, 3.88 | 2.6 |
+
+Saving scales much better than on one disk, but misses 3.5. The loaders started up to 0.4 s apart, which weighs
+more on the short runs. Merge did not scale as expected. A query that precedes the last batch may cause a second
+merge; that was not examined. The tunnelled network also uses each collector's only core.
