@@ -60,13 +60,12 @@ void check_final_coverage(const Scenario& scenario, size_t link_event_count,
 }
 
 void run_scenario(const Scenario& scenario, const std::set<std::string>& flags) {
-  ControllerConfig config{
-      .timing = {scenario.epoch_us, scenario.clock_skew_us, /*path_delay_us=*/0},
-      .topology = scenario.topology,
-      .record_budgets = scenario.record_budgets,
-      .edge_routers = list_edge_routers(scenario.demands),
-      .planner = {.allow_overlap = flags.contains("overlap")},
-      .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
+  ControllerConfig config{.timing = {scenario.epoch_us, scenario.clock_skew_us},
+                          .topology = scenario.topology,
+                          .record_budgets = scenario.record_budgets,
+                          .edge_routers = list_edge_routers(scenario.demands),
+                          .planner = {.allow_overlap = flags.contains("overlap")},
+                          .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
   if (!flags.contains("no-demands")) config.demands = scenario.demands;
   ModelCluster cluster(config, scenario.demands, scenario.seed,
                        std::bind_front(make_deadline_check, CLOCK_PROCESS_CPUTIME_ID));

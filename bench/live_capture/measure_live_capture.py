@@ -5,7 +5,6 @@ between two veth pairs: source -> input, then output -> sink.
 """
 
 import argparse
-import ctypes
 import json
 import signal
 import socket
@@ -18,6 +17,8 @@ from contextlib import ExitStack, chdir
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+
+from collectors import read_cpu_seconds
 
 PROGRAM = Path(__file__).resolve().parents[2] / "build" / "flowstitch"
 CONFIG_OPTION = "--config=deployment/deployment.toml"
@@ -143,13 +144,6 @@ def send_frames(frames: list[bytes], start_time: float, duration_seconds: float)
 def sleep_until(unix_time: float) -> None:
     if (seconds := unix_time - time.time()) > 0:
         time.sleep(seconds)
-
-
-def read_cpu_seconds(process_id: int) -> float:
-    clock_id = ctypes.c_int()
-    if ctypes.CDLL(None).clock_getcpuclockid(process_id, ctypes.byref(clock_id)) != 0:
-        raise SystemExit(f"process {process_id} has no CPU clock")
-    return time.clock_gettime(clock_id.value)
 
 
 def read_peak_mib(process_id: int) -> float:

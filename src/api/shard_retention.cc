@@ -34,8 +34,9 @@ Epoch find_first_held_epoch(const ApiContext& context, uint16_t shard, EpochRang
 }  // namespace
 
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
+  // The first epoch that every shard serves, because its predecessor is protected too.
   const Epoch first_protected =
-      context.deployment.timing.get_epoch(context.get_time_us()) - kProtectedEpochCount;
+      context.deployment.timing.get_epoch(context.get_time_us()) - kProtectedEpochCount + 1;
   for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
     if (shard == context.get_local_shard() || first >= first_protected) continue;
     first = find_first_held_epoch(context, shard, {first, first_protected - 1});

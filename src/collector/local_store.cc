@@ -101,6 +101,11 @@ std::set<Epoch> LocalStore::take_epochs_with_loss() {
   return std::exchange(epochs_with_loss_, {});
 }
 
+Epoch LocalStore::get_first_served_epoch() const {
+  const Epoch first = std::max(first_retained_epoch_.load(), peer_first_retained_epoch_.load());
+  return first > kFirstTimedEpoch ? first + 1 : kFirstTimedEpoch;
+}
+
 void LocalStore::mark_size_changed(Epoch epoch) {
   const std::scoped_lock lock(mutex_);
   resized_epochs_.insert(epoch);

@@ -8,10 +8,6 @@
 
 namespace flowstitch {
 
-inline bool is_expired(Epoch epoch, Epoch first_retained_epoch) {
-  return epoch >= kFirstTimedEpoch && epoch < first_retained_epoch;
-}
-
 // One replica's durable objects. Thread-safe, but the methods that change files must not run
 // concurrently with each other. No reader waits for a write or a sync.
 class LocalStore {
@@ -36,9 +32,10 @@ class LocalStore {
   std::set<Epoch> take_epochs_with_loss();
   // Earlier timed epochs have been deleted.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
-  // Another replica has deleted the earlier timed epochs, so answers omit them.
-  Epoch get_first_served_epoch() const { return first_served_epoch_; }
-  void set_first_served_epoch(Epoch epoch) { first_served_epoch_ = epoch; }
+  // Another replica has deleted the earlier timed epochs.
+  void set_peer_first_retained_epoch(Epoch epoch) { peer_first_retained_epoch_ = epoch; }
+  // See ObjectStore.
+  Epoch get_first_served_epoch() const;
   uint64_t get_used_bytes() const { return used_bytes_; }
   // The number of epochs that the size limit has deleted.
   uint64_t get_early_deletion_count() const { return early_deletion_count_; }
@@ -73,7 +70,7 @@ class LocalStore {
   Disk& disk_;
   std::atomic<uint64_t> loss_count_ = 0;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;
-  std::atomic<Epoch> first_served_epoch_ = kFirstTimedEpoch;
+  std::atomic<Epoch> peer_first_retained_epoch_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> early_deletion_count_ = 0;
 

@@ -29,7 +29,8 @@ void Maintenance::handle_tick(int64_t now_us) {
 
 void Maintenance::start_retention(int64_t now_us) {
   const Epoch open_epoch = timing_.get_epoch(now_us);
-  const auto retained_count = static_cast<size_t>(options_.retention_us / timing_.epoch_us) + 1;
+  // One more epoch than is served, for the merge of the oldest served one.
+  const auto retained_count = static_cast<size_t>(options_.retention_us / timing_.epoch_us) + 2;
   next_retention_us_ = INT64_MAX;
   write_executor_.submit_task(
       [&store = store_, open_epoch, retained_count, max_bytes = options_.retention_bytes] {

@@ -20,7 +20,7 @@ std::vector<EpochSnapshotPointer> make_snapshots(LocalStore& store, const Quorum
   if (!result.error.empty()) throw UnavailableError("{}", result.error);
   std::vector<EpochSnapshotPointer> snapshots;
   for (const EpochSelection& selection : result.selections) {
-    if (is_expired(selection.epoch, store.get_first_served_epoch())) continue;
+    if (is_expired(selection.epoch, store.get_first_served_epoch() - 1)) continue;
     EpochSnapshotPointer snapshot = store.make_snapshot(selection);
     if (!snapshot->objects.empty()) snapshots.push_back(std::move(snapshot));
   }
@@ -172,7 +172,7 @@ void Replica::handle_replication(int64_t now_us, NodeId source, const Message& m
 void Replica::record_peer_retention(ReplicaIndex peer, uint64_t incarnation,
                                     Epoch first_retained_epoch) {
   peer_retentions_[peer] = std::max(peer_retentions_[peer], {incarnation, first_retained_epoch});
-  store_.set_first_served_epoch(std::ranges::max(peer_retentions_ | std::views::values));
+  store_.set_peer_first_retained_epoch(std::ranges::max(peer_retentions_ | std::views::values));
 }
 
 void Replica::handle_sync_reply(int64_t now_us, uint64_t peer_incarnation,

@@ -29,7 +29,7 @@ EpochSnapshotPointer ReplicatedStore::read_local(Epoch epoch) {
   return store_.make_snapshot(selections.empty() ? EpochSelection{epoch} : selections[0]);
 }
 
-std::vector<EpochSnapshotPointer> ReplicatedStore::read_quorum(Epoch first, Epoch last) {
+std::vector<EpochSnapshotPointer> ReplicatedStore::read_retained(Epoch first, Epoch last) {
   return make_snapshots(store_, wait_for_result([this, first, last](int64_t now_us, auto handler) {
                           replica_.read_quorum(now_us, first, last, std::move(handler));
                         }));

@@ -23,9 +23,10 @@ class ReplicatedStore final : public ObjectStore {
   void open();
   void close();
 
+  Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override;
   EpochSnapshotPointer read_local(Epoch epoch) override;
-  std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) override;
+  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override;
   void write_quorum(const StoredObject& object) override;
   void report_corruption(const ObjectId& id) override;
   std::string get_cache_directory(Epoch epoch) override;

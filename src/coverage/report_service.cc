@@ -9,7 +9,6 @@
 namespace flowstitch {
 namespace {
 
-constexpr int64_t kPublishTimeoutUs = kSecondUs;
 // While manifests are arriving, requests wait between revisions, so that computing takes about a
 // third of the time. The arrival of the last input ends the wait.
 constexpr int64_t kIdleTimePerComputeTime = 2;
@@ -21,6 +20,11 @@ constexpr size_t kMaxCachedReportCount =
 constexpr Epoch kRecentEpochCount = 3;
 constexpr Epoch kRefreshedEpochCount = 60;
 constexpr size_t kMaxEpochsPerRead = 32;
+
+// How long after an epoch's end a report is published although inputs are missing.
+int64_t get_publication_timeout_us(const Timing& timing) {
+  return timing.get_guard_us() + kSecondUs;
+}
 
 bool is_current(const pb::CoverageSummary& summary, const EpochSnapshot& snapshot) {
   return summary.revision() == snapshot.digest ||
@@ -125,7 +129,7 @@ void ReportService::wait_for_publication_time() const {
   const Timing& timing = config_.timing;
   const int64_t now_us = get_time_us_();
   int64_t wait_us = 0;
-  for (const int64_t timeout_us : {int64_t{0}, kPublishTimeoutUs + timing.get_guard_us()}) {
+  for (const int64_t timeout_us : {int64_t{0}, get_publication_timeout_us(timing)}) {
     const int64_t remaining_us =
         timing.get_end_us(timing.get_epoch(now_us - timeout_us)) + timeout_us - now_us;
     if (remaining_us <= 2 * timing.clock_error_us) wait_us = std::max(wait_us, remaining_us);
@@ -151,7 +155,7 @@ EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapsho
 // The result reflects every object of `snapshot`, and possibly later ones.
 EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) {
   const bool has_all_inputs = has_all_report_inputs(*snapshot, config_.router_count);
-  const int64_t timeout_us = has_all_inputs ? 0 : kPublishTimeoutUs + config_.timing.get_guard_us();
+  const int64_t timeout_us = has_all_inputs ? 0 : get_publication_timeout_us(config_.timing);
   if (get_time_us_() < config_.timing.get_end_us(snapshot->epoch) + timeout_us) return nullptr;
 
   const std::shared_ptr<CachedReport> cached = get_cached_report(snapshot->epoch);

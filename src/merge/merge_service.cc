@@ -30,9 +30,12 @@ MergeService::MergeService(const Timing& timing, ObjectStore& store,
 std::vector<MergeInput> MergeService::read_inputs(Epoch first, Epoch last) {
   first = std::max(first, kFirstTimedEpoch);
   if (first > last) return {};
+  const std::vector<EpochSnapshotPointer> snapshots = store_.read_retained(first - 1, last);
+  // After the read, so that it reflects a deletion during the read.
+  first = std::max(first, store_.get_first_served_epoch());
   std::vector<MergeInput> inputs;
   EpochSnapshotPointer previous;
-  for (const EpochSnapshotPointer& snapshot : store_.read_quorum(first - 1, last)) {
+  for (const EpochSnapshotPointer& snapshot : snapshots) {
     if (previous && previous->epoch + 1 != snapshot->epoch) previous.reset();
     if (snapshot->epoch >= first) inputs.push_back({snapshot, previous});
     previous = snapshot;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/object.h"
+#include "protocol/retention.h"
 
 namespace flowstitch {
 
@@ -29,7 +30,11 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
-  // The non-empty epochs in [first, last] on this replica, ascending. Cheap enough to poll.
+  // Answers omit the earlier timed epochs: a replica has deleted them or their predecessor, without
+  // which merge could count a packet in two epochs.
+  virtual Epoch get_first_served_epoch() = 0;
+
+  // The non-empty, served epochs in [first, last] on this replica, ascending. Cheap enough to poll.
   virtual std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) = 0;
 
   // This replica's durable objects, which may be incomplete or not yet saved on a quorum. For
@@ -38,7 +43,16 @@ class ObjectStore {
 
   // The non-empty epochs in [first, last], ascending. Each holds every object that was saved
   // before the call and only objects that two replicas hold. Throws UnavailableError.
-  virtual std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) = 0;
+  virtual std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) = 0;
+
+  // The served epochs among those of read_retained.
+  std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) {
+    std::vector<EpochSnapshotPointer> snapshots = read_retained(first, last);
+    std::erase_if(snapshots, [first_served = get_first_served_epoch()](const auto& snapshot) {
+      return is_expired(snapshot->epoch, first_served);
+    });
+    return snapshots;
+  }
 
   // Returns once two replicas hold `object`. Throws UnavailableError.
   virtual void write_quorum(const StoredObject& object) = 0;

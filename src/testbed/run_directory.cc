@@ -19,7 +19,7 @@ constexpr size_t kControllerCount = 3;
 Deployment create_loopback_deployment(const Scenario& scenario, const TestbedOptions& options,
                                       PortReservation& ports) {
   Deployment deployment{fs::path(options.output_directory) / kDeploymentDirectoryName};
-  deployment.timing = {scenario.epoch_us, scenario.clock_skew_us, /*path_delay_us=*/0};
+  deployment.timing = {scenario.epoch_us, scenario.clock_skew_us};
   deployment.shard_seed = scenario.seed & INT64_MAX;
   for (size_t router = 0; router < scenario.topology.get_router_count(); ++router) {
     deployment.routers.push_back({scenario.topology.router_names[router],

@@ -30,7 +30,7 @@ VersionObjects find_older_version_objects(ObjectStore& store, Epoch last) {
   for (; !epochs.empty(); epochs.pop_back()) {
     const Epoch epoch = epochs.back().epoch;
     const Epoch first = std::max(epoch - 1, kFirstTimedEpoch);
-    VersionObjects objects = find_version_objects(store.read_quorum(first, last));
+    VersionObjects objects = find_version_objects(store.read_retained(first, last));
     if (!objects.empty()) return objects;
     last = epoch;
   }
@@ -63,7 +63,7 @@ auto decode_object(ObjectStore& store, const StoredObject& object, Decoder decod
 
 RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32_t oldest_version) {
   const Epoch first = open_epoch - kPastEpochCount;
-  const std::vector<EpochSnapshotPointer> snapshots = store.read_quorum(first, open_epoch + 1);
+  const std::vector<EpochSnapshotPointer> snapshots = store.read_retained(first, open_epoch + 1);
   RecentVersions recent;
   recent.summary.set_epoch(open_epoch);
   find_last_manifests(snapshots, recent.summary);
@@ -98,7 +98,7 @@ std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first,
   // A version that is released early in an epoch is not copied into it.
   first = std::max(first, kFirstTimedEpoch + 1) - 1;
   std::vector<pb::VersionInfo> infos;
-  for (const auto& [version, object] : find_version_objects(store.read_quorum(first, last))) {
+  for (const auto& [version, object] : find_version_objects(store.read_retained(first, last))) {
     const pb::StoredVersion stored = decode_object(store, object, parse_stored_version);
     if (!infos.empty() && infos.back().version() + 1 == version) {
       infos.back().set_send_us(stored.previous_send_us());

@@ -132,9 +132,10 @@ TEST_F(ReplicationTest, RetentionByAgeKeepsPermanentObjectsAndRefusesExpiredUplo
   }
   now_us_ += 1000 * kTiming.epoch_us;  // A clock that jumps ahead deletes nothing more.
   run_for(kSecondUs);
-  Contents expected = get_contents({objects.end() - 8, objects.end()});
+  Contents expected = get_contents({objects.end() - 10, objects.end()});
   expected.merge(get_contents({customer}));
   EXPECT_EQ(read_quorum(1), expected);
+  EXPECT_EQ(get_process(1).store->get_first_served_epoch(), kEpoch - 4);
   EXPECT_EQ(get_process(1).store->get_early_deletion_count(), 0);
   upload_objects({make_batch(kEpoch - 9, 1)});
   EXPECT_EQ(get_result(make_batch(kEpoch - 9, 1)), false);
@@ -161,6 +162,8 @@ TEST_F(ReplicationTest, ShortestRetentionAppliesWhicheverPeerAnswersUntilThatRep
   ASSERT_LT(retained_contents.size(), all_contents.size());
   stop_replica(0);
   EXPECT_EQ(read_quorum(1), retained_contents);
+  EXPECT_EQ(get_process(1).store->get_first_served_epoch(),
+            retained_contents.begin()->first.epoch + 1);
 
   get_disk(0).remove_path("first-retained-epoch");
   start_replica(0);

@@ -57,6 +57,19 @@ TEST_F(MergeServiceTest, LateObjectsReviseTheirEpochAndTheNext) {
   EXPECT_EQ(read_flow_bytes(), 100);
 }
 
+TEST_F(MergeServiceTest, RetentionChangesNoCounterOfAServedEpoch) {
+  save_packet(1, -10, 100);
+  save_packet(0, 10, 100);
+  store_.set_first_served_epoch(kEpoch);
+  EXPECT_EQ(service_.read_epochs(kEpoch - 1, kEpoch).size(), 1);
+  EXPECT_EQ(read_flow_bytes(), 0);
+
+  store_.set_first_served_epoch(kEpoch + 1);
+  store_.remove_epoch(kEpoch - 1);
+  EXPECT_TRUE(service_.read_epochs(kEpoch - 1, kEpoch).empty());
+  EXPECT_TRUE(store_.read_quorum(kEpoch, kEpoch).empty());
+}
+
 TEST_F(MergeServiceTest, ReusesTheOverlayAfterARestartAndAfterUnrelatedObjects) {
   save_packet(0, 10, 100);
   const uint64_t revision = read_epoch()->get_revision();

@@ -52,6 +52,8 @@ class FiberStore final : public ObjectStore {
         replica_(*cluster.replicas.at(process.get_host().id.index)),
         store_(*cluster.local_stores.at(process.get_host().id.index)) {}
 
+  Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
+
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
     std::vector<EpochDigest> digests;
     for (const auto& epoch : store_.select_epochs(first, last))
@@ -63,7 +65,7 @@ class FiberStore final : public ObjectStore {
     return store_.make_snapshot(store_.read_inventory(epoch).first);
   }
 
-  std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) override {
+  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override {
     const int64_t start_us = cluster_.scheduler.get_time_us();
     replica_.read_quorum(process_.get_time_us(), first, last, make_result_handler());
     executor_.suspend();

@@ -12,6 +12,9 @@ namespace flowstitch {
 // An ObjectStore whose quorum is always available.
 class MemoryObjectStore final : public ObjectStore {
  public:
+  Epoch get_first_served_epoch() override { return first_served_epoch_; }
+  void set_first_served_epoch(Epoch epoch) { first_served_epoch_ = epoch; }
+
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
     std::vector<EpochDigest> digests;
     for (const auto& snapshot : read_quorum(first, last)) {
@@ -21,11 +24,11 @@ class MemoryObjectStore final : public ObjectStore {
   }
 
   EpochSnapshotPointer read_local(Epoch epoch) override {
-    const auto snapshots = read_quorum(epoch, epoch);
+    const auto snapshots = read_retained(epoch, epoch);
     return snapshots.empty() ? std::make_shared<EpochSnapshot>(EpochSnapshot{epoch}) : snapshots[0];
   }
 
-  std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) override {
+  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override {
     const std::scoped_lock lock(mutex_);
     std::vector<EpochSnapshotPointer> snapshots;
     std::shared_ptr<EpochSnapshot> snapshot;
@@ -68,6 +71,7 @@ class MemoryObjectStore final : public ObjectStore {
   const std::vector<ObjectId>& get_corrupt_ids() const { return corrupt_ids_; }
 
  private:
+  Epoch first_served_epoch_ = kFirstTimedEpoch;
   std::mutex mutex_;
   std::map<ObjectId, SharedBytes> objects_;
   std::vector<ObjectId> corrupt_ids_;
