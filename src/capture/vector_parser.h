@@ -8,7 +8,7 @@
 namespace flowstitch {
 
 // Parses the leading packets that are plain TCP or UDP in raw IP or untagged Ethernet, each with
-// four AVX byte shuffles, and returns their number. The results equal those of parse_packet.
+// five AVX byte shuffles, and returns their number. The results equal those of parse_packet.
 // Returns 0 if the processor lacks these instructions. Prefetches one of `upcoming_packets` for
 // each.
 size_t parse_common_packets(std::span<const Packet> packets, ParsedPacket* parsed,

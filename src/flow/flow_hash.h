@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <memory>
 #include <span>
@@ -22,7 +23,7 @@ struct FlowHash {
 
   bool operator==(const FlowHash&) const = default;
 
-  uint64_t get_bits() const { return uint64_t{priority} << 32 | position; }
+  uint64_t get_bits() const { return std::bit_cast<uint64_t>(*this); }
 
   // Returns 64 bits for an index or a sketch. They stay uniform when the flows are restricted to
   // some positions and priorities, and differ for each `salt`.
@@ -52,9 +53,13 @@ class FlowHasher {
   using Blocks = std::array<CipherBlock, kMaxKeyCount>;
 
   // The IP version in this block determines the number of blocks that follow.
-  static CipherBlock encode_first_block(const FlowKey& key) {
-    const auto words = std::bit_cast<std::array<uint64_t, 5>>(key);
-    return {words[2] << 32 | static_cast<uint32_t>(words[0]), words[4]};
+  static void encode_first_block(const FlowKey& key, CipherBlock& block) {
+    std::array<uint32_t, 2> prefixes;
+    memcpy(&prefixes[0], &key.src_addr, sizeof(uint32_t));
+    memcpy(&prefixes[1], &key.dst_addr, sizeof(uint32_t));
+    block[0] = std::bit_cast<uint64_t>(prefixes);
+    memcpy(&block[1], reinterpret_cast<const char*>(&key) + offsetof(FlowKey, src_port),
+           sizeof(uint64_t));
   }
 
   static CipherBlock chain_block(const CipherBlock& block, const IpAddress& address) {
@@ -72,14 +77,16 @@ class FlowHasher {
 template <typename Item, typename Projection>
 void FlowHasher::hash_keys(std::span<const Item> items, FlowHash* hashes, Projection get_key) {
   std::array<uint16_t, kMaxKeyCount> ipv6_indexes;
+  const size_t count = items.size();
   size_t ipv6_count = 0;
-  for (size_t index = 0; index < items.size(); ++index) {
+#pragma GCC unroll 4
+  for (size_t index = 0; index < count; ++index) {
     const FlowKey& key = get_key(items[index]);
-    blocks_[index] = encode_first_block(key);
+    encode_first_block(key, blocks_[index]);
     ipv6_indexes[ipv6_count] = static_cast<uint16_t>(index);
     ipv6_count += key.ip_version == 6;
   }
-  encrypt_prefix(blocks_, items.size());
+  encrypt_prefix(blocks_, count);
 
   // The IPv6 keys continue with both addresses.
   for (size_t rank = 0; rank < ipv6_count; ++rank) {
@@ -93,7 +100,8 @@ void FlowHasher::hash_keys(std::span<const Item> items, FlowHash* hashes, Projec
   }
   encrypt_prefix(ipv6_blocks_, ipv6_count);
 
-  for (size_t index = 0; index < items.size(); ++index) {
+#pragma GCC unroll 4
+  for (size_t index = 0; index < count; ++index) {
     hashes[index] = std::bit_cast<FlowHash>(blocks_[index][0]);
   }
   for (size_t rank = 0; rank < ipv6_count; ++rank) {

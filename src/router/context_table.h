@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <vector>
@@ -16,41 +17,67 @@ inline constexpr ContextIndex kNoContext = UINT16_MAX;
 class ContextTable {
  public:
   explicit ContextTable(ContextIndex capacity)
-      : capacity_(capacity), entries_(std::bit_ceil(2 * size_t{capacity} + 1)) {
+      : capacity_(capacity),
+        entries_(std::bit_ceil(std::max(kMinEntryCount, 2 * size_t{capacity}))) {
     hops_.reserve(capacity);
+  }
+
+  // Returns kNoContext if the context is new.
+  ContextIndex find_context(uint32_t hops) const {
+    for (size_t position = get_first_position(hops);; ++position) {
+      const Entry& entry = entries_[position & position_mask_];
+      if (entry.hops == hops) [[likely]]
+        return entry.context_number - 1;
+      if (entry.context_number == 0) return kNoContext;
+    }
   }
 
   // Returns kNoContext if the context is new and the table is full.
   ContextIndex find_or_add_context(uint32_t hops) {
-    const size_t entry = entries_[get_first_position(hops) & (entries_.size() - 1)];
-    if (entry != 0 && hops_[entry - 1] == hops) [[likely]]
-      return static_cast<ContextIndex>(entry - 1);
-    return search_or_add_context(hops);
+    ContextIndex context = find_context(hops);
+    if (context != kNoContext || hops_.size() == capacity_) return context;
+    if (kEntriesPerContext * hops_.size() > position_mask_) grow_used_entries();
+    context = get_context_count();
+    hops_.push_back(hops);
+    add_entry(context);
+    return context;
   }
 
   ContextIndex get_context_count() const { return static_cast<ContextIndex>(hops_.size()); }
   uint32_t get_hops(ContextIndex context) const { return hops_[context]; }
 
  private:
+  struct Entry {
+    uint32_t hops;
+    uint16_t context_number;  // A ContextIndex plus 1, or 0 in a free entry.
+  };
+
+  // A collision costs a branch misprediction for each packet of the displaced context.
+  static constexpr size_t kEntriesPerContext = 16;
+  static constexpr size_t kMinEntryCount = 512;
+
   static size_t get_first_position(uint32_t hops) {
     constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
     return hops * kMultiplier >> 40;
   }
 
-  [[gnu::noinline]] ContextIndex search_or_add_context(uint32_t hops) {
-    for (size_t position = get_first_position(hops);; ++position) {
-      uint16_t& entry = entries_[position & (entries_.size() - 1)];
-      if (entry == 0) {
-        if (hops_.size() == capacity_) return kNoContext;
-        hops_.push_back(hops);
-        entry = static_cast<uint16_t>(hops_.size());
-      }
-      if (hops_[entry - 1] == hops) return entry - 1;
-    }
+  void add_entry(ContextIndex context) {
+    size_t position = get_first_position(hops_[context]);
+    while (entries_[position & position_mask_].context_number != 0) ++position;
+    entries_[position & position_mask_] = {hops_[context], static_cast<uint16_t>(context + 1)};
+  }
+
+  void grow_used_entries() {
+    if (position_mask_ + 1 == entries_.size()) return;
+    std::fill_n(entries_.begin(), position_mask_ + 1, Entry{});
+    position_mask_ = 2 * position_mask_ + 1;
+    for (ContextIndex context = 0; context < get_context_count(); ++context) add_entry(context);
   }
 
   size_t capacity_;
-  ZeroedArray<uint16_t> entries_;  // Linear probing. An entry is 0, or a ContextIndex plus 1.
+  // Linear probing in a prefix that grows with the contexts, so that a few touch few pages.
+  ZeroedArray<Entry> entries_;
+  size_t position_mask_ = kMinEntryCount - 1;
   std::vector<uint32_t> hops_;
 };
 

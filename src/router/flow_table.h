@@ -40,13 +40,13 @@ class FlowTable {
   [[gnu::always_inline]] void prefetch_index(ContextIndex context, FlowHash hash) const {
     __builtin_prefetch(&index_[start_probe(context, hash).position]);
   }
-  // Returns and prefetches the slot that probably holds the record, or kNoSlot.
+  // Returns and prefetches the slot that probably holds the record. It may be out of range.
   SlotIndex predict_slot(ContextIndex context, FlowHash hash) const;
   // Returns kNoSlot if there is no such record. The table may have changed since the prediction,
   // except by clear().
   SlotIndex find_slot(const FlowKey& key, ContextIndex context, FlowHash hash,
                       SlotIndex predicted) const {
-    return predicted != kNoSlot && holds_flow(predicted, key, context)
+    return predicted < used_slot_count_ && holds_flow(predicted, key, context)
                ? predicted
                : search_index(key, context, hash);
   }
@@ -90,6 +90,9 @@ class FlowTable {
   void read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const;
 
  private:
+  // The number of index entries that predict_slot examines.
+  static constexpr size_t kWindowSize = 4;
+
   // All that a packet of a known flow touches: the key and the open part, in one cache line.
   struct alignas(64) Slot {
     FlowKey key;  // `padding` holds the ContextIndex.
@@ -146,10 +149,14 @@ inline size_t FlowTable::get_next_position(size_t position) const {
 
 inline SlotIndex FlowTable::predict_slot(ContextIndex context, FlowHash hash) const {
   const auto [position, tag] = start_probe(context, hash);
-  const bool is_displaced = (index_[position] & ~slot_mask_) != tag;
-  const uint32_t entry = index_[std::min(position + is_displaced, index_.size() - 1)] & slot_mask_;
-  __builtin_prefetch(&slots_[std::max(entry, 1U) - 1]);
-  return entry - 1;
+  uint32_t least = UINT32_MAX;  // An entry with the same tag leaves only its slot + 1.
+#pragma GCC unroll 4
+  for (size_t offset = 0; offset < kWindowSize; ++offset) {
+    least = std::min(least, index_[std::min(position, index_.size() - kWindowSize) + offset] ^ tag);
+  }
+  const SlotIndex slot = least - 1;
+  __builtin_prefetch(&slots_[std::min(slot, used_slot_count_)]);
+  return slot;
 }
 
 inline bool FlowTable::holds_flow(SlotIndex slot, const FlowKey& key, ContextIndex context) const {

@@ -17,6 +17,13 @@ struct PacketBatch {
   // the remaining frames.
   std::span<const Packet> load_frames(std::span<const Packet> frames, FlowHasher& hasher);
 
+  // The last packet takes the index of the removed one.
+  void remove_packet(size_t index) {
+    --size;
+    parsed[index] = parsed[size];
+    hashes[index] = hashes[size];
+  }
+
   size_t size = 0;
   std::array<ParsedPacket, kCapacity> parsed{};
   std::array<FlowHash, kCapacity> hashes{};

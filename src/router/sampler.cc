@@ -18,12 +18,6 @@ uint32_t get_split_capacity(uint32_t record_budget) {
   return std::min(record_budget, std::max(kMinSplitCapacity, record_budget / 3));
 }
 
-[[gnu::always_inline]] inline void prefetch_descriptors(std::span<const Packet> packets) {
-  for (size_t index = 0; index < std::min(packets.size(), PacketBatch::kCapacity); index += 2) {
-    __builtin_prefetch(&packets[index]);
-  }
-}
-
 }  // namespace
 
 Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
@@ -94,46 +88,54 @@ void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
     // The stages of the sketches and of the table alternate, so that each prefetch has time.
-    classify_packets(packets);
+    find_contexts();
+    select_packets();
+    find_new_flows();
     predict_slots();
     count_new_flows();
-    prefetch_descriptors(packets.subspan(std::min(packets.size(), PacketBatch::kCapacity)));
     record_selected_packets();
   }
 }
 
-// Both tests depend on the hash, so a branch on them would often be mispredicted. The parser and
-// this loop each prefetch one cache line of the next batch's frames, so that memory is busy during
-// both.
-void Sampler::classify_packets(std::span<const Packet> upcoming_packets) {
-  constexpr size_t kCacheLineSize = 64;
-  constexpr size_t kSketchPrefetchDistance = 16;
-  size_t selected_count = 0;
-  size_t new_flow_count = 0;
-  for (size_t index = 0, size = batch_.size; index < size; ++index) {
-    if (index < upcoming_packets.size())
-      __builtin_prefetch(upcoming_packets[index].data + kCacheLineSize);
-    const size_t later_index = (index + kSketchPrefetchDistance) % PacketBatch::kCapacity;
-    epoch_flows_.prefetch_register(batch_.hashes[later_index].get_bits());
+void Sampler::find_contexts() {
+  for (size_t index = 0; index < batch_.size;) {
+    index = find_known_contexts(index);
+    if (index == batch_.size) break;
     const ParsedPacket& packet = batch_.parsed[index];
-    const ContextIndex context = contexts_.find_or_add_context(packet.hops);
-    if (context == kNoContext || packet.time_us < earliest_us_) [[unlikely]] {
-      ++(context == kNoContext ? untracked_packet_count_ : late_packet_count_);
-      continue;
-    }
+    const bool is_tracked = contexts_.find_or_add_context(packet.hops) != kNoContext;
+    if (is_tracked && packet.time_us >= earliest_us_) continue;
+    ++(is_tracked ? late_packet_count_ : untracked_packet_count_);
+    batch_.remove_packet(index);
+  }
+}
+
+// This loop calls no function, so the compiler keeps the members in registers.
+size_t Sampler::find_known_contexts(size_t index) {
+  for (const size_t size = batch_.size; index < size; ++index) {
+    epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
+    const ParsedPacket& packet = batch_.parsed[index];
+    const ContextIndex context = contexts_.find_context(packet.hops);
+    if (context == kNoContext || packet.time_us < earliest_us_) [[unlikely]]
+      break;
     traffic_[context].is_observed = true;
     packet_contexts_[index] = context;
-    const FlowHash hash = batch_.hashes[index];
-    selected_.indexes[selected_count] = static_cast<uint16_t>(index);
-    selected_count += selection_.may_own(context, hash.position);
-    new_flows_.indexes[new_flow_count] = static_cast<uint16_t>(index);
-    new_flow_count += epoch_flows_.is_changed_by(hash.get_bits());
   }
-  selected_.size = selected_count;
-  new_flows_.size = new_flow_count;
+  return index;
+}
+
+void Sampler::select_packets() {
+  selected_.assign_matches(batch_.size, [this](size_t index) {
+    return selection_.may_own(packet_contexts_[index], batch_.hashes[index].position);
+  });
   for (const size_t index : selected_.get_indexes()) {
     table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
   }
+}
+
+void Sampler::find_new_flows() {
+  new_flows_.assign_matches(batch_.size, [this](size_t index) {
+    return epoch_flows_.is_changed_by(batch_.hashes[index].get_bits());
+  });
   for (const size_t index : new_flows_.get_indexes()) {
     recent_flows_.prefetch_register(batch_.hashes[index].get_bits());
   }

@@ -19,24 +19,25 @@ Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTabl
     }
   }
   for (std::vector<Grant>& grants : grants_) std::ranges::sort(grants, {}, &Grant::first);
-  build_slice_flags();
+  build_bitmaps();
 }
 
-void Selection::build_slice_flags() {
+void Selection::build_bitmaps() {
   constexpr int kMinSliceShift = 21;
-  constexpr size_t kMaxFlagBits = size_t{2} << 20;
+  constexpr size_t kMaxSliceCount = size_t{1} << 20;
   row_count_ = grants_.size();
   slice_shift_ = kMinSliceShift;
-  while (get_flag_offset(row_count_, UINT32_MAX) >= kMaxFlagBits) ++slice_shift_;
-  slice_flags_.resize(get_flag_offset(row_count_, UINT32_MAX) / 64 + 1);
+  while (get_slice(row_count_, UINT32_MAX) >= kMaxSliceCount) ++slice_shift_;
+  partly_owned_ = wholly_owned_ = Bitmap(get_slice(row_count_, UINT32_MAX) / 64 + 1);
 
   const uint64_t width = uint64_t{1} << slice_shift_;
   for (size_t context = 0; context < row_count_; ++context) {
     for (const Grant& grant : grants_[context]) {
       for (uint64_t start = grant.first / width * width; start <= grant.last; start += width) {
         const bool owns_all = grant.first <= start && start + width - 1 <= grant.last;
-        const size_t offset = get_flag_offset(context, start);
-        slice_flags_[offset / 64] |= (kOwnsSome | (owns_all ? kOwnsAll : 0)) << offset % 64;
+        const size_t slice = get_slice(context, start);
+        partly_owned_[slice / 64] |= uint64_t{1} << slice % 64;
+        wholly_owned_[slice / 64] |= uint64_t{owns_all} << slice % 64;
       }
     }
   }

@@ -19,11 +19,11 @@ class Selection {
 
   // False only if no version grants `position` to `context`. Has no branch.
   bool may_own(ContextIndex context, uint32_t position) const {
-    return (get_slice_flags(context, position) & kOwnsSome) != 0;
+    return test_bit(partly_owned_, get_slice(context, position));
   }
 
   bool owns_position(ContextIndex context, uint32_t position) const {
-    return (get_slice_flags(context, position) & kOwnsAll) != 0 ||
+    return test_bit(wholly_owned_, get_slice(context, position)) ||
            find_version(context, position) != 0;
   }
 
@@ -37,21 +37,20 @@ class Selection {
     uint32_t version;
   };
 
-  static constexpr uint64_t kOwnsSome = 1;
-  static constexpr uint64_t kOwnsAll = 2;
+  using Bitmap = std::vector<uint64_t>;
 
+  static bool test_bit(const Bitmap& bitmap, size_t index) {
+    return (bitmap[index / 64] & uint64_t{1} << index % 64) != 0;
+  }
   // The contexts after those of `grants_` share one row of zeros.
-  size_t get_flag_offset(size_t context, uint64_t position) const {
-    return 2 * ((std::min(context, row_count_) << 32 | position) >> slice_shift_);
+  size_t get_slice(size_t context, uint64_t position) const {
+    return (std::min(context, row_count_) << 32 | position) >> slice_shift_;
   }
-  uint64_t get_slice_flags(ContextIndex context, uint32_t position) const {
-    const size_t offset = get_flag_offset(context, position);
-    return slice_flags_[offset / 64] >> offset % 64;
-  }
-  void build_slice_flags();
+  void build_bitmaps();
 
   std::vector<std::vector<Grant>> grants_;  // By ContextIndex; sorted and disjoint.
-  std::vector<uint64_t> slice_flags_;
+  Bitmap partly_owned_;                     // By slice. Includes the wholly owned ones.
+  Bitmap wholly_owned_;
   size_t row_count_ = 0;
   int slice_shift_ = 0;  // A slice has 2^slice_shift_ positions.
 };
