@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <string_view>
 
@@ -24,7 +25,7 @@ inline constexpr std::array<std::string_view, 5> kParseStatusNames = {
 
 using ParseStatusCounts = std::array<uint64_t, kParseStatusNames.size()>;
 
-struct alignas(64) ParsedPacket {
+struct alignas(16) ParsedPacket {
   FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
   uint32_t ip_length = 0;  // As declared in the IP header, whatever was captured.
   uint8_t tcp_flags = 0;
@@ -33,7 +34,8 @@ struct alignas(64) ParsedPacket {
 
   void copy_metadata(const Packet& packet) {
     time_us = packet.time_us;
-    hops = pack_hops(packet.previous, packet.next);
+    // GCC does not merge the two loads of pack_hops.
+    hops = std::rotl(pack_hops(packet.next, packet.previous), 16);
   }
 };
 

@@ -47,7 +47,7 @@ void join_smallest_parts(NewestFirstParts& parts) {
 FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity, PageSize page_size)
     : slots_(validate_capacity(capacity), page_size),
       details_(capacity, page_size),
-      index_(std::max(kWindowSize, kIndexEntriesPerSlot * capacity), page_size),
+      index_((kIndexEntriesPerSlot * capacity / kBucketSize + 1) * kBucketSize, page_size),
       closed_parts_(split_capacity),
       slot_mask_(std::bit_ceil(capacity + 1) - 1) {}
 

@@ -90,8 +90,8 @@ class FlowTable {
   void read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const;
 
  private:
-  // The number of index entries that predict_slot examines.
-  static constexpr size_t kWindowSize = 4;
+  // A probe starts at a multiple of this position, so predict_slot reads one cache line.
+  static constexpr size_t kBucketSize = 4;
 
   // All that a packet of a known flow touches: the key and the open part, in one cache line.
   struct alignas(64) Slot {
@@ -140,7 +140,8 @@ class FlowTable {
 
 inline FlowTable::IndexProbe FlowTable::start_probe(ContextIndex context, FlowHash hash) const {
   const uint64_t bits = hash.mix_bits(context);
-  return {(bits >> 32) * index_.size() >> 32, static_cast<uint32_t>(bits) & ~slot_mask_};
+  return {((bits >> 32) * index_.size() >> 32) / kBucketSize * kBucketSize,
+          static_cast<uint32_t>(bits) & ~slot_mask_};
 }
 
 inline size_t FlowTable::get_next_position(size_t position) const {
@@ -151,8 +152,8 @@ inline SlotIndex FlowTable::predict_slot(ContextIndex context, FlowHash hash) co
   const auto [position, tag] = start_probe(context, hash);
   uint32_t least = UINT32_MAX;  // An entry with the same tag leaves only its slot + 1.
 #pragma GCC unroll 4
-  for (size_t offset = 0; offset < kWindowSize; ++offset) {
-    least = std::min(least, index_[std::min(position, index_.size() - kWindowSize) + offset] ^ tag);
+  for (size_t offset = 0; offset < kBucketSize; ++offset) {
+    least = std::min(least, index_[position + offset] ^ tag);
   }
   const SlotIndex slot = least - 1;
   __builtin_prefetch(&slots_[std::min(slot, used_slot_count_)]);

@@ -84,16 +84,16 @@ void Sampler::split_all_counters() {
   table_.visit_slots([this](SlotIndex slot) { table_.request_split(slot); });
 }
 
+// The table stages run one batch late, between the other stages, so that each prefetch has time.
 void Sampler::process_packets(std::span<const Packet> packets) {
-  while (!packets.empty()) {
+  while (!packets.empty() || !selected_.empty()) {
     packets = batch_.load_frames(packets, hasher_);
-    // The stages of the sketches and of the table alternate, so that each prefetch has time.
-    find_contexts();
-    select_packets();
-    find_new_flows();
     predict_slots();
-    count_new_flows();
+    find_contexts();
+    find_new_flows();
     record_selected_packets();
+    select_packets();
+    count_new_flows();
   }
 }
 
@@ -124,12 +124,21 @@ size_t Sampler::find_known_contexts(size_t index) {
 }
 
 void Sampler::select_packets() {
-  selected_.assign_matches(batch_.size, [this](size_t index) {
+  PacketList candidates;
+  candidates.assign_matches(batch_.size, [this](size_t index) {
     return selection_.may_own(packet_contexts_[index], batch_.hashes[index].position);
   });
-  for (const size_t index : selected_.get_indexes()) {
-    table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
+  SelectedPacket* next = selected_storage_.data();
+  for (const size_t index : candidates.get_indexes()) {
+    const ContextIndex context = packet_contexts_[index];
+    const FlowHash hash = batch_.hashes[index];
+    if (!selection_.owns_position(context, hash.position)) continue;
+    table_.prefetch_index(context, hash);
+    next->parsed = batch_.parsed[index];
+    next->hash = hash;
+    next++->context = context;
   }
+  selected_ = {selected_storage_.data(), next};
 }
 
 void Sampler::find_new_flows() {
@@ -142,8 +151,8 @@ void Sampler::find_new_flows() {
 }
 
 void Sampler::predict_slots() {
-  for (const size_t index : selected_.get_indexes()) {
-    predicted_slots_[index] = table_.predict_slot(packet_contexts_[index], batch_.hashes[index]);
+  for (SelectedPacket& packet : selected_) {
+    packet.predicted_slot = table_.predict_slot(packet.context, packet.hash);
   }
 }
 
@@ -158,12 +167,8 @@ void Sampler::count_new_flows() {
 }
 
 void Sampler::record_selected_packets() {
-  for (const size_t index : selected_.get_indexes()) {
-    const ContextIndex context = packet_contexts_[index];
-    const ParsedPacket& parsed = batch_.parsed[index];
-    const FlowHash hash = batch_.hashes[index];
-    if (!selection_.owns_position(context, hash.position)) continue;
-    const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slots_[index]);
+  for (const auto& [parsed, hash, context, predicted_slot] : selected_) {
+    const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slot);
     if (slot == kNoSlot) {
       shedder_.count_refusal(hash, 1, parsed.ip_length);
     } else {
@@ -178,7 +183,7 @@ inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, Context
   if (shedder_.is_refused(hash)) return kNoSlot;
   const SlotIndex slot = table_.find_slot(parsed.key, context, hash, predicted);
   if (slot != kNoSlot) return slot;
-  const uint32_t version = selection_.find_version(context, hash.position);
+  const uint32_t version = selection_.find_owning_version(context, hash.position);
   optional_record_count_ += release_times_us_.contains(version);
   return shedder_.admit_flow(table_, parsed, context, hash, version);
 }
