@@ -25,7 +25,7 @@ inline constexpr std::array<std::string_view, 5> kParseStatusNames = {
 
 using ParseStatusCounts = std::array<uint64_t, kParseStatusNames.size()>;
 
-struct alignas(16) ParsedPacket {
+struct alignas(64) ParsedPacket {
   FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
   uint32_t ip_length = 0;  // As declared in the IP header, whatever was captured.
   uint8_t tcp_flags = 0;

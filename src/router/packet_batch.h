@@ -25,7 +25,7 @@ struct PacketBatch {
   }
 
   size_t size = 0;
-  alignas(64) std::array<ParsedPacket, kCapacity> parsed{};
+  std::array<ParsedPacket, kCapacity> parsed{};
   std::array<FlowHash, kCapacity> hashes{};
   ParseStatusCounts status_counts{};  // Over all calls.
 };

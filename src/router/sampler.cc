@@ -84,16 +84,16 @@ void Sampler::split_all_counters() {
   table_.visit_slots([this](SlotIndex slot) { table_.request_split(slot); });
 }
 
-// The table stages run one batch late, between the other stages, so that each prefetch has time.
 void Sampler::process_packets(std::span<const Packet> packets) {
-  while (!packets.empty() || !selected_.empty()) {
+  while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
-    predict_slots();
+    // The stages of the sketches and of the table alternate, so that each prefetch has time.
     find_contexts();
-    find_new_flows();
-    record_selected_packets();
     select_packets();
+    find_new_flows();
+    predict_slots();
     count_new_flows();
+    record_selected_packets();
   }
 }
 
@@ -124,21 +124,12 @@ size_t Sampler::find_known_contexts(size_t index) {
 }
 
 void Sampler::select_packets() {
-  PacketList candidates;
-  candidates.assign_matches(batch_.size, [this](size_t index) {
+  selected_.assign_matches(batch_.size, [this](size_t index) {
     return selection_.may_own(packet_contexts_[index], batch_.hashes[index].position);
   });
-  SelectedPacket* next = selected_storage_.data();
-  for (const size_t index : candidates.get_indexes()) {
-    const ContextIndex context = packet_contexts_[index];
-    const FlowHash hash = batch_.hashes[index];
-    if (!selection_.owns_position(context, hash.position)) continue;
-    table_.prefetch_index(context, hash);
-    next->parsed = batch_.parsed[index];
-    next->hash = hash;
-    next++->context = context;
+  for (const size_t index : selected_.get_indexes()) {
+    table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
   }
-  selected_ = {selected_storage_.data(), next};
 }
 
 void Sampler::find_new_flows() {
@@ -151,8 +142,8 @@ void Sampler::find_new_flows() {
 }
 
 void Sampler::predict_slots() {
-  for (SelectedPacket& packet : selected_) {
-    packet.predicted_slot = table_.predict_slot(packet.context, packet.hash);
+  for (const size_t index : selected_.get_indexes()) {
+    predicted_slots_[index] = table_.predict_slot(packet_contexts_[index], batch_.hashes[index]);
   }
 }
 
@@ -167,8 +158,12 @@ void Sampler::count_new_flows() {
 }
 
 void Sampler::record_selected_packets() {
-  for (const auto& [parsed, hash, context, predicted_slot] : selected_) {
-    const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slot);
+  for (const size_t index : selected_.get_indexes()) {
+    const ContextIndex context = packet_contexts_[index];
+    const ParsedPacket& parsed = batch_.parsed[index];
+    const FlowHash hash = batch_.hashes[index];
+    if (!selection_.owns_position(context, hash.position)) continue;
+    const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slots_[index]);
     if (slot == kNoSlot) {
       shedder_.count_refusal(hash, 1, parsed.ip_length);
     } else {
@@ -183,7 +178,7 @@ inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, Context
   if (shedder_.is_refused(hash)) return kNoSlot;
   const SlotIndex slot = table_.find_slot(parsed.key, context, hash, predicted);
   if (slot != kNoSlot) return slot;
-  const uint32_t version = selection_.find_owning_version(context, hash.position);
+  const uint32_t version = selection_.find_version(context, hash.position);
   optional_record_count_ += release_times_us_.contains(version);
   return shedder_.admit_flow(table_, parsed, context, hash, version);
 }

@@ -107,15 +107,8 @@ class Sampler {
       size = match_count;
     }
 
-    std::array<uint16_t, PacketBatch::kCapacity> indexes;
+    std::array<uint16_t, PacketBatch::kCapacity> indexes{};
     size_t size = 0;
-  };
-
-  struct SelectedPacket {
-    ParsedPacket parsed;
-    FlowHash hash;
-    ContextIndex context = 0;
-    SlotIndex predicted_slot = 0;
   };
 
   bool is_record_optional(SlotIndex slot) const;
@@ -135,9 +128,9 @@ class Sampler {
   PacketBatch batch_;
   RouterId router_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
+  PacketList selected_;   // The packets that their context may own.
   std::array<ContextIndex, PacketBatch::kCapacity> packet_contexts_{};
-  std::array<SelectedPacket, PacketBatch::kCapacity> selected_storage_;
-  std::span<SelectedPacket> selected_;  // Empty between calls of process_packets.
+  std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
   ContextTable contexts_;
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
   DistinctSketch epoch_flows_;           // The flows of the open epoch.
