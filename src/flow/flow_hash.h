@@ -38,7 +38,7 @@ struct FlowHash {
 // function. docs/router.md gives the encoding. Not thread-safe.
 class FlowHasher {
  public:
-  static constexpr size_t kMaxKeyCount = 128;
+  static constexpr size_t kMaxKeyCount = 256;
 
   explicit FlowHasher(const HashKey& key);
 
@@ -54,10 +54,10 @@ class FlowHasher {
 
   // The IP version in this block determines the number of blocks that follow.
   static void encode_first_block(const FlowKey& key, CipherBlock& block) {
-    std::array<uint32_t, 2> prefixes;
-    memcpy(&prefixes[0], &key.src_addr, sizeof(uint32_t));
-    memcpy(&prefixes[1], &key.dst_addr, sizeof(uint32_t));
-    block[0] = std::bit_cast<uint64_t>(prefixes);
+    using Words [[gnu::vector_size(sizeof(CipherBlock))]] = uint32_t;
+    const Words prefixes = __builtin_shufflevector(std::bit_cast<Words>(key.src_addr),
+                                                   std::bit_cast<Words>(key.dst_addr), 0, 4, 1, 5);
+    memcpy(block.data(), &prefixes, sizeof(uint64_t));
     memcpy(&block[1], reinterpret_cast<const char*>(&key) + offsetof(FlowKey, src_port),
            sizeof(uint64_t));
   }

@@ -20,6 +20,7 @@ class ContextTable {
       : capacity_(capacity),
         entries_(std::bit_ceil(std::max(kMinEntryCount, 2 * size_t{capacity}))) {
     hops_.reserve(capacity);
+    grow_used_entries();
   }
 
   // Returns kNoContext if the context is new.
@@ -27,8 +28,8 @@ class ContextTable {
     for (size_t position = get_first_position(hops);; ++position) {
       const Entry& entry = entries_[position & position_mask_];
       if (entry.hops == hops) [[likely]]
-        return entry.context_number - 1;
-      if (entry.context_number == 0) return kNoContext;
+        return entry.context;
+      if (entry.context == kNoContext) return kNoContext;
     }
   }
 
@@ -48,8 +49,8 @@ class ContextTable {
 
  private:
   struct Entry {
-    uint32_t hops;
-    uint16_t context_number;  // A ContextIndex plus 1, or 0 in a free entry.
+    uint32_t hops = 0;
+    ContextIndex context = kNoContext;
   };
 
   // A collision costs a branch misprediction for each packet of the displaced context.
@@ -63,21 +64,21 @@ class ContextTable {
 
   void add_entry(ContextIndex context) {
     size_t position = get_first_position(hops_[context]);
-    while (entries_[position & position_mask_].context_number != 0) ++position;
-    entries_[position & position_mask_] = {hops_[context], static_cast<uint16_t>(context + 1)};
+    while (entries_[position & position_mask_].context != kNoContext) ++position;
+    entries_[position & position_mask_] = {hops_[context], context};
   }
 
   void grow_used_entries() {
     if (position_mask_ + 1 == entries_.size()) return;
+    position_mask_ = std::max(kMinEntryCount - 1, 2 * position_mask_ + 1);
     std::fill_n(entries_.begin(), position_mask_ + 1, Entry{});
-    position_mask_ = 2 * position_mask_ + 1;
     for (ContextIndex context = 0; context < get_context_count(); ++context) add_entry(context);
   }
 
   size_t capacity_;
   // Linear probing in a prefix that grows with the contexts, so that a few touch few pages.
   ZeroedArray<Entry> entries_;
-  size_t position_mask_ = kMinEntryCount - 1;
+  size_t position_mask_ = 0;
   std::vector<uint32_t> hops_;
 };
 

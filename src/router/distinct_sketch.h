@@ -33,7 +33,10 @@ class DistinctSketch {
   [[gnu::always_inline]] void prefetch_register(uint64_t hash) const {
     __builtin_prefetch(&registers_[get_index(hash)]);
   }
-  bool is_changed_by(uint64_t hash) const { return get_rank(hash) > registers_[get_index(hash)]; }
+  // False only if add_item would return 0.
+  bool may_be_changed_by(uint64_t hash) const {
+    return hash <= UINT64_MAX >> registers_[get_index(hash)];
+  }
 
   // The next non-zero result of add_item: the number of items that one change stands for.
   double get_next_increase() const {
@@ -50,9 +53,7 @@ class DistinctSketch {
   static constexpr int kMaxRank = 36;
 
   size_t get_index(uint64_t hash) const { return hash & (registers_.size() - 1); }
-  static int get_rank(uint64_t hash) {
-    return std::countr_zero(hash >> (64 - kMaxRank) | uint64_t{1} << (kMaxRank - 1)) + 1;
-  }
+  static int get_rank(uint64_t hash) { return std::min(std::countl_zero(hash) + 1, kMaxRank); }
   // Proportional to the probability that a new item exceeds `rank`.
   static int64_t get_weight(int rank) { return int64_t{1} << (kMaxRank - rank); }
   int64_t get_total_weight() const {

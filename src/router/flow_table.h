@@ -35,13 +35,20 @@ class FlowTable {
   // Makes an empty table full `count` records earlier, until clear().
   void withhold_slots(uint32_t count) { withheld_slot_count_ = count; }
 
+  // The first position in the index to probe for a record, and the upper bits of its entry.
+  struct IndexProbe {
+    uint32_t position;
+    uint32_t tag;
+  };
+
   // A lookup has three steps. A caller runs each for a whole batch, to overlap the cache misses.
-  // GCC deletes a call to a function that only prefetches, unless it is inlined first.
-  [[gnu::always_inline]] void prefetch_index(ContextIndex context, FlowHash hash) const {
-    __builtin_prefetch(&index_[start_probe(context, hash).position]);
+  IndexProbe prefetch_index(ContextIndex context, FlowHash hash) const {
+    const IndexProbe probe = start_probe(context, hash);
+    __builtin_prefetch(&index_[probe.position]);
+    return probe;
   }
   // Returns and prefetches the slot that probably holds the record. It may be out of range.
-  SlotIndex predict_slot(ContextIndex context, FlowHash hash) const;
+  SlotIndex predict_slot(IndexProbe probe) const;
   // Returns kNoSlot if there is no such record. The table may have changed since the prediction,
   // except by clear().
   SlotIndex find_slot(const FlowKey& key, ContextIndex context, FlowHash hash,
@@ -90,8 +97,8 @@ class FlowTable {
   void read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const;
 
  private:
-  // A probe starts at a multiple of this position, so predict_slot reads one cache line.
-  static constexpr size_t kBucketSize = 4;
+  // A probe starts at a multiple of this entry count, so predict_slot reads one cache line.
+  static constexpr uint32_t kBucketSize = 4;
 
   // All that a packet of a known flow touches: the key and the open part, in one cache line.
   struct alignas(64) Slot {
@@ -110,12 +117,6 @@ class FlowTable {
     FlowHash hash;
     uint32_t version;
     uint32_t link;  // The stack of closed parts; in a free slot, the next free slot or kNoSlot.
-  };
-
-  // The first position in `index_` to probe for a record, and the upper bits of its entry.
-  struct IndexProbe {
-    size_t position;
-    uint32_t tag;
   };
 
   IndexProbe start_probe(ContextIndex context, FlowHash hash) const;
@@ -140,7 +141,7 @@ class FlowTable {
 
 inline FlowTable::IndexProbe FlowTable::start_probe(ContextIndex context, FlowHash hash) const {
   const uint64_t bits = hash.mix_bits(context);
-  return {((bits >> 32) * index_.size() >> 32) / kBucketSize * kBucketSize,
+  return {static_cast<uint32_t>((bits >> 32) * index_.size() >> 32) / kBucketSize * kBucketSize,
           static_cast<uint32_t>(bits) & ~slot_mask_};
 }
 
@@ -148,12 +149,11 @@ inline size_t FlowTable::get_next_position(size_t position) const {
   return position + 1 == index_.size() ? 0 : position + 1;
 }
 
-inline SlotIndex FlowTable::predict_slot(ContextIndex context, FlowHash hash) const {
-  const auto [position, tag] = start_probe(context, hash);
+inline SlotIndex FlowTable::predict_slot(IndexProbe probe) const {
   uint32_t least = UINT32_MAX;  // An entry with the same tag leaves only its slot + 1.
 #pragma GCC unroll 4
   for (size_t offset = 0; offset < kBucketSize; ++offset) {
-    least = std::min(least, index_[position + offset] ^ tag);
+    least = std::min(least, index_[probe.position + offset] ^ probe.tag);
   }
   const SlotIndex slot = least - 1;
   __builtin_prefetch(&slots_[std::min(slot, used_slot_count_)]);

@@ -24,16 +24,17 @@ void Meter::process_packets(std::span<const Packet> packets) {
 size_t Meter::process_epoch_run(size_t begin) {
   const int64_t start_us = batch_.parsed[begin].time_us / options_.epoch_us * options_.epoch_us;
   FlowTable& table = tables_.try_emplace(start_us, kInitialTableCapacity, 0).first->second;
+  std::array<FlowTable::IndexProbe, PacketBatch::kCapacity> probes;
   size_t end = begin;
   for (; end < batch_.size; ++end) {
     const int64_t offset_us = batch_.parsed[end].time_us - start_us;
     if (offset_us < 0 || offset_us >= options_.epoch_us) break;
-    table.prefetch_index(0, batch_.hashes[end]);
+    probes[end] = table.prefetch_index(0, batch_.hashes[end]);
   }
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots;
   for (size_t index = begin, predicted_end = begin; index < end; ++index) {
     for (; predicted_end < std::min(index + kSlotPrefetchDistance, end); ++predicted_end) {
-      predicted_slots[predicted_end] = table.predict_slot(0, batch_.hashes[predicted_end]);
+      predicted_slots[predicted_end] = table.predict_slot(probes[predicted_end]);
     }
     const ParsedPacket& parsed = batch_.parsed[index];
     SlotIndex slot = table.find_slot(parsed.key, 0, batch_.hashes[index], predicted_slots[index]);

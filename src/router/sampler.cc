@@ -111,13 +111,16 @@ void Sampler::find_contexts() {
 
 // This loop calls no function, so the compiler keeps the members in registers.
 size_t Sampler::find_known_contexts(size_t index) {
-  for (const size_t size = batch_.size; index < size; ++index) {
+  const size_t size = batch_.size;
+  const int64_t earliest_us = earliest_us_;
+  ContextTraffic* traffic = traffic_.begin();
+  for (; index < size; ++index) {
     epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
     const ParsedPacket& packet = batch_.parsed[index];
     const ContextIndex context = contexts_.find_context(packet.hops);
-    if (context == kNoContext || packet.time_us < earliest_us_) [[unlikely]]
+    if (context == kNoContext || packet.time_us < earliest_us) [[unlikely]]
       break;
-    traffic_[context].is_observed = true;
+    traffic[context].is_observed = true;
     packet_contexts_[index] = context;
   }
   return index;
@@ -128,13 +131,13 @@ void Sampler::select_packets() {
     return selection_.may_own(packet_contexts_[index], batch_.hashes[index].position);
   });
   for (const size_t index : selected_.get_indexes()) {
-    table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
+    probes_[index] = table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
   }
 }
 
 void Sampler::find_new_flows() {
   new_flows_.assign_matches(batch_.size, [this](size_t index) {
-    return epoch_flows_.is_changed_by(batch_.hashes[index].get_bits());
+    return epoch_flows_.may_be_changed_by(batch_.hashes[index].get_bits());
   });
   for (const size_t index : new_flows_.get_indexes()) {
     recent_flows_.prefetch_register(batch_.hashes[index].get_bits());
@@ -143,7 +146,7 @@ void Sampler::find_new_flows() {
 
 void Sampler::predict_slots() {
   for (const size_t index : selected_.get_indexes()) {
-    predicted_slots_[index] = table_.predict_slot(packet_contexts_[index], batch_.hashes[index]);
+    predicted_slots_[index] = table_.predict_slot(probes_[index]);
   }
 }
 

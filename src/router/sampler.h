@@ -130,6 +130,7 @@ class Sampler {
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.
   std::array<ContextIndex, PacketBatch::kCapacity> packet_contexts_{};
+  std::array<FlowTable::IndexProbe, PacketBatch::kCapacity> probes_{};
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
   ContextTable contexts_;
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
