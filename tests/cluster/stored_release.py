@@ -1,4 +1,4 @@
-"""Restores the data set that release 0.1.0 stored. See tests/data/release-0.1.0/README.md."""
+"""Restores a data set that an earlier release stored. See tests/data/release-*/README.md."""
 
 import shutil
 from contextlib import ExitStack, contextmanager
@@ -6,30 +6,33 @@ from contextlib import ExitStack, contextmanager
 from cluster_support import REPOSITORY
 from collector_processes import CollectorProcesses
 
-DATA_DIRECTORY = REPOSITORY / "tests/data/release-0.1.0"
-FIRST_EPOCH = int((DATA_DIRECTORY / "first-epoch.txt").read_text())
+RELEASE_DIRECTORIES = sorted((REPOSITORY / "tests/data").glob("release-*"))
 
 
-def restore_collectors(directory, shard_count=1):
+def read_first_epoch(release_directory):
+    return int((release_directory / "first-epoch.txt").read_text())
+
+
+def restore_collectors(release_directory, directory, shard_count=1):
     """Collector 0 gets the stored data, and the others start empty."""
     collectors = CollectorProcesses(directory, router_count=2)
     collectors.initialize_deployment("--collectors", *["127.0.0.1"] * 3 * shard_count)
     # The stored configuration, with the ports and certificates of the new one.
     new_text = collectors.get_config_path().read_text()
-    stored_text = (DATA_DIRECTORY / "deployment.toml").read_text()
+    stored_text = (release_directory / "deployment.toml").read_text()
     collectors.get_config_path().write_text(
         stored_text[: stored_text.index("[[collector]]")]
         + new_text[new_text.index("[[collector]]") : new_text.index("[[router]]")]
         + stored_text[stored_text.index("[[router]]") :]
     )
-    shutil.copy(DATA_DIRECTORY / "initial-topology.toml", collectors.get_config_path().parent)
-    shutil.copytree(DATA_DIRECTORY / "collector", collectors.get_data_directory(0))
+    shutil.copy(release_directory / "initial-topology.toml", collectors.get_config_path().parent)
+    shutil.copytree(release_directory / "collector", collectors.get_data_directory(0))
     return collectors
 
 
 @contextmanager
-def run_restored_collectors(directory, shard_count=1):
-    collectors = restore_collectors(directory, shard_count)
+def run_restored_collectors(release_directory, directory, shard_count=1):
+    collectors = restore_collectors(release_directory, directory, shard_count)
     with ExitStack() as stack:
         for index in range(3 * shard_count):
             stack.enter_context(collectors.run_replica(index, "--retention-days=36500"))

@@ -4,12 +4,16 @@ import json
 
 import pytest
 from cluster_support import run_flowstitch, wait_until
-from stored_release import FIRST_EPOCH, run_restored_collectors
+from stored_release import RELEASE_DIRECTORIES, read_first_epoch, run_restored_collectors
+
+RELEASE_DIRECTORY = RELEASE_DIRECTORIES[0]
+FIRST_EPOCH = read_first_epoch(RELEASE_DIRECTORY)
 
 
 @pytest.fixture(scope="module")
 def collectors(tmp_path_factory):
-    with run_restored_collectors(tmp_path_factory.mktemp("shards"), shard_count=2) as processes:
+    directory = tmp_path_factory.mktemp("shards")
+    with run_restored_collectors(RELEASE_DIRECTORY, directory, shard_count=2) as processes:
         yield processes
 
 
