@@ -3,14 +3,14 @@
 import csv
 import ipaddress
 import json
-import shutil
 import subprocess
 from collections import Counter, defaultdict
 
 import pytest
-from cluster_support import parse_json_lines, run_flowstitch
+from cluster_support import REPOSITORY, parse_json_lines, run_flowstitch
 
 KEY_FIELDS = ("src_addr", "dst_addr", "src_port", "dst_port", "protocol")
+DUCKDB_COMMAND = ["node", REPOSITORY / "build/duckdb/run_statement.js"]  # scripts/install-duckdb
 
 
 def query_rows(cluster, *options):
@@ -114,11 +114,7 @@ def test_invalid_input_names_the_cause(cluster, tmp_path):
     ("command", "table"),
     [
         (["sqlite3", "-csv", "-header", ":memory:", ".import /dev/stdin flows"], "flows"),
-        pytest.param(
-            ["duckdb", "-csv", "-c"],
-            "read_csv('/dev/stdin')",
-            marks=pytest.mark.skipif(not shutil.which("duckdb"), reason="Debian 12 lacks duckdb"),
-        ),
+        (DUCKDB_COMMAND, "read_csv('/dev/stdin')"),
     ],
     ids=["sqlite", "duckdb"],
 )
