@@ -1,4 +1,4 @@
-# Example alerts for 60 s epochs and a scrape job named flowstitch.
+# Example alerts for 60 s epochs and a job named flowstitch with a scrape interval of 15 s.
 groups:
   - name: flowstitch
     rules:
@@ -26,8 +26,9 @@ groups:
         annotations:
           summary: "No collector has published a recent coverage report"
           runbook: docs/monitoring.md#reportslate
+      # A collector without a quorum keeps exporting its last report, so these use the newest one.
       - alert: FlowstitchCoverageLow
-        expr: max(flowstitch_coverage_expected_ratio) < 0.999
+        expr: max(flowstitch_coverage_expected_ratio and topk(1, flowstitch_coverage_epoch_end_seconds)) < 0.999
         for: 5m
         labels:
           severity: warning
@@ -35,7 +36,7 @@ groups:
           summary: "Expected coverage is {{ $value | humanizePercentage }}"
           runbook: docs/monitoring.md#coveragelow
       - alert: FlowstitchRoutingHistoryIncomplete
-        expr: min(flowstitch_routing_history_incomplete) == 1
+        expr: min(flowstitch_routing_history_incomplete and topk(1, flowstitch_coverage_epoch_end_seconds)) == 1
         for: 5m
         labels:
           severity: warning
@@ -106,8 +107,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up"
           runbook: docs/monitoring.md#replicacatchingup
+      # increase() would miss what a replica finds at its start, before the first scrape.
       - alert: FlowstitchReplicaCorruption
-        expr: increase(flowstitch_replica_corruptions_total[1h]) > 0
+        expr: flowstitch_replica_corruptions_total > 0
         for: 0m
         labels:
           severity: warning
