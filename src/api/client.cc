@@ -80,7 +80,8 @@ void ApiClient::send_request(const Address& address, int64_t connect_timeout_us,
   HttpClient client(options);
   std::jthread prober(abort_if_unresponsive, options, std::ref(client));
   const auto receive_bytes = [&](std::string_view bytes) {
-    prober.request_stop();  // No failover is possible any more, so waiting is the only chance.
+    // No failover is possible any more, so a caller that cannot resume must wait.
+    if (!request.is_resumable) prober.request_stop();
     sink(bytes);
   };
   const HttpResponse response =

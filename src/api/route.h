@@ -28,6 +28,8 @@ struct ApiRequest {
   std::string path;
   std::multimap<std::string, std::string> parameters;  // From the query string, decoded.
   std::string body;
+  // Client only: the caller repeats an interrupted stream, so it fails if its collector is paused.
+  bool is_resumable = false;
 
   std::optional<std::string> get_text(const std::string& name) const;
   std::optional<int64_t> get_integer(const std::string& name, int64_t min, int64_t max) const;

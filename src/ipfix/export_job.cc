@@ -25,7 +25,8 @@ void check_stop_signal() {
 
 class ApiFlowSource final : public FlowSource {
  public:
-  explicit ApiFlowSource(const ApiClient& client) : client_(client) {}
+  ApiFlowSource(const ApiClient& client, bool is_resumable)
+      : client_(client), is_resumable_(is_resumable) {}
 
   std::vector<EpochRevision> list_epochs(ApiRequest period) const {
     period.path = "/v1/epochs";
@@ -45,12 +46,15 @@ class ApiFlowSource final : public FlowSource {
 
   void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override {
     stream_flow_rows(client_,
-                     {.path = "/v1/flows", .parameters = {{"epoch", std::to_string(epoch)}}},
+                     {.path = "/v1/flows",
+                      .parameters = {{"epoch", std::to_string(epoch)}},
+                      .is_resumable = is_resumable_},
                      handle_rows);
   }
 
  private:
   const ApiClient& client_;
+  bool is_resumable_;
 };
 
 // Runs one transport session.
@@ -87,7 +91,7 @@ void run_export_job(const ApiClient& client, const ExportJob& job) {
   action.sa_flags = static_cast<int>(SA_RESETHAND | SA_RESTART);
   for (const int signal_number : {SIGINT, SIGTERM}) sigaction(signal_number, &action, nullptr);
 
-  ApiFlowSource source(client);
+  ApiFlowSource source(client, /*is_resumable=*/job.is_continuous);
   if (!job.is_continuous) return run_session(source, job, state);
   while (has_stop_signal == 0) {
     try {

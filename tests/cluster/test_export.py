@@ -1,12 +1,22 @@
 import json
+import os
+import select
+import signal
 import socket
 import subprocess
-from contextlib import contextmanager
+import time
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from cluster_support import PROGRAM, wait_until
+from cluster_support import PROGRAM, run_flowstitch, wait_until
+from collectors import EPOCH_SECONDS, LOADER, Collectors
 
 KEY_FIELDS = ("src_addr", "dst_addr", "protocol")
+# With 30,000 flows each, an epoch's stream is larger than the socket buffers.
+ROUTER_COUNT = 5
+# Far above the time to detect a paused collector, and far below the client's read timeout.
+EXPORT_TIMEOUT_SECONDS = 90
+MESSAGES_PER_BURST = 50  # Fits into a default receive buffer.
 
 
 def get_queued_bytes(port):
@@ -27,10 +37,14 @@ def run_nfcapd(directory):
     with subprocess.Popen(command) as process:
         try:
             wait_until(lambda: get_queued_bytes(port) == 0)
-            yield [f"--destination=udp://127.0.0.1:{port}", "--rate=300"]
+            yield port
             wait_until(lambda: get_queued_bytes(port) == 0)
         finally:
             process.terminate()
+
+
+def get_destination_options(port):
+    return [f"--destination=udp://127.0.0.1:{port}", "--rate=300"]
 
 
 def read_nfdump_flows(directory):
@@ -53,14 +67,15 @@ def read_merged_flows(cluster):
 
 
 def test_nfcapd_receives_every_merged_flow(cluster, tmp_path):
-    with run_nfcapd(tmp_path / "flows") as options:
-        cluster.run_client("export", "--from=1h", *options)
+    with run_nfcapd(tmp_path / "flows") as port:
+        cluster.run_client("export", "--from=1h", *get_destination_options(port))
     assert read_nfdump_flows(tmp_path / "flows") == read_merged_flows(cluster)
 
 
 def test_continuous_export_resumes_in_the_middle_of_an_epoch(cluster, tmp_path):
     state_directory = tmp_path / "state"
-    with run_nfcapd(tmp_path / "flows") as options:
+    with run_nfcapd(tmp_path / "flows") as port:
+        options = get_destination_options(port)
         options += [f"--state-directory={state_directory}", "--from=1h"]
         command = [PROGRAM, "export", "--follow", "--config", cluster.config_path, *options]
         with subprocess.Popen(command) as process:
@@ -70,3 +85,90 @@ def test_continuous_export_resumes_in_the_middle_of_an_epoch(cluster, tmp_path):
         cluster.run_client("export", *options)
         cluster.run_client("export", *options)
     assert read_nfdump_flows(tmp_path / "flows") == read_merged_flows(cluster)
+
+
+class RelayedExport:
+    """`export --follow` into a pipe, whose messages the test passes to nfcapd as datagrams.
+
+    The exporter blocks while nothing is relayed, so a fault meets it in the middle of an epoch.
+    """
+
+    def __init__(self, stack, collectors, port):
+        self.port = port
+        self.log_path = collectors.directory / "export.log"
+        self.sender = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        command = [PROGRAM, "export", "--follow", "--from=1h", "--destination=-"]
+        command += ["--config", collectors.get_config_path()]
+        command += ["--state-directory", collectors.directory / "state"]
+        log = stack.enter_context(self.log_path.open("wb"))
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, bufsize=0)
+        self.pipe = stack.enter_context(process).stdout
+        stack.callback(process.kill)
+
+    def relay_burst(self):
+        """Returns False if the exporter has nothing to send."""
+        wait_until(lambda: get_queued_bytes(self.port) == 0, poll_seconds=0.001)
+        for _ in range(MESSAGES_PER_BURST):
+            if not select.select([self.pipe], [], [], 0.05)[0]:
+                return False
+            header = self.pipe.read(4)  # The pipe gets each message in one atomic write.
+            assert header, f"the exporter has exited: {self.log_path.read_text()}"
+            body = self.pipe.read(int.from_bytes(header[2:], "big") - len(header))
+            self.sender.sendto(header + body, ("127.0.0.1", self.port))
+        return True
+
+    def count_log_entries(self, text):
+        return self.log_path.read_text().count(text)
+
+    @contextmanager
+    def interrupt_epoch(self, epoch):
+        """Runs the body after the epoch's first messages, then relays the others."""
+        completion_text = f"records of epoch {epoch}"
+        wait_until(self.relay_burst, EXPORT_TIMEOUT_SECONDS)
+        export_count = self.count_log_entries(completion_text)
+        retry_count = self.count_log_entries("retrying")
+        yield
+        wait_until(
+            lambda: not self.relay_burst()
+            and self.count_log_entries(completion_text) > export_count,
+            EXPORT_TIMEOUT_SECONDS,
+            poll_seconds=0,
+        )
+        wait_until(lambda: not self.relay_burst())
+        assert self.count_log_entries("retrying") > retry_count
+
+
+def test_continuous_export_is_exact_when_collectors_fail_in_the_middle_of_an_epoch(tmp_path):
+    collectors = Collectors(tmp_path, ROUTER_COUNT)
+    collectors.initialize_deployment()
+    config_path = collectors.get_config_path()
+    first_epoch = int(time.time()) // EPOCH_SECONDS - 10
+
+    def upload_epoch(epoch):
+        command = [LOADER, "upload", config_path, "1", str(epoch), str(ROUTER_COUNT)]
+        return json.loads(subprocess.check_output(command, stdin=subprocess.DEVNULL))["bytes"]
+
+    with run_nfcapd(tmp_path / "flows") as port, ExitStack() as stack:
+        process_ids = [stack.enter_context(collectors.run_replica(index)) for index in range(3)]
+        for log_path in tmp_path.glob("collector-*.log"):
+            wait_until(lambda: "caught up" in log_path.read_text())
+        uploaded_bytes = upload_epoch(first_epoch)
+        export = RelayedExport(stack, collectors, port)
+        with export.interrupt_epoch(first_epoch):
+            os.kill(process_ids[0], signal.SIGKILL)
+
+        stack.enter_context(collectors.run_replica(0))
+        uploaded_bytes += upload_epoch(first_epoch + 1)
+        wait_until(lambda: (tmp_path / "collector-0.log").read_text().count("caught up") >= 2)
+        with export.interrupt_epoch(first_epoch + 1):
+            os.kill(process_ids[1], signal.SIGSTOP)
+            stack.callback(os.kill, process_ids[1], signal.SIGCONT)
+
+        options = ["--config", config_path, "--from=1h", "--group-by=epoch", "--format=json"]
+        rows = json.loads(run_flowstitch("query", *options).stdout)["rows"]
+
+    summary = subprocess.check_output(["nfdump", "-R", tmp_path / "flows", "-I"], text=True)
+    received = dict(line.lower().split(": ") for line in summary.splitlines())
+    for field in ("flows", "packets", "bytes"):
+        assert int(received[field]) == sum(row[field] for row in rows), field
+    assert int(received["bytes"]) == uploaded_bytes
