@@ -2,7 +2,9 @@
 
 #include <netinet/in.h>
 
+#include <algorithm>
 #include <cstring>
+#include <tuple>
 
 #include "capture/byte_view.h"
 #include "capture/ip_layout.h"
@@ -119,22 +121,24 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
                                       ParseStatusCounts& status_counts,
                                       std::span<const Packet> upcoming_packets) {
   if (upcoming_packets.size() < packets.size()) upcoming_packets = packets;
-  ParsedPacket* next = parsed;
-  for (size_t index = 0; index < packets.size(); ++index) {
-    const size_t common_count =
-        parse_common_packets(packets.subspan(index), next, &upcoming_packets[index]);
-    next += common_count;
-    index += common_count;
-    if (index == packets.size()) break;
-    const ParseStatus status = parse_packet(packets[index], *next);
-    if (status == ParseStatus::kParsed) [[likely]] {
-      ++next;
-    } else {
-      ++status_counts[static_cast<size_t>(status)];
-    }
+  std::array<uint16_t, kMaxParsedPacketCount> other_indexes;
+  const size_t other_count =
+      parse_common_packets(packets, parsed, upcoming_packets.data(), other_indexes.data());
+  size_t parsed_count = packets.size();
+  for (const size_t index : std::span(other_indexes).first(other_count)) {
+    const ParseStatus status = parse_packet(packets[index], parsed[index]);
+    if (status == ParseStatus::kParsed) continue;
+    ++status_counts[static_cast<size_t>(status)];
+    --parsed_count;
+    parsed[index].key.ip_version = 0;
   }
-  status_counts[static_cast<size_t>(ParseStatus::kParsed)] += next - parsed;
-  return next - parsed;
+  if (parsed_count < packets.size()) {
+    std::ignore = std::remove_if(parsed, parsed + packets.size(), [](const ParsedPacket& packet) {
+      return packet.key.ip_version == 0;
+    });
+  }
+  status_counts[static_cast<size_t>(ParseStatus::kParsed)] += parsed_count;
+  return parsed_count;
 }
 
 }  // namespace flowstitch

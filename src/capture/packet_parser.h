@@ -42,8 +42,10 @@ struct alignas(64) ParsedPacket {
 // Reads no byte past `packet.size`. `parsed` is meaningful only if the result is kParsed.
 ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);
 
-// Writes the IP packets to consecutive elements at `parsed`, and returns their number. May
-// prefetch the start of as many `upcoming_packets`.
+inline constexpr size_t kMaxParsedPacketCount = 256;
+
+// Writes the IP packets among at most kMaxParsedPacketCount `packets` to consecutive elements at
+// `parsed`, and returns their number. May prefetch the start of as many `upcoming_packets`.
 size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
                      ParseStatusCounts& status_counts,
                      std::span<const Packet> upcoming_packets = {});

@@ -5,6 +5,8 @@
 #endif
 #include <netinet/in.h>
 
+#include <numeric>
+
 #include "capture/ip_layout.h"
 #include "capture/link_layer.h"
 
@@ -15,6 +17,7 @@ namespace {
 
 constexpr size_t kVectorSize = 16;
 constexpr size_t kPortsSize = 4;
+constexpr size_t kEthernetSize = kEtherTypeOffset + 2;
 constexpr uint8_t kZeroByte = 0x80;  // In a shuffle.
 using VectorBytes = std::array<uint8_t, kVectorSize>;
 
@@ -40,10 +43,15 @@ constexpr void select_big_endian_16(VectorBytes& shuffle, size_t lane, size_t of
   shuffle[lane + 1] = offset;
 }
 
-// Recognizes and converts the IP header of one version. Its first vector starts `type_size` bytes
-// before the header, to include the EtherType.
-struct alignas(128) IpPattern {
-  constexpr IpPattern(uint8_t first_byte, size_t type_size) {
+// The first vector of a frame includes the EtherType, if there is one.
+constexpr size_t get_first_vector_offset(size_t link_size) {
+  return std::min(link_size, kEtherTypeOffset);
+}
+
+// Recognizes and converts the frames of one link type and IP version.
+struct alignas(kVectorSize) IpPattern {
+  constexpr IpPattern(uint8_t first_byte, size_t link_size) {
+    const size_t type_size = link_size - get_first_vector_offset(link_size);
     const IpLayout& layout = kIpLayouts[first_byte];
     const bool is_ipv4 = layout.ip_version == 4;
     const uint16_t ether_type = is_ipv4 ? kEtherTypeIpv4 : kEtherTypeIpv6;
@@ -56,15 +64,28 @@ struct alignas(128) IpPattern {
     }
     expect_byte(kFlagsLane, type_size + layout.protocol_offset, IPPROTO_TCP);
     expect_byte(kUdpLane, type_size + layout.protocol_offset, IPPROTO_UDP);
-
-    for (int index = 0; index < layout.destination_offset - layout.source_offset; ++index) {
-      source[index] = layout.source_offset - kSourceVectorOffset + index;
-      destination[index] = (layout.destination_offset - kSourceVectorOffset + index) % kVectorSize;
-    }
     fields[kProtocolLane] = type_size + layout.protocol_offset;
     select_big_endian_16(fields, kLengthLane, type_size + layout.length_offset);
     addends[offsetof(FlowKey, ip_version) - kFieldsOffset] = layout.ip_version;
     addends[kLengthLane] = layout.uncounted_size;
+    destination_vector_offset = is_ipv4 ? kSourceVectorOffset : layout.destination_offset;
+    for (int index = 0; index < layout.destination_offset - layout.source_offset; ++index) {
+      source[index] = layout.source_offset - kSourceVectorOffset + index;
+      destination[index] = layout.destination_offset - destination_vector_offset + index;
+    }
+    set_transport_shuffles(link_size + layout.header_size);
+  }
+
+  constexpr void set_transport_shuffles(size_t ports_offset) {
+    ports_end = ports_offset + kPortsSize;
+    flags_end = ports_offset + kTcpFlagsOffset + 1;
+    for (size_t end = ports_end; end <= flags_end; ++end) {
+      transport[end] = create_zero_shuffle();
+      for (const size_t lane : {0, 2}) {
+        select_big_endian_16(transport[end], lane, ports_offset + lane + kVectorSize - end);
+      }
+    }
+    transport[flags_end][kFlagsLane] = kVectorSize - 1;
   }
 
   constexpr void expect_byte(size_t lane, size_t offset, uint8_t value, uint8_t bits = 0xFF) {
@@ -73,29 +94,21 @@ struct alignas(128) IpPattern {
     expected[lane] = value;
   }
 
+  VectorBytes compared_bits{};
+  VectorBytes expected{};
+  VectorBytes addends{};                   // Added to the third vector as 32-bit integers.
+  uint32_t destination_vector_offset = 0;  // From the start of the IP header.
+  uint32_t ports_end = 0;                  // From the start of the frame.
+  uint32_t flags_end = 0;
+
   // For each byte of a result, its offset in the vector that holds these fields.
-  VectorBytes compared = create_zero_shuffle();
+  alignas(kVectorSize) VectorBytes compared = create_zero_shuffle();
   VectorBytes source = create_zero_shuffle();
   VectorBytes destination = create_zero_shuffle();
   VectorBytes fields = create_zero_shuffle();
-
-  VectorBytes compared_bits{};
-  VectorBytes expected{};
-  VectorBytes addends{};  // Added to the third vector as 32-bit integers.
+  // By the end of the vector, which is flags_end unless the frame is shorter.
+  std::array<VectorBytes, kEthernetSize + kIpv6HeaderSize + kTcpFlagsOffset + 2> transport{};
 };
-
-// Indexed by the number of transport header bytes with which the vector ends.
-alignas(kVectorSize) constexpr auto kTransportShuffles = [] {
-  std::array<VectorBytes, kTcpFlagsOffset + 2> shuffles{};
-  for (size_t size = kPortsSize; size < shuffles.size(); ++size) {
-    shuffles[size] = create_zero_shuffle();
-    for (const size_t lane : {0, 2}) {
-      select_big_endian_16(shuffles[size], lane, kVectorSize - size + lane);
-    }
-  }
-  shuffles.back()[kFlagsLane] = kVectorSize - 1;
-  return shuffles;
-}();
 
 __m128i load_vector(const uint8_t* bytes) {
   return _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes));
@@ -120,62 +133,68 @@ bool is_tcp_or_udp_match(__m128i matches) {
   return ((_mm_movemask_epi8(matches) - kTcpMask) & ~(1 << kFlagsLane)) == 0;
 }
 
-// The offsets are computed instead of loaded from a pattern. A short dependency chain lets the
-// processor overlap more packets.
+// Returns false, and leaves `result` unspecified, if the packet does not fit the pattern. A packet
+// of the other IP version causes no branch, and all offsets are constants.
+template <uint16_t kLinkType, uint8_t kFirstByte>
+[[gnu::target("avx")]] bool match_pattern(const Packet& packet, ParsedPacket& result) {
+  constexpr size_t kLinkSize = kLinkType == kLinkTypeEthernet ? kEthernetSize : 0;
+  static constexpr IpPattern kPattern(kFirstByte, kLinkSize);
+  if (packet.link_type != kLinkType || packet.size < kPattern.ports_end) [[unlikely]]
+    return false;
+  const uint8_t* header = packet.data + kLinkSize;
+  const uint8_t* first_vector = packet.data + get_first_vector_offset(kLinkSize);
+  const __m128i matches = _mm_cmpeq_epi8(
+      shuffle_vector(first_vector, kPattern.compared) & load_vector(kPattern.compared_bits.data()),
+      load_vector(kPattern.expected.data()));
+  const size_t end = std::min<size_t>(packet.size, kPattern.flags_end);
+  const __m128i transport =
+      shuffle_vector(packet.data + end - kVectorSize, kPattern.transport[end]);
+  const __m128i fields = shuffle_vector(first_vector, kPattern.fields) | (transport & matches);
+  const __m128i source = shuffle_vector(header + kSourceVectorOffset, kPattern.source);
+  const __m128i destination =
+      shuffle_vector(header + kPattern.destination_vector_offset, kPattern.destination);
+  result.copy_metadata(packet);
+  auto* vectors = reinterpret_cast<__m128i*>(&result);
+  vectors[0] = source;
+  vectors[1] = destination;
+  vectors[2] = _mm_add_epi32(fields, load_vector(kPattern.addends.data()));
+  return is_tcp_or_udp_match(matches);
+}
+
 template <uint16_t kLinkType>
 [[gnu::target("avx"), gnu::flatten]] size_t match_patterns(std::span<const Packet> packets,
                                                            ParsedPacket* parsed,
-                                                           const Packet* upcoming_packets) {
-  constexpr size_t kTypeSize = kLinkType == kLinkTypeEthernet ? 2 : 0;
-  constexpr size_t kLinkSize = kLinkType == kLinkTypeEthernet ? kEtherTypeOffset + kTypeSize : 0;
-  static constexpr std::array<IpPattern, 2> kPatterns = {{{0x45, kTypeSize}, {0x60, kTypeSize}}};
-  ParsedPacket* result = parsed;
-  for (const Packet& packet : packets) {
-    prefetch_packet(upcoming_packets++);
-    const size_t size = packet.size;
-    if (packet.link_type != kLinkType || size <= kLinkSize) break;
-    const uint8_t* header = packet.data + kLinkSize;
-    const size_t is_ipv6 = size_t{header[0]} >> 5 & 1;
-    const size_t transport_offset =
-        kLinkSize + kIpv4HeaderSize + is_ipv6 * (kIpv6HeaderSize - kIpv4HeaderSize);
-    if (size < transport_offset + kPortsSize) break;
-    const IpPattern& pattern = kPatterns[is_ipv6];
-    const __m128i matches = _mm_cmpeq_epi8(shuffle_vector(header - kTypeSize, pattern.compared) &
-                                               load_vector(pattern.compared_bits.data()),
-                                           load_vector(pattern.expected.data()));
-    if (!is_tcp_or_udp_match(matches)) break;
-    const size_t transport_size = std::min(size - transport_offset, kTcpFlagsOffset + 1);
-    const __m128i transport =
-        shuffle_vector(packet.data + transport_offset + transport_size - kVectorSize,
-                       kTransportShuffles[transport_size]);
-    const __m128i fields =
-        shuffle_vector(header - kTypeSize, pattern.fields) | (transport & matches);
-    const __m128i source = shuffle_vector(header + kSourceVectorOffset, pattern.source);
-    const __m128i destination =
-        shuffle_vector(header + kSourceVectorOffset + is_ipv6 * kVectorSize, pattern.destination);
-    result->copy_metadata(packet);
-    auto* vectors = reinterpret_cast<__m128i*>(result++);
-    vectors[0] = source;
-    vectors[1] = destination;
-    vectors[2] = _mm_add_epi32(fields, load_vector(pattern.addends.data()));
+                                                           const Packet* upcoming_packets,
+                                                           uint16_t* other_indexes) {
+  size_t non_ipv4_count = 0;
+  for (size_t index = 0; index < packets.size(); ++index) {
+    prefetch_packet(upcoming_packets + index);
+    other_indexes[non_ipv4_count] = static_cast<uint16_t>(index);
+    non_ipv4_count += !match_pattern<kLinkType, 0x45>(packets[index], parsed[index]);
   }
-  return result - parsed;
+  size_t other_count = 0;
+  for (const uint16_t index : std::span(other_indexes, non_ipv4_count)) {
+    other_indexes[other_count] = index;
+    other_count += !match_pattern<kLinkType, 0x60>(packets[index], parsed[index]);
+  }
+  return other_count;
 }
 
 }  // namespace
-
-size_t parse_common_packets(std::span<const Packet> packets, ParsedPacket* parsed,
-                            const Packet* upcoming_packets) {
-  if (packets.empty() || !__builtin_cpu_supports("avx")) return 0;
-  const auto match = packets[0].link_type == kLinkTypeEthernet ? match_patterns<kLinkTypeEthernet>
-                                                               : match_patterns<kLinkTypeRawIp>;
-  return match(packets, parsed, upcoming_packets);
-}
-#else
-size_t parse_common_packets(std::span<const Packet> /*packets*/, ParsedPacket* /*parsed*/,
-                            const Packet* /*upcoming_packets*/) {
-  return 0;
-}
 #endif
+
+size_t parse_common_packets(std::span<const Packet> packets, [[maybe_unused]] ParsedPacket* parsed,
+                            [[maybe_unused]] const Packet* upcoming_packets,
+                            uint16_t* other_indexes) {
+#ifdef __x86_64__
+  if (!packets.empty() && __builtin_cpu_supports("avx")) {
+    const auto match = packets[0].link_type == kLinkTypeEthernet ? match_patterns<kLinkTypeEthernet>
+                                                                 : match_patterns<kLinkTypeRawIp>;
+    return match(packets, parsed, upcoming_packets, other_indexes);
+  }
+#endif
+  std::iota(other_indexes, other_indexes + packets.size(), 0);
+  return packets.size();
+}
 
 }  // namespace flowstitch

@@ -84,7 +84,7 @@ void FlowHasher::hash_keys(std::span<const Item> items, FlowHash* hashes, Projec
     const FlowKey& key = get_key(items[index]);
     encode_first_block(key, blocks_[index]);
     ipv6_indexes[ipv6_count] = static_cast<uint16_t>(index);
-    ipv6_count += key.ip_version == 6;
+    ipv6_count += key.ip_version > 4;
   }
   encrypt_prefix(blocks_, count);
 

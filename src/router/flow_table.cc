@@ -44,10 +44,10 @@ void join_smallest_parts(NewestFirstParts& parts) {
 
 }  // namespace
 
-FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity, PageSize page_size)
-    : slots_(validate_capacity(capacity), page_size),
-      details_(capacity, page_size),
-      index_((kIndexEntriesPerSlot * capacity / kBucketSize + 1) * kBucketSize, page_size),
+FlowTable::FlowTable(uint32_t capacity, uint32_t split_capacity)
+    : slots_(validate_capacity(capacity), PageSize::kHuge),
+      details_(capacity, PageSize::kHuge),
+      index_((kIndexEntriesPerSlot * capacity / kBucketSize + 1) * kBucketSize, PageSize::kHuge),
       closed_parts_(split_capacity),
       slot_mask_(std::bit_ceil(capacity + 1) - 1) {}
 
@@ -108,17 +108,18 @@ void FlowTable::erase_record(SlotIndex slot) {
   while (link != 0) closed_parts_.pop_part(link);
   link = first_free_slot_;
   first_free_slot_ = slot;
-  slots_[slot].packets = 0;
+  slots_[slot].state = 0;
   --record_count_;
 }
 
 void FlowTable::close_part(SlotIndex slot) {
   Slot& record = slots_[slot];
-  record.is_split_pending = 0;
+  record.state &= ~kSplitPendingBit;
   if (closed_parts_.is_full()) return;
 
   PartPool::Stack& stack = details_[slot].link;
-  NewestFirstParts parts{{{record.packets, record.bytes, record.first_us, record.last_us}}};
+  NewestFirstParts parts{
+      {{record.get_packet_count(), record.bytes, record.first_us, record.last_us}}};
   size_t part_count = 1;
   while (stack != 0) parts[part_count++] = closed_parts_.pop_part(stack);
   if (part_count == kMaxPartCount) {
@@ -126,7 +127,7 @@ void FlowTable::close_part(SlotIndex slot) {
     --part_count;
   }
   while (part_count > 0) closed_parts_.push_part(stack, parts[--part_count]);
-  record = {.key = record.key, .first_us = UINT32_MAX, .tcp_flags = record.tcp_flags};
+  record = {.key = record.key, .first_us = UINT32_MAX, .state = record.get_tcp_flags()};
 }
 
 void FlowTable::clear() {
@@ -139,7 +140,7 @@ void FlowTable::clear() {
 void FlowTable::grow_capacity() {
   // Unused slots are not resident, so large steps save copies at little cost.
   constexpr uint32_t kSmallRecordCount = 65536;
-  FlowTable grown((record_count_ < kSmallRecordCount ? 16 : 2) * record_count_, 0, PageSize::kHuge);
+  FlowTable grown((record_count_ < kSmallRecordCount ? 16 : 2) * record_count_, 0);
   std::copy(slots_.begin(), slots_.end(), grown.slots_.begin());
   std::copy(details_.begin(), details_.end(), grown.details_.begin());
   slots_ = std::move(grown.slots_);
@@ -153,7 +154,7 @@ uint32_t FlowTable::move_to_last_slots(const std::function<bool(SlotIndex)>& mat
   if (used_slot_count_ > kResidentSlotCount) index_.release_from(0);
   SlotIndex first_moved = used_slot_count_;
   for (SlotIndex slot = used_slot_count_; slot-- > 0;) {
-    if (slots_[slot].packets == 0 || !matches(slot)) continue;
+    if (slots_[slot].get_packet_count() == 0 || !matches(slot)) continue;
     if (--first_moved == slot) continue;
     std::swap(slots_[slot], slots_[first_moved]);
     std::swap(details_[slot], details_[first_moved]);
@@ -171,7 +172,7 @@ void FlowTable::release_last_slots(uint32_t count) {
 FlowKey FlowTable::get_key(SlotIndex slot) const { return attach_context(slots_[slot].key, 0); }
 
 Counters FlowTable::sum_parts(SlotIndex slot) const {
-  Counters total{slots_[slot].packets, slots_[slot].bytes};
+  Counters total{slots_[slot].get_packet_count(), slots_[slot].bytes};
   for (PartPool::Stack stack = details_[slot].link; stack != 0;) {
     const Part part = closed_parts_.read_part(stack);
     total.packets += part.packets;
@@ -184,14 +185,14 @@ void FlowTable::read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& 
   const Slot& source = slots_[slot];
   record.key = source.key;
   record.key.padding = 0;
-  record.tcp_flags = source.tcp_flags;
+  record.tcp_flags = source.get_tcp_flags();
   record.part_count = 0;
   record.version = details_[slot].version;
   const auto add_part = [&](const Part& part) {
     record.parts[record.part_count++] = {part.packets, part.bytes, epoch_start_us + part.first_us,
                                          epoch_start_us + part.last_us};
   };
-  add_part({source.packets, source.bytes, source.first_us, source.last_us});
+  add_part({source.get_packet_count(), source.bytes, source.first_us, source.last_us});
   for (PartPool::Stack stack = details_[slot].link; stack != 0;) {
     add_part(closed_parts_.read_part(stack));
   }

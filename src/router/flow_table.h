@@ -24,7 +24,7 @@ class FlowTable {
   static constexpr uint32_t kMaxCapacity = uint32_t{1} << 28;
 
   // While the records have `split_capacity` closed parts in all, they ignore further splits.
-  FlowTable(uint32_t capacity, uint32_t split_capacity, PageSize page_size = PageSize::kDefault);
+  FlowTable(uint32_t capacity, uint32_t split_capacity);
 
   uint32_t get_record_count() const { return record_count_; }
   size_t get_capacity() const { return slots_.size(); }
@@ -64,7 +64,7 @@ class FlowTable {
   void count_packet(SlotIndex slot, const ParsedPacket& packet, uint32_t offset_us);
   void erase_record(SlotIndex slot);
   // The next packet of the record, if there is one, starts a new part.
-  void request_split(SlotIndex slot) { slots_[slot].is_split_pending = 1; }
+  void request_split(SlotIndex slot) { slots_[slot].state |= kSplitPendingBit; }
 
   void clear();
   // Raises the capacity of a full table. Throws InputError at kMaxCapacity.
@@ -84,7 +84,7 @@ class FlowTable {
   template <typename Visitor>
   void visit_slots(Visitor visit) const {
     for (SlotIndex slot = 0; slot < used_slot_count_; ++slot) {
-      if (slots_[slot].packets != 0) visit(slot);
+      if (slots_[slot].get_packet_count() != 0) visit(slot);
     }
   }
   FlowKey get_key(SlotIndex slot) const;
@@ -99,6 +99,8 @@ class FlowTable {
  private:
   // A probe starts at a multiple of this entry count, so predict_slot reads one cache line.
   static constexpr uint32_t kBucketSize = 4;
+  static constexpr uint64_t kSplitPendingBit = 1 << 8;
+  static constexpr uint64_t kPacketIncrement = 1 << 9;
 
   // All that a packet of a known flow touches: the key and the open part, in one cache line.
   struct alignas(64) Slot {
@@ -106,10 +108,12 @@ class FlowTable {
     uint32_t first_us;
     uint32_t last_us;
     uint64_t bytes;
-    // If tcp_flags filled a whole byte, its separate store would stall the update of `packets`.
-    uint64_t is_split_pending : 1;
-    uint64_t tcp_flags : 8;
-    uint64_t packets : 55;  // 0 in a free slot.
+    // From the lowest bit: the TCP flags, kSplitPendingBit and the packet count, which is 0 in a
+    // free slot. Bit fields would take three times the instructions per packet.
+    uint64_t state;
+
+    uint64_t get_packet_count() const { return state / kPacketIncrement; }
+    uint8_t get_tcp_flags() const { return static_cast<uint8_t>(state); }
   };
   static_assert(sizeof(Slot) == 64);
 
@@ -163,18 +167,18 @@ inline SlotIndex FlowTable::predict_slot(IndexProbe probe) const {
 inline bool FlowTable::holds_flow(SlotIndex slot, const FlowKey& key, ContextIndex context) const {
   const Slot& record = slots_[slot];
   return memcmp(&record.key, &key, offsetof(FlowKey, padding)) == 0 &&
-         record.key.padding == context && record.packets != 0;
+         record.key.padding == context && record.get_packet_count() != 0;
 }
 
 inline void FlowTable::count_packet(SlotIndex slot, const ParsedPacket& packet,
                                     uint32_t offset_us) {
   Slot& record = slots_[slot];
-  if (record.is_split_pending != 0) close_part(slot);
+  if ((record.state & kSplitPendingBit) != 0) [[unlikely]]
+    close_part(slot);
   record.first_us = std::min(record.first_us, offset_us);
   record.last_us = std::max(record.last_us, offset_us);
   record.bytes += packet.ip_length;
-  record.tcp_flags |= packet.tcp_flags;
-  ++record.packets;
+  record.state = (record.state | packet.tcp_flags) + kPacketIncrement;
 }
 
 }  // namespace flowstitch

@@ -11,7 +11,7 @@ namespace flowstitch {
 // The first stage of the packet path: the keys and hashes of a few packets. Each stage handles a
 // whole batch, so that the processor overlaps the AES rounds and cache misses of different packets.
 struct PacketBatch {
-  static constexpr size_t kCapacity = FlowHasher::kMaxKeyCount;
+  static constexpr size_t kCapacity = std::min(kMaxParsedPacketCount, FlowHasher::kMaxKeyCount);
 
   // Replaces the contents with the IP packets among the first kCapacity of `frames`, and returns
   // the remaining frames.

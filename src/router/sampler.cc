@@ -89,8 +89,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     packets = batch_.load_frames(packets, hasher_);
     // The stages of the sketches and of the table alternate, so that each prefetch has time.
     find_contexts();
-    select_packets();
-    find_new_flows();
+    classify_packets();
     predict_slots();
     count_new_flows();
     record_selected_packets();
@@ -126,19 +125,24 @@ size_t Sampler::find_known_contexts(size_t index) {
   return index;
 }
 
-void Sampler::select_packets() {
-  selected_.assign_matches(batch_.size, [this](size_t index) {
-    return selection_.may_own(packet_contexts_[index], batch_.hashes[index].position);
-  });
+// Both tests depend on the hash, so a branch on them would often be mispredicted.
+void Sampler::classify_packets() {
+  size_t selected_count = 0;
+  size_t new_flow_count = 0;
+  const size_t size = batch_.size;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < size; ++index) {
+    const FlowHash hash = batch_.hashes[index];
+    selected_.indexes[selected_count] = new_flows_.indexes[new_flow_count] =
+        static_cast<uint16_t>(index);
+    selected_count += selection_.may_own(packet_contexts_[index], hash.position);
+    new_flow_count += epoch_flows_.may_be_changed_by(hash.get_bits());
+  }
+  selected_.size = selected_count;
+  new_flows_.size = new_flow_count;
   for (const size_t index : selected_.get_indexes()) {
     probes_[index] = table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
   }
-}
-
-void Sampler::find_new_flows() {
-  new_flows_.assign_matches(batch_.size, [this](size_t index) {
-    return epoch_flows_.may_be_changed_by(batch_.hashes[index].get_bits());
-  });
   for (const size_t index : new_flows_.get_indexes()) {
     recent_flows_.prefetch_register(batch_.hashes[index].get_bits());
   }

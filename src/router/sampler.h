@@ -94,19 +94,6 @@ class Sampler {
   struct PacketList {
     std::span<const uint16_t> get_indexes() const { return {indexes.data(), size}; }
 
-    // Lists the indexes below `count` for which matches(size_t) holds. The tests depend on the
-    // hash, so a branch on them would often be mispredicted.
-    template <typename Predicate>
-    void assign_matches(size_t count, Predicate matches) {
-      size_t match_count = 0;
-#pragma GCC unroll 4
-      for (size_t index = 0; index < count; ++index) {
-        indexes[match_count] = static_cast<uint16_t>(index);
-        match_count += matches(index);
-      }
-      size = match_count;
-    }
-
     std::array<uint16_t, PacketBatch::kCapacity> indexes{};
     size_t size = 0;
   };
@@ -116,8 +103,7 @@ class Sampler {
   void find_contexts();
   // Returns the first index from `index` on whose packet is late or has an unknown context.
   size_t find_known_contexts(size_t index);
-  void select_packets();
-  void find_new_flows();
+  void classify_packets();
   void predict_slots();
   void count_new_flows();
   void record_selected_packets();
