@@ -16,6 +16,7 @@ void run_meter(const MeterCommandOptions& options) {
   if (options.reorder_seconds) {
     meter_options.reorder_window_us = convert_to_us(*options.reorder_seconds);
   }
+  setvbuf(stdout, nullptr, _IONBF, 0);  // A second buffer would divide each write in two.
   meter_capture(options.capture_path, meter_options,
                 options.format == "csv" ? MeterFormat::kCsv : MeterFormat::kJsonLines, stdout);
 }

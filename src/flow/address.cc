@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 
 #include <charconv>
+#include <cstring>
 
 namespace flowstitch {
 namespace {
@@ -12,10 +13,30 @@ constexpr size_t kIpv6GroupCount = 8;
 
 using Ipv6Groups = std::array<uint16_t, kIpv6GroupCount>;
 
+struct OctetText {
+  std::array<char, 4> characters{};  // The digits and a dot.
+  uint8_t size = 0;
+};
+
+// A table, because a branch on the number of digits would often be mispredicted.
+constexpr auto kOctetTexts = [] {
+  std::array<OctetText, 256> texts{};
+  for (size_t octet = 0; octet < texts.size(); ++octet) {
+    auto& [characters, size] = texts[octet];
+    for (const size_t unit : {100, 10, 1}) {
+      if (octet >= unit || unit == 1)
+        characters[size++] = static_cast<char>('0' + octet / unit % 10);
+    }
+    characters[size++] = '.';
+  }
+  return texts;
+}();
+
 char* write_ipv4_address(char* output, const IpAddress& address) {
   for (size_t index = 0; index < kIpv4OctetCount; ++index) {
-    output = std::to_chars(output, output + 3, address[index]).ptr;
-    *output++ = '.';
+    const OctetText& text = kOctetTexts[address[index]];
+    memcpy(output, text.characters.data(), text.characters.size());
+    output += text.size;
   }
   return output - 1;
 }

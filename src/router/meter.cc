@@ -4,7 +4,6 @@ namespace flowstitch {
 namespace {
 
 constexpr uint32_t kInitialTableCapacity = 4;
-constexpr size_t kSlotPrefetchDistance = 40;
 
 }  // namespace
 
@@ -32,10 +31,10 @@ size_t Meter::process_epoch_run(size_t begin) {
     probes[end] = table.prefetch_index(0, batch_.hashes[end]);
   }
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots;
-  for (size_t index = begin, predicted_end = begin; index < end; ++index) {
-    for (; predicted_end < std::min(index + kSlotPrefetchDistance, end); ++predicted_end) {
-      predicted_slots[predicted_end] = table.predict_slot(probes[predicted_end]);
-    }
+  for (size_t index = begin; index < end; ++index) {
+    predicted_slots[index] = table.predict_slot(probes[index]);
+  }
+  for (size_t index = begin; index < end; ++index) {
     const ParsedPacket& parsed = batch_.parsed[index];
     SlotIndex slot = table.find_slot(parsed.key, 0, batch_.hashes[index], predicted_slots[index]);
     if (slot == kNoSlot) {

@@ -14,7 +14,7 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kFileReadPacketCount = 256;
-constexpr size_t kWriteBufferSize = size_t{64} << 10;
+constexpr size_t kWriteBufferSize = size_t{256} << 10;
 constexpr size_t kMaxRowSize = 512;
 constexpr std::string_view kCsvHeader =
     "epoch,src_addr,dst_addr,src_port,dst_port,protocol,packets,bytes,first_us,last_us,tcp_flags\n";
@@ -27,46 +27,60 @@ class RowWriter {
   }
 
   void write_row(Epoch epoch, const FlowRecord& record) {
-    if (format_ == MeterFormat::kCsv) {
-      append_row(FMT_COMPILE("{},{},{},{},{},{},{},{},{},{},{}\n"), epoch, record);
-    } else {
-      append_row(FMT_COMPILE(R"({{"epoch":{},"src_addr":"{}","dst_addr":"{}","src_port":{},)"
-                             R"("dst_port":{},"protocol":{},"packets":{},"bytes":{},)"
-                             R"("first_us":{},"last_us":{},"tcp_flags":{}}})"
-                             "\n"),
-                 epoch, record);
-    }
+    format_ == MeterFormat::kCsv ? append_row<MeterFormat::kCsv>(epoch, record)
+                                 : append_row<MeterFormat::kJsonLines>(epoch, record);
     ++row_count_;
     ip_byte_count_ += record.parts[0].bytes;
-    if (size_ >= kWriteBufferSize) flush_rows();
+    // Writes of whole, aligned blocks let the kernel allocate its page cache in larger units.
+    if (size_ >= kWriteBufferSize) write_prefix(kWriteBufferSize);
   }
 
   void flush_rows() {
-    if (size_ == 0) return;
-    if (fwrite(buffer_.data(), 1, size_, output_) != size_ || fflush(output_) != 0) {
-      throw Error("cannot write the rows: {}", strerror(errno));
-    }
-    size_ = 0;
+    if (size_ > 0) write_prefix(size_);
   }
 
   uint64_t get_row_count() const { return row_count_; }
   uint64_t get_ip_byte_count() const { return ip_byte_count_; }
 
  private:
-  template <typename Format>
-  void append_row(const Format& format, Epoch epoch, const FlowRecord& record) {
+  void write_prefix(size_t byte_count) {
+    if (fwrite(buffer_.data(), 1, byte_count, output_) != byte_count || fflush(output_) != 0) {
+      throw Error("cannot write the rows: {}", strerror(errno));
+    }
+    size_ -= byte_count;
+    memmove(buffer_.data(), buffer_.data() + byte_count, size_);
+  }
+
+  // A compiled fmt format calls a function for each literal and copies each address twice.
+  template <MeterFormat kFormat>
+  [[gnu::flatten]] void append_row(Epoch epoch, const FlowRecord& record) {
     const FlowKey& key = record.key;
     const Counters& counters = record.parts[0];
-    std::array<char, kIpAddressTextCapacity> source;
-    std::array<char, kIpAddressTextCapacity> destination;
-    const auto write_text = [&](auto& text, const IpAddress& address) {
-      return std::string_view(text.data(), write_ip_address(text.data(), address, key.ip_version));
+    char* end = buffer_.data() + size_;
+    const auto append_separator = [&](std::string_view json, std::string_view csv = ",") {
+      end += (kFormat == MeterFormat::kCsv ? csv : json).copy(end, kMaxRowSize);
     };
-    const char* end =
-        fmt::format_to(buffer_.data() + size_, format, epoch, write_text(source, key.src_addr),
-                       write_text(destination, key.dst_addr), key.src_port, key.dst_port,
-                       unsigned{key.protocol}, counters.packets, counters.bytes, counters.first_us,
-                       counters.last_us, unsigned{record.tcp_flags});
+    const auto append_address = [&](std::string_view json_prefix, const IpAddress& address) {
+      append_separator(json_prefix);
+      end = write_ip_address(end, address, key.ip_version);
+    };
+    const auto append_number = [&](std::string_view json_prefix, auto value,
+                                   std::string_view csv_prefix = ",") {
+      append_separator(json_prefix, csv_prefix);
+      end = fmt::format_to(end, FMT_COMPILE("{}"), value);
+    };
+    append_number(R"({"epoch":)", epoch, "");
+    append_address(R"(,"src_addr":")", key.src_addr);
+    append_address(R"(","dst_addr":")", key.dst_addr);
+    append_number(R"(","src_port":)", key.src_port);
+    append_number(R"(,"dst_port":)", key.dst_port);
+    append_number(R"(,"protocol":)", unsigned{key.protocol});
+    append_number(R"(,"packets":)", counters.packets);
+    append_number(R"(,"bytes":)", counters.bytes);
+    append_number(R"(,"first_us":)", counters.first_us);
+    append_number(R"(,"last_us":)", counters.last_us);
+    append_number(R"(,"tcp_flags":)", unsigned{record.tcp_flags});
+    append_separator("}\n", "\n");
     size_ = end - buffer_.data();
   }
 

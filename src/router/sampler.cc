@@ -90,6 +90,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     // The stages of the sketches and of the table alternate, so that each prefetch has time.
     find_contexts();
     classify_packets();
+    remove_unowned_packets();
     predict_slots();
     count_new_flows();
     record_selected_packets();
@@ -148,6 +149,15 @@ void Sampler::classify_packets() {
   }
 }
 
+void Sampler::remove_unowned_packets() {
+  size_t owned_count = 0;
+  for (const uint16_t index : selected_.get_indexes()) {
+    selected_.indexes[owned_count] = index;
+    owned_count += selection_.owns_position(packet_contexts_[index], batch_.hashes[index].position);
+  }
+  selected_.size = owned_count;
+}
+
 void Sampler::predict_slots() {
   for (const size_t index : selected_.get_indexes()) {
     predicted_slots_[index] = table_.predict_slot(probes_[index]);
@@ -169,7 +179,6 @@ void Sampler::record_selected_packets() {
     const ContextIndex context = packet_contexts_[index];
     const ParsedPacket& parsed = batch_.parsed[index];
     const FlowHash hash = batch_.hashes[index];
-    if (!selection_.owns_position(context, hash.position)) continue;
     const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slots_[index]);
     if (slot == kNoSlot) {
       shedder_.count_refusal(hash, 1, parsed.ip_length);

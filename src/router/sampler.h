@@ -104,6 +104,7 @@ class Sampler {
   // Returns the first index from `index` on whose packet is late or has an unknown context.
   size_t find_known_contexts(size_t index);
   void classify_packets();
+  void remove_unowned_packets();
   void predict_slots();
   void count_new_flows();
   void record_selected_packets();

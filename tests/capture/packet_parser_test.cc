@@ -148,37 +148,52 @@ TEST(PacketParserTest, EachPacketOfABatchHasItsOwnLinkType) {
   EXPECT_EQ(parse_packets(packets, parsed.data(), counts), 1);
 }
 
+// A TCP or UDP frame with one inverted bit and a random size. It fills its allocation, so that
+// AddressSanitizer detects a read past its end.
+Frame generate_damaged_frame(uint16_t link_type, std::mt19937& random) {
+  FlowKey key{.src_port = static_cast<uint16_t>(random()),
+              .dst_port = static_cast<uint16_t>(random()),
+              .protocol = random() % 2 == 0 ? uint8_t{6} : uint8_t{17},
+              .ip_version = random() % 2 == 0 ? uint8_t{4} : uint8_t{6}};
+  std::ranges::generate(key.src_addr, std::ref(random));
+  std::ranges::generate(key.dst_addr, std::ref(random));
+  Frame frame = build_ip_headers(key, 60 + random() % 65'000, static_cast<uint8_t>(random()));
+  if (link_type == kLinkTypeEthernet) {
+    frame =
+        concatenate_frames({build_ethernet_header(key.ip_version == 4 ? 0x0800 : 0x86DD), frame});
+  }
+  frame[random() % frame.size()] ^= 1 << random() % 8;
+  frame.resize(random() % 100);
+  frame.shrink_to_fit();
+  return frame;
+}
+
 // parse_packets uses vector instructions where the processor has them, and parse_packet does not.
 TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
+  const auto get_fields = [](const ParsedPacket& parsed) {
+    return std::tie(parsed.key, parsed.ip_length, parsed.tcp_flags, parsed.time_us, parsed.hops);
+  };
   std::mt19937 random(1);
-  for (int iteration = 0; iteration < 50'000; ++iteration) {
-    FlowKey key{.src_port = static_cast<uint16_t>(random()),
-                .dst_port = static_cast<uint16_t>(random()),
-                .protocol = random() % 2 == 0 ? uint8_t{6} : uint8_t{17},
-                .ip_version = random() % 2 == 0 ? uint8_t{4} : uint8_t{6}};
-    std::ranges::generate(key.src_addr, std::ref(random));
-    std::ranges::generate(key.dst_addr, std::ref(random));
-    const uint16_t link_type = random() % 2 == 0 ? kLinkTypeEthernet : kLinkTypeRawIp;
-    Frame frame = build_ip_headers(key, 60 + random() % 65'000, static_cast<uint8_t>(random()));
-    if (link_type == kLinkTypeEthernet) {
-      frame =
-          concatenate_frames({build_ethernet_header(key.ip_version == 4 ? 0x0800 : 0x86DD), frame});
+  for (size_t iteration = 0; iteration < 1000; ++iteration) {
+    std::vector<Frame> frames(iteration % (kMaxParsedPacketCount + 1));
+    std::vector<Packet> packets;
+    std::vector<ParsedPacket> expected;
+    ParseStatusCounts expected_counts{};
+    for (Frame& frame : frames) {
+      const uint16_t link_type = random() % 2 == 0 ? kLinkTypeEthernet : kLinkTypeRawIp;
+      frame = generate_damaged_frame(link_type, random);
+      packets.push_back({std::ssize(packets), frame.data(), static_cast<uint16_t>(frame.size()),
+                         link_type, 1, 2});
+      ParsedPacket parsed;
+      const ParseStatus status = parse_packet(packets.back(), parsed);
+      ++expected_counts[static_cast<size_t>(status)];
+      if (status == ParseStatus::kParsed) expected.push_back(parsed);
     }
-    frame[random() % frame.size()] ^= 1 << random() % 8;
-    frame.resize(random() % 100);
-    const Packet packet{iteration, frame.data(), static_cast<uint16_t>(frame.size()), link_type, 1,
-                        2};
-
-    ParsedPacket expected;
-    const ParseStatus status = parse_packet(packet, expected);
-    ParsedPacket actual;
+    std::vector<ParsedPacket> actual(packets.size());
     ParseStatusCounts counts{};
-    const size_t parsed_count = parse_packets({&packet, 1}, &actual, counts);
-    ASSERT_EQ(counts[static_cast<size_t>(status)], 1) << iteration;
-    const auto get_fields = [](const ParsedPacket& parsed) {
-      return std::tie(parsed.key, parsed.ip_length, parsed.tcp_flags, parsed.time_us, parsed.hops);
-    };
-    ASSERT_TRUE(parsed_count == 0 || get_fields(actual) == get_fields(expected)) << iteration;
+    actual.resize(parse_packets(packets, actual.data(), counts));
+    ASSERT_EQ(counts, expected_counts) << iteration;
+    ASSERT_TRUE(std::ranges::equal(actual, expected, {}, get_fields, get_fields)) << iteration;
   }
 }
 
