@@ -12,7 +12,6 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kInitialCapacity = size_t{128} << 10;
-constexpr size_t kCopyAlignment = 64;
 
 }  // namespace
 
@@ -28,14 +27,11 @@ InputBuffer::~InputBuffer() { close(descriptor_); }
 
 bool InputBuffer::fill_to(size_t count) {
   if (end_ - begin_ >= count) return true;
-  if (storage_.size() < count + kCopyAlignment) storage_.resize(count + kCopyAlignment);
-  // The kernel copies faster to an address that has the same alignment as the file offset.
-  const size_t new_begin =
-      (get_offset() - reinterpret_cast<uintptr_t>(storage_.data())) % kCopyAlignment;
-  memmove(storage_.data() + new_begin, storage_.data() + begin_, end_ - begin_);
-  end_ = new_begin + (end_ - begin_);
-  begin_ = new_begin;
-  while (end_ - begin_ < count) {
+  memmove(storage_.data(), storage_.data() + begin_, end_ - begin_);
+  end_ -= begin_;
+  begin_ = 0;
+  if (storage_.size() < count) storage_.resize(count);
+  while (end_ < count) {
     const ssize_t size = read(descriptor_, storage_.data() + end_, storage_.size() - end_);
     if (size == 0) return false;
     if (size < 0 && errno == EINTR) continue;

@@ -12,8 +12,6 @@ constexpr size_t kLinkTypeOffset = 20;
 constexpr size_t kRecordHeaderSize = 16;
 constexpr size_t kCapturedLengthOffset = 8;
 constexpr size_t kOriginalLengthOffset = 12;
-// The address of each record depends on a load from the preceding one.
-constexpr size_t kRecordPrefetchDistance = 1024;
 
 class PcapDecoder : public CaptureDecoder {
  public:
@@ -24,7 +22,6 @@ class PcapDecoder : public CaptureDecoder {
     if (!has_file_header_) return decode_file_header(bytes);
     DecodeProgress progress{.required_byte_count = kRecordHeaderSize};
     while (progress.packet_count < packets.size() && bytes.size() >= kRecordHeaderSize) {
-      __builtin_prefetch(bytes.data() + std::min(bytes.size(), kRecordPrefetchDistance));
       auto frame_size = order_.read_integer<uint32_t>(bytes, kCapturedLengthOffset);
       if (may_swap_lengths_) {
         frame_size =
