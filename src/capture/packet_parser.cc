@@ -120,10 +120,9 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
 [[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
                                       ParseStatusCounts& status_counts,
                                       std::span<const Packet> upcoming_packets) {
-  if (upcoming_packets.size() < packets.size()) upcoming_packets = packets;
   std::array<uint16_t, kMaxParsedPacketCount> other_indexes;
   const size_t other_count =
-      parse_common_packets(packets, parsed, upcoming_packets.data(), other_indexes.data());
+      parse_common_packets(packets, parsed, upcoming_packets, other_indexes.data());
   size_t parsed_count = packets.size();
   for (const size_t index : std::span(other_indexes).first(other_count)) {
     const ParseStatus status = parse_packet(packets[index], parsed[index]);

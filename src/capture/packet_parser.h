@@ -44,8 +44,19 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);
 
 inline constexpr size_t kMaxParsedPacketCount = 256;
 
-// Writes the IP packets among at most kMaxParsedPacketCount `packets` to consecutive elements at
-// `parsed`, and returns their number. May prefetch the start of as many `upcoming_packets`.
+// Prefetches the headers of packets[index], if it exists, and the descriptor one batch later.
+// GCC deletes a call to a function that only prefetches, unless it is inlined first.
+[[gnu::always_inline]] inline void prefetch_packet(std::span<const Packet> packets, size_t index) {
+  constexpr size_t kCacheLineSize = 64;
+  if (index >= packets.size()) return;
+  __builtin_prefetch(&packets[index] + kMaxParsedPacketCount);
+  __builtin_prefetch(packets[index].data);
+  __builtin_prefetch(packets[index].data + kCacheLineSize);
+}
+
+// Writes the IP packets among at most kMaxParsedPacketCount `packets` to the first elements at
+// `parsed`, which must have room for all `packets`, and returns their number. May prefetch half as
+// many `upcoming_packets`.
 size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
                      ParseStatusCounts& status_counts,
                      std::span<const Packet> upcoming_packets = {});

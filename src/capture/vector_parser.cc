@@ -118,15 +118,6 @@ __m128i load_vector(const uint8_t* bytes) {
   return _mm_shuffle_epi8(load_vector(bytes), load_vector(shuffle.data()));
 }
 
-// Prefetches the headers of `packet`, and a later descriptor for the prefetch of its headers.
-[[gnu::always_inline]] inline void prefetch_packet(const Packet* packet) {
-  constexpr size_t kCacheLineSize = 64;
-  constexpr size_t kDescriptorDistance = 128;
-  __builtin_prefetch(packet + kDescriptorDistance);
-  __builtin_prefetch(packet->data);
-  __builtin_prefetch(packet->data + kCacheLineSize);
-}
-
 // True if all lanes of `matches` are set, except for one of the two protocol lanes.
 bool is_tcp_or_udp_match(__m128i matches) {
   constexpr int kTcpMask = UINT16_MAX - (1 << kUdpLane);
@@ -164,11 +155,13 @@ template <uint16_t kLinkType, uint8_t kFirstByte>
 template <uint16_t kLinkType>
 [[gnu::target("avx"), gnu::flatten]] size_t match_patterns(std::span<const Packet> packets,
                                                            ParsedPacket* parsed,
-                                                           const Packet* upcoming_packets,
+                                                           std::span<const Packet> upcoming_packets,
                                                            uint16_t* other_indexes) {
   size_t non_ipv4_count = 0;
-  for (size_t index = 0; index < packets.size(); ++index) {
-    prefetch_packet(upcoming_packets + index);
+  const size_t packet_count = packets.size();
+#pragma GCC unroll 2
+  for (size_t index = 0; index < packet_count; ++index) {
+    if (index % 2 == 0) prefetch_packet(upcoming_packets, index / 2);
     other_indexes[non_ipv4_count] = static_cast<uint16_t>(index);
     non_ipv4_count += !match_pattern<kLinkType, 0x45>(packets[index], parsed[index]);
   }
@@ -184,7 +177,7 @@ template <uint16_t kLinkType>
 #endif
 
 size_t parse_common_packets(std::span<const Packet> packets, [[maybe_unused]] ParsedPacket* parsed,
-                            [[maybe_unused]] const Packet* upcoming_packets,
+                            [[maybe_unused]] std::span<const Packet> upcoming_packets,
                             uint16_t* other_indexes) {
 #ifdef __x86_64__
   if (!packets.empty() && __builtin_cpu_supports("avx")) {

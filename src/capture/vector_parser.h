@@ -10,8 +10,8 @@ namespace flowstitch {
 // Parses each packet that is plain TCP or UDP, in raw IP or untagged Ethernet, into the element of
 // `parsed` with its index, if the processor has AVX. The results equal those of parse_packet.
 // Writes the indexes of all other packets to `other_indexes`, ascending, and returns their number.
-// Prefetches one of `upcoming_packets` for each packet.
+// Prefetches one of `upcoming_packets` for every second packet.
 size_t parse_common_packets(std::span<const Packet> packets, ParsedPacket* parsed,
-                            const Packet* upcoming_packets, uint16_t* other_indexes);
+                            std::span<const Packet> upcoming_packets, uint16_t* other_indexes);
 
 }  // namespace flowstitch

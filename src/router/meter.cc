@@ -4,6 +4,7 @@ namespace flowstitch {
 namespace {
 
 constexpr uint32_t kInitialTableCapacity = 4;
+constexpr size_t kSlotPrefetchDistance = 40;
 
 }  // namespace
 
@@ -20,7 +21,7 @@ void Meter::process_packets(std::span<const Packet> packets) {
   }
 }
 
-size_t Meter::process_epoch_run(size_t begin) {
+[[gnu::flatten]] size_t Meter::process_epoch_run(size_t begin) {
   const int64_t start_us = batch_.parsed[begin].time_us / options_.epoch_us * options_.epoch_us;
   FlowTable& table = tables_.try_emplace(start_us, kInitialTableCapacity, 0).first->second;
   std::array<FlowTable::IndexProbe, PacketBatch::kCapacity> probes;
@@ -31,10 +32,12 @@ size_t Meter::process_epoch_run(size_t begin) {
     probes[end] = table.prefetch_index(0, batch_.hashes[end]);
   }
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots;
+  const auto predict_slot = [&](size_t index) {
+    if (index < end) predicted_slots[index] = table.predict_slot(probes[index]);
+  };
+  for (size_t index = begin; index < begin + kSlotPrefetchDistance; ++index) predict_slot(index);
   for (size_t index = begin; index < end; ++index) {
-    predicted_slots[index] = table.predict_slot(probes[index]);
-  }
-  for (size_t index = begin; index < end; ++index) {
+    predict_slot(index + kSlotPrefetchDistance);
     const ParsedPacket& parsed = batch_.parsed[index];
     SlotIndex slot = table.find_slot(parsed.key, 0, batch_.hashes[index], predicted_slots[index]);
     if (slot == kNoSlot) {

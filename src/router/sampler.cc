@@ -84,22 +84,28 @@ void Sampler::split_all_counters() {
   table_.visit_slots([this](SlotIndex slot) { table_.request_split(slot); });
 }
 
+// The stages of the sketches and of the table alternate, so that each prefetch has time. Three
+// stages each prefetch a part of the next batch, so that memory is busy during all of them.
 void Sampler::process_packets(std::span<const Packet> packets) {
+  const auto get_upcoming_quarter = [&](size_t quarter) {
+    constexpr size_t kQuarterSize = PacketBatch::kCapacity / 4;
+    const auto suffix = packets.subspan(std::min(packets.size(), quarter * kQuarterSize));
+    return suffix.first(std::min(suffix.size(), kQuarterSize));
+  };
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
-    // The stages of the sketches and of the table alternate, so that each prefetch has time.
-    find_contexts();
+    find_contexts(get_upcoming_quarter(2));
     classify_packets();
     remove_unowned_packets();
     predict_slots();
     count_new_flows();
-    record_selected_packets();
+    record_selected_packets(get_upcoming_quarter(3));
   }
 }
 
-void Sampler::find_contexts() {
+void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
   for (size_t index = 0; index < batch_.size;) {
-    index = find_known_contexts(index);
+    index = find_known_contexts(index, upcoming_packets);
     if (index == batch_.size) break;
     const ParsedPacket& packet = batch_.parsed[index];
     const bool is_tracked = contexts_.find_or_add_context(packet.hops) != kNoContext;
@@ -110,11 +116,12 @@ void Sampler::find_contexts() {
 }
 
 // This loop calls no function, so the compiler keeps the members in registers.
-size_t Sampler::find_known_contexts(size_t index) {
+size_t Sampler::find_known_contexts(size_t index, std::span<const Packet> upcoming_packets) {
   const size_t size = batch_.size;
   const int64_t earliest_us = earliest_us_;
   ContextTraffic* traffic = traffic_.begin();
   for (; index < size; ++index) {
+    if (index % 4 == 0) prefetch_packet(upcoming_packets, index / 4);
     epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
     const ParsedPacket& packet = batch_.parsed[index];
     const ContextIndex context = contexts_.find_context(packet.hops);
@@ -174,8 +181,11 @@ void Sampler::count_new_flows() {
   }
 }
 
-void Sampler::record_selected_packets() {
-  for (const size_t index : selected_.get_indexes()) {
+void Sampler::record_selected_packets(std::span<const Packet> upcoming_packets) {
+  for (size_t rank = 0; rank < std::max(selected_.size, upcoming_packets.size()); ++rank) {
+    prefetch_packet(upcoming_packets, rank);
+    if (rank >= selected_.size) continue;
+    const size_t index = selected_.indexes[rank];
     const ContextIndex context = packet_contexts_[index];
     const ParsedPacket& parsed = batch_.parsed[index];
     const FlowHash hash = batch_.hashes[index];

@@ -100,14 +100,14 @@ class Sampler {
 
   bool is_record_optional(SlotIndex slot) const;
   // Removes the late and the untracked packets from `batch_`.
-  void find_contexts();
+  void find_contexts(std::span<const Packet> upcoming_packets);
   // Returns the first index from `index` on whose packet is late or has an unknown context.
-  size_t find_known_contexts(size_t index);
+  size_t find_known_contexts(size_t index, std::span<const Packet> upcoming_packets);
   void classify_packets();
   void remove_unowned_packets();
   void predict_slots();
   void count_new_flows();
-  void record_selected_packets();
+  void record_selected_packets(std::span<const Packet> upcoming_packets);
   SlotIndex find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context, FlowHash hash,
                                SlotIndex predicted);
 

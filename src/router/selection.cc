@@ -23,7 +23,7 @@ Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTabl
 }
 
 void Selection::build_bitmaps() {
-  constexpr int kMinSliceShift = 21;
+  constexpr int kMinSliceShift = 20;
   constexpr size_t kMaxSliceCount = size_t{1} << 20;
   row_count_ = grants_.size();
   slice_shift_ = kMinSliceShift;
