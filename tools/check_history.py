@@ -2,6 +2,8 @@
 """Records API clients during a testbed scenario and checks their history against the promises.
 
 Other options go to `flowstitch testbed`. `--dump` enables the comparisons with the true flows.
+`--collector-option=--retention-days=DAYS` or `--collector-option=--retention-bytes=SIZE` allows
+old epochs to disappear, and needs `--no-check`.
 """
 
 import argparse

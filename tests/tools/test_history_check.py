@@ -1,6 +1,7 @@
 """Each history check passes on a consistent history and fails on a corrupted one."""
 
 from copy import deepcopy
+from dataclasses import replace
 
 import pytest
 from history_check import checker, history as model
@@ -10,7 +11,9 @@ SECOND_US = 1_000_000
 FLOW = dict(src_addr="64.0.0.1", dst_addr="128.0.0.1", src_port=1, dst_port=2, protocol=6)
 FLOW.update(epoch=EPOCH, packets=2, bytes=100, first_us=10_400_000, last_us=10_500_000)
 ROW = dict(FLOW, router="a", version=1, status="unique", merged_packets=2, merged_bytes=100)
-REPORT = dict(revision="1", manifest_count=2, record_count=1, is_final=True)
+COVERAGE = dict(record_count=1, is_final=True, min_coverage=0, expected_coverage=0.5)
+NO_COVERAGE = dict(record_count=0, is_final=False, min_coverage=0, expected_coverage=0)
+REPORT = dict(COVERAGE, revision="1", manifest_count=2)
 REPORT.update(is_history_complete=True, paths=[dict(routers=["a"], coverage=1)])
 REPORT.update(gaps=[dict(router="b", refused_flow_count=5)])
 ROUTERS = [
@@ -26,7 +29,7 @@ ROUND = [
     ("report", REPORT),
     ("routers", dict(routers=ROUTERS)),
     ("epochs", EPOCHS),
-    ("flows", dict(rows=[ROW], summary=dict(coverage=dict(min_coverage=0)))),
+    ("flows", dict(rows=[ROW])),
     ("records", dict(rows=[ROW])),
     ("search", dict(rows=[ROW])),
     ("router_totals", dict(rows=[dict(router="a", flows=1)])),
@@ -55,6 +58,8 @@ def build_history():
     add_operation("report", {}, status=503, collector=2)
     for collector in (0, 1):
         for kind, body in ROUND:
+            if "rows" in body:
+                body = dict(body, summary=dict(coverage=COVERAGE))
             argument = ARGUMENTS.get(kind, "")
             add_operation(
                 kind, body, collector=collector, round_id=collector + 1, argument=argument
@@ -132,11 +137,14 @@ CORRUPTIONS = [
     ("gaps", add_fault("partition", "router:a")),
     ("overflow_gaps", set_field("report", "body", "gaps", 0, "refused_flow_count", value=0)),
     ("statuses", set_field("flows", "status", value=500)),
+    ("final_rows", set_field("total", "body", "rows", 0, "bytes", value=101)),
+    ("final_bills", set_field("billing", "body", 0, "missing_epoch_count", value=1)),
 ]
 
 
 def test_consistent_history_exercises_and_passes_every_check():
     verdicts = checker.check_history(build_history())
+    assert verdicts.pop("deletion_order").comparison_count == 0
     assert verdicts.keys() == {name for name, _ in CORRUPTIONS}
     for name, verdict in verdicts.items():
         assert verdict.comparison_count > 0 and verdict.violations == [], name
@@ -157,6 +165,71 @@ def test_only_queries_require_the_quorum_of_another_shard():
     kinds = {violation.partition("(")[0] for violation in violations}
     expected = {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
     assert kinds == expected.union(TOP_KINDS)
+
+
+def build_retention_history():
+    """Collector 1 withdraws the epoch 2 s after its end, and keeps its bill."""
+    history = build_history()
+    history.setup.retention_us = 2 * SECOND_US
+    for kind, status, body in [
+        ("report", 404, {}),
+        ("epochs", 200, dict(epochs=[])),
+        ("flows", 200, dict(rows=[], summary=dict(coverage=NO_COVERAGE))),
+        ("billing", 200, [BILL]),
+        ("versions", 200, dict(versions=[dict(version=2, link_event_count=0)])),
+    ]:
+        start_us = 13 * SECOND_US + 10 * len(history.operations)
+        epoch = 0 if kind == "versions" else EPOCH
+        history.operations.append(
+            model.Operation(kind, start_us, start_us + 5, status, deepcopy(body), epoch, 1)
+        )
+    return history
+
+
+def list_failed_checks(history):
+    return [name for name, verdict in checker.check_history(history).items() if verdict.violations]
+
+
+def extend_retention(history):
+    history.setup.retention_us += SECOND_US
+
+
+def serve_earlier_epoch(history):
+    times = dict(start_us=14 * SECOND_US, end_us=15 * SECOND_US)
+    total = history.list_answers("total")[-1]
+    history.operations.append(replace(total, epoch=EPOCH - 1, round_id=0, **times))
+
+
+def merge_without_predecessor(history):
+    """The counters rise under a new revision, which `equal_revisions` accepts."""
+    for listing in history.list_answers("epochs"):
+        if listing.round_id == 2:
+            listing.body["epochs"][0]["revision"] = "3"
+    set_field("total", "body", "rows", 0, "bytes", value=101)(history)
+
+
+RETENTION_CORRUPTIONS = [
+    ("monotonic_rows", set_field("flows", "body", "summary", "coverage", value=COVERAGE)),
+    ("monotonic_rows", extend_retention),
+    ("monotonic_reports", extend_retention),
+    ("saved_batches", extend_retention),
+    ("versions", set_field("versions", "body", "versions", value=[])),
+    ("deletion_order", serve_earlier_epoch),
+    ("final_rows", merge_without_predecessor),
+    ("final_bills", set_field("billing", "body", 0, "outbound_bytes", value=0)),
+]
+
+
+def test_withdrawal_of_an_expired_epoch_passes():
+    assert list_failed_checks(build_retention_history()) == []
+    assert checker.check_history(build_retention_history())["deletion_order"].comparison_count == 1
+
+
+@pytest.mark.parametrize("check_name, corrupt_history", RETENTION_CORRUPTIONS)
+def test_check_fails_on_faulty_retention(check_name, corrupt_history):
+    history = build_retention_history()
+    corrupt_history(history)
+    assert check_name in list_failed_checks(history)
 
 
 def test_history_file_round_trip(tmp_path):

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import content_checks, fault_checks, order_checks
+from . import content_checks, fault_checks, order_checks, retention_checks
 from .history import History
 
 CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
@@ -28,6 +28,8 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     fault_checks.check_gaps,
     fault_checks.check_overflow_gaps,
     fault_checks.check_statuses,
+    retention_checks.check_final_rows,
+    retention_checks.check_final_bills,
 )
 
 
@@ -39,8 +41,10 @@ class Verdict:
 
 def check_history(history: History) -> dict[str, Verdict]:
     verdicts = {}
-    for check in CHECKS:
-        results = list(check(history))
+    inputs = dict.fromkeys(CHECKS, retention_checks.remove_withdrawn_answers(history))
+    inputs[retention_checks.check_deletion_order] = history
+    for check, checked_history in inputs.items():
+        results = list(check(checked_history))
         name = check.__name__.removeprefix("check_")
         verdicts[name] = Verdict(len(results), [result for result in results if result])
     return verdicts

@@ -69,6 +69,11 @@ class Setup:
     collector_count: int
     sample_prefix: str
     link_event_times_us: list[int]
+    retention_us: int | None = None  # For how long after its end an epoch must be served.
+
+    def may_be_expired(self, operation: Operation) -> bool:
+        age_us = operation.end_us + self.clock_skew_us - self.get_end_us(operation.epoch)
+        return self.retention_us is not None and age_us >= self.retention_us
 
     def list_epochs(self) -> range:
         return range(self.first_epoch, self.first_epoch + self.epoch_count)

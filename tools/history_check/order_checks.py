@@ -103,11 +103,17 @@ def check_versions(history: History) -> Results:
 
     def count_versions(answer: Operation) -> Counts:
         rows = answer.body["versions" if answer.kind == "versions" else "rows"]
-        return {f"version {row['version']}": 1 for row in rows}
+        return {("version", row["version"]): 1 for row in rows}
+
+    def is_retained(listing: Operation, key: Any) -> bool:
+        """Retention removes the oldest versions, but never all."""
+        return history.setup.retention_us is None or key >= min(
+            count_versions(listing), default=key
+        )
 
     listings = history.list_answers("versions")
     records = [replace(item, epoch=0) for item in history.list_answers("records")]
-    yield from compare_with_predecessors(listings + records, listings, count_versions)
+    yield from compare_with_predecessors(listings + records, listings, count_versions, is_retained)
     first_rows: dict[int, Any] = {}
     for listing in listings:
         for row in listing.body["versions"]:

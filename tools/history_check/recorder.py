@@ -17,6 +17,8 @@ from .history import Fault, History, Row, Setup
 from .prefixes import is_in_prefix, select_sample_prefix
 
 FILE_POLL_SECONDS = 0.05
+DAY_US = 86_400_000_000
+RETENTION_PATTERN = re.compile(r"--retention-(days|bytes)=(\S+)")
 FAULT_START_PATTERN = re.compile(r"^(\S+) info \S+ s: (\w+) of (\S+) begins$", re.MULTILINE)
 
 
@@ -48,6 +50,15 @@ def build_setup(scenario_directory: Path, scenario: Row, cluster: Row) -> Setup:
             if event["kind"].startswith("link_")
         ),
     )
+
+
+def compute_retention_us(testbed_options: list[str], epoch_us: int) -> int | None:
+    """A size limit guarantees only the last ended epoch. An age is rounded down to whole epochs."""
+    limits = dict(RETENTION_PATTERN.findall(" ".join(testbed_options)))
+    if not limits:
+        return None
+    age_us = 0 if "bytes" in limits else int(float(limits["days"]) * DAY_US)
+    return max(age_us // epoch_us, 1) * epoch_us
 
 
 def list_faults(scenario: Row, start_us: int, testbed_log: str) -> list[Fault]:
@@ -94,6 +105,7 @@ def record_history(
     try:
         cluster = wait_for_json(run_directory / "cluster.json", "start_us", testbed)
         setup = build_setup(scenario_path.parent, scenario, cluster)
+        setup.retention_us = compute_retention_us(testbed_options, setup.epoch_us)
         clients = Clients(cluster, setup)
         with ThreadPoolExecutor(1 + 3 * setup.collector_count) as pool:
             tasks = [pool.submit(clients.run_event_reader, run_directory / "router-events.jsonl")]
