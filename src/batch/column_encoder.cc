@@ -44,14 +44,16 @@ void choose_widths(uint64_t value_count, const LevelSizes& sizes, ColumnHeader& 
   for (size_t level = kMaxLevelCount; level-- > 0;) {
     for (unsigned shift = 0; shift < (level == 0 ? 1 : total_width); ++shift) {
       const uint64_t size = level == 0 ? value_count : sizes[shift];
+      Choice best;
       for (unsigned width = 0; shift + width <= total_width; ++width) {
         uint64_t cost_bits = size * width + kLevelCostBits;
+        if (cost_bits >= best.cost_bits) break;
         if (shift + width < total_width) {
           cost_bits += size * kBitmapCostBits + choices[level + 1][shift + width].cost_bits;
         }
-        Choice& best = choices[level][shift];
         if (is_valid_width(width) && cost_bits < best.cost_bits) best = {cost_bits, width};
       }
+      choices[level][shift] = best;
     }
   }
   unsigned shift = 0;
@@ -76,10 +78,18 @@ std::vector<uint32_t> build_table(std::vector<uint64_t>& values) {
   }
   absl::flat_hash_map<uint32_t, uint32_t> first_codes;
   std::vector<Entry> entries;
+  // A direct-mapped cache of `first_codes`.
+  constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
+  constexpr int kCacheIndexWidth = 11;
+  std::array<uint16_t, 1 << kCacheIndexWidth> cached_codes{};
   for (uint64_t& value : values) {
-    const auto [position, is_new] = first_codes.try_emplace(value, entries.size());
-    if (is_new) entries.push_back({position->first, position->second});
-    value = position->second;
+    uint16_t& code = cached_codes[value * kMultiplier >> (64 - kCacheIndexWidth)];
+    if (entries.empty() || entries[code].value != value) [[unlikely]] {
+      const auto [position, is_new] = first_codes.try_emplace(value, entries.size());
+      if (is_new) entries.push_back({position->first, position->second});
+      code = static_cast<uint16_t>(position->second);
+    }
+    value = code;
     ++entries[value].frequency;
   }
   std::ranges::stable_sort(entries, std::greater<>(), &Entry::frequency);
@@ -102,13 +112,16 @@ void append_low_bits(const std::vector<uint64_t>& values, unsigned width, std::s
   uint64_t pending_bits = 0;
   unsigned pending_width = 0;
   for (const uint64_t value : values) {
-    pending_bits |= (value & mask) << pending_width;
+    const uint64_t bits = value & mask;
+    pending_bits |= bits << pending_width;
     pending_width += width;
+    if (pending_width < 64) continue;
     std::memcpy(position, &pending_bits, sizeof pending_bits);
-    position += pending_width / 8;
-    pending_bits = pending_width == 64 ? 0 : pending_bits >> (pending_width / 8 * 8);
-    pending_width %= 8;
+    position += sizeof pending_bits;
+    pending_width -= 64;
+    pending_bits = bits >> 1 >> (width - 1 - pending_width);  // The shift may total 64.
   }
+  std::memcpy(position, &pending_bits, sizeof pending_bits);
 }
 
 // Appends the bitmap of a level of `width` bits and leaves the next level's values in `values`.
@@ -117,13 +130,20 @@ void append_continuations(std::vector<uint64_t>& values, unsigned width, bool ha
   RankBitmapBuilder bitmap(values.size());
   size_t kept_count = 0;
   uint64_t implied_bits = has_runs ? ~(values.front() >> width) : 0;
-  for (size_t index = 0; index < values.size(); ++index) {
-    const uint64_t high_bits = values[index] >> width;
-    const bool is_stored = high_bits != implied_bits;
-    bitmap.set_bit(index, is_stored);
-    values[kept_count] = high_bits;
-    kept_count += is_stored;
-    if (has_runs) implied_bits = high_bits;
+  for (size_t begin = 0; begin < values.size(); begin += 64) {
+    uint64_t word = 0;
+    uint64_t bit = 1;
+    for (const uint64_t value :
+         std::span(values).subspan(begin, std::min<size_t>(64, values.size() - begin))) {
+      const uint64_t high_bits = value >> width;
+      const uint64_t is_stored = high_bits != implied_bits;
+      word |= bit & -is_stored;
+      bit <<= 1;
+      values[kept_count] = high_bits;
+      kept_count += is_stored;
+      if (has_runs) implied_bits = high_bits;
+    }
+    bitmap.set_word(begin / 64, word);
   }
   values.resize(kept_count);
   bitmap.append_to(output);

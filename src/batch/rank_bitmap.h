@@ -18,6 +18,7 @@ class RankBitmapBuilder {
 
   // Each bit may be set once.
   void set_bit(size_t index, bool value) { words_[index / 64] |= uint64_t{value} << index % 64; }
+  void set_word(size_t word_index, uint64_t word) { words_[word_index] = word; }
   void append_to(std::string& output) const;
 
  private:
