@@ -104,9 +104,15 @@ void Sampler::process_packets(std::span<const Packet> packets) {
 }
 
 void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
+  constexpr size_t kPacketsPerPrefetch = 4;
+  constexpr size_t kStepSize = 16;
   for (size_t index = 0; index < batch_.size;) {
-    index = find_known_contexts(index, upcoming_packets);
-    if (index == batch_.size) break;
+    for (size_t offset = 0; offset < kStepSize / kPacketsPerPrefetch; ++offset) {
+      prefetch_packet(upcoming_packets, index / kPacketsPerPrefetch + offset);
+    }
+    const size_t end = std::min(index + kStepSize, batch_.size);
+    index = find_known_contexts(index, end);
+    if (index == end) continue;
     const ParsedPacket& packet = batch_.parsed[index];
     const bool is_tracked = contexts_.find_or_add_context(packet.hops) != kNoContext;
     if (is_tracked && packet.time_us >= earliest_us_) continue;
@@ -116,12 +122,10 @@ void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
 }
 
 // This loop calls no function, so the compiler keeps the members in registers.
-size_t Sampler::find_known_contexts(size_t index, std::span<const Packet> upcoming_packets) {
-  const size_t size = batch_.size;
+inline size_t Sampler::find_known_contexts(size_t index, size_t end) {
   const int64_t earliest_us = earliest_us_;
   ContextTraffic* traffic = traffic_.begin();
-  for (; index < size; ++index) {
-    if (index % 4 == 0) prefetch_packet(upcoming_packets, index / 4);
+  for (; index < end; ++index) {
     epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
     const ParsedPacket& packet = batch_.parsed[index];
     const ContextIndex context = contexts_.find_context(packet.hops);
@@ -204,7 +208,7 @@ inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, Context
   if (shedder_.is_refused(hash)) return kNoSlot;
   const SlotIndex slot = table_.find_slot(parsed.key, context, hash, predicted);
   if (slot != kNoSlot) return slot;
-  const uint32_t version = selection_.find_version(context, hash.position);
+  const uint32_t version = selection_.find_owning_version(context, hash.position);
   optional_record_count_ += release_times_us_.contains(version);
   return shedder_.admit_flow(table_, parsed, context, hash, version);
 }

@@ -102,7 +102,7 @@ class Sampler {
   // Removes the late and the untracked packets from `batch_`.
   void find_contexts(std::span<const Packet> upcoming_packets);
   // Returns the first index from `index` on whose packet is late or has an unknown context.
-  size_t find_known_contexts(size_t index, std::span<const Packet> upcoming_packets);
+  size_t find_known_contexts(size_t index, size_t end);
   void classify_packets();
   void remove_unowned_packets();
   void predict_slots();

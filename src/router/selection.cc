@@ -5,11 +5,13 @@
 namespace flowstitch {
 
 Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTable& contexts) {
+  if (!versions.empty()) sole_version_ = versions.back()->number;
   RangesByHops granted;
   for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
     for (const auto& [hops, ranges] : subtract_context_ranges((*version)->ranges, granted)) {
       const ContextIndex context = contexts.find_or_add_context(hops);
       if (context == kNoContext) continue;
+      if (version != versions.rbegin()) sole_version_ = 0;
       grants_.resize(contexts.get_context_count());
       for (const HashRange& range : ranges) {
         grants_[context].push_back({static_cast<uint32_t>(range.begin),
