@@ -62,9 +62,84 @@ Most were timed only on the noisy 2-core VM, so their single gains are not known
 
 Together they give 34 million packets/s on Zen 3 and up to 45 on Zen 5, and 12.1 to 13.0 times nfpcapd.
 
+## Shorter loops
+
+Version 0.2.0 took 11 ns per packet on Zen 3 for context, sketch and selection, 7 for the table, 6.3 for parsing
+and 5 for hashing. On Zen 5, only reading the descriptors and headers runs at 141 to 156 million packets/s, and
+0.2.0 ran at 63 on 2,048 cached packets. So instructions were the larger limit and memory the smaller one.
+
+To see gains of 1% on the noisy 2-core Zen 5 VM, I loaded each variant as a shared library into one process,
+alternated between them every 250,000 packets, and summed the best of ten times for each such step. Each gain is
+relative to the variant without that change. All variants produced the same sums of counters.
+
+| Change | Gain | Kept |
+|---|--:|---|
+| Contexts in a loop without calls; hops and index in one entry, in a table prefix that grows | 12% | Yes |
+| First cipher block without a copy of the key on the stack; unrolled loops | 2% | Yes |
+| Parser offsets computed instead of loaded (`ce51501`) | 5% | Replaced |
+| Separate bitmaps for partly and wholly owned slices | 2% | Yes |
+| Slot prediction from four unaligned index entries | -2% | No |
+| Those entries as an aligned bucket | 7% | Yes |
+| Table stages one batch late (`ddbf55e`) | 0% | No |
+| Batches of 256 instead of 128 (3% on Zen 3 too) | 3% | Yes |
+| Batches of 512 | 2 to 4% | No: a router reads 512 packets at once, so it would not prefetch |
+| Sketch rank from leading zeros, so the test is one shift; loop state in local variables | 3% | Yes |
+| One index probe computation instead of two | 1% | Yes |
+| Parser with 10 fewer instructions, but a table lookup for its pattern | -1 to -4% | No |
+| One parser pass per IP version, with constant offsets (9% on cached packets) | 2% | Yes |
+| Flags and packet count in one word instead of bit fields | 1% | Yes |
+| Table on huge pages (3.5% on Zen 3) | 0 to 3% | Yes |
+| Non-temporal header prefetch | -1% | No |
+| BMI2 shifts in the selection loop | 1% | No: it needs another dispatch |
+| The exact ownership test in its own loop | 1% | Yes |
+| 4,096 slices per context instead of 2,048 | 1% | Yes |
+| Header prefetches in three stages (a prototype gained 5% on Zen 3) | 2% | Yes |
+| Those prefetches in steps of four; no version search when all grants have one version | Each below 1% | Yes |
+| Descriptor prefetch 512 packets ahead instead of 256 | 2% | Yes |
+| Descriptor prefetch 48 ahead, with a low-locality hint for headers | -13 to -15% | No |
+
+With huge pages, `bench/router_memory/run` peaks at 29.2 MiB. They cover only whole 2 MiB ranges inside an
+array, so a full table is no larger. A large table with few records can be up to 4 MiB larger.
+
+Wrong guesses:
+
+- I expected the late table stages to hide cache misses. The misses that remained came from index windows
+  that crossed into a cache line that was not prefetched.
+- I expected the parser's time to follow its instruction count. It follows the length of its chain of
+  dependent loads, and then the rate at which it requests cache lines.
+- Moving only the second cache line's prefetch to another stage lost 3% on Zen 3. Dividing the packets among
+  the stages gained.
+
+Not built: skipping the sketch load needs a least register above 0, which 745,000 flows in 262,144 registers
+never reach. Sampling the sketch's input would add variance to the load estimates. By instruction counts,
+AVX2 gathers or a separate parser for unselected packets would each save 10 to 20%, but duplicate the logic.
+
+### `meter` and the encoder
+
+Each row adds one change. The figures are the least CPU milliseconds of 19 runs on the Zen 5 VM.
+
+| Change | Milliseconds | Kept |
+|---|--:|---|
+| None | 128 | |
+| Read buffer with the alignment of the file offset (`50d3e03`) | 126 | No: no gain on Zen 3 |
+| Writes of exactly 256 KiB, without stdio's buffer | 118 | Yes |
+| Rows without a format string, and a table for IPv4 octets | 112 | Yes |
+| Prefetch of pcap records (`50d3e03`) | 117 | No |
+
+The column encoder now stores packed bits and bitmaps a word at a time, and has a direct-mapped cache before its
+dictionary. Together these lower the columns of 30,000 records from 1.76 to 1.39 ms and the batch from 3.07 to
+2.71 ms, with identical bytes. Ending the width search early showed no further gain.
+
 ## What remains
 
-Neither target is met. On Zen 3 a packet takes 11 ns for its context, sketch and selection, 7 for the table, 6.3
-for parsing and 5 for hashing. The target allows 20 in total. The first stage includes the load sketch, which
-the target's list of stages does not name, but a router cannot run without it. `meter` spends about 40% of its
-time in the kernel, which reads the capture and writes the rows.
+These are the medians of three alternating runs on a 32-core Zen 3 VM, whose speed varies with its host's load.
+
+| Commit | Million packets/s | 0.2.0 in the same benchmark | Times nfpcapd | 0.2.0 |
+|---|---|---|---|---|
+| `50d3e03` | 42.5, 43.3, 47.0 | 36.1, 35.7, 30.2 | 16.2, 14.9, 14.3 | 13.4, 11.4, 14.2 |
+| `daece7b` | 49.0, 47.4, 47.2 | 27.6, 32.2, 35.8 | 15.0, 15.8, 13.4 | 11.2, 13.8, 13.6 |
+| `a8cc589` | 45.1, 44.5, 33.4 | 32.5, 33.7, 34.0 | 15.5, 14.8, 14.5 | 12.0, 12.4, 11.9 |
+
+The packet path exceeds its target on Zen 5 and misses it on Zen 3, where the best epoch reached 49.5. The next
+step is one of the two vector designs that were not built. `meter` reaches its target in four of nine runs. The
+kernel still takes 40% of its time, mostly to copy the capture.

@@ -44,12 +44,12 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);
 
 inline constexpr size_t kMaxParsedPacketCount = 256;
 
-// Prefetches the headers of packets[index], if it exists, and the descriptor one batch later.
+// Prefetches the headers of packets[index], if it exists, and the descriptor two batches later.
 // GCC deletes a call to a function that only prefetches, unless it is inlined first.
 [[gnu::always_inline]] inline void prefetch_packet(std::span<const Packet> packets, size_t index) {
   constexpr size_t kCacheLineSize = 64;
   if (index >= packets.size()) return;
-  __builtin_prefetch(&packets[index] + kMaxParsedPacketCount);
+  __builtin_prefetch(&packets[index] + 2 * kMaxParsedPacketCount);
   __builtin_prefetch(packets[index].data);
   __builtin_prefetch(packets[index].data + kCacheLineSize);
 }
