@@ -4,6 +4,7 @@
 
 #include "base/heap.h"
 #include "base/log.h"
+#include "base/parallel.h"
 #include "cli/collector_api.h"
 #include "cli/node_options.h"
 #include "collector/replicated_store.h"
@@ -14,6 +15,9 @@ namespace {
 
 constexpr int64_t kCollectorTickUs = 20 * kMillisecondUs;
 constexpr double kDaySeconds = 86'400;
+// For decryption and, as many again, for writing. See journal/parallel-ingest.md.
+constexpr size_t kMaxIngestThreadCount = 6;
+constexpr size_t kMinConnectionThreadCount = 2;  // One would only add handovers.
 
 struct CollectorOptions {
   NodeOptions node;
@@ -48,9 +52,13 @@ void run_collector(const CollectorOptions& options) {
   retain_freed_memory();
   const Deployment deployment = load_deployment(options.node.config_path);
   const Timing& timing = deployment.timing;
-  NodeRuntime runtime(deployment, {Role::kCollector, options.index}, options.node.runtime);
+  const size_t thread_count = (get_usable_core_count(2 * kMaxIngestThreadCount) + 1) / 2;
+  RuntimeOptions runtime_options = options.node.runtime;
+  if (thread_count >= kMinConnectionThreadCount)
+    runtime_options.connection_thread_count = thread_count;
+  NodeRuntime runtime(deployment, {Role::kCollector, options.index}, runtime_options);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
-  LocalStore local_store(*disk);
+  LocalStore local_store(*disk, thread_count);
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);

@@ -40,7 +40,7 @@ std::unique_ptr<PacketSource> create_packet_source(const RouterCommandOptions& o
 // The kernel's capture buffer holds far less time than a replay ring.
 int64_t get_tick_interval_us(const RouterCommandOptions& options, const Timing& timing) {
   constexpr int64_t kLiveIntervalUs = 5 * kMillisecondUs;
-  constexpr int64_t kMaxReplayIntervalUs = 250 * kMillisecondUs;
+  constexpr int64_t kMaxReplayIntervalUs = 500 * kMillisecondUs;
   constexpr int64_t kMinTicksPerEpoch = 40;
   return options.is_live() ? kLiveIntervalUs
                            : std::min(timing.epoch_us / kMinTicksPerEpoch, kMaxReplayIntervalUs);

@@ -8,7 +8,6 @@
 
 namespace flowstitch {
 
-// Orders the records of an epoch by the time at which they were written.
 struct RecordPosition {
   uint32_t segment = 0;
   uint64_t offset = 0;

@@ -4,11 +4,13 @@
 
 #include "base/error.h"
 #include "base/log.h"
+#include "base/parallel.h"
 
 namespace flowstitch {
 namespace {
 
 constexpr size_t kMaxLoadedIndexCount = 128;
+constexpr size_t kMinWriteBytesPerThread = size_t{4} << 20;
 // Bounds the time for which one call of write_index_files delays the writing of objects.
 constexpr int kMaxIndexWriteCount = 64;
 // Holds one empty file, whose name is the first retained epoch.
@@ -32,7 +34,8 @@ auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
   return result;
 }
 
-LocalStore::LocalStore(Disk& disk) : disk_(disk) {
+LocalStore::LocalStore(Disk& disk, size_t write_thread_count)
+    : disk_(disk), write_thread_count_(write_thread_count) {
   for (const std::string& name : disk_.list_directory("epochs")) {
     const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
     if (name != std::to_string(epoch)) continue;
@@ -122,11 +125,26 @@ void LocalStore::write_objects(std::vector<ObjectRecord> records) {
 }
 
 void LocalStore::write_epoch(Epoch epoch, std::span<const ObjectRecord> records) {
+  size_t byte_count = 0;
+  for (const ObjectRecord& record : records) byte_count += record.info.size;
+  const size_t part_count = std::clamp<size_t>(byte_count / kMinWriteBytesPerThread, 1,
+                                               std::min(write_thread_count_, records.size()));
+  auto& slots = open_segments_[epoch];
+  slots.resize(write_thread_count_);
+  run_tasks(part_count, {part_count}, [&](size_t index, size_t /*thread_index*/) {
+    const size_t begin = index * records.size() / part_count;
+    const size_t end = (index + 1) * records.size() / part_count;
+    append_to_segment(epoch, records.subspan(begin, end - begin), slots[index]);
+  });
+}
+
+void LocalStore::append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
+                                   std::optional<OpenSegment>& slot) {
   // The segment is reopened only after success: a failed write may have left a torn record.
-  auto open_segment = open_segments_.extract(epoch);
+  const std::optional<OpenSegment> open_segment = std::exchange(slot, std::nullopt);
   OpenSegment segment;
   if (open_segment) {
-    segment = open_segment.mapped();
+    segment = *open_segment;
   } else {
     const std::scoped_lock lock(mutex_);
     segment.number = epochs_.try_emplace(epoch, disk_, epoch).first->second.allocate_segment();
@@ -143,7 +161,7 @@ void LocalStore::write_epoch(Epoch epoch, std::span<const ObjectRecord> records)
     if (!open_segment) disk_.remove_path(path);
     throw;
   }
-  open_segments_[epoch] = segment;
+  slot = segment;
   visit_epoch(epoch, [&](StoredEpoch& stored) {
     unindexed_epochs_.insert(epoch);
     stored.add_objects(segment.number, segment.size, locations);

@@ -12,7 +12,8 @@ namespace flowstitch {
 // concurrently with each other. No reader waits for a write or a sync.
 class LocalStore {
  public:
-  explicit LocalStore(Disk& disk);
+  // A large write goes to up to `write_thread_count` segments at once.
+  explicit LocalStore(Disk& disk, size_t write_thread_count = 1);
 
   // The newest `max_count` non-empty epochs in [first, last], ascending.
   std::vector<EpochSelection> select_epochs(Epoch first, Epoch last, size_t max_count = SIZE_MAX);
@@ -62,12 +63,15 @@ class LocalStore {
   template <typename Visit>
   auto visit_epoch(Epoch epoch, Visit visit);
   void write_epoch(Epoch epoch, std::span<const ObjectRecord> records);
+  void append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
+                         std::optional<OpenSegment>& slot);
   std::optional<Epoch> take_unindexed_epoch();
   void measure_resized_epochs();
   void save_first_retained_epoch();
   void limit_loaded_indexes(Epoch used_epoch);
 
   Disk& disk_;
+  const size_t write_thread_count_;
   std::atomic<uint64_t> loss_count_ = 0;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;
   std::atomic<Epoch> peer_first_retained_epoch_ = kFirstTimedEpoch;
@@ -83,7 +87,7 @@ class LocalStore {
 
   // Used only by the methods that change files. A process appends only to segments that it
   // created, so no record follows a torn one.
-  std::map<Epoch, OpenSegment> open_segments_;
+  std::map<Epoch, std::vector<std::optional<OpenSegment>>> open_segments_;
   std::set<Epoch> previously_resized_epochs_;
   std::map<Epoch, uint64_t> epoch_bytes_;
 };

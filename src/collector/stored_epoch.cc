@@ -14,6 +14,12 @@ uint64_t hash_id(const ObjectId& id) { return compute_checksum(encode_object_id(
 
 }  // namespace
 
+bool EpochSelection::contains_object(const ObjectId& id, RecordPosition position) const {
+  return (segment_sizes && segment_sizes->contains(position.segment) &&
+          position.offset <= segment_sizes->at(position.segment)) ||
+         std::ranges::binary_search(later_ids, id);
+}
+
 std::string get_segment_path(Epoch epoch, uint32_t segment) {
   return fmt::format("{}/{}.objects", get_epoch_directory(epoch), segment);
 }
@@ -26,7 +32,6 @@ StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
     const std::string path = get_segment_path(epoch_, segment);
     if (!path.ends_with("/" + name)) continue;
     const uint64_t size = segment_sizes_[segment] = disk_.get_used_bytes(path);
-    last_position_ = std::max(last_position_, RecordPosition{segment, size});
     if (size != summary.segment_sizes[segment]) disk_.sync_file(path);
   }
   // The number of a deleted segment is not reused while the index file still describes it.
@@ -34,6 +39,7 @@ StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
   digest_ = summary.digest;
   object_count_ = summary.object_count;
   if (summary.segment_sizes != segment_sizes_) read_entries();
+  shared_segment_sizes_ = std::make_shared<SegmentSizes>(segment_sizes_);
 }
 
 std::optional<uint64_t> StoredEpoch::find_verified_checksum(const ObjectId& id) {
@@ -68,10 +74,7 @@ EpochSnapshotPointer StoredEpoch::make_snapshot(const EpochSelection& selection)
   EpochSnapshot snapshot{epoch_};
   std::vector<ObjectId> corrupt_ids;
   for (auto& [id, entry] : index.entries) {
-    if (entry.position > selection.last_position &&
-        !std::ranges::binary_search(selection.later_ids, id)) {
-      continue;
-    }
+    if (!selection.contains_object(id, entry.position)) continue;
     if (id.kind != ObjectKind::kBatch && !verify_entry(entry)) {
       corrupt_ids.push_back(id);
       continue;
@@ -92,7 +95,7 @@ void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
                               std::span<const ObjectLocation> objects) {
   Index& index = load_index();
   segment_sizes_[segment] = segment_size;
-  last_position_ = {segment, segment_size};
+  shared_segment_sizes_ = std::make_shared<SegmentSizes>(segment_sizes_);
   for (const auto& [info, offset] : objects) {
     const IndexEntry entry{{segment, offset}, info.checksum, info.size, true};
     if (index.entries.emplace(info.id, entry).second) digest_ += hash_id(info.id);

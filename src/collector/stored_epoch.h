@@ -10,9 +10,11 @@ namespace flowstitch {
 // Selects the objects that were durable at one moment, and some that arrived later.
 struct EpochSelection {
   Epoch epoch = 0;
-  uint64_t digest = 0;  // Of the objects through last_position.
-  RecordPosition last_position;
-  std::vector<ObjectId> later_ids;  // Sorted.
+  uint64_t digest = 0;                                // Of the objects within segment_sizes.
+  std::shared_ptr<const SegmentSizes> segment_sizes;  // Null if the epoch did not exist.
+  std::vector<ObjectId> later_ids;                    // Sorted.
+
+  bool contains_object(const ObjectId& id, RecordPosition position) const;
 };
 
 std::string get_segment_path(Epoch epoch, uint32_t segment);
@@ -23,7 +25,7 @@ class StoredEpoch {
   // Syncs and verifies whatever an earlier process appended after it wrote the index file.
   StoredEpoch(Disk& disk, Epoch epoch);
 
-  EpochSelection select_all() const { return {epoch_, digest_, last_position_}; }
+  EpochSelection select_all() const { return {epoch_, digest_, shared_segment_sizes_}; }
   size_t get_object_count() const { return object_count_; }
   bool is_index_loaded() const { return index_.has_value(); }
   // True once after an object that was durable has been found missing or corrupt.
@@ -61,9 +63,9 @@ class StoredEpoch {
 
   Disk& disk_;
   Epoch epoch_;
-  SegmentSizes segment_sizes_;  // The durable bytes of each segment.
+  SegmentSizes segment_sizes_;                                // The durable bytes of each segment.
+  std::shared_ptr<const SegmentSizes> shared_segment_sizes_;  // As of the last write.
   uint32_t next_segment_ = 0;
-  RecordPosition last_position_;
   uint64_t digest_ = 0;
   size_t object_count_ = 0;
   bool has_loss_ = false;

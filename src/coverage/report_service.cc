@@ -9,11 +9,14 @@
 namespace flowstitch {
 namespace {
 
-// While manifests are arriving, requests wait between revisions, so that computing takes about a
-// third of the time. The arrival of the last input ends the wait.
+// Requests wait between revisions, so that computing takes at most a third of the time, and while
+// objects keep arriving. The arrival of the last input ends the wait.
 constexpr int64_t kIdleTimePerComputeTime = 2;
 constexpr int64_t kMaxIdleUs = kSecondUs;
 constexpr int64_t kInputPollIntervalUs = 50 * kMillisecondUs;
+constexpr int64_t kQuietIntervalsPerEpoch = 300;
+constexpr int64_t kMaxQuietIntervalUs = 200 * kMillisecondUs;
+constexpr int64_t kMaxWaitInQuietIntervals = 15;
 constexpr size_t kMaxCachedReportCount =
     2;  // With their paths; one can take hundreds of megabytes.
 // Older epochs are read from a quorum again only if this replica's objects have changed.
@@ -143,11 +146,22 @@ EpochSnapshotPointer ReportService::read_epoch(Epoch epoch) {
 }
 
 EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapshot,
-                                                    int64_t timeout_us) {
-  for (; timeout_us >= kInputPollIntervalUs; timeout_us -= kInputPollIntervalUs) {
+                                                    int64_t idle_us) {
+  const Timing& timing = config_.timing;
+  const int64_t quiet_us =
+      snapshot->epoch + 1 == timing.get_epoch(get_time_us_())
+          ? std::min(timing.epoch_us / kQuietIntervalsPerEpoch, kMaxQuietIntervalUs)
+          : 0;
+  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+  int64_t wait_us = std::max(idle_us, quiet_us);
+  for (int64_t elapsed_us = 0; elapsed_us + kInputPollIntervalUs <= wait_us;) {
     if (has_all_report_inputs(*snapshot, config_.router_count)) break;
     std::this_thread::sleep_for(std::chrono::microseconds(kInputPollIntervalUs));
-    snapshot = read_epoch(snapshot->epoch);
+    const EpochSnapshotPointer previous = std::exchange(snapshot, read_epoch(snapshot->epoch));
+    elapsed_us = read_clock_us(CLOCK_MONOTONIC) - start_us;
+    if (snapshot->digest == previous->digest) continue;
+    wait_us =
+        std::max(wait_us, std::min(elapsed_us + quiet_us, kMaxWaitInQuietIntervals * quiet_us));
   }
   return snapshot;
 }
@@ -168,10 +182,10 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
         is_current(cached->report->get_summary(), *add_earlier_history(store_, snapshot))) {
       return cached->report;
     }
-    snapshot =
-        wait_for_inputs(snapshot, std::min(cached->next_revision_us - get_time_us_(), kMaxIdleUs));
-    cached->report.reset();
   }
+  snapshot =
+      wait_for_inputs(snapshot, std::min(cached->next_revision_us - get_time_us_(), kMaxIdleUs));
+  cached->report.reset();
   const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
   const int64_t start_us = get_time_us_();
   cached->report =

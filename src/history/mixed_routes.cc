@@ -13,24 +13,34 @@ MixedRoutes::MixedRoutes(std::span<const RoutingStatePointer> states)
     : block_count_(states.front()->get_router_count() / kEgressesPerBlock + 1),
       is_edge_(states.front()->get_router_count()),
       next_hops_(is_edge_.size()) {
+  for (RouterId router = 0; router < is_edge_.size(); ++router) {
+    is_edge_[router] = states.front()->is_edge(router);
+  }
   for (const RoutingStatePointer& state : states) {
-    std::vector<std::pair<RouterId, std::span<const uint64_t>>> distances_by_egress;
-    for (RouterId router = 0; router < is_edge_.size(); ++router) {
-      is_edge_[router] = state->is_edge(router);
-      if (is_edge_[router])
-        distances_by_egress.push_back({router, state->get_distances_to(router)});
+    for (size_t block = 0; block < block_count_; ++block) add_next_hops(*state, block);
+  }
+}
+
+void MixedRoutes::add_next_hops(const RoutingState& state, size_t block) {
+  const std::vector<Link>& links = state.get_links();
+  std::vector<EgressSet> link_egresses(links.size());
+  const size_t end = std::min((block + 1) * kEgressesPerBlock, is_edge_.size());
+  for (size_t egress = block * kEgressesPerBlock; egress < end; ++egress) {
+    if (!is_edge_[egress]) continue;
+    const std::span<const uint64_t> distances = state.get_distances_to(egress);
+    EgressSet* egresses = link_egresses.data();
+    for (const Link& link : links) {
+      const bool is_shortest = distances[link.target] + link.weight == distances[link.source];
+      *egresses++ |= EgressSet{is_shortest} << egress % kEgressesPerBlock;
     }
-    for (const Link& link : state->get_links()) {
-      std::vector<NextHop>& hops = next_hops_[link.source];
-      auto hop = std::ranges::find(hops, link.target, &NextHop::router);
-      if (hop == hops.end()) {
-        hop = hops.insert(hop, {link.target, std::vector<EgressSet>(block_count_)});
-      }
-      for (const auto& [egress, distances] : distances_by_egress) {
-        if (distances[link.target] + link.weight != distances[link.source]) continue;
-        hop->egresses[egress / kEgressesPerBlock] |= EgressSet{1} << egress % kEgressesPerBlock;
-      }
+  }
+  for (size_t index = 0; index < links.size(); ++index) {
+    std::vector<NextHop>& hops = next_hops_[links[index].source];
+    auto hop = std::ranges::find(hops, links[index].target, &NextHop::router);
+    if (hop == hops.end()) {
+      hop = hops.insert(hop, {links[index].target, std::vector<EgressSet>(block_count_)});
     }
+    hop->egresses[block] |= link_egresses[index];
   }
 }
 

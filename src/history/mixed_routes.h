@@ -28,6 +28,7 @@ class MixedRoutes {
     std::vector<EgressSet> egresses;  // By block.
   };
 
+  void add_next_hops(const RoutingState& state, size_t block);
   EgressSet find_link_egresses(RouterId source, RouterId target, size_t block) const;
   EgressSet find_context_egresses(const Context& context, size_t block) const;
   bool has_walk(RouterId source, RouterId target, EgressSet egresses, size_t block) const;

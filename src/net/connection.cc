@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <asio/dispatch.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 
@@ -46,7 +47,7 @@ template <typename Continuation>
 auto Connection::make_handler(Continuation continuation) {
   return [self = shared_from_this(), continuation](std::error_code error,
                                                    const auto&... result) -> void {
-    if (error) self->close(error.message());
+    if (error) self->close_socket(error.message());
     if (!self->is_closed_) continuation(result...);
   };
 }
@@ -62,21 +63,35 @@ void Connection::start_server() {
   std::error_code error;
   const auto endpoint = stream_.next_layer().remote_endpoint(error);
   remote_address_ = {endpoint.address().to_string(), endpoint.port()};
-  start_handshake(asio::ssl::stream_base::server);
+  asio::dispatch(stream_.get_executor(), [self = shared_from_this()] {
+    self->start_handshake(asio::ssl::stream_base::server);
+  });
 }
 
 void Connection::send_message(Message message) {
   queued_bytes_ += sizeof(FramePrefix) + message.header.size() + message.payload.size();
-  queue_.push_back(std::move(message));
-  if (is_established_ && queue_.size() == 1) write_next_message();
+  asio::dispatch(stream_.get_executor(),
+                 [self = shared_from_this(), message = std::move(message)]() mutable {
+                   self->queue_.push_back(std::move(message));
+                   if (self->is_established_ && self->queue_.size() == 1)
+                     self->write_next_message();
+                 });
 }
 
 void Connection::close(const std::string& reason) {
+  asio::dispatch(stream_.get_executor(),
+                 [self = shared_from_this(), reason] { self->close_socket(reason); });
+}
+
+void Connection::close_socket(const std::string& reason) {
   if (std::exchange(is_closed_, true)) return;
+  is_established_ = false;
   std::error_code error;
   stream_.next_layer().close(error);
   timer_.cancel();
-  observer_.handle_close(*this, reason);
+  asio::dispatch(observer_.get_executor(), [self = shared_from_this(), reason] {
+    self->observer_.handle_close(*self, reason);
+  });
 }
 
 void Connection::resolve_address() {
@@ -116,7 +131,8 @@ void Connection::finish_connect(std::error_code error) {
     stream_.next_layer().close(error);
     connect_socket();
   } else {
-    close(error == asio::error::operation_aborted ? "TCP connect timed out" : error.message());
+    close_socket(error == asio::error::operation_aborted ? "TCP connect timed out"
+                                                         : error.message());
   }
 }
 
@@ -124,7 +140,7 @@ void Connection::start_handshake(asio::ssl::stream_base::handshake_type type) {
   configure_socket(stream_.next_layer().native_handle());
   timer_.expires_after(std::chrono::microseconds(kHandshakeTimeoutUs));
   timer_.async_wait([self = shared_from_this()](std::error_code error) {
-    if (!error && !self->is_established_) self->close("TLS handshake timed out");
+    if (!error && !self->is_established_) self->close_socket("TLS handshake timed out");
   });
   stream_.async_handshake(type, make_handler([this] { finish_handshake(); }));
 }
@@ -137,14 +153,16 @@ void Connection::finish_handshake() {
       common_name.data(), common_name.size());
   const std::optional<NodeId> identity = deployment_.parse_node_id(common_name.data());
   if (!identity || (peer_ && peer_ != identity)) {
-    close(fmt::format("its certificate names {}, which {}", common_name.data(),
-                      identity ? "is another node" : "is not in deployment.toml"));
+    close_socket(fmt::format("its certificate names {}, which {}", common_name.data(),
+                             identity ? "is another node" : "is not in deployment.toml"));
     return;
   }
   peer_ = identity;
   is_established_ = true;
+  stream_.next_layer().non_blocking(true);
   if (!queue_.empty()) write_next_message();
-  observer_.handle_open(shared_from_this());
+  asio::dispatch(observer_.get_executor(),
+                 [self = shared_from_this()] { self->observer_.handle_open(self); });
   read_prefix();
 }
 
@@ -157,19 +175,35 @@ void Connection::read_body() {
   const FramePrefix prefix = incoming_prefix_;
   const size_t size = size_t{prefix.payload_size} + prefix.header_size;
   if (prefix.wire_version != kWireVersion || size > kMaxMessageBytes) {
-    close(fmt::format("a frame has wire version {} and {} bytes; expected {} and at most {}",
-                      prefix.wire_version, size, kWireVersion, kMaxMessageBytes));
+    close_socket(fmt::format("a frame has wire version {} and {} bytes; expected {} and at most {}",
+                             prefix.wire_version, size, kWireVersion, kMaxMessageBytes));
     return;
   }
   const std::shared_ptr<char[]> storage = std::make_unique_for_overwrite<char[]>(size);
   const SharedBytes body(storage, {storage.get(), size});
-  const Message message{static_cast<Channel>(prefix.channel), body.substr(prefix.payload_size),
-                        body.substr(0, prefix.payload_size)};
-  asio::async_read(stream_, asio::buffer(storage.get(), size),
-                   make_handler([this, message](size_t) {
-                     observer_.handle_receive(*peer_, message);
-                     read_prefix();
-                   }));
+  incoming_message_ = {static_cast<Channel>(prefix.channel), body.substr(prefix.payload_size),
+                       body.substr(0, prefix.payload_size)};
+  continue_body(asio::buffer(storage.get(), size));
+}
+
+// Reads all that has arrived. An asynchronous read yields after each TLS record, so the bodies of
+// all connections would be in memory at once.
+void Connection::continue_body(asio::mutable_buffer remainder) {
+  std::error_code error;
+  while (remainder.size() > 0 && !error) remainder += stream_.read_some(remainder, error);
+  if (!error) return deliver_message();
+  if (error != asio::error::would_block) return close_socket(error.message());
+  stream_.async_read_some(remainder, make_handler([this, remainder](size_t read_bytes) {
+                            continue_body(remainder + read_bytes);
+                          }));
+}
+
+// The next read waits for the observer, which bounds its backlog to one message per connection.
+void Connection::deliver_message() {
+  asio::dispatch(observer_.get_executor(), [self = shared_from_this()] {
+    self->observer_.handle_receive(*self->peer_, std::exchange(self->incoming_message_, {}));
+    asio::dispatch(self->stream_.get_executor(), [self] { self->read_prefix(); });
+  });
 }
 
 void Connection::write_next_message() {

@@ -7,6 +7,7 @@
 #include <asio/ssl/stream.hpp>
 #include <asio/steady_timer.hpp>
 
+#include <atomic>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -23,12 +24,15 @@ class Connection;
 class ConnectionObserver {
  public:
   virtual ~ConnectionObserver() = default;
+  // Thread-safe. The other methods are called on this executor.
+  virtual asio::any_io_executor get_executor() const = 0;
   virtual void handle_open(const std::shared_ptr<Connection>& connection) = 0;
   virtual void handle_receive(NodeId source, const Message& message) = 0;
   virtual void handle_close(const Connection& connection, const std::string& reason) = 0;
 };
 
 // One mutual TLS connection that carries framed messages. Pending operations keep it alive.
+// Its public methods are for the observer's thread; `socket` may belong to another single thread.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context,
@@ -60,6 +64,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   template <typename Continuation>
   auto make_handler(Continuation continuation);
 
+  void close_socket(const std::string& reason);
   void resolve_address();
   void connect_socket();
   void finish_connect(std::error_code error);
@@ -67,6 +72,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void finish_handshake();
   void read_prefix();
   void read_body();
+  void continue_body(asio::mutable_buffer remainder);
+  void deliver_message();
   void write_next_message();
 
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
@@ -80,9 +87,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool is_established_ = false;
   bool is_closed_ = false;
   FramePrefix incoming_prefix_;
+  Message incoming_message_;
   FramePrefix outgoing_prefix_;
   std::deque<Message> queue_;  // The front message is being written once established.
-  size_t queued_bytes_ = 0;
+  std::atomic<size_t> queued_bytes_ = 0;
 };
 
 }  // namespace flowstitch

@@ -41,7 +41,9 @@ class NodeRuntime::Implementation final : public Transport {
       : deployment_(deployment),
         options_(options),
         partition_flag_(map_partition_flag(options.faults.partition_flag_path)),
-        transport_(io_context_, deployment_, check_node_exists(deployment, self),
+        connection_threads_(options.connection_thread_count),
+        transport_(io_context_, connection_threads_, deployment_,
+                   check_node_exists(deployment, self),
                    std::bind_front(&Implementation::deliver_message, this)) {
     raise_open_file_limit();  // A server holds one socket per router.
     const TlsFiles files = deployment.get_tls_files(self);
@@ -105,7 +107,8 @@ class NodeRuntime::Implementation final : public Transport {
   }
 
   void deliver_tick(int64_t interval_us) {
-    tick_timer_.expires_after(std::chrono::microseconds(interval_us));
+    // Ticks fall on multiples of the interval, so that one follows each epoch's end at once.
+    tick_timer_.expires_after(std::chrono::microseconds(interval_us - get_time_us() % interval_us));
     for (StateMachine* machine : machines_) machine->handle_tick(get_time_us());
     tick_timer_.async_wait([this, interval_us](std::error_code error) {
       if (!error) deliver_tick(interval_us);
@@ -135,6 +138,7 @@ class NodeRuntime::Implementation final : public Transport {
   const Deployment deployment_;
   const RuntimeOptions options_;
   const SharedBytes partition_flag_;
+  ConnectionThreads connection_threads_;
   asio::io_context io_context_{1};
   asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
   asio::steady_timer tick_timer_{io_context_};

@@ -25,6 +25,8 @@ struct InjectedFaults {
 struct RuntimeOptions {
   std::optional<Address> metrics_address;  // Serves GET /metrics and /healthz over HTTP.
   InjectedFaults faults;
+  // Threads that encrypt and decrypt for accepted connections. With 0, the event loop does.
+  size_t connection_thread_count = 0;
 };
 
 // Runs state machines on one event loop thread, over mutual TLS connections. Controllers and

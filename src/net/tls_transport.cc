@@ -36,9 +36,10 @@ asio::ssl::context create_tls_context(const TlsFiles& files) {
 
 }  // namespace
 
-TlsTransport::TlsTransport(asio::io_context& io_context, const Deployment& deployment, NodeId self,
-                           Receiver receiver)
+TlsTransport::TlsTransport(asio::io_context& io_context, ConnectionThreads& threads,
+                           const Deployment& deployment, NodeId self, Receiver receiver)
     : io_context_(io_context),
+      threads_(threads),
       deployment_(deployment),
       self_(self),
       receiver_(std::move(receiver)),
@@ -140,7 +141,8 @@ std::shared_ptr<Connection> TlsTransport::create_connection(asio::ip::tcp::socke
 }
 
 void TlsTransport::accept_connection() {
-  acceptor_.async_accept([this](std::error_code error, asio::ip::tcp::socket socket) {
+  const asio::any_io_executor executor = threads_.select_executor().value_or(get_executor());
+  acceptor_.async_accept(executor, [this](std::error_code error, asio::ip::tcp::socket socket) {
     if (error) {
       log_error("cannot accept a connection: {}", error.message());
       accept_retry_timer_.expires_after(std::chrono::microseconds(kMaxBackoffUs));

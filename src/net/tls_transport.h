@@ -5,6 +5,7 @@
 #include <map>
 
 #include "net/connection.h"
+#include "net/connection_threads.h"
 #include "protocol/state_machine.h"
 
 namespace flowstitch {
@@ -14,9 +15,10 @@ class TlsTransport final : public Transport, private ConnectionObserver {
  public:
   using Receiver = std::function<void(NodeId source, const Message& message)>;
 
-  // Listens if `self` has an address. `deployment` must outlive `io_context`.
-  TlsTransport(asio::io_context& io_context, const Deployment& deployment, NodeId self,
-               Receiver receiver);
+  // Listens if `self` has an address. `threads` and `deployment` must outlive `io_context`.
+  TlsTransport(asio::io_context& io_context, ConnectionThreads& threads,
+               const Deployment& deployment, NodeId self, Receiver receiver);
+  ~TlsTransport() override { threads_.stop(); }
 
   void send_message(NodeId destination, Message message) override;
   size_t get_queued_bytes(NodeId destination) const override;
@@ -29,6 +31,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
     std::string last_error;  // A repeated error is logged once.
   };
 
+  asio::any_io_executor get_executor() const override { return io_context_.get_executor(); }
   void handle_open(const std::shared_ptr<Connection>& connection) override;
   void handle_receive(NodeId source, const Message& message) override;
   void handle_close(const Connection& connection, const std::string& reason) override;
@@ -36,6 +39,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void accept_connection();
 
   asio::io_context& io_context_;
+  ConnectionThreads& threads_;
   const Deployment& deployment_;
   NodeId self_;
   Receiver receiver_;

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <filesystem>
 #include <mutex>
+#include <set>
 
 #include "base/directory_lock.h"
 #include "base/error.h"
@@ -80,7 +81,7 @@ class PosixDisk final : public Disk {
     if (access((root_ / path).c_str(), F_OK) != 0) {
       create_directory_tree((root_ / path).parent_path());
       const std::lock_guard lock(mutex_);
-      linked_path_.clear();
+      linked_paths_.clear();
     }
     const FileDescriptor file = open_file(root_ / path, O_WRONLY | O_CREAT | O_APPEND);
     for (std::string_view part : parts) {
@@ -101,13 +102,13 @@ class PosixDisk final : public Disk {
   void sync_file(const std::string& path) override {
     sync_path(root_ / path);
     const std::lock_guard lock(mutex_);
-    if (path == linked_path_) return;
+    if (linked_paths_.contains(path)) return;
     for (fs::path entry = path; !entry.empty(); entry = entry.parent_path()) {
       sync_path(root_ / entry.parent_path());
     }
     std::ranges::for_each(unsynced_ancestors_, sync_path);
     unsynced_ancestors_.clear();
-    linked_path_ = path;
+    linked_paths_.insert(path);
   }
 
   void remove_path(const std::string& path) override {
@@ -129,9 +130,9 @@ class PosixDisk final : public Disk {
   fs::path root_;
   FileDescriptor lock_;
 
-  // The last file whose directory entries were all synced. Further appends to it need one fsync.
+  // Recent files whose directory entries were all synced. Further appends to them need one fsync.
   std::mutex mutex_;
-  std::string linked_path_;
+  std::set<std::string> linked_paths_;
   // The parents of the root and of every directory that was created above it.
   std::vector<fs::path> unsynced_ancestors_;
 };

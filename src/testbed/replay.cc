@@ -15,7 +15,7 @@ constexpr int64_t kLookaheadUs = 100 * kMillisecondUs;  // A packet is written t
 constexpr int64_t kStepUs = 8 * PacketSchedule::kSliceUs;
 constexpr int64_t kFullRingPollUs = 2 * kMillisecondUs;
 
-constexpr double kRingSeconds = 0.8;
+constexpr double kRingSeconds = 1.2;
 constexpr double kMeanEntryBytes = 60;
 constexpr double kMinRingBytes = 256 << 10;
 constexpr double kMaxTotalRingBytes = 0x1p32;

@@ -1,5 +1,6 @@
 #include <netinet/tcp.h>
 
+#include <deque>
 #include <numeric>
 #include <utility>
 
@@ -10,7 +11,11 @@
 namespace flowstitch {
 namespace {
 
-// A timing wheel with one 16-byte entry per flow in progress. Everything else is recomputed.
+constexpr int64_t kSlicesPerBlock = 128;
+constexpr int64_t kBlockUs = kSlicesPerBlock * PacketSchedule::kSliceUs;
+
+// A timing wheel with one 16-byte entry per flow in progress. Everything else is recomputed. It has
+// two levels, so that the ends of all buckets stay in the cache.
 class SyntheticSchedule final : public PacketSchedule {
  public:
   SyntheticSchedule(const Scenario& scenario, const FlowModel& model, const SyntheticKeys& keys,
@@ -19,13 +24,13 @@ class SyntheticSchedule final : public PacketSchedule {
         model_(model),
         keys_(keys),
         lane_count_(lane_count),
-        wheel_(2 * scenario.epoch_us / kSliceUs + 2) {
+        block_buckets_(2 * scenario.epoch_us / kBlockUs + 2) {
     for (uint32_t index = 0; index < model.get_cohorts().size(); ++index) {
       const FlowModel::Cohort& cohort = model.get_cohorts()[index];
       uint64_t flow_id =
           cohort.first_id + (lane_index + lane_count - cohort.first_id % lane_count) % lane_count;
       for (; cohort.is_preexisting && flow_id < cohort.end_id; flow_id += lane_count) {
-        schedule_flow({flow_id, 0, index, 0}, model.make_train(cohort, flow_id, 0).first_us);
+        schedule_flow({flow_id, 0}, model.make_train(cohort, flow_id, 0).first_us);
       }
       next_flow_ids_.push_back(flow_id);
     }
@@ -33,9 +38,10 @@ class SyntheticSchedule final : public PacketSchedule {
 
   void generate_slice(const Consumer& consume) override {
     due_packets_.clear();
-    for (const FlowCursor& cursor : std::exchange(get_bucket(slice_begin_us_), {})) {
-      advance_flow(cursor);
-    }
+    if (slice_begin_us_ == block_end_us_) open_next_block();
+    std::vector<FlowCursor>& bucket = slice_buckets_[slice_begin_us_ / kSliceUs % kSlicesPerBlock];
+    for (const FlowCursor& cursor : bucket) advance_flow(cursor);
+    bucket.clear();
     start_flows();
     sort_due_packets();
     for (size_t first = 0; first < sorted_packets_.size(); first += kBatchSize) {
@@ -48,10 +54,10 @@ class SyntheticSchedule final : public PacketSchedule {
  private:
   // The next packet of a flow.
   struct FlowCursor {
-    uint64_t flow_id : 40;
-    uint64_t epoch_index : 24;
-    uint32_t cohort_index;
-    uint32_t packet_index;
+    uint64_t flow_id;
+    uint16_t epoch_index;
+    uint16_t slice_index = 0;  // Within its block.
+    uint32_t packet_index = 0;
   };
 
   struct DuePacket {
@@ -67,21 +73,36 @@ class SyntheticSchedule final : public PacketSchedule {
     return TH_ACK | (train.ends_flow && index + 1 == train.packet_count ? TH_FIN : TH_PUSH);
   }
 
-  std::vector<FlowCursor>& get_bucket(int64_t time_us) {
-    return wheel_[time_us / kSliceUs % wheel_.size()];
+  std::deque<FlowCursor>& get_block_bucket(int64_t time_us) {
+    return block_buckets_[time_us / kBlockUs % block_buckets_.size()];
   }
 
-  void schedule_flow(FlowCursor cursor, int64_t time_us) { get_bucket(time_us).push_back(cursor); }
+  void schedule_flow(FlowCursor cursor, int64_t time_us) {
+    cursor.slice_index = time_us / kSliceUs % kSlicesPerBlock;
+    if (time_us < block_end_us_) {
+      slice_buckets_[cursor.slice_index].push_back(cursor);
+    } else {
+      get_block_bucket(time_us).push_back(cursor);
+    }
+  }
+
+  void open_next_block() {
+    for (const FlowCursor& cursor : std::exchange(get_block_bucket(block_end_us_), {})) {
+      slice_buckets_[cursor.slice_index].push_back(cursor);
+    }
+    block_end_us_ += kBlockUs;
+  }
 
   // Makes the flow's packets in this slice due and schedules its next packet.
   void advance_flow(FlowCursor cursor) {
-    const FlowModel::Cohort& cohort = model_.get_cohorts()[cursor.cohort_index];
+    const FlowModel::Cohort& cohort = model_.find_cohort(cursor.flow_id);
+    const auto cohort_index = static_cast<uint32_t>(&cohort - model_.get_cohorts().data());
     for (; cursor.epoch_index < scenario_.epoch_count; ++cursor.epoch_index) {
       const PacketTrain train = model_.make_train(cohort, cursor.flow_id, cursor.epoch_index);
       for (; cursor.packet_index < train.packet_count; ++cursor.packet_index) {
         const int64_t time_us = train.get_time_us(cursor.packet_index);
         if (time_us >= slice_begin_us_ + kSliceUs) return schedule_flow(cursor, time_us);
-        due_packets_.push_back({cursor.flow_id, cursor.cohort_index,
+        due_packets_.push_back({cursor.flow_id, cohort_index,
                                 static_cast<uint16_t>(time_us - slice_begin_us_),
                                 cursor.packet_index == 0 ? train.first_length : train.length,
                                 get_tcp_flags(train, cursor.packet_index)});
@@ -98,7 +119,7 @@ class SyntheticSchedule final : public PacketSchedule {
       if (scenario_.get_epoch_span(cohort.epoch_index).begin_us >= end_us) return;
       uint64_t& flow_id = next_flow_ids_[index];
       while (flow_id < cohort.end_id && model_.get_start_us(cohort, flow_id) < end_us) {
-        advance_flow({flow_id, cohort.epoch_index, index, 0});
+        advance_flow({flow_id, static_cast<uint16_t>(cohort.epoch_index)});
         flow_id += lane_count_;
       }
       if (flow_id >= cohort.end_id && index == first_open_cohort_) ++first_open_cohort_;
@@ -134,8 +155,10 @@ class SyntheticSchedule final : public PacketSchedule {
   const SyntheticKeys& keys_;
   size_t lane_count_;
   int64_t slice_begin_us_ = 0;
-  std::vector<std::vector<FlowCursor>> wheel_;  // Two epochs, the longest gap within a flow.
-  std::vector<uint64_t> next_flow_ids_;         // Of each cohort.
+  int64_t block_end_us_ = kBlockUs;
+  std::array<std::vector<FlowCursor>, kSlicesPerBlock> slice_buckets_;
+  std::vector<std::deque<FlowCursor>> block_buckets_;  // Two epochs, the longest gap within a flow.
+  std::vector<uint64_t> next_flow_ids_;                // Of each cohort.
   uint32_t first_open_cohort_ = 0;
   std::vector<DuePacket> due_packets_;
   std::vector<DuePacket> sorted_packets_;

@@ -40,7 +40,8 @@ Deployment create_deployment(const std::string& directory, const Address& collec
 class EchoServer : public StateMachine {
  public:
   explicit EchoServer(const Deployment& deployment, NodeId self = kCollector)
-      : runtime_(deployment, self, {}), thread_([this] { runtime_.run({this}, kSecondUs); }) {}
+      : runtime_(deployment, self, {.connection_thread_count = 2}),
+        thread_([this] { runtime_.run({this}, kSecondUs); }) {}
   ~EchoServer() override { runtime_.stop(); }
 
   void handle_message(int64_t, NodeId source, const Message& message) override {
