@@ -30,6 +30,36 @@ NumericAddress AddressDictionary::get_address(uint64_t index) const {
   return {6, ipv6_high_.get_value(index - ipv4_count_), ipv6_low_.get_value(index - ipv4_count_)};
 }
 
+void AddressDictionary::gather_addresses(std::span<const uint64_t> indexes,
+                                         NumericAddress* output) const {
+  std::array<uint32_t, kBlockSize> ipv4_indexes;
+  std::array<uint32_t, kBlockSize> ipv6_indexes;
+  size_t ipv4_count = 0;
+  size_t ipv6_count = 0;
+  for (const uint64_t unchecked_index : indexes) {
+    const uint32_t index = std::min<uint64_t>(unchecked_index, size_ - 1);
+    ipv4_indexes[ipv4_count] = index;
+    ipv6_indexes[ipv6_count] = index - ipv4_count_;
+    ipv4_count += index < ipv4_count_;
+    ipv6_count += index >= ipv4_count_;
+  }
+  ValueBlock ipv4;
+  ValueBlock high;
+  ValueBlock low;
+  ipv4_.gather_values({ipv4_indexes.data(), ipv4_count}, ipv4.data());
+  ipv6_high_.gather_values({ipv6_indexes.data(), ipv6_count}, high.data());
+  ipv6_low_.gather_values({ipv6_indexes.data(), ipv6_count}, low.data());
+  ipv4_count = ipv6_count = 0;
+  for (const uint64_t index : indexes) {
+    if (std::min<uint64_t>(index, size_ - 1) < ipv4_count_) {
+      *output++ = {4, ipv4[ipv4_count++] << 32, 0};
+    } else {
+      *output++ = {6, high[ipv6_count], low[ipv6_count]};
+      ++ipv6_count;
+    }
+  }
+}
+
 void AddressDictionary::read_range(uint32_t begin, uint32_t count, NumericAddress* output) const {
   const uint32_t end = begin + count;
   const uint32_t ipv6_begin = std::clamp(ipv4_count_, begin, end);

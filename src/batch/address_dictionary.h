@@ -40,6 +40,9 @@ class AddressDictionary {
   uint32_t get_size() const { return size_; }
   // An index beyond the end, which only a malformed batch has, gives the last address.
   NumericAddress get_address(uint64_t index) const;
+  // Like get_address, for up to kBlockSize indexes.
+  void gather_addresses(std::span<const uint64_t> indexes, NumericAddress* output) const;
+
   // Decodes [begin, begin + count), with count <= kBlockSize.
   void read_range(uint32_t begin, uint32_t count, NumericAddress* output) const;
   // `output` must have room for get_size() addresses.

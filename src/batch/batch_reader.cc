@@ -2,6 +2,17 @@
 
 namespace flowstitch {
 
+namespace {
+
+NumericKey make_key(const NumericAddress& source, const NumericAddress& destination,
+                    const auto& get_value) {
+  return {source, destination, static_cast<uint16_t>(get_value(BatchColumn::kSourcePort)),
+          static_cast<uint16_t>(get_value(BatchColumn::kDestinationPort)),
+          static_cast<uint8_t>(get_value(BatchColumn::kProtocol))};
+}
+
+}  // namespace
+
 BatchReader::Split::Split(ByteCursor& cursor, uint32_t record_count) : rows(cursor, record_count) {
   for (Column* column : {&packets, &bytes, &first_us, &previous_last_us}) {
     *column = Column(cursor, rows.get_rank(record_count));
@@ -35,15 +46,12 @@ void BatchReader::load_all_sections() const {
 
 NumericKey BatchReader::read_key(uint32_t row) const {
   const auto get_value = [&](BatchColumn column) { return get_column(column).get_value(row); };
-  return {get_sources().get_address(get_source_index(row)),
-          get_destinations().get_address(get_value(BatchColumn::kDestinationIndex)),
-          static_cast<uint16_t>(get_value(BatchColumn::kSourcePort)),
-          static_cast<uint16_t>(get_value(BatchColumn::kDestinationPort)),
-          static_cast<uint8_t>(get_value(BatchColumn::kProtocol))};
+  return make_key(get_sources().get_address(get_source_index(row)),
+                  get_destinations().get_address(get_value(BatchColumn::kDestinationIndex)),
+                  get_value);
 }
 
-void BatchReader::read_values(uint32_t row, FlowRecord& record) const {
-  const auto get_value = [&](BatchColumn column) { return get_column(column).get_value(row); };
+void BatchReader::assign_values(uint32_t row, const auto& get_value, FlowRecord& record) const {
   record.context = unpack_hops(info_.router, static_cast<uint32_t>(get_value(BatchColumn::kHops)));
   record.tcp_flags = static_cast<uint8_t>(get_value(BatchColumn::kTcpFlags));
   record.version = static_cast<uint32_t>(get_value(BatchColumn::kVersion));
@@ -63,6 +71,34 @@ void BatchReader::read_values(uint32_t row, FlowRecord& record) const {
     record.parts[0].packets -= part.packets;
     record.parts[0].bytes -= part.bytes;
     record.parts[record.part_count++] = part;
+  }
+}
+
+void BatchReader::read_values(uint32_t row, FlowRecord& record) const {
+  assign_values(
+      row, [&](BatchColumn column) { return get_column(column).get_value(row); }, record);
+}
+
+void BatchReader::read_records(RowSelection rows, FlowRecord* records) const {
+  std::array<ValueBlock, kBatchColumnCount> columns;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    get_column(static_cast<BatchColumn>(index)).read_selection(rows, columns[index].data());
+  }
+  ValueBlock source_indexes;
+  for (size_t index = 0; index < rows.size(); ++index)
+    source_indexes[index] = get_source_index(rows[index]);
+  std::vector<NumericAddress> addresses(2 * rows.size());
+  get_sources().gather_addresses({source_indexes.data(), rows.size()}, addresses.data());
+  get_destinations().gather_addresses(
+      {columns[static_cast<size_t>(BatchColumn::kDestinationIndex)].data(), rows.size()},
+      addresses.data() + rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const auto get_value = [&](BatchColumn column) {
+      return columns[static_cast<size_t>(column)][index];
+    };
+    records[index].key =
+        make_key(addresses[index], addresses[rows.size() + index], get_value).get_flow_key();
+    assign_values(rows[index], get_value, records[index]);
   }
 }
 

@@ -45,6 +45,8 @@ class BatchReader {
   // Sets every field of `record` except its key.
   void read_values(uint32_t row, FlowRecord& record) const;
   FlowRecord read_record(uint32_t row) const;
+  // Faster than read_record. It leaves the parts beyond each record's part_count unchanged.
+  void read_records(RowSelection rows, FlowRecord* records) const;
 
  private:
   struct Split {
@@ -65,6 +67,9 @@ class BatchReader {
     }
     return *view;
   }
+
+  // `get_value` gives the row's value in a BatchColumn.
+  void assign_values(uint32_t row, const auto& get_value, FlowRecord& record) const;
 
   const Split& get_split(size_t index) const {
     return load_section(splits_[index], kFirstSplitSection + index);

@@ -124,21 +124,52 @@ void Column::read_level(size_t level_index, uint32_t begin, uint32_t count,
 
 void Column::read_range(uint32_t begin, uint32_t count, uint64_t* output) const {
   read_level(0, begin, count, output);
+  convert_codes({output, count});
+}
+
+void Column::convert_codes(std::span<uint64_t> values) const {
   if (table_ != nullptr) {
-    for (uint64_t& value : std::span(output, count)) value = get_table_value(value);
+    for (uint64_t& value : values) value = get_table_value(value);
   } else if (const uint64_t base = header_.base; base != 0) {
-    for (uint64_t& value : std::span(output, count)) value += base;
+    for (uint64_t& value : values) value += base;
   }
+}
+
+void Column::gather_values(std::span<const uint32_t> indexes, uint64_t* output) const {
+  // The values that continue in the current level, with their indexes in it.
+  struct PendingValue {
+    uint32_t index;
+    uint32_t output_index;
+  };
+  std::array<PendingValue, kBlockSize> pending;
+  uint32_t count = 0;
+  for (const uint32_t index : indexes) {
+    output[count] = levels_[0].get_bits(index);
+    pending[count] = {index, count};
+    ++count;
+  }
+  const bool has_runs = header_.encoding == ColumnEncoding::kRunLength;
+  uint32_t shift = 0;
+  for (size_t level_index = 1; level_index < header_.level_count; ++level_index) {
+    const RankBitmap bitmap = levels_[level_index - 1].continuations;
+    for (const auto [index, output_index] : std::span(pending).first(std::exchange(count, 0))) {
+      pending[count] = {bitmap.get_rank(index + 1) - 1, output_index};
+      count += has_runs || bitmap.get_bit(index);
+    }
+    shift += levels_[level_index - 1].width;
+    const Level level = levels_[level_index];
+    for (const auto [index, output_index] : std::span(pending).first(count)) {
+      output[output_index] |= level.get_bits(index) << shift;
+    }
+  }
+  convert_codes({output, indexes.size()});
 }
 
 void Column::read_selection(RowSelection rows, uint64_t* output) const {
   if (rows.empty()) return;
   const uint32_t begin = rows.front();
   const uint32_t range_size = rows.back() + 1 - begin;
-  if (rows.size() * kRangeDecodingRatio < range_size) {
-    for (const uint32_t row : rows) *output++ = get_value(row);
-    return;
-  }
+  if (rows.size() * kRangeDecodingRatio < range_size) return gather_values(rows, output);
   read_range(begin, range_size, output);
   if (range_size == rows.size()) return;
   for (size_t index = 0; index < rows.size(); ++index) output[index] = output[rows[index] - begin];

@@ -61,6 +61,9 @@ class Column {
   uint64_t get_value(uint32_t index) const;
   // Decodes [begin, begin + count), with count <= kBlockSize.
   void read_range(uint32_t begin, uint32_t count, uint64_t* output) const;
+  // Up to kBlockSize indexes in any order. Unlike calls of get_value, their cache misses overlap.
+  void gather_values(std::span<const uint32_t> indexes, uint64_t* output) const;
+
   // `output` must have room for kBlockSize values.
   void read_selection(RowSelection rows, uint64_t* output) const;
 
@@ -77,6 +80,7 @@ class Column {
 
   void read_level(size_t level_index, uint32_t begin, uint32_t count, uint64_t* output) const;
   uint64_t get_table_value(uint64_t code) const;
+  void convert_codes(std::span<uint64_t> values) const;
 
   ColumnHeader header_;
   const char* table_ = nullptr;

@@ -8,6 +8,7 @@ namespace {
 constexpr int64_t kSendsPerReportInterval = 4;
 // A filling table gets relief only once the slowest router has the version.
 constexpr int64_t kMoveSendsPerReportInterval = 25;
+constexpr double kUrgentReleaseUtilization = 0.5;
 constexpr size_t kDelaySamplesPerRouter = 2;
 constexpr double kDeliveryQuantile = 0.98;
 constexpr int64_t kMinAcknowledgementTimeoutUs = 2 * kSecondUs;
@@ -92,8 +93,12 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
     const NodeId destination{Role::kRouter, router};
     const bool is_urgent =
         state.oldest_version < last_move_version_ && is_reachable(now_us, router);
+    // A release applies retroactively, so only a table that is about to fill needs it early.
+    const bool repeats_fast =
+        is_urgent && (state.newest_version < last_move_version_ ||
+                      state.record_count >= kUrgentReleaseUtilization * state.record_budget);
     const int64_t interval_us =
-        report_interval_us / (is_urgent ? kMoveSendsPerReportInterval : kSendsPerReportInterval);
+        report_interval_us / (repeats_fast ? kMoveSendsPerReportInterval : kSendsPerReportInterval);
     if (!routers_.is_reporting(now_us, router) ||
         (state.oldest_version >= oldest_version && state.newest_version >= newest_version)) {
       delivery = {};
@@ -103,7 +108,7 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
                (has_elapsed(now_us, *delivery.last_send_us, interval_us) &&
                 transport_.get_queued_bytes(destination) == 0)) {
       if (!delivery.first_send_us) {
-        delivery = {now_us, now_us, oldest_version, newest_version, is_urgent};
+        delivery = {now_us, now_us, oldest_version, newest_version, repeats_fast};
       }
       delivery.last_send_us = now_us;
       transport_.send_message(destination,

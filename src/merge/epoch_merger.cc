@@ -12,9 +12,16 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kMaxCachedPairCount = 1 << 18;
-constexpr size_t kMinPartitionSize = 25'000;
-// Each partition costs a binary search in each batch.
-constexpr size_t kMinPartitionRowsPerBatch = 64;
+// Each partition costs a binary search and a cache miss per column in each batch, but a large one
+// does not fit the cache.
+size_t choose_partition_size(size_t batch_count) {
+  constexpr size_t kMinSize = 25'000;
+  constexpr size_t kMaxCachedSize = 200'000;
+  constexpr size_t kPreferredRowsPerBatch = 256;
+  constexpr size_t kMinRowsPerBatch = 64;
+  return std::max(std::clamp(batch_count * kPreferredRowsPerBatch, kMinSize, kMaxCachedSize),
+                  batch_count * kMinRowsPerBatch);
+}
 
 // Each copy of the result has its own cache.
 PathPredicate add_cache(const PathPredicate& may_share_path) {
@@ -39,8 +46,8 @@ class EpochMerger {
 
   std::string merge_batches() {
     open_batches();
-    const size_t partition_size = options_.partition_size.value_or(
-        std::max(kMinPartitionSize, changes_.size() * kMinPartitionRowsPerBatch));
+    const size_t partition_size =
+        options_.partition_size.value_or(choose_partition_size(changes_.size()));
     KeyPartitions partitions(get_own_batches(), partition_size);
     AddressIndexBuilder address_index(get_own_batches());
     std::vector<BatchKeys> keys(options_.threads.thread_count);
@@ -78,8 +85,8 @@ class EpochMerger {
       if (!selector_.is_clock_unusable(batches_[index].get_info().clock_error_us)) continue;
       for (uint32_t row = 0; row < batches_[index].get_record_count(); ++row) {
         if (changes_[index].states[row] != 0) continue;
-        const LoadedRecord record{{index, row}, batches_[index].read_record(row)};
-        resolver.resolve_flow(std::array{&record});
+        const FlowRecord record = batches_[index].read_record(row);
+        resolver.resolve_flow(std::array{LoadedRecord{{index, row}, &record}});
       }
     }
   }

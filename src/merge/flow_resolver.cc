@@ -14,8 +14,9 @@ void FlowResolver::read_group(RecordGroup group) {
   contributions_.clear();
   parts_.clear();
   previous_parts_.clear();
-  for (const LoadedRecord* loaded : group) {
-    const auto& [reference, record] = *loaded;
+  for (const LoadedRecord& loaded : group) {
+    const RecordReference reference = loaded.reference;
+    const FlowRecord& record = *loaded.record;
     const BatchReader& batch = batches_[reference.batch_index];
     const bool is_previous = reference.batch_index >= changes_.size();
     if (!is_previous) contributions_.push_back({reference, record.tcp_flags, record.part_count});
@@ -60,8 +61,7 @@ void FlowResolver::write_changes() {
 }
 
 void FlowResolver::resolve_flow(RecordGroup group) {
-  if (group[0]->reference.batch_index >= changes_.size())
-    return;  // It ended in the previous epoch.
+  if (group[0].reference.batch_index >= changes_.size()) return;  // It ended in the previous epoch.
   read_group(group);
   selector_.select_parts(parts_, previous_parts_);
   const RecordPart* part = parts_.data();

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kSamplesPerPartition = 32;
 constexpr size_t kMinSlotsPerEntry = 4;
 constexpr size_t kPrefetchDistance = 16;
+constexpr size_t kRecordPrefetchDistance = 4;
 constexpr uint32_t kNoEntry = UINT32_MAX;
 
 std::vector<NumericKey> choose_boundaries(std::span<const BatchReader> batches,
@@ -33,6 +34,19 @@ std::vector<NumericKey> choose_boundaries(std::span<const BatchReader> batches,
     boundaries.push_back(samples[index]);
   }
   return boundaries;
+}
+
+void split_by_key(std::span<LoadedRecord> records, const KeyGrouper::GroupHandler& handle_group) {
+  const auto get_key = [](const LoadedRecord& loaded) -> auto& { return loaded.record->key; };
+  if (std::ranges::adjacent_find(records, std::not_equal_to(), get_key) == records.end()) {
+    return handle_group(records);
+  }
+  std::ranges::stable_sort(records, {}, get_key);
+  while (!records.empty()) {
+    const auto group = std::ranges::equal_range(records, get_key(records[0]), {}, get_key);
+    if (group.size() > 1) handle_group(group);
+    records = records.subspan(group.size());
+  }
 }
 
 }  // namespace
@@ -62,6 +76,7 @@ KeyGrouper::KeyGrouper(std::span<const BatchReader> batches, const KeyPartitions
 void KeyGrouper::mark_repeated_hashes() {
   slots_.assign(std::bit_ceil(hashes_.size() * kMinSlotsPerEntry), kNoEntry);
   is_repeated_.assign(hashes_.size(), false);
+  repetitions_.clear();
   const std::span hashes(hashes_);
   const std::span slots(slots_);
   const size_t mask = slots.size() - 1;
@@ -72,7 +87,10 @@ void KeyGrouper::mark_repeated_hashes() {
     size_t slot = hashes[index] & mask;
     while (slots[slot] != kNoEntry && hashes[slots[slot]] != hashes[index])
       slot = (slot + 1) & mask;
-    if (slots[slot] != kNoEntry) is_repeated_[slots[slot]] = is_repeated_[index] = true;
+    if (slots[slot] != kNoEntry) {
+      is_repeated_[slots[slot]] = is_repeated_[index] = true;
+      repetitions_.emplace_back(index, slots[slot]);
+    }
     slots[slot] = index;
   }
 }
@@ -80,37 +98,59 @@ void KeyGrouper::mark_repeated_hashes() {
 // Reading batch after batch, instead of flow after flow, keeps each batch's columns in the cache.
 void KeyGrouper::load_marked_records(size_t partition,
                                      std::span<const HashedRecord> extra_records) {
-  records_.clear();
-  const auto load_record = [&](RecordReference reference) {
-    records_.push_back({reference, batches_[reference.batch_index].read_record(reference.row)});
+  references_.clear();
+  record_indexes_.resize(hashes_.size());
+  records_.resize(std::max(records_.size(), 2 * repetitions_.size()));
+  uint32_t entry = 0;
+  const auto load_range = [&](uint32_t batch_index, uint32_t begin, uint32_t end) {
+    std::array<uint32_t, kBlockSize> rows;
+    size_t count = 0;
+    for (uint32_t row = begin; row < end; ++row) {
+      rows[count] = row;
+      count += is_repeated_[entry + row - begin];
+    }
+    if (count > 0)
+      batches_[batch_index].read_records({rows.data(), count}, &records_[references_.size()]);
+    for (const uint32_t row : std::span(rows).first(count)) {
+      record_indexes_[entry + row - begin] = references_.size();
+      references_.push_back({batch_index, row});
+    }
+    entry += end - begin;
   };
-  const uint8_t* marks = is_repeated_.data();
   for (uint32_t batch_index = 0; batch_index < partitions_.get_batch_count(); ++batch_index) {
     const uint32_t end = partitions_.get_first_row(batch_index, partition + 1);
-    for (uint32_t row = partitions_.get_first_row(batch_index, partition); row < end; ++row) {
-      if (*marks++ != 0) load_record({batch_index, row});
+    for (uint32_t row = partitions_.get_first_row(batch_index, partition); row < end;
+         row += kBlockSize) {
+      load_range(batch_index, row, std::min(row + kBlockSize, end));
     }
   }
-  for (const HashedRecord& record : extra_records) {
-    if (*marks++ != 0) load_record(record.reference);
+  for (const auto& [reference, key_hash] : extra_records) {
+    load_range(reference.batch_index, reference.row, reference.row + 1);
   }
 }
 
+// Follows each chain of records with one hash from its last record, and splits it by key.
 void KeyGrouper::group_records_by_key(const GroupHandler& handle_group) {
-  absl::flat_hash_map<std::string_view, uint32_t> first_indexes(records_.size());
-  std::vector<uint32_t> next_indexes(records_.size());
-  for (uint32_t index = records_.size(); index-- > 0;) {
-    const FlowKey& key = records_[index].record.key;
-    const auto entry =
-        first_indexes.try_emplace({reinterpret_cast<const char*>(&key), sizeof key}, kNoEntry);
-    next_indexes[index] = std::exchange(entry.first->second, index);
+  std::vector<uint32_t> previous_indexes(references_.size(), kNoEntry);
+  for (auto& [later, earlier] : repetitions_) {
+    later = record_indexes_[later];
+    previous_indexes[later] = earlier = record_indexes_[earlier];
   }
-  std::vector<const LoadedRecord*> group;
-  for (auto [key, index] : first_indexes) {
-    for (group.clear(); index != kNoEntry; index = next_indexes[index]) {
-      group.push_back(&records_[index]);
+  std::vector<LoadedRecord> chain;
+  for (size_t position = repetitions_.size(); position-- > 0;) {
+    const auto [later, earlier] =
+        repetitions_[position - std::min(position, kRecordPrefetchDistance)];
+    for (const FlowRecord* record : {&records_[later], &records_[earlier]}) {
+      __builtin_prefetch(record);
+      __builtin_prefetch(&record->parts[0].last_us);
     }
-    if (group.size() > 1) handle_group(group);
+    chain.clear();
+    for (uint32_t index = repetitions_[position].first; index != kNoEntry;
+         index = std::exchange(previous_indexes[index], kNoEntry)) {
+      chain.push_back({references_[index], &records_[index]});
+    }
+    std::ranges::reverse(chain);
+    if (chain.size() > 1) split_by_key(chain, handle_group);
   }
 }
 

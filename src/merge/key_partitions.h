@@ -27,11 +27,11 @@ struct HashedRecord {
 
 struct LoadedRecord {
   RecordReference reference;
-  FlowRecord record;
+  const FlowRecord* record = nullptr;
 };
 
 // The records of one flow, ascending by reference.
-using RecordGroup = std::span<const LoadedRecord* const>;
+using RecordGroup = std::span<const LoadedRecord>;
 
 class KeyPartitions {
  public:
@@ -89,7 +89,11 @@ class KeyGrouper {
   std::vector<uint32_t> hashes_;      // Of the partition's records, batch after batch.
   std::vector<uint8_t> is_repeated_;  // Parallel to hashes_.
   std::vector<uint32_t> slots_;       // Indexes into hashes_, with linear probing.
-  std::vector<LoadedRecord> records_;
+  // Pairs of indexes into hashes_: an entry, ascending, and the previous one with its hash.
+  std::vector<std::pair<uint32_t, uint32_t>> repetitions_;
+  std::vector<uint32_t> record_indexes_;     // Parallel to hashes_; valid for repeated entries.
+  std::vector<RecordReference> references_;  // Of the repeated entries.
+  std::vector<FlowRecord> records_;          // Parallel to references_, and possibly longer.
 };
 
 }  // namespace flowstitch

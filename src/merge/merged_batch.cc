@@ -78,9 +78,8 @@ void MergedBatch::read_addresses(Endpoint endpoint, RowSelection rows, NumericAd
     decoded.resize(dictionary.get_size());
     dictionary.read_all(decoded.data());
   }
-  for (const uint64_t index : std::span(indexes).first(rows.size())) {
-    *output++ = decoded.empty() ? dictionary.get_address(index) : decoded[index];
-  }
+  if (decoded.empty()) return dictionary.gather_addresses({indexes.data(), rows.size()}, output);
+  for (const uint64_t index : std::span(indexes).first(rows.size())) *output++ = decoded[index];
 }
 
 void MergedBatch::apply_states(RowSelection rows) {

@@ -28,8 +28,9 @@ void configure_socket(int descriptor) {
   };
   set_option(IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 10);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, /*seconds*/ 5);
+  // The user timeout also ends keepalive probing, so it must leave time for several probes.
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 5);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, /*seconds*/ 1);
   set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 8000);
 }
 

@@ -66,7 +66,8 @@ void TlsTransport::send_message(NodeId destination, Message message) {
   if (!peer.connection) {
     if (const auto address = deployment_.get_listen_address(destination)) {
       peer.connection = create_connection(asio::ip::tcp::socket(io_context_));
-      peer.connection->start_client(destination, *address, peer.backoff_us);
+      peer.connection->start_client(destination, *address,
+                                    peer.next_connect_us - read_clock_us(CLOCK_MONOTONIC));
     }
   }
   const bool has_router = self_.role == Role::kRouter || destination.role == Role::kRouter;
@@ -132,6 +133,7 @@ void TlsTransport::handle_close(const Connection& connection, const std::string&
   const int64_t max_backoff_us =
       std::clamp(deployment_.timing.epoch_us / 20, kMinBackoffUs, kMaxBackoffUs);
   peer.backoff_us = std::clamp(2 * peer.backoff_us, kMinBackoffUs, max_backoff_us);
+  peer.next_connect_us = read_clock_us(CLOCK_MONOTONIC) + peer.backoff_us;
   peer.connection.reset();
 }
 

@@ -28,7 +28,8 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   struct Peer {
     std::shared_ptr<Connection> connection;
     int64_t backoff_us = 0;
-    std::string last_error;  // A repeated error is logged once.
+    int64_t next_connect_us = 0;  // By the monotonic clock.
+    std::string last_error;       // A repeated error is logged once.
   };
 
   asio::any_io_executor get_executor() const override { return io_context_.get_executor(); }

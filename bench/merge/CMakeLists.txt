@@ -1,0 +1,2 @@
+add_executable(merge_bench merge_bench.cc)
+target_link_libraries(merge_bench flowstitch_merge)
