@@ -1,8 +1,9 @@
 // Uploads full tables of synthetic records from many routers at once:
 //   load_routers CONFIG_PATH SEED EPOCH FIRST_ROUTER ROUTER_COUNT ROUND_COUNT
-// In each round every router uploads one table and waits until it is saved. One JSON line is
-// printed at the start of the uploads and one per saved batch. A record's version is the sequence
-// number of its batch plus 1, so that a query can identify the batch.
+// Uploads start at the end of EPOCH, so that several hosts start together. In each round every
+// router uploads one table and waits until it is saved. One JSON line is printed at the start of
+// the uploads and one per saved batch. A record's version is the sequence number of its batch plus
+// 1, so that a query can identify the batch.
 #include <cstdio>
 #include <thread>
 
@@ -96,6 +97,8 @@ void load_routers(const std::vector<std::string>& arguments) {
     const NodeId node{Role::kRouter, static_cast<RouterId>(first_router + index)};
     runtimes.push_back(std::make_unique<NodeRuntime>(deployment, node, RuntimeOptions()));
   }
+  std::this_thread::sleep_for(
+      std::chrono::microseconds(deployment.timing.get_end_us(epoch) - read_clock_us()));
   setlinebuf(stdout);
   fmt::print("{{\"time_us\":{}}}\n", read_clock_us());
   std::vector<std::jthread> threads;

@@ -1,5 +1,7 @@
 #include "batch/batch_reader.h"
 
+#include <numeric>
+
 namespace flowstitch {
 
 namespace {
@@ -111,10 +113,12 @@ FlowRecord BatchReader::read_record(uint32_t row) const {
 std::vector<FlowRecord> decode_batch(std::string_view bytes) {
   const BatchReader reader(bytes);
   reader.load_all_sections();
-  std::vector<FlowRecord> records;
-  records.reserve(reader.get_record_count());
-  for (uint32_t row = 0; row < reader.get_record_count(); ++row) {
-    records.push_back(reader.read_record(row));
+  std::vector<FlowRecord> records(reader.get_record_count());
+  std::array<uint32_t, kBlockSize> rows;
+  for (size_t begin = 0; begin < records.size(); begin += rows.size()) {
+    std::iota(rows.begin(), rows.end(), begin);
+    reader.read_records({rows.data(), std::min(rows.size(), records.size() - begin)},
+                        &records[begin]);
   }
   return records;
 }

@@ -70,6 +70,19 @@ TEST_F(MergeServiceTest, RetentionChangesNoCounterOfAServedEpoch) {
   EXPECT_TRUE(store_.read_quorum(kEpoch, kEpoch).empty());
 }
 
+// The hash by which merge groups records omits the protocol.
+TEST_F(MergeServiceTest, SeparatesFlowsWithEqualKeyHashes) {
+  std::vector<FlowRecord> records;
+  for (const auto& [router, protocol] : {std::pair(0, 6), {0, 17}, {0, 132}, {1, 6}, {1, 132}}) {
+    FlowRecord& record = records.emplace_back(FlowRecord{.key = make_flow_key(1)});
+    record.key.protocol = protocol;
+    record.context.router = router;
+    record.parts[0] = {1, 100, kStartUs, kStartUs};
+  }
+  save_batches(store_, {.epoch = kEpoch}, records);
+  EXPECT_EQ(read_epoch()->get_status().flow_count, 3);
+}
+
 TEST_F(MergeServiceTest, ReusesTheOverlayAfterARestartAndAfterUnrelatedObjects) {
   save_packet(0, 10, 100);
   const uint64_t revision = read_epoch()->get_revision();
