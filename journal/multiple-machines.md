@@ -38,3 +38,6 @@ one of them then repeated `query --total` until it had all flows. One and four s
 Saving scales much better than on one disk, but misses 3.5. The loaders started up to 0.4 s apart, which weighs
 more on the short runs. Merge did not scale as expected. A query that precedes the last batch may cause a second
 merge; that was not examined. The tunnelled network also uses each collector's only core.
+
+That run leaves one question: is the shortfall a fixed cost of runs that last three seconds? It needs the same
+hosts, loaders that start together, and a longer load.
