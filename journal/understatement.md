@@ -39,6 +39,11 @@ because a 40x surge has lowered the threshold before any version arrives. Weight
 their flow counts would be tight on average, but a router does not know paths, and one path can have all of
 its flows in the bad period. Promise 4 would then be broken.
 
+No computation from manifests can do better. Take two runs in which one context carries the same flows at the
+same times, and only their paths beyond the neighbours differ: in one, a path's flows all precede the move, and
+in the other they are spread evenly. The manifests are equal, so the reports are too, and the claim for that path
+must hold in the first run. Only a design that holds fewer flows, or tags packets with their path, meets the limit.
+
 ## Decision
 
 Reports keep the least weight over time. The limit is missed in epochs in which a table overflows or a

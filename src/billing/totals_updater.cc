@@ -49,9 +49,12 @@ SavedTotals TotalsUpdater::update_totals(const EpochRange& range, Registry& regi
     const CustomerTable& table = registry.get_table(context_.deployment.timing.get_start_us(epoch));
     if (epoch < range.first || table.get_customers().empty()) continue;
     const bool has_previous = index > 0 && epochs[index - 1].epoch == epoch - 1;
+    // The predecessor of the oldest served epoch is retained, but not listed.
+    const uint64_t previous_digest =
+        has_previous ? epochs[index - 1].digest : context_.store.read_local(epoch - 1)->digest;
     const auto totals = saved.by_epoch.find(epoch);
     if (totals == saved.by_epoch.end() ||
-        !is_current(totals->second, digest, has_previous ? epochs[index - 1].digest : 0, table)) {
+        !is_current(totals->second, digest, previous_digest, table)) {
       update_epoch(epoch, table, saved);
     }
   }
@@ -61,7 +64,7 @@ SavedTotals TotalsUpdater::update_totals(const EpochRange& range, Registry& regi
 // The order of the reads matters. Objects only accumulate, so coverage that is read before the
 // flows holds for them, and digests that are read first reveal any later change.
 void TotalsUpdater::update_epoch(Epoch epoch, const CustomerTable& table, SavedTotals& saved) {
-  const auto snapshots = context_.store.read_quorum(epoch - 1, epoch);
+  const auto snapshots = context_.store.read_retained(epoch - 1, epoch);
   if (snapshots.empty() || snapshots.back()->epoch != epoch) return;
   pb::EpochTotals totals;
   totals.set_format_version(kBillingFormatVersion);

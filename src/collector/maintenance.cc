@@ -49,7 +49,10 @@ void Maintenance::start_retention(int64_t now_us) {
           log_error("store maintenance failed: {}", error.what());
         }
       },
-      [this](int64_t end_us) { next_retention_us_ = end_us + timing_.epoch_us / 4; });
+      // One run falls on each epoch's start, and so frees space before the uploads.
+      [this, interval_us = timing_.epoch_us / 4](int64_t end_us) {
+        next_retention_us_ = end_us - end_us % interval_us + interval_us;
+      });
 }
 
 void Maintenance::start_scrub(int64_t now_us) {

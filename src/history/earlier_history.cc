@@ -12,7 +12,7 @@ EpochSnapshotPointer add_earlier_history(ObjectStore& store, const EpochSnapshot
   };
   if (std::ranges::any_of(snapshot->objects, is_history)) return snapshot;
   for (const Epoch epoch_count : {Epoch{1}, kMaxSearchedEpochCount}) {
-    const auto earlier = store.read_quorum(snapshot->epoch - epoch_count, snapshot->epoch - 1);
+    const auto earlier = store.read_retained(snapshot->epoch - epoch_count, snapshot->epoch - 1);
     for (auto candidate = earlier.rbegin(); candidate != earlier.rend(); ++candidate) {
       EpochSnapshot extended{snapshot->epoch, snapshot->digest};
       std::ranges::copy_if((*candidate)->objects, std::back_inserter(extended.objects), is_history);

@@ -124,6 +124,19 @@ TEST_F(BillingTest, FollowsRevisionsAndOutlivesRetention) {
   EXPECT_NO_THROW(register_prefixes("customer,prefix,from\nb,11.0.0.0/8,2027-01-01\n"));
 }
 
+TEST_F(BillingTest, FollowsALateBatchInAnEpochThatIsNoLongerServed) {
+  register_prefixes("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  for (const int minute : {-1, 0}) add_flow(0, minute, "10.0.0.1", "1.1.1.1", 300);
+  read_rows("/v1/billing");
+  MemoryObjectStore& store = shards_[0].store;
+  store.set_first_served_epoch(kFirstEpoch);
+  add_flow(0, -1, "10.0.0.1", "1.1.1.1", 300);
+  read_rows("/v1/billing");
+  const SavedTotals saved = BillingStore(store, kTiming, 1).read_totals({kFirstEpoch, kFirstEpoch});
+  EXPECT_EQ(saved.by_epoch.at(kFirstEpoch).previous_digest(),
+            store.read_local(kFirstEpoch - 1)->digest);
+}
+
 TEST_F(BillingTest, RecomputesTotalsOfEarlierMergeRulesOnly) {
   register_prefixes("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
   for (const uint16_t shard : {0, 1}) add_flow(shard, 0, "10.0.0.1", "1.1.1.1", 300);

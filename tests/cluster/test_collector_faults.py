@@ -159,14 +159,18 @@ def test_saved_batches_survive_a_wipe_of_each_replica_in_turn(shard):
 
 
 def test_retention_deletes_the_oldest_epoch_and_peers_do_not_restore_it(shard):
-    shard.upload_batches(shard.epoch - 1)
-    shard.wait_for_three_copies(shard.epoch - 1)
+    for epoch in (shard.epoch - 2, shard.epoch - 1):
+        shard.upload_batches(epoch)
+        shard.wait_for_three_copies(epoch)
     shard.kill_replica(0)
-    shard.start_replica(0, "--retention-bytes", "8MB")
+    shard.start_replica(0, "--retention-bytes", "14MB")
     saved = shard.upload_batches(shard.epoch)
-    wait_until((shard.get_data_directory(0) / f"first-retained-epoch/{shard.epoch}").exists)
+    wait_until((shard.get_data_directory(0) / f"first-retained-epoch/{shard.epoch - 1}").exists)
     shard.kill_replica(0)
     shard.start_replica(0)
     assert shard.wait_for_answer(0, shard.epoch) == saved
+    assert shard.read_replica(0, shard.epoch - 2) == set()
+    assert not shard.list_segments(0, shard.epoch - 2) and shard.list_segments(1, shard.epoch - 2)
+    # The next epoch is retained for its successor's merge, but not served.
+    assert shard.list_segments(0, shard.epoch - 1)
     assert shard.read_replica(0, shard.epoch - 1) == set()
-    assert not shard.list_segments(0, shard.epoch - 1) and shard.list_segments(1, shard.epoch - 1)

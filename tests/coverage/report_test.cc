@@ -214,6 +214,15 @@ TEST_F(ReportTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
   EXPECT_EQ(get_metric(restarted, "coverage_reports_total"), 2);
 }
 
+TEST_F(ReportTest, IncludesManifestsThatArriveJustAfterTheRequest) {
+  int clock_read_count = 0;
+  ReportService service({kTiming, 3}, store, history_builder, [&] {
+    if (++clock_read_count == 2) inputs.save_objects(store);  // After the first quorum read.
+    return now_us + kAfterTimeoutUs;
+  });
+  EXPECT_TRUE(service.get_report(kEpoch)->get_summary().is_final());
+}
+
 TEST_F(ReportTest, ReplicaWithSlowClockWaitsForWhatAnotherHasPublished) {
   while (!reports.get_report(kEpoch)) now_us += kMillisecondUs;
   const int64_t offset_us = now_us - 2 * kTiming.clock_error_us - read_clock_us();
