@@ -102,3 +102,18 @@ The client is 34 of 54 CPU ms: 17 to start the process and 9 in libcrypto. Linki
 exit handlers and ordering libraries took the start from 11-15 to 8.5 ms. The collector now skips the
 checksums of columns that the result does not show. On the 32-core VM these together gave 28-34 ms against
 31-33, which is within the noise.
+
+## Epochs with many duplicates
+
+A surge epoch has a quarter more records than flows, and on two cores its merge was still running a minute later.
+`Column::get_value` was the top function: each duplicate cost a chain of cache misses in every column.
+`bench/merge/run` reproduces that. Three runs each, on a busy 2-core VM:
+
+| Change | CPU seconds |
+|---|--:|
+| Release 0.2.0 | 6.3 to 7.6 |
+| Columns decoded for all marked rows of a batch, level by level; groups taken from the first hash table | 5.6 to 6.3 |
+| Partitions of 128 rows per batch instead of 64 | 3.9 to 4.2 |
+| 256 rows | 3.7 |
+
+The first step alone gained little, because 64 rows hold too few duplicates for their misses to overlap.

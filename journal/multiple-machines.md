@@ -41,3 +41,14 @@ merge; that was not examined. The tunnelled network also uses each collector's o
 
 That run leaves one question: is the shortfall a fixed cost of runs that last three seconds? It needs the same
 hosts, loaders that start together, and a longer load.
+
+The loaders now wait for the epoch's end. Each ran 20 rounds, 76.8 million records in total, and the query was sent
+only when `/v1/epochs` listed all of them. Runs with one and two shards rotated over the hosts.
+
+| Seconds until | 1 shard | 2 shards | 4 shards | Ratios of medians |
+|---|--:|--:|--:|--:|
+| Saved | 19.76, 16.32, 15.95 | 8.82, 9.04, 7.32 | 5.51, 4.78, 4.28 | 1.85 and 3.41 |
+| Merged | 27.36, 25.29, 22.45 | 12.45, 13.37, 9.97 | 8.82, 7.28, 6.54 | 2.03 and 3.47 |
+
+So most of the shortfall was the method. The median replica's CPU time fell from 15.0 s to 3.8 s, by 3.9 times. What
+remains is the wait for the slowest of twelve hosts, whose CPU times for equal work differed by 60% or more.

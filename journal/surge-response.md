@@ -105,3 +105,9 @@ Two designs were rejected on paper. Idle routers could record standby ranges fro
 would give a move the effect of advance knowledge, but it multiplies table updates in every epoch. And an
 overlapping plan could pass for a version change by labelling its gains with another version, but that
 would keep promise 1 only in name.
+
+## Repeating releases less often
+
+On two cores, the leader's event loop took 7 CPU seconds in the surge epoch. A release is retroactive, so it is
+now repeated at the fast rate only for tables that are half full. The model sheds nothing on `suvara.toml` either
+way. The CPU saving was not measured by itself.

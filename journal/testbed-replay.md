@@ -47,3 +47,9 @@ Flows start at uniform times, and at first their sizes were independent of their
 that started late squeezed all its packets into the rest of the epoch, so the rate grew like
 `-ln(1 - t)`: over three times the mean in the last 1%, just when report delays are measured. A new
 flow's size is now weighted by the time that it has left, with a mean weight of 1.
+
+## A two-level timing wheel
+
+With 400 routers on the same two cores, appending to one of 29,000 buckets missed the cache, and `advance_flow` took
+8.5 CPU seconds per epoch. Two levels cut that to 3.5. `bench/replay/run` has the cache to itself and shows no gain:
+4.3 to 5.0 million packets per CPU second before, and 4.6 to 5.5 after.
