@@ -23,12 +23,6 @@ enum {
   kIpv6NextHeaderOffset = 6,
 };
 
-_Static_assert((kMaxCapturedBytes & (kMaxCapturedBytes - 1)) == 0, "must be a power of two");
-
-// `value` at the position of a CaptureRecord field within its little-endian 8-byte word.
-#define SHIFT_TO_FIELD(field, value) \
-  ((__u64)(value) << __builtin_offsetof(struct CaptureRecord, field) % sizeof(__u64) * __CHAR_BIT__)
-
 struct {
   __uint(type, BPF_MAP_TYPE_RINGBUF);  // The loader sets the size.
 } records SEC(".maps");
@@ -57,19 +51,6 @@ static __always_inline __u32 skip_labels(const struct __sk_buff* packet, __u32 o
   return packet->len;
 }
 
-// Fills `record` in 8-byte words. Without CAP_PERFMON, the verifier of Linux 6.1 refuses a narrower
-// store into a stack word that already holds a register's value.
-static __always_inline void store_record(const struct __sk_buff* packet, __u32 ip_size,
-                                         struct CaptureRecord* record) {
-  volatile __u64* words = (volatile __u64*)record;
-  words[0] = bpf_ktime_get_boot_ns();
-  words[1] = SHIFT_TO_FIELD(input_index, packet->ingress_ifindex) |
-             SHIFT_TO_FIELD(output_index, packet->ifindex);
-  words[2] = SHIFT_TO_FIELD(ip_size, ip_size) |
-             SHIFT_TO_FIELD(segment_size, (__u16)packet->gso_size) |
-             SHIFT_TO_FIELD(segment_count, (__u16)packet->gso_segs);
-}
-
 // Returns 0 if the packet is lost to the sampler.
 static __always_inline int copy_headers(const struct __sk_buff* packet, __u32 offset, int is_mpls) {
   struct {
@@ -77,8 +58,8 @@ static __always_inline int copy_headers(const struct __sk_buff* packet, __u32 of
     __u8 bytes[kMaxCapturedBytes];
   } output = {};
   if (offset >= packet->len) return 0;
-  const __u32 ip_size = packet->len - offset;
-  __u64 size = ip_size;
+  output.record.ip_size = packet->len - offset;
+  __u64 size = output.record.ip_size;
   barrier_var(size);  // Keeps the following bounds checks, which the verifier needs.
   if (size > kMaxCapturedBytes) size = kMaxCapturedBytes;
   barrier_var(size);
@@ -86,20 +67,16 @@ static __always_inline int copy_headers(const struct __sk_buff* packet, __u32 of
 
   const __u8 version = output.bytes[0] >> 4;
   if (version != 4 && version != 6) return is_mpls;  // A pseudowire has no outer IP header.
-  // Two loads, because a stack offset that depends on a branch needs CAP_PERFMON.
-  const volatile __u8* header = output.bytes;
-  const __u8 ipv4_protocol = header[kIpv4ProtocolOffset];
-  const __u8 ipv6_protocol = header[kIpv6NextHeaderOffset];
-  const __u8 protocol = version == 4 ? ipv4_protocol : ipv6_protocol;
+  const __u8 protocol = output.bytes[version == 4 ? kIpv4ProtocolOffset : kIpv6NextHeaderOffset];
   if ((version == 6 || output.bytes[0] == kIpv4WithoutOptions) &&
       (protocol == IPPROTO_TCP || protocol == IPPROTO_UDP) && size > kPlainHeaderBytes) {
     size = kPlainHeaderBytes;
   }
-  // Changes no value. Without CAP_PERFMON, the verifier of Linux 6.1 also follows mispredicted
-  // branches, on which only a mask bounds `size`.
-  barrier_var(size);
-  size = ((size - 1) & (kMaxCapturedBytes - 1)) + 1;
-  store_record(packet, ip_size, &output.record);
+  output.record.boot_time_ns = bpf_ktime_get_boot_ns();
+  output.record.input_index = packet->ingress_ifindex;
+  output.record.output_index = packet->ifindex;
+  output.record.segment_size = packet->gso_size;
+  output.record.segment_count = packet->gso_segs;
   return bpf_ringbuf_output(&records, &output, sizeof(output.record) + size, BPF_RB_NO_WAKEUP) == 0;
 }
 
