@@ -62,6 +62,11 @@ CaptureProgram::CaptureProgram(uint32_t buffer_bytes, RecordHandler handle_recor
   bpf_map* records = object_ ? bpf_object__find_map_by_name(object_.get(), "records") : nullptr;
   if (records == nullptr || bpf_map__set_max_entries(records, buffer_bytes) != 0 ||
       bpf_object__load(object_.get()) != 0) {
+    if (errno == EACCES) {
+      throw Error(
+          "this kernel's verifier or security policy refuses the capture program; CAP_PERFMON "
+          "relaxes the verifier");
+    }
     throw Error("cannot load the capture program: {}; it needs CAP_BPF and CAP_NET_ADMIN",
                 strerror(errno));
   }
