@@ -31,6 +31,9 @@ Two or three etcd members overloaded the emulated core, and a controller's term 
 routers had been fenced while they could not start, and stayed fenced for the 5 minutes that we watched
 after their return: each new term adopts and extends the fences. The reports stated that loss.
 
+In a new deployment with one controller and one etcd member, all six units worked with their sandboxing
+options. 50 pings gave two flows of 50 packets and 4,200 bytes, in the query and in nfcapd's totals.
+
 ## Alerts
 
 `tests/cluster/test_alerts.py` gives promtool the series of a running cluster and changes their values.
