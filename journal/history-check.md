@@ -43,16 +43,24 @@ every collector. "Earlier" below means that one operation ended before the other
 | Every path is reported | `listed_paths`* | With a complete history, every true path is listed. |
 | A faulty router is an explicit gap | `gaps` | Every revision lists each router that was down, paused or is still cut off. |
 | Bills are the merged flows' bytes | `billing` | In a stable round, billed bytes equal queried bytes, unless the row declares a missing epoch before recovery. |
+| Retention changes no counter | `final_rows` | Final answers that follow the last batch of their epoch and its predecessor are equal, whatever their revisions. |
+| Retention changes no bill | `final_bills` | A complete bill of those rows stays equal and complete, also after the deletion. |
+| Epochs disappear oldest first | `deletion_order` | A collector that has withdrawn an epoch serves no earlier one afterwards. |
 | Faults cost only time | `statuses` | Only documented errors occur, and none after recovery. |
 
 \* Needs `--dump`, so it does not run at Suvara scale.
 
-`tests/tools/test_history_check.py` corrupts a consistent history in 40 ways, at least one per check.
+With a retention limit, an answer is exempt from the other checks only if it claims no coverage and no
+record, and its epoch is older than the limit. `/v1/epochs` states no coverage, so it may count fewer
+records of such an epoch. An answer that claims anything must thus hold every earlier row. The oracle
+cannot check a run with deletions, so these runs have no truth.
+
+`tests/tools/test_history_check.py` corrupts a consistent history in 50 ways, at least one per check.
 The tool prints each check's number of comparisons, which shows what a run did not exercise.
 
 Row comparisons cover one prefix, with about 800 flows per epoch outside surges. The truth is the
-testbed generator's. The testbed's own deployment has a path delay of 0, which disables mixed routes in
-merge; only runs with `--config` exercise them.
+testbed generator's. Up to release 0.2.0 the testbed had a path delay of 0, which disables mixed routes
+in merge; only runs with `--config` exercised them. It now has the default of 150 ms.
 
 ## Promises outside the history check
 
@@ -64,7 +72,8 @@ Paths are relative to `tests/`.
 | Released ranges are recorded until the epoch ends or the table fills; erased records are not claimed | `router/router_test.cc`. Indirectly, `claimed_coverage` in `release`; no client can observe an erasure. |
 | A packet on a mix of old and new routes counts once | `history/history_test.cc`, `merge/random_merge_test.cc`, the convergence benchmark. **None from the testbed**, whose routes change at once. |
 | The batch encoder preserves every record | `batch/batch_test.cc`; `saved_batches`, `true_counters` and `claimed_coverage` |
-| The shortest retention applies; a deleted epoch is uncovered, stays deleted, and keeps its bill | `collector/replication_test.cc`, `api/routes_test.cc`, `billing/billing_test.cc`, `cluster/test_shard_retention.py`; the retention run below |
+| The shortest retention applies; a deleted epoch is uncovered, stays deleted, and keeps its bill | `collector/replication_test.cc`, `api/routes_test.cc`, `billing/billing_test.cc`, `cluster/test_shard_retention.py`, `cluster/test_collector_faults.py`, `merge/merge_service_test.cc` |
+| Totals are saved within four epochs without a request | **No automated test**; only the trial of finding 6. The clients' own requests save totals, so the history cannot show it. |
 | A query fails if its epoch is deleted meanwhile | `query/query_format_test.cc` |
 | Slow clients cannot occupy the HTTP listeners; size limits and tokens apply | `api/server_test.cc`, `net/metrics_server_test.cc`. `statuses` covers only well-behaved clients. |
 | Saved records survive power loss | The simulation. **None in these runs**: a killed process keeps its page cache. |
@@ -82,8 +91,8 @@ Paths are relative to `tests/`.
 | The hash key is never sent, logged or stored; etcd accepts only its own authority | `cluster/test_security.py` |
 | Filters, distinct counts and partitioned aggregations are exact | `query/`, `cluster/test_query.py` |
 | Longest-prefix billing, 95th percentiles and withdrawals | `billing/billing_test.cc`, `cluster/test_billing.py` |
-| IPFIX sends no counter twice | `ipfix/exporter_test.cc`, `cluster/test_export.py`. **None found under collector faults.** |
-| The example alerts fire as described | **None.** |
+| IPFIX sends no counter twice | `ipfix/exporter_test.cc`, `cluster/test_export.py`, also under collector faults |
+| The example alerts fire as described | `cluster/test_alerts.py` |
 | The README's speed, size and coverage figures | The benchmarks in docs/performance.md; not repeated here |
 
 ## Commands
@@ -94,10 +103,10 @@ for name in wipes fence feed surge no-leader release ring; do
   tools/check_history.py --scenario $scenarios/$name.toml --output /tmp/history/$name --dump
 done
 tools/check_history.py --scenario $scenarios/shards.toml --output /tmp/history/shards --dump --shards=2
-flowstitch init --topology $scenarios/ring-links.csv --demands $scenarios/ring-demands.csv \
-  --budget 700 --epoch-seconds 4 --output /tmp/history/deployment    # a path delay of 150 ms
-tools/check_history.py --scenario $scenarios/ring.toml --output /tmp/history/delay --dump \
-  --config=/tmp/history/deployment/deployment.toml --host=127.0.0.1
+for limit in days=0.00014 bytes=600000 bytes=1; do
+  tools/check_history.py --scenario $scenarios/retention.toml --output /tmp/history/$limit \
+    --no-check --collector-option=--retention-$limit
+done
 tools/check_history.py --output /tmp/history/feed    # checks a recorded history again
 ```
 
@@ -235,6 +244,61 @@ before it answers 404. These runs had a path delay of 150 ms. The retention run 
 All four failures came from collectors that still ran 0.1.0 after a peer's upgrade. They billed up to
 0.03% less than their own queries returned, probably from the totals that the peer had saved. No
 upgraded collector disagreed with its queries.
+
+## Release 0.3.0
+
+### Findings from reading the changes
+
+Release 0.3.0 fixes finding 5 by hiding the epoch after the last deleted one. Three callers still
+assumed that every retained epoch is listed:
+
+6. **No bills were saved at the shortest retention.** Only the last ended epoch was served, but the
+   background update starts with the one before it. In a trial with `--retention-bytes=1`, one customer
+   and no billing request, 10 of 10 epochs had no totals. With three protected epochs, all 10 had them.
+7. **A late batch in the hidden epoch revised its successor's rows, but not its bill.** Not reproduced
+   on real processes; `billing/billing_test.cc` now has the case.
+8. **A report without routing history could not use the hidden epoch's routes.** Not reproduced.
+
+Commit `f8f28fb` addresses all three. At the shortest retention, only a shard's first replica is early
+enough to save totals in the background. Reading found no fault in the connection threads, parallel
+segment writes, report waits, column decoding and encoding, aligned ticks, releases or the packet path.
+
+`test_retention_deletes_the_oldest_epoch_and_peers_do_not_restore_it` expected the deleted epoch's
+successor to be served. Its replacement is as strict: it keeps the kills and every assertion, with a
+third epoch and a limit raised for it, and also requires the hidden epoch to be on disk but not served.
+
+### Runs
+
+These ran once each at `f8f28fb` on a 32-core VM, with stores on disk and a path delay of 150 ms. Suvara
+had 8 cores. The others shared 8 more, four at a time, so each collector had four connection threads
+and four write threads. **All 19 runs passed**, with 115,153 requests, and every check made comparisons.
+
+| Scenario | Seed | Requests |
+|---|--:|--:|
+| The eight earlier small scenarios | The digit 9 appended | 28,540 |
+| `retention` with 12 s, with 600 kB and with 1 byte | 304179 | 21,944 |
+| The same on two shards, with 350 kB | 304179 | 20,207 |
+| Upgrade from 0.2.0, collectors first, under the link events and surges of `ring` and of `release` | 932129, 932119 | 9,822 |
+| Upgrade from 0.2.0, routers first, on the ring | 932129 | 6,380 |
+| 60 routers, 2.5 million flows per 10 s, five collector faults, four of them at uploads | 77199 | 4,902 |
+| Suvara with 14 new faults | 2975549 | 23,358 |
+
+In the last two runs, replicas that never restarted wrote up to four segments per epoch, so parallel
+writes were exercised. As a control, release 0.2.0 ran `retention` with 12 s. `final_bills` failed 38 of
+8,560 comparisons: a complete bill rose from 12,797,199 to 12,800,095 bytes around its epoch's deletion.
+`final_rows` passed there; that epoch's total was read only once while it was final.
+
+The Suvara run missed 0.59% of all bytes. Its replay lagged by at most 1.2 s, and its faults by 0.6 s.
+One request for a report waited 22 s on the paused collector; the next slowest took 1.8 s.
+
+| Epoch | Collector fault, relative to the epoch's end | Complete report | Query | Missing flows |
+|--:|---|--:|--:|--:|
+| 1 | Killed 0.35 s after, for 14 s | 1.39 s | 1.43 s | 0 |
+| 2 | Paused 0.3 s after, for 22 s | 2.07 s | 3.34 s | 0.64% |
+| 3 | Wiped 0.45 s after, for 4 s | 1.19 s | 3.05 s | 1.31% |
+| 4 | Partitioned 0.2 s before, for 25 s | 1.25 s | 3.43 s | 0.24% |
+| 5 | No quorum: one killed 0.25 s after, for 6 s; another paused 0.4 s after, for 8 s | 8.56 s | 10.50 s | 0.37% |
+| 6 | | 1.52 s | 2.51 s | 0 |
 
 ## Mistakes in the check itself
 
