@@ -89,7 +89,7 @@ class LiveCluster:
                 self.start_node("management", f"{role}-{index}", PROGRAM, role, f"--index={index}")
 
     def start_router(self, name):
-        command = ["setpriv", "--bounding-set=-all,+bpf,+net_admin", PROGRAM, "router"]
+        command = ["setpriv", "--bounding-set=-all,+bpf,+net_admin,+perfmon", PROGRAM, "router"]
         options = [self.interfaces_option, f"--name={name}", "--trust-clock"]
         self.start_node(name, f"router-{name}", *command, *options)
 

@@ -171,6 +171,14 @@ TEST_F(ReplicationTest, ShortestRetentionAppliesWhicheverPeerAnswersUntilThatRep
   EXPECT_EQ(read_quorum(1), all_contents);
 }
 
+// Billing saves an epoch's totals while it is the second last.
+TEST_F(ReplicationTest, ShortestRetentionServesTheLastTwoEpochs) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  start_replica(0, {.retention_bytes = 1});
+  run_for(kSecondUs / 10);
+  EXPECT_EQ(get_process(0).store->get_first_served_epoch(), kTiming.get_epoch(now_us_) - 2);
+}
+
 TEST_F(ReplicationTest, RetentionContinuesAfterTheClockIsSetBack) {
   start_replica(0, {.retention_bytes = 1});
   now_us_ += 1000 * kTiming.epoch_us;
