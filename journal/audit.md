@@ -43,3 +43,20 @@ The history check found the last three only with a path delay of 150 ms. The tes
 merge rule for mixed routes, and halves the missing bytes of `small-churn.toml` (0.047% against 0.112%).
 
 TSan and the clean root file system were not repeated, and the Suvara-scale history check preceded the fixes.
+
+## Release 0.3.0
+
+[history-check.md](history-check.md) has the 19 runs of the history check, and [operator-trials.md](operator-trials.md)
+the trials of the units, alerts and export. The checks below ran on `f8f28fb`, or later.
+
+| Check | Result |
+|---|---|
+| Retention | An epoch is now served only while its predecessor is retained. The first version still protected two epochs, so the shortest retention saved no billing totals; review caught it. |
+| 100,000 simulation seeds | All passed. |
+| 30 random fault scenarios | No violation by the oracle or the independent checker. Eleven [understate](understatement.md). |
+| TSan, unit tests of the eight threaded modules | No report. |
+| TSan, a cluster with faults | Two kinds of report, both in uninstrumented libraries. One is cpp-httplib's static object, as before. The other matches OpenSSL's cache of certificate extensions, which its source guards with an acquire load that TSan cannot see. |
+| Minimal Debian 12 root file system, ordinary user with sudo | `scripts/demo` took 27 s after the build. Four browser tests failed, because Chromium had no sandbox without user namespaces. They pass with `chromium-sandbox`, now a test package. |
+| Missing, binary, empty and 5 GB files for 15 command arguments | Each gave status 2 and named the cause. |
+| 56 resaved forms of a links file | No harmless form changed the result. |
+| Timing against 0.2.0 | An address search takes 1 to 5 CPU ms more, of about 32. Its profile is flat, and the cause was not found. |

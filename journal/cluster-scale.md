@@ -56,3 +56,22 @@ its target, on machines that cannot be compared with those above.
 At an epoch's end, 1,000 routers sort, encode and encrypt 150 million records on the same 32 cores on which three
 replicas take in 10 GB, and the generator keeps running. A deployment spreads the routers' part over 1,000
 machines. All five epochs' record counts were read back and equalled the acknowledged ones.
+
+## Release 0.3.0
+
+[parallel-ingest.md](parallel-ingest.md) has the profile and the changes. Replayed routers also tick every 500 ms
+instead of 250. The first two rows ran side by side.
+
+| Run | Complete report | Queryable | Replay lag |
+|---|--:|--:|--:|
+| 400 routers on two cores, before | 14 to 42 s | | 41 s, and not recovering |
+| With those changes and the two-level timing wheel | 6.9 to 22 s | 12 to 126 s | 17 s, then 0 |
+| With the faster merge and packet path, on another VM | 5.9 to 27 s | 11 to 71 s | 25 s, then 0 |
+| 1,000 routers on one disk, before; first epoch | 20.8 s | | 1.4 s |
+| After, until the disk was full | 9.4 to 10.4 s | 16 to 17 s | |
+| Spools and one replica on tmpfs | 9.7 s, then 6.1 to 7.3 s | 11 to 19 s | 4.8 s |
+
+The last two-core run used 672 CPU seconds, of which the testbed took 190. That leaves no slack for the surge.
+
+In the run on one disk, about 250 CPU seconds preceded the report, 100 of them in page faults, so 32 such cores cannot
+reach 5 s. Routers acknowledged 150 million records in each epoch of the last run; they were not read back.

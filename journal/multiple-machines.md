@@ -17,6 +17,9 @@ an unaffected disk. In the middle of the upload all three machines lost power at
 their unsynced writes. They held 137, 122 and 80 MiB, and had caught up within 4 s of the restart.
 `bench/collector/verify_saved.py` read all 218 acknowledged batches back from each replica.
 
+Parallel segment writes, which the simulation does not model, raised the question again. At `f8f28fb`, on three
+6-core VMs with three segments each, all 2,492 acknowledged batches were read back from each replica.
+
 **80 ms.** The first two epochs of `suvara.toml`, with the 400 routers spread over the three sites, had a
 complete report after 4.8 s and 4.0 s and answered a query after 5.8 s and 5.6 s. The replay itself lagged
 by up to 1.8 s. The oracle's read-back of all flows over those links was not awaited.

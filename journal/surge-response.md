@@ -111,3 +111,8 @@ would keep promise 1 only in name.
 On two cores, the leader's event loop took 7 CPU seconds in the surge epoch. A release is retroactive, so it is
 now repeated at the fast rate only for tables that are half full. The model sheds nothing on `suvara.toml` either
 way. The CPU saving was not measured by itself.
+
+A later full run missed 0.030% of the surge epoch, after three runs of 0.2.0 had missed nothing, so we suspected that
+change or the longer ticks. Six clusters then ran the first three epochs side by side. The code before both changes
+refused 0, 642 and 4,034 flows, and the code after them none. The margin was always this thin: the accepted plans
+forecast 0.96 to 0.97 for the fullest table.
