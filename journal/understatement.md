@@ -35,7 +35,7 @@ it buys a tight report with lost flows: seed 24 misses 27.0% of its worst epoch 
 12.1% instead of 5.5%, and seed 4 73% instead of 64%. In seeds 8 and 14 the moves gained nothing.
 
 With the default path delay of 150 ms instead of 0, release 0.3.0 is within the stricter limit in 19 scenarios, and
-its worst excess is 15.5%. With the down routers' share taken as a count, 17 are within the limit.
+its worst excess is 15.5%. With the down routers' share taken as a count, 16 are within the limit.
 
 Two more ideas were rejected on paper. A separate shedding threshold for released ranges comes too late,
 because a 40x surge has lowered the threshold before any version arrives. Weighting owners by time or by
