@@ -35,6 +35,9 @@ of replicas and spools. The report took 10.4 s instead of 20.8 s.
 Spooling only what is not saved within a second would cut a quarter of the writes, but a router's crash in that
 second would lose the epoch.
 
+Searches became slower, probably because each epoch has more files to map. Alternating with 0.2.0, an hour took
+78 to 115 ms against 71 to 91 warm, and 688 to 733 ms against 336 to 475 cold.
+
 ## A paused collector
 
 Two runs had shown 4.7 s with a collector paused at the epoch's end, which looked like a timeout. It was not: both
