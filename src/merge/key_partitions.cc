@@ -1,7 +1,5 @@
 #include "merge/key_partitions.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <random>
 #include <utility>
