@@ -7,7 +7,8 @@ three failed in its first trial.
 
 The trial used a debootstrap root of Debian 12 with its own kernel (6.1.176) and systemd 252, in QEMU with
 one emulated core. It had FRR, chrony and two routers, one of them in a network namespace through a unit
-drop-in. It followed docs/deployment.md with 20 s epochs and all roles on one host. It is not automated.
+drop-in. It followed docs/deployment.md with 20 s epochs and all roles on one host. It is not automated;
+`scripts/install-packages trial` installs its tools.
 
 | Finding | Change |
 |---|---|
