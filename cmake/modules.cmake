@@ -18,25 +18,30 @@ function(import_package name)
   pkg_check_modules(${name} REQUIRED QUIET IMPORTED_TARGET GLOBAL ${name})
 endfunction()
 
-# add_module(NAME [MODULES module...] [PACKAGES pkg-config-name...] [LIBRARIES library...]
-#            [TEST_MODULES module...])
+# add_module([MODULES module...] [PACKAGES pkg-config-name...] [LIBRARIES library...]
+#            [TEST_MODULES module...] [TEST_LIBRARIES library...])
 #
-# Builds the .cc and .proto files of the current directory as the library flowstitch_NAME, and
-# tests/NAME/*.cc as the test program NAME_test.
-function(add_module name)
-  cmake_parse_arguments(PARSE_ARGV 1 ARG "" "" "MODULES;PACKAGES;LIBRARIES;TEST_MODULES")
-  list(TRANSFORM ARG_MODULES PREPEND flowstitch_)
-  list(TRANSFORM ARG_TEST_MODULES PREPEND flowstitch_)
+# A module is a directory below src, such as common/base. Builds its .cc and .proto files as the
+# library flowstitch_common_base, and tests/common/base/*.cc as the program common_base_test.
+function(add_module)
+  cmake_parse_arguments(PARSE_ARGV 0 ARG "" ""
+                        "MODULES;PACKAGES;LIBRARIES;TEST_MODULES;TEST_LIBRARIES")
+  file(RELATIVE_PATH module ${PROJECT_SOURCE_DIR}/src ${CMAKE_CURRENT_SOURCE_DIR})
+  string(REPLACE / _ name ${module})
+  foreach(module_list ARG_MODULES ARG_TEST_MODULES)
+    list(TRANSFORM ${module_list} REPLACE / _)
+    list(TRANSFORM ${module_list} PREPEND flowstitch_)
+  endforeach()
   set(target flowstitch_${name})
   set(generated_directory ${PROJECT_BINARY_DIR}/generated)
   file(MAKE_DIRECTORY ${generated_directory})
 
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   foreach(schema IN LISTS schemas)
     cmake_path(GET schema STEM stem)
-    set(outputs ${generated_directory}/${name}/${stem}.pb.cc
-                ${generated_directory}/${name}/${stem}.pb.h)
+    set(outputs ${generated_directory}/${module}/${stem}.pb.cc
+                ${generated_directory}/${module}/${stem}.pb.h)
     add_custom_command(
       OUTPUT ${outputs}
       COMMAND protobuf::protoc -I ${PROJECT_SOURCE_DIR}/src --cpp_out ${generated_directory}
@@ -47,6 +52,8 @@ function(add_module name)
   endforeach()
 
   add_library(${target} STATIC ${sources})
+  set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
+  add_dependencies(${target} check_role_includes)
   target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${target} SYSTEM PUBLIC ${generated_directory})
   target_link_libraries(${target} PUBLIC ${ARG_MODULES} ${ARG_LIBRARIES})
@@ -57,9 +64,10 @@ function(add_module name)
   endforeach()
   target_link_libraries(${target} PRIVATE ${packages})
 
-  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*.cc)
+  file(GLOB test_sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${module}/*.cc)
   if(FLOWSTITCH_BUILD_TESTS AND test_sources)
     add_unit_test(${name} ${test_sources})
-    target_link_libraries(${name}_test PRIVATE ${target} ${ARG_TEST_MODULES} ${packages})
+    target_link_libraries(${name}_test PRIVATE ${target} ${ARG_TEST_MODULES} ${packages}
+                                               ${ARG_TEST_LIBRARIES})
   endif()
 endfunction()

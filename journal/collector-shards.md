@@ -1,7 +1,7 @@
 # Scaling with collector shards
 
 The target was 3.5 times one shard's throughput on four shards, at one core per replica. We measured
-2.2 times. The command is `bench/shards/run`; ratios are of medians of three runs on a 32-core VM.
+2.2 times. The command is `bench/collector/shards/run`; ratios are of medians of three runs on a 32-core VM.
 
 | Storage | Until saved | Until merged | Per CPU second of the busiest replica |
 |---|--:|--:|--:|

@@ -28,7 +28,7 @@ was 2.7%. A time average would be closer there, and wrong if a surge fell into t
 
 ## Steps
 
-CPU time of `bench/coverage/run` on four-plane (408,640 paths, 11 versions, 7 routing states). These
+CPU time of `bench/collector/coverage/run` on four-plane (408,640 paths, 11 versions, 7 routing states). These
 are single runs on an overloaded two-core machine, where another run of the first row took 1,751 ms.
 
 | Step | Commit | CPU |

@@ -46,7 +46,7 @@ These were then read line by line, and the remaining findings were fixed.
 | The planner and merge each defined `flowstitch::RowKind`, against the one-definition rule. | The planner's is `ConstraintKind`. |
 | `kFullCoverage` was 1 - 1e-6 twice and 1 - 1e-12 once. | The controller must notice a gap of one hash, so it keeps its value as `kGaplessCoverage`. |
 | The oracle accepted a flow whose records were all duplicates. | An adjacent epoch must have the flow. It is read again, because a bitmap per epoch would grow quadratically with the run. |
-| `bench/control` checked nothing. | It compares one path per demand with the planned coverage. |
+| `bench/controller/control` checked nothing. | It compares one path per demand with the planned coverage. |
 | Another thread pool (pricing), deadline checks, the benchmark network, directory locks | Shared. |
 
 Claiming less was no option for the query: the summary is sent before the rows. The check is

@@ -44,9 +44,9 @@ either, so the unpacking functions have no demonstrated gain.
 
 - An address search is mostly fixed cost. On the small machine a search with no match took 28 ms, of
   which 22 were the client's start and TLS handshake.
-- In `bench/ingest/run` every router connects anew for each epoch, and libcrypto was 32% of the
+- In `bench/collector/ingest/run` every router connects anew for each epoch, and libcrypto was 32% of the
   collector's time. Lasting connections were expected to raise the rate well above 3.75 million
-  records per CPU second, but `bench/long_search/run` gave 3.16 with one connection per router, 720
+  records per CPU second, but `bench/collector/long_search/run` gave 3.16 with one connection per router, 720
   million records and all 32 cores busy. That run was not profiled.
 - Top sources still goes through one hash table of all sources. Aggregating by key range, as merge
   does, would keep the table in the cache; it was not built.
@@ -107,7 +107,7 @@ checksums of columns that the result does not show. On the 32-core VM these toge
 
 A surge epoch has a quarter more records than flows, and on two cores its merge was still running a minute later.
 `Column::get_value` was the top function: each duplicate cost a chain of cache misses in every column.
-`bench/merge/run` reproduces that. Three runs each, on a busy 2-core VM:
+`bench/collector/merge/run` reproduces that. Three runs each, on a busy 2-core VM:
 
 | Change | CPU seconds |
 |---|--:|

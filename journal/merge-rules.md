@@ -33,7 +33,7 @@ bits equal its packet count, so that check needs none of merge's rules.
 
 ## Route convergence
 
-`bench/convergence/run` forwards packets hop by hop while routers change routes at random times; the
+`bench/collector/convergence/run` forwards packets hop by hop while routers change routes at random times; the
 table is in docs/merge.md. Loops were expected to dominate, but 58,448 looped packets at 1 s of
 convergence came with only 77 excess packets in 3 of 4,258 rerouted flows. A loop between two routers
 uses contexts that own no range, and such contexts also make the history incomplete, which turns off

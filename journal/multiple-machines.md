@@ -15,7 +15,7 @@ Their network is tunnelled in software and slower than a real one. Each test ran
 **Power loss.** `load_routers` uploaded full tables from 8 routers and logged each acknowledged batch on
 an unaffected disk. In the middle of the upload all three machines lost power at once, which discarded
 their unsynced writes. They held 137, 122 and 80 MiB, and had caught up within 4 s of the restart.
-`bench/collector/verify_saved.py` read all 218 acknowledged batches back from each replica.
+`bench/collector/load/verify_saved.py` read all 218 acknowledged batches back from each replica.
 
 Parallel segment writes, which the simulation does not model, raised the question again. At `f8f28fb`, on three
 6-core VMs with three segments each, all 2,492 acknowledged batches were read back from each replica.

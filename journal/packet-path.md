@@ -8,7 +8,7 @@ The targets are 50 million packets/s per core from memory, and 15 times nfpcapd 
 
 ## Steps
 
-Each row adds one change. The figures are the median and best of nine epochs of `bench/packet_path/run`, in
+Each row adds one change. The figures are the median and best of nine epochs of `bench/router/packet_path/run`, in
 million packets per CPU second, on a 2-core VM that was busy with other work. Unchanged code varied by 15%
 there, so small differences mean little.
 
@@ -98,7 +98,7 @@ relative to the variant without that change. All variants produced the same sums
 | Descriptor prefetch 512 packets ahead instead of 256 | 2% | Yes |
 | Descriptor prefetch 48 ahead, with a low-locality hint for headers | -13 to -15% | No |
 
-With huge pages, `bench/router_memory/run` peaks at 29.2 MiB. They cover only whole 2 MiB ranges inside an
+With huge pages, `bench/router/memory/run` peaks at 29.2 MiB. They cover only whole 2 MiB ranges inside an
 array, so a full table is no larger. A large table with few records can be up to 4 MiB larger.
 
 Wrong guesses:

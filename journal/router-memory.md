@@ -3,7 +3,7 @@
 ## Problem
 
 A router with 150,000 records must stay within 32 MiB resident in its worst case.
-`bench/router_memory/run` combines a full table of IPv6 flows, a 40x surge and three epochs without any
+`bench/router/memory/run` combines a full table of IPv6 flows, a 40x surge and three epochs without any
 collector. The first measurement was 42.4 MiB.
 
 ## Layout

@@ -7,7 +7,7 @@ drop some, and the coverage report must still state a true figure for each path.
 
 ## Options
 
-`bench/shedding/run` gives one router (budget 20,000) a steady path at 70% of the budget and a second
+`bench/router/shedding/run` gives one router (budget 20,000) a steady path at 70% of the budget and a second
 path that surges in the last third of the epoch. All policies are in commit 1cc16f7. Percent lost:
 
 | Load | Policy | Flows | Bytes | Steady path | Surge path | Reported |

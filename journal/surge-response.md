@@ -12,7 +12,7 @@ record more and sources less. The site then records more of its inbound traffic,
 in progress a second time. The net gain shrinks with every second of delay, and a later correction
 costs about as much as it brings.
 
-A real run takes seven minutes, so `bench/control` runs the production controller against routers
+A real run takes seven minutes, so `bench/controller/control` runs the production controller against routers
 that count expected flows, in simulated time. It gave 0.95% where the same code on real processes
 gave 0.54%, with the same routers and epochs.
 

@@ -31,7 +31,7 @@ and on one store-forwarding stall behind the ring stores.
 | Change | Measured by | Before | After |
 |---|---|--:|--:|
 | Stages over batches of 256 packets; headers built in their buffer | CPU seconds of the whole testbed process for 48 million packets, side by side on the VM | 45.2 | 33.9 |
-| Alias method for pairs; route lookups in a loop of their own | `bench/replay/run`, million packets per CPU second | 1.77 | 2.07 |
+| Alias method for pairs; route lookups in a loop of their own | `bench/testbed/replay/run`, million packets per CPU second | 1.77 | 2.07 |
 | Routes as one 16-bit set number per router and target | the same | 2.07 | 2.66 |
 
 The last two rows are single runs on a heavily loaded two-core machine.
@@ -51,5 +51,5 @@ flow's size is now weighted by the time that it has left, with a mean weight of 
 ## A two-level timing wheel
 
 With 400 routers on the same two cores, appending to one of 29,000 buckets missed the cache, and `advance_flow` took
-8.5 CPU seconds per epoch. Two levels cut that to 3.5. `bench/replay/run` has the cache to itself and shows no gain:
+8.5 CPU seconds per epoch. Two levels cut that to 3.5. `bench/testbed/replay/run` has the cache to itself and shows no gain:
 4.3 to 5.0 million packets per CPU second before, and 4.6 to 5.5 after.

@@ -5,7 +5,7 @@ epoch's flows in the moved range, in tables that are already filling. A cutover 
 avoids most of that, but lets a surge overflow a table for up to a whole epoch.
 
 `--epoch-boundary-versions` holds each version until one delivery time before the boundary. Both
-variants ran on the same events of `suvara.toml` in the model of `bench/control`, at commit 39be418,
+variants ran on the same events of `suvara.toml` in the model of `bench/controller/control`, at commit 39be418,
 before the tuning in [surge-response.md](surge-response.md). Flows shed, as a share of the demands:
 
 | Epoch | 1 | 2 | 3 | 4 | 5 | 6 |

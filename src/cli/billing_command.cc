@@ -1,5 +1,5 @@
-#include "base/file.h"
 #include "cli/client_options.h"
+#include "common/base/file.h"
 
 namespace flowstitch {
 namespace {

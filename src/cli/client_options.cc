@@ -1,8 +1,8 @@
 #include "cli/client_options.h"
 
-#include "api/time_range.h"
-#include "base/error.h"
-#include "base/file.h"
+#include "common/api/time_range.h"
+#include "common/base/error.h"
+#include "common/base/file.h"
 
 namespace flowstitch {
 namespace {

@@ -4,8 +4,8 @@
 #include <string>
 #include <vector>
 
-#include "api/client.h"
 #include "cli/command.h"
+#include "common/api_client/client.h"
 
 namespace flowstitch {
 

@@ -1,94 +1,13 @@
-#include <absl/cleanup/cleanup.h>
-
-#include <filesystem>
-
-#include "base/heap.h"
-#include "base/log.h"
-#include "base/parallel.h"
-#include "cli/collector_api.h"
 #include "cli/node_options.h"
-#include "collector/replicated_store.h"
-#include "net/worker_executor.h"
+#include "collector/node/collector_node.h"
 
 namespace flowstitch {
-namespace {
 
-constexpr int64_t kCollectorTickUs = 20 * kMillisecondUs;
-constexpr double kDaySeconds = 86'400;
-// For decryption and, as many again, for writing. See journal/parallel-ingest.md.
-constexpr size_t kMaxIngestThreadCount = 6;
-constexpr size_t kMinConnectionThreadCount = 2;  // One would only add handovers.
-
-struct CollectorOptions {
-  NodeOptions node;
-  uint16_t index = 0;
-  MaintenanceOptions maintenance;
-};
-
-ReplicaStatus describe_replica(const ReplicaHealth& health, const MaintenanceOptions& maintenance,
-                               int64_t min_contact_us) {
-  ReplicaStatus status{0, !health.is_caught_up, health.used_bytes,
-                       maintenance.retention_bytes == UINT64_MAX ? 0 : maintenance.retention_bytes,
-                       health.write_error};
-  for (const int64_t contact_us : health.last_contact_us) {
-    status.reachable_peer_count += contact_us >= min_contact_us;
-  }
-  return status;
-}
-
-MaintenanceOptions resolve_maintenance_options(const CollectorOptions& options,
-                                               uint64_t used_bytes) {
-  MaintenanceOptions maintenance = options.maintenance;
-  if (maintenance.retention_bytes == UINT64_MAX) {
-    maintenance.retention_bytes = compute_default_retention_bytes(
-        std::filesystem::space(options.node.data_directory).capacity, used_bytes);
-  }
-  log_info("the store has {} bytes; above {} the oldest epochs are deleted", used_bytes,
-           maintenance.retention_bytes);
-  return maintenance;
-}
-
-void run_collector(const CollectorOptions& options) {
-  retain_freed_memory();
-  const Deployment deployment = load_deployment(options.node.config_path);
-  const Timing& timing = deployment.timing;
-  const size_t thread_count = (get_usable_core_count(2 * kMaxIngestThreadCount) + 1) / 2;
-  RuntimeOptions runtime_options = options.node.runtime;
-  if (thread_count >= kMinConnectionThreadCount)
-    runtime_options.connection_thread_count = thread_count;
-  NodeRuntime runtime(deployment, {Role::kCollector, options.index}, runtime_options);
-  const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
-  LocalStore local_store(*disk, thread_count);
-  const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
-  WorkerExecutor write_executor(runtime);
-  WorkerExecutor scrub_executor(runtime);
-  WorkerExecutor version_executor(runtime);
-  Replica replica({options.index, timing, maintenance},
-                  {runtime.get_transport(), local_store, write_executor, scrub_executor},
-                  runtime.get_time_us());
-  ReplicatedStore store(replica, local_store, options.node.data_directory, [&](auto task) {
-    runtime.post_task([&runtime, task = std::move(task)] { task(runtime.get_time_us()); });
-  });
-  VersionService versions(timing, runtime.get_transport(), store, version_executor);
-  std::unique_ptr<StateMachine> api;
-  const absl::Cleanup release_blocked_threads = [&] {
-    store.close();
-    version_executor.stop();
-  };
-  api = start_collector_api(deployment, options.index, runtime, store, versions, [&] {
-    return describe_replica(replica.get_health(), maintenance,
-                            runtime.get_time_us() - timing.epoch_us / 2);
-  });
-  runtime.post_task([&] { store.open(); });
-  runtime.run({&replica, &versions, api.get()}, kCollectorTickUs);
-}
-
-void add_collector_command(CLI::App& app) {
-  const auto options = std::make_shared<CollectorOptions>();
-  CLI::App& command = *app.add_subcommand("collector", "Run one collector replica");
-  add_node_options(command, options->node);
-  command.add_option("--index", options->index, "Index in deployment.toml, from 0")->required();
-  MaintenanceOptions& maintenance = options->maintenance;
+void add_role_options(CLI::App& command, collector::CollectorNodeOptions& options) {
+  constexpr double kDaySeconds = 86'400;
+  add_node_options(command, options.node);
+  command.add_option("--index", options.index, "Index in deployment.toml, from 0")->required();
+  collector::MaintenanceOptions& maintenance = options.maintenance;
   command
       .add_option_function<double>(
           "--retention-days",
@@ -109,7 +28,15 @@ void add_collector_command(CLI::App& app) {
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  command.callback([options] { run_collector(*options); });
+}
+
+namespace {
+
+void add_collector_command(CLI::App& app) {
+  const auto options = std::make_shared<collector::CollectorNodeOptions>();
+  CLI::App& command = *app.add_subcommand("collector", "Run one collector replica");
+  add_role_options(command, *options);
+  command.callback([options] { collector::run_collector(*options); });
 }
 
 const CommandRegistration kCollectorCommand("collector", add_collector_command);

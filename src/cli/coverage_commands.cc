@@ -2,10 +2,10 @@
 #include <map>
 #include <memory>
 
-#include "base/error.h"
 #include "cli/client_options.h"
-#include "console/coverage_text.h"
-#include "console/status_text.h"
+#include "client/console/coverage_text.h"
+#include "client/console/status_text.h"
+#include "common/base/error.h"
 
 namespace flowstitch {
 namespace {
@@ -39,11 +39,12 @@ void run_status(const ViewOptions& options) {
   const std::string status =
       client.fetch({.path = "/v1/status", .parameters = {{"replicas", "true"}}});
   const auto write_result = [&](const std::optional<std::string>& coverage) {
-    write_standard_output(
-        options.format == "json"
-            ? fmt::format("{},\"coverage\":{}}}\n", status.substr(0, status.rfind('}')),
-                          coverage.value_or("null"))
-            : (coverage ? format_period_text(*coverage) + "\n" : "") + format_status_text(status));
+    write_standard_output(options.format == "json"
+                              ? fmt::format("{},\"coverage\":{}}}\n",
+                                            status.substr(0, status.rfind('}')),
+                                            coverage.value_or("null"))
+                              : (coverage ? client::format_period_text(*coverage) + "\n" : "") +
+                                    client::format_status_text(status));
   };
   try {
     write_result(client.fetch(coverage_request));
@@ -75,7 +76,8 @@ void run_coverage(const CoverageOptions& options) {
     write_standard_output("\n");
   } else {
     const std::string body = client.fetch(request);
-    write_standard_output(is_period ? format_series_text(body) : format_report_text(body));
+    write_standard_output(is_period ? client::format_series_text(body)
+                                    : client::format_report_text(body));
   }
 }
 

@@ -1,5 +1,5 @@
 #include "cli/client_options.h"
-#include "ipfix/export_job.h"
+#include "client/ipfix/export_job.h"
 
 namespace flowstitch {
 namespace {
@@ -7,7 +7,7 @@ namespace {
 struct ExportCommandOptions {
   ClientOptions client;
   TimeRangeOptions period;
-  ExportJob job;
+  client::ExportJob job;
 };
 
 void add_export_command(CLI::App& app) {
@@ -15,7 +15,7 @@ void add_export_command(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("export", "Send merged flows as IPFIX");
   add_client_options(command, options->client);
   add_time_range_options(command, options->period);
-  ExportJob& job = options->job;
+  client::ExportJob& job = options->job;
   command.option_defaults()->always_capture_default();
   command
       .add_option("--destination", job.destination,
@@ -38,7 +38,7 @@ void add_export_command(CLI::App& app) {
                      "Id in each message header");
   command.callback([options] {
     options->period.apply_to(options->job.period);
-    run_export_job(make_api_client(options->client), options->job);
+    client::run_export_job(make_api_client(options->client), options->job);
   });
 }
 

@@ -1,7 +1,7 @@
-#include "base/error.h"
 #include "cli/command.h"
-#include "config/secrets.h"
-#include "setup/setup.h"
+#include "common/base/error.h"
+#include "common/config/secrets.h"
+#include "common/setup/setup.h"
 
 namespace flowstitch {
 namespace {

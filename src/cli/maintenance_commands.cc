@@ -1,79 +1,11 @@
-// `drain` and `rotate-key`: requests to the leading controller, passed through etcd.
-#include <chrono>
-#include <thread>
-
-#include "base/error.h"
 #include "cli/command.h"
-#include "config/secrets.h"
-#include "controller/control_store.h"
-#include "etcd/gateway_client.h"
+#include "controller/node/maintenance_requests.h"
 
 namespace flowstitch {
 namespace {
 
-constexpr std::chrono::milliseconds kPollInterval(200);
-
-struct MaintenanceCommandOptions {
-  std::string config_path;
-  std::string router_name;
-  bool is_return = false;
-  double timeout_seconds = 120;
-  uint32_t key_id = 0;
-};
-
-// Tries each etcd member once. `operation` must be idempotent.
-template <typename Operation>
-auto run_on_any_member(const Deployment& deployment, Operation operation) {
-  for (size_t attempt = 1;; ++attempt) {
-    try {
-      return operation();
-    } catch (const UnavailableError&) {
-      if (attempt == deployment.etcd_members.size()) throw;
-    }
-  }
-}
-
-void drain_router(const MaintenanceCommandOptions& options) {
-  const Deployment deployment = load_deployment(options.config_path);
-  const RouterId router = deployment.get_router_id(options.router_name);
-  const auto etcd = make_gateway_client(deployment, deployment.get_operator_directory());
-  run_on_any_member(deployment, [&] { request_drain(*etcd, router, !options.is_return); });
-
-  const auto is_in_effect = [&] {
-    const std::vector<VersionPointer> versions = read_unreleased_versions(*etcd);
-    return !versions.empty() && std::ranges::all_of(versions, [&](const VersionPointer& version) {
-      return std::ranges::binary_search(version->get_info().drained_routers(), router) !=
-             options.is_return;
-    });
-  };
-  const int64_t deadline_us =
-      read_clock_us(CLOCK_MONOTONIC) + convert_to_us(options.timeout_seconds);
-  while (!run_on_any_member(deployment, is_in_effect)) {
-    if (read_clock_us(CLOCK_MONOTONIC) >= deadline_us) {
-      throw Error(
-          "the request for {} is stored but not in effect after {} s; `flowstitch status` shows "
-          "whether a controller leads and the router is reachable",
-          options.router_name, options.timeout_seconds);
-    }
-    std::this_thread::sleep_for(kPollInterval);
-  }
-  fmt::print("{} is {}\n", options.router_name, options.is_return ? "active" : "drained");
-}
-
-void rotate_key(const MaintenanceCommandOptions& options) {
-  const Deployment deployment = load_deployment(options.config_path);
-  const auto etcd = make_gateway_client(deployment, deployment.get_operator_directory());
-  // Fails before any key file changes if etcd is unreachable.
-  run_on_any_member(deployment, [&] { read_unreleased_versions(*etcd); });
-  const uint32_t key_id = options.key_id != 0 ? options.key_id : add_hash_key(deployment);
-  run_on_any_member(deployment, [&] { request_hash_key(*etcd, key_id); });
-  fmt::print(
-      "Requested hash key {}. It applies two epochs after every router has it in its {} file.\n",
-      key_id, kHashKeysFileName);
-}
-
 void add_maintenance_commands(CLI::App& app) {
-  const auto options = std::make_shared<MaintenanceCommandOptions>();
+  const auto options = std::make_shared<controller::MaintenanceRequest>();
   CLI::App& drain =
       *app.add_subcommand("drain", "Move a router's ranges to other routers before maintenance");
   add_config_option(drain, options->config_path);
@@ -82,14 +14,14 @@ void add_maintenance_commands(CLI::App& app) {
   drain.add_option("--timeout", options->timeout_seconds, "Seconds to wait for the rollout")
       ->check(CLI::Range(0.0, 86400.0))
       ->capture_default_str();
-  drain.callback([options] { drain_router(*options); });
+  drain.callback([options] { controller::drain_router(*options); });
 
   CLI::App& rotate =
       *app.add_subcommand("rotate-key", "Add a flow hash key and switch all routers to it");
   add_config_option(rotate, options->config_path);
   rotate.add_option("--key-id", options->key_id, "Switch to this existing key instead")
       ->check(CLI::PositiveNumber);
-  rotate.callback([options] { rotate_key(*options); });
+  rotate.callback([options] { controller::rotate_key(*options); });
 }
 
 const CommandRegistration kMaintenanceCommands("drain", add_maintenance_commands);

@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "router/meter_output.h"
+#include "router/meter/meter_output.h"
 
 namespace flowstitch {
 namespace {
@@ -7,18 +7,20 @@ namespace {
 struct MeterCommandOptions {
   std::string capture_path;
   std::string format = "jsonl";
-  double epoch_seconds = convert_to_seconds(MeterOptions{}.epoch_us);
+  double epoch_seconds = convert_to_seconds(router::MeterOptions{}.epoch_us);
   std::optional<double> reorder_seconds;
 };
 
 void run_meter(const MeterCommandOptions& options) {
-  MeterOptions meter_options{.epoch_us = convert_to_us(options.epoch_seconds)};
+  router::MeterOptions meter_options{.epoch_us = convert_to_us(options.epoch_seconds)};
   if (options.reorder_seconds) {
     meter_options.reorder_window_us = convert_to_us(*options.reorder_seconds);
   }
   setvbuf(stdout, nullptr, _IONBF, 0);  // A second buffer would divide each write in two.
-  meter_capture(options.capture_path, meter_options,
-                options.format == "csv" ? MeterFormat::kCsv : MeterFormat::kJsonLines, stdout);
+  router::meter_capture(
+      options.capture_path, meter_options,
+      options.format == "csv" ? router::MeterFormat::kCsv : router::MeterFormat::kJsonLines,
+      stdout);
 }
 
 void add_meter_command(CLI::App& app) {

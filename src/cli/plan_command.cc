@@ -1,9 +1,9 @@
 #include <cstdio>
 #include <memory>
 
-#include "base/parallel.h"
 #include "cli/command.h"
-#include "planner/offline_plan.h"
+#include "common/base/parallel.h"
+#include "controller/planner/offline_plan.h"
 
 namespace flowstitch {
 namespace {
@@ -11,7 +11,7 @@ namespace {
 constexpr unsigned kMaxThreadCount = 8;
 
 void add_plan_command(CLI::App& app) {
-  const auto request = std::make_shared<OfflinePlanRequest>();
+  const auto request = std::make_shared<controller::OfflinePlanRequest>();
   request->options.thread_count = static_cast<int>(get_usable_core_count(kMaxThreadCount));
   CLI::App& command = *app.add_subcommand("plan", "Compute hash ranges for a topology offline");
   command
@@ -39,7 +39,7 @@ void add_plan_command(CLI::App& app) {
       ->check(CLI::Range(1U, kMaxThreadCount))
       ->capture_default_str();
   command.add_option("--output", request->output_path, "Path of the plan file")->required();
-  command.callback([request] { fputs(write_offline_plan(*request).c_str(), stdout); });
+  command.callback([request] { fputs(controller::write_offline_plan(*request).c_str(), stdout); });
 }
 
 const CommandRegistration kPlanCommand("plan", add_plan_command);

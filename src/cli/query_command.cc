@@ -3,9 +3,9 @@
 #include <memory>
 
 #include "cli/client_options.h"
-#include "console/coverage_text.h"
-#include "query/query_client.h"
-#include "query/query_parser.h"
+#include "client/api/query_client.h"
+#include "client/console/coverage_text.h"
+#include "collector/query/query_parser.h"
 
 namespace flowstitch {
 namespace {
@@ -27,12 +27,12 @@ void run_query(const QueryOptions& options) {
   if (!request.parameters.contains("format")) request.parameters.emplace("format", "table");
   if (options.prefix_path) {
     request.method = "POST";
-    request.body = read_prefix_file(*options.prefix_path);
+    request.body = collector::read_prefix_file(*options.prefix_path);
   }
   const std::string summary =
-      stream_query(make_api_client(options.client), request, write_standard_output);
+      client::stream_query(make_api_client(options.client), request, write_standard_output);
   fflush(stdout);
-  fputs(format_query_summary(summary).c_str(), stderr);
+  fputs(client::format_query_summary(summary).c_str(), stderr);
 }
 
 void add_query_command(CLI::App& app) {
@@ -42,7 +42,7 @@ void add_query_command(CLI::App& app) {
   add_time_range_options(command, options->time_range);
   command.add_option("--prefix-file", options->prefix_path,
                      "A list or table of addresses and prefixes to match");
-  for (const ApiParameter& parameter : get_query_parameters()) {
+  for (const ApiParameter& parameter : collector::get_query_parameters()) {
     std::string name = "--" + parameter.name;
     std::ranges::replace(name, '_', '-');
     std::vector<std::string>& values = options->parameters[parameter.name];

@@ -1,11 +1,11 @@
 #include "cli/command.h"
-#include "testbed/scenario_generator.h"
-#include "testbed/testbed.h"
+#include "testbed/cluster/testbed.h"
+#include "testbed/generator/scenario_generator.h"
 
 namespace flowstitch {
 namespace {
 
-void add_worker_options(CLI::App& command, TestbedOptions& options) {
+void add_worker_options(CLI::App& command, testbed::TestbedOptions& options) {
   command.option_defaults()->group("Several hosts");
   auto* config = command.add_option("--config", options.config_path,
                                     "Use this deployment.toml, written by `init`");
@@ -21,7 +21,7 @@ void add_worker_options(CLI::App& command, TestbedOptions& options) {
 }
 
 void add_testbed_command(CLI::App& app) {
-  const auto options = std::make_shared<TestbedOptions>();
+  const auto options = std::make_shared<testbed::TestbedOptions>();
   CLI::App& command =
       *app.add_subcommand("testbed", "Replay a scenario on a local cluster and check the result");
   command.add_option("scenario", options->scenario_path, "Scenario file")->required();
@@ -38,20 +38,21 @@ void add_testbed_command(CLI::App& app) {
       ->check(CLI::Range(1, 64));
   command.add_option("--replay-threads", options->replay_thread_count, "Default: by packet rate")
       ->check(CLI::Range(1, 256));
-  for (const ProcessRole role : {ProcessRole::kRouter, ProcessRole::kController,
-                                 ProcessRole::kCollector, ProcessRole::kFeed}) {
-    const std::string name = get_role_name(role);
+  for (const testbed::ProcessRole role :
+       {testbed::ProcessRole::kRouter, testbed::ProcessRole::kController,
+        testbed::ProcessRole::kCollector, testbed::ProcessRole::kFeed}) {
+    const std::string name = testbed::get_role_name(role);
     command
         .add_option("--" + name + "-option", options->node_arguments[static_cast<size_t>(role)],
                     "An extra argument of each `" + name + "` process; repeatable")
         ->allow_extra_args(false);
   }
   add_worker_options(command, *options);
-  command.callback([options] { run_testbed(*options); });
+  command.callback([options] { testbed::run_testbed(*options); });
 }
 
 void add_generate_command(CLI::App& app) {
-  const auto options = std::make_shared<GenerateOptions>();
+  const auto options = std::make_shared<testbed::GenerateOptions>();
   CLI::App& command =
       *app.add_subcommand("generate", "Write a random topology, demands and a scenario");
   const auto add_number = [&]<typename Number>(const char* name, Number& value, auto minimum,
@@ -64,10 +65,10 @@ void add_generate_command(CLI::App& app) {
   add_number("--flows", options->flow_count, 1, 1'000'000'000, "Flows per epoch")->required();
   command.add_option("--seed", options->seed, "Random seed")->capture_default_str();
   command.add_option("--output", options->output_directory, "Output directory")->required();
-  static const std::map<std::string, TopologyFamily> kFamilies = {
-      {"hierarchy", TopologyFamily::kHierarchy},
-      {"mesh", TopologyFamily::kMesh},
-      {"rings", TopologyFamily::kRings}};
+  static const std::map<std::string, testbed::TopologyFamily> kFamilies = {
+      {"hierarchy", testbed::TopologyFamily::kHierarchy},
+      {"mesh", testbed::TopologyFamily::kMesh},
+      {"rings", testbed::TopologyFamily::kRings}};
   const auto set_family = [options](const std::string& name) {
     options->family = kFamilies.at(name);
   };
@@ -86,7 +87,7 @@ void add_generate_command(CLI::App& app) {
   add_number("--surge-factor", options->surge_factor, 1.0, 10'000.0, "Factor of each surge");
   add_number("--faults", options->fault_count, 0, 10'000, "Random node faults");
   command.callback([options] {
-    generate_scenario(*options);
+    testbed::generate_scenario(*options);
     printf("Wrote %s/scenario.toml\n", options->output_directory.c_str());
   });
 }

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "formats/network_files.h"
-#include "topology/statistics.h"
+#include "common/formats/network_files.h"
+#include "common/topology/statistics.h"
 
 namespace flowstitch {
 namespace {

@@ -1,1 +1,1 @@
-add_module(feed MODULES base formats protocol topology)
+add_module(MODULES common/formats common/net common/upload)

@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "base/log.h"
-#include "formats/json_input.h"
-#include "formats/text.h"
+#include "common/base/log.h"
+#include "common/formats/json_input.h"
+#include "common/formats/text.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 namespace {
 
 using nlohmann::json;
@@ -114,4 +114,4 @@ std::vector<Link> EventLineParser::parse_links(const json& object,
   return links;
 }
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

@@ -6,10 +6,10 @@
 #include <string_view>
 #include <vector>
 
+#include "common/formats/router_index.h"
 #include "feed/feed.h"
-#include "formats/router_index.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 // Applies a stream of JSON Lines to a feed. See docs/topology-feed.md for the format.
 class EventLineParser {
@@ -34,4 +34,4 @@ class EventLineParser {
   uint64_t line_number_ = 0;
 };
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

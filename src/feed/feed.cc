@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/elapsed.h"
-#include "base/log.h"
-#include "protocol/link_states.h"
+#include "common/base/elapsed.h"
+#include "common/base/log.h"
+#include "common/protocol/link_states.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 namespace {
 
 // Also the time after which a lost update is replaced.
@@ -102,4 +102,4 @@ void Feed::collect_metrics(Metrics& metrics) const {
                      static_cast<double>(gap_count_)});
 }
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

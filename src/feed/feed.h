@@ -4,10 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "common/protocol/state_machine.h"
 #include "feed/history_recorder.h"
-#include "protocol/state_machine.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 struct FeedOptions {
   Timing timing;
@@ -63,4 +63,4 @@ class Feed : public StateMachine {
   uint64_t gap_count_ = 0;
 };
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/format_versions.h"
-#include "protocol/link_states.h"
+#include "common/protocol/format_versions.h"
+#include "common/protocol/link_states.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 HistoryRecorder::HistoryRecorder(const Timing& timing, int64_t time_error_us,
                                  HistoryHandler handle_history)
@@ -64,4 +64,4 @@ void HistoryRecorder::emit_next_history() {
   handle_history_(epoch, history.SerializeAsString());
 }
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

@@ -7,11 +7,11 @@
 #include <string>
 #include <vector>
 
-#include "base/time.h"
-#include "protocol/routing.pb.h"
-#include "topology/topology.h"
+#include "common/base/time.h"
+#include "common/protocol/routing.pb.h"
+#include "common/topology/topology.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 struct FeedEvent {
   uint64_t number = 0;
@@ -58,4 +58,4 @@ class HistoryRecorder {
   std::deque<FeedEvent> events_;
 };
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

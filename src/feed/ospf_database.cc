@@ -8,11 +8,11 @@
 #include <nlohmann/json.hpp>
 #include <vector>
 
-#include "base/error.h"
-#include "formats/json_input.h"
-#include "formats/text.h"
+#include "common/base/error.h"
+#include "common/formats/json_input.h"
+#include "common/formats/text.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 namespace {
 
 using nlohmann::json;
@@ -161,4 +161,4 @@ bool has_hidden_change(const OspfDatabase& earlier, const OspfDatabase& later) {
   });
 }
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

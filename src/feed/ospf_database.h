@@ -9,7 +9,7 @@
 #include <string_view>
 #include <utility>
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 using OspfId = uint32_t;  // A router id or an interface address, in host byte order.
 
@@ -61,4 +61,4 @@ OspfAdjacencies find_adjacencies(const OspfDatabase& database);
 // that a link may have changed and changed back between the two snapshots.
 bool has_hidden_change(const OspfDatabase& earlier, const OspfDatabase& later);
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

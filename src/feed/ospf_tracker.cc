@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/log.h"
-#include "formats/router_index.h"
-#include "formats/table_reader.h"
+#include "common/base/log.h"
+#include "common/formats/router_index.h"
+#include "common/formats/table_reader.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 namespace {
 
 std::vector<OspfId> list_neighbors(const OspfAdjacencies& adjacencies, OspfId router) {
@@ -130,4 +130,4 @@ void OspfTracker::set_incomplete_reason(const std::string& reason) {
   incomplete_reason_ = reason;
 }
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

@@ -8,7 +8,7 @@
 #include "feed/feed.h"
 #include "feed/ospf_database.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 struct OspfTiming {
   int64_t poll_interval_us = 500 * kMillisecondUs;
@@ -51,4 +51,4 @@ class OspfTracker {
   std::string incomplete_reason_;
 };
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

@@ -9,12 +9,12 @@
 #include <cstring>
 #include <utility>
 
-#include "base/file_descriptor.h"
-#include "base/log.h"
+#include "common/base/file_descriptor.h"
+#include "common/base/log.h"
+#include "common/formats/text.h"
 #include "feed/event_lines.h"
-#include "formats/text.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 namespace {
 
 constexpr size_t kMaxBytesPerTick = size_t{1} << 20;
@@ -175,4 +175,4 @@ std::unique_ptr<StateMachine> make_frr_source(const std::string& socket_path,
   return std::make_unique<FrrSource>(socket_path, timing, std::move(routers), feed);
 }
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

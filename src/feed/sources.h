@@ -7,7 +7,7 @@
 #include "feed/feed.h"
 #include "feed/ospf_tracker.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 // Each source reads what is available at every tick, without blocking. `feed` must outlive it.
 
@@ -21,4 +21,4 @@ std::unique_ptr<StateMachine> make_frr_source(const std::string& socket_path,
                                               const OspfTiming& timing, OspfRouterMap routers,
                                               Feed& feed);
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

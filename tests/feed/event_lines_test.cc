@@ -4,7 +4,7 @@
 
 #include "tests/feed/feed_fixture.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 namespace {
 
 const std::string kLink = R"(, "source": "a", "target": "b")";
@@ -132,4 +132,4 @@ TEST_F(EventLines, EveryHistoryIsTrueWhenTheSourceRestartsAtRandom) {
 }
 
 }  // namespace
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

@@ -4,10 +4,10 @@
 
 #include <map>
 
-#include "base/log.h"
+#include "common/base/log.h"
 #include "feed/feed.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 
 // A feed for the triangle a, b, c with 10 s epochs, a 1 s guard interval and two controllers.
 class FeedFixture : public testing::Test, private Transport {
@@ -46,4 +46,4 @@ class FeedFixture : public testing::Test, private Transport {
   size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
 };
 
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

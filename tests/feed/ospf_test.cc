@@ -1,7 +1,7 @@
 #include "feed/ospf_tracker.h"
 #include "tests/feed/feed_fixture.h"
 
-namespace flowstitch {
+namespace flowstitch::feed {
 namespace {
 
 std::string format_lsa(int id, int age_seconds, const std::string& members) {
@@ -135,4 +135,4 @@ TEST_F(OspfTracking, UnnamedRoutersMatterOnlyIfTheyJoinNamedOnes) {
 }
 
 }  // namespace
-}  // namespace flowstitch
+}  // namespace flowstitch::feed

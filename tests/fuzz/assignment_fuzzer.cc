@@ -1,16 +1,16 @@
 // The input is an Assignment message, with its range tables.
-#include "base/hash_ranges.h"
-#include "protocol/control.pb.h"
-#include "protocol/message.h"
-#include "router/selection.h"
+#include "common/base/hash_ranges.h"
+#include "common/protocol/control.pb.h"
+#include "common/protocol/message.h"
+#include "router/sampling/selection.h"
 
 namespace flowstitch {
 namespace {
 
-uint32_t find_reference_version(const RouterAssignment& assignment, uint32_t hops,
+uint32_t find_reference_version(const router::RouterAssignment& assignment, uint32_t hops,
                                 uint32_t position) {
   uint32_t newest = 0;
-  for (const RouterVersionPointer& version : assignment.versions) {
+  for (const router::RouterVersionPointer& version : assignment.versions) {
     if (version->ranges.contains(hops) && contains_hash(version->ranges.at(hops), position)) {
       newest = version->number;
     }
@@ -19,12 +19,12 @@ uint32_t find_reference_version(const RouterAssignment& assignment, uint32_t hop
 }
 
 // Compares the per-packet test with the reference on both sides of every range bound.
-void check_selection(const RouterAssignment& assignment) {
-  ContextTable contexts(4096);
-  const Selection selection(assignment.versions, contexts);
-  for (const RouterVersionPointer& version : assignment.versions) {
+void check_selection(const router::RouterAssignment& assignment) {
+  router::ContextTable contexts(4096);
+  const router::Selection selection(assignment.versions, contexts);
+  for (const router::RouterVersionPointer& version : assignment.versions) {
     for (const auto& [hops, ranges] : version->ranges) {
-      const ContextIndex context = contexts.find_or_add_context(hops);
+      const router::ContextIndex context = contexts.find_or_add_context(hops);
       for (const HashRange& range : ranges) {
         for (const uint64_t bound : {range.begin - 1, range.begin, range.end - 1, range.end}) {
           const auto position = static_cast<uint32_t>(bound);
@@ -45,7 +45,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace flowstitch;
   try {
     const auto message = parse_proto<pb::Assignment>({reinterpret_cast<const char*>(data), size});
-    check_selection(join_assignment({}, message, {{0, {}}, {1, {}}}));
+    check_selection(router::join_assignment({}, message, {{0, {}}, {1, {}}}));
   } catch (const InputError&) {
     // The documented result for a malformed message.
   }

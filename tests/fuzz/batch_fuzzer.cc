@@ -1,7 +1,7 @@
 // The input is a batch. Whatever the reader accepts must decode without a memory error.
 #include <random>
 
-#include "batch/batch_reader.h"
+#include "common/batch/batch_reader.h"
 #include "tests/fuzz/checksummed_input.h"
 
 std::string flowstitch::generate_valid_input(unsigned int seed) {

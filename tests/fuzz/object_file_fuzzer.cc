@@ -1,5 +1,5 @@
 // The input is an object file of a spool or collector.
-#include "storage/object_file.h"
+#include "common/storage/object_file.h"
 #include "tests/fuzz/checksummed_input.h"
 #include "tests/support/temporary_directory.h"
 

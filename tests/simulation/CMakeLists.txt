@@ -2,8 +2,9 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc)
 list(FILTER sources EXCLUDE REGEX "_(main|test)\\.cc$")
 add_library(simulation STATIC ${sources})
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(simulation PUBLIC flowstitch_collector flowstitch_controller
-                      flowstitch_coverage flowstitch_feed flowstitch_merge flowstitch_router)
+target_link_libraries(simulation PUBLIC flowstitch_collector_coverage flowstitch_collector_merge
+                      flowstitch_collector_replication flowstitch_collector_versions
+                      flowstitch_controller_node flowstitch_feed flowstitch_router_node)
 
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE simulation)

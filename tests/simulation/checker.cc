@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "batch/batch_reader.h"
-#include "protocol/object_ids.h"
-#include "versions/version.h"
+#include "common/batch/batch_reader.h"
+#include "common/protocol/object_ids.h"
+#include "common/versions/version.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -77,7 +77,7 @@ void Checker::check_read(int64_t start_us, Epoch first, Epoch last,
   }
 }
 
-void Checker::check_report(const EpochReport& report) {
+void Checker::check_report(const collector::EpochReport& report) {
   increment_counter("report");
   first_report_us_.try_emplace(report.get_summary().epoch(), scheduler_.get_time_us());
   check_coverage_claims(report);
@@ -92,9 +92,9 @@ void Checker::check_report_deadline(Epoch epoch) {
   }
 }
 
-void Checker::check_merged_flows(std::span<const MergedEpoch> epochs) {
+void Checker::check_merged_flows(std::span<const collector::MergedEpoch> epochs) {
   std::vector<Counters> totals(traffic_.get_flows().size());
-  for (const MergedEpoch& epoch : epochs) {
+  for (const collector::MergedEpoch& epoch : epochs) {
     std::vector<bool> has_row(totals.size());
     epoch.scan_rows(RowKind::kFlows, [&](std::span<const FlowRow> rows) {
       for (const FlowRow& row : rows) {
@@ -157,12 +157,12 @@ void Checker::add_version(const StoredObject& object) {
 }
 
 // A flow that has no saved record is missing on each path that it took, so each must admit it.
-void Checker::check_coverage_claims(const EpochReport& report) {
+void Checker::check_coverage_claims(const collector::EpochReport& report) {
   const pb::CoverageSummary& summary = report.get_summary();
   const Epoch epoch = summary.epoch();
   std::map<Path, double> claims;
   for (const RouterId egress : report.get_edge_routers()) {
-    report.visit_paths(egress, [&](const RoutedPath& path, double coverage) {
+    report.visit_paths(egress, [&](const collector::RoutedPath& path, double coverage) {
       claims[{path.routers.begin(), path.routers.end()}] = coverage;
     });
   }
@@ -227,7 +227,7 @@ void Checker::check_single_owner(Epoch epoch, FlowId flow) {
     std::map<uint32_t, std::set<RouterId>> owners;
     for (size_t hop = 0; hop < path->size(); ++hop) {
       for (const auto& [id, record] : std::ranges::subrange(begin, end)) {
-        if (record.context == RoutedPath{*path}.get_context(hop))
+        if (record.context == collector::RoutedPath{*path}.get_context(hop))
           owners[record.version].insert((*path)[hop]);
       }
     }

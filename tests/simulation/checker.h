@@ -2,13 +2,13 @@
 
 #include <bitset>
 
-#include "base/node_id.h"
-#include "coverage/epoch_report.h"
-#include "merge/merged_epoch.h"
-#include "protocol/manifest.pb.h"
+#include "collector/coverage/epoch_report.h"
+#include "collector/merge/merged_epoch.h"
+#include "common/base/node_id.h"
+#include "common/protocol/manifest.pb.h"
+#include "common/versions/version.pb.h"
 #include "tests/simulation/simulation.h"
 #include "tests/simulation/traffic.h"
-#include "versions/version.pb.h"
 
 namespace flowstitch::simulation {
 
@@ -30,10 +30,10 @@ class Checker {
   // For a quorum read of [first, last] that began at `start_us`.
   void check_read(int64_t start_us, Epoch first, Epoch last,
                   std::span<const EpochSnapshotPointer> snapshots);
-  void check_report(const EpochReport& report);
+  void check_report(const collector::EpochReport& report);
   void check_report_deadline(Epoch epoch);
   // `epochs` come from one read of the whole run.
-  void check_merged_flows(std::span<const MergedEpoch> epochs);
+  void check_merged_flows(std::span<const collector::MergedEpoch> epochs);
   void check_saved_records();
 
   bool has_report(Epoch epoch) const { return first_report_us_.contains(epoch); }
@@ -50,7 +50,7 @@ class Checker {
 
   void add_saved_batch(const StoredObject& object);
   void add_version(const StoredObject& object);
-  void check_coverage_claims(const EpochReport& report);
+  void check_coverage_claims(const collector::EpochReport& report);
   void check_gaps(const pb::CoverageSummary& summary);
   void check_single_owner(Epoch epoch, FlowId flow);
   bool is_planned_path(uint32_t version, const Path& path) const;

@@ -1,6 +1,6 @@
 #include "tests/simulation/cluster.h"
 
-#include "protocol/range_table.h"
+#include "common/protocol/range_table.h"
 
 namespace flowstitch::simulation {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "collector/replica.h"
-#include "controller/controller.h"
+#include "collector/replication/replica.h"
+#include "controller/node/controller.h"
 #include "tests/simulation/checker.h"
 #include "tests/simulation/process.h"
 #include "tests/support/memory_etcd.h"
@@ -32,9 +32,9 @@ struct Cluster {
 
   // By node index. An entry is valid while that node's process runs.
   std::map<uint16_t, CaptureQueue*> capture_queues;
-  std::map<uint16_t, Controller*> controllers;
-  std::map<uint16_t, Replica*> replicas;
-  std::map<uint16_t, LocalStore*> local_stores;
+  std::map<uint16_t, controller::Controller*> controllers;
+  std::map<uint16_t, collector::Replica*> replicas;
+  std::map<uint16_t, collector::LocalStore*> local_stores;
 
   std::map<Epoch, pb::CoverageSummary> latest_summaries;
   std::set<uint16_t> pending_full_reads;  // Collectors that are to merge and check the whole run.

@@ -1,8 +1,8 @@
-#include "batch/byte_io.h"
-#include "coverage/report_service.h"
-#include "merge/epoch_merger.h"
+#include "collector/coverage/report_service.h"
+#include "collector/merge/epoch_merger.h"
+#include "collector/versions/version_service.h"
+#include "common/batch/byte_io.h"
 #include "tests/simulation/cluster.h"
-#include "versions/version_service.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -69,7 +69,7 @@ class FiberStore final : public ObjectStore {
     const int64_t start_us = cluster_.scheduler.get_time_us();
     replica_.read_quorum(process_.get_time_us(), first, last, make_result_handler());
     executor_.suspend();
-    auto snapshots = make_snapshots(store_, result_);
+    auto snapshots = collector::make_snapshots(store_, result_);
     cluster_.checker.check_read(start_us, first, last, snapshots);
     return snapshots;
   }
@@ -77,7 +77,7 @@ class FiberStore final : public ObjectStore {
   void write_quorum(const StoredObject& object) override {
     replica_.write_quorum(process_.get_time_us(), object, make_result_handler());
     executor_.suspend();
-    make_snapshots(store_, result_);
+    collector::make_snapshots(store_, result_);
     cluster_.checker.observe_acknowledgement(object.id);
   }
 
@@ -85,8 +85,8 @@ class FiberStore final : public ObjectStore {
   std::string get_cache_directory(Epoch) override { throw Error("the simulation has no cache"); }
 
  private:
-  Replica::QuorumHandler make_result_handler() {
-    return [this](int64_t, QuorumResult result) {
+  collector::Replica::QuorumHandler make_result_handler() {
+    return [this](int64_t, collector::QuorumResult result) {
       result_ = std::move(result);
       executor_.schedule_resume(0);
     };
@@ -95,9 +95,9 @@ class FiberStore final : public ObjectStore {
   Cluster& cluster_;
   Process& process_;
   FiberExecutor& executor_;
-  Replica& replica_;
-  LocalStore& store_;
-  QuorumResult result_;
+  collector::Replica& replica_;
+  collector::LocalStore& store_;
+  collector::QuorumResult result_;
 };
 
 // Polls one collector for reports, and for all merged flows when the cluster asks for them.
@@ -137,7 +137,7 @@ class Client {
           !cluster_.scheduler.draw_boolean(0.03)) {
         continue;
       }
-      const EpochReportPointer report = reports_.get_report(epoch);
+      const collector::EpochReportPointer report = reports_.get_report(epoch);
       if (!report || !checked_revisions_.emplace(epoch, report->get_summary().revision()).second)
         continue;
       cluster_.checker.check_report(*report);
@@ -146,17 +146,18 @@ class Client {
   }
 
   void check_all_flows() {
-    std::vector<MergedEpoch> epochs;
+    std::vector<collector::MergedEpoch> epochs;
     EpochSnapshotPointer previous;
     for (const auto& snapshot : store_.read_quorum(kFirstTimedEpoch, 2 * kFirstSimulatedEpoch)) {
       const bool is_adjacent = previous && previous->epoch + 1 == snapshot->epoch;
-      const MergeInput input{snapshot, is_adjacent ? previous : nullptr};
-      const EpochHistoryPointer history = histories_.build_history(*snapshot);
+      const collector::MergeInput input{snapshot, is_adjacent ? previous : nullptr};
+      const collector::EpochHistoryPointer history = histories_.build_history(*snapshot);
       const auto may_share_path = [&](const Context& first, const Context& second) {
         return cluster_.bug != InjectedBug::kMergeAddsDuplicates &&
                history->may_share_path(first, second);
       };
-      epochs.emplace_back(input, SharedBytes(merge_epoch(input, cluster_.timing, may_share_path)));
+      epochs.emplace_back(
+          input, SharedBytes(collector::merge_epoch(input, cluster_.timing, may_share_path)));
       previous = snapshot;
     }
     cluster_.checker.check_merged_flows(epochs);
@@ -167,8 +168,8 @@ class Client {
   uint16_t index_;
   FiberExecutor& executor_;
   FiberStore store_;
-  HistoryBuilder histories_;
-  ReportService reports_;
+  collector::HistoryBuilder histories_;
+  collector::ReportService reports_;
   std::set<std::pair<Epoch, uint64_t>> checked_revisions_;
 };
 
@@ -176,17 +177,17 @@ class Client {
 
 void start_collector(Cluster& cluster, Process& process) {
   Host& host = process.get_host();
-  auto& store =
-      process.add_component<LocalStore>(process.add_component<ObservedDisk>(cluster, host));
+  auto& store = process.add_component<collector::LocalStore>(
+      process.add_component<ObservedDisk>(cluster, host));
   cluster.local_stores[host.id.index] = &store;
-  ReplicaOptions options{host.id.index, cluster.timing};
+  collector::ReplicaOptions options{host.id.index, cluster.timing};
   options.maintenance.scrub_interval_us = 2 * cluster.timing.epoch_us;
-  const ReplicaEnvironment environment{process, store, process.add_disk_executor(),
-                                       process.add_disk_executor()};
+  const collector::ReplicaEnvironment environment{process, store, process.add_disk_executor(),
+                                                  process.add_disk_executor()};
   cluster.replicas[host.id.index] =
-      &process.add_component<Replica>(options, environment, process.get_time_us());
+      &process.add_component<collector::Replica>(options, environment, process.get_time_us());
   FiberExecutor& executor = process.add_executor(kMillisecondUs);
-  process.add_component<VersionService>(
+  process.add_component<collector::VersionService>(
       cluster.timing, process, process.add_component<FiberStore>(cluster, process, executor),
       executor);
   process.add_component<Client>(cluster, process);

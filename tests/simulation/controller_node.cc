@@ -6,40 +6,42 @@ namespace {
 constexpr int64_t kEtcdTimeoutUs = kSecondUs;
 
 // Blocks the executor's task for a round trip. A request that times out may take effect later.
-class RemoteEtcd final : public EtcdClient {
+class RemoteEtcd final : public controller::EtcdClient {
  public:
   RemoteEtcd(Cluster& cluster, Host& host, FiberExecutor& executor)
       : cluster_(cluster), host_(host), executor_(executor) {}
 
-  EtcdResult run_transaction(const EtcdTransaction& original) override {
-    EtcdTransaction transaction = original;
+  controller::EtcdResult run_transaction(const controller::EtcdTransaction& original) override {
+    controller::EtcdTransaction transaction = original;
     if (cluster_.bug == InjectedBug::kUnguardedCommit && transaction.condition &&
         transaction.condition->create_revision != 0) {
       transaction.condition.reset();
     }
-    const auto result = std::make_shared<EtcdResult>();
-    send_request(
-        [result, transaction](EtcdClient& etcd) { *result = etcd.run_transaction(transaction); });
+    const auto result = std::make_shared<controller::EtcdResult>();
+    send_request([result, transaction](controller::EtcdClient& etcd) {
+      *result = etcd.run_transaction(transaction);
+    });
     return *result;
   }
 
   int64_t grant_lease(int64_t ttl_seconds) override {
     const auto lease = std::make_shared<int64_t>();
-    send_request(
-        [lease, ttl_seconds](EtcdClient& etcd) { *lease = etcd.grant_lease(ttl_seconds); });
+    send_request([lease, ttl_seconds](controller::EtcdClient& etcd) {
+      *lease = etcd.grant_lease(ttl_seconds);
+    });
     return *lease;
   }
 
   void renew_lease(int64_t lease) override {
-    send_request([lease](EtcdClient& etcd) { etcd.renew_lease(lease); });
+    send_request([lease](controller::EtcdClient& etcd) { etcd.renew_lease(lease); });
   }
 
   void revoke_lease(int64_t lease) override {
-    send_request([lease](EtcdClient& etcd) { etcd.revoke_lease(lease); });
+    send_request([lease](controller::EtcdClient& etcd) { etcd.revoke_lease(lease); });
   }
 
  private:
-  void send_request(const std::function<void(EtcdClient&)>& apply_request) {
+  void send_request(const std::function<void(controller::EtcdClient&)>& apply_request) {
     Scheduler& scheduler = cluster_.scheduler;
     if (wait_for_delivery(host_.outbound_block_count)) {
       apply_request(cluster_.etcd);
@@ -70,7 +72,7 @@ class RemoteEtcd final : public EtcdClient {
 };
 
 // Counts the planner's checks instead of reading a clock.
-DeadlineCheck start_counted_deadline(int64_t check_count) {
+controller::DeadlineCheck start_counted_deadline(int64_t check_count) {
   return [remaining = std::make_shared<int64_t>(check_count)] { return --*remaining < 0; };
 }
 
@@ -78,11 +80,11 @@ DeadlineCheck start_counted_deadline(int64_t check_count) {
 
 void start_controller(Cluster& cluster, Process& process) {
   Host& host = process.get_host();
-  ControllerConfig config{.index = host.id.index,
-                          .incarnation = static_cast<uint64_t>(process.get_time_us()),
-                          .timing = cluster.timing,
-                          .collector_count = kReplicaCount,
-                          .topology = cluster.traffic.get_states()[0].topology};
+  controller::ControllerConfig config{.index = host.id.index,
+                                      .incarnation = static_cast<uint64_t>(process.get_time_us()),
+                                      .timing = cluster.timing,
+                                      .collector_count = kReplicaCount,
+                                      .topology = cluster.traffic.get_states()[0].topology};
   for (RouterId router = 0; router < cluster.get_router_count(); ++router) {
     config.record_budgets.push_back(cluster.record_budget);
     config.edge_routers.push_back(router);
@@ -90,11 +92,12 @@ void start_controller(Cluster& cluster, Process& process) {
   if (cluster.scheduler.draw_boolean(0.7)) config.demands = cluster.traffic.get_demands();
   config.fence_after_epochs = 2;
   FiberExecutor& etcd_executor = process.add_executor(kMillisecondUs);
-  const ControllerEnvironment environment{
+  const controller::ControllerEnvironment environment{
       process, process.add_component<RemoteEtcd>(cluster, host, etcd_executor), etcd_executor,
       process.add_executor(100 * kMillisecondUs),
       [&](int64_t) { return start_counted_deadline(cluster.scheduler.draw_integer(0, 60)); }};
-  cluster.controllers[host.id.index] = &process.add_component<Controller>(config, environment);
+  cluster.controllers[host.id.index] =
+      &process.add_component<controller::Controller>(config, environment);
   process.start_ticks(60 * kMillisecondUs);
 }
 

@@ -1,6 +1,6 @@
 #include "tests/simulation/fault_injector.h"
 
-#include "base/log.h"
+#include "common/base/log.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -58,7 +58,7 @@ void FaultInjector::start_fault(int64_t duration_us) {
       {"drain", [&] { return drain_router(draw_host(Role::kRouter).id.index); }},
       {"key_rotation",
        [&] {
-         request_hash_key(cluster_.etcd, 2);
+         controller::request_hash_key(cluster_.etcd, 2);
          return no_repair;
        }},
       {"surge", [&] {
@@ -194,8 +194,8 @@ FaultInjector::Repair FaultInjector::change_link() {
 }
 
 FaultInjector::Repair FaultInjector::drain_router(RouterId router) {
-  request_drain(cluster_.etcd, router, true);
-  return [this, router] { request_drain(cluster_.etcd, router, false); };
+  controller::request_drain(cluster_.etcd, router, true);
+  return [this, router] { controller::request_drain(cluster_.etcd, router, false); };
 }
 
 }  // namespace flowstitch::simulation

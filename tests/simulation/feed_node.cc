@@ -1,6 +1,6 @@
+#include "common/upload/uploader.h"
 #include "feed/feed.h"
 #include "tests/simulation/cluster.h"
-#include "upload/uploader.h"
 
 namespace flowstitch::simulation {
 
@@ -15,9 +15,9 @@ void start_feed(Cluster& cluster, Process& process) {
     uploader.add_objects(process.get_time_us(), {{{id, SharedBytes(std::move(history))}}});
   };
   const auto& states = cluster.traffic.get_states();
-  auto& feed =
-      process.add_component<Feed>(FeedOptions{cluster.timing, kControllerCount, incarnation},
-                                  states[0].topology, process, upload_history);
+  auto& feed = process.add_component<feed::Feed>(
+      feed::FeedOptions{cluster.timing, kControllerCount, incarnation}, states[0].topology, process,
+      upload_history);
   // The source timestamps each event in true time, and the feed reads it with some delay.
   auto& next_event = process.add_component<size_t>(states.size());
   feed.set_state(process.get_time_us(), cluster.scheduler.get_time_us(),

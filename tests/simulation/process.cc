@@ -1,6 +1,6 @@
 #include "tests/simulation/process.h"
 
-#include "base/time.h"
+#include "common/base/time.h"
 
 namespace flowstitch::simulation {
 namespace {

@@ -5,8 +5,8 @@
 #include <list>
 #include <optional>
 
-#include "base/task_executor.h"
-#include "protocol/state_machine.h"
+#include "common/base/task_executor.h"
+#include "common/protocol/state_machine.h"
 #include "tests/simulation/fiber.h"
 #include "tests/simulation/scheduler.h"
 #include "tests/support/memory_disk.h"

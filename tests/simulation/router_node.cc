@@ -1,6 +1,6 @@
-#include "router/router.h"
+#include "common/upload/uploader.h"
+#include "router/node/router.h"
 #include "tests/simulation/cluster.h"
-#include "upload/uploader.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -30,7 +30,7 @@ void start_router(Cluster& cluster, Process& process) {
   auto& queue = process.add_component<CaptureQueue>();
   cluster.capture_queues[host.id.index] = &queue;
 
-  RouterEnvironment environment{
+  router::RouterEnvironment environment{
       .transport = process,
       .source = queue,
       .load_hash_keys =
@@ -47,12 +47,12 @@ void start_router(Cluster& cluster, Process& process) {
   const uint32_t budget =
       cluster.record_budget * (cluster.bug == InjectedBug::kOversizedTable ? 2 : 1);
   const int hop_count = cluster.get_router_count() + 1;
-  const RouterOptions options{
-      .sampler = {host.id.index, budget, static_cast<ContextIndex>(hop_count * hop_count)},
+  const router::RouterOptions options{
+      .sampler = {host.id.index, budget, static_cast<router::ContextIndex>(hop_count * hop_count)},
       .timing = cluster.timing,
       .incarnation = static_cast<uint64_t>(process.get_time_us()),
       .controller_count = kControllerCount};
-  process.add_component<Router>(options, std::move(environment), process.get_time_us());
+  process.add_component<router::Router>(options, std::move(environment), process.get_time_us());
   process.start_ticks(100 * kMillisecondUs);
 }
 

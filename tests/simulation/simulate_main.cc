@@ -1,5 +1,5 @@
 // Usage: simulate FIRST_SEED SEED_COUNT. A single seed also prints the nodes' logs.
-#include "base/log.h"
+#include "common/base/log.h"
 #include "tests/simulation/simulation.h"
 
 int main(int argument_count, char** arguments) {

@@ -19,7 +19,7 @@ std::string find_divergence(Cluster& cluster, Epoch epoch) {
   for (const auto& [index, store] : cluster.local_stores) {
     if (!cluster.replicas[index]->get_health().is_caught_up) return "a replica has not caught up";
     uint64_t digest = 0;
-    for (const EpochSelection& selection : store->select_epochs(0, epoch))
+    for (const collector::EpochSelection& selection : store->select_epochs(0, epoch))
       digest += selection.digest;
     digests.insert(digest);
   }

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/log.h"
+#include "common/base/log.h"
 
 namespace flowstitch::simulation {
 namespace {

@@ -41,15 +41,15 @@ FlowId get_flow_id(const FlowKey& key) {
 void CaptureQueue::add_packet(int64_t time_us, const Context& context, FlowId flow, uint16_t size) {
   constexpr size_t kProtocolOffset = 9;
   constexpr size_t kSourceOffset = 12;
-  QueuedPacket entry{
-      {time_us, nullptr, sizeof entry.header, kLinkTypeRawIp, context.previous, context.next},
-      {0x45, 0, static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size)}};
+  QueuedPacket entry{{time_us, nullptr, sizeof entry.header, router::kLinkTypeRawIp,
+                      context.previous, context.next},
+                     {0x45, 0, static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size)}};
   entry.header[kProtocolOffset] = 17;
   std::memcpy(&entry.header[kSourceOffset], &flow, sizeof flow);
   queue_.push_back(entry);
 }
 
-size_t CaptureQueue::read_packets(std::span<Packet> packets, int64_t limit_us) {
+size_t CaptureQueue::read_packets(std::span<router::Packet> packets, int64_t limit_us) {
   queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(read_count_));
   for (read_count_ = 0; read_count_ < queue_.size(); ++read_count_) {
     const QueuedPacket& entry = queue_[read_count_];

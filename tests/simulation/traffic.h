@@ -4,11 +4,11 @@
 #include <set>
 #include <utility>
 
-#include "base/time.h"
-#include "capture/packet_source.h"
-#include "flow/record.h"
+#include "common/base/time.h"
+#include "common/flow/record.h"
+#include "common/topology/routing.h"
+#include "router/capture/packet_source.h"
 #include "tests/simulation/scheduler.h"
-#include "topology/routing.h"
 
 namespace flowstitch::simulation {
 
@@ -30,26 +30,26 @@ struct TrueFlow {
 };
 
 // The capture queue of one router process.
-class CaptureQueue final : public PacketSource {
+class CaptureQueue final : public router::PacketSource {
  public:
   // `time_us` is by the router's clock.
   void add_packet(int64_t time_us, const Context& context, FlowId flow, uint16_t size);
   void add_drop(int64_t time_us) { drops_.push_back({time_us, time_us + 1, 1}); }
 
-  size_t read_packets(std::span<Packet> packets, int64_t limit_us) override;
+  size_t read_packets(std::span<router::Packet> packets, int64_t limit_us) override;
   int64_t get_watermark_us() const override { return watermark_us_; }
-  std::vector<CaptureDrop> take_drops() override { return std::exchange(drops_, {}); }
+  std::vector<router::CaptureDrop> take_drops() override { return std::exchange(drops_, {}); }
 
  private:
   struct QueuedPacket {
-    Packet packet;
+    router::Packet packet;
     std::array<uint8_t, 28> header;
   };
 
   std::vector<QueuedPacket> queue_;
   size_t read_count_ = 0;
   int64_t watermark_us_ = 0;
-  std::vector<CaptureDrop> drops_;
+  std::vector<router::CaptureDrop> drops_;
 };
 
 // A random network, its routes over time and every packet that crosses it.

@@ -5,12 +5,12 @@
 #include <array>
 #include <map>
 
-#include "protocol/link_states.h"
-#include "protocol/manifest.pb.h"
-#include "protocol/object_store.h"
-#include "protocol/range_table.h"
-#include "protocol/routing.pb.h"
-#include "topology/topology.h"
+#include "common/protocol/link_states.h"
+#include "common/protocol/manifest.pb.h"
+#include "common/protocol/object_store.h"
+#include "common/protocol/range_table.h"
+#include "common/protocol/routing.pb.h"
+#include "common/topology/topology.h"
 
 namespace flowstitch {
 

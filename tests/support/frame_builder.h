@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "flow/record.h"
+#include "common/flow/record.h"
 
 namespace flowstitch {
 

@@ -6,8 +6,8 @@
 #include <ranges>
 #include <set>
 
-#include "base/error.h"
-#include "storage/disk.h"
+#include "common/base/error.h"
+#include "common/storage/disk.h"
 
 namespace flowstitch {
 

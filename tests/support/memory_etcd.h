@@ -4,18 +4,18 @@
 #include <functional>
 #include <map>
 
-#include "base/error.h"
-#include "base/time.h"
-#include "etcd/client.h"
+#include "common/base/error.h"
+#include "common/base/time.h"
+#include "controller/etcd/client.h"
 
 namespace flowstitch {
 
-class MemoryEtcd : public EtcdClient {
+class MemoryEtcd : public controller::EtcdClient {
  public:
   explicit MemoryEtcd(std::function<int64_t()> get_time_us)
       : get_time_us_(std::move(get_time_us)) {}
 
-  EtcdResult run_transaction(const EtcdTransaction& transaction) override {
+  controller::EtcdResult run_transaction(const controller::EtcdTransaction& transaction) override {
     expire_leases();
     if (const auto& condition = transaction.condition) {
       const auto entry = entries_.find(condition->key);
@@ -31,7 +31,7 @@ class MemoryEtcd : public EtcdClient {
       Entry& entry = entries_.try_emplace(key, Entry{revision_}).first->second;
       entry = {entry.create_revision, value, lease};
     }
-    EtcdResult result{true, revision_};
+    controller::EtcdResult result{true, revision_};
     for (const auto& [begin, end] : transaction.reads) {
       for (auto entry = entries_.lower_bound(begin); entry != entries_.lower_bound(end); ++entry) {
         result.values[entry->first] = entry->second.value;
@@ -70,9 +70,9 @@ class MemoryEtcd : public EtcdClient {
 
   bool is_expired(int64_t lease) const { return lease != 0 && !leases_.contains(lease); }
 
-  void validate_puts(const std::vector<EtcdPut>& puts) const {
+  void validate_puts(const std::vector<controller::EtcdPut>& puts) const {
     size_t byte_count = 0;
-    for (const EtcdPut& put : puts) {
+    for (const controller::EtcdPut& put : puts) {
       if (is_expired(put.lease)) throw UnavailableError("lease {} has expired", put.lease);
       byte_count += put.key.size() + put.value.size();
     }

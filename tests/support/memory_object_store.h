@@ -3,8 +3,8 @@
 #include <map>
 #include <mutex>
 
-#include "protocol/object_ids.h"
-#include "protocol/object_store.h"
+#include "common/protocol/object_ids.h"
+#include "common/protocol/object_store.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch {

@@ -4,9 +4,9 @@
 #include <map>
 #include <vector>
 
-#include "batch/batch_encoder.h"
-#include "batch/numeric_key.h"
-#include "protocol/object_store.h"
+#include "common/batch/batch_encoder.h"
+#include "common/batch/numeric_key.h"
+#include "common/protocol/object_store.h"
 
 namespace flowstitch {
 

@@ -1,0 +1,3 @@
+add_executable(coverage_bench coverage_bench.cc)
+target_include_directories(coverage_bench PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(coverage_bench PRIVATE flowstitch_collector_api flowstitch_controller_planner)

@@ -1,0 +1,8 @@
+add_executable(load_records load_records.cc ipfix_sender.cc)
+add_executable(load_routers load_routers.cc)
+foreach(target load_records load_routers)
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${target}
+                        PRIVATE flowstitch_common_batch flowstitch_common_net
+                      flowstitch_common_upload)
+endforeach()

@@ -1,0 +1,2 @@
+add_executable(control_benchmark control_benchmark.cc)
+target_link_libraries(control_benchmark PRIVATE control_model flowstitch_testbed_traffic)

@@ -1,0 +1,5 @@
+foreach(program planning_baselines planning_bench)
+  add_executable(${program} ${program}.cc)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR})
+  target_link_libraries(${program} PRIVATE flowstitch_controller_planner)
+endforeach()

@@ -1,2 +1,0 @@
-add_executable(convergence_benchmark convergence_benchmark.cc)
-target_link_libraries(convergence_benchmark PRIVATE flowstitch_merge)

@@ -1,3 +1,0 @@
-add_executable(coverage_bench coverage_bench.cc)
-target_include_directories(coverage_bench PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(coverage_bench PRIVATE flowstitch_api flowstitch_formats flowstitch_planner)

@@ -1,2 +1,0 @@
-add_executable(merge_bench merge_bench.cc)
-target_link_libraries(merge_bench flowstitch_merge)

@@ -1,3 +1,0 @@
-add_executable(packet_path_benchmark packet_path_benchmark.cc)
-target_include_directories(packet_path_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(packet_path_benchmark PRIVATE flowstitch_router)

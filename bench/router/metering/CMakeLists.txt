@@ -1,0 +1,3 @@
+add_executable(generate_capture generate_capture.cc)
+target_include_directories(generate_capture PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(generate_capture PRIVATE flowstitch_common_flow)

@@ -1,0 +1,107 @@
+// Parses, hashes, selects and counts 6 million shuffled Ethernet frames of 745,000 flows on 64
+// contexts. Each context owns 20% of the hash space in 16 ranges, which fills a table of 150,000
+// records. The frames exceed the processor's caches, as those from a network card would.
+#include <fmt/core.h>
+
+#include "bench/router/metering/synthetic_trace.h"
+#include "common/base/hash_ranges.h"
+#include "router/sampling/sampler.h"
+
+namespace flowstitch::router {
+namespace {
+
+constexpr size_t kFlowCount = 745'000;
+constexpr size_t kPacketCount = 6'000'000;
+constexpr uint32_t kRecordBudget = 150'000;
+constexpr RouterId kNeighborCount = 8;
+constexpr uint64_t kRangeCount = 16;
+constexpr size_t kEpochCount = 9;
+constexpr HashKey kHashKey = {1, 2, 3};
+
+struct Workload {
+  RouterVersionPointer version;
+  std::vector<uint8_t> frames;
+  std::vector<Packet> packets;
+  Counters expected;  // Of the selected packets.
+};
+
+RouterVersionPointer generate_version(std::mt19937_64& random) {
+  constexpr uint64_t kStride = kHashSpaceSize / kRangeCount;
+  constexpr uint64_t kWidth = kStride / 5;
+  RouterVersion version{.number = 1};
+  for (RouterId previous = 0; previous < kNeighborCount; ++previous) {
+    for (RouterId next = 0; next < kNeighborCount; ++next) {
+      for (uint64_t index = 0; index < kRangeCount; ++index) {
+        const uint64_t begin = index * kStride + random() % (kStride - kWidth);
+        version.ranges[pack_hops(previous, next)].push_back({begin, begin + kWidth});
+      }
+    }
+  }
+  return std::make_shared<const RouterVersion>(std::move(version));
+}
+
+Workload generate_workload() {
+  std::mt19937_64 random(1);
+  Workload workload{.version = generate_version(random)};
+  std::vector<FlowKey> keys(kFlowCount);
+  std::ranges::generate(keys, [&] { return generate_flow_key(random); });
+  FlowHasher hasher(kHashKey);
+  workload.frames.reserve(kPacketCount * kSnapLength);
+  workload.packets.reserve(kPacketCount);
+  for (const uint32_t flow : generate_packet_flows(kFlowCount, kPacketCount, random)) {
+    const size_t ip_length = generate_ip_length(random);
+    const Frame frame = build_captured_frame(keys[flow], ip_length);
+    const Packet packet{.time_us = static_cast<int64_t>(workload.packets.size()),
+                        .data = workload.frames.data() + workload.frames.size(),
+                        .size = static_cast<uint16_t>(frame.size()),
+                        .link_type = kLinkTypeEthernet,
+                        .previous = static_cast<RouterId>(flow % kNeighborCount),
+                        .next = static_cast<RouterId>(flow / kNeighborCount % kNeighborCount)};
+    workload.packets.push_back(packet);
+    workload.frames.insert(workload.frames.end(), frame.begin(), frame.end());
+    if (contains_hash(workload.version->ranges.at(pack_hops(packet.previous, packet.next)),
+                      hasher.hash_key(keys[flow]).position)) {
+      ++workload.expected.packets;
+      workload.expected.bytes += ip_length;
+    }
+  }
+  return workload;
+}
+
+Counters sum_selected_packets(const Sampler& sampler) {
+  Counters total{sampler.get_refusals().packet_count, sampler.get_refusals().byte_count};
+  sampler.visit_records([&](const FlowRecord& record) {
+    total.packets += record.parts[0].packets;
+    total.bytes += record.parts[0].bytes;
+  });
+  return total;
+}
+
+int run_benchmark() {
+  const Workload workload = generate_workload();
+  Sampler sampler({.record_budget = kRecordBudget}, kHashKey);
+  sampler.set_versions({&workload.version, 1});
+  std::vector<double> rates;
+  for (size_t epoch = 0; epoch < kEpochCount; ++epoch) {
+    const int64_t start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+    sampler.start_epoch(0);
+    sampler.process_packets(workload.packets);
+    const int64_t cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us;
+    rates.push_back(kPacketCount / static_cast<double>(cpu_us));
+    if (sum_selected_packets(sampler) != workload.expected) {
+      fmt::print(stderr, "the records do not sum to the selected packets and bytes\n");
+      return 1;
+    }
+  }
+  std::ranges::sort(rates);
+  fmt::print("{} records, {:.1f}% of packets selected\n", sampler.get_record_count(),
+             100.0 * static_cast<double>(workload.expected.packets) / kPacketCount);
+  fmt::print("packet path: {:.1f} to {:.1f}, median {:.1f} M packets/CPU s\n", rates.front(),
+             rates.back(), rates[rates.size() / 2]);
+  return 0;
+}
+
+}  // namespace
+}  // namespace flowstitch::router
+
+int main() { return flowstitch::router::run_benchmark(); }

@@ -1,3 +1,0 @@
-add_executable(shedding_benchmark shedding_benchmark.cc)
-target_include_directories(shedding_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(shedding_benchmark PRIVATE flowstitch_router)

@@ -1,0 +1,2 @@
+add_executable(replay_bench replay_bench.cc)
+target_link_libraries(replay_bench PRIVATE flowstitch_testbed_traffic)

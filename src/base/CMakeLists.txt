@@ -1,1 +1,0 @@
-add_module(base PACKAGES spdlog LIBRARIES fmt Threads::Threads)

@@ -1,1 +1,0 @@
-add_module(capture MODULES base flow)

@@ -1,0 +1,35 @@
+// flowstitch-router contains only what a router runs, so that it needs little memory.
+#include "cli/node_options.h"
+#include "cli/program.h"
+#include "router/node/live_router.h"
+
+namespace flowstitch {
+namespace {
+
+void add_live_router_options(CLI::App& command) {
+  const auto options = std::make_shared<router::RouterNodeOptions>();
+  const auto live_options = std::make_shared<router::LiveRouterOptions>();
+  add_role_options(command, *options);
+  command
+      .add_option("--interfaces", live_options->interfaces_path,
+                  "Capture forwarded traffic; the CSV file maps interfaces to neighbors")
+      ->required();
+  command
+      .add_option("--capture-buffer-kib", live_options->capture_buffer_kib,
+                  "Size of the kernel's capture queue")
+      ->check(CLI::Range(4, 1 << 20))
+      ->capture_default_str();
+  command.add_flag(
+      "--trust-clock", live_options->trusts_clock,
+      "Assume that the clock is within its bound even if the kernel reports otherwise");
+  command.callback([options, live_options] { router::run_live_router(*options, *live_options); });
+}
+
+}  // namespace
+}  // namespace flowstitch
+
+int main(int argument_count, char** arguments) {
+  CLI::App app("Record one router's share of the flows", "flowstitch router");
+  flowstitch::add_live_router_options(app);
+  return flowstitch::run_program(app, argument_count, arguments);
+}

@@ -1,0 +1,150 @@
+#include "client/console/coverage_text.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/api/time_range.h"
+#include "common/formats/text_table.h"
+
+namespace flowstitch::client {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr size_t kMaxGapRowCount = 20;
+
+std::string get_count_text(const Json& object, const char* name) { return object.at(name).dump(); }
+
+std::string format_gap_details(const Json& gap) {
+  const double seconds = convert_to_seconds(gap.at("duration_us"));
+  const std::string reason = gap.at("reason");
+  if (reason == "overflow") {
+    return fmt::format("refused {} flows, {} packets", get_count_text(gap, "refused_flow_count"),
+                       get_count_text(gap, "packet_count"));
+  }
+  if (reason == "capture_drop") {
+    return fmt::format("dropped {} packets in {:.3f} s", get_count_text(gap, "packet_count"),
+                       seconds);
+  }
+  return reason == "not_recording" ? fmt::format("for {:.3f} s", seconds) : "";
+}
+
+std::string format_gaps(const Json& response) {
+  const Json& gaps = response.at("gaps");
+  if (gaps.empty()) return "\nNo gaps reported.\n";
+  std::vector<TextRow> rows = {{"ROUTER", "REASON", "EXPECTED LOSS", "PATHS", "EPOCHS", "DETAILS"}};
+  for (const Json& gap : gaps) {
+    if (rows.size() > kMaxGapRowCount) break;
+    rows.push_back({gap.at("router").is_null() ? "-" : gap.at("router"), gap.at("reason"),
+                    format_loss(gap.at("expected_loss")), get_count_text(gap, "path_count"),
+                    std::to_string(gap.value("epoch_count", 1)), format_gap_details(gap)});
+  }
+  const size_t hidden_count = response.value("gap_count", gaps.size()) - (rows.size() - 1);
+  return "\n" + format_text_table("<<>>><", rows) +
+         (hidden_count > 0 ? fmt::format("and {} more gaps\n", hidden_count) : "");
+}
+
+std::string format_totals(const Json& totals) {
+  return fmt::format(
+      "at least {} on every path, {} expected, {} records{}",
+      format_coverage(totals.at("min_coverage")), format_coverage(totals.at("expected_coverage")),
+      get_count_text(totals, "record_count"), totals.at("is_final") ? "" : " (may be revised)");
+}
+
+std::string format_paths(const Json& paths) {
+  std::vector<TextRow> rows = {{"COVERAGE", "PATH", "LOSS"}};
+  for (const Json& path : paths) {
+    const std::vector<std::string> routers = path.at("routers");
+    std::vector<std::string> losses;
+    for (const Json& loss : path.at("losses")) {
+      const Json& router = loss.at("router");
+      losses.push_back(fmt::format("{} {}{}", format_loss(loss.at("share")),
+                                   loss.at("reason").get<std::string>(),
+                                   router.is_null() ? "" : " at " + router.get<std::string>()));
+    }
+    rows.push_back({format_coverage(path.at("coverage")), fmt::to_string(fmt::join(routers, " > ")),
+                    fmt::to_string(fmt::join(losses, ", "))});
+  }
+  return paths.empty() ? "" : "\n" + format_text_table("><<", rows);
+}
+
+std::string format_period_heading(const Json& period) {
+  return fmt::format("Period        {} to {}, {} of {} epochs reported\nCoverage      {}\n",
+                     format_time(period.at("start_us")), format_time(period.at("end_us")),
+                     get_count_text(period, "reported_epoch_count"),
+                     get_count_text(period, "epoch_count"), format_totals(period));
+}
+
+}  // namespace
+
+std::string format_report_text(const std::string& body) {
+  const Json report = Json::parse(body);
+  const Json& history_reason = report.at("incomplete_history_reason");
+  return fmt::format(
+      "Epoch         {}, from {}\nCoverage      {}\nPaths         {} of {} fully covered\n"
+      "Manifests     {} of {} routers\nRoutes        {}\n{}{}",
+      get_count_text(report, "epoch"), format_time(report.at("start_us")), format_totals(report),
+      get_count_text(report, "full_path_count"), get_count_text(report, "path_count"),
+      get_count_text(report, "manifest_count"), get_count_text(report, "router_count"),
+      history_reason.is_null() ? "complete" : "incomplete: " + history_reason.get<std::string>(),
+      format_gaps(report), report.contains("paths") ? format_paths(report.at("paths")) : "");
+}
+
+std::string format_series_text(const std::string& body) {
+  const Json period = Json::parse(body);
+  std::vector<TextRow> rows = {
+      {"EPOCH", "START", "MINIMUM", "EXPECTED", "RECORDS", "PEAK UTILIZATION", "STATE"}};
+  for (const Json& point : period.at("series")) {
+    const bool is_reported = point.at("reported_epoch_count") == point.at("epoch_count");
+    const std::string open_state = is_reported ? "may be revised" : "no report";
+    rows.push_back({get_count_text(point, "first_epoch"), format_time(point.at("start_us")),
+                    format_coverage(point.at("min_coverage")),
+                    format_coverage(point.at("expected_coverage")),
+                    get_count_text(point, "record_count"),
+                    fmt::format("{:.0f}%", 100 * point.at("peak_utilization").get<double>()),
+                    point.at("is_final") ? "final" : open_state});
+  }
+  return format_period_heading(period) + "\n" + format_text_table("<<>>>><", rows) +
+         format_gaps(period);
+}
+
+std::string format_period_text(const std::string& body) {
+  const Json period = Json::parse(body);
+  std::string text = format_period_heading(period);
+  const Json& series = period.at("series");
+  if (series.size() > 1 && series.back().at("epoch_count") == 1) {
+    text += fmt::format("Last epoch    {}\n", format_totals(series.back()));
+  }
+  return text + format_gaps(period);
+}
+
+std::string format_query_summary(const std::string& summary_json) {
+  constexpr size_t kMaxListedGapCount = 10;
+  const auto coverage = Json::parse(summary_json).at("coverage");
+  std::string text =
+      fmt::format("Coverage from {} to {}: {} of flows expected, at least {} on every path\n",
+                  format_time(coverage.at("start_us")), format_time(coverage.at("end_us")),
+                  format_coverage(coverage.at("expected_coverage")),
+                  format_coverage(coverage.at("min_coverage")));
+  if (!coverage.at("is_final")) text += "More records may still arrive for this period.\n";
+  const uint64_t unreported_count = coverage.at("epoch_count").get<uint64_t>() -
+                                    coverage.at("reported_epoch_count").get<uint64_t>();
+  if (unreported_count > 0)
+    text += fmt::format("Gap: {} epoch(s) have no report\n", unreported_count);
+  const Json& gaps = coverage.at("gaps");
+  const size_t listed_count = std::min(gaps.size(), kMaxListedGapCount);
+  for (size_t index = 0; index < listed_count; ++index) {
+    const Json& gap = gaps[index];
+    text +=
+        fmt::format("Gap: {}{} in {} epoch(s), {} of flows\n", gap.at("reason").get<std::string>(),
+                    gap.at("router").is_null() ? "" : " at router " + gap.at("router").dump(),
+                    gap.at("epoch_count").get<uint64_t>(), format_loss(gap.at("expected_loss")));
+  }
+  if (const size_t gap_count = coverage.at("gap_count"); gap_count > listed_count) {
+    text += fmt::format("{} more gaps; see `flowstitch coverage`.\n", gap_count - listed_count);
+  }
+  return text;
+}
+
+}  // namespace flowstitch::client

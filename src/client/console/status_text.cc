@@ -1,0 +1,113 @@
+#include "client/console/status_text.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/api/time_range.h"
+#include "common/formats/text_table.h"
+
+namespace flowstitch::client {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr double kBytesPerMebibyte = 1 << 20;
+
+std::string format_age(const Json& time_us, int64_t now_us) {
+  if (time_us.is_null()) return "never";
+  return fmt::format("{} s ago", std::max<int64_t>(now_us - time_us.get<int64_t>(), 0) / kSecondUs);
+}
+
+std::string format_assignment(const Json& controller, int64_t now_us) {
+  const Json& versions = controller.at("versions");
+  if (versions.empty()) return "Version       none\n";
+  const Json& version = versions.back();
+  const Json& routers = controller.at("routers");
+  const auto acknowledged_count =
+      std::count_if(routers.begin(), routers.end(), [&](const Json& router) {
+        return router.at("acknowledged_version") >= version.at("version");
+      });
+  return fmt::format(
+      "Version       {} ({}, {}), acknowledged by {} of {} routers{}\n"
+      "Plan          expects {} on the worst path and {} of all flows; peak utilization {:.0f}%\n",
+      version.at("version").dump(), version.at("cause").get<std::string>(),
+      format_age(version.at("commit_us"), now_us), acknowledged_count, routers.size(),
+      versions.size() > 1 ? ", rollout in progress" : "",
+      format_coverage(version.at("planned_min_coverage")),
+      format_coverage(version.at("planned_total_coverage")),
+      100 * version.at("planned_peak_utilization").get<double>());
+}
+
+// Omits a table that has only its header.
+std::string format_section(std::string_view title, std::string_view alignments,
+                           const std::vector<TextRow>& rows) {
+  return rows.size() > 1 ? fmt::format("\n{}\n{}", title, format_text_table(alignments, rows)) : "";
+}
+
+std::string format_inactive_routers(const Json& routers, int64_t now_us) {
+  std::vector<TextRow> rows = {{"ROUTER", "STATE", "LAST REPORT", "VERSION"}};
+  for (const Json& router : routers) {
+    if (router.at("state") == "active") continue;
+    rows.push_back({router.at("router"), router.at("state"),
+                    format_age(router.at("last_report_us"), now_us),
+                    router.at("acknowledged_version").dump()});
+  }
+  return format_section("Routers that are not active", "<<>>", rows);
+}
+
+std::string format_limiting_routers(std::vector<Json> routers) {
+  const auto get_weight = [](const Json& router) -> double { return router.at("limiting_weight"); };
+  std::ranges::stable_sort(routers, std::greater{}, get_weight);
+  std::vector<TextRow> rows = {{"ROUTER", "WEIGHT", "BUDGET", "BUDGET FOR FULL COVERAGE"}};
+  for (const Json& router : routers) {
+    const Json& needed_budget = router.at("needed_budget");
+    if (get_weight(router) == 0 && needed_budget == 0) continue;
+    rows.push_back({router.at("router"), fmt::format("{:.1f}%", 100 * get_weight(router)),
+                    router.at("record_budget").dump(),
+                    needed_budget == 0 ? "-" : needed_budget.dump()});
+  }
+  return format_section("Routers whose record budgets limit coverage", "<>>>", rows);
+}
+
+std::string format_controller(const Json& controller, int64_t now_us) {
+  if (controller.is_null()) return "Controller    no leader has reported\n";
+  const std::string leader = "controller-" + controller.at("leader_index").dump();
+  const std::string state = controller.at("is_current")
+                                ? leader + " leads"
+                                : fmt::format("no leader; {} last reported {}", leader,
+                                              format_age(controller.at("received_us"), now_us));
+  return fmt::format("Controller    {}\nTopology feed last update: {}\n", state,
+                     format_age(controller.at("last_feed_update_us"), now_us)) +
+         format_assignment(controller, now_us) +
+         format_inactive_routers(controller.at("routers"), now_us) +
+         format_limiting_routers(controller.at("routers"));
+}
+
+std::string format_replicas(const Json& replicas) {
+  std::vector<TextRow> rows = {
+      {"INDEX", "SHARD", "ADDRESS", "STATE", "STORED", "OLDEST EPOCH", ""}};
+  for (const Json& replica : replicas) {
+    const Json oldest_us = replica.value("oldest_us", Json());
+    const Json stored_bytes = replica.value("stored_bytes", Json());
+    rows.push_back({replica.at("collector").dump(), replica.at("shard").dump(),
+                    replica.at("address"), replica.at("state"),
+                    stored_bytes.is_null()
+                        ? "-"
+                        : fmt::format("{:.1f} MiB", stored_bytes.get<double>() / kBytesPerMebibyte),
+                    oldest_us.is_null() ? "-" : format_time(oldest_us),
+                    replica.at("error").is_null() ? "" : replica.at("error")});
+  }
+  return format_section("Collectors", "<<<<><<", rows);
+}
+
+}  // namespace
+
+std::string format_status_text(const std::string& body) {
+  const Json status = Json::parse(body);
+  return format_controller(status.at("controller"), status.at("time_us")) +
+         format_replicas(status.at("replicas"));
+}
+
+}  // namespace flowstitch::client

@@ -1,0 +1,1 @@
+add_module(MODULES client/api PACKAGES libxxhash absl_flat_hash_map)

@@ -1,0 +1,31 @@
+// Encodes merged flows as IPFIX messages (RFC 7011). docs/export.md lists the elements.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+
+#include "common/flow/flow_row.h"
+
+namespace flowstitch::client {
+
+// Each message fits one UDP datagram at an MTU of 1,500 bytes.
+class IpfixEncoder {
+ public:
+  explicit IpfixEncoder(uint32_t observation_domain_id)
+      : observation_domain_id_(observation_domain_id) {}
+
+  // The templates, and an options record which states that no packet is skipped.
+  std::string encode_templates(int64_t now_us);
+
+  // Replaces `message` by a message with a prefix of `rows`, and returns that prefix's length.
+  size_t encode_rows(std::span<const FlowRow> rows, int64_t now_us, std::string& message);
+
+ private:
+  void write_header(std::string& message, int64_t now_us, size_t record_count);
+
+  uint32_t observation_domain_id_;
+  uint32_t sequence_number_ = 0;  // Data records before the next message, modulo 2^32.
+};
+
+}  // namespace flowstitch::client

@@ -1,1 +1,0 @@
-add_module(collector MODULES batch storage TEST_MODULES upload)

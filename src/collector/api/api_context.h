@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "collector/history/history_builder.h"
+#include "common/api/route.h"
+#include "common/api/time_range.h"
+#include "common/config/deployment.h"
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+// What a collector offers to route handlers. It outlives them, and all members are thread-safe.
+struct ApiContext {
+  const Deployment& deployment;
+  uint16_t collector_index;
+  ObjectStore& store;  // Of this collector's shard.
+  HistoryBuilder& history_builder;
+  std::function<int64_t()> get_time_us;
+  // Sends `request` to a replica of `shard` and passes the response body to `sink`. Fails over to
+  // another replica until the first byte has been passed. Throws as ApiRoute::handle does.
+  std::function<void(uint16_t shard, const ApiRequest& request, const ByteSink& sink)> call_shard;
+
+  uint16_t get_local_shard() const { return collector_index / kReplicaCount; }
+
+  // Returns the response body of call_shard.
+  std::string fetch_from_shard(uint16_t shard, const ApiRequest& request) const {
+    std::string body;
+    call_shard(shard, request, [&](std::string_view bytes) { body += bytes; });
+    return body;
+  }
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "common/api/time_range.h"
+
+namespace flowstitch::collector {
+
+// The coverage of a range of epochs. An epoch without a report has coverage 0.
+struct PeriodCoverage {
+  double min_coverage = 0;       // A lower bound for every path in every epoch.
+  double expected_coverage = 0;  // The mean over epochs and ingress-egress pairs.
+  std::string json;              // An object with both figures, the period and its gaps.
+  std::optional<Epoch> first_reported_epoch;
+};
+
+// Tells queries and bills how much of a period the cluster holds. Thread-safe. Both methods throw
+// UnavailableError.
+class CoverageProvider {
+ public:
+  virtual ~CoverageProvider() = default;
+
+  // Call it before reading the flows that it describes: the saved objects only grow, so the figures
+  // then hold for the answer, unless retention deletes first_reported_epoch.
+  virtual PeriodCoverage get_period_coverage(const EpochRange& range) const = 0;
+  // The first epoch from `first` on that no other shard has deleted.
+  virtual Epoch find_first_retained_epoch(Epoch first) const = 0;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,192 @@
+#include "collector/api/coverage_routes.h"
+
+#include <nlohmann/json.hpp>
+
+#include "collector/api/coverage_json.h"
+#include "collector/api/path_listing.h"
+#include "collector/api/shard_retention.h"
+#include "common/api/json_text.h"
+#include "common/base/error.h"
+
+namespace flowstitch::collector {
+namespace {
+
+using Json = nlohmann::ordered_json;
+using ReportHandler = ApiResponse (*)(const Deployment&, const EpochReportPointer&,
+                                      const ApiRequest&);
+
+constexpr int64_t kDefaultEpochCount = 60;
+constexpr int64_t kDefaultPointCount = 1440;
+constexpr int64_t kMaxPointCount = 50'000;
+constexpr int64_t kMaxPathLimit = 100'000;
+
+ApiResponse serve_period(const CoverageSources& sources, const ApiRequest& request) {
+  sources.reports.wait_for_publication_time();
+  const ApiContext& context = sources.context;
+  const Timing& timing = context.deployment.timing;
+  EpochRange range = parse_epoch_range(request, timing, context.get_time_us(),
+                                       kDefaultEpochCount * timing.epoch_us);
+  const auto point_count = static_cast<uint64_t>(
+      request.get_integer("points", 1, kMaxPointCount).value_or(kDefaultPointCount));
+  const auto summaries = sources.reports.get_summaries(
+      std::max(range.first, sources.get_first_retained_epoch()), range.last);
+  if (!summaries.empty() && !request.get_text("epoch")) {
+    if (!request.get_text("from")) range.first = summaries.front()->epoch();
+    // The report of the last ended epoch may be about to be published.
+    if (!request.get_text("to") && summaries.back()->epoch() + 1 == range.last) --range.last;
+  }
+  Json period = describe_period(context.deployment, range, summaries);
+  Json& series = period["series"] = Json::array();
+  const uint64_t step = (range.get_epoch_count() + point_count - 1) / point_count;
+  auto begin = summaries.begin();
+  for (Epoch first = range.first; first <= range.last; first += step) {
+    const Epoch last = std::min(first + step - 1, range.last);
+    const auto end = std::ranges::upper_bound(summaries, last, {}, &pb::CoverageSummary::epoch);
+    series.push_back(describe_period_totals(timing, {first, last}, {begin, end}));
+    begin = end;
+  }
+  return {format_json(period)};
+}
+
+PathSelection parse_path_selection(const Deployment& deployment, const ApiRequest& request) {
+  const auto parse_router = [&](const std::string& parameter) -> std::optional<RouterId> {
+    const auto name = request.get_text(parameter);
+    if (!name) return std::nullopt;
+    const RouterId router = deployment.get_router_id(*name);
+    if (parameter != "router" && !deployment.routers[router].is_edge) {
+      throw InputError("{} '{}' is not an edge router", parameter, *name);
+    }
+    return router;
+  };
+  return {parse_router("ingress"),
+          parse_router("egress"),
+          parse_router("router"),
+          request.get_number("below", 0, 1),
+          request.get_integer("limit", 1, kMaxPathLimit),
+          request.get_flag("details")};
+}
+
+ApiResponse serve_paths(const Deployment& deployment, const EpochReportPointer& report,
+                        const ApiRequest& request) {
+  std::string summary = format_json(describe_summary(deployment, report->get_summary()));
+  const PathSelection selection = parse_path_selection(deployment, request);
+  summary.pop_back();
+  return {.write_body = [&deployment, report, selection, summary](const ByteSink& sink) {
+    sink(summary + ",\"paths\":[");
+    write_paths(deployment, *report, selection, sink);
+    sink("\n]}");
+  }};
+}
+
+ApiResponse serve_pairs(const Deployment& deployment, const EpochReportPointer& report,
+                        const ApiRequest& /*request*/) {
+  Json names = Json::array();
+  Json rows = Json::array();
+  for (const RouterId ingress : report->get_edge_routers()) {
+    names.push_back(describe_router(deployment, ingress));
+    Json& row = rows.emplace_back();
+    for (const RouterId egress : report->get_edge_routers()) {
+      const auto coverage = report->get_pair_coverage(ingress, egress);
+      row.push_back(coverage ? Json(*coverage) : Json());
+    }
+  }
+  return {format_json({{"epoch", report->get_summary().epoch()},
+                       {"routers", std::move(names)},
+                       {"min_coverage", std::move(rows)}})};
+}
+
+ApiResponse serve_routers(const Deployment& deployment, const EpochReportPointer& report,
+                          const ApiRequest& /*request*/) {
+  return {format_json({{"epoch", report->get_summary().epoch()},
+                       {"routers", describe_routers(deployment, *report)}})};
+}
+
+Epoch select_epoch(const CoverageSources& sources, const ApiRequest& request) {
+  sources.reports.wait_for_publication_time();
+  if (!request.get_text("epoch")) return sources.reports.find_latest_epoch();
+  const ApiContext& context = sources.context;
+  return parse_epoch_range(request, context.deployment.timing, context.get_time_us(), 0).first;
+}
+
+ApiResponse make_unpublished_response(Epoch epoch) {
+  return {.body = format_error_body(fmt::format("epoch {} has no report yet", epoch)),
+          .status = kHttpNotFound};
+}
+
+ApiResponse make_deleted_response(Epoch epoch) {
+  return {.body = format_error_body(fmt::format("epoch {} is not retained by every shard", epoch)),
+          .status = kHttpNotFound};
+}
+
+ApiResponse serve_epoch(const CoverageSources& sources, ReportHandler handler,
+                        const ApiRequest& request) {
+  const Epoch epoch = select_epoch(sources, request);
+  if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
+  const EpochReportPointer report = sources.reports.get_report(epoch);
+  if (!report) return make_unpublished_response(epoch);
+  return handler(sources.context.deployment, report, request);
+}
+
+ApiResponse serve_report(const CoverageSources& sources, const ApiRequest& request) {
+  const bool has_path_parameter = request.parameters.size() > request.parameters.count("epoch");
+  if (request.get_text("paths") ? request.get_flag("paths") : has_path_parameter) {
+    return serve_epoch(sources, serve_paths, request);
+  }
+  const Epoch epoch = select_epoch(sources, request);
+  if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
+  const CoverageSummaryPointer summary = sources.reports.get_summary(epoch);
+  if (!summary) return make_unpublished_response(epoch);
+  return {format_json(describe_summary(sources.context.deployment, *summary))};
+}
+
+}  // namespace
+
+ApiRoutes make_coverage_routes(const CoverageSources& sources) {
+  const auto bind_report = [&](ReportHandler handler) {
+    return std::bind_front(serve_epoch, sources, handler);
+  };
+  const ApiParameter epoch{"epoch", "Default: the latest reported epoch", "integer"};
+  return {{"GET", "/v1/coverage", "Coverage and gaps of a period",
+           add_time_range_parameters({{"points", "Greatest length of the series", "integer"}}),
+           std::bind_front(serve_period, sources),
+           "The period's totals, its 100 largest gaps, and the totals of its equal parts"},
+          {"GET",
+           "/v1/report",
+           "Coverage report of one epoch",
+           {epoch,
+            {"paths", "List paths. Each of the following parameters implies it", "boolean"},
+            {"ingress", "Only paths that start at this router"},
+            {"egress", "Only paths that end at this router"},
+            {"router", "Only paths through this router"},
+            {"below", "Only paths with less than this coverage", "number"},
+            {"limit", "Only this many paths, by ascending coverage", "integer"},
+            {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
+           std::bind_front(serve_report, sources),
+           "The report, with one path per line. Status 404 until it is published"},
+          {"GET",
+           "/v1/report/pairs",
+           "Coverage of each ingress-egress pair in one epoch",
+           {epoch},
+           bind_report(serve_pairs),
+           "A matrix of lower bounds with one row per ingress router"},
+          {"GET",
+           "/v1/report/routers",
+           "Flow table utilization in one epoch",
+           {epoch},
+           bind_report(serve_routers),
+           "One entry per router"}};
+}
+
+PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
+  const Epoch first = find_first_retained_epoch(range.first);
+  const auto summaries = reports_.get_summaries(first, range.last);
+  const Json period = describe_period(context_.deployment, range, summaries);
+  return {period["min_coverage"], period["expected_coverage"], format_json(period),
+          summaries.empty() ? std::nullopt : std::optional(summaries.front()->epoch())};
+}
+
+Epoch ClusterCoverage::find_first_retained_epoch(Epoch first) const {
+  return collector::find_first_retained_epoch(context_, first);
+}
+
+}  // namespace flowstitch::collector

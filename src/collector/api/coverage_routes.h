@@ -1,0 +1,33 @@
+#pragma once
+
+#include "collector/api/api_context.h"
+#include "collector/api/coverage_provider.h"
+#include "collector/coverage/report_service.h"
+
+namespace flowstitch::collector {
+
+// All members are thread-safe, and the references outlive the routes.
+struct CoverageSources {
+  const ApiContext& context;
+  ReportService& reports;
+  // Earlier epochs get no report, because another shard has deleted its flows. Must not block.
+  std::function<Epoch()> get_first_retained_epoch;
+};
+
+// /v1/coverage, /v1/report, /v1/report/pairs and /v1/report/routers.
+ApiRoutes make_coverage_routes(const CoverageSources& sources);
+
+class ClusterCoverage final : public CoverageProvider {
+ public:
+  ClusterCoverage(const ApiContext& context, ReportService& reports)
+      : context_(context), reports_(reports) {}
+
+  PeriodCoverage get_period_coverage(const EpochRange& range) const override;
+  Epoch find_first_retained_epoch(Epoch first) const override;
+
+ private:
+  const ApiContext& context_;
+  ReportService& reports_;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,98 @@
+#include "collector/api/path_listing.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "collector/api/coverage_json.h"
+#include "common/api/json_text.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kChunkBytes = size_t{64} << 10;
+
+class PathWriter {
+ public:
+  PathWriter(const Deployment& deployment, const EpochReport& report, bool has_details,
+             const ByteSink& sink)
+      : deployment_(deployment), report_(report), has_details_(has_details), sink_(sink) {
+    for (const auto& router : deployment.routers)
+      names_.push_back(format_json_string(router.name) + ',');
+  }
+
+  void write_path(const RoutedPath& path, double coverage) {
+    buffer_ += std::exchange(separator_, ",\n");
+    if (has_details_) {
+      buffer_ += format_json(describe_path(deployment_, report_, path));
+    } else {
+      buffer_ += "{\"routers\":[";
+      for (const RouterId router : path.routers) buffer_ += names_[router];
+      buffer_.pop_back();
+      if (coverage != last_coverage_) {
+        last_coverage_ = coverage;
+        coverage_text_ = fmt::format("],\"coverage\":{}}}", coverage);
+      }
+      buffer_ += coverage_text_;
+    }
+    if (buffer_.size() >= kChunkBytes) flush_buffer();
+  }
+
+  void flush_buffer() {
+    sink_(buffer_);
+    buffer_.clear();
+  }
+
+ private:
+  const Deployment& deployment_;
+  const EpochReport& report_;
+  const bool has_details_;
+  const ByteSink& sink_;
+  std::vector<std::string> names_;  // Quoted, with a trailing comma.
+  std::string_view separator_ = "\n";
+  double last_coverage_ = -1;
+  std::string coverage_text_;
+  std::string buffer_;
+};
+
+void visit_matching_paths(const EpochReport& report, const PathSelection& selection,
+                          const EpochReport::Visitor& visit_path) {
+  for (const RouterId egress : report.get_edge_routers()) {
+    if (selection.egress && egress != selection.egress) continue;
+    if (selection.below && report.get_egress_coverage(egress) >= selection.below) continue;
+    report.visit_paths(egress, [&](const RoutedPath& path, double coverage) {
+      if ((!selection.below || coverage < selection.below) &&
+          (!selection.ingress || path.routers.front() == selection.ingress) &&
+          (!selection.router || std::ranges::count(path.routers, *selection.router) > 0)) {
+        visit_path(path, coverage);
+      }
+    });
+  }
+}
+
+void visit_worst_paths(const EpochReport& report, const PathSelection& selection,
+                       const EpochReport::Visitor& visit_path) {
+  std::multimap<double, std::pair<std::vector<RouterId>, std::vector<TimeInterval>>> paths;
+  PathSelection candidates = selection;  // Its bound falls once `paths` is full.
+  visit_matching_paths(report, candidates, [&](const RoutedPath& path, double coverage) {
+    if (paths.size() == selection.limit) paths.erase(std::prev(paths.end()));
+    paths.insert({coverage,
+                  {{path.routers.begin(), path.routers.end()},
+                   {path.intervals.begin(), path.intervals.end()}}});
+    if (paths.size() == selection.limit) candidates.below = paths.rbegin()->first;
+  });
+  for (const auto& [coverage, path] : paths) visit_path({path.first, path.second}, coverage);
+}
+
+}  // namespace
+
+void write_paths(const Deployment& deployment, const EpochReport& report,
+                 const PathSelection& selection, const ByteSink& sink) {
+  PathWriter writer(deployment, report, selection.has_details, sink);
+  const auto visit_paths = selection.limit ? visit_worst_paths : visit_matching_paths;
+  visit_paths(report, selection, std::bind_front(&PathWriter::write_path, &writer));
+  writer.flush_buffer();
+}
+
+}  // namespace flowstitch::collector

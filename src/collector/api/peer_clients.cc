@@ -1,0 +1,50 @@
+#include "collector/api/peer_clients.h"
+
+#include "common/api/json_text.h"
+#include "common/base/error.h"
+#include "common/http/client.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kStatusTimeoutUs = kSecondUs;
+
+}  // namespace
+
+PeerClients::PeerClients(const Deployment& deployment, std::string token,
+                         std::function<bool()> is_partitioned)
+    : deployment_(deployment),
+      token_(std::move(token)),
+      is_partitioned_(std::move(is_partitioned)) {
+  for (size_t shard = 0; shard < deployment.get_shard_count(); ++shard) {
+    std::vector<Address> addresses;
+    for (size_t replica = 0; replica < kReplicaCount; ++replica) {
+      addresses.push_back(deployment.collectors[shard * kReplicaCount + replica].api_address);
+    }
+    shard_clients_.emplace_back(std::move(addresses), deployment.get_authority_path(), token_);
+  }
+}
+
+void PeerClients::call_shard(uint16_t shard, const ApiRequest& request,
+                             const ByteSink& sink) const {
+  check_partition();
+  shard_clients_.at(shard).stream(request, sink);
+}
+
+std::string PeerClients::fetch_replica_status(uint16_t collector_index) const {
+  check_partition();
+  HttpClient client({.address = deployment_.collectors.at(collector_index).api_address,
+                     .tls = {.authority_path = deployment_.get_authority_path()},
+                     .bearer_token = token_,
+                     .connect_timeout_us = kStatusTimeoutUs,
+                     .read_timeout_us = kStatusTimeoutUs});
+  HttpResponse response = client.send_request({.path = "/v1/replica"});
+  if (response.status != kHttpOk) throw Error("{}", parse_error_body(response.body));
+  return std::move(response.body);
+}
+
+void PeerClients::check_partition() const {
+  if (is_partitioned_()) throw UnavailableError("this collector cannot reach other nodes");
+}
+
+}  // namespace flowstitch::collector

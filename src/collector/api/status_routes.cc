@@ -1,0 +1,195 @@
+#include "collector/api/status_routes.h"
+
+#include <future>
+#include <nlohmann/json.hpp>
+
+#include "collector/api/coverage_json.h"
+#include "common/api/json_text.h"
+
+namespace flowstitch::collector {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr int64_t kDefaultVersionEpochCount = 10;
+
+Json describe_time(int64_t time_us) { return time_us == 0 ? Json() : Json(time_us); }
+
+Json describe_version(const Deployment& deployment, const pb::VersionInfo& version) {
+  const auto describe_router_list = [&](const auto& routers) {
+    Json names = Json::array();
+    for (const uint32_t router : routers) names.push_back(describe_router(deployment, router));
+    return names;
+  };
+  const pb::HashKeySchedule& keys = version.hash_keys();
+  const Json next_key = {{"id", keys.next_key_id()}, {"first_epoch", keys.next_key_epoch()}};
+  return {{"version", version.version()},
+          {"link_event_count", version.link_event_count()},
+          {"cause", version.cause()},
+          {"cause_us", version.cause_us()},
+          {"commit_us", version.commit_us()},
+          {"send_us", describe_time(version.send_us())},
+          {"cutover_us", version.cutover_us()},
+          {"hash_key_id", keys.key_id()},
+          {"next_hash_key", keys.next_key_id() == 0 ? Json() : next_key},
+          {"drained_routers", describe_router_list(version.drained_routers())},
+          {"fenced_routers", describe_router_list(version.fenced_routers())},
+          {"planned_min_coverage", version.min_coverage()},
+          {"planned_total_coverage", version.total_coverage()},
+          {"planned_peak_utilization", version.peak_utilization()},
+          {"moved_share", version.moved_share()}};
+}
+
+template <typename Versions>
+Json describe_versions(const Deployment& deployment, const Versions& versions) {
+  Json list = Json::array();
+  for (const auto& version : versions) list.push_back(describe_version(deployment, version));
+  return list;
+}
+
+Json describe_controller(const Deployment& deployment, const std::optional<LeaderStatus>& leader) {
+  if (!leader) return nullptr;
+  const pb::ControllerStatus& status = leader->status;
+  Json routers = Json::array();
+  for (const pb::RouterStatus& router : status.routers()) {
+    routers.push_back(
+        {{"router", describe_router(deployment, static_cast<uint32_t>(routers.size()))},
+         {"state", router.state()},
+         {"is_reachable", router.is_reachable()},
+         {"last_report_us", describe_time(router.last_report_us())},
+         {"acknowledged_version", router.acknowledged_version()},
+         {"record_count", router.record_count()},
+         {"record_budget", router.record_budget()},
+         {"expected_utilization", router.expected_utilization()},
+         {"retained_share", router.retained_share()},
+         {"limiting_weight", router.limiting_weight()},
+         {"needed_budget", router.needed_budget()}});
+  }
+  return {{"leader_index", status.leader_index()},
+          {"leader_term", status.leader_term()},
+          {"is_current", leader->is_current},
+          {"received_us", leader->received_us},
+          {"last_feed_update_us", describe_time(status.last_feed_update_us())},
+          {"requested_hash_key_id", status.requested_hash_key_id()},
+          {"versions", describe_versions(deployment, status.versions())},
+          {"routers", std::move(routers)}};
+}
+
+std::string get_replica_state(const ReplicaStatus& status) {
+  if (!status.write_error.empty()) return "write_error";
+  if (status.reachable_peer_count == 0) return "no_quorum";
+  return status.is_catching_up ? "catching_up" : "healthy";
+}
+
+Json describe_collector(const Deployment& deployment, uint16_t index, const std::string& state) {
+  return {{"collector", index},
+          {"shard", index / kReplicaCount},
+          {"address", format_address(deployment.collectors[index].api_address)},
+          {"state", state},
+          {"error", nullptr}};
+}
+
+Json describe_local_replica(const ApiContext& context, const StatusSources& sources) {
+  const Timing& timing = context.deployment.timing;
+  const ReplicaStatus status = sources.get_replica_status();
+  const auto epochs =
+      context.store.list_local_epochs(kFirstTimedEpoch, timing.get_epoch(context.get_time_us()));
+  Json replica =
+      describe_collector(context.deployment, context.collector_index, get_replica_state(status));
+  if (!status.write_error.empty()) replica["error"] = status.write_error;
+  replica["software_version"] = FLOWSTITCH_VERSION;
+  replica["reachable_peer_count"] = status.reachable_peer_count;
+  replica["stored_bytes"] = status.stored_bytes;
+  replica["max_stored_bytes"] = status.max_stored_bytes;
+  replica["epoch_count"] = epochs.size();
+  replica["oldest_us"] = epochs.empty() ? Json() : Json(timing.get_start_us(epochs.front().epoch));
+  return replica;
+}
+
+Json describe_replica(const ApiContext& context, const StatusSources& sources, uint16_t index) {
+  if (index == context.collector_index) return describe_local_replica(context, sources);
+  try {
+    return Json::parse(sources.fetch_replica_status(index));
+  } catch (const std::exception& error) {
+    Json replica = describe_collector(context.deployment, index, "unreachable");
+    replica["error"] = error.what();
+    return replica;
+  }
+}
+
+Json describe_replicas(const ApiContext& context, const StatusSources& sources) {
+  std::vector<std::future<Json>> results;
+  for (uint16_t index = 0; index < context.deployment.collectors.size(); ++index) {
+    results.push_back(std::async(std::launch::async, describe_replica, std::cref(context),
+                                 std::cref(sources), index));
+  }
+  Json replicas = Json::array();
+  for (std::future<Json>& result : results) replicas.push_back(result.get());
+  return replicas;
+}
+
+ApiResponse serve_status(const ApiContext& context, const StatusSources& sources,
+                         const ApiRequest& request) {
+  const Deployment& deployment = context.deployment;
+  Json status = {
+      {"time_us", context.get_time_us()},
+      {"epoch_us", deployment.timing.epoch_us},
+      {"collector", context.collector_index},
+      {"controller", describe_controller(deployment, sources.versions.get_leader_status())}};
+  if (request.get_flag("replicas")) status["replicas"] = describe_replicas(context, sources);
+  return {format_json(status)};
+}
+
+ApiResponse serve_replica(const ApiContext& context, const StatusSources& sources,
+                          const ApiRequest& /*request*/) {
+  return {format_json(describe_local_replica(context, sources))};
+}
+
+ApiResponse serve_versions(const ApiContext& context, const StatusSources& sources,
+                           const ApiRequest& request) {
+  const Timing& timing = context.deployment.timing;
+  const int64_t now_us = context.get_time_us();
+  EpochRange range =
+      parse_epoch_range(request, timing, now_us, kDefaultVersionEpochCount * timing.epoch_us);
+  if (!request.get_text("to") && !request.get_text("epoch")) range.last = timing.get_epoch(now_us);
+  std::vector<pb::VersionInfo> versions;
+  if (range.first <= range.last) versions = sources.versions.list_versions(range.first, range.last);
+  return {format_json({{"versions", describe_versions(context.deployment, versions)}})};
+}
+
+ApiResponse serve_health(const ApiContext& /*context*/, const StatusSources& sources,
+                         const ApiRequest& /*request*/) {
+  const std::string state = get_replica_state(sources.get_replica_status());
+  return {.body = format_json({{"state", state}}),
+          .status = state == "healthy" ? kHttpOk : kHttpUnavailable};
+}
+
+}  // namespace
+
+ApiRoutes make_status_routes(const ApiContext& context, const StatusSources& sources) {
+  const auto bind = [&](auto handler) {
+    return std::bind_front(handler, std::cref(context), sources);
+  };
+  return {{.method = "GET",
+           .path = "/healthz",
+           .summary = "Whether this replica is healthy",
+           .handle = bind(serve_health),
+           .response_description = "Its state. Status 503 unless that is healthy",
+           .is_public = true},
+          {"GET",
+           "/v1/status",
+           "Controller, rollout and routers",
+           {{"replicas", "Also ask every collector for its state", "boolean"}},
+           bind(serve_status),
+           "The last status that the leader sent. Needs no quorum"},
+          {"GET",
+           "/v1/replica",
+           "State of this replica",
+           {},
+           bind(serve_replica),
+           "Its state, peers and disk use"},
+          {"GET", "/v1/versions", "Assignment versions", add_time_range_parameters(),
+           bind(serve_versions), "The versions that were in force in the period, ascending"}};
+}
+
+}  // namespace flowstitch::collector

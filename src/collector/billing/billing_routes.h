@@ -1,0 +1,10 @@
+#pragma once
+
+#include "collector/billing/billing_service.h"
+
+namespace flowstitch::collector {
+
+// /v1/billing, /v1/customers and the routes between shards. Both arguments must outlive them.
+ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service);
+
+}  // namespace flowstitch::collector

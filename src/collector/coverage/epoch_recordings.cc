@@ -1,0 +1,247 @@
+#include "collector/coverage/epoch_recordings.h"
+
+#include <algorithm>
+#include <map>
+#include <mutex>
+#include <optional>
+
+#include "common/base/hash_ranges.h"
+#include "common/base/parallel.h"
+#include "common/protocol/format_versions.h"
+#include "common/protocol/manifest.pb.h"
+#include "common/protocol/message.h"
+#include "common/protocol/range_table.h"
+
+namespace flowstitch::collector {
+namespace {
+
+struct DecodedManifest {
+  ObjectId id;
+  pb::Manifest manifest;
+};
+
+uint32_t get_context_key(const Context& context) {
+  return pack_hops(context.next, context.previous);
+}
+
+using PeriodsByContext = std::map<uint32_t, std::vector<AssignedPeriod>>;
+
+// Throws InputError.
+DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object) {
+  DecodedManifest decoded{object.id, parse_proto<pb::Manifest>(object.content.view())};
+  pb::Manifest& manifest = decoded.manifest;
+  const auto is_within_epoch = [&](const auto& period) {
+    return timing.get_start_us(object.id.epoch) <= period.begin_us() &&
+           period.begin_us() <= period.end_us() &&
+           period.end_us() <= timing.get_end_us(object.id.epoch);
+  };
+  if (manifest.format_version() != kManifestFormatVersion ||
+      !(manifest.retained_share() >= 0 && manifest.retained_share() <= 1) ||
+      (manifest.retained_share() == 1 && manifest.refused_packet_count() > 0) ||
+      !std::ranges::all_of(manifest.periods(), is_within_epoch) ||
+      !std::ranges::all_of(manifest.drops(), is_within_epoch)) {
+    throw InputError("manifest of router {} is inconsistent", object.id.source);
+  }
+  const auto sort_by_begin = [](auto& periods) {
+    std::sort(
+        periods.pointer_begin(), periods.pointer_end(),
+        [](const auto* left, const auto* right) { return left->begin_us() < right->begin_us(); });
+  };
+  sort_by_begin(*manifest.mutable_periods());
+  sort_by_begin(*manifest.mutable_drops());
+  return decoded;
+}
+
+// Throws InputError, and then adds nothing.
+void add_assigned_periods(const DecodedManifest& decoded, bool is_counted,
+                          PeriodsByContext& periods_by_context) {
+  const pb::Manifest* manifest = is_counted ? &decoded.manifest : nullptr;
+  std::vector<std::vector<ContextRanges>> tables;
+  for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
+    tables.push_back(decode_range_table(decoded.id.source, period.ranges()));
+  }
+  auto table = tables.begin();
+  for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
+    for (auto& [context, ranges] : *table++) {
+      auto& periods = periods_by_context[get_context_key(context)];
+      // A version leaves the ranges of most contexts unchanged.
+      if (!periods.empty() && periods.back().manifest == manifest &&
+          period.begin_us() <= periods.back().end_us && ranges == periods.back().ranges) {
+        periods.back().end_us = std::max(periods.back().end_us, period.end_us());
+      } else {
+        periods.push_back({period.begin_us(), period.end_us(), std::move(ranges), manifest});
+      }
+    }
+  }
+}
+
+template <typename Periods>
+int64_t measure_union_us(const Periods& periods) {
+  HashRanges intervals;
+  for (const auto& period : periods) {
+    intervals.push_back(
+        {static_cast<uint64_t>(period.begin_us()), static_cast<uint64_t>(period.end_us())});
+  }
+  return static_cast<int64_t>(count_hashes(normalize_ranges(std::move(intervals))));
+}
+
+class RecordingsReader {
+ public:
+  RecordingsReader(const CoverageConfig& config, const EpochSnapshot& snapshot)
+      : config_(config), snapshot_(snapshot), router_gaps_(config.router_count) {
+    recordings_.routers.resize(config.router_count);
+  }
+
+  EpochRecordings read_all() {
+    std::vector<std::vector<DecodedManifest>> manifests(config_.router_count);
+    std::vector<bool> is_fenced(config_.router_count);
+    std::map<uint32_t, size_t> key_counts;
+    for (const StoredObject& object : snapshot_.objects) {
+      const ObjectId& id = object.id;
+      if (id.kind == ObjectKind::kFence && id.sequence < config_.router_count) {
+        is_fenced[id.sequence] = true;
+      }
+      if (id.kind != ObjectKind::kManifest || id.source >= config_.router_count) continue;
+      recordings_.routers[id.source].has_manifest = true;
+      try {
+        manifests[id.source].push_back(decode_manifest(config_.timing, object));
+      } catch (const InputError&) {
+        get_gap(id.source, pb::Gap::INVALID_MANIFEST);
+        continue;
+      }
+      const uint32_t key_id = manifests[id.source].back().manifest.hash_key_id();
+      ++key_counts[key_id];
+      if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
+    }
+    run_tasks(config_.router_count, {config_.thread_count},
+              [&](size_t index, size_t /*thread_index*/) {
+                const auto router = static_cast<RouterId>(index);
+                if (!recordings_.routers[router].has_manifest) {
+                  get_gap(router, is_fenced[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
+                }
+                if (!manifests[router].empty()) add_router(router, manifests[router]);
+              });
+    for (const auto& gaps : router_gaps_) {
+      for (const auto& [reason, gap] : gaps) {
+        recordings_.routers[gap.router()].gap_indexes.push_back(recordings_.gaps.size());
+        recordings_.gaps.push_back(gap);
+      }
+    }
+    recordings_.distinct_recordings.resize(recording_indexes_.size());
+    while (!recording_indexes_.empty()) {
+      auto entry = recording_indexes_.extract(recording_indexes_.begin());
+      recordings_.distinct_recordings[entry.mapped()] = std::move(entry.key());
+    }
+    return std::move(recordings_);
+  }
+
+ private:
+  // Adds the gap if it is new.
+  pb::Gap& get_gap(RouterId router, pb::Gap::Reason reason) {
+    pb::Gap& gap = router_gaps_[router][reason];
+    gap.set_router(router);
+    gap.set_reason(reason);
+    return gap;
+  }
+
+  void add_router(RouterId router, const std::vector<DecodedManifest>& manifests) {
+    RouterRecording& recording = recordings_.routers[router];
+    int64_t idle_us = config_.timing.epoch_us;
+    PeriodsByContext periods_by_context;
+    for (const DecodedManifest& decoded : manifests) {
+      idle_us -= measure_union_us(decoded.manifest.periods());
+      const auto exclusion = find_exclusion(decoded);
+      if (exclusion) get_gap(router, *exclusion);
+      add_totals(router, decoded.manifest);
+      try {
+        add_assigned_periods(decoded, !exclusion, periods_by_context);
+      } catch (const InputError&) {
+        get_gap(router, pb::Gap::INVALID_MANIFEST);
+      }
+    }
+    add_contexts(periods_by_context, recording);
+    if (idle_us > 0 || manifests.size() > 1) {
+      get_gap(router, pb::Gap::NOT_RECORDING).set_duration_us(std::max<int64_t>(idle_us, 0));
+    }
+  }
+
+  void add_contexts(const PeriodsByContext& periods_by_context, RouterRecording& router) {
+    std::vector<ContextRecording> recordings;
+    for (const auto& [key, periods] : periods_by_context) {
+      router.context_keys.push_back(key);
+      recordings.push_back(build_context_recording(config_.timing, snapshot_.epoch, periods));
+    }
+    const std::lock_guard lock(recording_indexes_mutex_);
+    for (ContextRecording& recording : recordings) {
+      const auto entry =
+          recording_indexes_.try_emplace(std::move(recording), recording_indexes_.size());
+      router.recording_indexes.push_back(entry.first->second);
+    }
+  }
+
+  std::optional<pb::Gap::Reason> find_exclusion(const DecodedManifest& decoded) const {
+    for (const pb::BatchReference& batch : decoded.manifest.batches()) {
+      ObjectId batch_id = decoded.id;
+      batch_id.kind = ObjectKind::kBatch;
+      batch_id.sequence = batch.sequence();
+      if (batch.shard() == config_.shard &&
+          !std::ranges::binary_search(snapshot_.objects, batch_id, {}, &StoredObject::id)) {
+        return pb::Gap::MISSING_BATCH;
+      }
+    }
+    if (decoded.manifest.clock_error_us() > config_.timing.clock_error_us) {
+      return pb::Gap::CLOCK_ERROR;
+    }
+    if (decoded.manifest.hash_key_id() != hash_key_id_) return pb::Gap::HASH_KEY;
+    return std::nullopt;
+  }
+
+  void add_totals(RouterId router, const pb::Manifest& manifest) {
+    RouterRecording& recording = recordings_.routers[router];
+    for (const auto& batch : manifest.batches()) recording.record_count += batch.record_count();
+    recording.record_budget = manifest.record_budget();
+    recording.retained_share = std::min(recording.retained_share, manifest.retained_share());
+    if (!manifest.drops().empty()) {
+      pb::Gap& gap = get_gap(router, pb::Gap::CAPTURE_DROP);
+      gap.set_duration_us(gap.duration_us() + measure_union_us(manifest.drops()));
+      for (const pb::DropPeriod& drop : manifest.drops()) {
+        gap.set_packet_count(gap.packet_count() + drop.packet_count());
+      }
+    }
+    if (manifest.retained_share() < 1) {
+      pb::Gap& gap = get_gap(router, pb::Gap::OVERFLOW);
+      gap.set_refused_flow_count(gap.refused_flow_count() + manifest.refused_flow_count());
+      gap.set_packet_count(gap.packet_count() + manifest.refused_packet_count());
+      gap.set_refused_byte_count(gap.refused_byte_count() + manifest.refused_byte_count());
+    }
+  }
+
+  const CoverageConfig& config_;
+  const EpochSnapshot& snapshot_;
+  uint32_t hash_key_id_ = 0;
+  std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
+  std::mutex recording_indexes_mutex_;
+  std::map<ContextRecording, uint32_t> recording_indexes_;
+  EpochRecordings recordings_;
+};
+
+}  // namespace
+
+const ContextRecording* EpochRecordings::find_context(const Context& context) const {
+  const RouterRecording& router = routers[context.router];
+  const std::vector<uint32_t>& keys = router.context_keys;
+  if (keys.empty()) return nullptr;
+  const uint32_t key = get_context_key(context);
+  // A binary search without branches, which would be mispredicted half of the time.
+  size_t index = 0;
+  for (size_t length = keys.size(); length > 1; length -= length / 2) {
+    index = keys[index + length / 2] <= key ? index + length / 2 : index;
+  }
+  return keys[index] == key ? &distinct_recordings[router.recording_indexes[index]] : nullptr;
+}
+
+EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot) {
+  return RecordingsReader(config, snapshot).read_all();
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,46 @@
+// What the manifests of one epoch prove about each context.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "collector/coverage/context_recording.h"
+#include "collector/coverage/coverage.pb.h"
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+struct RouterRecording {
+  bool has_manifest = false;
+  uint64_t record_count = 0;
+  uint32_t record_budget = 0;
+  double retained_share = 1;        // The least of its manifests.
+  std::vector<size_t> gap_indexes;  // Into EpochRecordings::gaps.
+  // Parallel arrays, ascending by pack_hops(next, previous), which is the order in which a search
+  // from the egress visits the contexts.
+  std::vector<uint32_t> context_keys;
+  std::vector<uint32_t> recording_indexes;  // Into EpochRecordings::distinct_recordings.
+};
+
+struct EpochRecordings {
+  std::vector<RouterRecording> routers;  // Indexed by RouterId.
+  std::vector<pb::Gap> gaps;  // One per router and reason, without path_count and expected_loss.
+  std::vector<ContextRecording> distinct_recordings;
+
+  // Returns nullptr if the context had no range.
+  const ContextRecording* find_context(const Context& context) const;
+};
+
+struct CoverageConfig {
+  Timing timing;
+  size_t router_count = 0;
+  uint16_t shard = 0;       // The shard from which the snapshots come.
+  size_t thread_count = 1;  // Does not affect the result.
+};
+
+// A manifest yields holdings only if it is valid, its batches in this shard are present, its clock
+// was within the bound and it names the epoch's most common hash key. A router uploads a manifest
+// only after its batches are saved, which vouches for the batches in other shards.
+EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot);
+
+}  // namespace flowstitch::collector

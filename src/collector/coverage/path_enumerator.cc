@@ -1,0 +1,148 @@
+#include "collector/coverage/path_enumerator.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+#include <numeric>
+
+namespace flowstitch::collector {
+
+namespace {
+
+constexpr size_t kWordBits = 64;
+
+void add_state(std::vector<uint64_t>& states, size_t state_index, size_t state_count) {
+  states.resize((state_count + kWordBits - 1) / kWordBits);
+  states[state_index / kWordBits] |= uint64_t{1} << state_index % kWordBits;
+}
+
+}  // namespace
+
+// Walks backwards from one egress router over the links that are shortest in some state.
+class PathEnumerator::Search {
+ public:
+  Search(const PathEnumerator& enumerator, const PathVisitor& visit_path)
+      : enumerator_(enumerator),
+        first_state_(*enumerator.history_->states.front()),
+        visit_path_(visit_path),
+        word_count_(enumerator.all_states_.size()),
+        routers_(first_state_.get_router_count()),
+        common_states_(word_count_) {}
+
+  void visit_paths(RouterId egress) {
+    find_shortest_links(egress);
+    extend_path(egress, 1, get_entry(enumerator_.all_states_));
+  }
+
+ private:
+  using IntervalsByStates = std::map<StateSet, std::vector<TimeInterval>>;
+
+  void find_shortest_links(RouterId egress) {
+    const auto& states = enumerator_.history_->states;
+    std::map<const uint64_t*, StateSet> states_by_distances;  // Most states share their distances.
+    for (size_t index = 0; index < states.size(); ++index) {
+      add_state(states_by_distances[states[index]->get_distances_to(egress).data()], index,
+                states.size());
+    }
+    const std::vector groups(states_by_distances.begin(), states_by_distances.end());
+    link_offsets_.resize(routers_.size() + 1);
+    for (const auto& [link, up_states] : enumerator_.links_) {
+      for (const auto& [distances, group_states] : groups) {
+        if (distances[link.target] + link.weight != distances[link.source]) continue;
+        size_t& link_count = link_offsets_[link.target + 1];
+        if (link_count == 0 || link_sources_.back() != link.source) {
+          ++link_count;
+          link_sources_.push_back(link.source);
+          link_states_.resize(link_states_.size() + word_count_);
+        }
+        const std::span shortest_states = std::span(link_states_).last(word_count_);
+        for (size_t word = 0; word < word_count_; ++word) {
+          shortest_states[word] |= up_states[word] & group_states[word];
+        }
+      }
+    }
+    std::partial_sum(link_offsets_.begin(), link_offsets_.end(), link_offsets_.begin());
+  }
+
+  // `entry` has the states in which the path from `router` on is a shortest one.
+  void extend_path(RouterId router, size_t hop_count, const IntervalsByStates::value_type& entry) {
+    const auto& [states, intervals] = entry;
+    const std::span routers = std::span(routers_).last(hop_count);
+    routers.front() = router;
+    if (first_state_.is_edge(router)) visit_path_({routers, intervals});
+    for (size_t link = link_offsets_[router]; link < link_offsets_[router + 1]; ++link) {
+      uint64_t kept_bits = 0;
+      uint64_t removed_bits = 0;
+      for (size_t word = 0; word < word_count_; ++word) {
+        common_states_[word] = states[word] & link_states_[link * word_count_ + word];
+        kept_bits |= common_states_[word];
+        removed_bits |= common_states_[word] ^ states[word];
+      }
+      if (kept_bits == 0) continue;
+      extend_path(link_sources_[link], hop_count + 1,
+                  removed_bits == 0 ? entry : get_entry(common_states_));
+    }
+  }
+
+  const IntervalsByStates::value_type& get_entry(const StateSet& states) {
+    const auto [entry, is_new] = intervals_.try_emplace(states);
+    if (!is_new) return *entry;
+    std::vector<TimeInterval> intervals;
+    for (size_t index = 0; index < enumerator_.state_intervals_.size(); ++index) {
+      if ((states[index / kWordBits] >> index % kWordBits & 1) == 0) continue;
+      std::ranges::copy(enumerator_.state_intervals_[index], std::back_inserter(intervals));
+    }
+    std::ranges::sort(intervals);
+    std::vector<TimeInterval>& joined = entry->second;
+    for (const TimeInterval& interval : intervals) {
+      if (joined.empty() || interval.first_us > joined.back().last_us) joined.push_back(interval);
+      joined.back().last_us = std::max(joined.back().last_us, interval.last_us);
+    }
+    return *entry;
+  }
+
+  const PathEnumerator& enumerator_;
+  const RoutingState& first_state_;
+  const PathVisitor& visit_path_;
+  const size_t word_count_;
+  // The shortest links, grouped by target. link_states_ has word_count_ words for each.
+  std::vector<size_t> link_offsets_;
+  std::vector<RouterId> link_sources_;
+  std::vector<uint64_t> link_states_;
+  std::vector<RouterId> routers_;  // The current path occupies the end.
+  StateSet common_states_;
+  IntervalsByStates intervals_;
+};
+
+PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history)
+    : history_(std::move(history)), state_intervals_(history_->states.size()) {
+  const RoutingState& state = *history_->states.front();
+  for (RouterId router = 0; router < state.get_router_count(); ++router) {
+    if (state.is_edge(router)) edge_routers_.push_back(router);
+  }
+  const auto is_before = [](const Link& left, const Link& right) {
+    return std::tie(left.target, left) < std::tie(right.target, right);
+  };
+  std::map<Link, StateSet, decltype(is_before)> states_by_link;
+  const size_t state_count = history_->states.size();
+  for (size_t index = 0; index < state_count; ++index) {
+    add_state(all_states_, index, state_count);
+    for (const Link& link : history_->states[index]->get_links()) {
+      add_state(states_by_link[link], index, state_count);
+    }
+  }
+  for (auto& [link, states] : states_by_link) links_.push_back({link, std::move(states)});
+  const auto clamp_to_epoch = [&](int64_t time_us) {
+    return std::clamp(time_us, timing.get_start_us(epoch), timing.get_end_us(epoch) - 1);
+  };
+  for (const RoutingPeriod& period : history_->periods) {
+    state_intervals_[period.state_index].push_back(
+        {clamp_to_epoch(period.begin_us - timing.get_guard_us()), clamp_to_epoch(period.end_us)});
+  }
+}
+
+void PathEnumerator::visit_paths(RouterId egress, const PathVisitor& visit_path) const {
+  Search(*this, visit_path).visit_paths(egress);
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "collector/coverage/coverage.pb.h"
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+using CoverageSummaryPointer = std::shared_ptr<const pb::CoverageSummary>;
+
+// The last computed summary of each epoch, in memory and in the store's cache directories.
+// Thread-safe.
+class SummaryCache {
+ public:
+  explicit SummaryCache(ObjectStore& store) : store_(store) {}
+
+  // Returns nullptr if there is none, or if its file is corrupt or has another format version.
+  CoverageSummaryPointer find_summary(Epoch epoch);
+
+  // Does not wait for the disk.
+  void add_summary(const CoverageSummaryPointer& summary);
+
+  // Writes the summaries added since the last call. Logs failures.
+  void save_summaries();
+
+ private:
+  // The caller holds mutex_.
+  void insert_summary(const CoverageSummaryPointer& summary);
+
+  ObjectStore& store_;
+  std::mutex mutex_;
+  std::map<Epoch, CoverageSummaryPointer> summaries_;
+  std::map<Epoch, CoverageSummaryPointer> unsaved_summaries_;
+  size_t memory_bytes_ = 0;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+// Returns `snapshot` if it has a routing history. Otherwise adds the last one that was saved
+// shortly before its epoch, if any. Throws UnavailableError.
+EpochSnapshotPointer add_earlier_history(ObjectStore& store, const EpochSnapshotPointer& snapshot);
+
+}  // namespace flowstitch::collector

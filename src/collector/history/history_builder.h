@@ -1,0 +1,43 @@
+#pragma once
+
+#include <list>
+#include <mutex>
+#include <vector>
+
+#include "collector/history/epoch_history.h"
+#include "common/base/time.h"
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+// Derives routing histories from saved objects. Histories share recently used routing states, so
+// a process should have one builder. Thread-safe.
+class HistoryBuilder {
+ public:
+  // `is_edge` is indexed by router.
+  HistoryBuilder(const Timing& timing, const Topology& initial_topology, std::vector<bool> is_edge);
+
+  // Reads the RoutingHistory objects and the manifests of `snapshot`. The history is complete if
+  // one feed process observed the epoch and its guard intervals, and its paths explain every
+  // context on which a manifest shows traffic. The result depends on `snapshot` alone.
+  //
+  // A RoutingHistory object of an earlier epoch, which the caller may add, contributes its last
+  // state. Without any such object, the only state is the initial topology.
+  EpochHistoryPointer build_history(const EpochSnapshot& snapshot);
+
+ private:
+  // Returns whether `object` spans the epoch and its guard intervals. Throws InputError.
+  bool add_feed_history(const StoredObject& object, EpochHistory& history);
+  void add_period(const Topology& topology, int64_t begin_us, int64_t end_us,
+                  EpochHistory& history);
+  RoutingStatePointer get_state(std::vector<Link> links);
+
+  const Timing timing_;
+  const Topology initial_topology_;
+  const std::vector<bool> is_edge_;
+
+  std::mutex mutex_;
+  std::list<RoutingStatePointer> recent_states_;  // Most recently used first.
+};
+
+}  // namespace flowstitch::collector

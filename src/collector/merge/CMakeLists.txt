@@ -1,0 +1,1 @@
+add_module(MODULES collector/history common/batch PACKAGES libxxhash absl_flat_hash_map)

@@ -1,0 +1,68 @@
+// What merge adds to one batch. See docs/formats/overlay.md.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/batch/batch_format.h"
+#include "common/batch/column.h"
+#include "common/flow/flow_row.h"
+
+namespace flowstitch::collector {
+
+// The result of merge for one record. All zero for the only record of a flow that counts in full.
+struct RecordState {
+  RecordStatus status = RecordStatus::kUnique;
+  bool is_secondary = false;  // Another record represents the flow.
+  uint8_t removed_parts = 0;  // One bit per part index.
+
+  uint8_t pack() const {
+    return static_cast<uint8_t>(status) | static_cast<int>(is_secondary) << 2 | removed_parts << 3;
+  }
+};
+static_assert(kMaxPartCount <= 5, "RecordState::pack has 5 bits for removed_parts");
+
+inline RecordState unpack_record_state(uint64_t bits) {
+  return {static_cast<RecordStatus>(bits & 3), (bits & 4) != 0,
+          static_cast<uint8_t>(bits >> 3 & 31)};
+}
+
+// The values of a merged flow that differ from those of the record that represents it.
+struct FlowOverride {
+  Counters counters;
+  uint32_t row = 0;
+  uint8_t tcp_flags = 0;
+};
+
+// `states` has RecordState::pack of each row. The result is empty if merge changed nothing.
+std::string encode_batch_overlay(std::span<const uint8_t> states,
+                                 std::vector<FlowOverride> overrides);
+
+// A view of a non-empty result of encode_batch_overlay.
+class BatchOverlay {
+ public:
+  // Throws CorruptDataError.
+  BatchOverlay(std::string_view bytes, uint32_t record_count);
+
+  // Marks the records that represent a flow.
+  const RankBitmap& get_flow_rows() const { return flow_rows_; }
+  // RecordState::pack of each row.
+  const Column& get_states() const { return states_; }
+  // Turns the records' `values` of `column` into those of the flows that they represent.
+  void apply_overrides(BatchColumn column, RowSelection rows, uint64_t* values) const;
+
+  static constexpr std::array kOverriddenColumns = {BatchColumn::kTcpFlags, BatchColumn::kPackets,
+                                                    BatchColumn::kBytes, BatchColumn::kFirstUs,
+                                                    BatchColumn::kDurationUs};
+
+ private:
+  RankBitmap flow_rows_;
+  Column states_;
+  RankBitmap override_rows_;
+  std::array<Column, kOverriddenColumns.size()> overrides_;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,194 @@
+#include "collector/merge/epoch_merger.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "collector/merge/address_index.h"
+#include "collector/merge/flow_resolver.h"
+#include "collector/merge/overlay_format.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kMaxCachedPairCount = 1 << 18;
+// Each partition costs a binary search and a cache miss per column in each batch, but a large one
+// does not fit the cache.
+size_t choose_partition_size(size_t batch_count) {
+  constexpr size_t kMinSize = 25'000;
+  constexpr size_t kMaxCachedSize = 200'000;
+  constexpr size_t kPreferredRowsPerBatch = 256;
+  constexpr size_t kMinRowsPerBatch = 64;
+  return std::max(std::clamp(batch_count * kPreferredRowsPerBatch, kMinSize, kMaxCachedSize),
+                  batch_count * kMinRowsPerBatch);
+}
+
+// Each copy of the result has its own cache.
+PathPredicate add_cache(const PathPredicate& may_share_path) {
+  return [&may_share_path, cache = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, bool>()](
+             const Context& first, const Context& second) mutable {
+    if (cache.size() == kMaxCachedPairCount) cache.clear();
+    const auto [position, is_new] = cache.try_emplace(std::minmax({first.pack(), second.pack()}));
+    if (is_new) position->second = may_share_path(first, second);
+    return position->second;
+  };
+}
+
+class EpochMerger {
+ public:
+  EpochMerger(const MergeInput& input, const Timing& timing, const PathPredicate& may_share_path,
+              const MergeOptions& options)
+      : input_(input),
+        options_(options),
+        start_us_(timing.get_start_us(input.get_epoch())),
+        selector_(timing, input.get_epoch(), add_cache(may_share_path)),
+        changes_(input.get_batches().size()) {}
+
+  std::string merge_batches() {
+    open_batches();
+    const size_t partition_size =
+        options_.partition_size.value_or(choose_partition_size(changes_.size()));
+    KeyPartitions partitions(get_own_batches(), partition_size);
+    AddressIndexBuilder address_index(get_own_batches());
+    std::vector<BatchKeys> keys(options_.threads.thread_count);
+    run_tasks(changes_.size(), options_.threads, [&](size_t index, size_t thread_index) {
+      keys[thread_index].decode_batch(batches_[index]);
+      partitions.add_batch(index, keys[thread_index]);
+      address_index.add_batch(index, keys[thread_index]);
+    });
+    resolve_flows(partitions);
+    remove_records_with_unusable_clocks();
+    return write_overlay(address_index);
+  }
+
+ private:
+  std::span<const BatchReader> get_own_batches() const {
+    return std::span(batches_).first(changes_.size());
+  }
+
+  void open_batches() {
+    batches_.reserve(changes_.size() + input_.get_previous_batches().size());
+    for (const auto objects : {input_.get_batches(), input_.get_previous_batches()}) {
+      for (const StoredObject& object : objects) batches_.emplace_back(object.content.view());
+    }
+    run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
+      batches_[index].load_all_sections();
+      if (index < changes_.size())
+        changes_[index].states.resize(batches_[index].get_record_count());
+    });
+  }
+
+  // Such a record counts for nothing even if it is the only one of its flow.
+  void remove_records_with_unusable_clocks() {
+    FlowResolver resolver(batches_, changes_, selector_);
+    for (uint32_t index = 0; index < changes_.size(); ++index) {
+      if (!selector_.is_clock_unusable(batches_[index].get_info().clock_error_us)) continue;
+      for (uint32_t row = 0; row < batches_[index].get_record_count(); ++row) {
+        if (changes_[index].states[row] != 0) continue;
+        const FlowRecord record = batches_[index].read_record(row);
+        resolver.resolve_flow(std::array{LoadedRecord{{index, row}, &record}});
+      }
+    }
+  }
+
+  // The previous epoch's records that may share a packet with this epoch's, by partition.
+  std::vector<std::vector<HashedRecord>> find_boundary_records(const KeyPartitions& partitions) {
+    int64_t max_clock_error_us = 0;
+    for (const BatchReader& batch : get_own_batches()) {
+      const int64_t error_us = batch.get_info().clock_error_us;
+      if (selector_.is_clock_unusable(error_us)) continue;
+      max_clock_error_us = std::max(max_clock_error_us, error_us);
+    }
+    std::vector<std::vector<HashedRecord>> records(partitions.get_partition_count());
+    std::mutex mutex;
+    const size_t previous_count = batches_.size() - changes_.size();
+    run_tasks(previous_count, options_.threads, [&](size_t task_index, size_t /*thread_index*/) {
+      const auto batch_index = static_cast<uint32_t>(changes_.size() + task_index);
+      const BatchReader& batch = batches_[batch_index];
+      const int64_t error_us = batch.get_info().clock_error_us;
+      if (selector_.is_clock_unusable(error_us)) return;
+      const int64_t guard_us = selector_.get_guard_us(error_us, max_clock_error_us);
+      std::vector<std::pair<size_t, HashedRecord>> rows;
+      for (const uint32_t row : find_rows_ending_from(batch, start_us_ - guard_us)) {
+        const NumericKey key = batch.read_key(row);
+        rows.push_back({partitions.find_partition(key),
+                        {{batch_index, row}, partitions.compute_key_hash(key)}});
+      }
+      const std::lock_guard lock(mutex);
+      for (const auto& [partition, record] : rows) records[partition].push_back(record);
+    });
+    for (auto& partition : records) std::ranges::sort(partition, {}, &HashedRecord::reference);
+    return records;
+  }
+
+  static std::vector<uint32_t> find_rows_ending_from(const BatchReader& batch, int64_t time_us) {
+    std::vector<uint32_t> rows;
+    ValueBlock first_us;
+    ValueBlock duration_us;
+    for (uint32_t begin = 0; begin < batch.get_record_count(); begin += kBlockSize) {
+      const uint32_t count = std::min(kBlockSize, batch.get_record_count() - begin);
+      batch.get_column(BatchColumn::kFirstUs).read_range(begin, count, first_us.data());
+      batch.get_column(BatchColumn::kDurationUs).read_range(begin, count, duration_us.data());
+      for (uint32_t index = 0; index < count; ++index) {
+        const auto last_us = static_cast<int64_t>(first_us[index] + duration_us[index]);
+        if (last_us >= time_us) rows.push_back(begin + index);
+      }
+    }
+    return rows;
+  }
+
+  void resolve_flows(const KeyPartitions& partitions) {
+    const auto boundary_records = find_boundary_records(partitions);
+    const size_t thread_count = options_.threads.thread_count;
+    std::vector groupers(thread_count, KeyGrouper(batches_, partitions));
+    std::vector resolvers(thread_count, FlowResolver(batches_, changes_, selector_));
+    run_tasks(boundary_records.size(), options_.threads,
+              [&](size_t partition, size_t thread_index) {
+                groupers[thread_index].find_groups(
+                    partition, boundary_records[partition],
+                    [&](auto group) { resolvers[thread_index].resolve_flow(group); });
+              });
+  }
+
+  std::string write_overlay(const AddressIndexBuilder& address_index) {
+    std::vector<std::string> overlays(changes_.size());
+    std::vector<size_t> flow_counts(changes_.size());
+    run_tasks(changes_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
+      const std::vector<uint8_t> states = std::move(changes_[index].states);
+      flow_counts[index] = std::ranges::count_if(
+          states, [](uint8_t state) { return !unpack_record_state(state).is_secondary; });
+      overlays[index] = encode_batch_overlay(states, std::move(changes_[index].overrides));
+    });
+    OverlayHeader header{.revision = input_.compute_revision()};
+    for (size_t index = 0; index < changes_.size(); ++index) {
+      header.record_count += batches_[index].get_record_count();
+      header.flow_count += flow_counts[index];
+    }
+    SectionWriter writer(kOverlayFormat);
+    append_value(header, writer.get_output());
+    writer.end_section();
+    for (const std::string& overlay : overlays) {
+      writer.get_output() += overlay;
+      writer.end_section();
+    }
+    overlays.clear();
+    address_index.write_sections(writer);
+    return writer.finish_file();
+  }
+
+  const MergeInput& input_;
+  const MergeOptions options_;
+  const int64_t start_us_;
+  const PartSelector selector_;
+  std::vector<BatchReader> batches_;  // This epoch's, then the previous epoch's.
+  std::vector<BatchChanges> changes_;
+};
+
+}  // namespace
+
+std::string merge_epoch(const MergeInput& input, const Timing& timing,
+                        const PathPredicate& may_share_path, const MergeOptions& options) {
+  return EpochMerger(input, timing, may_share_path, options).merge_batches();
+}
+
+}  // namespace flowstitch::collector

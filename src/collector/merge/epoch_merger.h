@@ -1,0 +1,24 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "collector/merge/merge_input.h"
+#include "collector/merge/part_selector.h"
+#include "common/base/parallel.h"
+
+namespace flowstitch::collector {
+
+// Neither option affects the result.
+struct MergeOptions {
+  ThreadOptions threads;
+  // Records that one thread groups by key at a time. The default depends on the batch count.
+  std::optional<size_t> partition_size;
+};
+
+// Returns the content of the epoch's overlay file. `may_share_path` must be thread-safe. Throws
+// CorruptDataError if a batch is corrupt.
+std::string merge_epoch(const MergeInput& input, const Timing& timing,
+                        const PathPredicate& may_share_path, const MergeOptions& options = {});
+
+}  // namespace flowstitch::collector

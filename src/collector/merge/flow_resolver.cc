@@ -1,0 +1,81 @@
+#include "collector/merge/flow_resolver.h"
+
+#include <algorithm>
+
+#include "collector/merge/counters.h"
+
+namespace flowstitch::collector {
+
+FlowResolver::FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
+                           PartSelector selector)
+    : batches_(batches), changes_(changes), selector_(std::move(selector)) {}
+
+void FlowResolver::read_group(RecordGroup group) {
+  contributions_.clear();
+  parts_.clear();
+  previous_parts_.clear();
+  for (const LoadedRecord& loaded : group) {
+    const RecordReference reference = loaded.reference;
+    const FlowRecord& record = *loaded.record;
+    const BatchReader& batch = batches_[reference.batch_index];
+    const bool is_previous = reference.batch_index >= changes_.size();
+    if (!is_previous) contributions_.push_back({reference, record.tcp_flags, record.part_count});
+    for (const Counters& counters : std::span(record.parts).first(record.part_count)) {
+      (is_previous ? previous_parts_ : parts_)
+          .push_back({counters, record.context, batch.get_info().incarnation,
+                      batch.get_info().clock_error_us});
+    }
+  }
+}
+
+void FlowResolver::write_changes() {
+  FlowOverride flow;
+  size_t contributor_count = 0;
+  for (const Contribution& contribution : contributions_) {
+    flow.tcp_flags |= contribution.tcp_flags;
+    if (contribution.counted.packets == 0) continue;
+    add_counters(contribution.counted, flow.counters);
+    ++contributor_count;
+  }
+  const Contribution& primary =
+      *std::ranges::max_element(contributions_, {}, [](const Contribution& contribution) {
+        return std::pair(contribution.counted.bytes, contribution.counted.packets);
+      });
+  const auto status = contributor_count == 1 ? RecordStatus::kUnique : RecordStatus::kJoined;
+  for (const Contribution& contribution : contributions_) {
+    changes_[contribution.record.batch_index].states[contribution.record.row] =
+        RecordState{.status = contribution.counted.packets == 0 ? RecordStatus::kDuplicate : status,
+                    .is_secondary = &contribution != &primary,
+                    .removed_parts = contribution.removed_parts}
+            .pack();
+  }
+
+  if (contributor_count == 0) {
+    flow.counters = {0, 0, primary.recorded.first_us, primary.recorded.last_us};
+  }
+  if (flow.counters == primary.recorded && flow.tcp_flags == primary.tcp_flags) return;
+  flow.row = primary.record.row;
+  BatchChanges& changes = changes_[primary.record.batch_index];
+  const std::lock_guard lock(changes.override_mutex);
+  changes.overrides.push_back(flow);
+}
+
+void FlowResolver::resolve_flow(RecordGroup group) {
+  if (group[0].reference.batch_index >= changes_.size()) return;  // It ended in the previous epoch.
+  read_group(group);
+  selector_.select_parts(parts_, previous_parts_);
+  const RecordPart* part = parts_.data();
+  for (Contribution& contribution : contributions_) {
+    for (int index = 0; index < contribution.part_count; ++index, ++part) {
+      add_counters(part->counters, contribution.recorded);
+      if (part->is_counted) {
+        add_counters(part->counters, contribution.counted);
+      } else {
+        contribution.removed_parts |= 1 << index;
+      }
+    }
+  }
+  write_changes();
+}
+
+}  // namespace flowstitch::collector

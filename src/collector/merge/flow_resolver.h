@@ -1,0 +1,51 @@
+#pragma once
+
+#include <mutex>
+#include <span>
+#include <vector>
+
+#include "collector/merge/batch_overlay.h"
+#include "collector/merge/key_partitions.h"
+#include "collector/merge/part_selector.h"
+
+namespace flowstitch::collector {
+
+// The overlay of one batch, while several threads compute it.
+struct BatchChanges {
+  std::vector<uint8_t> states;  // RecordState::pack by row. Each has one writer.
+  std::mutex override_mutex;
+  std::vector<FlowOverride> overrides;
+};
+
+// Turns the records of one flow into their states and the flow's values. Not thread-safe.
+class FlowResolver {
+ public:
+  // `changes` has one element per batch of the epoch. The previous epoch's batches follow those in
+  // `batches`.
+  FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
+               PartSelector selector);
+
+  void resolve_flow(RecordGroup group);
+
+ private:
+  struct Contribution {
+    RecordReference record;
+    uint8_t tcp_flags = 0;
+    uint8_t part_count = 0;
+    uint8_t removed_parts = 0;
+    Counters recorded;
+    Counters counted;
+  };
+
+  void read_group(RecordGroup group);
+  void write_changes();
+
+  std::span<const BatchReader> batches_;
+  std::span<BatchChanges> changes_;
+  PartSelector selector_;
+  std::vector<Contribution> contributions_;
+  std::vector<RecordPart> parts_;  // In the order of contributions_.
+  std::vector<RecordPart> previous_parts_;
+};
+
+}  // namespace flowstitch::collector

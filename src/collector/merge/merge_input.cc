@@ -1,0 +1,40 @@
+#include "collector/merge/merge_input.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "common/protocol/format_versions.h"
+
+namespace flowstitch::collector {
+
+std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind) {
+  if (!snapshot) return {};
+  const auto get_kind = [](const StoredObject& object) { return object.id.kind; };
+  return {std::ranges::lower_bound(snapshot->objects, kind, {}, get_kind),
+          std::ranges::upper_bound(snapshot->objects, kind, {}, get_kind)};
+}
+
+std::span<const StoredObject> MergeInput::get_batches() const {
+  return get_objects(snapshot, ObjectKind::kBatch);
+}
+
+std::span<const StoredObject> MergeInput::get_previous_batches() const {
+  return get_objects(previous_snapshot, ObjectKind::kBatch);
+}
+
+uint64_t MergeInput::compute_revision() const {
+  std::vector<std::array<uint64_t, 3>> ids;
+  for (const auto objects :
+       {get_previous_batches(), get_batches(), get_objects(snapshot, ObjectKind::kManifest),
+        get_objects(snapshot, ObjectKind::kRoutingHistory)}) {
+    for (const auto& [id, content] : objects) {
+      ids.push_back(
+          {id.epoch, id.incarnation,
+           static_cast<uint64_t>(id.kind) << 48 | uint64_t{id.source} << 32 | id.sequence});
+    }
+  }
+  return XXH3_64bits_withSeed(ids.data(), std::span(ids).size_bytes(), kMergeRulesVersion);
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+// Empty if `snapshot` is null.
+std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind);
+
+// The saved objects that determine the merged flows of one epoch.
+struct MergeInput {
+  EpochSnapshotPointer snapshot;
+  EpochSnapshotPointer previous_snapshot;  // Null if the previous epoch is empty.
+
+  Epoch get_epoch() const { return snapshot->epoch; }
+  std::span<const StoredObject> get_batches() const;
+  std::span<const StoredObject> get_previous_batches() const;
+
+  // A hash of the ids of the epoch's batches, manifests and routing histories, and of the previous
+  // epoch's batches. Equal revisions have equal flows, on any replica.
+  uint64_t compute_revision() const;
+};
+
+}  // namespace flowstitch::collector

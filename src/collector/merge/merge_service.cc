@@ -1,0 +1,175 @@
+#include "collector/merge/merge_service.h"
+
+#include <unistd.h>
+
+#include "common/base/file.h"
+#include "common/base/file_mapping.h"
+#include "common/base/heap.h"
+#include "common/base/log.h"
+#include "common/batch/batch_reader.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kMaxMergeThreadCount = 8;
+constexpr int kMergeNiceIncrement = 8;
+constexpr size_t kEpochsPerRead = 64;
+// Each thread frees its buffers into another arena, so free memory would grow without a limit.
+constexpr size_t kMaxFreeHeapBytes = size_t{768} << 20;
+
+}  // namespace
+
+MergeOptions get_default_merge_options() {
+  return {.threads = {get_usable_core_count(kMaxMergeThreadCount), kMergeNiceIncrement}};
+}
+
+MergeService::MergeService(const Timing& timing, ObjectStore& store,
+                           HistoryBuilder& history_builder, const MergeOptions& options)
+    : timing_(timing), store_(store), history_builder_(history_builder), options_(options) {}
+
+std::vector<MergeInput> MergeService::read_inputs(Epoch first, Epoch last) {
+  first = std::max(first, kFirstTimedEpoch);
+  if (first > last) return {};
+  const std::vector<EpochSnapshotPointer> snapshots = store_.read_retained(first - 1, last);
+  // After the read, so that it reflects a deletion during the read.
+  first = std::max(first, store_.get_first_served_epoch());
+  std::vector<MergeInput> inputs;
+  EpochSnapshotPointer previous;
+  for (const EpochSnapshotPointer& snapshot : snapshots) {
+    if (previous && previous->epoch + 1 != snapshot->epoch) previous.reset();
+    if (snapshot->epoch >= first) inputs.push_back({snapshot, previous});
+    previous = snapshot;
+  }
+  return inputs;
+}
+
+std::vector<MergedEpochPointer> MergeService::read_epochs(Epoch first, Epoch last) {
+  std::vector<MergedEpochPointer> epochs;
+  for (const MergeInput& input : read_inputs(first, last)) {
+    epochs.push_back(find_or_merge_epoch(input));
+  }
+  return epochs;
+}
+
+std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last) {
+  std::vector<EpochStatus> statuses;
+  for (const MergeInput& input : read_inputs(first, last)) {
+    if (const MergedEpochPointer merged = find_merged_epoch(input)) {
+      statuses.push_back(merged->get_status());
+      continue;
+    }
+    statuses.push_back({input.get_epoch(), input.compute_revision()});
+    try {
+      for (const StoredObject& batch : input.get_batches()) {
+        statuses.back().record_count += BatchReader(batch.content.view()).get_record_count();
+      }
+    } catch (const CorruptDataError& error) {
+      throw_corruption(input, error);
+    }
+  }
+  return statuses;
+}
+
+std::vector<std::pair<Epoch, Epoch>> MergeService::split_period(Epoch first, Epoch last) {
+  if (first > last) return {};
+  const std::vector<EpochDigest> digests = store_.list_local_epochs(first, last);
+  std::vector<std::pair<Epoch, Epoch>> parts = {{first, last}};
+  for (size_t index = kEpochsPerRead; index < digests.size(); index += kEpochsPerRead) {
+    parts.back().second = digests[index].epoch - 1;
+    parts.emplace_back(digests[index].epoch, last);
+  }
+  return parts;
+}
+
+void MergeService::prepare_epoch(Epoch epoch) {
+  const MergeInput input{store_.read_local(epoch), store_.read_local(epoch - 1)};
+  if (input.snapshot && !input.snapshot->objects.empty()) find_or_merge_epoch(input);
+}
+
+std::string MergeService::get_overlay_path(Epoch epoch) {
+  return store_.get_cache_directory(epoch) + "/merge.overlay";
+}
+
+MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay) {
+  try {
+    auto merged = std::make_shared<const MergedEpoch>(input, overlay, [this, input] {
+      unlink(get_overlay_path(input.get_epoch()).c_str());
+      report_corrupt_batches(input);
+    });
+    return merged->get_revision() == input.compute_revision() ? merged : nullptr;
+  } catch (const CorruptDataError& error) {
+    log_warning("ignoring the overlay of epoch {}: {}", input.get_epoch(), error.what());
+    return nullptr;
+  }
+}
+
+MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input) {
+  SharedBytes overlay;
+  {
+    const std::lock_guard lock(unsaved_mutex_);
+    if (unsaved_epoch_ == input.get_epoch()) overlay = unsaved_overlay_;
+  }
+  try {
+    if (overlay.empty()) overlay = map_file(get_overlay_path(input.get_epoch()));
+  } catch (const Error&) {
+    return nullptr;  // There is no readable file, so the caller recomputes it.
+  }
+  return open_overlay(input, overlay);
+}
+
+MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
+  if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
+  const std::lock_guard lock(merge_mutex_);
+  if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
+
+  const EpochHistoryPointer history = history_builder_.build_history(*input.snapshot);
+  SharedBytes overlay;
+  try {
+    overlay = SharedBytes(merge_epoch(
+        input, timing_, std::bind_front(&EpochHistory::may_share_path, history), options_));
+  } catch (const CorruptDataError& error) {
+    throw_corruption(input, error);
+  }
+  save_overlay(input.get_epoch(), overlay);
+  trim_heap(kMaxFreeHeapBytes);
+  // The mapped file is preferred, because a caller may hold many epochs at once.
+  const MergedEpochPointer saved = find_merged_epoch(input);
+  return saved ? saved : open_overlay(input, overlay);
+}
+
+void MergeService::save_overlay(Epoch epoch, const SharedBytes& overlay) {
+  const auto set_unsaved_overlay = [&](const SharedBytes& bytes) {
+    const std::lock_guard lock(unsaved_mutex_);
+    unsaved_epoch_ = epoch;
+    unsaved_overlay_ = bytes;
+  };
+  set_unsaved_overlay(overlay);
+  try {
+    write_file(get_overlay_path(epoch), overlay.view());
+    set_unsaved_overlay({});
+  } catch (const Error& error) {
+    log_warning("cannot save the overlay of epoch {}: {}", epoch, error.what());
+  }
+}
+
+void MergeService::report_corrupt_batches(const MergeInput& input) {
+  for (const auto batches : {input.get_batches(), input.get_previous_batches()}) {
+    for (const StoredObject& batch : batches) {
+      try {
+        BatchReader(batch.content.view()).load_all_sections();
+      } catch (const CorruptDataError& error) {
+        log_error("batch {} of router {} in epoch {} is corrupt: {}", batch.id.sequence,
+                  batch.id.source, batch.id.epoch, error.what());
+        store_.report_corruption(batch.id);
+      }
+    }
+  }
+}
+
+void MergeService::throw_corruption(const MergeInput& input, const std::exception& cause) {
+  report_corrupt_batches(input);
+  throw UnavailableError("cannot merge epoch {} until a batch is repaired: {}", input.get_epoch(),
+                         cause.what());
+}
+
+}  // namespace flowstitch::collector

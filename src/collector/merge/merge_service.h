@@ -1,0 +1,60 @@
+#pragma once
+
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "collector/history/history_builder.h"
+#include "collector/merge/epoch_merger.h"
+#include "collector/merge/merged_epoch.h"
+
+namespace flowstitch::collector {
+
+// Up to 8 threads, at a priority below ingest and above queries.
+MergeOptions get_default_merge_options();
+
+// Gives the merged epochs of one shard, and keeps their overlays in the store's cache directories.
+// Thread-safe; it must outlive its results. Calls block, and only one merge runs at a time.
+class MergeService {
+ public:
+  MergeService(const Timing& timing, ObjectStore& store, HistoryBuilder& history_builder,
+               const MergeOptions& options = get_default_merge_options());
+
+  // The non-empty epochs in [first, last], ascending, each with every object that was saved before
+  // the call. Merges those that have no current overlay. Throws UnavailableError.
+  std::vector<MergedEpochPointer> read_epochs(Epoch first, Epoch last);
+
+  // Describes the same epochs without merging any.
+  std::vector<EpochStatus> read_statuses(Epoch first, Epoch last);
+
+  // Results keep their files mapped, so a long period should be read in these consecutive parts,
+  // each a first and a last epoch.
+  std::vector<std::pair<Epoch, Epoch>> split_period(Epoch first, Epoch last);
+
+  // Merges this replica's own objects, so that a later read_epochs finds the overlay.
+  void prepare_epoch(Epoch epoch);
+
+ private:
+  std::vector<MergeInput> read_inputs(Epoch first, Epoch last);
+  std::string get_overlay_path(Epoch epoch);
+  // Null if `overlay` is corrupt or of another revision.
+  MergedEpochPointer open_overlay(const MergeInput& input, const SharedBytes& overlay);
+  MergedEpochPointer find_merged_epoch(const MergeInput& input);
+  MergedEpochPointer find_or_merge_epoch(const MergeInput& input);
+  void save_overlay(Epoch epoch, const SharedBytes& overlay);
+  void report_corrupt_batches(const MergeInput& input);
+  [[noreturn]] void throw_corruption(const MergeInput& input, const std::exception& cause);
+
+  const Timing timing_;
+  ObjectStore& store_;
+  HistoryBuilder& history_builder_;
+  const MergeOptions options_;
+  std::mutex merge_mutex_;
+
+  // The newest overlay, while it is being written or if the disk refused it.
+  std::mutex unsaved_mutex_;
+  Epoch unsaved_epoch_ = kPermanentEpoch;
+  SharedBytes unsaved_overlay_;
+};
+
+}  // namespace flowstitch::collector

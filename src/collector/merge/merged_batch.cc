@@ -1,0 +1,146 @@
+#include "collector/merge/merged_batch.h"
+
+#include <algorithm>
+#include <numeric>
+
+namespace flowstitch::collector {
+namespace {
+
+// From this many selected rows in a block, decoding a whole dictionary once beats random access.
+constexpr size_t kMinRowCountForFullDecoding = kBlockSize / 8;
+
+}  // namespace
+
+MergedBatch::MergedBatch(std::string_view batch_bytes, const SectionReader& overlay_file,
+                         size_t overlay_section, RowKind kind)
+    : reader_(batch_bytes),
+      overlay_file_(overlay_file),
+      unread_overlay_section_(overlay_section),
+      kind_(kind) {}
+
+const BatchOverlay* MergedBatch::get_overlay() {
+  if (unread_overlay_section_) {
+    const std::string_view bytes = overlay_file_.read_section(*unread_overlay_section_);
+    if (!bytes.empty()) overlay_.emplace(bytes, reader_.get_record_count());
+    unread_overlay_section_.reset();
+  }
+  return overlay_ ? &*overlay_ : nullptr;
+}
+
+void MergedBatch::select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) {
+  if (kind_ == RowKind::kFlows && get_overlay() != nullptr) {
+    rows.clear();
+    overlay_->get_flow_rows().visit_set_bits(begin, end,
+                                             [&](uint32_t row) { rows.push_back(row); });
+  } else {
+    rows.resize(end - begin);
+    std::iota(rows.begin(), rows.end(), begin);
+  }
+}
+
+void MergedBatch::remove_secondary_rows(std::vector<uint32_t>& rows) {
+  if (kind_ != RowKind::kFlows || rows.empty() || get_overlay() == nullptr) return;
+  std::erase_if(rows, [&](uint32_t row) { return !overlay_->get_flow_rows().get_bit(row); });
+}
+
+void MergedBatch::read_column(BatchColumn column, RowSelection rows, uint64_t* output) {
+  reader_.get_column(column).read_selection(rows, output);
+  if (kind_ == RowKind::kFlows && get_overlay() != nullptr) {
+    overlay_->apply_overrides(column, rows, output);
+  }
+}
+
+void MergedBatch::read_address_indexes(Endpoint endpoint, RowSelection rows,
+                                       uint64_t* output) const {
+  if (endpoint == Endpoint::kSource) {
+    const RankBitmap runs = reader_.get_source_runs();
+    if (!rows.empty() && rows.back() - rows.front() < rows.size()) {
+      uint64_t source_index = uint64_t{runs.get_rank(rows.front())} - 1;
+      std::ranges::transform(rows, output,
+                             [&](uint32_t row) { return source_index += runs.get_bit(row); });
+    } else {
+      std::ranges::transform(rows, output,
+                             [&](uint32_t row) { return runs.get_rank(row + 1) - 1; });
+    }
+  } else {
+    reader_.get_column(BatchColumn::kDestinationIndex).read_selection(rows, output);
+  }
+  const uint64_t last_index = get_dictionary(endpoint).get_size() - 1;
+  for (uint64_t& index : std::span(output, rows.size())) index = std::min(index, last_index);
+}
+
+void MergedBatch::read_addresses(Endpoint endpoint, RowSelection rows, NumericAddress* output) {
+  ValueBlock indexes;
+  read_address_indexes(endpoint, rows, indexes.data());
+  const AddressDictionary& dictionary = get_dictionary(endpoint);
+  std::vector<NumericAddress>& decoded = decoded_dictionaries_[static_cast<size_t>(endpoint)];
+  if (decoded.empty() && rows.size() >= kMinRowCountForFullDecoding) {
+    decoded.resize(dictionary.get_size());
+    dictionary.read_all(decoded.data());
+  }
+  if (decoded.empty()) return dictionary.gather_addresses({indexes.data(), rows.size()}, output);
+  for (const uint64_t index : std::span(indexes).first(rows.size())) *output++ = decoded[index];
+}
+
+void MergedBatch::apply_states(RowSelection rows) {
+  ValueBlock states;
+  overlay_->get_states().read_selection(rows, states.data());
+  FlowRecord record;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const RecordState state = unpack_record_state(states[index]);
+    FlowRow& row = rows_[index];
+    row.status = state.status;
+    if (kind_ == RowKind::kFlows || state.removed_parts == 0) continue;
+    reader_.read_values(rows[index], record);
+    for (size_t part = 0; part < record.part_count; ++part) {
+      if ((state.removed_parts >> part & 1) == 0) continue;
+      row.merged_packets -= record.parts[part].packets;
+      row.merged_bytes -= record.parts[part].bytes;
+    }
+  }
+}
+
+std::span<const FlowRow> MergedBatch::read_rows(RowSelection rows,
+                                                std::span<const BatchColumn> skipped_columns) {
+  rows_.resize(rows.size());
+  std::vector<NumericAddress> sources(rows.size());
+  std::vector<NumericAddress> destinations(rows.size());
+  read_addresses(Endpoint::kSource, rows, sources.data());
+  read_addresses(Endpoint::kDestination, rows, destinations.data());
+  std::array<ValueBlock, kBatchColumnCount> columns;
+  for (auto index = static_cast<size_t>(BatchColumn::kSourcePort); index < columns.size();
+       ++index) {
+    const auto column = static_cast<BatchColumn>(index);
+    if (std::ranges::count(skipped_columns, column) > 0) {
+      std::fill_n(columns[index].begin(), rows.size(), 0);
+    } else {
+      read_column(column, rows, columns[index].data());
+    }
+  }
+  const BatchInfo& info = reader_.get_info();
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const auto get_value = [&](BatchColumn column) {
+      return columns[static_cast<size_t>(column)][index];
+    };
+    FlowRow& row = rows_[index];
+    row.key.src_addr = sources[index].get_bytes();
+    row.key.dst_addr = destinations[index].get_bytes();
+    row.key.src_port = get_value(BatchColumn::kSourcePort);
+    row.key.dst_port = get_value(BatchColumn::kDestinationPort);
+    row.key.protocol = get_value(BatchColumn::kProtocol);
+    row.key.ip_version = sources[index].ip_version;
+    row.merged_packets = row.counters.packets = get_value(BatchColumn::kPackets);
+    row.merged_bytes = row.counters.bytes = get_value(BatchColumn::kBytes);
+    const uint64_t first_us = get_value(BatchColumn::kFirstUs);
+    row.counters.first_us = static_cast<int64_t>(first_us);
+    row.counters.last_us = static_cast<int64_t>(first_us + get_value(BatchColumn::kDurationUs));
+    row.epoch = info.epoch;
+    row.version = get_value(BatchColumn::kVersion);
+    row.context = unpack_hops(info.router, get_value(BatchColumn::kHops));
+    row.tcp_flags = get_value(BatchColumn::kTcpFlags);
+  }
+  if (get_overlay() != nullptr) apply_states(rows);
+  return rows_;
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "collector/merge/merge_input.h"
+#include "collector/merge/overlay_format.h"
+#include "common/batch/numeric_key.h"
+#include "common/flow/flow_row.h"
+
+namespace flowstitch::collector {
+
+class MergedBatch;
+
+struct EpochStatus {
+  Epoch epoch = 0;
+  uint64_t revision = 0;
+  uint64_t record_count = 0;
+  std::optional<uint64_t> flow_count;  // Set once this revision has been merged on this replica.
+};
+
+// One revision of one shard's flows in an epoch. Immutable and thread-safe.
+class MergedEpoch {
+ public:
+  // `overlay` is a result of merge_epoch. Throws CorruptDataError. When a later call finds corrupt
+  // data, it runs `handle_corruption` and throws UnavailableError.
+  MergedEpoch(MergeInput input, SharedBytes overlay, std::function<void()> handle_corruption = {});
+
+  Epoch get_epoch() const { return input_.get_epoch(); }
+  const EpochSnapshot& get_snapshot() const { return *input_.snapshot; }
+  // See MergeInput::compute_revision.
+  uint64_t get_revision() const { return header_.revision; }
+  uint64_t get_record_count() const { return header_.record_count; }
+  uint64_t get_flow_count() const { return header_.flow_count; }
+  EpochStatus get_status() const {
+    return {get_epoch(), get_revision(), get_record_count(), get_flow_count()};
+  }
+  size_t get_batch_count() const { return batches_.size(); }
+
+  // Passes every merged flow or every record to `handle_rows`.
+  void scan_rows(RowKind kind, const FlowRowHandler& handle_rows) const;
+
+  // The ascending indexes of the batches that may have any of `addresses` in a flow key.
+  std::vector<size_t> find_batches(std::span<const NumericAddress> addresses) const;
+  void visit_batch(size_t batch_index, RowKind kind,
+                   const std::function<void(MergedBatch& batch)>& visit) const;
+
+ private:
+  void run_with_corruption_handler(const std::function<void()>& read_data) const;
+
+  MergeInput input_;
+  std::span<const StoredObject> batches_;
+  SharedBytes overlay_;
+  SectionReader sections_;
+  OverlayHeader header_;
+  std::function<void()> handle_corruption_;
+};
+
+using MergedEpochPointer = std::shared_ptr<const MergedEpoch>;
+
+}  // namespace flowstitch::collector

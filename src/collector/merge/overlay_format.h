@@ -1,0 +1,22 @@
+// The layout of the file that merge writes for an epoch. See docs/formats/overlay.md.
+#pragma once
+
+#include <cstdint>
+
+#include "common/batch/section_file.h"
+
+namespace flowstitch::collector {
+
+inline constexpr SectionFormat kOverlayFormat{{'F', 'S', 'O', 'V'}, 2};
+
+struct OverlayHeader {
+  uint64_t revision = 0;
+  uint64_t record_count = 0;
+  uint64_t flow_count = 0;
+};
+
+inline constexpr size_t kOverlayHeaderSection = 0;
+// One section per batch, then the address index.
+inline constexpr size_t kFirstBatchOverlaySection = 1;
+
+}  // namespace flowstitch::collector

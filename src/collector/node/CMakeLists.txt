@@ -1,0 +1,1 @@
+add_module(MODULES collector/billing collector/query collector/replication common/net)

@@ -1,0 +1,109 @@
+#include "collector/node/collector_api.h"
+
+#include <optional>
+
+#include "collector/api/coverage_routes.h"
+#include "collector/api/peer_clients.h"
+#include "collector/api/shard_retention.h"
+#include "collector/api/web_routes.h"
+#include "collector/billing/billing_routes.h"
+#include "collector/coverage/report_refresher.h"
+#include "collector/merge/background_merger.h"
+#include "collector/query/query_routes.h"
+#include "common/api/openapi.h"
+#include "common/api/server.h"
+#include "common/base/parallel.h"
+#include "common/config/secrets.h"
+
+namespace flowstitch::collector {
+namespace {
+
+std::vector<bool> list_edge_flags(const Deployment& deployment) {
+  std::vector<bool> is_edge;
+  for (const RouterConfig& router : deployment.routers) is_edge.push_back(router.is_edge);
+  return is_edge;
+}
+
+class CollectorApi : public StateMachine {
+ public:
+  CollectorApi(const Deployment& deployment, uint16_t index, NodeRuntime& runtime,
+               ObjectStore& store)
+      : self_{Role::kCollector, index},
+        token_(load_api_token(deployment.get_node_directory(self_))),
+        peers_(deployment, token_, std::bind_front(&NodeRuntime::is_partitioned, &runtime)),
+        history_builder_(deployment.timing, load_initial_topology(deployment),
+                         list_edge_flags(deployment)),
+        context_{deployment,
+                 index,
+                 store,
+                 history_builder_,
+                 std::bind_front(&NodeRuntime::get_time_us, &runtime),
+                 std::bind_front(&PeerClients::call_shard, &peers_)},
+        retention_monitor_(context_),
+        reports_({deployment.timing, deployment.routers.size(), context_.get_local_shard(),
+                  get_usable_core_count(kMaxReportThreadCount)},
+                 store, history_builder_, context_.get_time_us),
+        report_refresher_(start_report_refresher(reports_)),
+        merge_service_(deployment.timing, store, history_builder_),
+        background_merger_(merge_service_, store, deployment.timing),
+        billing_(context_, coverage_, merge_service_) {
+    billing_.start_background_updates();
+  }
+
+  void start_server(const VersionService& versions,
+                    std::function<ReplicaStatus()> get_replica_status) {
+    const CoverageSources coverage_sources{
+        context_, reports_,
+        std::bind_front(&RetentionMonitor::get_first_retained_epoch, &retention_monitor_)};
+    const StatusSources status_sources{
+        versions, std::move(get_replica_status),
+        std::bind_front(&PeerClients::fetch_replica_status, &peers_)};
+    const std::vector<ApiRoutes> route_groups = {
+        make_coverage_routes(coverage_sources),
+        make_status_routes(context_, status_sources),
+        make_query_routes(context_, coverage_, merge_service_),
+        make_billing_routes(context_, billing_),
+    };
+    ApiRoutes routes;
+    for (const auto& group : route_groups) routes.insert(routes.end(), group.begin(), group.end());
+    add_openapi_route(routes);
+    add_web_routes(routes);
+    server_.emplace(context_.deployment.collectors[self_.index].api_address,
+                    context_.deployment.get_tls_files(self_), token_, std::move(routes));
+  }
+
+  void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}
+  void handle_tick(int64_t /*now_us*/) override {}
+
+  void collect_metrics(Metrics& metrics) const override {
+    reports_.collect_metrics(metrics);
+    server_->collect_metrics(metrics);
+  }
+
+ private:
+  NodeId self_;
+  std::string token_;
+  PeerClients peers_;
+  HistoryBuilder history_builder_;
+  ApiContext context_;
+  RetentionMonitor retention_monitor_;
+  ReportService reports_;
+  ClusterCoverage coverage_{context_, reports_};
+  std::jthread report_refresher_;
+  MergeService merge_service_;
+  BackgroundMerger background_merger_;
+  BillingService billing_;
+  std::optional<ApiServer> server_;  // Last, because its threads use the other members.
+};
+
+}  // namespace
+
+std::unique_ptr<StateMachine> start_collector_api(
+    const Deployment& deployment, uint16_t index, NodeRuntime& runtime, ObjectStore& store,
+    const VersionService& versions, std::function<ReplicaStatus()> get_replica_status) {
+  auto api = std::make_unique<CollectorApi>(deployment, index, runtime, store);
+  api->start_server(versions, std::move(get_replica_status));
+  return api;
+}
+
+}  // namespace flowstitch::collector

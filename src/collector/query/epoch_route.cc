@@ -1,0 +1,95 @@
+#include "collector/query/epoch_route.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <nlohmann/json.hpp>
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kDefaultListedDurationUs = 3600 * kSecondUs;
+
+using EpochStatuses = std::map<Epoch, EpochStatus>;
+
+void add_status(const EpochStatus& status, EpochStatuses& statuses) {
+  const auto [position, is_new] = statuses.try_emplace(status.epoch, status);
+  if (is_new) return;
+  EpochStatus& total = position->second;
+  total.revision += status.revision;
+  total.record_count += status.record_count;
+  total.flow_count = total.flow_count && status.flow_count
+                         ? std::optional(*total.flow_count + *status.flow_count)
+                         : std::nullopt;
+}
+
+void add_local_statuses(MergeService& merge_service, const EpochRange& range, bool must_merge,
+                        EpochStatuses& statuses) {
+  for (const auto& [first, last] : merge_service.split_period(range.first, range.last)) {
+    if (must_merge) {
+      for (const auto& epoch : merge_service.read_epochs(first, last))
+        add_status(epoch->get_status(), statuses);
+    } else {
+      for (const auto& status : merge_service.read_statuses(first, last))
+        add_status(status, statuses);
+    }
+  }
+}
+
+void add_remote_statuses(const ApiContext& context, ApiRequest request, const EpochRange& range,
+                         EpochStatuses& statuses) {
+  set_epoch_range(request, range);
+  request.parameters.erase("local_shard");
+  request.parameters.emplace("local_shard", "true");
+  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
+    if (shard == context.get_local_shard()) continue;
+    const auto response = nlohmann::json::parse(context.fetch_from_shard(shard, request));
+    for (const nlohmann::json& row : response.at("epochs")) {
+      EpochStatus status{row.at("epoch"),
+                         std::stoull(row.at("revision").get<std::string>(), nullptr, 16),
+                         row.at("record_count")};
+      if (row.at("is_merged")) status.flow_count = row.at("flow_count").get<uint64_t>();
+      add_status(status, statuses);
+    }
+  }
+}
+
+ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
+                        const ApiRequest& request) {
+  const Timing& timing = context.deployment.timing;
+  const bool is_local = request.get_flag("local_shard");
+  const EpochRange range =
+      parse_epoch_range(request, timing, context.get_time_us(), kDefaultListedDurationUs);
+  EpochStatuses statuses;
+  add_local_statuses(merge_service, range, request.get_flag("wait"), statuses);
+  if (!is_local && range.get_epoch_count() > 0)
+    add_remote_statuses(context, request, range, statuses);
+  auto rows = nlohmann::json::array();
+  for (const auto& [epoch, status] : statuses) {
+    rows.push_back({{"epoch", epoch},
+                    {"start_us", timing.get_start_us(epoch)},
+                    {"revision", fmt::format("{:016x}", status.revision)},
+                    {"record_count", status.record_count},
+                    {"is_merged", status.flow_count.has_value()},
+                    {"flow_count",
+                     status.flow_count ? nlohmann::json(*status.flow_count) : nlohmann::json()}});
+  }
+  return {nlohmann::json{{"epochs", std::move(rows)}}.dump()};
+}
+
+}  // namespace
+
+ApiRoute make_epoch_route(const ApiContext& context, MergeService& merge_service) {
+  return {.method = "GET",
+          .path = "/v1/epochs",
+          .summary = "Count the saved records and merged flows of each epoch",
+          .parameters = add_time_range_parameters(
+              {{"wait", "First merge every epoch that has changed since its last merge", "boolean"},
+               {"local_shard", "Describe only this collector's shard", "boolean"}}),
+          .handle = std::bind_front(list_epochs, std::cref(context), std::ref(merge_service)),
+          .response_description =
+              "`epochs`: epoch, start_us, revision, record_count, is_merged and flow_count (null "
+              "until merged). The revision changes whenever the flows may have."};
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "collector/history/history_builder.h"
+
+namespace flowstitch::collector {
+
+// Finds the ingress routers for the rows of one query. Thread-safe.
+class IngressResolver {
+ public:
+  IngressResolver(ObjectStore& store, HistoryBuilder& history_builder)
+      : store_(store), history_builder_(history_builder) {}
+
+  // The edge routers whose traffic could reach `context` in `epoch`. Throws UnavailableError.
+  std::vector<RouterId> find_ingress_routers(Epoch epoch, const Context& context);
+
+ private:
+  EpochHistoryPointer get_history(Epoch epoch);
+
+  ObjectStore& store_;
+  HistoryBuilder& history_builder_;
+  std::mutex mutex_;
+  std::map<Epoch, EpochHistoryPointer> histories_;
+};
+
+}  // namespace flowstitch::collector

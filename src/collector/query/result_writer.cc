@@ -1,0 +1,71 @@
+#include "collector/query/result_writer.h"
+
+#include <utility>
+
+#include "common/api/row_stream.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kFlushSizeBytes = size_t{64} << 10;
+// A search over a long period shows its first matches before they fill a buffer.
+constexpr int64_t kFlushIntervalUs = 100 * kMillisecondUs;
+
+}  // namespace
+
+ResultWriter::ResultWriter(const Query& query, const RowFormatter& formatter, size_t thread_count,
+                           const ByteSink& sink)
+    : query_(query), sink_(sink), threads_(thread_count, {formatter}) {}
+
+void ResultWriter::write_start(const std::string& summary_json) {
+  std::string start;
+  if (query_.format == ResultFormat::kBinary) {
+    if (query_.has_summary) append_frame(FrameType::kSummary, summary_json, start);
+  } else {
+    start = (query_.has_summary ? summary_json + '\n' : "") + threads_[0].formatter.get_header();
+  }
+  if (query_.format == ResultFormat::kJson)
+    start += R"({"summary":)" + summary_json + R"(,"rows":[)" + '\n';
+  unsent_start_ = std::move(start);
+}
+
+void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index) {
+  ThreadState& thread = threads_[thread_index];
+  if (query_.format == ResultFormat::kBinary) {
+    append_row_frames(rows, query_.kind, thread.buffer);
+  } else {
+    for (const FlowRow& row : rows) thread.formatter.append_row(row, {}, thread.buffer);
+  }
+  const int64_t now_us = read_clock_us(CLOCK_MONOTONIC_COARSE);
+  if (thread.buffer.size() >= kFlushSizeBytes || now_us >= thread.flush_time_us) {
+    flush_buffer(thread.buffer);
+    thread.flush_time_us = now_us + kFlushIntervalUs;
+  }
+}
+
+void ResultWriter::write_result(const ResultRow& result, size_t thread_index) {
+  if (query_.format == ResultFormat::kBinary) return write_rows({&result.row, 1}, thread_index);
+  ThreadState& thread = threads_[thread_index];
+  thread.formatter.append_row(result.row, result.counts, thread.buffer);
+  if (thread.buffer.size() >= kFlushSizeBytes) flush_buffer(thread.buffer);
+}
+
+void ResultWriter::write_end() {
+  for (ThreadState& thread : threads_) flush_buffer(thread.buffer);
+  std::string end = unsent_start_ + (query_.format == ResultFormat::kJson ? "]}\n" : "");
+  if (query_.format == ResultFormat::kBinary) append_frame(FrameType::kEnd, {}, end);
+  if (!end.empty()) sink_(end);
+}
+
+void ResultWriter::flush_buffer(std::string& buffer) {
+  if (buffer.empty()) return;
+  const std::lock_guard lock(sink_mutex_);
+  if (!std::exchange(has_written_row_, true)) {
+    const size_t leading_comma_size = query_.format == ResultFormat::kJson ? 1 : 0;
+    buffer.replace(0, leading_comma_size, std::exchange(unsent_start_, {}));
+  }
+  sink_(buffer);
+  buffer.clear();
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,1 @@
+add_module(MODULES common/batch TEST_MODULES common/upload)

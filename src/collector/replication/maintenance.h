@@ -1,0 +1,53 @@
+#pragma once
+
+#include "collector/replication/local_store.h"
+#include "common/base/task_executor.h"
+
+namespace flowstitch::collector {
+
+struct MaintenanceOptions {
+  int64_t retention_us = 15 * 86'400 * kSecondUs;
+  uint64_t retention_bytes = UINT64_MAX;
+  uint64_t scrub_bytes_per_second = uint64_t{32} << 20;
+  int64_t scrub_interval_us = 86'400 * kSecondUs;  // Least time between the starts of two passes.
+};
+
+// The size limit for a store of `used_bytes` on a file system of `capacity_bytes`, which is 0 if
+// unknown. It ignores free space, so that another program's files never cause a deletion.
+uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_bytes);
+
+// Retention, index files and scrubbing.
+class Maintenance {
+ public:
+  // `write_executor` is the one that runs all of the store's writes.
+  Maintenance(const MaintenanceOptions& options, const Timing& timing, LocalStore& store,
+              TaskExecutor& write_executor, TaskExecutor& scrub_executor)
+      : options_(options),
+        timing_(timing),
+        store_(store),
+        write_executor_(write_executor),
+        scrub_executor_(scrub_executor) {}
+
+  void handle_tick(int64_t now_us);
+  uint64_t get_retention_bytes() const { return options_.retention_bytes; }
+  uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
+
+ private:
+  void start_retention(int64_t now_us);
+  void start_scrub(int64_t now_us);
+
+  MaintenanceOptions options_;
+  Timing timing_;
+  LocalStore& store_;
+  TaskExecutor& write_executor_;
+  TaskExecutor& scrub_executor_;
+  int64_t last_tick_us_ = 0;
+  int64_t next_retention_us_ = 0;  // Both are INT64_MAX while their task runs.
+  int64_t next_scrub_us_ = 0;
+  int64_t scrub_start_us_ = 0;
+  Epoch scrub_end_ = 0;  // The pass has yet to list the epochs before this one.
+  std::vector<ObjectId> scrub_ids_;
+  uint64_t scrubbed_bytes_ = 0;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,118 @@
+#include "collector/replication/peer_group.h"
+
+#include <algorithm>
+
+#include "common/base/elapsed.h"
+#include "common/protocol/object_ids.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
+constexpr size_t kFetchWindow = 32;
+
+}  // namespace
+
+PeerGroup::PeerGroup(uint16_t collector_index, const Timing& timing, Transport& transport,
+                     LocalStore& store, ObjectWriter& writer)
+    : self_(collector_index % kReplicaCount),
+      first_collector_index_(collector_index - self_),
+      retry_interval_us_(get_retry_interval_us(timing)),
+      transport_(transport),
+      store_(store),
+      writer_(writer) {}
+
+std::array<ReplicaIndex, 2> PeerGroup::get_peers() const {
+  return {static_cast<ReplicaIndex>((self_ + 1) % kReplicaCount),
+          static_cast<ReplicaIndex>((self_ + 2) % kReplicaCount)};
+}
+
+ReplicaIndex PeerGroup::get_peer(NodeId node) const {
+  const auto peer = static_cast<ReplicaIndex>(node.index - first_collector_index_);
+  if (node.role != Role::kCollector || peer >= kReplicaCount || peer == self_) {
+    throw InputError("only the other replicas of this shard may send replication messages");
+  }
+  return peer;
+}
+
+void PeerGroup::register_incarnation(ReplicaIndex peer, uint64_t incarnation) {
+  incarnations_[peer] = std::max(incarnations_[peer], incarnation);
+}
+
+void PeerGroup::send_message(ReplicaIndex peer, pb::Replication message, SharedBytes payload) {
+  const NodeId node{Role::kCollector, static_cast<uint16_t>(first_collector_index_ + peer)};
+  if (transport_.get_queued_bytes(node) > kMaxQueuedBytes) return;
+  message.set_incarnation(get_own_incarnation());
+  transport_.send_message(node, make_message(Channel::kReplication, message, std::move(payload)));
+}
+
+size_t PeerGroup::fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<const ObjectId> ids,
+                                bool is_urgent) {
+  size_t missing_count = 0;
+  for (const ObjectId& id : ids) {
+    if (is_expired(id.epoch, store_.get_first_retained_epoch()) || store_.contains_object(id)) {
+      continue;
+    }
+    ++missing_count;
+    if (writer_.is_pending(id) || is_requested(peer, id)) continue;
+    queues_[peer].scheduled.try_emplace(id, is_urgent ? now_us : now_us + retry_interval_us_ / 2);
+  }
+  return missing_count;
+}
+
+void PeerGroup::send_fetch_requests(int64_t now_us) {
+  for (const ReplicaIndex peer : get_peers()) {
+    auto& [scheduled, requested, progress_us, has_timed_out] = queues_[peer];
+    if (!requested.empty() && has_elapsed(now_us, progress_us, retry_interval_us_)) {
+      requested.clear();
+      has_timed_out = true;
+    }
+    if (requested.empty()) progress_us = now_us;
+    if (!writer_.can_accept(now_us) || requested.size() > kFetchWindow / 2) continue;
+    std::vector<ObjectId> ids;
+    for (auto entry = scheduled.begin();
+         entry != scheduled.end() && requested.size() < kFetchWindow;) {
+      const auto [id, due_us] = *entry++;
+      if (now_us < due_us && due_us - now_us <= retry_interval_us_) continue;
+      scheduled.erase(id);
+      if (is_requested(peer, id) || writer_.is_present(id)) continue;
+      requested.insert(id);
+      ids.push_back(id);
+    }
+    if (ids.empty()) continue;
+    pb::Replication message;
+    message.set_requested_ids(encode_object_ids(ids));
+    send_message(peer, std::move(message));
+  }
+}
+
+void PeerGroup::handle_fetch_request(ReplicaIndex peer, std::string_view encoded_ids) {
+  for (const ObjectId& id : decode_object_ids(encoded_ids)) {
+    std::optional<ObjectRecord> record = store_.read_verified_object(id);
+    if (!record) continue;
+    pb::Replication message;
+    message.mutable_copy()->set_id(encode_object_id(id));
+    message.mutable_copy()->set_checksum(record->info.checksum);
+    send_message(peer, std::move(message), std::move(record->content));
+  }
+}
+
+void PeerGroup::handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,
+                            const SharedBytes& content) {
+  const ObjectId id = decode_object_id(copy.id());
+  for (FetchQueue& queue : queues_) queue.requested.erase(id);
+  queues_[peer].progress_us = now_us;
+  queues_[peer].has_timed_out = false;
+  ++copy_count_;
+  writer_.add_object(now_us, id, content, copy.checksum());
+  send_fetch_requests(now_us);
+}
+
+bool PeerGroup::is_requested(ReplicaIndex peer, const ObjectId& id) const {
+  return std::ranges::any_of(get_peers(), [&](ReplicaIndex asked_peer) {
+    const FetchQueue& queue = queues_[asked_peer];
+    return queue.requested.contains(id) && (asked_peer == peer || !queue.has_timed_out);
+  });
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <array>
+
+#include "collector/replication/object_writer.h"
+#include "collector/replication/replication.pb.h"
+#include "common/protocol/state_machine.h"
+
+namespace flowstitch::collector {
+
+using ReplicaIndex = uint16_t;  // Within a shard.
+
+// How long a replica waits for a reply before it asks again.
+inline int64_t get_retry_interval_us(const Timing& timing) {
+  return std::min(timing.epoch_us / 20, kSecondUs / 2);
+}
+
+// One replica's view of its shard: the incarnations, and the copying of objects between replicas.
+class PeerGroup {
+ public:
+  PeerGroup(uint16_t collector_index, const Timing& timing, Transport& transport, LocalStore& store,
+            ObjectWriter& writer);
+
+  std::array<ReplicaIndex, 2> get_peers() const;
+  // Throws InputError unless `node` is another replica of this shard.
+  ReplicaIndex get_peer(NodeId node) const;
+
+  // An incarnation rises at each start and whenever the replica finds that it has lost an object.
+  const std::array<uint64_t, kReplicaCount>& get_incarnations() const { return incarnations_; }
+  uint64_t get_own_incarnation() const { return incarnations_[self_]; }
+  void register_incarnation(ReplicaIndex peer, uint64_t incarnation);
+  void set_own_incarnation(uint64_t incarnation) { incarnations_[self_] = incarnation; }
+
+  uint64_t allocate_request_id() { return ++last_request_id_; }
+  // Discards the message if the connection to `peer` is congested.
+  void send_message(ReplicaIndex peer, pb::Replication message, SharedBytes payload = {});
+
+  // Schedules one attempt to copy each absent object from `peer`. Returns how many of `ids` are not
+  // durable yet. Unless `is_urgent`, it first gives the writers time to upload them directly.
+  size_t fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<const ObjectId> ids,
+                       bool is_urgent);
+  void send_fetch_requests(int64_t now_us);
+  void handle_fetch_request(ReplicaIndex peer, std::string_view encoded_ids);
+  void handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,
+                   const SharedBytes& content);
+
+  uint64_t get_copy_count() const { return copy_count_; }
+
+ private:
+  struct FetchQueue {
+    std::map<ObjectId, int64_t, std::greater<>> scheduled;  // With the earliest time to ask.
+    std::set<ObjectId> requested;
+    int64_t progress_us = 0;     // Of the last copy, or of the request that ended an idle period.
+    bool has_timed_out = false;  // Until its next copy. The other peer is then asked as well.
+  };
+
+  // True if a request to `peer` for `id` would be redundant.
+  bool is_requested(ReplicaIndex peer, const ObjectId& id) const;
+
+  ReplicaIndex self_;
+  uint16_t first_collector_index_;
+  int64_t retry_interval_us_;
+  Transport& transport_;
+  LocalStore& store_;
+  ObjectWriter& writer_;
+  std::array<uint64_t, kReplicaCount> incarnations_{};
+  std::array<FetchQueue, kReplicaCount> queues_;
+  uint64_t last_request_id_ = 0;
+  uint64_t copy_count_ = 0;
+};
+
+}  // namespace flowstitch::collector

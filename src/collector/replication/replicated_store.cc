@@ -1,0 +1,71 @@
+#include "collector/replication/replicated_store.h"
+
+#include <filesystem>
+
+namespace flowstitch::collector {
+
+void ReplicatedStore::open() {
+  const std::scoped_lock lock(mutex_);
+  is_closed_ = false;
+}
+
+void ReplicatedStore::close() {
+  const std::scoped_lock lock(mutex_);
+  is_closed_ = true;
+  result_condition_.notify_all();
+}
+
+std::vector<EpochDigest> ReplicatedStore::list_local_epochs(Epoch first, Epoch last) {
+  std::vector<EpochDigest> digests;
+  for (const EpochSelection& selection : store_.select_epochs(first, last)) {
+    if (is_expired(selection.epoch, store_.get_first_served_epoch())) continue;
+    digests.push_back({selection.epoch, selection.digest});
+  }
+  return digests;
+}
+
+EpochSnapshotPointer ReplicatedStore::read_local(Epoch epoch) {
+  const auto selections = store_.select_epochs(epoch, epoch);
+  return store_.make_snapshot(selections.empty() ? EpochSelection{epoch} : selections[0]);
+}
+
+std::vector<EpochSnapshotPointer> ReplicatedStore::read_retained(Epoch first, Epoch last) {
+  return make_snapshots(store_, wait_for_result([this, first, last](int64_t now_us, auto handler) {
+                          replica_.read_quorum(now_us, first, last, std::move(handler));
+                        }));
+}
+
+void ReplicatedStore::write_quorum(const StoredObject& object) {
+  const QuorumResult result = wait_for_result([this, object](int64_t now_us, auto handler) {
+    replica_.write_quorum(now_us, object, std::move(handler));
+  });
+  if (!result.error.empty()) throw UnavailableError("{}", result.error);
+}
+
+// An object whose checksum holds was invalid when it was uploaded. No replica has a better copy.
+void ReplicatedStore::report_corruption(const ObjectId& id) { store_.read_verified_object(id); }
+
+std::string ReplicatedStore::get_cache_directory(Epoch epoch) {
+  std::string path = fmt::format("{}/{}/cache", data_directory_, get_epoch_directory(epoch));
+  std::error_code error;  // The caller's write reports it.
+  std::filesystem::create_directories(path, error);
+  store_.mark_size_changed(epoch);
+  return path;
+}
+
+QuorumResult ReplicatedStore::wait_for_result(
+    std::function<void(int64_t, Replica::QuorumHandler)> start_call) {
+  const auto slot = std::make_shared<std::optional<QuorumResult>>();
+  post_task_([this, slot, start_call = std::move(start_call)](int64_t now_us) {
+    start_call(now_us, [this, slot](int64_t, QuorumResult result) {
+      const std::scoped_lock lock(mutex_);
+      *slot = std::move(result);
+      result_condition_.notify_all();
+    });
+  });
+  std::unique_lock lock(mutex_);
+  result_condition_.wait(lock, [&] { return is_closed_ || slot->has_value(); });
+  return std::move(*slot).value_or(QuorumResult{"the collector is stopping"});
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <condition_variable>
+
+#include "collector/replication/replica.h"
+
+namespace flowstitch::collector {
+
+// Gives other threads blocking access to a Replica.
+class ReplicatedStore final : public ObjectStore {
+ public:
+  // Runs a task on the replica's thread.
+  using TaskPoster = std::function<void(std::function<void(int64_t now_us)>)>;
+
+  ReplicatedStore(Replica& replica, LocalStore& store, std::string data_directory,
+                  TaskPoster post_task)
+      : replica_(replica),
+        store_(store),
+        data_directory_(std::move(data_directory)),
+        post_task_(std::move(post_task)) {}
+
+  // Call these when the replica's thread starts and stops. At other times quorum calls fail.
+  void open();
+  void close();
+
+  Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
+  std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override;
+  EpochSnapshotPointer read_local(Epoch epoch) override;
+  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override;
+  void write_quorum(const StoredObject& object) override;
+  void report_corruption(const ObjectId& id) override;
+  std::string get_cache_directory(Epoch epoch) override;
+
+ private:
+  QuorumResult wait_for_result(std::function<void(int64_t, Replica::QuorumHandler)> start_call);
+
+  Replica& replica_;
+  LocalStore& store_;
+  std::string data_directory_;
+  TaskPoster post_task_;
+  std::mutex mutex_;
+  std::condition_variable result_condition_;
+  bool is_closed_ = true;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <set>
+
+#include "collector/replication/epoch_index.h"
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+// Selects the objects that were durable at one moment, and some that arrived later.
+struct EpochSelection {
+  Epoch epoch = 0;
+  uint64_t digest = 0;                                // Of the objects within segment_sizes.
+  std::shared_ptr<const SegmentSizes> segment_sizes;  // Null if the epoch did not exist.
+  std::vector<ObjectId> later_ids;                    // Sorted.
+
+  bool contains_object(const ObjectId& id, RecordPosition position) const;
+};
+
+std::string get_segment_path(Epoch epoch, uint32_t segment);
+
+// The durable objects of one epoch on one replica. Its index is loaded on demand. Not thread-safe.
+class StoredEpoch {
+ public:
+  // Syncs and verifies whatever an earlier process appended after it wrote the index file.
+  StoredEpoch(Disk& disk, Epoch epoch);
+
+  EpochSelection select_all() const { return {epoch_, digest_, shared_segment_sizes_}; }
+  size_t get_object_count() const { return object_count_; }
+  bool is_index_loaded() const { return index_.has_value(); }
+  // True once after an object that was durable has been found missing or corrupt.
+  bool take_loss() { return std::exchange(has_loss_, false); }
+
+  bool contains_object(const ObjectId& id) { return load_index().entries.contains(id); }
+  // The object's checksum. Verifies the content once per process, and discards it if corrupt.
+  std::optional<uint64_t> find_verified_checksum(const ObjectId& id);
+  // Sorted. With `kind`, only objects of that kind.
+  std::vector<ObjectId> list_ids(std::optional<ObjectKind> kind);
+  // Does not verify the content.
+  std::optional<ObjectRecord> read_object(const ObjectId& id);
+  // Verifies and, if corrupt, discards every object but batches, which have their own checksums.
+  EpochSnapshotPointer make_snapshot(const EpochSelection& selection);
+  EpochIndex copy_index();
+
+  void add_objects(uint32_t segment, uint64_t segment_size,
+                   std::span<const ObjectLocation> objects);
+  void discard_object(const ObjectId& id);
+  uint32_t allocate_segment() { return next_segment_++; }
+  void unload_index() { index_.reset(); }
+
+ private:
+  struct Index {
+    IndexEntries entries;
+    std::map<uint32_t, SharedBytes> mappings;  // By segment.
+    EpochSnapshotPointer snapshot;             // The last one made.
+  };
+
+  Index& load_index();
+  void read_entries();
+  void scan_segment(uint32_t segment, uint64_t begin, uint64_t end, IndexEntries& entries);
+  bool verify_entry(IndexEntry& entry);
+  SharedBytes map_content(const IndexEntry& entry);
+
+  Disk& disk_;
+  Epoch epoch_;
+  SegmentSizes segment_sizes_;                                // The durable bytes of each segment.
+  std::shared_ptr<const SegmentSizes> shared_segment_sizes_;  // As of the last write.
+  uint32_t next_segment_ = 0;
+  uint64_t digest_ = 0;
+  size_t object_count_ = 0;
+  bool has_loss_ = false;
+  std::set<RecordPosition> discarded_positions_;
+  std::optional<Index> index_;
+};
+
+}  // namespace flowstitch::collector

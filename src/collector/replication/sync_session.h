@@ -1,0 +1,78 @@
+#pragma once
+
+#include "collector/replication/peer_group.h"
+
+namespace flowstitch::collector {
+
+enum class SyncMode {
+  kCatchUp,      // Fetches the peer's objects at once.
+  kAntiEntropy,  // Fetches those that their writers do not deliver meanwhile.
+  kQuorumRead,   // Also copies to the peer, which must have caught up.
+};
+
+struct SyncScope {
+  SyncMode mode = SyncMode::kCatchUp;
+  ReplicaIndex peer = 0;
+  Epoch first = 0;
+  Epoch last = 0;  // Below UINT64_MAX.
+};
+
+// Reconciles a range of epochs with one peer, newest first. It compares digests until an epoch
+// differs, copies that epoch's objects as of that comparison, and goes on below it. Objects that
+// arrive later do not prolong it.
+class SyncSession {
+ public:
+  SyncSession(const SyncScope& scope, const Timing& timing, LocalStore& store, PeerGroup& peers);
+
+  // Sends or repeats a request if one is due.
+  void advance_sync(int64_t now_us);
+  // Ignores a reply to another session's request.
+  void handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
+  void restart();
+
+  bool is_finished() const { return end_ <= scope_.first; }
+  bool has_pending_epoch(Epoch first, Epoch last) const {
+    return !is_finished() && first < end_ && scope_.first <= last;
+  }
+  // The time at which a comparison or a copy last completed, or 0.
+  int64_t get_progress_us() const { return progress_us_; }
+  // For a finished quorum read: the objects that both replicas hold, ascending.
+  std::vector<EpochSelection> get_selections() const {
+    return {selections_.rbegin(), selections_.rend()};
+  }
+
+ private:
+  struct Transfer {
+    EpochSelection selection;  // Its later_ids are the objects to fetch.
+    std::vector<ObjectId> offered_ids;
+    size_t peer_missing_count = 0;
+    size_t missing_count = SIZE_MAX;  // On either replica.
+  };
+
+  void advance_transfer(int64_t now_us);
+  void send_request(int64_t now_us, pb::SyncRequest request);
+  void send_comparison(int64_t now_us);
+  void handle_comparison(const pb::SyncReply& reply);
+
+  SyncScope scope_;
+  int64_t retry_interval_us_;
+  LocalStore& store_;
+  PeerGroup& peers_;
+
+  Epoch end_ = 0;  // Epochs from this one on are reconciled.
+  uint64_t peer_incarnation_ = 0;
+  std::vector<EpochSelection> selections_;  // Newest first.
+  std::optional<Transfer> transfer_;
+  int64_t progress_us_ = 0;
+
+  // A repeated request is identical, so that a late reply to it is still usable.
+  std::optional<pb::SyncRequest> request_;
+  std::vector<EpochSelection> compared_;  // What request_ states.
+  int64_t request_us_ = 0;
+};
+
+// The peer's side of a session, except for the incarnations and is_caught_up.
+pb::SyncReply answer_sync_request(int64_t now_us, ReplicaIndex peer, const pb::SyncRequest& request,
+                                  LocalStore& store, PeerGroup& peers);
+
+}  // namespace flowstitch::collector

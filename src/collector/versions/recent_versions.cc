@@ -1,0 +1,111 @@
+#include "collector/versions/recent_versions.h"
+
+#include <algorithm>
+#include <map>
+
+#include "common/base/error.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// A leader sends a version only if it was saved in the open epoch or the one before. One more
+// epoch on each side allows for the offset between its clock and this one.
+constexpr Epoch kPastEpochCount = 2;
+
+using VersionObjects = std::map<uint32_t, StoredObject>;  // By version.
+
+VersionObjects find_version_objects(const std::vector<EpochSnapshotPointer>& snapshots) {
+  VersionObjects objects;
+  for (const EpochSnapshotPointer& snapshot : snapshots) {
+    for (const StoredObject& object : snapshot->objects) {
+      if (object.id.kind == ObjectKind::kVersion) objects.emplace(object.id.sequence, object);
+    }
+  }
+  return objects;
+}
+
+// For a shard that was stopped for longer than the recent epochs.
+VersionObjects find_older_version_objects(ObjectStore& store, Epoch last) {
+  std::vector<EpochDigest> epochs = store.list_local_epochs(kFirstTimedEpoch, last);
+  for (; !epochs.empty(); epochs.pop_back()) {
+    const Epoch epoch = epochs.back().epoch;
+    const Epoch first = std::max(epoch - 1, kFirstTimedEpoch);
+    VersionObjects objects = find_version_objects(store.read_retained(first, last));
+    if (!objects.empty()) return objects;
+    last = epoch;
+  }
+  return {};
+}
+
+void find_last_manifests(const std::vector<EpochSnapshotPointer>& snapshots,
+                         pb::StoreSummary& summary) {
+  auto& epochs = *summary.mutable_last_manifest_epochs();
+  for (const EpochSnapshotPointer& snapshot : snapshots) {
+    for (const StoredObject& object : snapshot->objects) {
+      if (object.id.kind != ObjectKind::kManifest) continue;
+      if (object.id.source >= epochs.size()) epochs.Resize(object.id.source + 1, 0);
+      epochs[object.id.source] = snapshot->epoch;
+    }
+  }
+}
+
+template <typename Decoder>
+auto decode_object(ObjectStore& store, const StoredObject& object, Decoder decode_content) {
+  try {
+    return decode_content(object.content.view());
+  } catch (const InputError& error) {
+    store.report_corruption(object.id);
+    throw UnavailableError("version {} is unreadable: {}", object.id.sequence, error.what());
+  }
+}
+
+}  // namespace
+
+RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32_t oldest_version) {
+  const Epoch first = open_epoch - kPastEpochCount;
+  const std::vector<EpochSnapshotPointer> snapshots = store.read_retained(first, open_epoch + 1);
+  RecentVersions recent;
+  recent.summary.set_epoch(open_epoch);
+  find_last_manifests(snapshots, recent.summary);
+
+  VersionObjects objects = find_version_objects(snapshots);
+  if (objects.empty()) objects = find_older_version_objects(store, first - 1);
+  if (objects.empty() || objects.rbegin()->first < oldest_version) return recent;
+
+  const auto& [newest_version, newest_object] = *objects.rbegin();
+  recent.summary.set_newest_version(newest_version);
+  oldest_version = std::max(
+      oldest_version, decode_object(store, newest_object, parse_stored_version).oldest_version());
+  for (auto entry = objects.lower_bound(oldest_version); entry != objects.end(); ++entry) {
+    recent.unreleased.push_back(decode_object(store, entry->second, decode_version));
+  }
+  return recent;
+}
+
+void copy_versions(ObjectStore& store, std::span<const VersionPointer> versions, Epoch epoch) {
+  const EpochSnapshotPointer snapshot = store.read_local(epoch);
+  const VersionObjects present = snapshot ? find_version_objects({snapshot}) : VersionObjects();
+  for (const VersionPointer& version : versions) {
+    if (present.contains(version->get_number())) continue;
+    // Every replica chooses the same id, so concurrent copies are one object.
+    const ObjectId id{
+        .epoch = epoch, .kind = ObjectKind::kVersion, .sequence = version->get_number()};
+    store.write_quorum({id, version->content});
+  }
+}
+
+std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last) {
+  // A version that is released early in an epoch is not copied into it.
+  first = std::max(first, kFirstTimedEpoch + 1) - 1;
+  std::vector<pb::VersionInfo> infos;
+  for (const auto& [version, object] : find_version_objects(store.read_retained(first, last))) {
+    const pb::StoredVersion stored = decode_object(store, object, parse_stored_version);
+    if (!infos.empty() && infos.back().version() + 1 == version) {
+      infos.back().set_send_us(stored.previous_send_us());
+    }
+    infos.push_back(stored.info());
+  }
+  return infos;
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,140 @@
+#include "collector/versions/version_service.h"
+
+#include <cstdlib>
+#include <utility>
+
+#include "collector/versions/recent_versions.h"
+#include "common/base/log.h"
+#include "common/protocol/control.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kLeaderTimeoutUs = 5 * kSecondUs;
+
+}  // namespace
+
+VersionService::VersionService(const Timing& timing, Transport& transport, ObjectStore& store,
+                               TaskExecutor& executor)
+    : timing_(timing), transport_(transport), store_(store), executor_(executor) {}
+
+void VersionService::handle_message(int64_t now_us, NodeId source, const Message& message) {
+  if (message.channel == Channel::kVersion) {
+    if (source.role != Role::kRouter) throw InputError("only a router may request a version");
+    requests_[source.index] =
+        parse_proto<pb::VersionRequest>(message.header.view()).router_incarnation();
+  } else if (message.channel == Channel::kStatus) {
+    if (source.role != Role::kController) throw InputError("only a controller may send a status");
+    handle_status(now_us, source, parse_proto<pb::ControllerStatus>(message.header.view()));
+  }
+}
+
+void VersionService::handle_status(int64_t now_us, NodeId leader, pb::ControllerStatus status) {
+  const auto get_order = [](const pb::ControllerStatus& candidate) {
+    return std::pair(candidate.leader_term(), candidate.sequence());
+  };
+  const std::scoped_lock lock(status_mutex_);
+  // Terms start again if etcd is rebuilt, so any status replaces one that has timed out.
+  const bool has_leader = leader_status_ && leader_status_->is_current;
+  if (has_leader && get_order(status) <= get_order(leader_status_->status)) return;
+  // A new leader must not learn of an outdated read.
+  if (!has_leader || status.leader_term() != leader_status_->status.leader_term()) recent_.reset();
+  if (recent_) {
+    const uint32_t known_version =
+        status.versions().empty() ? 0 : status.versions().rbegin()->version();
+    pb::StoreSummary summary = recent_->summary;
+    for (const VersionPointer& version : recent_->unreleased) {
+      if (version->get_number() <= known_version) continue;
+      summary.add_newer_versions(version->content.data(), version->content.size());
+    }
+    transport_.send_message(leader, make_message(Channel::kStatus, summary));
+  }
+  leader_status_ = LeaderStatus{std::move(status), now_us, true};
+}
+
+void VersionService::handle_tick(int64_t now_us) {
+  {
+    const std::scoped_lock lock(status_mutex_);
+    if (leader_status_ && now_us - leader_status_->received_us > kLeaderTimeoutUs) {
+      leader_status_->is_current = false;
+    }
+  }
+  if (is_reading_) return;
+  const int64_t idle_us = std::abs(now_us - last_read_us_);
+  const int64_t retry_interval_us = get_report_interval_us(timing_);
+  // The periodic read waits for the middle of the epoch, when the uploads of the last one are over.
+  const Epoch due_epoch = timing_.get_epoch(now_us - timing_.epoch_us / 2);
+  const bool is_copy_due = copied_epoch_ < due_epoch && idle_us >= retry_interval_us;
+  const bool is_answer_due = (!recent_ || !requests_.empty()) && idle_us >= retry_interval_us / 4;
+  if (is_copy_due || is_answer_due) start_read(now_us, is_copy_due);
+}
+
+void VersionService::start_read(int64_t now_us, bool should_copy) {
+  struct Result {
+    std::shared_ptr<const RecentVersions> recent;
+    std::string error;
+  };
+  const auto result = std::make_shared<Result>();
+  const Epoch epoch = timing_.get_epoch(now_us);
+  const bool has_versions = leader_status_ && !leader_status_->status.versions().empty();
+  const uint32_t oldest_version = has_versions ? leader_status_->status.versions(0).version() : 0;
+  is_reading_ = true;
+  executor_.submit_task(
+      [&store = store_, result, epoch, oldest_version, should_copy] {
+        try {
+          result->recent =
+              std::make_shared<RecentVersions>(read_recent_versions(store, epoch, oldest_version));
+          if (should_copy) copy_versions(store, result->recent->unreleased, epoch);
+        } catch (const Error& error) {
+          result->error = error.what();
+        }
+      },
+      [this, result, epoch, should_copy, requests = std::exchange(requests_, {})](int64_t end_us) {
+        is_reading_ = false;
+        last_read_us_ = end_us;
+        const bool has_failed = !result->error.empty();
+        if (!std::exchange(has_failed_, has_failed) && has_failed) {
+          log_warning("cannot read or copy the current version: {}", result->error);
+        }
+        if (should_copy && !has_failed) copied_epoch_ = epoch;
+        if (!result->recent) return;
+        recent_ = result->recent;
+        answer_requests(requests);
+      });
+}
+
+void VersionService::answer_requests(const Requests& requests) {
+  if (recent_->unreleased.empty()) return;
+  for (const auto& [router, incarnation] : requests) {
+    transport_.send_message(
+        {Role::kRouter, router},
+        make_message(Channel::kVersion, make_assignment(recent_->unreleased, router, incarnation)));
+    ++confirmation_count_;
+  }
+}
+
+void VersionService::collect_metrics(Metrics& metrics) const {
+  const std::scoped_lock lock(status_mutex_);
+  metrics.push_back({"collector_has_leader", "1 if a leading controller has reported recently.",
+                     leader_status_ && leader_status_->is_current ? 1.0 : 0.0});
+  metrics.push_back({"collector_version_confirmations_total",
+                     "Answers to routers that asked for the current version.",
+                     static_cast<double>(confirmation_count_)});
+}
+
+std::optional<LeaderStatus> VersionService::get_leader_status() const {
+  const std::scoped_lock lock(status_mutex_);
+  return leader_status_;
+}
+
+std::vector<pb::VersionInfo> VersionService::list_versions(Epoch first, Epoch last) const {
+  std::vector<pb::VersionInfo> infos = read_version_infos(store_, first, last);
+  const std::scoped_lock lock(status_mutex_);
+  if (infos.empty() || !leader_status_) return infos;
+  for (const pb::VersionInfo& unreleased : leader_status_->status.versions()) {
+    if (unreleased.version() == infos.back().version()) infos.back() = unreleased;
+  }
+  return infos;
+}
+
+}  // namespace flowstitch::collector

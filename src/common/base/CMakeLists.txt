@@ -1,0 +1,1 @@
+add_module(PACKAGES spdlog LIBRARIES fmt Threads::Threads)

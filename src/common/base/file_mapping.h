@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "common/base/shared_bytes.h"
+
+namespace flowstitch {
+
+// Maps a whole file read-only. The file may be replaced or deleted, but not truncated, while the
+// mapping exists. Throws Error.
+SharedBytes map_file(const std::string& path);
+
+}  // namespace flowstitch

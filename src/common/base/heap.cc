@@ -1,0 +1,19 @@
+#include "common/base/heap.h"
+
+#include <malloc.h>
+
+#include <climits>
+
+namespace flowstitch {
+
+void retain_freed_memory(int max_block_bytes) {
+  mallopt(M_MMAP_THRESHOLD, max_block_bytes);
+  mallopt(M_TRIM_THRESHOLD, INT_MAX);
+  mallopt(M_TOP_PAD, 2 * max_block_bytes);  // Otherwise a thread's arena unmaps its empty heaps.
+}
+
+void trim_heap(size_t max_free_bytes) {
+  if (mallinfo2().fordblks > max_free_bytes) malloc_trim(0);
+}
+
+}  // namespace flowstitch

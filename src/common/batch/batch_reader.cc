@@ -1,0 +1,126 @@
+#include "common/batch/batch_reader.h"
+
+#include <numeric>
+
+namespace flowstitch {
+
+namespace {
+
+NumericKey make_key(const NumericAddress& source, const NumericAddress& destination,
+                    const auto& get_value) {
+  return {source, destination, static_cast<uint16_t>(get_value(BatchColumn::kSourcePort)),
+          static_cast<uint16_t>(get_value(BatchColumn::kDestinationPort)),
+          static_cast<uint8_t>(get_value(BatchColumn::kProtocol))};
+}
+
+}  // namespace
+
+BatchReader::Split::Split(ByteCursor& cursor, uint32_t record_count) : rows(cursor, record_count) {
+  for (Column* column : {&packets, &bytes, &first_us, &previous_last_us}) {
+    *column = Column(cursor, rows.get_rank(record_count));
+  }
+}
+
+BatchReader::BatchReader(std::string_view bytes) : sections_(bytes, kBatchFormat) {
+  ByteCursor cursor(sections_.read_section(kBatchHeaderSection));
+  info_ = cursor.read_value<BatchInfo>();
+  record_count_ = cursor.read_value<uint32_t>();
+  const size_t section_count = sections_.get_section_count();
+  if (record_count_ > kMaxBatchRecordCount || section_count < kFirstSplitSection ||
+      section_count >= kFirstSplitSection + kMaxPartCount) {
+    throw CorruptDataError("a batch has {} records and {} sections", record_count_, section_count);
+  }
+  splits_.resize(section_count - kFirstSplitSection);
+}
+
+void BatchReader::load_all_sections() const {
+  const RankBitmap& runs = get_source_runs();
+  if (runs.get_rank(record_count_) != get_sources().get_size() ||
+      (record_count_ > 0 && !runs.get_bit(0))) {
+    throw CorruptDataError("the source runs of a batch do not match its dictionary");
+  }
+  get_destinations();
+  for (size_t index = 0; index < kBatchColumnCount; ++index) {
+    get_column(static_cast<BatchColumn>(index));
+  }
+  for (size_t index = 0; index < splits_.size(); ++index) get_split(index);
+}
+
+NumericKey BatchReader::read_key(uint32_t row) const {
+  const auto get_value = [&](BatchColumn column) { return get_column(column).get_value(row); };
+  return make_key(get_sources().get_address(get_source_index(row)),
+                  get_destinations().get_address(get_value(BatchColumn::kDestinationIndex)),
+                  get_value);
+}
+
+void BatchReader::assign_values(uint32_t row, const auto& get_value, FlowRecord& record) const {
+  record.context = unpack_hops(info_.router, static_cast<uint32_t>(get_value(BatchColumn::kHops)));
+  record.tcp_flags = static_cast<uint8_t>(get_value(BatchColumn::kTcpFlags));
+  record.version = static_cast<uint32_t>(get_value(BatchColumn::kVersion));
+  const uint64_t first_us = get_value(BatchColumn::kFirstUs);
+  const auto last_us = static_cast<int64_t>(first_us + get_value(BatchColumn::kDurationUs));
+  record.part_count = 1;
+  record.parts[0] = {get_value(BatchColumn::kPackets), get_value(BatchColumn::kBytes),
+                     static_cast<int64_t>(first_us), last_us};
+  for (size_t split_index = 0; split_index < splits_.size(); ++split_index) {
+    const Split& split = get_split(split_index);
+    if (!split.rows.get_bit(row)) break;
+    const uint32_t index = split.rows.get_rank(row);
+    const Counters part{split.packets.get_value(index), split.bytes.get_value(index),
+                        static_cast<int64_t>(split.first_us.get_value(index)), last_us};
+    record.parts[split_index].last_us =
+        static_cast<int64_t>(split.previous_last_us.get_value(index));
+    record.parts[0].packets -= part.packets;
+    record.parts[0].bytes -= part.bytes;
+    record.parts[record.part_count++] = part;
+  }
+}
+
+void BatchReader::read_values(uint32_t row, FlowRecord& record) const {
+  assign_values(
+      row, [&](BatchColumn column) { return get_column(column).get_value(row); }, record);
+}
+
+void BatchReader::read_records(RowSelection rows, FlowRecord* records) const {
+  std::array<ValueBlock, kBatchColumnCount> columns;
+  for (size_t index = 0; index < columns.size(); ++index) {
+    get_column(static_cast<BatchColumn>(index)).read_selection(rows, columns[index].data());
+  }
+  ValueBlock source_indexes;
+  for (size_t index = 0; index < rows.size(); ++index)
+    source_indexes[index] = get_source_index(rows[index]);
+  std::vector<NumericAddress> addresses(2 * rows.size());
+  get_sources().gather_addresses({source_indexes.data(), rows.size()}, addresses.data());
+  get_destinations().gather_addresses(
+      {columns[static_cast<size_t>(BatchColumn::kDestinationIndex)].data(), rows.size()},
+      addresses.data() + rows.size());
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const auto get_value = [&](BatchColumn column) {
+      return columns[static_cast<size_t>(column)][index];
+    };
+    records[index].key =
+        make_key(addresses[index], addresses[rows.size() + index], get_value).get_flow_key();
+    assign_values(rows[index], get_value, records[index]);
+  }
+}
+
+FlowRecord BatchReader::read_record(uint32_t row) const {
+  FlowRecord record{.key = read_key(row).get_flow_key()};
+  read_values(row, record);
+  return record;
+}
+
+std::vector<FlowRecord> decode_batch(std::string_view bytes) {
+  const BatchReader reader(bytes);
+  reader.load_all_sections();
+  std::vector<FlowRecord> records(reader.get_record_count());
+  std::array<uint32_t, kBlockSize> rows;
+  for (size_t begin = 0; begin < records.size(); begin += rows.size()) {
+    std::iota(rows.begin(), rows.end(), begin);
+    reader.read_records({rows.data(), std::min(rows.size(), records.size() - begin)},
+                        &records[begin]);
+  }
+  return records;
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,87 @@
+#include "common/batch/section_file.h"
+
+#include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Makes XXH3 choose its vector instructions at run time.
+#endif
+
+#include "common/batch/byte_io.h"
+#include "common/storage/readable_memory.h"
+
+namespace flowstitch {
+namespace {
+
+struct Trailer {
+  uint64_t section_count = 0;
+  uint64_t table_checksum = 0;
+};
+
+uint64_t compute_checksum(std::string_view bytes) {
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
+
+void check_readable(std::string_view bytes) {
+  if (!is_memory_readable(bytes)) {
+    throw CorruptDataError("cannot read {} bytes of the mapped file", bytes.size());
+  }
+}
+
+}  // namespace
+
+SectionWriter::SectionWriter(const SectionFormat& format) { append_value(format, output_); }
+
+void SectionWriter::end_section() {
+  const size_t begin = entries_.empty() ? sizeof(SectionFormat) : entries_.back().end_offset;
+  entries_.push_back({output_.size(), compute_checksum(std::string_view(output_).substr(begin))});
+}
+
+std::string SectionWriter::finish_file() {
+  const size_t table_offset = output_.size();
+  append_values(entries_, output_);
+  const uint64_t checksum = compute_checksum(std::string_view(output_).substr(table_offset));
+  append_value(Trailer{entries_.size(), checksum}, output_);
+  return std::move(output_);
+}
+
+SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format) {
+  const std::string_view magic(format.magic.data(), format.magic.size());
+  check_readable(bytes.substr(0, sizeof format));
+  if (bytes.size() < sizeof format + sizeof(Trailer) || !bytes.starts_with(magic)) {
+    throw CorruptDataError("{} bytes are not an {} file", bytes.size(), magic);
+  }
+  const uint32_t version = load_value<SectionFormat>(bytes.data()).version;
+  if (version != format.version) {
+    throw CorruptDataError("{} format version is {}, expected {}", magic, version, format.version);
+  }
+  check_readable(bytes.substr(bytes.size() - sizeof(Trailer)));
+  bytes.remove_suffix(sizeof(Trailer));
+  const auto trailer = load_value<Trailer>(bytes.data() + bytes.size());
+  section_count_ = trailer.section_count;
+  if (section_count_ > (bytes.size() - sizeof format) / sizeof(SectionEntry)) {
+    throw CorruptDataError("section_count {} exceeds the file size", section_count_);
+  }
+  content_ = bytes.substr(0, bytes.size() - section_count_ * sizeof(SectionEntry));
+  check_readable(bytes.substr(content_.size()));
+  if (compute_checksum(bytes.substr(content_.size())) != trailer.table_checksum) {
+    throw CorruptDataError("checksum mismatch in the section table");
+  }
+}
+
+std::string_view SectionReader::read_section(size_t index) const {
+  if (index >= section_count_) throw CorruptDataError("section {} is missing", index);
+  const char* table = content_.data() + content_.size();
+  const auto entry = load_value<SectionEntry>(table, index);
+  const uint64_t begin =
+      index == 0 ? sizeof(SectionFormat) : load_value<SectionEntry>(table, index - 1).end_offset;
+  if (begin > entry.end_offset || entry.end_offset > content_.size()) {
+    throw CorruptDataError("section {} lies outside the file", index);
+  }
+  const std::string_view section = content_.substr(begin, entry.end_offset - begin);
+  check_readable(section);
+  if (compute_checksum(section) != entry.checksum) {
+    throw CorruptDataError("checksum mismatch in section {}", index);
+  }
+  return section;
+}
+
+}  // namespace flowstitch

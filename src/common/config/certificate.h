@@ -1,0 +1,29 @@
+// X.509 certificates with P-256 keys, which browsers, OpenSSL and etcd all accept.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/config/deployment.h"
+
+namespace flowstitch {
+
+struct CertificateRequest {
+  std::string common_name;
+  std::vector<std::string> hosts;  // Empty for a client that is never a server.
+  TlsFiles files;                  // authority_path is read; the other two are written.
+  std::string authority_key_path;
+};
+
+// Writes a self-signed authority and its private key.
+void create_authority(const std::string& common_name, const std::string& certificate_path,
+                      const std::string& key_path);
+
+// Writes a certificate. Keeps an existing private key, so a renewal replaces exactly one file.
+void issue_certificate(const CertificateRequest& request);
+
+// Returns the end of the certificate's validity in Unix seconds. Throws InputError.
+int64_t read_certificate_expiry(const std::string& certificate_path);
+
+}  // namespace flowstitch

@@ -1,0 +1,108 @@
+// deployment.toml, which every node shares, and the layout of the directory around it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/base/context.h"
+#include "common/base/node_id.h"
+#include "common/base/time.h"
+#include "common/topology/topology.h"
+
+namespace flowstitch {
+
+struct Address {
+  std::string host;  // A DNS name or an IP address without brackets.
+  uint16_t port = 0;
+
+  bool operator==(const Address&) const = default;
+};
+
+// Parses HOST:PORT or [IPV6]:PORT. Throws InputError.
+Address parse_address(std::string_view text);
+std::string format_address(const Address& address);
+
+// Such as "router:17". This is the common name in a node's certificate.
+std::string format_node_id(NodeId node);
+
+inline constexpr uint32_t kMaxRecordBudget = 16'000'000;
+inline constexpr uint32_t kDefaultRecordBudget = 150'000;
+
+struct RouterConfig {
+  std::string name;
+  uint32_t record_budget = kDefaultRecordBudget;
+  bool is_edge = true;  // Traffic may enter and leave here. Paths run between edge routers.
+};
+
+struct CollectorConfig {
+  Address address;      // Mutual TLS, for nodes.
+  Address api_address;  // HTTPS with a bearer token, for clients.
+};
+
+struct EtcdMemberConfig {
+  Address client_address;
+  Address peer_address;
+};
+
+// PEM files.
+struct TlsFiles {
+  std::string authority_path;
+  std::string certificate_path;
+  std::string key_path;
+};
+
+struct Deployment {
+  std::string directory;  // Absolute path of the directory that holds deployment.toml.
+  Timing timing;
+  uint64_t shard_seed = 0;                  // Seeds the hash that maps a flow to a shard.
+  std::vector<RouterConfig> routers;        // Indexed by RouterId; append-only.
+  std::vector<CollectorConfig> collectors;  // kReplicaCount per shard.
+  std::vector<Address> controllers;
+  std::vector<EtcdMemberConfig> etcd_members;
+
+  uint16_t get_shard_count() const {
+    return static_cast<uint16_t>(collectors.size() / kReplicaCount);
+  }
+  std::vector<std::string> get_router_names() const;
+  // Throws InputError for an unknown name.
+  RouterId get_router_id(std::string_view name) const;
+  // The inverse of format_node_id. Empty unless the deployment has that node.
+  std::optional<NodeId> parse_node_id(std::string_view text) const;
+  // Empty for routers and feeds, which do not listen.
+  std::optional<Address> get_listen_address(NodeId node) const;
+  // Such as "collector-0" or "router-NAME". Safe as a file name.
+  std::string get_node_name(NodeId node) const;
+
+  std::string get_config_path() const { return directory + "/deployment.toml"; }
+  // The prior for the first plan, in the format of demands.csv. The file is optional.
+  std::string get_demands_path() const { return directory + "/demands.csv"; }
+  // Signs node certificates, which the HTTPS API uses too.
+  std::string get_authority_path() const { return directory + "/ca.crt"; }
+  // Holds the secrets of one node. Only that node's host needs it.
+  std::string get_node_directory(NodeId node) const;
+  // Holds the secrets of command-line clients.
+  std::string get_operator_directory() const { return directory + "/operator"; }
+  TlsFiles get_tls_files(NodeId node) const;
+  // etcd has its own authority. `owner_directory` is a controller's or the operator's directory.
+  TlsFiles get_etcd_tls_files(const std::string& owner_directory) const;
+  // For `etcd --config-file`. The member keeps its data in ./data, under its working directory.
+  std::string get_etcd_config_path(size_t member_index) const;
+};
+
+// In the directory of each collector and the operator: the bearer token, on one line.
+inline constexpr std::string_view kApiTokenFileName = "api.token";
+// In the directory of each router: one line per key, "ID HEX", with ids from 1 and 16-byte keys.
+inline constexpr std::string_view kHashKeysFileName = "hash.keys";
+
+// Throws InputError.
+Deployment load_deployment(const std::string& config_path);
+void save_deployment(const Deployment& deployment);
+
+// The links given to `init`, which apply until a topology feed reports. Throws InputError.
+Topology load_initial_topology(const Deployment& deployment);
+void save_initial_topology(const Deployment& deployment, const Topology& topology);
+
+}  // namespace flowstitch

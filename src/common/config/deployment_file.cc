@@ -1,0 +1,221 @@
+// Reads and writes deployment.toml and initial-topology.toml.
+#include <toml++/toml.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+#include <sstream>
+
+#include "common/base/error.h"
+#include "common/base/file.h"
+#include "common/config/deployment.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr int64_t kFormatVersion = 1;
+constexpr size_t kMaxFileBytes = size_t{16} << 20;
+
+using Node = toml::node_view<const toml::node>;
+
+template <typename Number>
+Number get_number(Node node, std::string_view name, Number minimum, Number maximum) {
+  const std::optional<Number> value = node.value<Number>();
+  if (!value || !(*value >= minimum && *value <= maximum)) {
+    throw InputError("{} must be a number from {} to {}", name, minimum, maximum);
+  }
+  return *value;
+}
+
+std::string get_string(const toml::table& table, std::string_view key) {
+  std::string value = table[key].value_or(std::string());
+  if (value.empty()) {
+    throw InputError("line {}: {} must be a non-empty string", table.source().begin.line, key);
+  }
+  return value;
+}
+
+void check_keys(const toml::table& table, std::initializer_list<std::string_view> known_keys) {
+  for (const auto& [key, value] : table) {
+    if (std::ranges::find(known_keys, key.str()) == known_keys.end()) {
+      throw InputError("line {}: unknown key '{}'", value.source().begin.line, key.str());
+    }
+  }
+}
+
+std::vector<const toml::table*> get_tables(const toml::table& root, std::string_view key,
+                                           std::initializer_list<std::string_view> known_keys) {
+  if (!root[key]) return {};
+  if (!root[key].is_array_of_tables()) throw InputError("{0} must be written as [[{0}]]", key);
+  std::vector<const toml::table*> tables;
+  for (const toml::node& node : *root[key].as_array()) {
+    check_keys(*node.as_table(), known_keys);
+    tables.push_back(node.as_table());
+  }
+  return tables;
+}
+
+// Calls `convert` on the parsed `text` and adds `path` to any error.
+template <typename Convert>
+auto parse_document(const std::string& path, std::string_view text, Convert convert) {
+  try {
+    const toml::table root = toml::parse(text);
+    if (root["format_version"] != kFormatVersion) {
+      throw InputError("format_version must be {}", kFormatVersion);
+    }
+    return convert(root);
+  } catch (const toml::parse_error& error) {
+    throw InputError("{}: line {}: {}", path, error.source().begin.line, error.description());
+  } catch (const InputError& error) {
+    throw InputError("{}: {}", path, error.what());
+  }
+}
+
+Timing parse_timing(const toml::table& root) {
+  const auto get_us = [&](std::string_view key, double unit_seconds, double minimum) {
+    return convert_to_us(unit_seconds * get_number(root[key], key, minimum, 3600.0));
+  };
+  const Timing timing{get_us("epoch_seconds", 1, 0.1), get_us("clock_error_ms", 1e-3, 0),
+                      get_us("path_delay_ms", 1e-3, 0)};
+  if (2 * timing.get_guard_us() >= timing.epoch_us) {
+    throw InputError("2 * clock_error_ms + path_delay_ms ({} ms) must be below half an epoch",
+                     timing.get_guard_us() / kMillisecondUs);
+  }
+  return timing;
+}
+
+std::vector<RouterConfig> parse_routers(const toml::table& root) {
+  std::vector<RouterConfig> routers;
+  std::set<std::string> names;
+  for (const auto* table : get_tables(root, "router", {"id", "name", "record_budget", "edge"})) {
+    const std::string name = get_string(*table, "name");
+    if (!names.insert(name).second) throw InputError("router '{}' is listed twice", name);
+    if ((*table)["id"] != static_cast<int64_t>(routers.size())) {
+      throw InputError(
+          "router '{}' must have id {}: stored records name routers by id, so the list cannot be "
+          "reordered or shortened",
+          name, routers.size());
+    }
+    if (!(*table)["edge"].is_boolean()) throw InputError("edge of '{}' must be a boolean", name);
+    routers.push_back({name,
+                       get_number<uint32_t>((*table)["record_budget"], "record_budget of " + name,
+                                            1, kMaxRecordBudget),
+                       (*table)["edge"].value_or(true)});
+  }
+  if (routers.empty() || routers.size() >= kNoRouter) {
+    throw InputError("there must be 1 to {} routers, not {}", kNoRouter - 1, routers.size());
+  }
+  return routers;
+}
+
+Deployment parse_deployment(const toml::table& root) {
+  check_keys(root, {"format_version", "epoch_seconds", "clock_error_ms", "path_delay_ms",
+                    "shard_seed", "router", "collector", "controller", "etcd"});
+  std::set<std::string> addresses;
+  const auto get_address = [&](const toml::table* table, std::string_view key) {
+    const std::string text = get_string(*table, key);
+    if (!addresses.insert(text).second) throw InputError("address {} is used twice", text);
+    return parse_address(text);
+  };
+  Deployment deployment;
+  deployment.timing = parse_timing(root);
+  deployment.shard_seed = get_number(root["shard_seed"], "shard_seed", INT64_MIN, INT64_MAX);
+  deployment.routers = parse_routers(root);
+  for (const auto* table : get_tables(root, "collector", {"address", "api_address"})) {
+    deployment.collectors.push_back(
+        {get_address(table, "address"), get_address(table, "api_address")});
+  }
+  if (deployment.collectors.empty() || deployment.collectors.size() % kReplicaCount != 0) {
+    throw InputError("there are {} collectors, but each shard needs exactly {}",
+                     deployment.collectors.size(), kReplicaCount);
+  }
+  for (const auto* table : get_tables(root, "controller", {"address"})) {
+    deployment.controllers.push_back(get_address(table, "address"));
+  }
+  for (const auto* table : get_tables(root, "etcd", {"client_address", "peer_address"})) {
+    deployment.etcd_members.push_back(
+        {get_address(table, "client_address"), get_address(table, "peer_address")});
+  }
+  return deployment;
+}
+
+std::string quote_string(const std::string& text) {
+  std::ostringstream stream;
+  stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
+  return stream.str();
+}
+
+std::string get_initial_topology_path(const Deployment& deployment) {
+  return deployment.directory + "/initial-topology.toml";
+}
+
+}  // namespace
+
+Deployment load_deployment(const std::string& config_path) {
+  Deployment deployment =
+      parse_document(config_path, read_file(config_path, kMaxFileBytes), parse_deployment);
+  deployment.directory = std::filesystem::absolute(config_path).parent_path();
+  return deployment;
+}
+
+void save_deployment(const Deployment& deployment) {
+  const auto quote_address = [](const Address& address) {
+    return quote_string(format_address(address));
+  };
+  const Timing& timing = deployment.timing;
+  std::string text = fmt::format(
+      "format_version = {}\n\n"
+      "# Stored data depends on these two values. Never change them.\n"
+      "epoch_seconds = {}\nshard_seed = {}\n\n"
+      "clock_error_ms = {}  # Bound on each clock's offset from true time.\n"
+      "path_delay_ms = {}  # Longest one-way delay of a forwarded packet.\n",
+      kFormatVersion, convert_to_seconds(timing.epoch_us),
+      static_cast<int64_t>(deployment.shard_seed), convert_to_seconds(1000 * timing.clock_error_us),
+      convert_to_seconds(1000 * timing.path_delay_us));
+  for (const CollectorConfig& collector : deployment.collectors) {
+    text += fmt::format("\n[[collector]]\naddress = {}\napi_address = {}\n",
+                        quote_address(collector.address), quote_address(collector.api_address));
+  }
+  for (const Address& address : deployment.controllers) {
+    text += fmt::format("\n[[controller]]\naddress = {}\n", quote_address(address));
+  }
+  for (const EtcdMemberConfig& member : deployment.etcd_members) {
+    text += fmt::format("\n[[etcd]]\nclient_address = {}\npeer_address = {}\n",
+                        quote_address(member.client_address), quote_address(member.peer_address));
+  }
+  for (size_t id = 0; id < deployment.routers.size(); ++id) {
+    const RouterConfig& router = deployment.routers[id];
+    text += fmt::format("\n[[router]]\nid = {}\nname = {}\nrecord_budget = {}\nedge = {}\n", id,
+                        quote_string(router.name), router.record_budget, router.is_edge);
+  }
+  parse_document(deployment.get_config_path(), text, parse_deployment);  // Validates the values.
+  write_file(deployment.get_config_path(), text);
+}
+
+Topology load_initial_topology(const Deployment& deployment) {
+  const std::string path = get_initial_topology_path(deployment);
+  return parse_document(path, read_file(path, kMaxFileBytes), [&](const toml::table& root) {
+    if (!root["links"].is_array()) throw InputError("links must be an array");
+    Topology topology{deployment.get_router_names(), {}};
+    const auto last_id = static_cast<RouterId>(deployment.routers.size() - 1);
+    for (const toml::node& node : *root["links"].as_array()) {
+      const Node link(node);
+      topology.set_link({get_number<RouterId>(link[0], "a link's source", 0, last_id),
+                         get_number<RouterId>(link[1], "a link's target", 0, last_id),
+                         get_number<uint32_t>(link[2], "a link's weight", 1, UINT32_MAX)});
+    }
+    return topology;
+  });
+}
+
+void save_initial_topology(const Deployment& deployment, const Topology& topology) {
+  std::string text = fmt::format(
+      "format_version = {}\n\n# [source id, target id, weight], once per direction.\nlinks = [\n",
+      kFormatVersion);
+  for (const Link& link : topology.links) {
+    text += fmt::format("  [{}, {}, {}],\n", link.source, link.target, link.weight);
+  }
+  write_file(get_initial_topology_path(deployment), text + "]\n");
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,202 @@
+#include "common/config/secrets.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/crypto.h>
+#include <openssl/rand.h>
+
+#include <filesystem>
+#include <iomanip>
+#include <sstream>
+
+#include "common/base/error.h"
+#include "common/base/file.h"
+#include "common/config/certificate.h"
+
+namespace flowstitch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr mode_t kSecretMode = 0600;
+constexpr size_t kApiTokenBytes = 32;
+constexpr size_t kMinApiTokenLength = 16;
+
+// Holds the authorities' keys and the originals of the shared secrets. No node needs it.
+fs::path get_authority_directory(const Deployment& deployment) {
+  return deployment.directory + "/authority";
+}
+
+fs::path get_etcd_directory(const Deployment& deployment, size_t member_index) {
+  return fs::path(deployment.get_etcd_config_path(member_index)).parent_path();
+}
+
+std::string generate_hex(size_t byte_count) {
+  std::string bytes(byte_count, '\0');
+  if (RAND_bytes(reinterpret_cast<uint8_t*>(bytes.data()), static_cast<int>(byte_count)) != 1) {
+    throw Error("the random number generator failed");
+  }
+  return absl::BytesToHexString(bytes);
+}
+
+std::string generate_hash_key_line(uint32_t id) {
+  return fmt::format("{} {}\n", id, generate_hex(sizeof(HashKeys::mapped_type)));
+}
+
+std::vector<CertificateRequest> list_certificates(const Deployment& deployment) {
+  const fs::path authority_directory = get_authority_directory(deployment);
+  std::vector<CertificateRequest> requests;
+  const auto add_node = [&](Role role, size_t index, std::vector<std::string> hosts) {
+    const NodeId node{role, static_cast<uint16_t>(index)};
+    requests.push_back({format_node_id(node), std::move(hosts), deployment.get_tls_files(node),
+                        authority_directory / "ca.key"});
+    return node;
+  };
+  const auto add_etcd_user = [&](const fs::path& directory, std::vector<std::string> hosts) {
+    requests.push_back({directory.filename(), std::move(hosts),
+                        deployment.get_etcd_tls_files(directory),
+                        authority_directory / "etcd-ca.key"});
+  };
+  for (size_t index = 0; index < deployment.routers.size(); ++index) {
+    add_node(Role::kRouter, index, {});
+  }
+  for (size_t index = 0; index < deployment.collectors.size(); ++index) {
+    const CollectorConfig& collector = deployment.collectors[index];
+    add_node(Role::kCollector, index, {collector.address.host, collector.api_address.host});
+  }
+  for (size_t index = 0; index < deployment.controllers.size(); ++index) {
+    const NodeId node = add_node(Role::kController, index, {deployment.controllers[index].host});
+    add_etcd_user(deployment.get_node_directory(node), {});
+  }
+  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
+    const EtcdMemberConfig& member = deployment.etcd_members[index];
+    add_etcd_user(get_etcd_directory(deployment, index),
+                  {member.client_address.host, member.peer_address.host});
+  }
+  add_node(Role::kFeed, 0, {});
+  add_etcd_user(deployment.get_operator_directory(), {});
+  return requests;
+}
+
+// etcd binds only to IP addresses, so a member with a DNS name listens on all interfaces.
+std::string format_listen_url(Address address) {
+  const bool is_numeric = address.host.find_first_not_of("0123456789.") == std::string::npos ||
+                          address.host.find(':') != std::string::npos;
+  if (!is_numeric && address.host != "localhost") address.host = "0.0.0.0";
+  return "https://" + format_address(address);
+}
+
+void write_etcd_config(const Deployment& deployment, size_t member_index) {
+  std::string members;
+  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
+    members += fmt::format("{}etcd-{}=https://{}", index == 0 ? "" : ",", index,
+                           format_address(deployment.etcd_members[index].peer_address));
+  }
+  const TlsFiles tls = deployment.get_etcd_tls_files(get_etcd_directory(deployment, member_index));
+  std::ostringstream security;
+  security << "\n  client-cert-auth: true\n  trusted-ca-file: " << std::quoted(tls.authority_path)
+           << "\n  cert-file: " << std::quoted(tls.certificate_path)
+           << "\n  key-file: " << std::quoted(tls.key_path);
+  const EtcdMemberConfig& member = deployment.etcd_members[member_index];
+  // With --config-file, etcd 3.4 serves the JSON gateway only if the file enables it.
+  // A member keeps its log in memory until a snapshot: by default 100,000 entries, or gigabytes.
+  write_file(
+      deployment.get_etcd_config_path(member_index),
+      fmt::format("name: etcd-{0}\ndata-dir: data\nlogger: zap\nlog-level: warn\n"
+                  "enable-grpc-gateway: true\npre-vote: true\nsnapshot-count: 1000\n"
+                  "auto-compaction-mode: revision\nauto-compaction-retention: '100'\n"
+                  "listen-client-urls: {1}\nadvertise-client-urls: https://{2}\n"
+                  "listen-peer-urls: {3}\ninitial-advertise-peer-urls: https://{4}\n"
+                  "initial-cluster: {5}\n"
+                  "client-transport-security:{6}\npeer-transport-security:{6}\n",
+                  member_index, format_listen_url(member.client_address),
+                  format_address(member.client_address), format_listen_url(member.peer_address),
+                  format_address(member.peer_address), members, security.str()));
+}
+
+void copy_secret(const Deployment& deployment, std::string_view name, const fs::path& directory) {
+  const std::string content = read_file(get_authority_directory(deployment) / name);
+  if (!fs::exists(directory / name) || read_file(directory / name) != content) {
+    write_file(directory / name, content, kSecretMode);
+  }
+}
+
+void copy_shared_secrets(const Deployment& deployment) {
+  for (NodeId node{Role::kRouter, 0}; node.index < deployment.routers.size(); ++node.index) {
+    copy_secret(deployment, kHashKeysFileName, deployment.get_node_directory(node));
+  }
+  for (NodeId node{Role::kCollector, 0}; node.index < deployment.collectors.size(); ++node.index) {
+    copy_secret(deployment, kApiTokenFileName, deployment.get_node_directory(node));
+  }
+  copy_secret(deployment, kApiTokenFileName, deployment.get_operator_directory());
+}
+
+}  // namespace
+
+void initialize_deployment(const Deployment& deployment, const Topology& topology) {
+  save_deployment(deployment);
+  save_initial_topology(deployment, topology);
+  // ca.crt is written last. Once it exists, a missing original is an error and is not replaced.
+  if (!fs::exists(deployment.get_authority_path())) {
+    const fs::path directory = get_authority_directory(deployment);
+    write_file(directory / kHashKeysFileName, generate_hash_key_line(1), kSecretMode);
+    write_file(directory / kApiTokenFileName, generate_hex(kApiTokenBytes) + "\n", kSecretMode);
+    create_authority("flowstitch etcd authority", deployment.get_etcd_tls_files("").authority_path,
+                     directory / "etcd-ca.key");
+    create_authority("flowstitch node authority", deployment.get_authority_path(),
+                     directory / "ca.key");
+  }
+  for (const CertificateRequest& request : list_certificates(deployment)) {
+    if (!fs::exists(request.files.certificate_path)) issue_certificate(request);
+  }
+  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
+    write_etcd_config(deployment, index);
+  }
+  copy_shared_secrets(deployment);
+}
+
+void renew_certificates(const Deployment& deployment) {
+  for (const CertificateRequest& request : list_certificates(deployment)) {
+    issue_certificate(request);
+  }
+}
+
+uint32_t add_hash_key(const Deployment& deployment) {
+  const fs::path directory = get_authority_directory(deployment);
+  const uint32_t id = load_hash_keys(directory).rbegin()->first + 1;
+  const fs::path path = directory / kHashKeysFileName;
+  write_file(path, read_file(path) + generate_hash_key_line(id), kSecretMode);
+  copy_shared_secrets(deployment);
+  return id;
+}
+
+HashKeys load_hash_keys(const std::string& owner_directory) {
+  const std::string path = fs::path(owner_directory) / kHashKeysFileName;
+  std::istringstream stream(read_file(path));
+  HashKeys keys;
+  do {
+    uint32_t id = 0;
+    std::string hex;
+    HashKeys::mapped_type key{};
+    size_t size = 0;
+    if (!(stream >> id >> hex) || id == 0 ||
+        !OPENSSL_hexstr2buf_ex(key.data(), key.size(), &size, hex.c_str(), '\0') ||
+        size != key.size() || !keys.emplace(id, key).second) {
+      throw InputError("{}: entry {} must be a new positive id and {} hexadecimal digits", path,
+                       keys.size() + 1, 2 * key.size());
+    }
+  } while (!(stream >> std::ws).eof());
+  return keys;
+}
+
+std::string load_api_token(const std::string& owner_directory) {
+  const std::string path = fs::path(owner_directory) / kApiTokenFileName;
+  std::string token = read_file(path);
+  absl::StripAsciiWhitespace(&token);
+  if (token.size() < kMinApiTokenLength) {
+    throw InputError("{}: the token must have at least {} characters", path, kMinApiTokenLength);
+  }
+  return token;
+}
+
+}  // namespace flowstitch

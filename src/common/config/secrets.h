@@ -1,0 +1,28 @@
+// Creates and reads the certificates, keys and tokens of a deployment.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+
+#include "common/config/deployment.h"
+
+namespace flowstitch {
+
+// Writes deployment.toml, the initial topology, the etcd configuration and every secret that does
+// not exist yet. `topology` must have the routers of `deployment`, in the same order.
+void initialize_deployment(const Deployment& deployment, const Topology& topology);
+
+// Replaces every node, etcd and operator certificate. The authorities stay.
+void renew_certificates(const Deployment& deployment);
+
+// Appends a random flow hash key to every router's key file and returns its id.
+uint32_t add_hash_key(const Deployment& deployment);
+
+using HashKeys = std::map<uint32_t, std::array<uint8_t, 16>>;  // By key id.
+
+HashKeys load_hash_keys(const std::string& owner_directory);
+std::string load_api_token(const std::string& owner_directory);
+
+}  // namespace flowstitch

@@ -1,0 +1,213 @@
+#include "common/formats/table_reader.h"
+
+#include <csv.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "common/base/error.h"
+#include "common/base/file.h"
+#include "common/formats/csv_field.h"
+#include "common/formats/number.h"
+#include "common/formats/text.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr std::string_view kSeparators = ",;\t|";
+constexpr size_t kMaxHeaderLineNumber = 100;
+constexpr size_t kMaxRowBytes = size_t{1} << 20;
+
+// True for an empty line, a comment and a Markdown code fence.
+bool is_ignored_line(std::string_view line) {
+  line = trim_spaces(line);
+  return line.empty() || line.starts_with('#') || line.starts_with("```");
+}
+
+// Splits rows into fields, one line at a time.
+class RowSplitter {
+ public:
+  enum class Result { kComplete, kInsideQuotes, kInvalidQuote };
+
+  explicit RowSplitter(char separator) {
+    csv_init(&parser_, CSV_STRICT);
+    csv_set_delim(&parser_, static_cast<unsigned char>(separator));
+  }
+  RowSplitter(const RowSplitter&) = delete;
+  RowSplitter& operator=(const RowSplitter&) = delete;
+  ~RowSplitter() { csv_free(&parser_); }
+
+  Result add_line(std::string_view line) {
+    if (is_complete_) fields_.clear();
+    is_complete_ = false;
+    for (const std::string_view bytes : {line, std::string_view("\n")}) {
+      if (csv_parse(&parser_, bytes.data(), bytes.size(), add_field, end_row, this) !=
+          bytes.size()) {
+        return Result::kInvalidQuote;
+      }
+    }
+    return is_complete_ ? Result::kComplete : Result::kInsideQuotes;
+  }
+
+  const std::vector<std::string>& get_fields() const { return fields_; }
+
+ private:
+  static void add_field(void* data, size_t size, void* splitter) {
+    static_cast<RowSplitter*>(splitter)->fields_.emplace_back(
+        trim_spaces({static_cast<const char*>(data), size}));
+  }
+  static void end_row(int /*terminator*/, void* splitter) {
+    static_cast<RowSplitter*>(splitter)->is_complete_ = true;
+  }
+
+  csv_parser parser_{};
+  std::vector<std::string> fields_;
+  bool is_complete_ = false;
+};
+
+struct Layout {
+  char separator = ',';
+  size_t header_line_number = 0;                     // 0 if there is no header.
+  size_t field_count = SIZE_MAX;                     // Of the header.
+  std::vector<std::optional<size_t>> field_indexes;  // By schema column.
+  size_t matched_count = 0;
+  std::vector<std::string_view> missing_names;
+  std::string_view repeated_name;
+};
+
+// Interprets `line` as the header.
+Layout match_header(std::string_view line, char separator, const TableSchema& schema) {
+  std::vector<std::string> names;
+  if (RowSplitter splitter(separator); splitter.add_line(line) == RowSplitter::Result::kComplete) {
+    std::ranges::transform(splitter.get_fields(), std::back_inserter(names), normalize_name);
+  }
+  Layout layout{.separator = separator, .field_count = names.size()};
+  for (const TableColumn& column : schema.columns) {
+    auto position = std::ranges::find(names, column.name);
+    if (position == names.end()) position = std::ranges::find_first_of(names, column.aliases);
+    if (position == names.end()) {
+      layout.field_indexes.emplace_back();
+      if (column.is_required) layout.missing_names.push_back(column.name);
+      continue;
+    }
+    layout.field_indexes.emplace_back(position - names.begin());
+    ++layout.matched_count;
+    if (std::ranges::count(names, *position) > 1) layout.repeated_name = column.name;
+  }
+  return layout;
+}
+
+Layout make_headerless_layout(std::string_view text, const TableSchema& schema) {
+  std::string_view line;
+  while (!text.empty() && is_ignored_line(line)) line = take_line(text);
+  Layout layout;
+  if (const size_t offset = line.find_first_of(kSeparators); offset != std::string_view::npos) {
+    layout.separator = line[offset];
+  }
+  for (size_t index = 0; index < schema.columns.size(); ++index) {
+    layout.field_indexes.emplace_back(index);
+  }
+  return layout;
+}
+
+// The header is the first line that has every required column under one of the separators.
+Layout find_layout(std::string_view text, std::string_view source_name, const TableSchema& schema) {
+  Layout best = match_header("", ',', schema);
+  const auto is_header = [&] { return best.matched_count > 0 && best.missing_names.empty(); };
+  std::string_view remaining = text;
+  for (size_t line_number = 1; line_number <= kMaxHeaderLineNumber && !is_header(); ++line_number) {
+    const std::string_view line = take_line(remaining);
+    if (is_ignored_line(line) || line.size() > kMaxRowBytes) continue;
+    for (const char separator : kSeparators) {
+      Layout candidate = match_header(line, separator, schema);
+      candidate.header_line_number = line_number;
+      if (std::pair(candidate.missing_names.size(), best.matched_count) <
+          std::pair(best.missing_names.size(), candidate.matched_count)) {
+        best = std::move(candidate);
+      }
+    }
+  }
+  if (!is_header()) {
+    if (schema.is_header_optional) return make_headerless_layout(text, schema);
+    if (text.empty()) throw InputError("{} is empty", source_name);
+    throw InputError("{}: the header row lacks these columns: {}", source_name,
+                     fmt::join(best.missing_names, ", "));
+  }
+  if (!best.repeated_name.empty()) {
+    throw InputError("{}:{}: column {} appears twice", source_name, best.header_line_number,
+                     best.repeated_name);
+  }
+  return best;
+}
+
+// Arranges `fields` in `cells` by schema column. Returns false if every field is empty.
+bool select_cells(const std::vector<std::string>& fields, const Layout& layout,
+                  std::vector<std::string_view>& cells) {
+  size_t field_count = fields.size();
+  while (field_count > 0 && fields[field_count - 1].empty()) --field_count;
+  if (field_count > layout.field_count) {
+    throw InputError("the row has {} fields but the header has {}; quote values that contain {:?}",
+                     field_count, layout.field_count, layout.separator);
+  }
+  for (size_t column = 0; column < cells.size(); ++column) {
+    const size_t index = layout.field_indexes[column].value_or(field_count);
+    cells[column] = index < field_count ? std::string_view(fields[index]) : std::string_view();
+  }
+  return field_count > 0;
+}
+
+}  // namespace
+
+std::string_view TableRow::get_text(size_t column) const {
+  if (!has_value(column)) throw InputError("{} is empty", schema_.columns[column].name);
+  return remove_formula_escape(cells_[column]);
+}
+
+double TableRow::get_number(size_t column) const {
+  return parse_number(get_text(column), schema_.columns[column].name, separator_);
+}
+
+uint32_t TableRow::get_integer(size_t column, uint32_t minimum, uint32_t maximum) const {
+  return convert_to_integer(get_number(column), schema_.columns[column].name, minimum, maximum);
+}
+
+void parse_table(std::string_view text, std::string_view source_name, const TableSchema& schema,
+                 const RowHandler& handle_row) {
+  if (text.find('\0') != std::string_view::npos) {
+    throw InputError("{} contains NUL bytes; save it as CSV in UTF-8", source_name);
+  }
+  text = remove_byte_order_mark(text);
+  const Layout layout = find_layout(text, source_name, schema);
+  RowSplitter splitter(layout.separator);
+  std::vector<std::string_view> cells(schema.columns.size());
+  for (size_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string_view line = take_line(text);
+    if (line_number <= layout.header_line_number || is_ignored_line(line)) continue;
+    const size_t first_line_number = line_number;
+    const auto add_line = [&](std::string_view next_line) {
+      if (static_cast<size_t>(text.data() - line.data()) > kMaxRowBytes) {
+        throw InputError("the row exceeds {} bytes, or a quote is not closed", kMaxRowBytes);
+      }
+      return splitter.add_line(next_line);
+    };
+    try {
+      RowSplitter::Result result = add_line(line);
+      for (; result == RowSplitter::Result::kInsideQuotes && !text.empty(); ++line_number) {
+        result = add_line(take_line(text));
+      }
+      if (result != RowSplitter::Result::kComplete) throw InputError("a quote is not balanced");
+      if (select_cells(splitter.get_fields(), layout, cells)) {
+        handle_row(TableRow(schema, cells, layout.separator));
+      }
+    } catch (const InputError& error) {
+      throw InputError("{}:{}: {}", source_name, first_line_number, error.what());
+    }
+  }
+}
+
+void read_table(const std::string& path, const TableSchema& schema, const RowHandler& handle_row) {
+  parse_table(read_file(path, kMaxInputFileBytes), path, schema, handle_row);
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,64 @@
+#include "common/formats/text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <locale>
+
+namespace flowstitch {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\uFEFF";
+constexpr std::string_view kNoBreakSpace = "\u00A0";
+constexpr size_t kMaxQuotedBytes = 80;
+
+bool is_space(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
+bool is_line_end(char byte) { return byte == '\n' || byte == '\r'; }
+
+}  // namespace
+
+std::string_view remove_byte_order_mark(std::string_view text) {
+  return text.substr(text.starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+}
+
+std::string_view trim_spaces(std::string_view text) {
+  while (!text.empty() && (is_space(text.front()) || text.starts_with(kNoBreakSpace))) {
+    text.remove_prefix(is_space(text.front()) ? 1 : kNoBreakSpace.size());
+  }
+  while (!text.empty() && (is_space(text.back()) || text.ends_with(kNoBreakSpace))) {
+    text.remove_suffix(is_space(text.back()) ? 1 : kNoBreakSpace.size());
+  }
+  return text;
+}
+
+std::string_view take_line(std::string_view& text) {
+  const std::string_view line(text.begin(), std::ranges::find_if(text, is_line_end));
+  text.remove_prefix(line.size());
+  if (!text.empty()) text.remove_prefix(text.starts_with("\r\n") ? 2 : 1);
+  return line;
+}
+
+std::string normalize_name(std::string_view name) {
+  std::string normalized(trim_spaces(name));
+  std::ranges::transform(normalized, normalized.begin(), [](unsigned char byte) {
+    return byte == ' ' || byte == '-' ? '_' : static_cast<char>(std::tolower(byte));
+  });
+  return normalized;
+}
+
+std::string quote_text(std::string_view text) {
+  return fmt::format("{:?}{}", text.substr(0, kMaxQuotedBytes),
+                     text.size() > kMaxQuotedBytes ? "..." : "");
+}
+
+bool is_valid_utf8(std::string_view text) {
+  using Decoder = std::codecvt<char32_t, char8_t, std::mbstate_t>;
+  const auto* bytes = reinterpret_cast<const char8_t*>(text.data());
+  std::mbstate_t state{};
+  const int valid_size = std::use_facet<Decoder>(std::locale::classic())
+                             .length(state, bytes, bytes + text.size(), text.size());
+  return static_cast<size_t>(valid_size) == text.size();
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,225 @@
+#include "common/net/connection.h"
+
+#include <netinet/tcp.h>
+
+#include <asio/dispatch.hpp>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+
+#include <bit>
+#include <functional>
+
+#include "common/protocol/state_machine.h"
+
+namespace flowstitch {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+
+constexpr uint16_t kWireVersion = 1;
+constexpr int64_t kConnectTimeoutUs = 2 * kSecondUs;
+constexpr int64_t kHandshakeTimeoutUs = 20 * kSecondUs;
+
+// A silent peer is dropped early: after a long partition, a new connection delivers at once,
+// whereas the old one waits for its exponentially delayed retransmission.
+void configure_socket(int descriptor) {
+  const auto set_option = [&](int level, int option, int value) {
+    setsockopt(descriptor, level, option, &value, sizeof(value));
+  };
+  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  // The user timeout also ends keepalive probing, so it must leave time for several probes.
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 5);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, /*seconds*/ 1);
+  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 8000);
+}
+
+}  // namespace
+
+Connection::Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context,
+                       const Deployment& deployment, ConnectionObserver& observer)
+    : stream_(std::move(socket), tls_context),
+      resolver_(stream_.get_executor()),
+      timer_(stream_.get_executor()),
+      deployment_(deployment),
+      observer_(observer) {}
+
+template <typename Continuation>
+auto Connection::make_handler(Continuation continuation) {
+  return [self = shared_from_this(), continuation](std::error_code error,
+                                                   const auto&... result) -> void {
+    if (error) self->close_socket(error.message());
+    if (!self->is_closed_) continuation(result...);
+  };
+}
+
+void Connection::start_client(NodeId peer, const Address& address, int64_t delay_us) {
+  peer_ = peer;
+  remote_address_ = address;
+  timer_.expires_after(std::chrono::microseconds(delay_us));
+  timer_.async_wait(make_handler([this] { resolve_address(); }));
+}
+
+void Connection::start_server() {
+  std::error_code error;
+  const auto endpoint = stream_.next_layer().remote_endpoint(error);
+  remote_address_ = {endpoint.address().to_string(), endpoint.port()};
+  asio::dispatch(stream_.get_executor(), [self = shared_from_this()] {
+    self->start_handshake(asio::ssl::stream_base::server);
+  });
+}
+
+void Connection::send_message(Message message) {
+  queued_bytes_ += sizeof(FramePrefix) + message.header.size() + message.payload.size();
+  asio::dispatch(stream_.get_executor(),
+                 [self = shared_from_this(), message = std::move(message)]() mutable {
+                   self->queue_.push_back(std::move(message));
+                   if (self->is_established_ && self->queue_.size() == 1)
+                     self->write_next_message();
+                 });
+}
+
+void Connection::close(const std::string& reason) {
+  asio::dispatch(stream_.get_executor(),
+                 [self = shared_from_this(), reason] { self->close_socket(reason); });
+}
+
+void Connection::close_socket(const std::string& reason) {
+  if (std::exchange(is_closed_, true)) return;
+  is_established_ = false;
+  std::error_code error;
+  stream_.next_layer().close(error);
+  timer_.cancel();
+  asio::dispatch(observer_.get_executor(), [self = shared_from_this(), reason] {
+    self->observer_.handle_close(*self, reason);
+  });
+}
+
+void Connection::resolve_address() {
+  // Asio resolves on one thread, where a literal address would wait for every slow DNS query.
+  std::error_code error;
+  const asio::ip::address literal = asio::ip::make_address(remote_address_.host, error);
+  if (!error) {
+    endpoints_ = {{literal, remote_address_.port}};
+    connect_socket();
+    return;
+  }
+  resolver_.async_resolve(
+      remote_address_.host, std::to_string(remote_address_.port),
+      make_handler([this](const asio::ip::tcp::resolver::results_type& endpoints) {
+        endpoints_.assign(endpoints.begin(), endpoints.end());
+        connect_socket();
+      }));
+}
+
+// Each endpoint has its own timeout, so that one that discards packets does not hide the others.
+void Connection::connect_socket() {
+  timer_.expires_after(std::chrono::microseconds(kConnectTimeoutUs));
+  timer_.async_wait([self = shared_from_this(), count = endpoints_.size()](std::error_code error) {
+    if (!error && self->endpoints_.size() == count) self->stream_.next_layer().cancel(error);
+  });
+  stream_.next_layer().async_connect(
+      endpoints_.front(), std::bind_front(&Connection::finish_connect, shared_from_this()));
+}
+
+void Connection::finish_connect(std::error_code error) {
+  if (is_closed_) return;
+  if (!error) {
+    endpoints_.clear();
+    start_handshake(asio::ssl::stream_base::client);
+  } else if (endpoints_.size() > 1) {
+    endpoints_.erase(endpoints_.begin());
+    stream_.next_layer().close(error);
+    connect_socket();
+  } else {
+    close_socket(error == asio::error::operation_aborted ? "TCP connect timed out"
+                                                         : error.message());
+  }
+}
+
+void Connection::start_handshake(asio::ssl::stream_base::handshake_type type) {
+  configure_socket(stream_.next_layer().native_handle());
+  timer_.expires_after(std::chrono::microseconds(kHandshakeTimeoutUs));
+  timer_.async_wait([self = shared_from_this()](std::error_code error) {
+    if (!error && !self->is_established_) self->close_socket("TLS handshake timed out");
+  });
+  stream_.async_handshake(type, make_handler([this] { finish_handshake(); }));
+}
+
+void Connection::finish_handshake() {
+  timer_.cancel();
+  std::array<char, 65> common_name{};
+  X509_NAME_get_text_by_NID(
+      X509_get_subject_name(SSL_get0_peer_certificate(stream_.native_handle())), NID_commonName,
+      common_name.data(), common_name.size());
+  const std::optional<NodeId> identity = deployment_.parse_node_id(common_name.data());
+  if (!identity || (peer_ && peer_ != identity)) {
+    close_socket(fmt::format("its certificate names {}, which {}", common_name.data(),
+                             identity ? "is another node" : "is not in deployment.toml"));
+    return;
+  }
+  peer_ = identity;
+  is_established_ = true;
+  stream_.next_layer().non_blocking(true);
+  if (!queue_.empty()) write_next_message();
+  asio::dispatch(observer_.get_executor(),
+                 [self = shared_from_this()] { self->observer_.handle_open(self); });
+  read_prefix();
+}
+
+void Connection::read_prefix() {
+  asio::async_read(stream_, asio::buffer(&incoming_prefix_, sizeof(FramePrefix)),
+                   make_handler([this](size_t) { read_body(); }));
+}
+
+void Connection::read_body() {
+  const FramePrefix prefix = incoming_prefix_;
+  const size_t size = size_t{prefix.payload_size} + prefix.header_size;
+  if (prefix.wire_version != kWireVersion || size > kMaxMessageBytes) {
+    close_socket(fmt::format("a frame has wire version {} and {} bytes; expected {} and at most {}",
+                             prefix.wire_version, size, kWireVersion, kMaxMessageBytes));
+    return;
+  }
+  const std::shared_ptr<char[]> storage = std::make_unique_for_overwrite<char[]>(size);
+  const SharedBytes body(storage, {storage.get(), size});
+  incoming_message_ = {static_cast<Channel>(prefix.channel), body.substr(prefix.payload_size),
+                       body.substr(0, prefix.payload_size)};
+  continue_body(asio::buffer(storage.get(), size));
+}
+
+// Reads all that has arrived. An asynchronous read yields after each TLS record, so the bodies of
+// all connections would be in memory at once.
+void Connection::continue_body(asio::mutable_buffer remainder) {
+  std::error_code error;
+  while (remainder.size() > 0 && !error) remainder += stream_.read_some(remainder, error);
+  if (!error) return deliver_message();
+  if (error != asio::error::would_block) return close_socket(error.message());
+  stream_.async_read_some(remainder, make_handler([this, remainder](size_t read_bytes) {
+                            continue_body(remainder + read_bytes);
+                          }));
+}
+
+// The next read waits for the observer, which bounds its backlog to one message per connection.
+void Connection::deliver_message() {
+  asio::dispatch(observer_.get_executor(), [self = shared_from_this()] {
+    self->observer_.handle_receive(*self->peer_, std::exchange(self->incoming_message_, {}));
+    asio::dispatch(self->stream_.get_executor(), [self] { self->read_prefix(); });
+  });
+}
+
+void Connection::write_next_message() {
+  const Message& message = queue_.front();
+  outgoing_prefix_ = {kWireVersion, static_cast<uint16_t>(message.channel),
+                      static_cast<uint32_t>(message.payload.size()),
+                      static_cast<uint32_t>(message.header.size())};
+  const std::array<asio::const_buffer, 3> buffers{
+      asio::buffer(&outgoing_prefix_, sizeof(FramePrefix)), asio::buffer(message.payload.view()),
+      asio::buffer(message.header.view())};
+  asio::async_write(stream_, buffers, make_handler([this](size_t written_bytes) {
+                      queued_bytes_ -= written_bytes;
+                      queue_.pop_front();
+                      if (!queue_.empty()) write_next_message();
+                    }));
+}
+
+}  // namespace flowstitch

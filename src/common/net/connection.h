@@ -1,0 +1,96 @@
+// Internal to net/.
+#pragma once
+
+#include <utility>  // Asio 1.22 uses std::exchange without including this.
+
+#include <asio/ip/tcp.hpp>
+#include <asio/ssl/stream.hpp>
+#include <asio/steady_timer.hpp>
+
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/config/deployment.h"
+#include "common/protocol/message.h"
+
+namespace flowstitch {
+
+class Connection;
+
+class ConnectionObserver {
+ public:
+  virtual ~ConnectionObserver() = default;
+  // Thread-safe. The other methods are called on this executor.
+  virtual asio::any_io_executor get_executor() const = 0;
+  virtual void handle_open(const std::shared_ptr<Connection>& connection) = 0;
+  virtual void handle_receive(NodeId source, const Message& message) = 0;
+  virtual void handle_close(const Connection& connection, const std::string& reason) = 0;
+};
+
+// One mutual TLS connection that carries framed messages. Pending operations keep it alive.
+// Its public methods are for the observer's thread; `socket` may belong to another single thread.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context,
+             const Deployment& deployment, ConnectionObserver& observer);
+
+  // Connects after `delay_us`, and accepts only the certificate of `peer`.
+  void start_client(NodeId peer, const Address& address, int64_t delay_us);
+  void start_server();
+
+  // Messages queue until the handshake ends, and are lost if the connection closes.
+  void send_message(Message message);
+  void close(const std::string& reason);
+
+  size_t get_queued_bytes() const { return queued_bytes_; }
+  // Empty on the server side until the handshake ends.
+  std::optional<NodeId> get_peer() const { return peer_; }
+  const Address& get_remote_address() const { return remote_address_; }
+
+ private:
+  // Little-endian. The payload follows, then the message header.
+  struct FramePrefix {
+    uint16_t wire_version = 0;
+    uint16_t channel = 0;
+    uint32_t payload_size = 0;
+    uint32_t header_size = 0;
+  };
+
+  // Returns a completion handler that closes on an error and otherwise calls `continuation`.
+  template <typename Continuation>
+  auto make_handler(Continuation continuation);
+
+  void close_socket(const std::string& reason);
+  void resolve_address();
+  void connect_socket();
+  void finish_connect(std::error_code error);
+  void start_handshake(asio::ssl::stream_base::handshake_type type);
+  void finish_handshake();
+  void read_prefix();
+  void read_body();
+  void continue_body(asio::mutable_buffer remainder);
+  void deliver_message();
+  void write_next_message();
+
+  asio::ssl::stream<asio::ip::tcp::socket> stream_;
+  asio::ip::tcp::resolver resolver_;
+  asio::steady_timer timer_;
+  const Deployment& deployment_;
+  ConnectionObserver& observer_;
+  std::optional<NodeId> peer_;
+  Address remote_address_;
+  std::vector<asio::ip::tcp::endpoint> endpoints_;  // The one being connected, then untried ones.
+  bool is_established_ = false;
+  bool is_closed_ = false;
+  FramePrefix incoming_prefix_;
+  Message incoming_message_;
+  FramePrefix outgoing_prefix_;
+  std::deque<Message> queue_;  // The front message is being written once established.
+  std::atomic<size_t> queued_bytes_ = 0;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,56 @@
+// Internal to net/.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "common/net/connection.h"
+#include "common/net/connection_threads.h"
+#include "common/protocol/state_machine.h"
+
+namespace flowstitch {
+
+// Keeps one connection per peer for sending. Connects on demand, with exponential backoff.
+class TlsTransport final : public Transport, private ConnectionObserver {
+ public:
+  using Receiver = std::function<void(NodeId source, const Message& message)>;
+
+  // Listens if `self` has an address. `threads` and `deployment` must outlive `io_context`.
+  TlsTransport(asio::io_context& io_context, ConnectionThreads& threads,
+               const Deployment& deployment, NodeId self, Receiver receiver);
+  ~TlsTransport() override { threads_.stop(); }
+
+  void send_message(NodeId destination, Message message) override;
+  size_t get_queued_bytes(NodeId destination) const override;
+  void collect_metrics(Metrics& metrics) const;
+
+ private:
+  struct Peer {
+    std::shared_ptr<Connection> connection;
+    int64_t backoff_us = 0;
+    int64_t next_connect_us = 0;  // By the monotonic clock.
+    std::string last_error;       // A repeated error is logged once.
+  };
+
+  asio::any_io_executor get_executor() const override { return io_context_.get_executor(); }
+  void handle_open(const std::shared_ptr<Connection>& connection) override;
+  void handle_receive(NodeId source, const Message& message) override;
+  void handle_close(const Connection& connection, const std::string& reason) override;
+  std::shared_ptr<Connection> create_connection(asio::ip::tcp::socket socket);
+  void accept_connection();
+
+  asio::io_context& io_context_;
+  ConnectionThreads& threads_;
+  const Deployment& deployment_;
+  NodeId self_;
+  Receiver receiver_;
+  asio::ssl::context tls_context_;
+  asio::ip::tcp::acceptor acceptor_;
+  asio::steady_timer accept_retry_timer_;
+  std::map<NodeId, Peer> peers_;
+  int64_t last_rejection_log_us_ = 0;
+  uint64_t rejected_connection_count_ = 0;
+  uint64_t discarded_message_count_ = 0;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "common/protocol/object.h"
+#include "common/protocol/retention.h"
+
+namespace flowstitch {
+
+struct EpochDigest {
+  Epoch epoch = 0;
+  uint64_t digest = 0;  // A function of the set of object ids; equal on replicas with equal sets.
+};
+
+// The objects of one epoch at one moment. Immutable; stays readable after retention deletes it.
+struct EpochSnapshot {
+  Epoch epoch = 0;
+  uint64_t digest = 0;
+  std::vector<StoredObject> objects;  // Sorted by id. Contents are 8-byte aligned file mappings.
+};
+
+using EpochSnapshotPointer = std::shared_ptr<const EpochSnapshot>;
+
+// One shard's replicated store, as merge, coverage, queries and billing use it. Thread-safe.
+// The quorum calls block, so the event loop thread must not make them.
+class ObjectStore {
+ public:
+  virtual ~ObjectStore() = default;
+
+  // Answers omit the earlier timed epochs: a replica has deleted them or their predecessor, without
+  // which merge could count a packet in two epochs.
+  virtual Epoch get_first_served_epoch() = 0;
+
+  // The non-empty, served epochs in [first, last] on this replica, ascending. Cheap enough to poll.
+  virtual std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) = 0;
+
+  // This replica's durable objects, which may be incomplete or not yet saved on a quorum. For
+  // work ahead of a request; never the basis of an answer.
+  virtual EpochSnapshotPointer read_local(Epoch epoch) = 0;
+
+  // The non-empty epochs in [first, last], ascending. Each holds every object that was saved
+  // before the call and only objects that two replicas hold. Throws UnavailableError.
+  virtual std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) = 0;
+
+  // The served epochs among those of read_retained.
+  std::vector<EpochSnapshotPointer> read_quorum(Epoch first, Epoch last) {
+    std::vector<EpochSnapshotPointer> snapshots = read_retained(first, last);
+    std::erase_if(snapshots, [first_served = get_first_served_epoch()](const auto& snapshot) {
+      return is_expired(snapshot->epoch, first_served);
+    });
+    return snapshots;
+  }
+
+  // Returns once two replicas hold `object`. Throws UnavailableError.
+  virtual void write_quorum(const StoredObject& object) = 0;
+
+  // Reports that the content of `id` failed a checksum, so that it is restored from a peer.
+  virtual void report_corruption(const ObjectId& id) = 0;
+
+  // An existing directory for files that can be recomputed from the objects of `epoch`.
+  // Retention counts its size and deletes it with the epoch.
+  virtual std::string get_cache_directory(Epoch epoch) = 0;
+};
+
+}  // namespace flowstitch

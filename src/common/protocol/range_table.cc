@@ -1,0 +1,47 @@
+#include "common/protocol/range_table.h"
+
+#include <numeric>
+
+#include "common/base/error.h"
+
+namespace flowstitch {
+
+pb::RangeTable encode_range_table(std::span<const ContextRanges> contexts) {
+  pb::RangeTable table;
+  for (const auto& [context, ranges] : contexts) {
+    table.add_hops(pack_hops(context.previous, context.next));
+    table.add_range_counts(static_cast<uint32_t>(ranges.size()));
+    for (const HashRange& range : ranges) {
+      table.add_bounds(static_cast<uint32_t>(range.begin));
+      table.add_bounds(static_cast<uint32_t>(range.end - 1));
+    }
+  }
+  return table;
+}
+
+std::vector<ContextRanges> decode_range_table(RouterId router, const pb::RangeTable& table) {
+  const int64_t range_count =
+      std::accumulate(table.range_counts().begin(), table.range_counts().end(), int64_t{0});
+  if (table.hops_size() != table.range_counts_size() || table.bounds_size() != 2 * range_count) {
+    throw InputError("range table has {} contexts, {} range counts and {} bounds for {} ranges",
+                     table.hops_size(), table.range_counts_size(), table.bounds_size(),
+                     range_count);
+  }
+  std::vector<ContextRanges> contexts(table.hops_size());
+  int bound_index = 0;
+  for (int index = 0; index < table.hops_size(); ++index) {
+    contexts[index].context = unpack_hops(router, table.hops(index));
+    HashRanges& ranges = contexts[index].ranges;
+    ranges.reserve(table.range_counts(index));
+    for (; ranges.size() < table.range_counts(index); bound_index += 2) {
+      const HashRange range{table.bounds(bound_index), uint64_t{table.bounds(bound_index + 1)} + 1};
+      if (range.begin >= range.end || (!ranges.empty() && range.begin < ranges.back().end)) {
+        throw InputError("range table has the unordered range [{}, {})", range.begin, range.end);
+      }
+      ranges.push_back(range);
+    }
+  }
+  return contexts;
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/base/shared_bytes.h"
+
+namespace flowstitch {
+
+// A node's data directory. Paths are relative to it. Every call blocks and may throw Error, so
+// state machines write, sync and remove only through a TaskExecutor. Thread-safe.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // The sorted names in `directory`; empty if it does not exist.
+  virtual std::vector<std::string> list_directory(const std::string& directory) = 0;
+  // The total size of the files at or below `path`.
+  virtual uint64_t get_used_bytes(const std::string& path) = 0;
+  // The file's current content, which stays readable after the file is extended or removed.
+  virtual SharedBytes map_file(const std::string& path) = 0;
+  // Creates the file and its directories if necessary. A failure may leave a part appended.
+  virtual void append_to_file(const std::string& path, std::span<const std::string_view> parts) = 0;
+  // Makes the file's content and its directory entries durable.
+  virtual void sync_file(const std::string& path) = 0;
+  // Removes a file or a directory tree, if it exists.
+  virtual void remove_path(const std::string& path) = 0;
+};
+
+// Creates `directory` if necessary and locks it. Throws InputError if another process uses it.
+std::unique_ptr<Disk> open_disk(const std::string& directory);
+
+}  // namespace flowstitch

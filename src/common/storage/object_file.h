@@ -1,0 +1,52 @@
+// The append-only file of objects that spools and collectors use. See docs/formats/object-file.md.
+#pragma once
+
+#include <vector>
+
+#include "common/protocol/object.h"
+#include "common/storage/disk.h"
+
+namespace flowstitch {
+
+inline constexpr uint16_t kAllShards = 0xFFFF;
+
+// What a record's header says about its content.
+struct ObjectInfo {
+  ObjectId id;
+  uint64_t checksum = 0;
+  uint32_t size = 0;
+  uint32_t record_count = 0;    // Used by spools only.
+  uint16_t shard = kAllShards;  // Used by spools only.
+};
+
+struct ObjectRecord {
+  ObjectInfo info;
+  SharedBytes content;
+};
+
+struct ObjectLocation {
+  ObjectInfo info;
+  uint64_t offset = 0;  // Of the content; a multiple of 8.
+};
+
+struct ObjectFileScan {
+  std::vector<ObjectLocation> objects;
+  uint64_t unreadable_bytes = 0;  // In a torn tail or after a corrupt or unreadable header.
+};
+
+uint64_t compute_checksum(std::string_view content);
+// For content in a file mapping. Also false if the file cannot be read there.
+bool has_checksum(std::string_view content, uint64_t checksum);
+
+// Appends `records` to a file of `file_size` bytes, without a sync, and updates `file_size`.
+std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,
+                                           std::span<const ObjectRecord> records,
+                                           uint64_t& file_size);
+
+// Finds every record with a valid header and complete content, whose checksum it does not verify.
+// Throws InputError for a record of an unknown format version.
+ObjectFileScan scan_object_file(std::string_view file);
+
+bool has_valid_content(std::string_view file, const ObjectLocation& location);
+
+}  // namespace flowstitch

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/base/context.h"
+
+namespace flowstitch {
+
+// One direction of an adjacency. Parallel links are one link with the least weight.
+struct Link {
+  RouterId source = 0;
+  RouterId target = 0;
+  uint32_t weight = 1;  // At least 1.
+  bool is_up = true;
+
+  auto operator<=>(const Link&) const = default;
+};
+
+struct Topology {
+  std::vector<std::string> router_names;  // Indexed by RouterId.
+  std::vector<Link> links;                // Sorted and unique by (source, target); no self-loops.
+
+  bool operator==(const Topology&) const = default;
+
+  size_t get_router_count() const { return router_names.size(); }
+
+  // Returns nullptr if there is no such link.
+  const Link* find_link(RouterId source, RouterId target) const;
+
+  // Inserts `link` or replaces the link with the same source and target.
+  void set_link(const Link& link);
+};
+
+// Distinct flows per epoch that enter at `source` and leave at `target`, which may be equal.
+struct Demand {
+  RouterId source = 0;
+  RouterId target = 0;
+  double flow_count = 0;
+};
+
+}  // namespace flowstitch

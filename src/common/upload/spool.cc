@@ -1,0 +1,109 @@
+#include "common/upload/spool.h"
+
+#include "common/base/error.h"
+#include "common/base/log.h"
+#include "common/protocol/object_ids.h"
+
+namespace flowstitch {
+namespace {
+
+std::string get_group_path(Spool::GroupId id) { return fmt::format("spool/{}.objects", id); }
+
+}  // namespace
+
+Spool::Spool(Disk* disk, TaskExecutor* executor) : disk_(disk), executor_(executor) {
+  if (disk_ == nullptr) return;
+  for (const std::string& name : disk_->list_directory("spool")) {
+    const GroupId id = std::strtoull(name.c_str(), nullptr, 10);
+    if (get_group_path(id) != "spool/" + name) continue;
+    next_id_ = std::max(next_id_, id + 1);
+    ObjectFileScan scan = scan_object_file(disk_->map_file(get_group_path(id)).view());
+    if (scan.unreadable_bytes > 0) {
+      log_warning("{} has {} unreadable bytes", get_group_path(id), scan.unreadable_bytes);
+      // A manifest would state that the lost batches are saved.
+      std::erase_if(scan.objects, [](const ObjectLocation& object) {
+        return object.info.id.kind == ObjectKind::kManifest;
+      });
+    }
+    Group& group = groups_[id] = {std::move(scan.objects)};
+    for (const ObjectLocation& object : group.objects) group.size += object.info.size;
+  }
+}
+
+Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
+  const GroupId id = next_id_++;
+  Group& group = groups_[id];
+  for (const auto& [info, content] : records) {
+    group.objects.push_back({info});
+    group.contents.push_back(content);
+    group.size += info.size;
+  }
+  if (disk_ == nullptr) return id;
+  const auto locations = std::make_shared<std::vector<ObjectLocation>>();
+  executor_->submit_task(
+      [disk = disk_, id, locations, records = std::move(records)]() mutable {
+        try {
+          uint64_t file_size = 0;
+          auto written = append_records(*disk, get_group_path(id), records, file_size);
+          disk->sync_file(get_group_path(id));
+          *locations = std::move(written);
+        } catch (const Error& error) {
+          log_error("{}; the objects stay in memory", error.what());
+        }
+        records.clear();
+      },
+      [this, id, locations](int64_t) {
+        const auto entry = groups_.find(id);
+        if (entry == groups_.end() || locations->empty()) return;
+        entry->second.objects = std::move(*locations);
+        entry->second.contents.clear();
+      });
+  return id;
+}
+
+void Spool::remove_group(GroupId id) {
+  groups_.erase(id);
+  if (disk_ == nullptr) return;
+  executor_->submit_task(
+      [disk = disk_, id] {
+        try {
+          disk->remove_path(get_group_path(id));
+        } catch (const Error& error) {
+          log_error("{}", error.what());
+        }
+      },
+      [](int64_t) {});
+}
+
+std::optional<SharedBytes> Spool::read_content(GroupId id, size_t object_index) const {
+  const Group& group = groups_.at(id);
+  if (!group.contents.empty()) return group.contents[object_index];
+  const auto& [info, offset] = group.objects[object_index];
+  try {
+    const SharedBytes file = disk_->map_file(get_group_path(id));
+    if (has_valid_content(file.view(), {info, offset})) return file.substr(offset, info.size);
+    log_error("{} in {} fails its checksum", format_object_id(info.id), get_group_path(id));
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+  }
+  return std::nullopt;
+}
+
+uint64_t Spool::get_total_bytes() const {
+  uint64_t total_bytes = 0;
+  for (const auto& [id, group] : groups_) total_bytes += group.size;
+  return total_bytes;
+}
+
+std::optional<Spool::GroupId> Spool::find_group_over_memory_limit(uint64_t max_bytes) const {
+  std::optional<GroupId> oldest_id;
+  uint64_t memory_bytes = 0;
+  for (const auto& [id, group] : groups_) {
+    if (group.contents.empty() || id == groups_.rbegin()->first) continue;
+    oldest_id = oldest_id.value_or(id);
+    memory_bytes += group.size;
+  }
+  return memory_bytes > max_bytes ? oldest_id : std::nullopt;
+}
+
+}  // namespace flowstitch

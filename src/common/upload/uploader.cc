@@ -1,0 +1,262 @@
+#include "common/upload/uploader.h"
+
+#include <algorithm>
+
+#include "common/base/elapsed.h"
+#include "common/base/log.h"
+#include "common/protocol/object_ids.h"
+#include "common/protocol/upload.pb.h"
+
+namespace flowstitch {
+namespace {
+
+// Limits on the unanswered uploads to one collector. The byte limit bounds a router's memory.
+constexpr uint64_t kWindowBytes = uint64_t{768} << 10;
+constexpr size_t kWindowObjectCount = 64;
+
+int64_t get_probe_interval_us(const Timing& timing) {
+  return std::min(timing.epoch_us / 20, kSecondUs);
+}
+
+// How long saved objects are still offered to the third replica. Anti-entropy takes over after it.
+int64_t get_third_copy_timeout_us(const Timing& timing) { return timing.epoch_us / 4; }
+
+}  // namespace
+
+Uploader::Uploader(const UploaderOptions& options, Transport& transport,
+                   ResultHandler handle_result, Disk* disk, TaskExecutor* executor)
+    : options_(options),
+      transport_(transport),
+      handle_result_(std::move(handle_result)),
+      spool_(disk, executor),
+      collectors_(size_t{options.shard_count} * kReplicaCount) {
+  for (const auto& [group_id, group] : spool_.get_groups()) start_group(0, group_id);
+}
+
+void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
+  std::vector<ObjectRecord> records;
+  for (auto& [object, shard, record_count] : objects) {
+    const ObjectInfo info{object.id, compute_checksum(object.content.view()),
+                          static_cast<uint32_t>(object.content.size()), record_count, shard};
+    records.push_back({info, std::move(object.content)});
+    if (uploads_.contains(info.id)) drop_group(now_us, uploads_.at(info.id).group_id);
+  }
+  start_group(now_us, spool_.add_group(std::move(records)));
+  while (groups_.size() > 1 && spool_.get_total_bytes() > options_.max_spool_bytes) {
+    drop_group(now_us, groups_.begin()->first);
+  }
+  while (const auto group_id = spool_.find_group_over_memory_limit(options_.max_memory_bytes)) {
+    drop_group(now_us, *group_id);
+  }
+  send_queued(now_us);
+}
+
+size_t Uploader::get_pending_count() const {
+  size_t pending_count = results_.size();
+  for (const auto& [group_id, group] : groups_) pending_count += group.pending_count;
+  return pending_count;
+}
+
+void Uploader::handle_message(int64_t now_us, NodeId source, const Message& message) {
+  if (message.channel != Channel::kUpload || source.role != Role::kCollector) return;
+  const auto reply = parse_proto<pb::UploadReply>(message.header.view());
+  if (source.index >= collectors_.size() || reply.incarnations_size() != kReplicaCount) {
+    throw InputError("an upload reply of collector {} has {} incarnations", source.index,
+                     reply.incarnations_size());
+  }
+  const int replica = source.index % kReplicaCount;
+  for (int index = 0; index < kReplicaCount; ++index) {
+    uint64_t& incarnation = collectors_[source.index - replica + index].incarnation;
+    incarnation = std::max(incarnation, reply.incarnations(index));
+  }
+  const auto entry = uploads_.find(decode_object_id(reply.id()));
+  if (entry == uploads_.end() || !entry->second.replies.contains(source.index)) return;
+  Upload& upload = entry->second;
+  Collector& collector = collectors_[source.index];
+  cancel_transfer(collector, upload);
+  upload.replies[source.index] = {
+      reply.status() == pb::UploadReply::DURABLE ? reply.incarnations(replica) : 0,
+      reply.status() == pb::UploadReply::REFUSED};
+  if (reply.status() == pb::UploadReply::MISSING) collector.queued.insert(upload.info.id);
+  if (reply.status() == pb::UploadReply::DEFERRED) collector.deferred[upload.info.id] = now_us;
+  evaluate_replies(now_us, upload);
+  send_queued(now_us);
+  deliver_results(now_us);
+}
+
+void Uploader::handle_tick(int64_t now_us) {
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    const auto& [group_id, group] = *entry++;
+    if (group.pending_count == 0 &&
+        has_elapsed(now_us, group.finished_us, get_third_copy_timeout_us(options_.timing))) {
+      remove_group(group_id);
+    }
+  }
+  for (uint16_t index = 0; index < collectors_.size(); ++index) {
+    send_probes(now_us, index, collectors_[index].in_flight);
+    send_probes(now_us, index, collectors_[index].deferred);
+  }
+  send_queued(now_us);
+  deliver_results(now_us);
+}
+
+void Uploader::collect_metrics(Metrics& metrics) const {
+  metrics.insert(
+      metrics.end(),
+      {{"spool_bytes", "Bytes held for upload", static_cast<double>(spool_.get_total_bytes())},
+       {"pending_uploads", "Objects not yet saved", static_cast<double>(get_pending_count())},
+       {"saved_uploads_total", "Objects saved on a quorum", static_cast<double>(saved_count_)},
+       {"failed_uploads_total", "Objects refused by collectors or dropped from the spool",
+        static_cast<double>(failed_count_)}});
+}
+
+void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
+  const std::vector<ObjectLocation>& objects = spool_.get_groups().at(group_id).objects;
+  GroupProgress& group = groups_[group_id] = {objects.size()};
+  for (size_t index = 0; index < objects.size(); ++index) {
+    const ObjectInfo& info = objects[index].info;
+    Upload& upload = uploads_[info.id] = {group_id, index, info};
+    for (uint16_t collector = 0; collector < collectors_.size(); ++collector) {
+      if (info.shard == kAllShards || info.shard == collector / kReplicaCount) {
+        upload.replies[collector] = {};
+      }
+    }
+    if (info.id.kind == ObjectKind::kManifest) {
+      group.waiting_manifests.push_back(info.id);
+    } else {
+      enqueue_upload(upload);
+    }
+  }
+  release_manifests(now_us, group);
+}
+
+void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id) {
+  for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
+    finish_upload(now_us, uploads_.at(object.info.id), false);
+  }
+  remove_group(group_id);
+}
+
+void Uploader::remove_group(Spool::GroupId group_id) {
+  for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
+    const auto entry = uploads_.find(object.info.id);
+    for (Collector& collector : collectors_) cancel_transfer(collector, entry->second);
+    uploads_.erase(entry);
+  }
+  groups_.erase(group_id);
+  spool_.remove_group(group_id);
+}
+
+void Uploader::enqueue_upload(const Upload& upload) {
+  for (const auto& [index, reply] : upload.replies)
+    collectors_[index].queued.insert(upload.info.id);
+}
+
+void Uploader::cancel_transfer(Collector& collector, const Upload& upload) {
+  collector.queued.erase(upload.info.id);
+  collector.deferred.erase(upload.info.id);
+  if (collector.in_flight.erase(upload.info.id) > 0) collector.in_flight_bytes -= upload.info.size;
+}
+
+void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
+  std::map<uint16_t, int> acknowledgement_counts;  // By shard.
+  std::map<uint16_t, int> refusal_counts;
+  for (auto& [index, reply] : upload.replies) {
+    Collector& collector = collectors_[index];
+    if (reply.acknowledged_incarnation != 0 &&
+        reply.acknowledged_incarnation < collector.incarnation) {
+      reply = {};
+      collector.queued.insert(upload.info.id);
+    }
+    acknowledgement_counts[index / kReplicaCount] += reply.acknowledged_incarnation != 0;
+    refusal_counts[index / kReplicaCount] += reply.is_refusal;
+  }
+  const auto is_quorum = [](const auto& entry) { return entry.second >= kQuorumSize; };
+  const bool is_saved = std::ranges::all_of(acknowledgement_counts, is_quorum);
+  if (is_saved || std::ranges::any_of(refusal_counts, is_quorum)) {
+    finish_upload(now_us, upload, is_saved);
+  }
+}
+
+void Uploader::finish_upload(int64_t now_us, Upload& upload, bool is_saved) {
+  if (std::exchange(upload.has_result, true)) return;
+  results_.push_back({upload.info.id, upload.info.record_count, is_saved});
+  ++(is_saved ? saved_count_ : failed_count_);
+  GroupProgress& group = groups_.at(upload.group_id);
+  if (!is_saved && !std::exchange(group.has_failure, true)) {
+    const bool is_refused = std::ranges::any_of(
+        upload.replies, [](const auto& entry) { return entry.second.is_refusal; });
+    log_warning("{} is not saved: {}", format_object_id(upload.info.id),
+                is_refused ? "the collectors refuse it (a fence, retention or malformed content)"
+                           : "the spool is full or damaged");
+  }
+  --group.pending_count;
+  group.finished_us = now_us;
+  release_manifests(now_us, group);
+}
+
+void Uploader::release_manifests(int64_t now_us, GroupProgress& group) {
+  const auto is_pending = [&](const ObjectId& id) { return !uploads_.at(id).has_result; };
+  if (std::cmp_greater(group.pending_count,
+                       std::ranges::count_if(group.waiting_manifests, is_pending))) {
+    return;
+  }
+  for (const ObjectId& id : std::exchange(group.waiting_manifests, {})) {
+    if (group.has_failure) {
+      finish_upload(now_us, uploads_.at(id), false);
+    } else {
+      enqueue_upload(uploads_.at(id));
+    }
+  }
+}
+
+void Uploader::send_probes(int64_t now_us, uint16_t collector_index,
+                           std::map<ObjectId, int64_t>& send_times) {
+  if (send_times.empty() ||
+      transport_.get_queued_bytes({Role::kCollector, collector_index}) >= kWindowBytes) {
+    return;
+  }
+  for (auto& [id, sent_us] : send_times) {
+    if (!has_elapsed(now_us, sent_us, get_probe_interval_us(options_.timing))) continue;
+    sent_us = now_us;
+    send_upload(collector_index, uploads_.at(id).info, std::nullopt);
+  }
+}
+
+// Sends the newest epoch first, so that a backlog does not delay the current report.
+void Uploader::send_queued(int64_t now_us) {
+  for (uint16_t index = 0; index < collectors_.size(); ++index) {
+    Collector& collector = collectors_[index];
+    while (!collector.queued.empty() && collector.in_flight_bytes < kWindowBytes &&
+           collector.in_flight.size() < kWindowObjectCount &&
+           transport_.get_queued_bytes({Role::kCollector, index}) < kWindowBytes) {
+      Upload& upload = uploads_.at(*collector.queued.rbegin());
+      cancel_transfer(collector, upload);
+      if (auto content = spool_.read_content(upload.group_id, upload.object_index)) {
+        collector.in_flight[upload.info.id] = now_us;
+        collector.in_flight_bytes += upload.info.size;
+        send_upload(index, upload.info, std::move(content));
+      } else {
+        finish_upload(now_us, upload, false);
+      }
+    }
+  }
+}
+
+void Uploader::send_upload(uint16_t collector_index, const ObjectInfo& info,
+                           std::optional<SharedBytes> content) {
+  pb::Upload upload;
+  upload.set_id(encode_object_id(info.id));
+  upload.set_checksum(info.checksum);
+  upload.set_is_probe(!content);
+  transport_.send_message({Role::kCollector, collector_index},
+                          make_message(Channel::kUpload, upload, content.value_or(SharedBytes())));
+}
+
+void Uploader::deliver_results(int64_t now_us) {
+  for (const UploadResult& result : std::exchange(results_, {})) {
+    if (handle_result_) handle_result_(now_us, result);
+  }
+}
+
+}  // namespace flowstitch

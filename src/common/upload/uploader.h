@@ -1,0 +1,111 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <set>
+
+#include "common/protocol/state_machine.h"
+#include "common/upload/spool.h"
+
+namespace flowstitch {
+
+struct UploaderOptions {
+  Timing timing;
+  uint16_t shard_count = 1;
+  // Beyond either limit the oldest objects are dropped. The memory limit applies to objects that
+  // the disk has not accepted, apart from the latest ones.
+  uint64_t max_spool_bytes = uint64_t{256} << 20;
+  uint64_t max_memory_bytes = uint64_t{4} << 20;
+};
+
+struct UploadObject {
+  StoredObject object;
+  uint16_t shard = kAllShards;
+  uint32_t record_count = 0;
+};
+
+struct UploadResult {
+  ObjectId id;
+  uint32_t record_count = 0;
+  // True if two replicas of each of its shards acknowledged it; false if refused or dropped.
+  bool is_saved = false;
+};
+
+// Saves objects on collector quorums. It retries until each is saved, refused or dropped.
+class Uploader final : public StateMachine {
+ public:
+  // Called from handle_message or handle_tick, once per object and process. It may add objects.
+  using ResultHandler = std::function<void(int64_t now_us, const UploadResult& result)>;
+
+  // With `disk` and `executor`, objects wait in a spool and those of earlier processes are
+  // uploaded too. The executor must stop before the uploader is destroyed.
+  Uploader(const UploaderOptions& options, Transport& transport, ResultHandler handle_result = {},
+           Disk* disk = nullptr, TaskExecutor* executor = nullptr);
+
+  // Adds objects with new ids. A manifest is sent only after the others of its call are saved.
+  void add_objects(int64_t now_us, std::vector<UploadObject> objects);
+
+  // The objects that have no result yet.
+  size_t get_pending_count() const;
+
+  void handle_message(int64_t now_us, NodeId source, const Message& message) override;
+  void handle_tick(int64_t now_us) override;
+  void collect_metrics(Metrics& metrics) const override;
+
+ private:
+  struct Reply {
+    uint64_t acknowledged_incarnation = 0;  // 0 without a valid acknowledgement.
+    bool is_refusal = false;
+  };
+
+  struct Upload {
+    Spool::GroupId group_id = 0;
+    size_t object_index = 0;
+    ObjectInfo info;
+    std::map<uint16_t, Reply> replies;  // By collector index.
+    bool has_result = false;
+  };
+
+  struct GroupProgress {
+    size_t pending_count = 0;
+    bool has_failure = false;
+    std::vector<ObjectId> waiting_manifests;
+    int64_t finished_us = 0;
+  };
+
+  struct Collector {
+    std::set<ObjectId> queued;
+    std::map<ObjectId, int64_t> in_flight;  // With the time of the last send.
+    std::map<ObjectId, int64_t> deferred;   // The same, but outside the window.
+    uint64_t in_flight_bytes = 0;
+    uint64_t incarnation = 0;  // The greatest that any replica has reported.
+  };
+
+  void start_group(int64_t now_us, Spool::GroupId group_id);
+  void drop_group(int64_t now_us, Spool::GroupId group_id);
+  void remove_group(Spool::GroupId group_id);
+  void enqueue_upload(const Upload& upload);
+  void cancel_transfer(Collector& collector, const Upload& upload);
+  void evaluate_replies(int64_t now_us, Upload& upload);
+  void finish_upload(int64_t now_us, Upload& upload, bool is_saved);
+  void release_manifests(int64_t now_us, GroupProgress& group);
+  void send_probes(int64_t now_us, uint16_t collector_index,
+                   std::map<ObjectId, int64_t>& send_times);
+  void send_queued(int64_t now_us);
+  void send_upload(uint16_t collector_index, const ObjectInfo& info,
+                   std::optional<SharedBytes> content);
+  void deliver_results(int64_t now_us);
+
+  UploaderOptions options_;
+  Transport& transport_;
+  ResultHandler handle_result_;
+  Spool spool_;
+  std::map<ObjectId, Upload> uploads_;
+  std::map<Spool::GroupId, GroupProgress> groups_;
+  std::vector<Collector> collectors_;
+  std::vector<UploadResult> results_;  // Not yet delivered.
+  uint64_t saved_count_ = 0;
+  uint64_t failed_count_ = 0;
+};
+
+}  // namespace flowstitch

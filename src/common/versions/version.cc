@@ -1,0 +1,83 @@
+#include "common/versions/version.h"
+
+#include <zstd.h>
+
+#include "common/base/error.h"
+#include "common/protocol/message.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kMaxTablesBytes = size_t{1} << 30;
+
+std::string decompress_tables(const std::string& frame) {
+  const uint64_t size = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (size > kMaxTablesBytes) throw InputError("a version's range tables have no valid size");
+  std::string bytes(size, '\0');
+  const size_t result = ZSTD_decompress(bytes.data(), size, frame.data(), frame.size());
+  if (ZSTD_isError(result)) {
+    throw InputError("cannot decompress a version's range tables: {}", ZSTD_getErrorName(result));
+  }
+  return bytes;
+}
+
+}  // namespace
+
+const pb::RangeTable& Version::get_table(RouterId router) const {
+  return router < tables.routers_size() ? tables.routers(router)
+                                        : pb::RangeTable::default_instance();
+}
+
+std::string compress_tables(const pb::RangeTables& tables) {
+  const std::string bytes = tables.SerializeAsString();
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                     ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  std::string frame(ZSTD_compressBound(bytes.size()), '\0');
+  const size_t size =
+      ZSTD_compress2(context.get(), frame.data(), frame.size(), bytes.data(), bytes.size());
+  if (ZSTD_isError(size)) throw Error("cannot compress range tables: {}", ZSTD_getErrorName(size));
+  frame.resize(size);
+  return frame;
+}
+
+VersionPointer encode_version(pb::StoredVersion stored, pb::RangeTables tables) {
+  stored.set_format_version(kFormatVersion);
+  SharedBytes content(stored.SerializeAsString());
+  stored.clear_compressed_tables();
+  return std::make_shared<Version>(Version{stored, std::move(tables), std::move(content)});
+}
+
+pb::StoredVersion parse_stored_version(std::string_view content) {
+  auto stored = parse_proto<pb::StoredVersion>(content);
+  if (stored.format_version() != kFormatVersion) {
+    throw InputError("a stored version has format {}, but this release reads format {}",
+                     stored.format_version(), kFormatVersion);
+  }
+  return stored;
+}
+
+VersionPointer decode_version(std::string_view content) {
+  pb::StoredVersion stored = parse_stored_version(content);
+  auto tables = parse_proto<pb::RangeTables>(decompress_tables(stored.compressed_tables()));
+  stored.clear_compressed_tables();
+  return std::make_shared<Version>(
+      Version{stored, std::move(tables), SharedBytes(std::string(content))});
+}
+
+pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,
+                               uint64_t router_incarnation) {
+  pb::Assignment assignment;
+  assignment.set_router_incarnation(router_incarnation);
+  for (const VersionPointer& version : versions) {
+    pb::VersionRanges& ranges = *assignment.add_versions();
+    ranges.set_version(version->get_number());
+    ranges.set_cutover_us(version->get_info().cutover_us());
+    *ranges.mutable_ranges() = version->get_table(router);
+  }
+  *assignment.mutable_hash_keys() = versions.back()->get_info().hash_keys();
+  return assignment;
+}
+
+}  // namespace flowstitch

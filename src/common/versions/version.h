@@ -1,0 +1,41 @@
+// A version in memory and in its stored format. See docs/formats/version.md.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/base/context.h"
+#include "common/base/shared_bytes.h"
+#include "common/versions/version.pb.h"
+
+namespace flowstitch {
+
+struct Version {
+  pb::StoredVersion header;  // Without compressed_tables.
+  pb::RangeTables tables;
+  SharedBytes content;  // The stored form.
+
+  const pb::VersionInfo& get_info() const { return header.info(); }
+  uint32_t get_number() const { return header.info().version(); }
+  // Empty for a router that joined the deployment after this version.
+  const pb::RangeTable& get_table(RouterId router) const;
+};
+
+using VersionPointer = std::shared_ptr<const Version>;
+
+// Returns the value of StoredVersion.compressed_tables.
+std::string compress_tables(const pb::RangeTables& tables);
+
+// `stored.compressed_tables` must hold `tables`.
+VersionPointer encode_version(pb::StoredVersion stored, pb::RangeTables tables);
+
+// Both throw InputError for corrupt content or an unknown format version.
+pb::StoredVersion parse_stored_version(std::string_view content);
+VersionPointer decode_version(std::string_view content);
+
+// `versions` are the unreleased ones, ascending and not empty.
+pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,
+                               uint64_t router_incarnation);
+
+}  // namespace flowstitch

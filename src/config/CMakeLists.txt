@@ -1,1 +1,0 @@
-add_module(config MODULES base topology PACKAGES libcrypto tomlplusplus absl_strings)

@@ -1,1 +1,0 @@
-add_module(console MODULES api)

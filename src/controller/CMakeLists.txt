@@ -1,1 +1,0 @@
-add_module(controller MODULES etcd planner protocol upload versions)

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "common/base/elapsed.h"
+#include "common/base/time.h"
+#include "common/topology/topology.h"
+#include "controller/planner/planner.h"
+
+namespace flowstitch::controller {
+
+struct ControllerConfig {
+  uint16_t index = 0;
+  uint64_t incarnation = 0;  // The start time of the process.
+  Timing timing;
+  uint16_t collector_count = 0;
+  Topology topology;                     // Applies until the feed reports.
+  std::vector<uint32_t> record_budgets;  // Indexed by RouterId.
+  std::vector<RouterId> edge_routers;    // Ascending and not empty.
+  std::vector<Demand> demands;           // A prior; may be empty.
+  PlannerOptions planner;
+
+  // A router is fenced after this many epochs without a report or a manifest. 0 never fences.
+  uint32_t fence_after_epochs = 3;
+  // Delays each version so that its cutover falls on an epoch boundary, where a move records no
+  // flow a second time. Off because a surge then overflows tables for the rest of its epoch. Turn
+  // it on to miss fewer bytes with ample budgets. See journal/version-timing.md.
+  bool cuts_over_at_epoch_boundaries = false;
+
+  RouterId get_router_count() const { return static_cast<RouterId>(record_budgets.size()); }
+
+  // etcd grants no lease shorter than 2 s.
+  int64_t get_lease_seconds() const {
+    constexpr int64_t kLeasesPerEpoch = 20;
+    return std::clamp<int64_t>(timing.epoch_us / kLeasesPerEpoch / kSecondUs, 2, 5);
+  }
+};
+
+}  // namespace flowstitch::controller

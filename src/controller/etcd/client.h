@@ -1,0 +1,64 @@
+// The part of the etcd v3 API that the controllers use.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace flowstitch::controller {
+
+// The keys in [begin, end).
+struct EtcdKeyRange {
+  std::string begin;
+  std::string end;
+};
+
+// `prefix` must be non-empty ASCII.
+inline EtcdKeyRange make_prefix_range(const std::string& prefix) {
+  EtcdKeyRange range{prefix, prefix};
+  ++range.end.back();
+  return range;
+}
+
+struct EtcdCondition {
+  std::string key;
+  int64_t create_revision = 0;  // 0 requires that the key is absent.
+};
+
+struct EtcdPut {
+  std::string key;
+  std::string value;
+  int64_t lease = 0;
+};
+
+// If `condition` holds, atomically applies the deletions, then the puts, then the reads.
+struct EtcdTransaction {
+  std::optional<EtcdCondition> condition;
+  std::vector<EtcdKeyRange> deletions;
+  std::vector<EtcdPut> puts;
+  std::vector<EtcdKeyRange> reads;
+};
+
+struct EtcdResult {
+  bool has_succeeded = false;
+  int64_t revision = 0;                       // Of the store, after the transaction.
+  std::map<std::string, std::string> values;  // Of all reads, by key.
+};
+
+// Linearizable and blocking; for one thread at a time. Every method throws UnavailableError if it
+// gets no answer. The operation may then still take effect, at any later time.
+class EtcdClient {
+ public:
+  virtual ~EtcdClient() = default;
+
+  virtual EtcdResult run_transaction(const EtcdTransaction& transaction) = 0;
+
+  virtual int64_t grant_lease(int64_t ttl_seconds) = 0;
+  // Neither fails for a lease that has expired.
+  virtual void renew_lease(int64_t lease) = 0;
+  virtual void revoke_lease(int64_t lease) = 0;
+};
+
+}  // namespace flowstitch::controller

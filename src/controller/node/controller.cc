@@ -1,0 +1,175 @@
+#include "controller/node/controller.h"
+
+#include <cmath>
+#include <utility>
+
+#include "common/protocol/link_states.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr int64_t kEvaluationsPerReportInterval = 2;
+constexpr int64_t kStatusIntervalUs = 500 * kMillisecondUs;
+// Counts are cumulative, so samples beyond this backlog can be discarded.
+constexpr size_t kMaxSamplesPerRouter = 32;
+
+void validate_load(const pb::RouterLoad& load) {
+  if (load.flow_counts_size() != load.hops_size() ||
+      load.new_flow_counts_size() != load.hops_size()) {
+    throw InputError("a load report has {} contexts, {} flow counts and {} new flow counts",
+                     load.hops_size(), load.flow_counts_size(), load.new_flow_counts_size());
+  }
+  if (load.record_budget() == 0 || load.time_us() < 0 || !std::isfinite(load.new_flow_weight()) ||
+      !(load.retained_share() > 0)) {
+    throw InputError(
+        "a load report has record_budget {}, time_us {}, new_flow_weight {} and retained_share {}",
+        load.record_budget(), load.time_us(), load.new_flow_weight(), load.retained_share());
+  }
+}
+
+void require_role(NodeId source, Role role, std::string_view message_kind) {
+  if (source.role != role) throw InputError("this node's role may not send {}", message_kind);
+}
+
+}  // namespace
+
+Controller::Controller(ControllerConfig config, const ControllerEnvironment& environment)
+    : config_(std::move(config)),
+      transport_(environment.transport),
+      saver_(config_, transport_),
+      planner_executor_(environment.planner_executor),
+      routers_(config_),
+      election_(config_, environment.etcd, environment.etcd_executor,
+                std::bind_front(&Controller::handle_term, this)),
+      replanner_(config_, environment.start_deadline),
+      routes_(std::make_shared<Routes>(Routes{config_.topology})) {}
+
+void Controller::handle_message(int64_t now_us, NodeId source, const Message& message) {
+  saver_.get_uploader().handle_message(now_us, source, message);
+  if (message.channel == Channel::kControl) {
+    require_role(source, Role::kRouter, "a router report");
+    handle_report(now_us, source.index, parse_proto<pb::RouterReport>(message.header.view()));
+  } else if (message.channel == Channel::kTopology) {
+    require_role(source, Role::kFeed, "a topology update");
+    handle_topology(parse_proto<pb::TopologyUpdate>(message.header.view()));
+    last_feed_update_us_ = now_us;
+  } else if (message.channel == Channel::kStatus && leader_) {
+    require_role(source, Role::kCollector, "a store summary");
+    leader_->handle_summary(now_us, parse_proto<pb::StoreSummary>(message.header.view()));
+  }
+}
+
+void Controller::handle_tick(int64_t now_us) {
+  saver_.get_uploader().handle_tick(now_us);
+  election_.handle_tick(now_us);
+  if (leader_) {
+    leader_->handle_tick(now_us);
+    if (has_elapsed(now_us, status_.time_us(), kStatusIntervalUs)) send_status(now_us);
+  }
+  if (!is_planning_) start_planning(now_us);
+}
+
+void Controller::handle_term(int64_t now_us, const std::optional<Term>& term) {
+  leader_.reset();
+  status_.Clear();
+  if (!term) return;
+  if (!term->versions.empty()) {
+    const pb::RangeTables& tables = term->versions.back()->tables;
+    if (tables.routers_size() > config_.get_router_count()) {
+      throw InputError("the current version has {} routers, but deployment.toml has only {}",
+                       tables.routers_size(), config_.get_router_count());
+    }
+    handle_topology(tables.routes());  // The feed may be down since before this process started.
+  }
+  leader_ = std::make_unique<Leader>(
+      now_us, *term, LeaderEnvironment{config_, routers_, election_, saver_, transport_});
+}
+
+void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport report) {
+  if (router >= config_.get_router_count()) {
+    throw InputError("router {} is not in this controller's deployment.toml", router);
+  }
+  if (report.has_load()) validate_load(report.load());
+  if (!routers_.add_report(now_us, router, report, election_.get_started_check())) return;
+  if (leader_) leader_->handle_report(now_us, router);
+  if (report.has_load() && samples_.size() < kMaxSamplesPerRouter * config_.get_router_count()) {
+    samples_.push_back({router, report.incarnation(), std::move(*report.mutable_load())});
+  }
+}
+
+void Controller::handle_topology(const pb::TopologyUpdate& update) {
+  const std::pair position(update.incarnation(), update.event_count());
+  if (position <= feed_position_) return;
+  Topology topology{config_.topology.router_names};
+  apply_links(update.links(), topology.get_router_count(), topology);
+  feed_position_ = position;
+  // A feed that starts with the known links needs no new version.
+  if (update.event_count() == 0 && topology == routes_->topology) return;
+  routes_ = std::make_shared<Routes>(Routes{std::move(topology), update});
+}
+
+void Controller::start_planning(int64_t now_us) {
+  const std::optional<Proposal> proposal =
+      leader_ ? leader_->make_proposal(now_us, routes_) : std::nullopt;
+  const int64_t interval_us =
+      get_report_interval_us(config_.timing) / kEvaluationsPerReportInterval;
+  const bool is_required = proposal && proposal->request.needs_version;
+  if (!is_required && !has_elapsed(now_us, planning_start_us_, interval_us)) return;
+
+  is_planning_ = true;
+  planning_start_us_ = now_us;
+  const auto result = std::make_shared<PlanResult>();
+  planner_executor_.submit_task(
+      [this, routes = routes_, samples = std::exchange(samples_, {}), proposal, result] {
+        replanner_.add_observations(routes, samples);
+        if (proposal) *result = replanner_.update_plan(proposal->request);
+      },
+      [this, proposal, result, term = leader_ ? leader_->get_term() : 0](int64_t end_us) {
+        is_planning_ = false;
+        if (!proposal || !leader_ || leader_->get_term() != term) return;
+        const VersionPointer version = leader_->handle_plan(end_us, *proposal, std::move(*result));
+        if (version) ++version_counts_[version->get_info().cause()];
+      });
+}
+
+void Controller::send_status(int64_t now_us) {
+  const uint64_t sequence = status_.sequence() + 1;
+  status_ = leader_->make_status(now_us);
+  status_.set_sequence(sequence);
+  status_.set_last_feed_update_us(last_feed_update_us_);
+  const Message message = make_message(Channel::kStatus, status_);
+  for (uint16_t index = 0; index < config_.collector_count; ++index) {
+    const NodeId collector{Role::kCollector, index};
+    if (transport_.get_queued_bytes(collector) == 0) transport_.send_message(collector, message);
+  }
+}
+
+void Controller::collect_metrics(Metrics& metrics) const {
+  const auto add_metric = [&](std::string_view name, std::string help, auto value) {
+    metrics.push_back(
+        {fmt::format("controller_{}", name), std::move(help), static_cast<double>(value)});
+  };
+  add_metric("is_leader", "1 while this controller leads.", is_leader());
+  add_metric("etcd_errors_total", "etcd requests without an answer.", election_.get_error_count());
+  add_metric("feed_update_timestamp_seconds", "Time of the last message from the topology feed.",
+             convert_to_seconds(last_feed_update_us_));
+  for (const auto& [cause, count] : version_counts_) {
+    add_metric("versions_total", "Versions that this process has planned.", count);
+    metrics.back().labels = {{"cause", cause}};
+  }
+  if (status_.versions().empty()) return;
+  const pb::VersionInfo& newest = *status_.versions().rbegin();
+  add_metric("version", "The newest version that was sent.", newest.version());
+  add_metric("unreleased_versions", "Above 1 during a rollout.", status_.versions_size());
+  add_metric("planned_min_coverage", "Of the worst path, as planned.", newest.min_coverage());
+  add_metric("planned_total_coverage", "Of all flows, as planned.", newest.total_coverage());
+  add_metric("planning_delay_seconds", "From the newest version's cause to its commit.",
+             convert_to_seconds(newest.commit_us() - newest.cause_us()));
+  for (const char* state : {"active", "unreachable", "fenced", "draining", "drained"}) {
+    add_metric("routers", "Routers by state.",
+               std::ranges::count(status_.routers(), state, &pb::RouterStatus::state));
+    metrics.back().labels = {{"state", state}};
+  }
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,63 @@
+// Keeps the routers' ranges matched to routes and load. See docs/controller.md.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "controller/node/leader.h"
+
+namespace flowstitch::controller {
+
+// Everything through which a controller acts. Both executors must stop before it is destroyed.
+struct ControllerEnvironment {
+  Transport& transport;
+  EtcdClient& etcd;
+  TaskExecutor& etcd_executor;
+  TaskExecutor& planner_executor;
+  DeadlineFactory start_deadline;  // May be empty.
+};
+
+// Every controller follows routes and load. The elected one also publishes versions.
+class Controller : public StateMachine {
+ public:
+  Controller(ControllerConfig config, const ControllerEnvironment& environment);
+
+  void handle_message(int64_t now_us, NodeId source, const Message& message) override;
+  void handle_tick(int64_t now_us) override;
+  void collect_metrics(Metrics& metrics) const override;
+
+  bool is_leader() const { return leader_ != nullptr; }
+
+  // For a clean shutdown, after the executors have stopped. Blocks.
+  void resign_leadership() { election_.resign_leadership(); }
+
+ private:
+  void handle_term(int64_t now_us, const std::optional<Term>& term);
+  void handle_report(int64_t now_us, RouterId router, pb::RouterReport report);
+  void handle_topology(const pb::TopologyUpdate& update);
+  void start_planning(int64_t now_us);
+  void send_status(int64_t now_us);
+
+  const ControllerConfig config_;
+  Transport& transport_;
+  ObjectSaver saver_;
+  TaskExecutor& planner_executor_;
+  RouterTracker routers_;
+  Election election_;
+  Replanner replanner_;  // For the tasks of planner_executor_ only.
+  std::unique_ptr<Leader> leader_;
+
+  RoutesPointer routes_;
+  std::pair<uint64_t, uint64_t> feed_position_;  // The greatest incarnation and event count.
+  int64_t last_feed_update_us_ = 0;
+  std::vector<LoadSample> samples_;  // Not yet passed to the replanner.
+  bool is_planning_ = false;
+  int64_t planning_start_us_ = 0;
+
+  pb::ControllerStatus status_;                     // As last sent.
+  std::map<std::string, uint64_t> version_counts_;  // By cause.
+};
+
+}  // namespace flowstitch::controller

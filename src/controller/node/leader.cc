@@ -1,0 +1,271 @@
+#include "controller/node/leader.h"
+
+#include <cmath>
+
+#include "common/base/log.h"
+
+namespace flowstitch::controller {
+namespace {
+
+// Bounds the size of assignments, and how many owners record one flow.
+constexpr size_t kMaxUnreleasedVersionCount = 8;
+constexpr size_t kMaxRecentVersionCount = 3;
+constexpr uint32_t kFirstHashKeyId = 1;
+constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
+
+using RouterList = google::protobuf::RepeatedField<uint32_t>;
+
+bool contains_router(const RouterList& routers, RouterId router) {
+  return std::ranges::binary_search(routers, router);
+}
+
+bool exclude_same_routers(const pb::VersionInfo& left, const pb::VersionInfo& right) {
+  return std::ranges::equal(left.fenced_routers(), right.fenced_routers()) &&
+         std::ranges::equal(left.drained_routers(), right.drained_routers());
+}
+
+// Returns an empty string if `next` states the same as `previous`.
+std::string find_cause(const pb::VersionInfo& previous, const pb::VersionInfo& next) {
+  if (previous.version() == 0) return "initial";
+  if (std::pair(previous.feed_incarnation(), previous.link_event_count()) !=
+      std::pair(next.feed_incarnation(), next.link_event_count())) {
+    return "topology";
+  }
+  if (!std::ranges::includes(previous.fenced_routers(), next.fenced_routers())) return "fence";
+  if (!std::ranges::includes(previous.drained_routers(), next.drained_routers())) return "drain";
+  if (!exclude_same_routers(previous, next)) return "return";
+  if (next.hash_keys().next_key_epoch() > previous.hash_keys().next_key_epoch()) {
+    return "key_rotation";
+  }
+  return "";
+}
+
+}  // namespace
+
+Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& environment)
+    : term_(term.number),
+      config_(environment.config),
+      routers_(environment.routers),
+      election_(environment.election),
+      rollout_(config_, routers_, environment.transport),
+      publisher_(config_, environment.election, environment.saver, rollout_, term.versions),
+      fencing_(now_us, config_, routers_, rollout_, environment.saver) {
+  if (!term.versions.empty()) fencing_.adopt_fences(*term.versions.back());
+}
+
+void Leader::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
+  publisher_.handle_summary(now_us, summary);
+  fencing_.handle_summary(summary);
+}
+
+void Leader::handle_tick(int64_t now_us) {
+  publisher_.advance_versions(now_us);
+  fencing_.handle_tick(now_us);
+}
+
+const pb::VersionInfo& Leader::get_newest_info() const {
+  const VersionPointer& newest = publisher_.get_newest_version();
+  return newest ? newest->get_info() : pb::VersionInfo::default_instance();
+}
+
+std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointer& routes) const {
+  if (!publisher_.is_idle() || !choose_cutover_us(now_us)) return {};
+  const std::vector<VersionPointer>& versions = rollout_.get_versions();
+  const bool is_blocked = rollout_.is_blocked(now_us);
+  if (versions.size() >= kMaxUnreleasedVersionCount && !is_blocked) return {};
+
+  // Every router holds the oldest version, so a plan that starts from it and freezes the
+  // unreachable routers restores their ranges and can be released without them.
+  Proposal proposal{{.now_us = now_us,
+                     .delivery_us = rollout_.get_delivery_us(),
+                     .oldest = versions.empty() ? nullptr : versions.front(),
+                     .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
+  proposal.predecessor = publisher_.get_newest_version();
+  pb::VersionInfo& info = proposal.info;
+  info.set_feed_incarnation(routes->update.incarnation());
+  info.set_link_event_count(routes->update.event_count());
+  *info.mutable_hash_keys() = choose_hash_keys(now_us);
+  assign_router_modes(now_us, proposal);
+  info.set_cause(find_cause(get_newest_info(), info));
+  if (info.cause().empty() && is_blocked) info.set_cause("restore");
+  const bool answers_event = info.cause() == "topology" && routes->update.event_count() != 0;
+  info.set_cause_us(answers_event ? routes->update.last_event_us() : now_us);
+  proposal.request.needs_version = !info.cause().empty();
+  proposal.request.may_keep_ranges =
+      !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
+  proposal.routes = routes;
+  if (info.cause() == "topology") proposal.request.fallback = find_fallback(proposal);
+  return proposal;
+}
+
+VersionPointer Leader::find_fallback(const Proposal& proposal) const {
+  if (std::ranges::count(proposal.request.modes, RouterMode::kFrozen) > 0) return nullptr;
+  for (const auto& [routes, version] : recent_versions_) {
+    if (routes->topology.links == proposal.routes->topology.links &&
+        exclude_same_routers(version->get_info(), proposal.info)) {
+      return version;
+    }
+  }
+  return nullptr;
+}
+
+void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
+  const VersionPointer& current = proposal.request.current;
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    // No router records before the first version, so that one may give ranges to any of them.
+    const bool can_change = !current || rollout_.is_reachable(now_us, router);
+    const bool is_drained = can_change
+                                ? election_.get_requests().drained_routers.contains(router)
+                                : contains_router(current->get_info().drained_routers(), router);
+    const bool is_fenced = fencing_.is_fenced(now_us, router);
+    if (is_drained) proposal.info.add_drained_routers(router);
+    if (is_fenced) proposal.info.add_fenced_routers(router);
+    const RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
+    proposal.request.modes.push_back(is_drained || is_fenced ? RouterMode::kExcluded : mode);
+  }
+}
+
+pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
+  const Epoch epoch = config_.timing.get_epoch(now_us);
+  const pb::HashKeySchedule& current = get_newest_info().hash_keys();
+  // Routers with late clocks or queued packets need the former key for a little longer.
+  if (current.next_key_id() != 0 && epoch <= current.next_key_epoch()) return current;
+
+  pb::HashKeySchedule schedule;
+  schedule.set_key_id(std::max(get_hash_key_id(current, epoch), kFirstHashKeyId));
+  const uint32_t requested_id = election_.get_requests().hash_key_id;
+  if (requested_id == 0 || requested_id == schedule.key_id()) return schedule;
+  // A rotation must supersede all ranges in force. Otherwise a router could record under an earlier
+  // version with the new key, while one that missed the rotation uses the former key.
+  if (rollout_.get_versions().size() != 1) return schedule;
+  // Ranges are disjoint only under one key, so every router that may record must switch.
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    if (!fencing_.is_fenced(now_us, router) &&
+        (!rollout_.is_reachable(now_us, router) ||
+         std::ranges::count(routers_.get_state(router).hash_key_ids, requested_id) == 0)) {
+      return schedule;
+    }
+  }
+  schedule.set_next_key_id(requested_id);
+  schedule.set_next_key_epoch(epoch + kKeyRotationEpochCount);
+  return schedule;
+}
+
+std::optional<int64_t> Leader::choose_cutover_us(int64_t now_us) const {
+  const pb::VersionInfo& newest = get_newest_info();
+  if (newest.version() == 0) return now_us;
+  const int64_t delivery_us = rollout_.get_delivery_us();
+  const int64_t cutover_us = std::max(now_us + delivery_us, newest.cutover_us());
+  if (!config_.cuts_over_at_epoch_boundaries) return cutover_us;
+  const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
+  if (boundary_us - now_us > delivery_us + get_report_interval_us(config_.timing)) return {};
+  return boundary_us;
+}
+
+// Routers hold greater numbers if both etcd and the collectors have lost their data.
+uint32_t Leader::choose_version_number() const {
+  uint32_t number = get_newest_info().version();
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    number = std::max(number, routers_.get_state(router).newest_version);
+  }
+  return number + 1;
+}
+
+VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, PlanResult result) {
+  last_result_ = std::move(result);
+  if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version())
+    return nullptr;
+  const PlanEvaluation& evaluation = last_result_.evaluation;
+  pb::StoredVersion stored;
+  pb::VersionInfo& info = *stored.mutable_info() = proposal.info;
+  if (last_result_.changes_ranges &&
+      info.hash_keys().next_key_epoch() > get_newest_info().hash_keys().next_key_epoch()) {
+    // The rotation waits for a version that moves no range; see choose_hash_keys.
+    info.mutable_hash_keys()->clear_next_key_id();
+    info.mutable_hash_keys()->clear_next_key_epoch();
+    info.set_cause(find_cause(get_newest_info(), info));
+  }
+  if (info.cause().empty()) info.set_cause(last_result_.answers_overload ? "load" : "improvement");
+  info.set_version(choose_version_number());
+  info.set_commit_us(now_us);
+  const int64_t earliest_cutover_us = std::max(now_us, get_newest_info().cutover_us());
+  info.set_cutover_us(last_result_.changes_ranges
+                          ? choose_cutover_us(now_us).value_or(earliest_cutover_us)
+                          : earliest_cutover_us);
+  info.set_min_coverage(evaluation.min_coverage);
+  info.set_total_coverage(evaluation.total_coverage);
+  info.set_peak_utilization(evaluation.peak_utilization);
+  info.set_moved_share(last_result_.moved_share);
+
+  const std::vector<VersionPointer>& versions = rollout_.get_versions();
+  stored.set_oldest_version(versions.empty() ? info.version() : versions.front()->get_number());
+  if (!versions.empty()) {
+    stored.set_previous_send_us(rollout_.get_send_us(versions.back()->get_number()));
+  }
+  stored.set_compressed_tables(std::move(last_result_.compressed_tables));
+  log_info(
+      "planned version {} (cause {}) in {:.3f} s: coverage {:.4f} minimum and {:.5f} total, "
+      "peak utilization {:.3f}, {:.2f}% of flows moved, {} bytes",
+      info.version(), info.cause(), convert_to_seconds(now_us - proposal.request.now_us),
+      info.min_coverage(), info.total_coverage(), info.peak_utilization(), 100 * info.moved_share(),
+      stored.compressed_tables().size());
+  VersionPointer version = encode_version(std::move(stored), std::move(*last_result_.tables));
+  publisher_.publish_version(version);
+  if (!recent_versions_.empty() && recent_versions_.front().first == proposal.routes) {
+    recent_versions_.pop_front();
+  }
+  recent_versions_.emplace_front(proposal.routes, version);
+  if (recent_versions_.size() > kMaxRecentVersionCount) recent_versions_.pop_back();
+  return version;
+}
+
+std::string_view Leader::get_router_state(int64_t now_us, RouterId router) const {
+  if (fencing_.is_fenced(now_us, router)) return "fenced";
+  const std::vector<VersionPointer>& versions = rollout_.get_versions();
+  if (election_.get_requests().drained_routers.contains(router)) {
+    const bool is_drained =
+        !versions.empty() && std::ranges::all_of(versions, [&](const VersionPointer& version) {
+          return contains_router(version->get_info().drained_routers(), router);
+        });
+    return is_drained ? "drained" : "draining";
+  }
+  return rollout_.is_reachable(now_us, router) ? "active" : "unreachable";
+}
+
+pb::ControllerStatus Leader::make_status(int64_t now_us) const {
+  pb::ControllerStatus status;
+  status.set_leader_term(term_);
+  status.set_leader_index(config_.index);
+  status.set_time_us(now_us);
+  for (const VersionPointer& version : rollout_.get_versions()) {
+    pb::VersionInfo& info = *status.add_versions() = version->get_info();
+    info.set_send_us(rollout_.get_send_us(version->get_number()));
+  }
+  const uint32_t requested_key_id = election_.get_requests().hash_key_id;
+  if (requested_key_id != get_hash_key_id(get_newest_info().hash_keys(), UINT64_MAX)) {
+    status.set_requested_hash_key_id(requested_key_id);
+  }
+  const std::vector<double>& loads = last_result_.evaluation.router_loads;
+  const std::vector<double>& needed_budgets = last_result_.needed_budgets;
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    const RouterState& state = routers_.get_state(router);
+    pb::RouterStatus& entry = *status.add_routers();
+    entry.set_state(std::string(get_router_state(now_us, router)));
+    entry.set_is_reachable(rollout_.is_reachable(now_us, router));
+    entry.set_last_report_us(state.last_report_us);
+    entry.set_acknowledged_version(state.newest_version);
+    entry.set_record_count(state.record_count);
+    entry.set_record_budget(state.record_budget);
+    entry.set_retained_share(state.retained_share);
+    if (!loads.empty()) entry.set_expected_utilization(loads[router] / state.record_budget);
+    if (!needed_budgets.empty() && needed_budgets[router] > state.record_budget) {
+      entry.set_needed_budget(static_cast<uint32_t>(std::ceil(needed_budgets[router])));
+    }
+  }
+  for (const auto& [router, weight] : last_result_.limiting_routers) {
+    status.mutable_routers(router)->set_limiting_weight(weight);
+  }
+  return status;
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <optional>
+
+#include "controller/node/replanner.h"
+#include "controller/rollout/fencing.h"
+#include "controller/rollout/publisher.h"
+
+namespace flowstitch::controller {
+
+// A request to the replanner, and the description of the version that may result from it.
+struct Proposal {
+  PlanRequest request;
+  pb::VersionInfo info;
+  RoutesPointer routes;
+  VersionPointer predecessor;
+};
+
+// The parts of a controller that outlive its terms.
+struct LeaderEnvironment {
+  const ControllerConfig& config;
+  const RouterTracker& routers;
+  Election& election;
+  ObjectSaver& saver;
+  Transport& transport;
+};
+
+// What a controller does during one term: it decides when a version is due, and what it states.
+class Leader {
+ public:
+  Leader(int64_t now_us, const Term& term, const LeaderEnvironment& environment);
+
+  void handle_report(int64_t now_us, RouterId router) { rollout_.handle_report(now_us, router); }
+  void handle_summary(int64_t now_us, const pb::StoreSummary& summary);
+  void handle_tick(int64_t now_us);
+
+  // Returns nothing while no further version may be published.
+  std::optional<Proposal> make_proposal(int64_t now_us, const RoutesPointer& routes) const;
+  // Publishes the plan of `result`, if it has one, and returns that version.
+  VersionPointer handle_plan(int64_t now_us, const Proposal& proposal, PlanResult result);
+
+  uint64_t get_term() const { return term_; }
+  pb::ControllerStatus make_status(int64_t now_us) const;
+
+ private:
+  void assign_router_modes(int64_t now_us, Proposal& proposal) const;
+  VersionPointer find_fallback(const Proposal& proposal) const;
+  pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
+  std::optional<int64_t> choose_cutover_us(int64_t now_us) const;
+  uint32_t choose_version_number() const;
+  const pb::VersionInfo& get_newest_info() const;
+  std::string_view get_router_state(int64_t now_us, RouterId router) const;
+
+  uint64_t term_;
+  const ControllerConfig& config_;
+  const RouterTracker& routers_;
+  const Election& election_;
+  Rollout rollout_;
+  Publisher publisher_;
+  Fencing fencing_;
+  PlanResult last_result_;
+  // The last version for each of the latest sets of links, newest first.
+  std::deque<std::pair<RoutesPointer, VersionPointer>> recent_versions_;
+};
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,102 @@
+// The graph whose vertices are directed links and whose arcs are contexts. Each router has two
+// more vertices: its ingress from outside the network and its egress. Paths are never enumerated.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/base/context.h"
+#include "common/topology/routing.h"
+
+namespace flowstitch::controller {
+
+using ContextId = uint32_t;
+using VertexId = uint32_t;
+
+inline constexpr ContextId kNoContext = UINT32_MAX;
+inline constexpr size_t kMaxPlannedRouterCount = 4000;
+inline constexpr size_t kMaxContextCount = 4'000'000;
+
+struct ContextArc {
+  VertexId tail = 0;  // The link from the previous hop.
+  VertexId head = 0;  // The link to the next hop.
+};
+
+// The routers between which paths are planned. Both lists are ascending.
+struct PathEndpoints {
+  std::vector<RouterId> edge_routers;
+  std::vector<RouterId> local_routers;  // Edge routers with flows that use no link.
+
+  bool operator==(const PathEndpoints&) const = default;
+};
+
+// Immutable. Routed contexts, which lie on a path, have the lowest ids; spare contexts follow.
+class ContextGraph {
+ public:
+  // Throws InputError if `topology` exceeds kMaxPlannedRouterCount or kMaxContextCount.
+  static void check_size(const Topology& topology);
+
+  ContextGraph(const Topology& topology, const Routing& routing, PathEndpoints endpoints);
+
+  size_t get_router_count() const { return router_count_; }
+  size_t get_link_count() const { return links_.size(); }
+  size_t get_vertex_count() const { return links_.size() + 2 * router_count_; }
+  size_t get_context_count() const { return contexts_.size(); }
+  size_t get_routed_count() const { return routed_count_; }
+  const PathEndpoints& get_endpoints() const { return endpoints_; }
+  // Indexed by VertexId.
+  const std::vector<Link>& get_links() const { return links_; }
+
+  VertexId get_ingress_vertex(RouterId router) const { return links_.size() + router; }
+  VertexId get_egress_vertex(RouterId router) const {
+    return links_.size() + router_count_ + router;
+  }
+
+  const Context& get_context(ContextId id) const { return contexts_[id]; }
+  RouterId get_router(ContextId id) const { return contexts_[id].router; }
+  const ContextArc& get_arc(ContextId id) const { return arcs_[id]; }
+  // Whether the context sends packets back to their previous hop. It must own no range: in a
+  // transient routing loop it would count a packet on every pass.
+  bool is_reversal(ContextId id) const {
+    return contexts_[id].previous == contexts_[id].next && contexts_[id].next != kNoRouter;
+  }
+
+  // All contexts, ascending by Context::pack().
+  std::span<const ContextId> get_sorted_ids() const { return sorted_ids_; }
+  // Returns kNoContext if the topology lacks a router or link of `context`.
+  ContextId find_context(const Context& context) const;
+
+  // The contexts on all paths to the edge router `target`. Each context precedes those upstream
+  // of it, and contexts with the same tail are adjacent.
+  std::span<const ContextId> get_contexts_toward(RouterId target) const {
+    return contexts_by_target_[target];
+  }
+
+ private:
+  void index_links();
+  // Returns indexes into sorted_ids_.
+  std::vector<uint32_t> trace_routes(const Routing& routing, RouterId target) const;
+  void number_contexts();
+  uint32_t get_degree(RouterId router) const {
+    return first_links_[router + 1] - first_links_[router];
+  }
+  uint16_t get_port(RouterId source, RouterId target) const {
+    return ports_[source * router_count_ + target];
+  }
+
+  size_t router_count_;
+  std::vector<Link> links_;
+  PathEndpoints endpoints_;
+  std::vector<VertexId> first_links_;  // By source router.
+  std::vector<uint16_t> ports_;        // By router pair: index among the source's links.
+  std::vector<std::vector<VertexId>> incoming_vertices_;  // By router; the ingress is last.
+  std::vector<uint32_t> first_sorted_indexes_;            // By tail vertex.
+  std::vector<ContextId> sorted_ids_;
+  std::vector<Context> contexts_;
+  std::vector<ContextArc> arcs_;
+  size_t routed_count_ = 0;
+  std::vector<std::vector<ContextId>> contexts_by_target_;
+};
+
+}  // namespace flowstitch::controller

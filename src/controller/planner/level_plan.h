@@ -1,0 +1,35 @@
+// A level plan gives each directed link a position in the hash space. Ingress is at the start and
+// egress at the end, and a context owns [level of its tail, level of its head). Every walk through
+// the network, planned or not, therefore covers each hash at least once, and exactly once if its
+// levels never descend.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "controller/planner/level_descent.h"
+#include "controller/planner/link_order.h"
+#include "controller/planner/planning_problem.h"
+
+namespace flowstitch::controller {
+
+using VertexLevels = std::vector<Level>;  // Indexed by VertexId.
+
+struct LevelPlan {
+  VertexLevels levels;
+  std::vector<double> router_loads;  // Before trimming; an excluded router's is not recorded.
+  double overflow_count = 0;         // Records above the budgets in a whole epoch.
+  double open_epoch_overflow_count = 0;
+};
+
+// Returns the levels behind the current ranges, or nullopt if they are not those of a level plan.
+std::optional<VertexLevels> infer_levels(const PlanningProblem& problem);
+
+// Optimizes levels that do not descend along the contexts in `scope`, near `current` if given.
+LevelPlan solve_levels(const PlanningProblem& problem, OrderScope scope,
+                       const std::optional<VertexLevels>& current);
+
+// Unless the load is transient, trims the ranges of each overloaded router to its budget.
+RangesByContext compute_level_ranges(const PlanningProblem& problem, const LevelPlan& plan);
+
+}  // namespace flowstitch::controller

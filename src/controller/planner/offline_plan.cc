@@ -1,0 +1,209 @@
+#include "controller/planner/offline_plan.h"
+
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "common/base/error.h"
+#include "common/base/file.h"
+#include "common/base/time.h"
+#include "common/formats/network_files.h"
+#include "controller/planner/context_graph.h"
+#include "controller/planner/objective.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr int kPlanFormatVersion = 1;
+constexpr size_t kMaxSummaryRouterCount = 10;
+constexpr double kUsableTimeShare = 0.95;
+constexpr double kBudgetSearchTimeShare = 0.1;
+
+struct PlanReport {
+  Plan plan;
+  std::vector<double> full_coverage_budgets;  // By router.
+};
+
+// A generous bound on the time to lay out, evaluate and write a plan after the search has ended.
+double estimate_output_seconds(const PlanInput& input) {
+  constexpr double kSecondsPerContext = 12e-6;
+  constexpr double kSecondsPerRouterAndLink = 1e-7;
+  return kSecondsPerContext * static_cast<double>(input.loads.size()) +
+         kSecondsPerRouterAndLink *
+             static_cast<double>(input.routers.size() * input.topology.links.size());
+}
+
+std::vector<Demand> make_uniform_demands(const PlanInput& input) {
+  const size_t router_count = input.routers.size();
+  double total_flow_count = 0;
+  for (const RouterCapacity& capacity : input.routers) {
+    total_flow_count += kAssumedUtilization * capacity.record_budget;
+  }
+  const auto pair_count = static_cast<double>(router_count * (router_count - 1));
+  std::vector<Demand> demands;
+  for (RouterId source = 0; source < router_count; ++source) {
+    for (RouterId target = 0; target < router_count; ++target) {
+      if (source != target) demands.push_back({source, target, total_flow_count / pair_count});
+    }
+  }
+  return demands;
+}
+
+nlohmann::ordered_json build_plan_header(const PlanInput& input, const PlanReport& report) {
+  const PlanEvaluation& evaluation = report.plan.evaluation;
+  const std::vector<std::string>& names = input.topology.router_names;
+  nlohmann::ordered_json header = {{"format_version", kPlanFormatVersion},
+                                   {"min_coverage", evaluation.min_coverage},
+                                   {"total_coverage", evaluation.total_coverage},
+                                   {"peak_utilization", evaluation.peak_utilization},
+                                   {"has_overlap", evaluation.has_overlap},
+                                   {"is_converged", report.plan.is_converged},
+                                   {"limiting_routers", nlohmann::ordered_json::array()}};
+  for (const auto& [router, weight] : report.plan.limiting_routers) {
+    header["limiting_routers"].push_back({{"router", names[router]}, {"weight", weight}});
+  }
+  for (size_t router = 0; router < names.size(); ++router) {
+    header["routers"].push_back(
+        {{"router", names[router]},
+         {"budget", std::llround(input.routers[router].record_budget)},
+         {"expected_record_count", std::llround(evaluation.router_loads[router])},
+         {"full_coverage_budget", std::llround(report.full_coverage_budgets[router])}});
+  }
+  return header;
+}
+
+// The contexts bypass the JSON document tree, which takes seconds for a million ranges.
+std::string format_plan_file(const PlanInput& input, const PlanReport& report) {
+  std::vector<std::string> quoted_names;
+  for (const std::string& name : input.topology.router_names) {
+    quoted_names.push_back(nlohmann::ordered_json(name).dump());
+  }
+  const auto get_name = [&](RouterId router) {
+    return router == kNoRouter ? "null" : std::string_view(quoted_names[router]);
+  };
+  std::string header = build_plan_header(input, report).dump();
+  header.pop_back();  // The closing brace.
+  fmt::memory_buffer text;
+  const fmt::appender output(text);
+  fmt::format_to(output, R"({},"contexts":[)", header);
+  const char* separator = "";
+  for (const auto& [context, ranges] : report.plan.assignment) {
+    fmt::format_to(output,
+                   FMT_COMPILE("{}\n{{\"previous\":{},\"router\":{},\"next\":{},\"ranges\":"),
+                   std::exchange(separator, ","), get_name(context.previous),
+                   get_name(context.router), get_name(context.next));
+    char prefix = '[';
+    for (const auto& [begin, end] : ranges) {
+      fmt::format_to(output, FMT_COMPILE("{}[{},{}]"), std::exchange(prefix, ','), begin, end);
+    }
+    text.append(std::string_view("]}"));
+  }
+  text.append(std::string_view("\n]}\n"));
+  return fmt::to_string(text);
+}
+
+std::string format_limits(const PlanInput& input, const PlanReport& report) {
+  const std::vector<std::string>& names = input.topology.router_names;
+  std::vector<std::string> limiting_lines;
+  for (const auto& [router, weight] : report.plan.limiting_routers) {
+    limiting_lines.push_back(fmt::format("{:<20} {:5.1f}%", names[router], 100 * weight));
+  }
+  std::vector<std::pair<double, size_t>> increases;
+  for (size_t router = 0; router < names.size(); ++router) {
+    const double increase =
+        report.full_coverage_budgets[router] - input.routers[router].record_budget;
+    if (increase > 0) increases.emplace_back(increase, router);
+  }
+  std::ranges::sort(increases, std::greater{});
+  std::vector<std::string> budget_lines;
+  for (const auto& [increase, router] : increases) {
+    budget_lines.push_back(fmt::format("{:<20} {:.0f} (+{:.0f})", names[router],
+                                       report.full_coverage_budgets[router], increase));
+  }
+  const auto format_list = [](std::string_view title, std::vector<std::string> lines) {
+    if (const size_t line_count = lines.size(); line_count > kMaxSummaryRouterCount) {
+      lines.resize(kMaxSummaryRouterCount);
+      lines.push_back(fmt::format("and {} more in the plan file", line_count - lines.size()));
+    }
+    return lines.empty() ? "" : fmt::format("\n{}:\n  {}\n", title, fmt::join(lines, "\n  "));
+  };
+  return format_list("Routers that limit coverage, by share of the limit", limiting_lines) +
+         format_list("Budgets that would give full coverage", budget_lines);
+}
+
+double count_unroutable_flows(const PlanInput& input) {
+  double flow_count = 0;
+  for (const Demand& demand : input.demands) flow_count += demand.flow_count;
+  for (const ContextLoad& load : input.loads) {
+    if (load.context.previous == kNoRouter) flow_count -= load.flow_count;
+  }
+  return std::round(flow_count);
+}
+
+std::string format_summary(const OfflinePlanRequest& request, const PlanInput& input,
+                           const PlanReport& report) {
+  const PlanEvaluation& evaluation = report.plan.evaluation;
+  std::string text = fmt::format(
+      "Minimum path coverage  {:.4f}\nTotal coverage         {:.4f}\nPeak utilization       "
+      "{:.4f}\n",
+      evaluation.min_coverage, evaluation.total_coverage, evaluation.peak_utilization);
+  if (request.demands_path.empty()) {
+    text += fmt::format("Assumed equal demands that total {:.0f}% of the budgets; see --demands.\n",
+                        100 * kAssumedUtilization);
+  }
+  if (const double flow_count = count_unroutable_flows(input); flow_count > 0) {
+    text += fmt::format("{:.0f} flows have no route and are not counted.\n", flow_count);
+  }
+  if (evaluation.has_overlap) text += "Ranges overlap: some flows are recorded more than once.\n";
+  if (!report.plan.is_converged) text += "A longer --time-limit may give a better plan.\n";
+  return text + format_limits(input, report);
+}
+
+}  // namespace
+
+PlanInput read_plan_input(const OfflinePlanRequest& request, Planner& planner) {
+  PlanInput input{.topology = read_topology(request.topology_path)};
+  ContextGraph::check_size(input.topology);
+  std::vector<uint32_t> budgets(input.topology.get_router_count(), request.default_budget);
+  if (!request.budgets_path.empty()) {
+    budgets = read_budgets(request.budgets_path, input.topology, request.default_budget);
+  }
+  for (const uint32_t budget : budgets) input.routers.push_back({static_cast<double>(budget)});
+  input.demands = request.demands_path.empty() ? make_uniform_demands(input)
+                                               : read_demands(request.demands_path, input.topology);
+  input.edge_routers = list_edge_routers(input.demands);
+  input.loads = planner.compute_context_loads(input.topology, input.demands);
+  return input;
+}
+
+std::string write_offline_plan(const OfflinePlanRequest& request) {
+  if (std::isnan(request.time_limit_seconds) || std::isnan(request.options.min_coverage_cap)) {
+    throw InputError("--time-limit and --min-coverage-cap must be numbers");
+  }
+  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+  Planner planner(request.options);
+  const PlanInput input = read_plan_input(request, planner);
+  const int64_t solve_start_us = read_clock_us(CLOCK_MONOTONIC);
+  const double solve_seconds = kUsableTimeShare * request.time_limit_seconds -
+                               convert_to_seconds(solve_start_us - start_us) -
+                               estimate_output_seconds(input);
+  const auto make_deadline = [&](double share) {
+    return [end_us = solve_start_us + convert_to_us(share * solve_seconds)] {
+      return read_clock_us(CLOCK_MONOTONIC) >= end_us;
+    };
+  };
+  PlanReport report;
+  report.full_coverage_budgets =
+      planner.compute_full_coverage_budgets(input, make_deadline(kBudgetSearchTimeShare));
+  report.plan = planner.solve(input, {}, make_deadline(1), make_deadline(0.5));
+  if (report.plan.limiting_routers.empty()) {
+    std::ranges::transform(input.routers, report.full_coverage_budgets.begin(),
+                           &RouterCapacity::record_budget);
+  }
+  write_file(request.output_path, format_plan_file(input, report));
+  return format_summary(request, input, report);
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,85 @@
+#include "controller/planner/path_coverage.h"
+
+#include <algorithm>
+#include <limits>
+#include <tuple>
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr double kUnreachable = std::numeric_limits<double>::infinity();
+
+// The least coverage from each vertex to one target.
+class SuffixCoverage {
+ public:
+  SuffixCoverage(const ContextGraph& graph, std::span<const double> widths)
+      : graph_(graph),
+        widths_(widths),
+        coverages_(graph.get_vertex_count()),
+        first_contexts_(graph.get_vertex_count()) {}
+
+  void set_target(RouterId target) {
+    egress_ = graph_.get_egress_vertex(target);
+    std::ranges::fill(coverages_, kUnreachable);
+    coverages_[egress_] = 0;
+    for (const ContextId id : graph_.get_contexts_toward(target)) {
+      const ContextArc arc = graph_.get_arc(id);
+      const double coverage = widths_[id] + coverages_[arc.head];
+      if (coverage < coverages_[arc.tail]) {
+        coverages_[arc.tail] = coverage;
+        first_contexts_[arc.tail] = id;
+      }
+    }
+  }
+
+  double get_coverage(RouterId source) const {
+    return coverages_[graph_.get_ingress_vertex(source)];
+  }
+
+  // Stores the worst path from `source` in `path` if its coverage is less than that of `path`.
+  void update_worst_path(RouterId source, CoveredPath& path) const {
+    if (get_coverage(source) >= path.coverage) return;
+    path.coverage = get_coverage(source);
+    path.contexts.clear();
+    for (VertexId vertex = graph_.get_ingress_vertex(source); vertex != egress_;
+         vertex = graph_.get_arc(path.contexts.back()).head) {
+      path.contexts.push_back(first_contexts_[vertex]);
+    }
+  }
+
+ private:
+  const ContextGraph& graph_;
+  std::span<const double> widths_;
+  std::vector<double> coverages_;
+  std::vector<ContextId> first_contexts_;
+  VertexId egress_ = 0;
+};
+
+}  // namespace
+
+double compute_min_coverage(const ContextGraph& graph, std::span<const double> widths) {
+  const std::vector<CoveredPath> paths = find_worst_paths(graph, widths, 1, 1);
+  return paths.empty() ? 1 : paths.front().coverage;
+}
+
+std::vector<CoveredPath> find_worst_paths(const ContextGraph& graph, std::span<const double> widths,
+                                          double threshold, size_t max_count) {
+  // The worst path from each router, then the worst path to each router.
+  std::vector<CoveredPath> paths(2 * graph.get_router_count(), {threshold});
+  SuffixCoverage suffixes(graph, widths);
+  for (const RouterId target : graph.get_endpoints().edge_routers) {
+    suffixes.set_target(target);
+    for (const RouterId source : graph.get_endpoints().edge_routers) {
+      suffixes.update_worst_path(source, paths[source]);
+      suffixes.update_worst_path(source, paths[graph.get_router_count() + target]);
+    }
+  }
+  std::erase_if(paths, [](const CoveredPath& path) { return path.contexts.empty(); });
+  std::ranges::sort(paths, {},
+                    [](const CoveredPath& path) { return std::tie(path.coverage, path.contexts); });
+  paths.erase(std::ranges::unique(paths, {}, &CoveredPath::contexts).begin(), paths.end());
+  paths.resize(std::min(paths.size(), max_count));
+  return paths;
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,126 @@
+// Assigns hash ranges to contexts. See docs/planner.md.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/base/context.h"
+#include "common/topology/topology.h"
+
+namespace flowstitch::controller {
+
+// Ascending by Context::pack(), so the contexts of one router are adjacent. Contexts that own
+// nothing are absent. It includes contexts that no current route uses, for rerouted traffic.
+using RangeAssignment = std::vector<ContextRanges>;
+
+struct ContextLoad {
+  Context context;
+  double flow_count = 0;  // Distinct flows in a whole epoch at the present rate, recorded or not.
+};
+
+enum class RouterMode : uint8_t {
+  kActive,
+  kFrozen,    // Unreachable: keeps its ranges, except hashes of a frozen router upstream.
+  kExcluded,  // Drained or fenced: forwards traffic and owns nothing.
+};
+
+struct RouterCapacity {
+  double record_budget = 0;      // Per epoch. Subtract any margin for estimation error first.
+  double used_record_count = 0;  // In the open epoch, at the time when the plan takes effect.
+  RouterMode mode = RouterMode::kActive;
+};
+
+struct PlanInput {
+  Topology topology;                    // Includes the links that are down.
+  std::vector<RouterId> edge_routers;   // All paths between them are planned. Empty means all.
+  std::vector<ContextLoad> loads;       // In any order. Contexts that no route uses are ignored.
+  std::vector<RouterCapacity> routers;  // Indexed by RouterId.
+  // The part of the open epoch that follows the cutover. A plan fits a whole epoch into
+  // record_budget; where coverage allows, it also fits this part into the unused budget.
+  double remaining_epoch_share = 1;
+  // The share of an epoch's flows in a moved range that its new owner records a second time.
+  double rerecorded_flow_share = 0;
+  // Set this while `loads` may not last for an epoch, as in a surge. The plan then overloads a
+  // router, which sheds by hash if its table does fill, rather than give up hashes in advance.
+  bool is_load_transient = false;
+  // Optional: the demands behind `loads`. They only weight total_coverage where ranges overlap.
+  std::vector<Demand> demands;
+};
+
+struct PlannerOptions {
+  // Above this minimum path coverage, only total coverage counts. It gains up to 1.6 points of
+  // total coverage. Off (1), because quiet paths then drop to the cap; lower it where billing
+  // matters more than searches. See journal/planner-options.md.
+  double min_coverage_cap = 1;
+  // Closes gaps by recording some flows at two routers. Off, because one version then yields
+  // duplicate raw records, which merge removes; turn it on where a plan has gaps and only merged
+  // flows are used. See journal/planner-options.md.
+  bool allow_overlap = false;
+  int thread_count = 1;  // Does not affect the result of a solve without a deadline.
+};
+
+// An assignment's expected result under one PlanInput. Coverage does not deduct shedding.
+struct PlanEvaluation {
+  double min_coverage = 0;    // Of the worst path. A lower bound if has_overlap.
+  double total_coverage = 0;  // Share of all flows. If has_overlap, a lower bound given demands.
+  bool has_overlap = false;   // Two contexts of one path own the same hash.
+  std::vector<double> router_loads;  // Expected records in a whole epoch, indexed by RouterId.
+  double peak_utilization = 0;       // Greatest load / record_budget.
+  // Greatest (used_record_count + remaining_epoch_share * load) / record_budget.
+  double peak_open_epoch_utilization = 0;
+};
+
+// A router whose budget limits coverage.
+struct LimitingRouter {
+  RouterId router = 0;
+  double weight = 0;  // Its share of the gain from raising all budgets by the same percentage.
+};
+
+struct Plan {
+  RangeAssignment assignment;
+  PlanEvaluation evaluation;
+  double moved_share = 0;  // Share of all flows that a different context records than before.
+  std::vector<LimitingRouter> limiting_routers;  // By descending weight; empty at full coverage.
+  bool is_converged = true;  // False if the deadline ended the search; another solve may improve.
+};
+
+// Returns true once the planner must return its best plan so far. Called from all solver threads.
+using DeadlineCheck = std::function<bool()>;
+
+// Caches routes and solver state between calls. It reads no clock: without a DeadlineCheck, equal
+// sequences of calls give equal results. Not thread-safe. Throws InputError on an invalid input.
+class Planner {
+ public:
+  explicit Planner(const PlannerOptions& options = {});
+  ~Planner();
+
+  // Maximizes minimum path coverage, then total coverage, then surge headroom, and moves little
+  // of `current`: the assignment in force, from any Planner, or empty. The caller may discard
+  // the result. `is_half_expired` ends the first stage, so that time remains for the second.
+  Plan solve(const PlanInput& input, const RangeAssignment& current = {},
+             const DeadlineCheck& is_expired = {}, const DeadlineCheck& is_half_expired = {});
+
+  // Costs a small part of a solve.
+  PlanEvaluation evaluate(const PlanInput& input, const RangeAssignment& assignment);
+
+  // Returns budgets, indexed by RouterId, that are at least those of `input`, suffice for full
+  // coverage, and add few records in total. Excluded routers stay excluded where a path allows.
+  std::vector<double> compute_full_coverage_budgets(const PlanInput& input,
+                                                    const DeadlineCheck& is_expired = {});
+
+  // Routes `demands` over the links of `topology` that are up. Ascending by Context::pack().
+  std::vector<ContextLoad> compute_context_loads(const Topology& topology,
+                                                 std::span<const Demand> demands);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// The routers that `demands` name, ascending.
+std::vector<RouterId> list_edge_routers(std::span<const Demand> demands);
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,44 @@
+// One solve's input, indexed by ContextId.
+#pragma once
+
+#include <vector>
+
+#include "controller/planner/context_graph.h"
+#include "controller/planner/planner.h"
+
+namespace flowstitch::controller {
+
+// Indexed by ContextId, spare contexts included.
+using RangesByContext = std::vector<HashRanges>;
+
+// Ignores contexts that `graph` lacks.
+RangesByContext index_ranges(const ContextGraph& graph, const RangeAssignment& assignment);
+RangeAssignment list_ranges(const ContextGraph& graph, RangesByContext ranges);
+
+// Refers to its graph and input, which must outlive it.
+struct PlanningProblem {
+  PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
+                  const RangeAssignment& assignment, const PlannerOptions& planner_options,
+                  DeadlineCheck deadline, DeadlineCheck half_time = {});
+
+  bool is_expired() const { return deadline_check && deadline_check(); }
+  // The first plan is for the long term, whatever the input says.
+  bool is_load_transient() const { return input.is_load_transient && has_current_ranges; }
+  RouterMode get_mode(ContextId id) const { return input.routers[graph.get_router(id)].mode; }
+  double get_usable_budget(size_t router) const {
+    const RouterCapacity& capacity = input.routers[router];
+    return capacity.mode == RouterMode::kExcluded ? 0 : capacity.record_budget;
+  }
+
+  const ContextGraph& graph;
+  const PlanInput& input;
+  PlannerOptions options;
+  DeadlineCheck deadline_check;
+  DeadlineCheck half_time_check;
+  std::vector<double> flow_counts;  // Of the routed contexts.
+  double total_flow_count = 0;      // Over the ingress contexts.
+  RangesByContext current_ranges;
+  bool has_current_ranges = false;
+};
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,114 @@
+#include "controller/planner/route_cache.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "controller/planner/adjacency.h"
+#include "controller/planner/input_checks.h"
+
+namespace flowstitch::controller {
+namespace {
+
+void sort_unique_routers(std::vector<RouterId>& routers) {
+  std::ranges::sort(routers);
+  routers.erase(std::ranges::unique(routers).begin(), routers.end());
+}
+
+// Sends the flows in `vertex_counts` to `target`, dividing them equally among next hops.
+void add_flows_toward(const ContextGraph& graph, RouterId target,
+                      std::vector<double>& vertex_counts, std::vector<double>& context_counts) {
+  const std::span<const ContextId> ids = graph.get_contexts_toward(target);
+  for (size_t end = ids.size(); end > 0;) {
+    const VertexId tail = graph.get_arc(ids[end - 1]).tail;
+    size_t begin = end - 1;
+    while (begin > 0 && graph.get_arc(ids[begin - 1]).tail == tail) --begin;
+    const double flow_count = vertex_counts[tail] / static_cast<double>(end - begin);
+    for (const ContextId id : ids.subspan(begin, end - begin)) {
+      context_counts[id] += flow_count;
+      vertex_counts[graph.get_arc(id).head] += flow_count;
+    }
+    end = begin;
+  }
+}
+
+}  // namespace
+
+void RouteCache::set_topology(const Topology& topology) {
+  if (routing_ && routing_->get_router_count() == topology.get_router_count() &&
+      links_ == topology.links) {
+    return;
+  }
+  ContextGraph::check_size(topology);
+  graph_.reset();
+  routing_.emplace(topology);
+  links_ = topology.links;
+}
+
+void RouteCache::build_graph(const Topology& topology, PathEndpoints endpoints) {
+  conflicts_.reset();
+  graph_.emplace(topology, *routing_, std::move(endpoints));
+}
+
+const ContextGraph& RouteCache::get_graph(const PlanInput& input) {
+  check_plan_input(input);
+  set_topology(input.topology);
+  PathEndpoints endpoints{input.edge_routers};
+  if (input.edge_routers.empty()) {
+    endpoints.edge_routers.resize(input.routers.size());
+    std::iota(endpoints.edge_routers.begin(), endpoints.edge_routers.end(), 0);
+  }
+  sort_unique_routers(endpoints.edge_routers);
+  for (const auto& [context, flow_count] : input.loads) {
+    if (context.previous == kNoRouter && context.next == kNoRouter && flow_count > 0 &&
+        std::ranges::binary_search(endpoints.edge_routers, context.router)) {
+      endpoints.local_routers.push_back(context.router);
+    }
+  }
+  sort_unique_routers(endpoints.local_routers);
+  if (!graph_ || graph_->get_endpoints() != endpoints) {
+    build_graph(input.topology, std::move(endpoints));
+  }
+  return *graph_;
+}
+
+const ConflictGraph* RouteCache::get_conflicts(const DeadlineCheck& is_expired) {
+  if (!conflicts_) conflicts_ = build_conflict_graph(*graph_, is_expired);
+  return conflicts_ ? &*conflicts_ : nullptr;
+}
+
+std::vector<ContextLoad> RouteCache::compute_context_loads(const Topology& topology,
+                                                           std::span<const Demand> demands) {
+  check_demands(demands, topology);
+  set_topology(topology);
+  PathEndpoints endpoints{list_edge_routers(demands)};
+  for (const Demand& demand : demands) {
+    if (demand.source == demand.target && demand.flow_count > 0) {
+      endpoints.local_routers.push_back(demand.source);
+    }
+  }
+  sort_unique_routers(endpoints.local_routers);
+  if (!graph_ ||
+      !std::ranges::includes(graph_->get_endpoints().edge_routers, endpoints.edge_routers) ||
+      !std::ranges::includes(graph_->get_endpoints().local_routers, endpoints.local_routers)) {
+    build_graph(topology, std::move(endpoints));
+  }
+  const AdjacencyLists<Demand> demands_by_target(topology.get_router_count(), [&](const auto& add) {
+    for (const Demand& demand : demands) add(demand.target, demand);
+  });
+  std::vector<double> vertex_counts(graph_->get_vertex_count());
+  std::vector<double> context_counts(graph_->get_routed_count());
+  for (const RouterId target : graph_->get_endpoints().edge_routers) {
+    std::ranges::fill(vertex_counts, 0);
+    for (const Demand& demand : demands_by_target[target]) {
+      vertex_counts[graph_->get_ingress_vertex(demand.source)] += demand.flow_count;
+    }
+    add_flows_toward(*graph_, target, vertex_counts, context_counts);
+  }
+  std::vector<ContextLoad> loads;
+  for (ContextId id = 0; id < context_counts.size(); ++id) {
+    if (context_counts[id] > 0) loads.push_back({graph_->get_context(id), context_counts[id]});
+  }
+  return loads;
+}
+
+}  // namespace flowstitch::controller

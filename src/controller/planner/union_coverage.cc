@@ -1,0 +1,78 @@
+#include "controller/planner/union_coverage.h"
+
+#include <algorithm>
+
+#include "common/base/hash_ranges.h"
+#include "controller/planner/overlap.h"
+
+namespace flowstitch::controller {
+namespace {
+
+// Both kinds of matrix are indexed by target * router_count + source.
+std::vector<double> compute_uncovered_shares(const ContextGraph& graph,
+                                             std::span<const HashRanges> ranges) {
+  const size_t router_count = graph.get_router_count();
+  std::vector<double> shares(router_count * router_count);
+  std::vector<uint64_t> uncovered_masks(graph.get_vertex_count());
+  HashRanges uncovered_ranges;
+  for (const SliceGroup& group : SliceGroup::list_groups(ranges)) {
+    const std::vector<uint64_t> masks = group.compute_masks(ranges);
+    for (const RouterId target : graph.get_endpoints().edge_routers) {
+      std::ranges::fill(uncovered_masks, 0);
+      uncovered_masks[graph.get_egress_vertex(target)] = ~uint64_t{0};
+      for (const ContextId id : graph.get_contexts_toward(target)) {
+        const ContextArc arc = graph.get_arc(id);
+        uncovered_masks[arc.tail] |= uncovered_masks[arc.head] & ~masks[id];
+      }
+      for (const RouterId source : graph.get_endpoints().edge_routers) {
+        const uint64_t mask = uncovered_masks[graph.get_ingress_vertex(source)];
+        if (mask == 0) continue;
+        uncovered_ranges.clear();
+        group.append_ranges(mask, uncovered_ranges);
+        shares[target * router_count + source] += compute_hash_share(uncovered_ranges);
+      }
+    }
+  }
+  return shares;
+}
+
+std::vector<double> estimate_pair_flow_counts(const PlanningProblem& problem) {
+  const size_t router_count = problem.graph.get_router_count();
+  std::vector<double> flow_counts(router_count * router_count);
+  for (const Demand& demand : problem.input.demands) {
+    flow_counts[demand.target * router_count + demand.source] += demand.flow_count;
+  }
+  if (!problem.input.demands.empty()) return flow_counts;
+  std::vector<double> ingress_counts(router_count);
+  std::vector<double> egress_counts(router_count);
+  for (ContextId id = 0; id < problem.flow_counts.size(); ++id) {
+    const Context& context = problem.graph.get_context(id);
+    if (context.previous == kNoRouter) ingress_counts[context.router] += problem.flow_counts[id];
+    if (context.next == kNoRouter) egress_counts[context.router] += problem.flow_counts[id];
+  }
+  for (size_t target = 0; target < router_count; ++target) {
+    for (size_t source = 0; source < router_count; ++source) {
+      flow_counts[target * router_count + source] =
+          ingress_counts[source] * egress_counts[target] / problem.total_flow_count;
+    }
+  }
+  return flow_counts;
+}
+
+}  // namespace
+
+UnionCoverage compute_union_coverage(const PlanningProblem& problem,
+                                     const RangesByContext& ranges) {
+  const std::vector<double> uncovered_shares = compute_uncovered_shares(
+      problem.graph, std::span(ranges).first(problem.graph.get_routed_count()));
+  const double minimum = 1 - std::ranges::max(uncovered_shares);
+  if (problem.total_flow_count == 0) return {minimum, minimum};
+  const std::vector<double> flow_counts = estimate_pair_flow_counts(problem);
+  double missing_flow_count = 0;
+  for (size_t pair = 0; pair < flow_counts.size(); ++pair) {
+    missing_flow_count += flow_counts[pair] * uncovered_shares[pair];
+  }
+  return {minimum, std::max(minimum, 1 - missing_flow_count / problem.total_flow_count)};
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,132 @@
+#include "controller/rollout/control_store.h"
+
+#include <cstdlib>
+
+#include "common/base/error.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr char kLeaderKey[] = "/flowstitch/v1/leader";
+constexpr char kRequestPrefix[] = "/flowstitch/v1/requests/";
+constexpr std::string_view kDrainPrefix = "/flowstitch/v1/requests/drain/";
+constexpr char kHashKeyRequestKey[] = "/flowstitch/v1/requests/hash-key";
+constexpr char kVersionPrefix[] = "/flowstitch/v1/versions/";
+// Sorts after the numbered chunks of its version. Its put is the commit.
+constexpr std::string_view kLastChunkName = "last";
+constexpr size_t kChunkBytes = size_t{1} << 20;  // etcd refuses requests above 1.5 MiB.
+
+std::string get_version_prefix(uint32_t version) {
+  return fmt::format("{}{:010}/", kVersionPrefix, version);
+}
+
+uint32_t parse_number(const std::string& text) {
+  return static_cast<uint32_t>(std::strtoul(text.c_str(), nullptr, /*base=*/10));
+}
+
+OperatorRequests parse_requests(const EtcdResult& result) {
+  OperatorRequests requests;
+  for (const auto& [key, value] : result.values) {
+    if (key == kHashKeyRequestKey) {
+      requests.hash_key_id = parse_number(value);
+    } else if (key.starts_with(kDrainPrefix)) {
+      requests.drained_routers.insert(
+          static_cast<RouterId>(parse_number(key.substr(kDrainPrefix.size()))));
+    }
+  }
+  return requests;
+}
+
+// Skips the chunks of a version whose commit was interrupted.
+std::vector<VersionPointer> parse_versions(const EtcdResult& result) {
+  std::vector<VersionPointer> versions;
+  std::map<std::string, std::string> contents;
+  for (const auto& [key, value] : result.values) {
+    if (!key.starts_with(kVersionPrefix)) continue;
+    std::string& content = contents[key.substr(0, key.rfind('/'))];
+    content += value;
+    if (key.ends_with(kLastChunkName)) versions.push_back(decode_version(content));
+  }
+  return versions;
+}
+
+}  // namespace
+
+void request_drain(EtcdClient& etcd, RouterId router, bool is_drained) {
+  const std::string key = fmt::format("{}{:05}", kDrainPrefix, router);
+  etcd.run_transaction(is_drained ? EtcdTransaction{.puts = {{key, ""}}}
+                                  : EtcdTransaction{.deletions = {make_prefix_range(key)}});
+}
+
+void request_hash_key(EtcdClient& etcd, uint32_t key_id) {
+  etcd.run_transaction({.puts = {{kHashKeyRequestKey, std::to_string(key_id)}}});
+}
+
+std::vector<VersionPointer> read_unreleased_versions(EtcdClient& etcd) {
+  return parse_versions(etcd.run_transaction({.reads = {make_prefix_range(kVersionPrefix)}}));
+}
+
+ControlStore::ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t lease_seconds)
+    : etcd_(etcd), controller_index_(controller_index), lease_seconds_(lease_seconds) {}
+
+std::optional<Term> ControlStore::run_campaign() {
+  end_term();
+  if (!etcd_.run_transaction({.reads = {make_prefix_range(kLeaderKey)}}).values.empty()) return {};
+  lease_ = etcd_.grant_lease(lease_seconds_);
+  const EtcdResult result = etcd_.run_transaction(
+      {.condition = EtcdCondition{kLeaderKey, 0},
+       .puts = {{kLeaderKey, std::to_string(controller_index_), lease_}},
+       .reads = {make_prefix_range(kRequestPrefix), make_prefix_range(kVersionPrefix)}});
+  if (!result.has_succeeded) return {};
+  term_ = result.revision;
+  return Term{static_cast<uint64_t>(term_), parse_versions(result), parse_requests(result)};
+}
+
+void ControlStore::end_term() {
+  term_ = 0;
+  if (lease_ != 0) etcd_.revoke_lease(lease_);
+  lease_ = 0;
+}
+
+std::optional<OperatorRequests> ControlStore::confirm_term() {
+  etcd_.renew_lease(lease_);
+  const EtcdResult result = run_as_leader({.reads = {make_prefix_range(kRequestPrefix)}});
+  if (!result.has_succeeded) return {};
+  return parse_requests(result);
+}
+
+bool ControlStore::commit_version(const Version& version) {
+  const std::string prefix = get_version_prefix(version.get_number());
+  const auto get_chunk_key = [&](size_t index) { return fmt::format("{}{:04}", prefix, index); };
+  std::string_view content = version.content.view();
+  size_t chunk_index = 0;
+  for (; content.size() > kChunkBytes; content.remove_prefix(kChunkBytes), ++chunk_index) {
+    const EtcdPut put{get_chunk_key(chunk_index), std::string(content.substr(0, kChunkBytes))};
+    if (!write_as_leader({.puts = {put}})) return false;
+  }
+  // An interrupted commit of the same number may have left more chunks.
+  const std::string last_key = prefix + std::string(kLastChunkName);
+  return write_as_leader({.deletions = {{get_chunk_key(chunk_index), last_key}},
+                          .puts = {{last_key, std::string(content)}}});
+}
+
+bool ControlStore::release_versions_before(uint32_t version) {
+  return write_as_leader({.deletions = {{kVersionPrefix, get_version_prefix(version)}}});
+}
+
+bool ControlStore::write_as_leader(EtcdTransaction transaction) {
+  try {
+    return run_as_leader(std::move(transaction)).has_succeeded;
+  } catch (const UnavailableError&) {
+    term_ = 0;
+    throw;
+  }
+}
+
+EtcdResult ControlStore::run_as_leader(EtcdTransaction transaction) {
+  if (term_ == 0) return {};
+  transaction.condition = {kLeaderKey, term_};
+  return etcd_.run_transaction(transaction);
+}
+
+}  // namespace flowstitch::controller

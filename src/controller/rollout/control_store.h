@@ -1,0 +1,61 @@
+// The controllers' state in etcd. See docs/formats/etcd-keys.md. Every call blocks, and throws
+// UnavailableError if its outcome is unknown.
+#pragma once
+
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "common/versions/version.h"
+#include "controller/etcd/client.h"
+
+namespace flowstitch::controller {
+
+struct OperatorRequests {
+  std::set<RouterId> drained_routers;
+  uint32_t hash_key_id = 0;  // 0 if no rotation was ever requested.
+};
+
+void request_drain(EtcdClient& etcd, RouterId router, bool is_drained);
+void request_hash_key(EtcdClient& etcd, uint32_t key_id);
+
+// The committed versions that are not released, ascending.
+std::vector<VersionPointer> read_unreleased_versions(EtcdClient& etcd);
+
+// What a controller inherits when it becomes the leader.
+struct Term {
+  uint64_t number = 0;                   // Greater than that of every earlier leader.
+  std::vector<VersionPointer> versions;  // Committed and unreleased, ascending.
+  OperatorRequests requests;
+};
+
+// One controller's session. Its writes take effect only while it holds the leader key. After a
+// write has thrown, further ones fail until the next campaign, which ends the term in etcd. So no
+// write overtakes a lost or delayed one.
+class ControlStore {
+ public:
+  ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t lease_seconds);
+
+  // Ends the session's term, if any, and starts a new one unless another controller leads.
+  std::optional<Term> run_campaign();
+  void end_term();
+
+  // Extends the term. Returns nothing if it has ended.
+  std::optional<OperatorRequests> confirm_term();
+
+  // Both return false if the term has ended.
+  bool commit_version(const Version& version);
+  bool release_versions_before(uint32_t version);
+
+ private:
+  bool write_as_leader(EtcdTransaction transaction);
+  EtcdResult run_as_leader(EtcdTransaction transaction);
+
+  EtcdClient& etcd_;
+  uint16_t controller_index_;
+  int64_t lease_seconds_;
+  int64_t lease_ = 0;
+  int64_t term_ = 0;  // The revision that created the leader key; 0 outside a term.
+};
+
+}  // namespace flowstitch::controller

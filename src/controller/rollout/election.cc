@@ -1,0 +1,127 @@
+#include "controller/rollout/election.h"
+
+#include "common/base/error.h"
+#include "common/base/log.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr int64_t kChecksPerLease = 8;
+
+}  // namespace
+
+Election::Election(const ControllerConfig& config, EtcdClient& etcd, TaskExecutor& executor,
+                   TermHandler handle_term)
+    : lease_us_(config.get_lease_seconds() * kSecondUs),
+      store_(etcd, config.index, config.get_lease_seconds()),
+      executor_(executor),
+      handle_term_(std::move(handle_term)) {}
+
+void Election::handle_tick(int64_t now_us) {
+  // A change of etcd's own leader extends every lease, so the term may well outlast one lease.
+  // Safety does not depend on this timeout: etcd checks each write.
+  if (term_ != 0 && has_elapsed(now_us, lease_start_us_, 2 * lease_us_)) {
+    end_term(now_us, "its lease could not be renewed");
+  }
+  const bool is_due = (is_check_requested_ && !has_failed_) ||
+                      has_elapsed(now_us, check_start_us_, lease_us_ / kChecksPerLease);
+  if (is_checking_ || !is_due) return;
+  is_checking_ = true;
+  is_check_requested_ = false;
+  check_start_us_ = now_us;
+  ++started_check_;
+  if (term_ == 0) {
+    start_campaign();
+  } else {
+    start_confirmation();
+  }
+}
+
+void Election::start_campaign() {
+  const auto term = std::make_shared<std::optional<Term>>();
+  submit_operation([this, term] { *term = store_.run_campaign(); },
+                   [this, term](int64_t now_us, bool /*has_answer*/) {
+                     is_checking_ = false;
+                     if (!*term) return;
+                     term_ = (*term)->number;
+                     requests_ = (*term)->requests;
+                     passed_check_ = started_check_;
+                     lease_start_us_ = now_us;
+                     log_info("became the leader of term {}", term_);
+                     handle_term_(now_us, *term);
+                   });
+}
+
+void Election::start_confirmation() {
+  const auto requests = std::make_shared<std::optional<OperatorRequests>>();
+  submit_operation([this, requests] { *requests = store_.confirm_term(); },
+                   [this, requests](int64_t now_us, bool has_answer) {
+                     is_checking_ = false;
+                     if (*requests) {
+                       requests_ = **requests;
+                       passed_check_ = started_check_;
+                       lease_start_us_ = check_start_us_;
+                     } else if (has_answer) {
+                       end_term(now_us, "its lease expired");
+                     }
+                   });
+}
+
+void Election::commit_version(const VersionPointer& version, CommitHandler handle_commit) {
+  submit_write([this, version] { return store_.commit_version(*version); },
+               std::move(handle_commit));
+}
+
+void Election::release_versions_before(uint32_t version, CommitHandler handle_commit) {
+  submit_write([this, version] { return store_.release_versions_before(version); },
+               std::move(handle_commit));
+}
+
+void Election::submit_write(std::function<bool()> write, CommitHandler handle_commit) {
+  const auto has_succeeded = std::make_shared<bool>(false);
+  submit_operation([write = std::move(write), has_succeeded] { *has_succeeded = write(); },
+                   [this, has_succeeded, term = term_, handle_commit = std::move(handle_commit)](
+                       int64_t now_us, bool has_answer) {
+                     if (term != term_) return;
+                     if (*has_succeeded) {
+                       handle_commit(now_us);
+                     } else {
+                       end_term(now_us, has_answer ? "its lease expired" : "a commit timed out");
+                     }
+                   });
+}
+
+void Election::submit_operation(std::function<void()> operation, ResultHandler handle_result) {
+  const auto error_text = std::make_shared<std::optional<std::string>>();
+  executor_.submit_task(
+      [operation = std::move(operation), error_text] {
+        try {
+          operation();
+        } catch (const UnavailableError& error) {
+          *error_text = error.what();
+        }
+      },
+      [this, error_text, handle_result = std::move(handle_result)](int64_t now_us) {
+        if (*error_text && !has_failed_) log_warning("{}", **error_text);
+        has_failed_ = error_text->has_value();
+        error_count_ += has_failed_;
+        handle_result(now_us, !has_failed_);
+      });
+}
+
+void Election::end_term(int64_t now_us, std::string_view reason) {
+  if (term_ == 0) return;
+  log_warning("term {} ended because {}", term_, reason);
+  term_ = 0;
+  handle_term_(now_us, std::nullopt);
+}
+
+void Election::resign_leadership() {
+  try {
+    store_.end_term();
+  } catch (const UnavailableError& error) {
+    log_warning("cannot resign, so the lease has to expire: {}", error.what());
+  }
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,179 @@
+#include "controller/rollout/rollout.h"
+
+#include <algorithm>
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr int64_t kSendsPerReportInterval = 4;
+// A filling table gets relief only once the slowest router has the version.
+constexpr int64_t kMoveSendsPerReportInterval = 25;
+constexpr double kUrgentReleaseUtilization = 0.5;
+constexpr size_t kDelaySamplesPerRouter = 2;
+constexpr double kDeliveryQuantile = 0.98;
+constexpr int64_t kMinAcknowledgementTimeoutUs = 2 * kSecondUs;
+
+int64_t get_acknowledgement_timeout_us(const Timing& timing) {
+  return std::max(timing.epoch_us / 4, kMinAcknowledgementTimeoutUs);
+}
+
+// The router ignores the ranges of the versions that it holds, so a release is a few bytes.
+Message make_assignment_message(std::span<const VersionPointer> versions, int64_t release_us,
+                                RouterId router, const RouterState& state) {
+  pb::Assignment assignment = make_assignment(versions, router, state.incarnation);
+  assignment.set_release_us(release_us);
+  for (pb::VersionRanges& version : *assignment.mutable_versions()) {
+    if (version.version() <= state.newest_version) version.clear_ranges();
+  }
+  return make_message(Channel::kControl, assignment);
+}
+
+bool have_equal_ranges(const Version& left, const Version& right, RouterId router) {
+  const pb::RangeTable& left_table = left.get_table(router);
+  const pb::RangeTable& right_table = right.get_table(router);
+  return std::ranges::equal(left_table.hops(), right_table.hops()) &&
+         std::ranges::equal(left_table.range_counts(), right_table.range_counts()) &&
+         std::ranges::equal(left_table.bounds(), right_table.bounds());
+}
+
+}  // namespace
+
+Rollout::Rollout(const ControllerConfig& config, const RouterTracker& routers, Transport& transport)
+    : config_(config),
+      routers_(routers),
+      transport_(transport),
+      deliveries_(config.get_router_count()) {}
+
+void Rollout::add_version(int64_t now_us, VersionPointer version) {
+  progress_[version->get_number()].send_us = now_us;
+  if (versions_.empty() || version->get_info().moved_share() > 0) {
+    last_move_version_ = version->get_number();
+  }
+  versions_.push_back(std::move(version));
+  restart_deliveries();
+}
+
+void Rollout::release_versions_before(uint32_t version, int64_t release_us) {
+  release_us_ = release_us;
+  std::erase_if(versions_, [&](const auto& other) { return other->get_number() < version; });
+  progress_.erase(progress_.begin(), progress_.lower_bound(version));
+  restart_deliveries();
+}
+
+void Rollout::restart_deliveries() {
+  for (Delivery& delivery : deliveries_) delivery.last_send_us.reset();
+}
+
+void Rollout::handle_report(int64_t now_us, RouterId router) {
+  const RouterState& state = routers_.get_state(router);
+  Delivery& delivery = deliveries_[router];
+  if (!delivery.first_send_us || state.oldest_version < delivery.oldest_version ||
+      state.newest_version < delivery.newest_version) {
+    return;
+  }
+  if (delivery.is_urgent && is_reachable(now_us, router)) {
+    delay_samples_us_.push_back(std::abs(now_us - *delivery.first_send_us));
+    if (delay_samples_us_.size() > kDelaySamplesPerRouter * deliveries_.size()) {
+      delay_samples_us_.pop_front();
+    }
+  }
+  delivery.first_send_us.reset();
+}
+
+bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
+  if (versions_.empty()) return false;
+  const uint32_t oldest_version = versions_.front()->get_number();
+  const uint32_t newest_version = versions_.back()->get_number();
+  // Repeats do not wait for a timeout: the slowest router determines how long both owners record.
+  const int64_t report_interval_us = get_report_interval_us(config_.timing);
+  bool needs_check = false;
+  for (RouterId router = 0; router < deliveries_.size(); ++router) {
+    const RouterState& state = routers_.get_state(router);
+    Delivery& delivery = deliveries_[router];
+    const NodeId destination{Role::kRouter, router};
+    const bool is_urgent =
+        state.oldest_version < last_move_version_ && is_reachable(now_us, router);
+    // A release applies retroactively, so only a table that is about to fill needs it early.
+    const bool repeats_fast =
+        is_urgent && (state.newest_version < last_move_version_ ||
+                      state.record_count >= kUrgentReleaseUtilization * state.record_budget);
+    const int64_t interval_us =
+        report_interval_us / (repeats_fast ? kMoveSendsPerReportInterval : kSendsPerReportInterval);
+    if (!routers_.is_reporting(now_us, router) ||
+        (state.oldest_version >= oldest_version && state.newest_version >= newest_version)) {
+      delivery = {};
+    } else if (state.first_seen_check >= passed_check) {
+      needs_check = true;
+    } else if (!delivery.last_send_us ||
+               (has_elapsed(now_us, *delivery.last_send_us, interval_us) &&
+                transport_.get_queued_bytes(destination) == 0)) {
+      if (!delivery.first_send_us) {
+        delivery = {now_us, now_us, oldest_version, newest_version, repeats_fast};
+      }
+      delivery.last_send_us = now_us;
+      transport_.send_message(destination,
+                              make_assignment_message(versions_, release_us_, router, state));
+    }
+  }
+  return needs_check;
+}
+
+bool Rollout::holds_version(RouterId router, const Version& version) const {
+  const uint32_t acknowledged = routers_.get_state(router).newest_version;
+  if (acknowledged >= version.get_number() ||
+      std::ranges::binary_search(version.get_info().fenced_routers(), router)) {
+    return true;
+  }
+  return std::ranges::any_of(versions_, [&](const VersionPointer& other) {
+    return (other == versions_.front() || other->get_number() == acknowledged) &&
+           have_equal_ranges(*other, version, router);
+  });
+}
+
+std::optional<uint32_t> Rollout::find_releasable_version(int64_t now_us) {
+  const int64_t guard_us = config_.timing.get_guard_us();
+  std::optional<uint32_t> releasable;
+  for (size_t index = 1; index < versions_.size(); ++index) {
+    const Version& version = *versions_[index];
+    std::optional<int64_t>& held_us = progress_[version.get_number()].held_us;
+    RouterId router = 0;
+    while (router < deliveries_.size() && holds_version(router, version)) ++router;
+    if (router < deliveries_.size()) {
+      held_us.reset();
+      continue;
+    }
+    held_us = std::min(held_us.value_or(now_us), now_us);
+    // One guard interval allows for the difference between two clocks, and reports deduct another.
+    if (now_us >= std::max(*held_us, version.get_info().cutover_us()) + 2 * guard_us) {
+      releasable = version.get_number();
+    }
+  }
+  return releasable;
+}
+
+bool Rollout::is_reachable(int64_t now_us, RouterId router) const {
+  const std::optional<int64_t>& first_send_us = deliveries_[router].first_send_us;
+  return routers_.is_reporting(now_us, router) &&
+         !has_elapsed(now_us, first_send_us.value_or(now_us),
+                      get_acknowledgement_timeout_us(config_.timing));
+}
+
+bool Rollout::is_blocked(int64_t now_us) const {
+  if (versions_.size() < 2) return false;
+  for (RouterId router = 0; router < deliveries_.size(); ++router) {
+    if (!is_reachable(now_us, router) && !holds_version(router, *versions_.back())) return true;
+  }
+  return false;
+}
+
+int64_t Rollout::get_delivery_us() const {
+  if (delay_samples_us_.empty()) return get_acknowledgement_timeout_us(config_.timing) / 4;
+  std::vector<int64_t> delays_us(delay_samples_us_.begin(), delay_samples_us_.end());
+  const auto quantile =
+      delays_us.begin() +
+      static_cast<ptrdiff_t>(kDeliveryQuantile * static_cast<double>(delays_us.size() - 1));
+  std::ranges::nth_element(delays_us, quantile);
+  return *quantile;
+}
+
+}  // namespace flowstitch::controller

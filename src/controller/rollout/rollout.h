@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/protocol/state_machine.h"
+#include "common/versions/version.h"
+#include "controller/rollout/router_tracker.h"
+
+namespace flowstitch::controller {
+
+// Delivers the unreleased versions and decides when older ones may be released.
+//
+// Invariant: every recording router that is not fenced records at least its ranges of the oldest
+// unreleased version, so mixed versions overlap and leave no gap.
+class Rollout {
+ public:
+  Rollout(const ControllerConfig& config, const RouterTracker& routers, Transport& transport);
+
+  // `version` must be committed, saved and newer than the others.
+  void add_version(int64_t now_us, VersionPointer version);
+  // The release must be committed. `release_us` is when find_releasable_version returned `version`.
+  void release_versions_before(uint32_t version, int64_t release_us);
+
+  // Call after the tracker has accepted a report.
+  void handle_report(int64_t now_us, RouterId router);
+
+  // Sends an assignment to each router that lacks the present one and has not been sent it lately.
+  // Returns true if a restarted router waits for a leadership check later than `passed_check`.
+  bool send_assignments(int64_t now_us, uint64_t passed_check);
+
+  // The newest version whose predecessors may be released now.
+  std::optional<uint32_t> find_releasable_version(int64_t now_us);
+
+  // False if the router sends no reports, or acknowledges nothing that it is sent.
+  bool is_reachable(int64_t now_us, RouterId router) const;
+  // True if the newest version changes the ranges of an unreachable router.
+  bool is_blocked(int64_t now_us) const;
+
+  // The time in which nearly all routers acknowledge an assignment that moves ranges.
+  int64_t get_delivery_us() const;
+
+  const std::vector<VersionPointer>& get_versions() const { return versions_; }
+  // When this leader first sent the unreleased `version`.
+  int64_t get_send_us(uint32_t version) const { return progress_.at(version).send_us; }
+
+ private:
+  struct Progress {
+    int64_t send_us = 0;
+    std::optional<int64_t> held_us;  // Since when every router has been known to hold it.
+  };
+  struct Delivery {
+    std::optional<int64_t> last_send_us;
+    // The first assignment that the router has not acknowledged.
+    std::optional<int64_t> first_send_us;
+    uint32_t oldest_version = 0;
+    uint32_t newest_version = 0;
+    bool is_urgent = false;
+  };
+
+  bool holds_version(RouterId router, const Version& version) const;
+  void restart_deliveries();
+
+  const ControllerConfig& config_;
+  const RouterTracker& routers_;
+  Transport& transport_;
+  std::vector<VersionPointer> versions_;
+  uint32_t last_move_version_ = 0;  // The newest version that moves ranges.
+  int64_t release_us_ = 0;          // Of the last release; 0 before the first one of this term.
+  std::map<uint32_t, Progress> progress_;
+  std::vector<Delivery> deliveries_;  // Indexed by RouterId.
+  std::deque<int64_t> delay_samples_us_;
+};
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,46 @@
+#include "controller/rollout/router_tracker.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr int64_t kMaxMissedReportCount = 3;
+constexpr int64_t kSchedulingDelayUs = 700 * kMillisecondUs;
+
+}  // namespace
+
+RouterTracker::RouterTracker(const ControllerConfig& config)
+    : report_timeout_us_(kMaxMissedReportCount * get_report_interval_us(config.timing) +
+                         kSchedulingDelayUs) {
+  for (const uint32_t budget : config.record_budgets) states_.push_back({.record_budget = budget});
+}
+
+bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::RouterReport& report,
+                               uint64_t started_check) {
+  RouterState& state = states_[router];
+  // Incarnations have no order. A delayed report of a former one applies until the next report.
+  if (!state.has_reported || report.incarnation() != state.incarnation) {
+    state.first_seen_check = started_check;
+  } else if (report.sequence() <= state.sequence) {
+    return false;
+  }
+  state.has_reported = true;
+  state.last_report_us = now_us;
+  state.incarnation = report.incarnation();
+  state.sequence = report.sequence();
+  state.oldest_version = report.oldest_version();
+  state.newest_version = report.newest_version();
+  state.hash_key_ids.assign(report.hash_key_ids().begin(), report.hash_key_ids().end());
+  if (report.has_load()) {
+    state.record_count = report.load().record_count();
+    state.record_budget = report.load().record_budget();
+    state.retained_share = report.load().retained_share();
+  }
+  return true;
+}
+
+bool RouterTracker::is_reporting(int64_t now_us, RouterId router) const {
+  const RouterState& state = states_[router];
+  return state.has_reported && !has_elapsed(now_us, state.last_report_us, report_timeout_us_);
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <vector>
+
+#include "common/protocol/control.h"
+#include "controller/config/controller_config.h"
+
+namespace flowstitch::controller {
+
+// The latest report of one router.
+struct RouterState {
+  bool has_reported = false;
+  int64_t last_report_us = 0;
+  uint64_t incarnation = 0;
+  uint64_t sequence = 0;
+  uint64_t first_seen_check =
+      0;  // Election::get_started_check() at the incarnation's first report.
+  uint32_t oldest_version = 0;
+  uint32_t newest_version = 0;
+  std::vector<uint32_t> hash_key_ids;
+  uint32_t record_count = 0;
+  uint32_t record_budget = 0;
+  double retained_share = 1;
+};
+
+// Every controller keeps one, so that a new leader need not wait for reports.
+class RouterTracker {
+ public:
+  explicit RouterTracker(const ControllerConfig& config);
+
+  // Returns false, and changes nothing, if a later report has arrived already.
+  bool add_report(int64_t now_us, RouterId router, const pb::RouterReport& report,
+                  uint64_t started_check);
+
+  const RouterState& get_state(RouterId router) const { return states_[router]; }
+  bool is_reporting(int64_t now_us, RouterId router) const;
+
+ private:
+  int64_t report_timeout_us_;
+  std::vector<RouterState> states_;
+};
+
+}  // namespace flowstitch::controller

@@ -1,1 +1,0 @@
-add_module(coverage MODULES history protocol PACKAGES libxxhash)

@@ -1,1 +1,0 @@
-add_module(etcd MODULES config http PACKAGES absl_strings)

@@ -1,0 +1,49 @@
+#include "feed/feed_node.h"
+
+#include <unistd.h>
+
+#include "common/net/worker_executor.h"
+#include "common/upload/uploader.h"
+#include "feed/sources.h"
+
+namespace flowstitch::feed {
+namespace {
+
+// Sources are read at each tick, so this bounds the delay of an event.
+constexpr int64_t kFeedTickUs = 5 * kMillisecondUs;
+
+}  // namespace
+
+void run_feed(const FeedNodeOptions& options) {
+  const Deployment deployment = load_deployment(options.node.config_path);
+  const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
+  NodeRuntime runtime(deployment, {Role::kFeed}, options.node.runtime);
+  std::optional<Uploader> uploader;  // Outlives the executor.
+  WorkerExecutor executor(runtime);
+  uploader.emplace(UploaderOptions{deployment.timing, deployment.get_shard_count()},
+                   runtime.get_transport(), Uploader::ResultHandler(), disk.get(), &executor);
+
+  const auto incarnation = static_cast<uint64_t>(runtime.get_time_us());
+  uint32_t sequence = 0;
+  const auto upload_history = [&](Epoch epoch, std::string history) {
+    const ObjectId id{epoch, ObjectKind::kRoutingHistory, 0, incarnation, sequence++};
+    uploader->add_objects(runtime.get_time_us(), {{{id, SharedBytes(std::move(history))}}});
+  };
+  const bool is_ospf = !options.ospf_routers_path.empty();
+  const OspfTiming ospf_timing{convert_to_us(options.poll_seconds),
+                               convert_to_us(options.convergence_seconds)};
+  Feed feed({.timing = deployment.timing,
+             .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
+             .incarnation = incarnation,
+             .time_error_us = is_ospf ? ospf_timing.get_time_error_us() : 0},
+            load_initial_topology(deployment), runtime.get_transport(), upload_history);
+  const std::unique_ptr<StateMachine> source =
+      is_ospf ? make_frr_source(
+                    options.ospf_socket_path, ospf_timing,
+                    read_ospf_router_map(options.ospf_routers_path, deployment.get_router_names()),
+                    feed)
+              : make_event_line_source(STDIN_FILENO, deployment.timing, feed);
+  runtime.run({source.get(), &feed, &*uploader}, kFeedTickUs);
+}
+
+}  // namespace flowstitch::feed

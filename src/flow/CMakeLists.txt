@@ -1,1 +1,0 @@
-add_module(flow MODULES base PACKAGES libcrypto)

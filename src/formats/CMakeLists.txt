@@ -1,1 +1,0 @@
-add_module(formats MODULES base topology PACKAGES pugixml LIBRARIES csv)

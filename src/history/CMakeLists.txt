@@ -1,1 +1,0 @@
-add_module(history MODULES base topology protocol)

@@ -1,1 +1,0 @@
-add_module(http MODULES config PACKAGES cpp-httplib openssl)

@@ -1,1 +1,0 @@
-add_module(protocol MODULES base topology LIBRARIES protobuf::libprotobuf-lite)

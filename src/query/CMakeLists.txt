@@ -1,1 +1,0 @@
-add_module(query MODULES api base batch config flow formats history merge PACKAGES absl_strings)

@@ -1,1 +1,0 @@
-add_module(router MODULES base batch capture flow protocol upload)

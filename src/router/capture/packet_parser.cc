@@ -1,0 +1,143 @@
+#include "router/capture/packet_parser.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <cstring>
+#include <tuple>
+
+#include "router/capture/byte_view.h"
+#include "router/capture/ip_layout.h"
+#include "router/capture/link_layer.h"
+#include "router/capture/vector_parser.h"
+
+namespace flowstitch::router {
+namespace {
+
+constexpr size_t kIpv6FragmentHeaderSize = 8;
+constexpr uint16_t kIpv6FragmentOffsetMask = 0xFFF8;
+
+enum class PortLayout : uint8_t { kNone, kTwoPorts, kTypeAndCode };
+
+// By IP protocol. A table, so that a mix of TCP and UDP causes no branch misprediction.
+constexpr auto kPortLayouts = [] {
+  std::array<PortLayout, 256> layouts{};
+  for (const int protocol :
+       {IPPROTO_TCP, IPPROTO_UDP, IPPROTO_DCCP, IPPROTO_SCTP, IPPROTO_UDPLITE}) {
+    layouts[protocol] = PortLayout::kTwoPorts;
+  }
+  layouts[IPPROTO_ICMP] = layouts[IPPROTO_ICMPV6] = PortLayout::kTypeAndCode;
+  return layouts;
+}();
+
+void read_address(const uint8_t* field, const IpLayout& layout, IpAddress& address) {
+  if (layout.ip_version == 6) {
+    memcpy(address.data(), field, address.size());
+  } else {
+    address = {};
+    memcpy(address.data(), field, sizeof(in_addr));
+  }
+}
+
+void parse_two_ports(uint8_t protocol, ByteView header, ParsedPacket& parsed) {
+  const size_t has_flags = size_t{protocol == IPPROTO_TCP} & (header.size() > kTcpFlagsOffset);
+  parsed.tcp_flags = header[kTcpFlagsOffset & -has_flags] & -has_flags;
+  parsed.key.src_port = read_big_endian_16(header, 0);
+  parsed.key.dst_port = read_big_endian_16(header, 2);
+}
+
+// Returns 0 if `protocol` is not an extension header. `length_field` is the header's second byte.
+size_t get_extension_header_size(uint8_t protocol, size_t length_field) {
+  switch (protocol) {
+    case IPPROTO_HOPOPTS:
+    case IPPROTO_ROUTING:
+    case IPPROTO_DSTOPTS:
+      return 8 * (length_field + 1);
+    case IPPROTO_AH:
+      return 4 * (length_field + 2);
+    case IPPROTO_FRAGMENT:
+      return kIpv6FragmentHeaderSize;
+    default:
+      return 0;
+  }
+}
+
+// Handles IPv6 extension headers, ICMP and truncated payloads.
+[[gnu::noinline]] void parse_uncommon_payload(ByteView payload, ParsedPacket& parsed) {
+  while (parsed.key.ip_version == 6 && payload.size() >= 4) {
+    const size_t extension_size = get_extension_header_size(parsed.key.protocol, payload[1]);
+    if (extension_size == 0) break;
+    const bool is_non_first_fragment =
+        parsed.key.protocol == IPPROTO_FRAGMENT &&
+        (read_big_endian_16(payload, 2) & kIpv6FragmentOffsetMask) != 0;
+    parsed.key.protocol = payload[0];
+    if (is_non_first_fragment) return;
+    payload = skip_bytes(payload, extension_size);
+  }
+  const PortLayout layout = kPortLayouts[parsed.key.protocol];
+  if (layout == PortLayout::kTwoPorts && payload.size() >= 4) {
+    parse_two_ports(parsed.key.protocol, payload, parsed);
+  } else if (layout == PortLayout::kTypeAndCode && payload.size() >= 2) {
+    parsed.key.dst_port = read_big_endian_16(payload, 0);
+  }
+}
+
+}  // namespace
+
+ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
+  const auto [status, header] = find_ip_header(packet.link_type, {packet.data, packet.size});
+  if (status != ParseStatus::kParsed) return status;
+  if (header.empty()) [[unlikely]]
+    return ParseStatus::kTruncated;
+  const IpLayout& layout = kIpLayouts[header[0]];
+  if (header.size() < layout.min_size) [[unlikely]]
+    return ParseStatus::kTruncated;
+  if (layout.header_size == 0) [[unlikely]]
+    return ParseStatus::kMalformed;
+
+  const uint8_t protocol = header[layout.protocol_offset];
+  FlowKey& key = parsed.key;
+  read_address(&header[layout.source_offset], layout, key.src_addr);
+  read_address(&header[layout.destination_offset], layout, key.dst_addr);
+  key.src_port = key.dst_port = key.padding = 0;
+  key.protocol = protocol;
+  key.ip_version = layout.ip_version;
+  parsed.ip_length = read_big_endian_16(header, layout.length_offset) + layout.uncounted_size;
+  parsed.tcp_flags = 0;
+  parsed.copy_metadata(packet);
+  if ((read_big_endian_16(header, 6) & layout.fragment_offset_mask) != 0) [[unlikely]] {
+    return ParseStatus::kParsed;
+  }
+  if (kPortLayouts[protocol] == PortLayout::kTwoPorts && header.size() >= layout.header_size + 4U)
+      [[likely]] {
+    parse_two_ports(protocol, header.subspan(layout.header_size), parsed);
+  } else {
+    parse_uncommon_payload(skip_bytes(header, layout.header_size), parsed);
+  }
+  return ParseStatus::kParsed;
+}
+
+[[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
+                                      ParseStatusCounts& status_counts,
+                                      std::span<const Packet> upcoming_packets) {
+  std::array<uint16_t, kMaxParsedPacketCount> other_indexes;
+  const size_t other_count =
+      parse_common_packets(packets, parsed, upcoming_packets, other_indexes.data());
+  size_t parsed_count = packets.size();
+  for (const size_t index : std::span(other_indexes).first(other_count)) {
+    const ParseStatus status = parse_packet(packets[index], parsed[index]);
+    if (status == ParseStatus::kParsed) continue;
+    ++status_counts[static_cast<size_t>(status)];
+    --parsed_count;
+    parsed[index].key.ip_version = 0;
+  }
+  if (parsed_count < packets.size()) {
+    std::ignore = std::remove_if(parsed, parsed + packets.size(), [](const ParsedPacket& packet) {
+      return packet.key.ip_version == 0;
+    });
+  }
+  status_counts[static_cast<size_t>(ParseStatus::kParsed)] += parsed_count;
+  return parsed_count;
+}
+
+}  // namespace flowstitch::router

@@ -1,0 +1,64 @@
+// Extracts the flow key from the outermost IP header of a frame.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <string_view>
+
+#include "common/flow/record.h"
+#include "router/capture/packet_source.h"
+
+namespace flowstitch::router {
+
+enum class ParseStatus : uint8_t {
+  kParsed,
+  kNotIp,                // ARP, spanning tree, PPP control and so on.
+  kTruncated,            // The captured bytes end before the IP addresses do.
+  kMalformed,            // The IP version or the IPv4 header length is invalid.
+  kUnsupportedLinkType,  // See docs/router.md for the supported ones.
+};
+
+// Indexed by ParseStatus.
+inline constexpr std::array<std::string_view, 5> kParseStatusNames = {
+    "parsed", "not_ip", "truncated", "malformed", "unsupported_link_type"};
+
+using ParseStatusCounts = std::array<uint64_t, kParseStatusNames.size()>;
+
+struct alignas(64) ParsedPacket {
+  FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
+  uint32_t ip_length = 0;  // As declared in the IP header, whatever was captured.
+  uint8_t tcp_flags = 0;
+  int64_t time_us = 0;
+  uint32_t hops = 0;  // A result of pack_hops.
+
+  void copy_metadata(const Packet& packet) {
+    time_us = packet.time_us;
+    // GCC does not merge the two loads of pack_hops.
+    hops = std::rotl(pack_hops(packet.next, packet.previous), 16);
+  }
+};
+
+// Reads no byte past `packet.size`. `parsed` is meaningful only if the result is kParsed.
+ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);
+
+inline constexpr size_t kMaxParsedPacketCount = 256;
+
+// Prefetches the headers of packets[index], if it exists, and the descriptor two batches later.
+// GCC deletes a call to a function that only prefetches, unless it is inlined first.
+[[gnu::always_inline]] inline void prefetch_packet(std::span<const Packet> packets, size_t index) {
+  constexpr size_t kCacheLineSize = 64;
+  if (index >= packets.size()) return;
+  __builtin_prefetch(&packets[index] + 2 * kMaxParsedPacketCount);
+  __builtin_prefetch(packets[index].data);
+  __builtin_prefetch(packets[index].data + kCacheLineSize);
+}
+
+// Writes the IP packets among at most kMaxParsedPacketCount `packets` to the first elements at
+// `parsed`, which must have room for all `packets`, and returns their number. May prefetch half as
+// many `upcoming_packets`.
+size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
+                     ParseStatusCounts& status_counts,
+                     std::span<const Packet> upcoming_packets = {});
+
+}  // namespace flowstitch::router

@@ -1,0 +1,53 @@
+#include "router/live/interface_map.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "common/base/error.h"
+#include "common/formats/router_index.h"
+#include "common/formats/table_reader.h"
+#include "common/formats/text.h"
+
+namespace flowstitch::router {
+
+InterfaceRole InterfaceMap::find_role(const std::string& interface_name) const {
+  const auto match = std::ranges::find_if(rules, [&](const Rule& rule) {
+    return fnmatch(rule.pattern.c_str(), interface_name.c_str(), 0) == 0;
+  });
+  return match == rules.end() ? InterfaceRole{} : match->role;
+}
+
+InterfaceMap read_interface_map(const std::string& path,
+                                const std::vector<std::string>& router_names, RouterId router) {
+  enum Column : size_t { kInterface, kNeighbor, kRouter };
+  const TableSchema schema{
+      {{"interface"}, {"neighbor", {"neighbour"}}, {.name = "router", .is_required = false}}};
+  const RouterIndex routers(router_names);
+  const auto parse_role = [&](std::string_view text) -> InterfaceRole {
+    const std::string keyword = normalize_name(text);
+    if (keyword != "external" && keyword != "ignore") {
+      return {InterfaceRole::Kind::kCaptured, routers.get_router_id(text)};
+    }
+    if (std::ranges::count(router_names, text) > 0) {
+      throw InputError("neighbor {} is both a keyword and a router's name", quote_text(text));
+    }
+    return {keyword == "ignore" ? InterfaceRole::Kind::kIgnored : InterfaceRole::Kind::kCaptured};
+  };
+  InterfaceMap map;
+  read_table(path, schema, [&](const TableRow& row) {
+    if (row.has_value(kRouter) && row.get_text(kRouter) != router_names[router]) return;
+    const InterfaceRole role = parse_role(row.get_text(kNeighbor));
+    if (role.neighbor == router) {
+      if (!row.has_value(kRouter)) return;  // A shared row, for this router's neighbors.
+      throw InputError("neighbor {} is this router", quote_text(router_names[router]));
+    }
+    map.rules.push_back({std::string(row.get_text(kInterface)), role});
+  });
+  if (map.rules.empty()) {
+    throw InputError("{} lists no interface of router {}", path, quote_text(router_names[router]));
+  }
+  return map;
+}
+
+}  // namespace flowstitch::router

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "common/base/context.h"
+
+namespace flowstitch::router {
+
+struct InterfaceRole {
+  enum class Kind {
+    kUnlisted,  // Its packets have no known context, so they are counted as lost.
+    kCaptured,
+    kIgnored,  // It only carries packets that pass another interface too.
+  };
+
+  Kind kind = Kind::kUnlisted;
+  RouterId neighbor = kNoRouter;
+
+  bool operator==(const InterfaceRole&) const = default;
+};
+
+// Maps the interface names of one router to its neighbors.
+struct InterfaceMap {
+  struct Rule {
+    std::string pattern;  // For fnmatch(3).
+    InterfaceRole role;
+  };
+
+  std::vector<Rule> rules;  // The first match applies.
+
+  InterfaceRole find_role(const std::string& interface_name) const;
+};
+
+// Reads the rows for `router` from a table of `interface,neighbor` with an optional `router`
+// column. Throws InputError.
+InterfaceMap read_interface_map(const std::string& path,
+                                const std::vector<std::string>& router_names, RouterId router);
+
+}  // namespace flowstitch::router

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+namespace flowstitch::router {
+
+// Watches the host's wall clock for evidence that it is outside the deployment's error bound.
+class ClockMonitor {
+ public:
+  // If `checks_synchronization`, the kernel's NTP state counts as evidence. Steps always do.
+  ClockMonitor(int64_t error_bound_us, bool checks_synchronization);
+
+  // Returns a bound on the clock's offset since the previous call; error_bound_us if it is healthy.
+  int64_t read_error_us();
+
+ private:
+  int64_t measure_step_us();
+
+  int64_t error_bound_us_;
+  bool checks_synchronization_;
+  std::optional<int64_t> boot_time_us_;  // Wall clock minus monotonic clock; changed only by steps.
+};
+
+}  // namespace flowstitch::router

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "common/protocol/manifest.pb.h"
+#include "common/upload/uploader.h"
+#include "router/sampling/sampler.h"
+
+namespace flowstitch::router {
+
+struct ExportOptions {
+  RouterId router = 0;
+  uint64_t incarnation = 0;
+  uint64_t shard_seed = 0;
+  uint16_t shard_count = 1;
+};
+
+// Encodes the records of `sampler` as batches, followed by `manifest` with references to them.
+// Consumes the records: `sampler` must start a new epoch before it processes another packet.
+std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch, Sampler& sampler,
+                                       pb::Manifest manifest);
+
+}  // namespace flowstitch::router

@@ -1,0 +1,26 @@
+#include "router/node/live_router.h"
+
+#include "common/base/heap.h"
+#include "router/node/clock_monitor.h"
+
+namespace flowstitch::router {
+namespace {
+
+// Keeping the encoder's buffers would take 3 MiB, which the capture queue needs.
+constexpr size_t kRetainedHeapBytes = size_t{128} << 10;
+constexpr int64_t kLiveTickUs = 5 * kMillisecondUs;
+
+}  // namespace
+
+void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& live_options) {
+  retain_freed_memory(kRetainedHeapBytes);
+  run_router(options, [&](const Deployment& deployment, RouterId router, int64_t /*now_us*/) {
+    ClockMonitor clock(deployment.timing.clock_error_us, !live_options.trusts_clock);
+    return Capture{open_live_source({read_interface_map(live_options.interfaces_path,
+                                                        deployment.get_router_names(), router),
+                                     live_options.capture_buffer_kib}),
+                   kLiveTickUs, [clock]() mutable { return clock.read_error_us(); }};
+  });
+}
+
+}  // namespace flowstitch::router

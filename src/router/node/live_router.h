@@ -1,0 +1,17 @@
+#pragma once
+
+#include "router/live/live_source.h"
+#include "router/node/router_node.h"
+
+namespace flowstitch::router {
+
+struct LiveRouterOptions {
+  std::string interfaces_path;
+  uint32_t capture_buffer_kib = kDefaultCaptureBufferKib;
+  bool trusts_clock = false;
+};
+
+// Runs a router on the traffic that this host forwards.
+void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& live_options);
+
+}  // namespace flowstitch::router

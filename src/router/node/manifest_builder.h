@@ -1,0 +1,54 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "common/base/time.h"
+#include "common/protocol/manifest.pb.h"
+#include "router/capture/packet_source.h"
+#include "router/sampling/assignment.h"
+#include "router/sampling/sampler.h"
+
+namespace flowstitch::router {
+
+// Collects the conditions under which a router recorded, and divides them among epochs.
+class ManifestBuilder {
+ public:
+  ManifestBuilder(const Timing& timing, uint32_t record_budget)
+      : timing_(timing), record_budget_(record_budget) {}
+
+  // `version` must be newer than all earlier ones.
+  void begin_period(int64_t time_us, RouterVersionPointer version);
+
+  // Both need a version whose period has begun and not ended.
+  int64_t get_begin_us(uint32_t version) const { return periods_.at(version).begin_us; }
+  void end_period(int64_t time_us, uint32_t version) { periods_.at(version).end_us = time_us; }
+
+  void end_all_periods(int64_t time_us);
+  void add_drop(const CaptureDrop& drop);
+  // Applies to every unfinished epoch through `last_epoch`.
+  void add_clock_error(Epoch last_epoch, int64_t error_us);
+
+  // Returns the manifest without batches, and forgets what only concerns this or earlier epochs.
+  pb::Manifest finish_epoch(Epoch epoch, const Sampler& sampler, uint32_t hash_key_id);
+
+ private:
+  struct Period {
+    RouterVersionPointer version;
+    int64_t begin_us;
+    int64_t end_us = INT64_MAX;
+  };
+
+  void write_periods(Epoch epoch, pb::Manifest& manifest);
+  void write_drops(Epoch epoch, pb::Manifest& manifest);
+
+  Timing timing_;
+  uint32_t record_budget_;
+  int64_t recording_since_us_ = 0;
+  std::map<uint32_t, Period> periods_;  // By version.
+  std::vector<CaptureDrop> drops_;
+  std::map<Epoch, int64_t> clock_errors_us_;
+};
+
+}  // namespace flowstitch::router

@@ -1,0 +1,198 @@
+#include "router/node/router.h"
+
+#include "common/base/heap.h"
+#include "common/base/log.h"
+#include "common/protocol/control.h"
+#include "router/sampling/resident_memory.h"
+
+namespace flowstitch::router {
+namespace {
+
+// Recording stands still after a backward step, until the clock has caught up.
+constexpr int64_t kMaxBackwardStepUs = 120 * kSecondUs;
+constexpr uint32_t kLargeTableRecordCount = 100'000;
+
+NumberedHashKey get_newest_key(const std::map<uint32_t, HashKey>& hash_keys) {
+  if (hash_keys.empty()) throw InputError("hash.keys holds no key");
+  return {hash_keys.rbegin()->first, hash_keys.rbegin()->second};
+}
+
+}  // namespace
+
+Router::Router(const RouterOptions& options, RouterEnvironment environment, int64_t now_us)
+    : options_(options),
+      environment_(std::move(environment)),
+      hash_keys_(environment_.load_hash_keys()),
+      recorder_(options.sampler, options.timing, get_newest_key(hash_keys_), now_us,
+                environment_.source, std::bind_front(&Router::export_epoch, this)),
+      now_us_(now_us),
+      latest_us_(now_us),
+      clock_error_us_(options.timing.clock_error_us),
+      next_report_us_(now_us) {
+  recorder_.withhold_budget(
+      options.previous_stop.get_record_count(options.timing.get_epoch(now_us)));
+  // An earlier process may have exported any epoch that has ended in true time, with a full budget.
+  check_clock(now_us);
+  first_epoch_ = options.timing.get_epoch(
+      now_us + std::min(clock_error_us_, options.timing.epoch_us) + options.timing.clock_error_us);
+}
+
+void Router::handle_message(int64_t now_us, NodeId source, const Message& message) {
+  if (message.channel != Channel::kControl && message.channel != Channel::kVersion) return;
+  if (source.role !=
+      (message.channel == Channel::kControl ? Role::kController : Role::kCollector)) {
+    throw InputError("the sender's role may not send an assignment on this channel");
+  }
+  const auto received = parse_proto<pb::Assignment>(message.header.view());
+  if (received.router_incarnation() != options_.incarnation) return;
+
+  check_clock(now_us);
+  if (options_.timing.get_epoch(latest_us_) < first_epoch_) return;
+  adopt_deferred_assignment();
+  RouterAssignment joined =
+      join_assignment(deferred_ ? deferred_->assignment : assignment_, received, hash_keys_);
+  const Epoch epoch = options_.timing.get_epoch(latest_us_);
+  if (!assignment_.versions.empty() && joined.get_key(epoch).id != assignment_.get_key(epoch).id) {
+    deferred_ = {options_.timing.get_end_us(epoch), std::move(joined)};
+  } else {
+    adopt_assignment(latest_us_, std::move(joined));
+  }
+}
+
+void Router::handle_tick(int64_t now_us) {
+  check_clock(now_us);
+  adopt_deferred_assignment();
+  recorder_.process_packets(now_us);
+  release_closed_epoch(now_us + options_.timing.clock_error_us - clock_error_us_);
+
+  const int64_t interval_us = get_report_interval_us(options_.timing);
+  next_report_us_ = std::min(next_report_us_, now_us + interval_us);
+  if (now_us < next_report_us_) return;
+  next_report_us_ = std::max(next_report_us_ + interval_us, now_us + interval_us / 2);
+  send_report(true);
+  if (recorder_.get_sampler().get_record_count() > kLargeTableRecordCount) trim_heap(0);
+  if (assignment_.versions.empty()) request_version();
+}
+
+StopRecord Router::stop_recording(int64_t now_us) {
+  handle_tick(now_us);
+  recorder_.stop_recording();
+  release_closed_epoch(INT64_MAX);
+  const Epoch epoch = options_.timing.get_epoch(recorder_.get_processed_us());
+  return {epoch, options_.previous_stop.get_record_count(epoch) +
+                     recorder_.get_sampler().get_record_count()};
+}
+
+void Router::check_clock(int64_t now_us) {
+  if (now_us < latest_us_ - kMaxBackwardStepUs) {
+    throw Error("the clock stepped back by {} s; the router must restart to record again",
+                (latest_us_ - now_us) / kSecondUs);
+  }
+  const int64_t bound_us = options_.timing.clock_error_us;
+  int64_t error_us = bound_us + std::max<int64_t>(now_us_ - now_us, 0);
+  if (environment_.read_clock_error_us) {
+    error_us = std::max(error_us, environment_.read_clock_error_us());
+  }
+  now_us_ = now_us;
+  latest_us_ = std::max(latest_us_, now_us);
+  if (error_us > bound_us) {
+    recorder_.report_clock_error(latest_us_, error_us);
+    if (clock_error_us_ <= bound_us) {
+      log_warning(
+          "the clock stepped or is unsynchronized: its error may be {} us, the bound is {} us; "
+          "this lowers the coverage claim",
+          error_us, bound_us);
+    }
+  }
+  clock_error_us_ = error_us;
+}
+
+void Router::adopt_deferred_assignment() {
+  if (deferred_ && deferred_->effective_us <= latest_us_) {
+    adopt_assignment(deferred_->effective_us, deferred_->assignment);
+  }
+}
+
+void Router::adopt_assignment(int64_t effective_us, RouterAssignment assignment) {
+  deferred_.reset();
+  if (assignment.versions == assignment_.versions) return;
+  if (assignment_.versions.empty()) {
+    log_info("recording under version {}", assignment.get_newest_version());
+    if (environment_.handle_recording_start) {
+      environment_.handle_recording_start(effective_us, assignment.get_newest_version());
+    }
+  }
+  assignment_ = std::move(assignment);
+  recorder_.schedule_assignment(effective_us, assignment_);
+  send_report(false);
+}
+
+void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) {
+  totals_.add_epoch(sampler);
+  if (manifest.retained_share() < 1) {
+    log_warning("epoch {}: the table of {} records was full, and about {} flows were refused",
+                epoch, manifest.record_budget(), manifest.refused_flow_count());
+  }
+  const ExportOptions export_options{options_.sampler.router, options_.incarnation,
+                                     options_.shard_seed, options_.shard_count};
+  release_closed_epoch(INT64_MAX);
+  closed_objects_ = encode_epoch(export_options, epoch, sampler, std::move(manifest));
+  try {
+    hash_keys_ = environment_.load_hash_keys();
+  } catch (const Error& error) {
+    log_warning("keeping the previous hash keys: {}", error.what());
+  }
+}
+
+// With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so that
+// a process that starts later cannot record in it again.
+void Router::release_closed_epoch(int64_t earliest_time_us) {
+  if (!closed_objects_.empty() &&
+      options_.timing.get_end_us(closed_objects_.back().object.id.epoch) <= earliest_time_us) {
+    environment_.handle_closed_epoch(now_us_, std::exchange(closed_objects_, {}));
+  }
+}
+
+void Router::send_report(bool includes_load) {
+  pb::RouterReport report;
+  report.set_incarnation(options_.incarnation);
+  report.set_sequence(++report_sequence_);
+  report.set_oldest_version(assignment_.get_oldest_version());
+  report.set_newest_version(assignment_.get_newest_version());
+  for (const auto& entry : hash_keys_) report.add_hash_key_ids(entry.first);
+  if (includes_load) *report.mutable_load() = measure_load(recorder_);
+  const Message message = make_message(Channel::kControl, report);
+  for (uint16_t index = 0; index < options_.controller_count; ++index) {
+    send_unless_congested({Role::kController, index}, message);
+  }
+}
+
+void Router::request_version() {
+  pb::VersionRequest request;
+  request.set_router_incarnation(options_.incarnation);
+  const Message message = make_message(Channel::kVersion, request);
+  for (uint16_t index = 0; index < kReplicaCount; ++index) {
+    send_unless_congested({Role::kCollector, index}, message);
+  }
+}
+
+// Periodic messages supersede each other, so a peer that does not read needs no backlog of them.
+void Router::send_unless_congested(NodeId destination, const Message& message) {
+  constexpr size_t kMaxQueuedBytes = size_t{64} << 10;
+  if (environment_.transport.get_queued_bytes(destination) <= kMaxQueuedBytes) {
+    environment_.transport.send_message(destination, message);
+  }
+}
+
+void Router::collect_metrics(Metrics& metrics) const {
+  collect_recorder_metrics(recorder_, totals_, metrics);
+  metrics.push_back({"router_version", "Newest version being recorded; 0 until one is confirmed",
+                     static_cast<double>(assignment_.get_newest_version())});
+  metrics.push_back({"router_clock_error_seconds", "Bound on the clock's offset",
+                     convert_to_seconds(clock_error_us_)});
+  metrics.push_back({"router_capture_lag_seconds",
+                     "Age of the oldest packet that may be unprocessed",
+                     convert_to_seconds(latest_us_ - recorder_.get_processed_us())});
+}
+
+}  // namespace flowstitch::router

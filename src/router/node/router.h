@@ -1,0 +1,87 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "common/protocol/state_machine.h"
+#include "router/node/epoch_encoder.h"
+#include "router/node/recorder.h"
+#include "router/node/router_metrics.h"
+#include "router/node/stop_record.h"
+
+namespace flowstitch::router {
+
+struct RouterOptions {
+  SamplerOptions sampler;
+  Timing timing;
+  uint64_t incarnation = 0;  // Different at each process start.
+  uint64_t shard_seed = 0;
+  uint16_t shard_count = 1;
+  uint16_t controller_count = 1;
+  StopRecord previous_stop;  // The last result of stop_recording on this router.
+};
+
+// The references must outlive the router.
+struct RouterEnvironment {
+  Transport& transport;
+  PacketSource& source;
+  // Returns at least one key, by id, or throws Error. Called at the start and after each epoch.
+  std::function<std::map<uint32_t, HashKey>()> load_hash_keys;
+  // Receives the batches, if any, and then the manifest of each epoch, for Uploader::add_objects.
+  std::function<void(int64_t now_us, std::vector<UploadObject>)> handle_closed_epoch;
+  // Optional. Returns a bound on the clock's offset since the previous call. Without it the router
+  // notices only backward steps.
+  std::function<int64_t()> read_clock_error_us;
+  // Optional. Called once, when the router has confirmed a version and starts to record.
+  std::function<void(int64_t now_us, uint32_t version)> handle_recording_start;
+};
+
+// The router's side of control.proto around a Recorder. Each tick also processes queued packets.
+class Router final : public StateMachine {
+ public:
+  Router(const RouterOptions& options, RouterEnvironment environment, int64_t now_us);
+  Router(const Router&) = delete;
+  Router& operator=(const Router&) = delete;
+
+  void handle_message(int64_t now_us, NodeId source, const Message& message) override;
+  // Throws Error if the clock has stepped so far back that only a restart can resume recording.
+  void handle_tick(int64_t now_us) override;
+  void collect_metrics(Metrics& metrics) const override;
+
+  // Exports the open epoch up to now, for an orderly exit. No other call may follow.
+  StopRecord stop_recording(int64_t now_us);
+
+ private:
+  // An assignment that needs another hash key than the epoch in which it arrived.
+  struct DeferredAssignment {
+    int64_t effective_us;
+    RouterAssignment assignment;
+  };
+
+  void check_clock(int64_t now_us);
+  void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
+  void adopt_deferred_assignment();
+  void export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest);
+  void release_closed_epoch(int64_t earliest_time_us);
+  void send_report(bool includes_load);
+  void request_version();
+  void send_unless_congested(NodeId destination, const Message& message);
+
+  RouterOptions options_;
+  RouterEnvironment environment_;
+  std::map<uint32_t, HashKey> hash_keys_;
+  Recorder recorder_;
+  RouterAssignment assignment_;
+  std::optional<DeferredAssignment> deferred_;
+  ClosedEpochTotals totals_;
+  std::vector<UploadObject> closed_objects_;  // Of at most one epoch; see release_closed_epoch.
+  Epoch first_epoch_ = 0;                     // In which this process may record.
+  uint64_t report_sequence_ = 0;
+  int64_t now_us_;     // The last reading of the clock.
+  int64_t latest_us_;  // The greatest one.
+  int64_t clock_error_us_;
+  int64_t next_report_us_;
+};
+
+}  // namespace flowstitch::router

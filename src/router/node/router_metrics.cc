@@ -1,0 +1,63 @@
+#include "router/node/router_metrics.h"
+
+namespace flowstitch::router {
+
+void ClosedEpochTotals::add_epoch(const Sampler& sampler) {
+  ++epoch_count;
+  record_count += sampler.get_record_count();
+  refusals.flow_count += sampler.get_refusals().flow_count;
+  refusals.packet_count += sampler.get_refusals().packet_count;
+  refusals.byte_count += sampler.get_refusals().byte_count;
+}
+
+void collect_recorder_metrics(const Recorder& recorder, ClosedEpochTotals totals,
+                              Metrics& metrics) {
+  const auto add_metric = [&](const std::string& name, const char* help, auto value) -> Metric& {
+    return metrics.emplace_back(Metric{"router_" + name, help, static_cast<double>(value)});
+  };
+  const auto add_discards = [&](std::string_view reason, uint64_t count) {
+    add_metric("discarded_packets_total", "Frames that did not reach the range test", count)
+        .labels.emplace_back("reason", reason);
+  };
+  const Sampler& sampler = recorder.get_sampler();
+  const ParseStatusCounts& parse_counts = sampler.get_parse_counts();
+  add_metric("packets_total", "IP packets parsed", parse_counts[0]);
+  for (size_t index = 1; index < parse_counts.size(); ++index) {
+    add_discards(kParseStatusNames[index], parse_counts[index]);
+  }
+  add_discards("capture_drop", recorder.get_dropped_packet_count());
+  add_discards("late", sampler.get_late_packet_count());
+  add_discards("context_limit", sampler.get_untracked_packet_count());
+
+  add_metric("records", "Records in the open epoch", sampler.get_record_count());
+  add_metric("record_budget", "Capacity of the flow table", sampler.get_table().get_capacity());
+  add_metric("retained_share", "Share of owned flows kept in the open epoch",
+             sampler.get_retained_share());
+  add_metric("closed_epochs_total", "Epochs closed", totals.epoch_count);
+  add_metric("exported_records_total", "Records of closed epochs", totals.record_count);
+
+  totals.add_epoch(sampler);
+  add_metric("refused_flows_total", "Estimated flows shed by a full table",
+             totals.refusals.flow_count);
+  add_metric("refused_packets_total", "Packets of shed flows", totals.refusals.packet_count);
+  add_metric("refused_bytes_total", "Bytes of shed flows", totals.refusals.byte_count);
+}
+
+pb::RouterLoad measure_load(const Recorder& recorder) {
+  const Sampler& sampler = recorder.get_sampler();
+  pb::RouterLoad load;
+  load.set_time_us(recorder.get_processed_us());
+  load.set_record_count(sampler.get_record_count() - sampler.get_optional_record_count());
+  load.set_record_budget(sampler.get_table().get_capacity());
+  load.set_retained_share(sampler.get_retained_share());
+  load.set_new_flow_weight(sampler.get_new_flow_weight());
+  sampler.visit_contexts([&](uint32_t hops, const ContextTraffic& traffic) {
+    if (traffic.flow_count == 0 && !traffic.is_observed) return;
+    load.add_hops(hops);
+    load.add_flow_counts(std::llround(traffic.flow_count));
+    load.add_new_flow_counts(std::llround(traffic.new_flow_count));
+  });
+  return load;
+}
+
+}  // namespace flowstitch::router

@@ -1,0 +1,33 @@
+// Assembles a router process.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "common/net/node_options.h"
+#include "common/upload/uploader.h"
+#include "router/capture/packet_source.h"
+
+namespace flowstitch::router {
+
+struct RouterNodeOptions {
+  NodeOptions node;
+  std::string name;
+  std::string event_log_path;
+  uint32_t spool_mib = UploaderOptions{}.max_spool_bytes >> 20;
+  double large_flow_share = 0;
+};
+
+// A source of packets and the clock that stamps them.
+struct Capture {
+  std::unique_ptr<PacketSource> source;
+  int64_t tick_interval_us = 0;  // The time between two reads of `source`.
+  std::function<int64_t()> read_clock_error_us;
+};
+
+using CaptureFactory = std::function<Capture(const Deployment&, RouterId router, int64_t now_us)>;
+
+// Returns after SIGINT or SIGTERM, once the open epoch is in the spool.
+void run_router(const RouterNodeOptions& options, const CaptureFactory& open_capture);
+
+}  // namespace flowstitch::router

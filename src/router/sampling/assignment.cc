@@ -1,0 +1,76 @@
+#include "router/sampling/assignment.h"
+
+#include "common/base/error.h"
+#include "common/base/hash_ranges.h"
+#include "common/protocol/control.pb.h"
+#include "common/protocol/range_table.h"
+
+namespace flowstitch::router {
+namespace {
+
+RouterVersionPointer decode_version(const pb::VersionRanges& message) {
+  RouterVersion version{message.version(), message.cutover_us()};
+  for (auto& [context, ranges] : decode_range_table(kNoRouter, message.ranges())) {
+    version.ranges[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
+  }
+  return std::make_shared<const RouterVersion>(std::move(version));
+}
+
+NumberedHashKey find_hash_key(const std::map<uint32_t, HashKey>& hash_keys, uint32_t id) {
+  const auto entry = hash_keys.find(id);
+  if (entry == hash_keys.end()) {
+    throw InputError("the assignment needs hash key {}, which is not in this router's hash.keys",
+                     id);
+  }
+  return {id, entry->second};
+}
+
+void validate_version_order(const pb::Assignment& message) {
+  if (message.versions().empty()) throw InputError("the assignment has no version");
+  uint32_t previous_number = 0;
+  for (const pb::VersionRanges& version : message.versions()) {
+    if (version.version() <= previous_number) {
+      throw InputError("the assignment has version {} after version {}", version.version(),
+                       previous_number);
+    }
+    previous_number = version.version();
+  }
+}
+
+}  // namespace
+
+RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment& message,
+                                 const std::map<uint32_t, HashKey>& hash_keys) {
+  validate_version_order(message);
+  const uint32_t previous_newest = current.get_newest_version();
+  for (const pb::VersionRanges& version : message.versions()) {
+    if (version.version() > previous_newest) current.versions.push_back(decode_version(version));
+  }
+  const auto is_released = [&](const RouterVersionPointer& version) {
+    return version->number < message.versions(0).version();
+  };
+  if (std::erase_if(current.versions, is_released) > 0) {
+    current.release_us = message.release_us() == 0 ? INT64_MAX : message.release_us();
+  }
+  if (current.get_newest_version() > previous_newest) {
+    const pb::HashKeySchedule& schedule = message.hash_keys();
+    current.key = find_hash_key(hash_keys, schedule.key_id());
+    current.next_key = schedule.next_key_id() == 0
+                           ? NumberedHashKey{}
+                           : find_hash_key(hash_keys, schedule.next_key_id());
+    current.next_key_epoch = schedule.next_key_epoch();
+  }
+  return current;
+}
+
+RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHops& right) {
+  RangesByHops difference;
+  for (const auto& [hops, ranges] : left) {
+    const auto other = right.find(hops);
+    HashRanges remainder = other == right.end() ? ranges : subtract_ranges(ranges, other->second);
+    if (!remainder.empty()) difference[hops] = std::move(remainder);
+  }
+  return difference;
+}
+
+}  // namespace flowstitch::router

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "router/sampling/flow_table.h"
+
+namespace flowstitch::router {
+
+// Chooses the records that stay in a full table for their size, although their priority is shed.
+class LargeFlowReserve {
+ public:
+  explicit LargeFlowReserve(size_t capacity) : capacity_(capacity) { entries_.reserve(capacity); }
+
+  bool is_enabled() const { return capacity_ > 0; }
+  size_t get_record_count() const { return entries_.size(); }
+  bool is_full() const { return entries_.size() == capacity_; }
+
+  // Derives the least size of a large flow from `table`, at the first overflow of an epoch.
+  void measure_flows(const FlowTable& table);
+
+  // Returns true once for each get_min_bytes() refused bytes. The flow of that packet is then
+  // likely to be large, even though it has no record yet.
+  bool sample_refused_bytes(uint32_t byte_count);
+
+  // The size that a record must exceed to enter.
+  uint64_t get_min_bytes() const { return is_full() ? entries_.front().bytes : min_bytes_; }
+
+  // The reserve must not be full. `missed_bytes` estimates what the flow sent before its record.
+  void add_record(const FlowTable& table, SlotIndex slot, uint64_t missed_bytes);
+  SlotIndex remove_smallest_record(const FlowTable& table);
+
+  void clear() { entries_.clear(); }
+
+ private:
+  struct Entry {
+    uint64_t bytes;  // Includes `missed_bytes`. The record may have grown since.
+    uint64_t missed_bytes;
+    SlotIndex slot;
+
+    bool operator<(const Entry& other) const { return bytes > other.bytes; }
+  };
+
+  size_t capacity_;
+  std::vector<Entry> entries_;  // A heap with the fewest bytes at the front.
+  uint64_t min_bytes_ = 0;
+  uint64_t unsampled_bytes_ = 0;
+};
+
+}  // namespace flowstitch::router

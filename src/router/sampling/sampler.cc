@@ -1,0 +1,221 @@
+#include "router/sampling/sampler.h"
+
+#include "common/base/hash_ranges.h"
+
+namespace flowstitch::router {
+namespace {
+
+size_t get_sketch_register_count(uint32_t record_budget) {
+  constexpr size_t kRegistersPerRecord = 64;
+  constexpr size_t kMinRegisterCount = size_t{1} << 14;
+  constexpr size_t kMaxRegisterCount = size_t{1} << 18;
+  return std::clamp(kRegistersPerRecord * record_budget, kMinRegisterCount, kMaxRegisterCount);
+}
+
+// Only a flow in a moved range with packets on both sides of the cutover needs several parts.
+uint32_t get_split_capacity(uint32_t record_budget) {
+  constexpr uint32_t kMinSplitCapacity = 32768;
+  return std::min(record_budget, std::max(kMinSplitCapacity, record_budget / 3));
+}
+
+}  // namespace
+
+Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
+    : hasher_(hash_key),
+      router_(options.router),
+      contexts_(options.max_context_count),
+      traffic_(options.max_context_count),
+      epoch_flows_(get_sketch_register_count(options.record_budget)),
+      recent_flows_(get_sketch_register_count(options.record_budget)),
+      selection_({}, contexts_),
+      table_(options.record_budget, get_split_capacity(options.record_budget)),
+      shedder_(options.record_budget, options.large_flow_share,
+               get_sketch_register_count(options.record_budget)) {}
+
+void Sampler::start_epoch(int64_t start_us) {
+  epoch_start_us_ = earliest_us_ = start_us;
+  table_.clear();
+  shedder_.clear();
+  std::swap(recent_flows_, epoch_flows_);
+  epoch_flows_.clear();
+  for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
+    traffic_[context].is_observed = false;
+  }
+}
+
+void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
+                           ReleaseTimes release_times_us) {
+  selection_ = Selection(versions, contexts_);
+  release_times_us_ = std::move(release_times_us);
+  optional_record_count_ = 0;
+  if (release_times_us_.empty()) return;
+  table_.visit_slots([&](SlotIndex slot) { optional_record_count_ += is_record_optional(slot); });
+}
+
+bool Sampler::is_record_optional(SlotIndex slot) const {
+  const auto release = release_times_us_.find(
+      selection_.find_version(table_.get_context(slot), table_.get_hash(slot).position));
+  if (release == release_times_us_.end()) return false;
+  FlowRecord record;
+  table_.read_record(slot, epoch_start_us_, record);
+  return record.parts[0].first_us >= release->second;
+}
+
+void Sampler::erase_optional_records() {
+  shedder_.erase_records(table_, std::bind_front(&Sampler::is_record_optional, this));
+  optional_record_count_ = 0;
+}
+
+void Sampler::split_counters(const RangesByHops& ranges) {
+  std::vector<const HashRanges*> context_ranges(contexts_.get_context_count());
+  for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
+    const auto entry = ranges.find(contexts_.get_hops(context));
+    if (entry != ranges.end()) context_ranges[context] = &entry->second;
+  }
+  table_.visit_slots([&](SlotIndex slot) {
+    const HashRanges* moved = context_ranges[table_.get_context(slot)];
+    if (moved != nullptr && contains_hash(*moved, table_.get_hash(slot).position)) {
+      table_.request_split(slot);
+    }
+  });
+}
+
+void Sampler::split_all_counters() {
+  table_.visit_slots([this](SlotIndex slot) { table_.request_split(slot); });
+}
+
+// The stages of the sketches and of the table alternate, so that each prefetch has time. Three
+// stages each prefetch a part of the next batch, so that memory is busy during all of them.
+void Sampler::process_packets(std::span<const Packet> packets) {
+  const auto get_upcoming_quarter = [&](size_t quarter) {
+    constexpr size_t kQuarterSize = PacketBatch::kCapacity / 4;
+    const auto suffix = packets.subspan(std::min(packets.size(), quarter * kQuarterSize));
+    return suffix.first(std::min(suffix.size(), kQuarterSize));
+  };
+  while (!packets.empty()) {
+    packets = batch_.load_frames(packets, hasher_);
+    find_contexts(get_upcoming_quarter(2));
+    classify_packets();
+    remove_unowned_packets();
+    predict_slots();
+    count_new_flows();
+    record_selected_packets(get_upcoming_quarter(3));
+  }
+}
+
+void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
+  constexpr size_t kPacketsPerPrefetch = 4;
+  constexpr size_t kStepSize = 16;
+  for (size_t index = 0; index < batch_.size;) {
+    for (size_t offset = 0; offset < kStepSize / kPacketsPerPrefetch; ++offset) {
+      prefetch_packet(upcoming_packets, index / kPacketsPerPrefetch + offset);
+    }
+    const size_t end = std::min(index + kStepSize, batch_.size);
+    index = find_known_contexts(index, end);
+    if (index == end) continue;
+    const ParsedPacket& packet = batch_.parsed[index];
+    const bool is_tracked = contexts_.find_or_add_context(packet.hops) != kNoContext;
+    if (is_tracked && packet.time_us >= earliest_us_) continue;
+    ++(is_tracked ? late_packet_count_ : untracked_packet_count_);
+    batch_.remove_packet(index);
+  }
+}
+
+// This loop calls no function, so the compiler keeps the members in registers.
+inline size_t Sampler::find_known_contexts(size_t index, size_t end) {
+  const int64_t earliest_us = earliest_us_;
+  ContextTraffic* traffic = traffic_.begin();
+  for (; index < end; ++index) {
+    epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
+    const ParsedPacket& packet = batch_.parsed[index];
+    const ContextIndex context = contexts_.find_context(packet.hops);
+    if (context == kNoContext || packet.time_us < earliest_us) [[unlikely]]
+      break;
+    traffic[context].is_observed = true;
+    packet_contexts_[index] = context;
+  }
+  return index;
+}
+
+// Both tests depend on the hash, so a branch on them would often be mispredicted.
+void Sampler::classify_packets() {
+  size_t selected_count = 0;
+  size_t new_flow_count = 0;
+  const size_t size = batch_.size;
+#pragma GCC unroll 4
+  for (size_t index = 0; index < size; ++index) {
+    const FlowHash hash = batch_.hashes[index];
+    selected_.indexes[selected_count] = new_flows_.indexes[new_flow_count] =
+        static_cast<uint16_t>(index);
+    selected_count += selection_.may_own(packet_contexts_[index], hash.position);
+    new_flow_count += epoch_flows_.may_be_changed_by(hash.get_bits());
+  }
+  selected_.size = selected_count;
+  new_flows_.size = new_flow_count;
+  for (const size_t index : selected_.get_indexes()) {
+    probes_[index] = table_.prefetch_index(packet_contexts_[index], batch_.hashes[index]);
+  }
+  for (const size_t index : new_flows_.get_indexes()) {
+    recent_flows_.prefetch_register(batch_.hashes[index].get_bits());
+  }
+}
+
+void Sampler::remove_unowned_packets() {
+  size_t owned_count = 0;
+  for (const uint16_t index : selected_.get_indexes()) {
+    selected_.indexes[owned_count] = index;
+    owned_count += selection_.owns_position(packet_contexts_[index], batch_.hashes[index].position);
+  }
+  selected_.size = owned_count;
+}
+
+void Sampler::predict_slots() {
+  for (const size_t index : selected_.get_indexes()) {
+    predicted_slots_[index] = table_.predict_slot(probes_[index]);
+  }
+}
+
+// An item that does not change `epoch_flows_` cannot change its superset `recent_flows_`.
+void Sampler::count_new_flows() {
+  for (const size_t index : new_flows_.get_indexes()) {
+    const ContextIndex context = packet_contexts_[index];
+    const uint64_t item = batch_.hashes[index].get_bits();
+    traffic_[context].flow_count += epoch_flows_.add_item(item);
+    traffic_[context].new_flow_count += recent_flows_.add_item(item);
+  }
+}
+
+void Sampler::record_selected_packets(std::span<const Packet> upcoming_packets) {
+  for (size_t rank = 0; rank < std::max(selected_.size, upcoming_packets.size()); ++rank) {
+    prefetch_packet(upcoming_packets, rank);
+    if (rank >= selected_.size) continue;
+    const size_t index = selected_.indexes[rank];
+    const ContextIndex context = packet_contexts_[index];
+    const ParsedPacket& parsed = batch_.parsed[index];
+    const FlowHash hash = batch_.hashes[index];
+    const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slots_[index]);
+    if (slot == kNoSlot) {
+      shedder_.count_refusal(hash, 1, parsed.ip_length);
+    } else {
+      const int64_t offset_us = parsed.time_us - epoch_start_us_;
+      table_.count_packet(slot, parsed, static_cast<uint32_t>(offset_us));
+    }
+  }
+}
+
+inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context,
+                                             FlowHash hash, SlotIndex predicted) {
+  if (shedder_.is_refused(hash)) return kNoSlot;
+  const SlotIndex slot = table_.find_slot(parsed.key, context, hash, predicted);
+  if (slot != kNoSlot) return slot;
+  const uint32_t version = selection_.find_owning_version(context, hash.position);
+  optional_record_count_ += release_times_us_.contains(version);
+  return shedder_.admit_flow(table_, parsed, context, hash, version);
+}
+
+void Sampler::read_record(SlotIndex slot, FlowRecord& record) const {
+  table_.read_record(slot, epoch_start_us_, record);
+  record.context = unpack_hops(router_, contexts_.get_hops(table_.get_context(slot)));
+}
+
+}  // namespace flowstitch::router

@@ -1,0 +1,137 @@
+#pragma once
+
+#include <span>
+
+#include "router/sampling/assignment.h"
+#include "router/sampling/context_table.h"
+#include "router/sampling/packet_batch.h"
+#include "router/sampling/selection.h"
+#include "router/sampling/shedder.h"
+
+namespace flowstitch::router {
+
+struct SamplerOptions {
+  RouterId router = 0;
+  uint32_t record_budget = 0;
+  ContextIndex max_context_count = 1024;
+  // The share of a full table, at most 0.5, that may hold large flows whatever their priority. At
+  // twice the budget, 0.02 lowers the lost bytes from 53% to 32%. It is off because it lowers the
+  // coverage claim by up to this share and biases the sample. Turn it on where bytes matter most.
+  // See journal/shedding.md.
+  double large_flow_share = 0;
+};
+
+// The traffic of one context, owned or not. The estimates accumulate over all epochs. A flow counts
+// only on the first context that carries it in an epoch, so a route change does not look like a
+// surge.
+struct ContextTraffic {
+  double flow_count;      // Counts a flow once in each epoch in which it has a packet.
+  double new_flow_count;  // The same, unless it had a packet in the preceding epoch too.
+  bool is_observed;       // It has carried a packet in the open epoch.
+};
+
+// The packet path of a router: parse, hash, select by context, count. Memory is fixed by the
+// options, and process_packets does not allocate.
+class Sampler {
+ public:
+  Sampler(const SamplerOptions& options, const HashKey& hash_key);
+
+  // Removes all records and refusals. The versions stay.
+  void start_epoch(int64_t start_us);
+  // Packets with earlier timestamps are discarded from now on, which keeps parts in time order.
+  void set_earliest_time(int64_t time_us) { earliest_us_ = time_us; }
+  // Lowers the budget of the open epoch, which must have no records.
+  void withhold_budget(uint32_t record_count) { table_.withhold_slots(record_count); }
+  // The open epoch must have no records.
+  void set_hash_key(const HashKey& hash_key) { hasher_ = FlowHasher(hash_key); }
+  // Records the union of the ascending `versions` from now on. A record is optional if only
+  // released versions own it, and its first packet is not earlier than their release.
+  void set_versions(std::span<const RouterVersionPointer> versions,
+                    ReleaseTimes release_times_us = {});
+  void erase_optional_records();
+
+  // The next packet of each record in `ranges` starts a new part.
+  void split_counters(const RangesByHops& ranges);
+  void split_all_counters();
+
+  // Timestamps must be less than 2^32 microseconds after the start of the epoch.
+  void process_packets(std::span<const Packet> packets);
+
+  FlowTable& get_table() { return table_; }
+  const FlowTable& get_table() const { return table_; }
+  // Leaves the unused parts of `record` unchanged.
+  void read_record(SlotIndex slot, FlowRecord& record) const;
+  // Calls visit(const FlowRecord&) for each record of the open epoch.
+  template <typename Visitor>
+  void visit_records(Visitor visit) const {
+    table_.visit_slots([&](SlotIndex slot) {
+      FlowRecord record;
+      read_record(slot, record);
+      visit(record);
+    });
+  }
+  // Calls visit(uint32_t hops, const ContextTraffic&) for each known context.
+  template <typename Visitor>
+  void visit_contexts(Visitor visit) const {
+    for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
+      visit(contexts_.get_hops(context), traffic_[context]);
+    }
+  }
+
+  uint32_t get_record_count() const { return table_.get_record_count(); }
+  uint32_t get_optional_record_count() const { return optional_record_count_; }
+  double get_retained_share() const { return shedder_.get_retained_share(); }
+  const Refusals& get_refusals() const { return shedder_.get_refusals(); }
+  double get_new_flow_weight() const { return recent_flows_.get_next_increase(); }
+  // The following counts are totals since construction.
+  const ParseStatusCounts& get_parse_counts() const { return batch_.status_counts; }
+  uint64_t get_late_packet_count() const { return late_packet_count_; }
+  // Packets on contexts beyond max_context_count.
+  uint64_t get_untracked_packet_count() const { return untracked_packet_count_; }
+
+ private:
+  // Some of the packets of `batch_`.
+  struct PacketList {
+    std::span<const uint16_t> get_indexes() const { return {indexes.data(), size}; }
+
+    std::array<uint16_t, PacketBatch::kCapacity> indexes{};
+    size_t size = 0;
+  };
+
+  bool is_record_optional(SlotIndex slot) const;
+  // Removes the late and the untracked packets from `batch_`.
+  void find_contexts(std::span<const Packet> upcoming_packets);
+  // Returns the first index from `index` on whose packet is late or has an unknown context.
+  size_t find_known_contexts(size_t index, size_t end);
+  void classify_packets();
+  void remove_unowned_packets();
+  void predict_slots();
+  void count_new_flows();
+  void record_selected_packets(std::span<const Packet> upcoming_packets);
+  SlotIndex find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context, FlowHash hash,
+                               SlotIndex predicted);
+
+  FlowHasher hasher_;
+  PacketBatch batch_;
+  RouterId router_;
+  PacketList new_flows_;  // The packets that change `epoch_flows_`.
+  PacketList selected_;   // The packets that their context may own.
+  std::array<ContextIndex, PacketBatch::kCapacity> packet_contexts_{};
+  std::array<FlowTable::IndexProbe, PacketBatch::kCapacity> probes_{};
+  std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
+  ContextTable contexts_;
+  ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
+  DistinctSketch epoch_flows_;           // The flows of the open epoch.
+  DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
+  Selection selection_;
+  ReleaseTimes release_times_us_;
+  uint32_t optional_record_count_ = 0;
+  FlowTable table_;
+  Shedder shedder_;
+  int64_t epoch_start_us_ = 0;
+  int64_t earliest_us_ = 0;
+  uint64_t late_packet_count_ = 0;
+  uint64_t untracked_packet_count_ = 0;
+};
+
+}  // namespace flowstitch::router

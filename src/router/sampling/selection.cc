@@ -1,0 +1,58 @@
+#include "router/sampling/selection.h"
+
+#include "common/base/hash_ranges.h"
+
+namespace flowstitch::router {
+
+Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTable& contexts) {
+  if (!versions.empty()) sole_version_ = versions.back()->number;
+  RangesByHops granted;
+  for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
+    for (const auto& [hops, ranges] : subtract_context_ranges((*version)->ranges, granted)) {
+      const ContextIndex context = contexts.find_or_add_context(hops);
+      if (context == kNoContext) continue;
+      if (version != versions.rbegin()) sole_version_ = 0;
+      grants_.resize(contexts.get_context_count());
+      for (const HashRange& range : ranges) {
+        grants_[context].push_back({static_cast<uint32_t>(range.begin),
+                                    static_cast<uint32_t>(range.end - 1), (*version)->number});
+      }
+      granted[hops] = unite_ranges(granted[hops], ranges);
+    }
+  }
+  for (std::vector<Grant>& grants : grants_) std::ranges::sort(grants, {}, &Grant::first);
+  build_bitmaps();
+}
+
+void Selection::build_bitmaps() {
+  constexpr int kMinSliceShift = 20;
+  constexpr size_t kMaxSliceCount = size_t{1} << 20;
+  row_count_ = grants_.size();
+  slice_shift_ = kMinSliceShift;
+  while (get_slice(row_count_, UINT32_MAX) >= kMaxSliceCount) ++slice_shift_;
+  partly_owned_ = wholly_owned_ = Bitmap(get_slice(row_count_, UINT32_MAX) / 64 + 1);
+
+  const uint64_t width = uint64_t{1} << slice_shift_;
+  for (size_t context = 0; context < row_count_; ++context) {
+    for (const Grant& grant : grants_[context]) {
+      for (uint64_t start = grant.first / width * width; start <= grant.last; start += width) {
+        const bool owns_all = grant.first <= start && start + width - 1 <= grant.last;
+        const size_t slice = get_slice(context, start);
+        partly_owned_[slice / 64] |= uint64_t{1} << slice % 64;
+        wholly_owned_[slice / 64] |= uint64_t{owns_all} << slice % 64;
+      }
+    }
+  }
+}
+
+uint32_t Selection::find_version(ContextIndex context, uint32_t position) const {
+  if (context >= grants_.size() || grants_[context].empty()) return 0;
+  // std::upper_bound branches on each comparison, which is unpredictable for a hash.
+  const Grant* grant = grants_[context].data();
+  for (size_t count = grants_[context].size(); count > 1; count -= count / 2) {
+    grant += grant[count / 2].first <= position ? count / 2 : 0;
+  }
+  return grant->first <= position && position <= grant->last ? grant->version : 0;
+}
+
+}  // namespace flowstitch::router

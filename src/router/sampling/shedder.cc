@@ -1,0 +1,100 @@
+#include "router/sampling/shedder.h"
+
+namespace flowstitch::router {
+namespace {
+
+constexpr uint64_t kRecordsPerCandidate = 16;
+
+}  // namespace
+
+Shedder::Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count)
+    : reserve_(static_cast<size_t>(large_flow_share * record_budget)),
+      refused_flows_(sketch_register_count) {
+  candidates_.reserve(record_budget);
+}
+
+SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
+                              FlowHash hash, uint32_t version) {
+  while (table.is_full() && !is_shed(hash)) lower_threshold(table, hash.priority);
+  if (is_shed(hash)) {
+    const bool is_large = reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length);
+    return is_large ? admit_large_flow(table, packet.key, context, hash, version) : kNoSlot;
+  }
+  const SlotIndex slot = table.insert_record(packet.key, context, hash, version);
+  if (hash.priority >= candidate_floor_) {
+    candidates_.push_back({hash.priority, slot});
+    std::push_heap(candidates_.begin(), candidates_.end());
+  }
+  return slot;
+}
+
+void Shedder::erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches) {
+  table.visit_slots([&](SlotIndex slot) {
+    if (!is_shed(table.get_hash(slot)) && matches(slot)) table.erase_record(slot);
+  });
+  candidates_.clear();
+  candidate_floor_ = threshold_;
+}
+
+SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
+                                    FlowHash hash, uint32_t version) {
+  const uint64_t missed_bytes = reserve_.get_min_bytes();
+  while (table.is_full() && !reserve_.is_full() && threshold_ > 0) lower_threshold(table, 0);
+  if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
+  if (table.is_full()) return kNoSlot;
+  const SlotIndex slot = table.insert_record(key, context, hash, version);
+  reserve_.add_record(table, slot, missed_bytes);
+  return slot;
+}
+
+void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
+  if (table.get_record_count() == reserve_.get_record_count()) {
+    threshold_ = 0;
+    return;
+  }
+  if (reserve_.is_enabled() && threshold_ == kHashSpaceSize) reserve_.measure_flows(table);
+  while (candidates_.empty()) select_candidates(table);
+  threshold_ = std::max(candidates_.front().priority, offered_priority);
+  // The records of one flow on several contexts have the same priority.
+  while (!candidates_.empty() && candidates_.front().priority >= threshold_) {
+    const SlotIndex slot = candidates_.front().slot;
+    std::pop_heap(candidates_.begin(), candidates_.end());
+    candidates_.pop_back();
+    shed_record(table, slot);
+  }
+}
+
+void Shedder::shed_record(FlowTable& table, SlotIndex slot) {
+  if (!reserve_.is_enabled() || table.sum_parts(slot).bytes <= reserve_.get_min_bytes()) {
+    evict_record(table, slot);
+    return;
+  }
+  if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
+  reserve_.add_record(table, slot, 0);
+}
+
+void Shedder::evict_record(FlowTable& table, SlotIndex slot) {
+  const Counters total = table.sum_parts(slot);
+  count_refusal(table.get_hash(slot), total.packets, total.bytes);
+  table.erase_record(slot);
+}
+
+void Shedder::select_candidates(const FlowTable& table) {
+  candidate_floor_ = candidate_floor_ * (kRecordsPerCandidate - 1) / kRecordsPerCandidate;
+  table.visit_slots([&](SlotIndex slot) {
+    const uint32_t priority = table.get_hash(slot).priority;
+    if (priority >= candidate_floor_ && priority < threshold_)
+      candidates_.push_back({priority, slot});
+  });
+  std::make_heap(candidates_.begin(), candidates_.end());
+}
+
+void Shedder::clear() {
+  threshold_ = candidate_floor_ = kHashSpaceSize;
+  candidates_.clear();
+  reserve_.clear();
+  refusals_ = {};
+  refused_flows_.clear();
+}
+
+}  // namespace flowstitch::router

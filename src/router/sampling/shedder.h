@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "router/sampling/distinct_sketch.h"
+#include "router/sampling/flow_table.h"
+#include "router/sampling/large_flow_reserve.h"
+
+namespace flowstitch::router {
+
+// What a router owned but did not record in one epoch. Includes evicted records.
+struct Refusals {
+  double flow_count = 0;  // An estimate; the other counts are exact.
+  uint64_t packet_count = 0;
+  uint64_t byte_count = 0;
+};
+
+// Keeps a table within its budget by retaining the flows with the least shedding priorities. At
+// every moment the table holds all offered flows whose priority is below a threshold, each
+// with all of its packets, whatever their order of arrival.
+class Shedder {
+ public:
+  Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count);
+
+  // True if the flow has no record and cannot get one in this epoch.
+  bool is_refused(FlowHash hash) const { return is_shed(hash) && !reserve_.is_enabled(); }
+
+  // Offers the flow of `packet`, which is neither refused nor in `table`, and evicts records if the
+  // table is full. Returns the new slot, or kNoSlot if the flow itself is shed.
+  SlotIndex admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
+                       FlowHash hash, uint32_t version);
+
+  // Erases the records for which matches(SlotIndex) holds, except those of the large flow reserve.
+  // They do not count as refused.
+  void erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches);
+
+  void count_refusal(FlowHash hash, uint64_t packet_count, uint64_t byte_count) {
+    refusals_.flow_count += refused_flows_.add_item(hash.mix_bits(0));
+    refusals_.packet_count += packet_count;
+    refusals_.byte_count += byte_count;
+  }
+
+  const Refusals& get_refusals() const { return refusals_; }
+  double get_retained_share() const {
+    return static_cast<double>(threshold_) / static_cast<double>(kHashSpaceSize);
+  }
+
+  void clear();
+
+ private:
+  struct Candidate {
+    uint32_t priority;
+    SlotIndex slot;
+
+    bool operator<(const Candidate& other) const { return priority < other.priority; }
+  };
+
+  bool is_shed(FlowHash hash) const { return hash.priority >= threshold_; }
+  SlotIndex admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
+                             FlowHash hash, uint32_t version);
+  void shed_record(FlowTable& table, SlotIndex slot);
+  void evict_record(FlowTable& table, SlotIndex slot);
+  void lower_threshold(FlowTable& table, uint32_t offered_priority);
+  void select_candidates(const FlowTable& table);
+
+  LargeFlowReserve reserve_;
+  uint64_t threshold_ = kHashSpaceSize;
+  // A max-heap of the records whose priority is at least `candidate_floor_`. Limiting it to the top
+  // few percent keeps it in the cache.
+  std::vector<Candidate> candidates_;
+  uint64_t candidate_floor_ = kHashSpaceSize;
+  Refusals refusals_;
+  DistinctSketch refused_flows_;
+};
+
+}  // namespace flowstitch::router

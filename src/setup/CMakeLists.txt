@@ -1,1 +1,0 @@
-add_module(setup MODULES config formats)

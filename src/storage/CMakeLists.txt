@@ -1,1 +1,0 @@
-add_module(storage MODULES protocol PACKAGES libxxhash)

@@ -1,0 +1,103 @@
+#include "testbed/cluster/run_directory.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "common/base/directory_lock.h"
+#include "common/base/error.h"
+#include "common/base/file.h"
+#include "common/config/secrets.h"
+#include "common/formats/network_files.h"
+
+namespace flowstitch::testbed {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kControllerCount = 3;
+
+Deployment create_loopback_deployment(const Scenario& scenario, const TestbedOptions& options,
+                                      PortReservation& ports) {
+  Deployment deployment{fs::path(options.output_directory) / kDeploymentDirectoryName};
+  deployment.timing = {scenario.epoch_us, scenario.clock_skew_us};
+  deployment.shard_seed = scenario.seed & INT64_MAX;
+  for (size_t router = 0; router < scenario.topology.get_router_count(); ++router) {
+    deployment.routers.push_back({scenario.topology.router_names[router],
+                                  scenario.record_budgets[router], /*is_edge=*/false});
+  }
+  for (const Demand& demand : scenario.demands) {
+    deployment.routers[demand.source].is_edge = true;
+    deployment.routers[demand.target].is_edge = true;
+  }
+  for (size_t index = 0; index < options.shard_count * kReplicaCount; ++index) {
+    deployment.collectors.push_back({ports.reserve_address(), ports.reserve_address()});
+  }
+  for (size_t index = 0; index < kControllerCount; ++index) {
+    deployment.controllers.push_back(ports.reserve_address());
+    deployment.etcd_members.push_back({ports.reserve_address(), ports.reserve_address()});
+  }
+  initialize_deployment(deployment, scenario.topology);
+  if (!options.omits_demands) {
+    write_demands(deployment.get_demands_path(), scenario.topology, scenario.demands);
+  }
+  return deployment;
+}
+
+void check_process_exists(const Scenario& scenario, const Deployment& deployment,
+                          ProcessId process) {
+  const std::map<ProcessRole, size_t> counts = {
+      {ProcessRole::kEtcd, deployment.etcd_members.size()},
+      {ProcessRole::kCollector, deployment.collectors.size()},
+      {ProcessRole::kController, deployment.controllers.size()}};
+  const auto count = counts.find(process.role);
+  if (process != kLeaderProcess && count != counts.end() && process.index >= count->second) {
+    throw InputError("the scenario names node {}, but that role has {} nodes, numbered from 0",
+                     scenario.format_process(process), count->second);
+  }
+}
+
+}  // namespace
+
+FileDescriptor acquire_output_directory(const std::string& path) {
+  const fs::path directory = path;
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) throw InputError("cannot create directory {}: {}", path, error.message());
+  std::optional<FileDescriptor> lock = try_lock_directory(path);
+  if (!lock) throw InputError("another testbed is running in {}", path);
+  const bool has_earlier_run = fs::exists(directory / kClusterFileName);
+  for (const char* name : {kDeploymentDirectoryName, kNodeDirectoryName, kLogDirectoryName,
+                           kEventLogName, kSummaryFileName, "truth.jsonl", "saved.jsonl",
+                           "records.jsonl", "versions.jsonl", "flows.jsonl", "reports.jsonl"}) {
+    if (!has_earlier_run && fs::exists(directory / name)) {
+      throw InputError("{}/{} exists and is not from a testbed run; use another --output", path,
+                       name);
+    }
+    fs::remove_all(directory / name);
+  }
+  write_file(directory / kClusterFileName, "{}\n");
+  return std::move(*lock);
+}
+
+Deployment prepare_deployment(const Scenario& scenario, const TestbedOptions& options,
+                              PortReservation& ports) {
+  Deployment deployment = options.config_path.empty()
+                              ? create_loopback_deployment(scenario, options, ports)
+                              : load_deployment(options.config_path);
+  if (deployment.get_router_names() != scenario.topology.router_names ||
+      deployment.timing.epoch_us != scenario.epoch_us ||
+      !std::ranges::equal(deployment.routers, scenario.record_budgets, {},
+                          &RouterConfig::record_budget)) {
+    throw InputError("{} and the scenario differ in their routers, budgets or epoch length",
+                     options.config_path);
+  }
+  for (const Scenario::Fault& fault : scenario.faults) {
+    check_process_exists(scenario, deployment, fault.process);
+  }
+  for (const auto& entry : scenario.clock_offsets_us) {
+    check_process_exists(scenario, deployment, entry.first);
+  }
+  return deployment;
+}
+
+}  // namespace flowstitch::testbed

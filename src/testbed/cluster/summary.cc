@@ -1,0 +1,221 @@
+#include "testbed/cluster/summary.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "common/formats/text_table.h"
+
+namespace flowstitch::testbed {
+namespace {
+
+using OrderedJson = nlohmann::ordered_json;
+
+// Seconds from an epoch's end.
+struct EpochDelays {
+  std::optional<double> first_report;
+  std::optional<double> complete_report;
+  std::optional<double> query;
+};
+
+EpochDelays compute_delays(const Scenario& scenario, const Observations& observations,
+                           size_t epoch_index) {
+  const ObservedEpoch& epoch = observations.epochs[epoch_index];
+  const int64_t end_us = scenario.get_epoch_span(epoch_index).end_us;
+  EpochDelays delays;
+  for (auto report = epoch.reports.rbegin(); report != epoch.reports.rend(); ++report) {
+    delays.first_report = convert_to_seconds(report->received_us - end_us);
+    if (is_report_complete(scenario, epoch_index, *report)) {
+      delays.complete_report = delays.first_report;
+    }
+  }
+  if (epoch.queryable_us) delays.query = convert_to_seconds(*epoch.queryable_us - end_us);
+  return delays;
+}
+
+OrderedJson convert_to_json(std::optional<double> value) {
+  return value ? OrderedJson(*value) : OrderedJson();
+}
+
+std::string format_json(const OrderedJson& document) {
+  return document.dump(1, ' ', false, OrderedJson::error_handler_t::replace) + '\n';
+}
+
+// The records of `routers`, duplicates included, as a share of the epoch's flows.
+double compute_record_share(const std::set<RouterId>& routers, const EpochVerdict& verdict) {
+  double record_count = 0;
+  for (const RouterId router : routers) record_count += verdict.record_counts[router];
+  return compute_share(record_count, verdict.true_flow_count);
+}
+
+OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
+  OrderedJson causes = OrderedJson::array();
+  for (const auto& [gap, flow_count] : verdict.missing_flow_counts_by_gap) {
+    const auto& [router, reason] = gap;
+    causes.push_back(
+        {{"router", router == kNoRouter ? OrderedJson()
+                                        : OrderedJson(scenario.topology.router_names[router])},
+         {"reason", reason},
+         {"flow_count", flow_count}});
+  }
+  return {{"true_flow_count", verdict.true_flow_count},
+          {"missing_flow_count", verdict.missing_flow_count},
+          {"ingress_only_flow_count", verdict.ingress_only_flow_count},
+          {"merged_flow_count", verdict.merged_flow_count},
+          {"record_count", verdict.record_count},
+          {"true_byte_count", verdict.true_byte_count},
+          {"merged_byte_count", verdict.merged_byte_count},
+          {"peak_table_utilization", verdict.peak_table_utilization},
+          {"understatement", verdict.understatement},
+          {"missing_flows_by_gap", causes}};
+}
+
+OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
+  const int64_t start_us = summary.start_us + scenario.get_epoch_span(index).begin_us;
+  const EpochDelays delays = compute_delays(scenario, summary.observations, index);
+  const std::set<RouterId> down_routers = scenario.list_down_routers(index);
+  OrderedJson epoch = {{"epoch", start_us / scenario.epoch_us},
+                       {"start_us", start_us},
+                       {"first_report_delay_seconds", convert_to_json(delays.first_report)},
+                       {"report_delay_seconds", convert_to_json(delays.complete_report)},
+                       {"query_delay_seconds", convert_to_json(delays.query)},
+                       {"report_count", summary.observations.epochs[index].reports.size()},
+                       {"down_router_share",
+                        compute_share(down_routers.size(), scenario.topology.get_router_count())}};
+  if (!summary.verdict.epochs.empty()) {
+    epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
+    const EpochVerdict& verdict = summary.verdict.epochs[index];
+    epoch["down_router_flow_share"] =
+        compute_share(verdict.down_router_flow_count, verdict.true_flow_count);
+    epoch["down_router_record_share"] = compute_record_share(down_routers, verdict);
+  }
+  if (!summary.offline_coverages.empty()) {
+    epoch["offline_coverage"] = summary.offline_coverages[index];
+  }
+  return epoch;
+}
+
+// The first version that knows each link change, and the first that load causes in each surge.
+OrderedJson describe_reactions(const Scenario& scenario, const Observations& observations) {
+  OrderedJson reactions = OrderedJson::array();
+  const auto add_reaction = [&](const char* kind, int64_t time_us, const auto& is_reaction) {
+    const auto entry = std::ranges::find_if(observations.versions, [&](const auto& candidate) {
+      return is_reaction(candidate.second);
+    });
+    OrderedJson reaction = {{"kind", kind}, {"at", convert_to_seconds(time_us)}};
+    if (entry != observations.versions.end()) {
+      reaction["version"] = entry->first;
+      reaction["delay_seconds"] = convert_to_seconds(entry->second.send_us - time_us);
+    }
+    reactions.push_back(reaction);
+  };
+  for (size_t index = 0; index < scenario.link_changes.size(); ++index) {
+    const Scenario::LinkChange& change = scenario.link_changes[index];
+    add_reaction(get_kind_name(change.kind), change.time_us,
+                 [&](const ObservedVersion& version) { return version.link_event_count > index; });
+  }
+  std::set<int64_t> surge_starts_us;
+  for (const Scenario::Surge& surge : scenario.surges) {
+    if (!surge_starts_us.insert(surge.span.begin_us).second) continue;
+    add_reaction("surge", surge.span.begin_us, [&](const ObservedVersion& version) {
+      return version.cause == "load" && surge.span.contains(version.send_us);
+    });
+  }
+  return reactions;
+}
+
+OrderedJson describe_resources(const std::vector<ResourceSample>& samples) {
+  OrderedJson peaks = OrderedJson::object();
+  OrderedJson series = OrderedJson::array();
+  for (const ResourceSample& sample : samples) {
+    OrderedJson entry = {{"at", convert_to_seconds(sample.time_us)}};
+    for (const auto& [role, usage] : sample.roles) {
+      entry[role] = {{"cpu_seconds", usage.cpu_seconds},
+                     {"total_resident_bytes", usage.total_resident_bytes},
+                     {"max_resident_bytes", usage.max_resident_bytes},
+                     {"max_anonymous_bytes", usage.max_anonymous_bytes}};
+      for (const auto& [name, value] : entry[role].items()) {
+        if (OrderedJson& peak = peaks[role][name]; peak.is_null() || peak < value) peak = value;
+      }
+    }
+    series.push_back(entry);
+  }
+  return {{"peaks", peaks}, {"samples", series}};
+}
+
+std::string format_delay(std::optional<double> seconds) {
+  return seconds ? fmt::format("{:.2f} s", *seconds) : "none";
+}
+
+std::string format_flow_count(uint64_t flow_count, uint64_t true_flow_count) {
+  const double missing_share = compute_share(true_flow_count - flow_count, true_flow_count);
+  return fmt::format("{} ({})", flow_count, format_coverage(1 - missing_share));
+}
+
+}  // namespace
+
+std::string format_cluster_json(const Deployment& deployment, const Cluster& cluster,
+                                int64_t start_us) {
+  OrderedJson document = {
+      {"start_us", start_us},
+      {"epoch_us", deployment.timing.epoch_us},
+      {"config_path", deployment.get_config_path()},
+      {"authority_path", deployment.get_authority_path()},
+      {"token_path", fmt::format("{}/{}", deployment.get_operator_directory(), kApiTokenFileName)}};
+  for (const CollectorConfig& collector : deployment.collectors) {
+    document["api_urls"].push_back("https://" + format_address(collector.api_address));
+  }
+  for (const auto& [process, node] : cluster.get_nodes()) {
+    OrderedJson& entry = document["nodes"][node.name];
+    entry = {{"process_id", node.process_id},
+             {"arguments", node.command.arguments},
+             {"data_directory", node.get_data_directory()},
+             {"log_path", node.command.log_path}};
+    if (!node.metrics_address.empty()) entry["metrics_url"] = "http://" + node.metrics_address;
+  }
+  return format_json(document);
+}
+
+std::string format_summary_json(const Scenario& scenario, const RunSummary& summary) {
+  OrderedJson document = {{"violations", summary.verdict.violations}};
+  if (!summary.verdict.epochs.empty()) {
+    document["worst_missing_flow_share"] = summary.verdict.worst_missing_flow_share;
+    document["missing_byte_share"] = summary.verdict.missing_byte_share;
+  }
+  document["max_replay_lag_seconds"] = convert_to_seconds(summary.max_replay_lag_us);
+  document["max_fault_lag_seconds"] = convert_to_seconds(summary.max_fault_lag_us);
+  document["packet_count"] = summary.packet_count;
+  for (size_t index = 0; index < scenario.epoch_count; ++index) {
+    document["epochs"].push_back(describe_epoch(scenario, summary, index));
+  }
+  for (const auto& [number, version] : summary.observations.versions) {
+    document["versions"].push_back({{"version", number},
+                                    {"at", convert_to_seconds(version.send_us)},
+                                    {"cause", version.cause}});
+  }
+  document["reactions"] = describe_reactions(scenario, summary.observations);
+  document["resources"] = describe_resources(summary.resource_samples);
+  return format_json(document);
+}
+
+std::string format_summary_table(const Scenario& scenario, const RunSummary& summary) {
+  static constexpr std::string_view kRowFormat = "{:>5} {:>11} {:>20} {:>20} {:>9} {:>9}\n";
+  const RunVerdict& verdict = summary.verdict;
+  std::string text =
+      fmt::format(kRowFormat, "epoch", "true flows", "recorded", "ingress only", "report", "query");
+  for (size_t index = 0; index < verdict.epochs.size(); ++index) {
+    const EpochVerdict& epoch = verdict.epochs[index];
+    const uint64_t true_count = epoch.true_flow_count;
+    const EpochDelays delays = compute_delays(scenario, summary.observations, index);
+    text += fmt::format(kRowFormat, index + 1, true_count,
+                        format_flow_count(true_count - epoch.missing_flow_count, true_count),
+                        format_flow_count(epoch.ingress_only_flow_count, true_count),
+                        format_delay(delays.complete_report), format_delay(delays.query));
+  }
+  text += fmt::format("\nMissing: {:.4f}% of the worst epoch's flows, {:.4f}% of all bytes\n",
+                      verdict.worst_missing_flow_share * 100, verdict.missing_byte_share * 100);
+  for (const std::string& violation : verdict.violations) text += "Violation: " + violation + '\n';
+  return verdict.violations.empty() ? text + "All five promises held.\n" : text;
+}
+
+}  // namespace flowstitch::testbed

@@ -1,0 +1,25 @@
+// The descriptions of a run: cluster.json, summary.json and the table on standard output.
+#pragma once
+
+#include "testbed/cluster/resource_monitor.h"
+#include "testbed/oracle/oracle.h"
+
+namespace flowstitch::testbed {
+
+struct RunSummary {
+  int64_t start_us = 0;  // Unix time of the first epoch.
+  Observations observations;
+  RunVerdict verdict;                     // Has no epochs if the check was skipped.
+  std::vector<double> offline_coverages;  // By epoch index; may be empty.
+  std::vector<ResourceSample> resource_samples;
+  uint64_t packet_count = 0;
+  int64_t max_replay_lag_us = 0;
+  int64_t max_fault_lag_us = 0;
+};
+
+std::string format_cluster_json(const Deployment& deployment, const Cluster& cluster,
+                                int64_t start_us);
+std::string format_summary_json(const Scenario& scenario, const RunSummary& summary);
+std::string format_summary_table(const Scenario& scenario, const RunSummary& summary);
+
+}  // namespace flowstitch::testbed

@@ -1,0 +1,234 @@
+#include "testbed/generator/scenario_generator.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <map>
+#include <numbers>
+#include <numeric>
+#include <utility>
+
+#include "common/base/file.h"
+#include "common/base/node_id.h"
+#include "common/formats/network_files.h"
+#include "testbed/oracle/offline_plan.h"
+
+namespace flowstitch::testbed {
+namespace {
+
+constexpr double kMinEpochSeconds = 4;
+constexpr double kMaxDefaultEpochSeconds = 60;
+// The default epoch is long enough for a small machine to stay below these rates.
+constexpr double kMaxFlowsPerSecond = 100'000;
+constexpr double kMaxRoutersPerSecond = 25;
+
+constexpr double kBudgetHeadroom = 1.5;
+constexpr double kMinRecordBudget = 100;
+
+// Times as shares of an epoch.
+constexpr double kMinAssignmentDelay = 0.02;
+constexpr double kMaxAssignmentDelay = 0.14;
+constexpr double kEventMargin = 0.25;  // Between the ends of the run and any event.
+constexpr double kMinEventDuration = 0.05;
+constexpr double kMaxEventDuration = 1.4;
+constexpr double kRecoveryDuration = 0.6;  // Between two faults of one replicated service.
+
+constexpr double kWeightChangeShare = 0.2;
+constexpr size_t kMaxAttemptsPerFault = 100;
+
+// A gravity model with lognormal router sizes. The counts are integers that sum to `flow_count`.
+std::vector<Demand> draw_demands(const std::vector<RouterId>& routers,
+                                 const GenerateOptions& options, RandomSequence& random) {
+  std::vector<double> sizes(routers.size());
+  for (double& size : sizes) {
+    const double radius = std::sqrt(-2 * std::log(1 - random.draw_number()));  // Box-Muller.
+    size =
+        std::exp(options.demand_skew * radius * std::cos(random.draw_number(0, std::numbers::pi)));
+  }
+  std::vector<Demand> demands;
+  double total_weight = 0;
+  for (size_t source = 0; source < routers.size(); ++source) {
+    for (size_t target = 0; target < routers.size(); ++target) {
+      if (source == target && routers.size() > 1) continue;
+      total_weight += sizes[source] * sizes[target];
+      demands.push_back({routers[source], routers[target], total_weight});
+    }
+  }
+  double assigned_count = 0;
+  for (Demand& demand : demands) {
+    const double cumulative_count =
+        std::round(demand.flow_count / total_weight * static_cast<double>(options.flow_count));
+    demand.flow_count = cumulative_count - std::exchange(assigned_count, cumulative_count);
+  }
+  std::erase_if(demands, [](const Demand& demand) { return demand.flow_count == 0; });
+  return demands;
+}
+
+// Draws [[event]] tables.
+class EventGenerator {
+ public:
+  EventGenerator(const GenerateOptions& options, const Topology& topology, RandomSequence& random)
+      : options_(options), topology_(topology), random_(random) {}
+
+  void add_link_change() {
+    if (topology_.links.empty()) return;
+    const Link& link = topology_.links[random_.draw_index(topology_.links.size())];
+    const std::string endpoints = format_pair(link.source, link.target);
+    const TimeSpan span = draw_span();
+    if (random_.draw_number() < kWeightChangeShare) {
+      const size_t weight = 1 + random_.draw_index(size_t{3} * link.weight);
+      add_event(span.begin_us, "link_weight", fmt::format("{}weight = {}\n", endpoints, weight));
+    } else {
+      add_event(span.begin_us, "link_down", endpoints);
+      add_event(span.end_us, "link_up", endpoints);
+    }
+  }
+
+  // Multiplies all traffic from or to one router, which is drawn in proportion to its traffic.
+  void add_surge(const std::vector<Demand>& demands) {
+    auto position = static_cast<double>(random_.draw_index(options_.flow_count));
+    const Demand& demand = *std::ranges::find_if(
+        demands, [&](const Demand& candidate) { return (position -= candidate.flow_count) < 0; });
+    const std::string pair = random_.draw_index(2) == 0 ? format_pair(demand.source, kNoRouter)
+                                                        : format_pair(kNoRouter, demand.target);
+    add_timed_event(draw_span(), "surge",
+                    fmt::format("{}factor = {}\n", pair, options_.surge_factor));
+  }
+
+  // At most one member of a replicated service is faulty at a time, so every promise applies.
+  void add_fault() {
+    constexpr std::array kRoles = {ProcessRole::kRouter,     ProcessRole::kRouter,
+                                   ProcessRole::kCollector,  ProcessRole::kCollector,
+                                   ProcessRole::kController, ProcessRole::kEtcd};
+    constexpr std::array kKinds = {FaultKind::kKill, FaultKind::kPause, FaultKind::kPartition,
+                                   FaultKind::kWipe};
+    for (size_t attempt = 0; attempt < kMaxAttemptsPerFault; ++attempt) {
+      const ProcessRole role = kRoles[random_.draw_index(kRoles.size())];
+      const FaultKind kind = kKinds[random_.draw_index(kKinds.size())];
+      const std::string node = fmt::format("{}:{}", get_role_name(role), draw_member(role));
+      const TimeSpan span = draw_span();
+      if (try_reserve_span(role == ProcessRole::kRouter ? node : get_role_name(role), span)) {
+        return add_timed_event(span, get_kind_name(kind), fmt::format("node = \"{}\"\n", node));
+      }
+    }
+  }
+
+  std::string format_events() const {
+    std::string text;
+    for (const auto& entry : events_) text += entry.second;
+    return text;
+  }
+
+ private:
+  int64_t convert_epochs_to_us(double epochs) const {
+    return convert_to_us(epochs * options_.epoch_seconds) / kMillisecondUs * kMillisecondUs;
+  }
+
+  TimeSpan draw_span() {
+    const double last_end = static_cast<double>(options_.epoch_count) - kEventMargin;
+    const double longest = std::min(kMaxEventDuration, last_end - kEventMargin);
+    const double duration =
+        std::exp(random_.draw_number(std::log(kMinEventDuration), std::log(longest)));
+    const double begin = random_.draw_number(kEventMargin, last_end - duration);
+    return {convert_epochs_to_us(begin), convert_epochs_to_us(begin + duration)};
+  }
+
+  std::string draw_member(ProcessRole role) {
+    if (role == ProcessRole::kController) return "leader";
+    if (role != ProcessRole::kRouter) return std::to_string(random_.draw_index(kReplicaCount));
+    return topology_.router_names[random_.draw_index(topology_.get_router_count())];
+  }
+
+  bool try_reserve_span(const std::string& service, TimeSpan span) {
+    std::vector<TimeSpan>& spans = fault_spans_[service];
+    span.end_us += convert_epochs_to_us(kRecoveryDuration);
+    for (const TimeSpan& other : spans) {
+      if (span.intersect(other).get_length_us() > 0) return false;
+    }
+    spans.push_back(span);
+    return true;
+  }
+
+  std::string format_pair(RouterId source, RouterId target) const {
+    return fmt::format("source = \"{}\"\ntarget = \"{}\"\n",
+                       source == kNoRouter ? "*" : topology_.router_names[source],
+                       target == kNoRouter ? "*" : topology_.router_names[target]);
+  }
+
+  void add_event(int64_t time_us, std::string_view kind, const std::string& keys) {
+    events_.emplace(time_us, fmt::format("\n[[event]]\nat = {}\nkind = \"{}\"\n{}",
+                                         convert_to_seconds(time_us), kind, keys));
+  }
+
+  void add_timed_event(TimeSpan span, std::string_view kind, const std::string& keys) {
+    add_event(span.begin_us, kind,
+              fmt::format("{}duration = {}\n", keys, convert_to_seconds(span.get_length_us())));
+  }
+
+  const GenerateOptions& options_;
+  const Topology& topology_;
+  RandomSequence& random_;
+  std::multimap<int64_t, std::string> events_;
+  std::map<std::string, std::vector<TimeSpan>> fault_spans_;
+};
+
+std::string format_settings(const GenerateOptions& options) {
+  return fmt::format(R"(seed = {}
+epoch_seconds = {}
+epoch_count = {}
+record_budget = {}
+topology = "links.csv"
+demands = "demands.csv"
+
+[traffic]
+ipv6_share = 0.2
+long_lived_share = 0.3
+mean_packets_per_flow = {}
+
+[network]
+assignment_delay_seconds = [{:.2f}, {:.2f}]
+clock_skew_ms = 10
+)",
+                     static_cast<int64_t>(options.seed), options.epoch_seconds, options.epoch_count,
+                     options.record_budget, options.mean_packets_per_flow,
+                     options.epoch_seconds * kMinAssignmentDelay,
+                     options.epoch_seconds * kMaxAssignmentDelay);
+}
+
+GenerateOptions resolve_defaults(GenerateOptions options, const Topology& topology,
+                                 const std::vector<Demand>& demands) {
+  if (options.epoch_seconds == 0) {
+    const double seconds =
+        std::max(static_cast<double>(options.flow_count) / kMaxFlowsPerSecond,
+                 static_cast<double>(options.router_count) / kMaxRoutersPerSecond);
+    options.epoch_seconds =
+        std::clamp(std::ceil(seconds), kMinEpochSeconds, kMaxDefaultEpochSeconds);
+    while (std::fmod(kMaxDefaultEpochSeconds, options.epoch_seconds) != 0) ++options.epoch_seconds;
+  }
+  if (options.record_budget == 0) {
+    options.record_budget = static_cast<uint32_t>(
+        kMinRecordBudget + kBudgetHeadroom * estimate_needed_budget(topology, demands));
+  }
+  return options;
+}
+
+}  // namespace
+
+void generate_scenario(const GenerateOptions& options) {
+  RandomSequence random(options.seed);
+  const GeneratedNetwork network = generate_network(options.family, options.router_count, random);
+  const std::vector<Demand> demands = draw_demands(network.edge_routers, options, random);
+  const GenerateOptions resolved = resolve_defaults(options, network.topology, demands);
+
+  EventGenerator events(resolved, network.topology, random);
+  for (size_t index = 0; index < options.link_change_count; ++index) events.add_link_change();
+  for (size_t index = 0; index < options.surge_count; ++index) events.add_surge(demands);
+  for (size_t index = 0; index < options.fault_count; ++index) events.add_fault();
+
+  write_links(options.output_directory + "/links.csv", network.topology);
+  write_demands(options.output_directory + "/demands.csv", network.topology, demands);
+  write_file(options.output_directory + "/scenario.toml",
+             format_settings(resolved) + events.format_events());
+}
+
+}  // namespace flowstitch::testbed

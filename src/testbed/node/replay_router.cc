@@ -1,0 +1,32 @@
+#include "testbed/node/replay_router.h"
+
+#include <algorithm>
+
+#include "common/base/heap.h"
+#include "router/node/clock_monitor.h"
+#include "testbed/traffic/ring_source.h"
+
+namespace flowstitch::testbed {
+namespace {
+
+constexpr size_t kRetainedHeapBytes = size_t{2} << 20;  // Holds the encoder's buffers.
+constexpr int64_t kMaxReplayTickUs = 500 * kMillisecondUs;
+constexpr int64_t kMinTicksPerEpoch = 40;
+
+}  // namespace
+
+void run_replay_router(const router::RouterNodeOptions& options, const std::string& ring_path,
+                       int64_t clock_offset_us) {
+  retain_freed_memory(kRetainedHeapBytes);
+  router::run_router(options, [&](const Deployment& deployment, RouterId, int64_t now_us) {
+    const Timing& timing = deployment.timing;
+    return router::Capture{
+        std::make_unique<RingSource>(ring_path, now_us),
+        std::min(timing.epoch_us / kMinTicksPerEpoch, kMaxReplayTickUs),
+        [clock_offset_us, clock = router::ClockMonitor(timing.clock_error_us, false)]() mutable {
+          return std::max(clock.read_error_us(), std::abs(clock_offset_us));
+        }};
+  });
+}
+
+}  // namespace flowstitch::testbed

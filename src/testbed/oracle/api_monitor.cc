@@ -1,0 +1,192 @@
+#include "testbed/oracle/api_monitor.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "common/base/error.h"
+#include "common/base/log.h"
+
+namespace flowstitch::testbed {
+namespace {
+
+using Listing = ObservedReport::Listing;
+
+constexpr int64_t kPollIntervalUs = 50 * kMillisecondUs;
+constexpr int64_t kMaxPollIntervalUs = 5 * kSecondUs;
+constexpr int64_t kAgePerPollInterval = 40;  // Older epochs are polled less often.
+constexpr int64_t kPollLeadUs = kSecondUs;   // Before an epoch's end or a fault of the leader.
+constexpr int64_t kPollTimeoutUs = 60 * kSecondUs;
+constexpr uint64_t kMaxFullListingPathCount = 100'000;
+
+}  // namespace
+
+ApiMonitor::ApiMonitor(const Scenario& scenario, const Deployment& deployment, int64_t start_us,
+                       bool keeps_json)
+    : scenario_(scenario),
+      deployment_(deployment),
+      start_us_(start_us),
+      keeps_json_(keeps_json),
+      epochs_(scenario.epoch_count,
+              {.views = std::vector<CollectorView>(deployment.collectors.size())}) {
+  // Separate threads keep a slow request or a paused collector from delaying other observations.
+  for (size_t index = 0; index < deployment.collectors.size(); ++index) {
+    for (const PollStep step : {&ApiMonitor::poll_summary, &ApiMonitor::poll_paths,
+                                &ApiMonitor::poll_query, &ApiMonitor::poll_leader}) {
+      threads_.emplace_back(std::bind_front(&ApiMonitor::run_poll_loop, this), step, index);
+    }
+  }
+}
+
+void ApiMonitor::run_poll_loop(const std::stop_token& stop_token, PollStep step,
+                               size_t collector_index) {
+  std::optional<ResultClient> client;
+  if (!try_request([&] { client.emplace(deployment_, collector_index, kPollTimeoutUs); })) return;
+  for (; !stop_token.stop_requested(); usleep(kPollIntervalUs)) {
+    for (size_t index = epochs_.size(); index-- > 0 && !stop_token.stop_requested();) {
+      try_request([&] { (this->*step)(*client, collector_index, index); });
+    }
+  }
+}
+
+bool ApiMonitor::try_request(const std::function<void()>& send_request) {
+  try {
+    send_request();
+    return true;
+  } catch (const UnavailableError&) {
+    return false;
+  } catch (const std::exception& error) {
+    const std::lock_guard lock(mutex_);
+    if (failures_.insert(error.what()).second) log_error("{}", error.what());
+    return false;
+  }
+}
+
+void ApiMonitor::poll_summary(ResultClient& client, size_t collector_index, size_t epoch_index) {
+  const int64_t now_us = get_time_us();
+  const int64_t age_us = now_us - scenario_.get_epoch_span(epoch_index).end_us;
+  {
+    const std::lock_guard lock(mutex_);
+    int64_t& next_poll_us = epochs_[epoch_index].views[collector_index].next_poll_us;
+    if (age_us < -kPollLeadUs || now_us < next_poll_us) return;
+    next_poll_us = now_us + std::min(age_us / kAgePerPollInterval, kMaxPollIntervalUs);
+  }
+  read_report(client, collector_index, epoch_index, Listing::kNone);
+}
+
+void ApiMonitor::poll_paths(ResultClient& client, size_t collector_index, size_t epoch_index) {
+  std::unique_lock lock(mutex_);
+  EpochState& epoch = epochs_[epoch_index];
+  const std::string revision = epoch.views[collector_index].revision;
+  if (revision.empty() || !epoch.listed_revisions.insert(revision).second) return;
+  const bool lists_all_paths =
+      keeps_json_ || epoch.observed.reports.back().path_count <= kMaxFullListingPathCount;
+  lock.unlock();
+  const Listing listing = lists_all_paths ? Listing::kAllPaths : Listing::kIncompletePaths;
+  if (try_request([&] { read_report(client, collector_index, epoch_index, listing); })) return;
+  lock.lock();
+  epoch.listed_revisions.erase(revision);
+}
+
+void ApiMonitor::poll_query(ResultClient& client, size_t /*collector_index*/, size_t epoch_index) {
+  std::unique_lock lock(mutex_);
+  EpochState& epoch = epochs_[epoch_index];
+  if (!epoch.is_complete || epoch.observed.queryable_us) return;
+  lock.unlock();
+  client.search_flows(deployment_.timing.get_epoch(start_us_) + epoch_index);
+  lock.lock();
+  if (!epoch.observed.queryable_us) epoch.observed.queryable_us = get_time_us();
+}
+
+void ApiMonitor::poll_leader(ResultClient& client, size_t /*collector_index*/, size_t epoch_index) {
+  const TimeSpan upcoming = {get_time_us(), get_time_us() + kPollLeadUs};
+  const auto needs_leader = [&](const Scenario::Fault& fault) {
+    return fault.process == kLeaderProcess && upcoming.contains(fault.span.begin_us);
+  };
+  if (epoch_index != 0 || std::ranges::none_of(scenario_.faults, needs_leader)) return;
+  const std::optional<ResultClient::Leader> leader = client.read_leader();
+  const std::lock_guard lock(mutex_);
+  if (leader > leader_) leader_ = *leader;
+}
+
+void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_t epoch_index,
+                             Listing listing) {
+  std::optional<ObservedReport> report = client.read_report(
+      deployment_.timing.get_epoch(start_us_) + epoch_index, listing, keeps_json_);
+  if (!report) return;
+  report->received_us -= start_us_;
+
+  const std::lock_guard lock(mutex_);
+  EpochState& epoch = epochs_[epoch_index];
+  CollectorView& view = epoch.views[collector_index];
+  view.revision = report->revision;
+  if (report->is_final) view.next_poll_us = report->received_us + kMaxPollIntervalUs;
+  if (!epoch.is_complete && is_report_complete(scenario_, epoch_index, *report)) {
+    epoch.is_complete = true;
+    const int64_t delay_us = report->received_us - scenario_.get_epoch_span(epoch_index).end_us;
+    log_info("epoch {}/{}: complete report after {:.2f} s, with {} gaps", epoch_index + 1,
+             epochs_.size(), convert_to_seconds(delay_us), report->gaps.size());
+  }
+  std::vector<ObservedReport>& reports = epoch.observed.reports;
+  const auto known = std::ranges::find(reports, report->revision, &ObservedReport::revision);
+  if (known == reports.end()) {
+    reports.push_back(std::move(*report));
+  } else if (known->listing < listing) {
+    report->received_us = std::min(report->received_us, known->received_us);
+    *known = std::move(*report);
+  }
+  std::ranges::stable_sort(reports, {}, &ObservedReport::received_us);
+}
+
+// Requests run concurrently, so a slow answer with an earlier revision can arrive after the final
+// revision. That one is then listed again, with the time of this read.
+void ApiMonitor::read_final_report(ResultClient& client, size_t collector_index,
+                                   size_t epoch_index) {
+  read_report(client, collector_index, epoch_index, Listing::kAllPaths);
+  EpochState& epoch = epochs_[epoch_index];
+  std::vector<ObservedReport>& reports = epoch.observed.reports;
+  const auto report =
+      std::ranges::find(reports, epoch.views[collector_index].revision, &ObservedReport::revision);
+  if (reports.end() - report > 1) reports.emplace_back(*report).received_us = get_time_us();
+}
+
+uint16_t ApiMonitor::get_leader_index() const {
+  const std::lock_guard lock(mutex_);
+  return leader_.index;
+}
+
+bool ApiMonitor::is_settled() const {
+  const std::lock_guard lock(mutex_);
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    const ObservedEpoch& epoch = epochs_[index].observed;
+    if (!epoch.queryable_us || !is_report_settled(scenario_, index, epoch.reports.back())) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void ApiMonitor::stop_threads() {
+  for (std::jthread& thread : threads_) thread.request_stop();
+  threads_.clear();
+}
+
+std::vector<ObservedEpoch> ApiMonitor::collect_epochs() {
+  stop_threads();
+  std::vector<ObservedEpoch> results;
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    for (size_t collector = 0; collector < deployment_.collectors.size(); ++collector) {
+      ResultClient client(deployment_, collector, kPollTimeoutUs);
+      if (try_request([&] { read_final_report(client, collector, index); })) break;
+    }
+    results.push_back(std::move(epochs_[index].observed));
+  }
+  return results;
+}
+
+std::set<std::string> ApiMonitor::get_failures() const {
+  const std::lock_guard lock(mutex_);
+  return failures_;
+}
+
+}  // namespace flowstitch::testbed

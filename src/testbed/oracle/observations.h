@@ -1,0 +1,75 @@
+// What clients of a cluster observed in a run. Times count from the first epoch's start.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "testbed/scenario/scenario.h"
+
+namespace flowstitch::testbed {
+
+inline constexpr int64_t kReportDeadlineUs = 30 * kSecondUs;
+
+struct ObservedReport {
+  struct Gap {
+    RouterId router = kNoRouter;
+    std::string reason;
+    uint64_t refused_flow_count = 0;
+  };
+
+  struct Claim {
+    uint64_t path_hash = 0;  // See extend_path_hash.
+    double coverage = 0;
+  };
+
+  // The paths in `claims`. During a replay, only the incomplete paths of a large report are read.
+  enum class Listing : uint8_t { kNone, kIncompletePaths, kAllPaths };
+
+  std::string revision;
+  int64_t received_us = 0;
+  bool is_final = false;
+  bool is_history_complete = true;
+  uint64_t path_count = 0;
+  std::vector<Gap> gaps;
+  Listing listing = Listing::kNone;
+  std::vector<Claim> claims;            // Ascending by path_hash.
+  uint64_t unexplained_path_count = 0;  // Paths with a coverage below 1 and no gap that applies.
+  std::string json;                     // The response on one line, if the run is dumped.
+};
+
+struct ObservedEpoch {
+  std::vector<ObservedReport> reports;  // Distinct, in order of receipt.
+  std::optional<int64_t> queryable_us;  // The first answer to a query after a complete report.
+};
+
+struct ObservedVersion {
+  size_t link_event_count = 0;
+  std::string cause;
+  int64_t send_us = 0;
+};
+
+struct SavedBatchId {
+  size_t epoch_index = 0;
+  RouterId router = 0;
+  std::string name;
+
+  auto operator<=>(const SavedBatchId&) const = default;
+};
+
+struct Observations {
+  std::vector<ObservedEpoch> epochs;
+  std::map<uint32_t, ObservedVersion> versions;
+  std::map<SavedBatchId, uint64_t> saved_record_counts;  // Batches with two acknowledgements.
+};
+
+// Whether `report` has the manifest of every router that no fault affected between the epoch's
+// start and the report's receipt.
+bool is_report_complete(const Scenario& scenario, size_t epoch_index, const ObservedReport& report);
+
+// Whether `report` lacks nothing but what a killed process may have lost.
+bool is_report_settled(const Scenario& scenario, size_t epoch_index, const ObservedReport& report);
+
+}  // namespace flowstitch::testbed

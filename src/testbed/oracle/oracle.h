@@ -1,0 +1,47 @@
+// Checks the five promises against the ground truth. It uses no sampling, merge or coverage code.
+#pragma once
+
+#include <functional>
+
+#include "common/flow/flow_row.h"
+#include "testbed/oracle/observations.h"
+#include "testbed/traffic/ground_truth.h"
+
+namespace flowstitch::testbed {
+
+// Streams one epoch's merged flows or saved records. Called from several threads at once.
+using EpochRowReader = std::function<void(size_t epoch_index, RowKind, const FlowRowHandler&)>;
+
+struct EpochVerdict {
+  uint64_t true_flow_count = 0;  // Counted flows only; see GroundTruth::is_counted.
+  uint64_t missing_flow_count = 0;
+  uint64_t ingress_only_flow_count = 0;  // What the ingress routers' budgets alone could hold.
+  uint64_t merged_flow_count = 0;
+  uint64_t record_count = 0;
+  uint64_t true_byte_count = 0;
+  uint64_t merged_byte_count = 0;
+  std::vector<uint64_t> record_counts;  // Indexed by RouterId.
+  uint64_t down_router_flow_count = 0;  // Recorded, but only by routers that were killed or paused.
+  double peak_table_utilization = 0;
+  double understatement = 1;  // The loss that the last report admits, less the true loss.
+  // By the router and reason of the gaps on each missing flow's paths, divided equally among them.
+  std::map<std::pair<RouterId, std::string>, double> missing_flow_counts_by_gap;
+};
+
+struct RunVerdict {
+  std::vector<EpochVerdict> epochs;
+  double worst_missing_flow_share = 0;
+  double missing_byte_share = 0;
+  std::vector<std::string> violations;
+};
+
+// Checks several epochs at once. Each needs 8 bytes per record and 4 bits per flow of the run.
+RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
+                     const EpochRowReader& read_rows);
+
+// 0 if `total` is 0.
+inline double compute_share(double part, uint64_t total) {
+  return total == 0 ? 0 : part / static_cast<double>(total);
+}
+
+}  // namespace flowstitch::testbed

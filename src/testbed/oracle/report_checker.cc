@@ -1,0 +1,213 @@
+#include "testbed/oracle/report_checker.h"
+
+#include <cmath>
+#include <set>
+#include <unordered_map>
+#include <utility>
+
+namespace flowstitch::testbed {
+namespace {
+
+using Listing = ObservedReport::Listing;
+
+constexpr int64_t kInjectionDelayUs = 200 * kMillisecondUs;  // How late a fault may begin.
+constexpr double kToleratedDeviations = 6;
+constexpr double kMinRefusedShare = 0.95;  // Distinct refused flows are an estimate.
+
+// Coverage is a share of the hash space, so the flows that it misses vary around its expectation.
+bool exceeds_sampling_error(uint64_t actual_count, double expected_count) {
+  return static_cast<double>(actual_count) >
+         expected_count + kToleratedDeviations * (std::sqrt(expected_count) + 1);
+}
+
+std::optional<double> find_claim(const ObservedReport& report, uint64_t path_hash) {
+  const auto claim =
+      std::ranges::lower_bound(report.claims, path_hash, {}, &ObservedReport::Claim::path_hash);
+  if (claim != report.claims.end() && claim->path_hash == path_hash) return claim->coverage;
+  if (report.listing == Listing::kIncompletePaths && report.is_history_complete) return 1;
+  return std::nullopt;
+}
+
+class ReportChecker {
+ public:
+  ReportChecker(const GroundTruth& truth, size_t epoch_index, std::span<const PathTally> tallies,
+                EpochVerdict& verdict, Violations& violations)
+      : truth_(truth),
+        scenario_(truth.get_scenario()),
+        epoch_index_(epoch_index),
+        epoch_(scenario_.get_epoch_span(epoch_index)),
+        tallies_(tallies),
+        verdict_(verdict),
+        violations_(violations) {
+    std::vector<uint64_t> hashes;
+    for (const PathTally& tally : tallies) {
+      truth.hash_paths(truth.get_traffic().get_flow(tally.example_flow_id), epoch_index, hashes);
+      path_hashes_.insert(path_hashes_.end(), hashes.begin(), hashes.end());
+      hash_offsets_.push_back(path_hashes_.size());
+    }
+  }
+
+  void check_report(const ObservedReport& report) {
+    if (report.received_us < epoch_.end_us - scenario_.clock_skew_us) {
+      violations_.add_violation("a report was received before the epoch ended");
+    }
+    if (report.unexplained_path_count > 0) {
+      violations_.add_violation("a report gives no reason for the loss on {} paths",
+                                report.unexplained_path_count);
+    }
+    for (const ObservedReport::Claim& claim : report.claims) {
+      if (claim.coverage >= 0 && claim.coverage <= 1) continue;
+      violations_.add_violation("a report has coverage {}, outside [0, 1]", claim.coverage);
+    }
+    if (report.listing != Listing::kNone) check_claims(report);
+    check_refusals(report);
+    check_fault_gaps(report);
+  }
+
+  void check_deadline(std::span<const ObservedReport> reports) {
+    std::vector<const ObservedReport*> listings;
+    for (const ObservedReport& report : reports) {
+      if (report.received_us > epoch_.end_us + kReportDeadlineUs) break;
+      // Without the feed, nobody can know the paths, and the report says so.
+      if (!report.is_history_complete &&
+          std::ranges::count(scenario_.faults, kFeedProcess, &Scenario::Fault::process) > 0) {
+        return;
+      }
+      listings.push_back(report.listing == Listing::kAllPaths ? &report : &reports.back());
+    }
+    if (listings.empty()) return violations_.add_violation("no report was received within 30 s");
+    for (const uint64_t hash : path_hashes_) {
+      const auto has_path = [&](const auto* report) {
+        return find_claim(*report, hash).has_value();
+      };
+      if (std::ranges::none_of(listings, has_path)) {
+        return violations_.add_violation("a path that carried flows had no report within 30 s");
+      }
+    }
+  }
+
+  void attribute_missing_flows(const ObservedReport& report) {
+    std::multimap<RouterId, std::string> reasons;
+    for (const ObservedReport::Gap& gap : report.gaps) reasons.emplace(gap.router, gap.reason);
+    for (const PathTally& tally : tallies_) {
+      if (tally.missing_count == 0) continue;
+      std::set<std::pair<RouterId, std::string>> causes;
+      const auto add_causes = [&](RouterId router) {
+        causes.insert(reasons.lower_bound(router), reasons.upper_bound(router));
+      };
+      for (const RouterPath& path : list_paths(tally)) std::ranges::for_each(path, add_causes);
+      if (causes.empty()) add_causes(kNoRouter);
+      if (causes.empty()) causes.emplace(kNoRouter, "unreported");
+      for (const auto& cause : causes) {
+        verdict_.missing_flow_counts_by_gap[cause] +=
+            compute_share(tally.missing_count, causes.size());
+      }
+    }
+  }
+
+ private:
+  std::vector<RouterPath> list_paths(const PathTally& tally) const {
+    return truth_.list_paths(truth_.get_traffic().get_flow(tally.example_flow_id), epoch_index_,
+                             epoch_index_);
+  }
+
+  std::string describe_paths(const PathTally& tally) const {
+    std::string text;
+    for (const RouterPath& path : list_paths(tally)) {
+      const char* separator = text.empty() ? "" : " and ";
+      for (const RouterId router : path) {
+        text += std::exchange(separator, " > ") + scenario_.topology.router_names[router];
+      }
+    }
+    return text;
+  }
+
+  // A flow with several paths is held to the least of their claims.
+  void check_claims(const ObservedReport& report) {
+    const auto get_claim = [&](uint64_t hash) { return find_claim(report, hash).value_or(0); };
+    std::unordered_map<uint64_t, PathTally> totals_by_path;
+    double admitted_count = 0;
+    for (size_t index = 0; index < tallies_.size(); ++index) {
+      const PathTally& tally = tallies_[index];
+      const std::span hashes(path_hashes_.data() + hash_offsets_[index],
+                             path_hashes_.data() + hash_offsets_[index + 1]);
+      const uint64_t hash = std::ranges::min(hashes, {}, get_claim);
+      const double coverage = get_claim(hash);
+      if (coverage >= 1 && tally.missing_count == 0) continue;
+      admitted_count += tally.flow_count * (1 - coverage);
+      PathTally& total = totals_by_path[hash];
+      if (tally.missing_count > 0) total.example_flow_id = tally.example_flow_id;
+      total.flow_count += tally.flow_count;
+      total.missing_count += tally.missing_count;
+    }
+    for (const auto& [hash, total] : totals_by_path) {
+      const double coverage = get_claim(hash);
+      if (coverage >= 1 ||
+          exceeds_sampling_error(total.missing_count, total.flow_count * (1 - coverage))) {
+        violations_.add_violation("a report claims coverage {} for {}, which lacks {} of {} flows",
+                                  coverage, describe_paths(total), total.missing_count,
+                                  total.flow_count);
+      }
+    }
+    if (exceeds_sampling_error(verdict_.missing_flow_count, admitted_count)) {
+      violations_.add_violation("{} flows are missing, a report admits {:.0f}",
+                                verdict_.missing_flow_count, admitted_count);
+    }
+    verdict_.understatement =
+        compute_share(admitted_count - static_cast<double>(verdict_.missing_flow_count),
+                      verdict_.true_flow_count);
+  }
+
+  void check_refusals(const ObservedReport& report) {
+    uint64_t refused_count = 0;
+    for (const ObservedReport::Gap& gap : report.gaps) {
+      if (gap.reason != "overflow") return;
+      refused_count += gap.refused_flow_count;
+    }
+    if (static_cast<double>(refused_count) <
+        kMinRefusedShare * static_cast<double>(verdict_.missing_flow_count)) {
+      violations_.add_violation("{} flows are missing, a report has {} refusals and no other gap",
+                                verdict_.missing_flow_count, refused_count);
+    }
+  }
+
+  void check_fault_gaps(const ObservedReport& report) {
+    const int64_t tolerance_us = kInjectionDelayUs + scenario_.clock_skew_us;
+    for (const Scenario::Fault& fault : scenario_.faults) {
+      if (fault.process.role != ProcessRole::kRouter) continue;
+      const bool is_affected = fault.kind == FaultKind::kPartition
+                                   ? fault.span.begin_us + tolerance_us < epoch_.end_us &&
+                                         report.received_us < fault.span.end_us
+                                   : fault.span.intersect(epoch_).get_length_us() > tolerance_us;
+      if (is_affected &&
+          std::ranges::count(report.gaps, fault.process.index, &ObservedReport::Gap::router) == 0) {
+        violations_.add_violation("a report lists no gap for the {} of {}",
+                                  get_kind_name(fault.kind),
+                                  scenario_.format_process(fault.process));
+      }
+    }
+  }
+
+  const GroundTruth& truth_;
+  const Scenario& scenario_;
+  size_t epoch_index_;
+  TimeSpan epoch_;
+  std::span<const PathTally> tallies_;
+  std::vector<uint64_t> path_hashes_;
+  std::vector<size_t> hash_offsets_ = {0};  // Of each tally's paths in path_hashes_.
+  EpochVerdict& verdict_;
+  Violations& violations_;
+};
+
+}  // namespace
+
+void check_reports(const GroundTruth& truth, size_t epoch_index,
+                   std::span<const ObservedReport> reports, std::span<const PathTally> tallies,
+                   EpochVerdict& verdict, Violations& violations) {
+  ReportChecker checker(truth, epoch_index, tallies, verdict, violations);
+  for (const ObservedReport& report : reports) checker.check_report(report);
+  checker.check_deadline(reports);
+  if (!reports.empty()) checker.attribute_missing_flows(reports.back());
+}
+
+}  // namespace flowstitch::testbed

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+#include <unordered_map>
+
+#include "common/base/error.h"
+#include "testbed/oracle/observations.h"
+#include "testbed/traffic/ground_truth.h"
+
+namespace flowstitch::testbed {
+
+// Parses a report as it arrives. Its first line is the summary, and each further line is a path.
+class ReportParser {
+ public:
+  explicit ReportParser(const std::vector<std::string>& router_names) {
+    for (const std::string& name : router_names) router_ids_.emplace(name, router_ids_.size());
+  }
+
+  void add_bytes(std::string_view bytes) {
+    pending_text_ += bytes;
+    std::string_view text = pending_text_;
+    for (size_t end = text.find('\n'); end != std::string_view::npos; end = text.find('\n')) {
+      parse_line(text.substr(0, end));
+      text.remove_prefix(end + 1);
+    }
+    pending_text_.erase(0, pending_text_.size() - text.size());
+  }
+
+  ObservedReport take_report() {
+    add_bytes("\n");
+    std::ranges::sort(report_.claims, {}, &ObservedReport::Claim::path_hash);
+    return std::move(report_);
+  }
+
+ private:
+  using Json = nlohmann::json;
+
+  static constexpr std::string_view kPathPrefix = R"({"routers":[)";
+  static constexpr std::string_view kCoveragePrefix = R"(],"coverage":)";
+
+  void parse_line(std::string_view line) {
+    if (report_.received_us == 0) {
+      report_.received_us = read_clock_us();
+      parse_summary(Json::parse(std::string(line) + (line.ends_with('[') ? "]}" : "")));
+    } else if (line.starts_with(kPathPrefix)) {
+      parse_path(line.substr(kPathPrefix.size()));
+    }
+  }
+
+  void parse_summary(const Json& summary) {
+    report_.revision = summary.at("revision");
+    report_.is_final = summary.at("is_final");
+    report_.is_history_complete = summary.at("is_history_complete");
+    report_.path_count = summary.at("path_count");
+    for (const Json& gap : summary.at("gaps")) {
+      const Json& name = gap.at("router");
+      const RouterId router = name.is_null() ? kNoRouter : find_router(name.get<std::string>());
+      report_.gaps.push_back({router, gap.at("reason"), gap.at("refused_flow_count")});
+      gap_routers_[router] = true;
+    }
+  }
+
+  // A general JSON parser would take most of a second per 100,000 paths.
+  void parse_path(std::string_view text) {
+    ObservedReport::Claim claim;
+    bool has_reason = gap_routers_[kNoRouter];
+    while (text.starts_with('"')) {
+      size_t end = 1;
+      while (text.at(end) != '"') end += text[end] == '\\' ? 2 : 1;
+      const std::string_view quoted_name = text.substr(0, end + 1);
+      const RouterId router = quoted_name.find('\\') == std::string_view::npos
+                                  ? find_router(quoted_name.substr(1, end - 1))
+                                  : find_router(Json::parse(quoted_name).get<std::string>());
+      claim.path_hash = extend_path_hash(claim.path_hash, router);
+      has_reason |= gap_routers_[router];
+      text.remove_prefix(text.at(end + 1) == ',' ? end + 2 : end + 1);
+    }
+    if (!text.starts_with(kCoveragePrefix) ||
+        std::from_chars(text.begin() + kCoveragePrefix.size(), text.end(), claim.coverage).ec !=
+            std::errc()) {
+      throw Error("a path of a report has no coverage at: {}", text);
+    }
+    report_.unexplained_path_count += claim.coverage < 1 && !has_reason;
+    report_.claims.push_back(claim);
+  }
+
+  RouterId find_router(std::string_view name) const {
+    const auto entry = router_ids_.find(name);
+    if (entry == router_ids_.end()) throw Error("a report names the unknown router {}", name);
+    return entry->second;
+  }
+
+  std::unordered_map<std::string_view, RouterId> router_ids_;
+  std::vector<bool> gap_routers_ = std::vector<bool>(kNoRouter + 1);
+  std::string pending_text_;
+  ObservedReport report_;
+};
+
+}  // namespace flowstitch::testbed

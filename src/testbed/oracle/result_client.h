@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/flow/flow_row.h"
+#include "common/http/client.h"
+#include "testbed/oracle/observations.h"
+
+namespace flowstitch::testbed {
+
+// Reads results from one collector's public API. Every method throws UnavailableError if the
+// collector cannot answer now, and Error for any other failure. Not thread-safe.
+class ResultClient {
+ public:
+  struct Leader {
+    uint64_t term = 0;
+    uint16_t index = 0;
+
+    auto operator<=>(const Leader&) const = default;
+  };
+
+  // `timeout_us` limits each wait for data.
+  ResultClient(const Deployment& deployment, size_t collector_index, int64_t timeout_us);
+
+  // Returns nullopt until the report is published. Its received_us is a Unix time.
+  std::optional<ObservedReport> read_report(Epoch epoch, ObservedReport::Listing listing,
+                                            bool keeps_json);
+  void read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows);
+  // Searches the epoch's merged flows for one address, which involves every shard.
+  void search_flows(Epoch epoch);
+  // A text that changes whenever the rows of the epoch do.
+  std::string read_row_revision(Epoch epoch);
+  // The versions stored since Unix time `from_us`, with times that count from `start_us`.
+  std::map<uint32_t, ObservedVersion> read_versions(int64_t from_us, int64_t start_us);
+  std::optional<Leader> read_leader();
+
+ private:
+  // Returns nullopt for status 404.
+  std::optional<std::string> try_get_body(const std::string& path, HttpParameters parameters,
+                                          const HttpBodySink& sink = {});
+  std::string get_body(const std::string& path, HttpParameters parameters,
+                       const HttpBodySink& sink = {});
+
+  std::vector<std::string> router_names_;
+  HttpClient client_;
+};
+
+}  // namespace flowstitch::testbed

@@ -1,0 +1,180 @@
+#include "testbed/oracle/row_checker.h"
+
+#include <set>
+
+namespace flowstitch::testbed {
+namespace {
+
+uint64_t weigh_counters(uint64_t flow_id, uint64_t packets, uint64_t bytes) {
+  return (derive_random(flow_id, 0) | 1) * packets + (derive_random(flow_id, 1) | 1) * bytes;
+}
+
+}  // namespace
+
+RowChecker::RowChecker(const GroundTruth& truth, const Observations& observations,
+                       size_t epoch_index, EpochVerdict& verdict, Violations& violations)
+    : truth_(truth),
+      observations_(observations),
+      epoch_index_(epoch_index),
+      verdict_(verdict),
+      violations_(violations),
+      down_routers_(truth.get_scenario().list_down_routers(epoch_index)),
+      merged_flows_(truth.get_traffic().get_flow_count()),
+      recorded_flows_(merged_flows_.size()),
+      healthy_flows_(merged_flows_.size()),
+      irregular_flows_(merged_flows_.size()),
+      record_counts_(truth.get_scenario().topology.get_router_count()) {}
+
+std::optional<uint64_t> RowChecker::find_flow_id(const FlowRow& row) {
+  const std::optional<uint64_t> flow_id = truth_.get_traffic().find_flow_id(row.key);
+  if (!flow_id) violations_.add_violation("flow {} was never sent", describe_flow_key(row.key));
+  return flow_id;
+}
+
+std::string RowChecker::describe_flow(uint64_t flow_id) const {
+  return describe_flow_key(truth_.get_traffic().get_key(flow_id));
+}
+
+void RowChecker::add_flows(std::span<const FlowRow> rows) {
+  verdict_.merged_flow_count += rows.size();
+  for (const FlowRow& row : rows) {
+    verdict_.merged_byte_count += row.counters.bytes;
+    const std::optional<uint64_t> flow_id = find_flow_id(row);
+    if (!flow_id) continue;
+    if (merged_flows_[*flow_id]) {
+      violations_.add_violation("flow {} has several merged rows", describe_flow(*flow_id));
+    }
+    merged_flows_[*flow_id] = true;
+    contribution_checksum_ += weigh_counters(*flow_id, row.counters.packets, row.counters.bytes);
+    const Counters expected =
+        truth_.count_packets(truth_.get_traffic().get_flow(*flow_id), epoch_index_);
+    if (row.counters.packets != expected.packets || row.counters.bytes != expected.bytes) {
+      excesses_.push_back({*flow_id, static_cast<int64_t>(row.counters.packets - expected.packets),
+                           static_cast<int64_t>(row.counters.bytes - expected.bytes)});
+    }
+  }
+}
+
+void RowChecker::add_records(std::span<const FlowRow> rows) {
+  verdict_.record_count += rows.size();
+  auto owner_entry = owner_indexes_.end();
+  for (const FlowRow& row : rows) {
+    ++record_counts_.at(row.context.router);
+    const std::optional<uint64_t> flow_id = find_flow_id(row);
+    if (!flow_id) continue;
+    if ((row.status == RecordStatus::kDuplicate) != (row.merged_packets == 0) ||
+        row.merged_packets > row.counters.packets || row.merged_bytes > row.counters.bytes) {
+      violations_.add_violation("flow {}: a record's contribution contradicts its other fields",
+                                describe_flow(*flow_id));
+    }
+    if (recorded_flows_[*flow_id] || row.status != RecordStatus::kUnique) {
+      irregular_flows_[*flow_id] = true;
+    }
+    recorded_flows_[*flow_id] = true;
+    if (!down_routers_.contains(row.context.router)) healthy_flows_[*flow_id] = true;
+    contribution_checksum_ -= weigh_counters(*flow_id, row.merged_packets, row.merged_bytes);
+    const Owner owner(row.version, row.context.router);
+    if (owner_entry == owner_indexes_.end() || owner_entry->first != owner) {
+      owner_entry = owner_indexes_.try_emplace(owner, owners_.size()).first;
+      if (owner_entry->second == owners_.size()) owners_.push_back(owner);
+    }
+    records_.push_back({static_cast<uint64_t>(row.status), owner_entry->second, *flow_id});
+  }
+}
+
+void RowChecker::check_rows() {
+  if (contribution_checksum_ != 0) {
+    violations_.add_violation("merged counters differ from the sums of their records' parts");
+  }
+  if (merged_flows_ != recorded_flows_) {
+    violations_.add_violation("some flows have only a merged row or only records");
+  }
+  check_record_counts();
+  verdict_.record_counts = record_counts_;
+
+  std::erase_if(records_, [&](RecordEntry record) { return !irregular_flows_[record.flow_id]; });
+  std::ranges::sort(records_, {}, [](RecordEntry record) { return uint64_t{record.flow_id}; });
+  for (auto first = records_.begin(); first != records_.end();) {
+    const auto end = std::find_if(
+        first, records_.end(), [&](RecordEntry other) { return other.flow_id != first->flow_id; });
+    check_flow_records({first, end});
+    first = end;
+  }
+  records_ = std::vector<RecordEntry>();
+}
+
+void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
+  const TrafficFlow flow = truth_.get_traffic().get_flow(records[0].flow_id);
+  std::map<RecordStatus, size_t> status_counts;
+  std::map<uint32_t, std::set<RouterId>> routers_by_version;
+  for (const RecordEntry record : records) {
+    ++status_counts[static_cast<RecordStatus>(record.status)];
+    const auto& [version, router] = owners_[record.owner_index];
+    routers_by_version[version].insert(router);
+  }
+  const size_t contributor_count = records.size() - status_counts[RecordStatus::kDuplicate];
+  if (contributor_count == 0) removed_flow_ids_.push_back(flow.id);
+  if (status_counts[RecordStatus::kUnique] != (contributor_count == 1 ? 1 : 0)) {
+    violations_.add_violation("flow {}: its {} contributing records have the wrong status",
+                              describe_flow(flow.id), contributor_count);
+  }
+
+  // A skewed clock may put a packet of an adjacent epoch into this one.
+  const std::vector<RouterPath> paths =
+      truth_.list_paths(flow, std::max<size_t>(epoch_index_, 1) - 1,
+                        std::min(epoch_index_ + 1, truth_.get_scenario().epoch_count - 1));
+  for (const auto& [version, routers] : routers_by_version) {
+    const auto entry = observations_.versions.find(version);
+    if (routers.size() <= paths.size() || entry == observations_.versions.end()) continue;
+    if (std::ranges::all_of(paths, [&](const RouterPath& path) {
+          return truth_.get_routes().is_routed(entry->second.link_event_count, path);
+        })) {
+      violations_.add_violation("flow {} is recorded twice under version {} on a planned path",
+                                describe_flow(flow.id), version);
+    }
+  }
+}
+
+void RowChecker::check_record_counts() {
+  const Scenario& scenario = truth_.get_scenario();
+  for (const auto& [version, router] : owners_) {
+    if (observations_.versions.contains(version)) continue;
+    violations_.add_violation("router {} has records of version {}, which the API does not list",
+                              scenario.topology.router_names[router], version);
+  }
+  std::vector<uint64_t> saved_counts(record_counts_.size());
+  for (const auto& [batch, record_count] : observations_.saved_record_counts) {
+    if (batch.epoch_index == epoch_index_) saved_counts[batch.router] += record_count;
+  }
+  for (size_t router = 0; router < record_counts_.size(); ++router) {
+    const std::string& name = scenario.topology.router_names[router];
+    if (record_counts_[router] < saved_counts[router]) {
+      violations_.add_violation("router {}: {} records were acknowledged, {} were read back", name,
+                                saved_counts[router], record_counts_[router]);
+    }
+    if (record_counts_[router] > scenario.record_budgets[router]) {
+      violations_.add_violation("router {}: {} records exceed its budget of {}", name,
+                                record_counts_[router], scenario.record_budgets[router]);
+    }
+    verdict_.peak_table_utilization =
+        std::max(verdict_.peak_table_utilization,
+                 compute_share(record_counts_[router], scenario.record_budgets[router]));
+  }
+}
+
+void RowChecker::add_unrecorded_flow(const TrafficFlow& flow, const Counters& true_counters) {
+  // The deficit matters only if another epoch can hold the flow's packets.
+  const Scenario& scenario = truth_.get_scenario();
+  int64_t offset_us = scenario.clock_skew_us;
+  for (const auto& entry : scenario.clock_offsets_us) {
+    offset_us = std::max(offset_us, std::abs(entry.second));
+  }
+  const TimeSpan epoch = scenario.get_epoch_span(epoch_index_);
+  if (flow.is_long_lived || !epoch.contains(true_counters.first_us - offset_us) ||
+      !epoch.contains(true_counters.last_us + offset_us)) {
+    excesses_.push_back({flow.id, -static_cast<int64_t>(true_counters.packets),
+                         -static_cast<int64_t>(true_counters.bytes)});
+  }
+}
+
+}  // namespace flowstitch::testbed

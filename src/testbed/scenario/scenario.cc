@@ -1,0 +1,70 @@
+#include "testbed/scenario/scenario.h"
+
+#include <fmt/core.h>
+
+#include <array>
+#include <span>
+
+#include "testbed/scenario/random.h"
+
+namespace flowstitch::testbed {
+
+const char* get_role_name(ProcessRole role) {
+  constexpr std::array kNames = {"etcd", "collector", "controller", "feed", "router"};
+  return kNames[static_cast<size_t>(role)];
+}
+
+const char* get_kind_name(LinkChangeKind kind) {
+  constexpr std::array kNames = {"link_down", "link_up", "link_weight"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
+const char* get_kind_name(FaultKind kind) {
+  constexpr std::array kNames = {"kill", "wipe", "pause", "partition"};
+  return kNames[static_cast<size_t>(kind)];
+}
+
+std::set<RouterId> Scenario::list_down_routers(size_t epoch_index) const {
+  std::set<RouterId> routers;
+  for (const Fault& fault : faults) {
+    if (fault.process.role == ProcessRole::kRouter && fault.kind != FaultKind::kPartition &&
+        fault.span.intersect(get_epoch_span(epoch_index)).get_length_us() >= 0) {
+      routers.insert(fault.process.index);
+    }
+  }
+  return routers;
+}
+
+int64_t Scenario::get_clock_offset_us(ProcessId process) const {
+  if (const auto entry = clock_offsets_us.find(process); entry != clock_offsets_us.end()) {
+    return entry->second;
+  }
+  const uint64_t role_seed = derive_random(~seed, static_cast<uint64_t>(process.role));
+  const uint64_t fraction = derive_random(role_seed, process.index);
+  return static_cast<int64_t>(scale_fraction(fraction, 2 * clock_skew_us + 1)) - clock_skew_us;
+}
+
+Topology Scenario::build_topology(size_t change_count) const {
+  Topology result = topology;
+  for (const LinkChange& change : std::span(link_changes).first(change_count)) {
+    for (Link link : {*result.find_link(change.source, change.target),
+                      *result.find_link(change.target, change.source)}) {
+      if (change.kind == LinkChangeKind::kWeight) {
+        link.weight = change.weight;
+      } else {
+        link.is_up = change.kind == LinkChangeKind::kUp;
+      }
+      result.set_link(link);
+    }
+  }
+  return result;
+}
+
+std::string Scenario::format_process(ProcessId process) const {
+  if (process == kFeedProcess) return "feed";
+  if (process == kLeaderProcess) return "controller:leader";
+  if (process.role == ProcessRole::kRouter) return "router:" + topology.router_names[process.index];
+  return fmt::format("{}:{}", get_role_name(process.role), process.index);
+}
+
+}  // namespace flowstitch::testbed

@@ -1,0 +1,116 @@
+// A scenario file: a network, its traffic and what happens to both. See docs/testbed.md.
+// Times in a scenario count from the start of its first epoch.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "common/base/time.h"
+#include "common/topology/topology.h"
+
+namespace flowstitch::testbed {
+
+enum class ProcessRole : uint8_t { kEtcd, kCollector, kController, kFeed, kRouter };
+inline constexpr size_t kProcessRoleCount = 5;
+
+const char* get_role_name(ProcessRole role);
+
+struct ProcessId {
+  ProcessRole role = ProcessRole::kRouter;
+  uint16_t index = 0;  // For a router, its RouterId.
+
+  auto operator<=>(const ProcessId&) const = default;
+};
+
+// The controller that leads when a fault begins.
+inline constexpr ProcessId kLeaderProcess = {ProcessRole::kController, 0xFFFF};
+inline constexpr ProcessId kFeedProcess = {ProcessRole::kFeed, 0};
+
+// The half-open interval [begin_us, end_us).
+struct TimeSpan {
+  int64_t begin_us = 0;
+  int64_t end_us = 0;
+
+  // Negative for the intersection of disjoint spans.
+  int64_t get_length_us() const { return end_us - begin_us; }
+  bool contains(int64_t time_us) const { return begin_us <= time_us && time_us < end_us; }
+  TimeSpan intersect(const TimeSpan& other) const {
+    return {std::max(begin_us, other.begin_us), std::min(end_us, other.end_us)};
+  }
+};
+
+enum class LinkChangeKind : uint8_t { kDown, kUp, kWeight };
+enum class FaultKind : uint8_t { kKill, kWipe, kPause, kPartition };
+
+// The values of an event's `kind` key.
+const char* get_kind_name(LinkChangeKind kind);
+const char* get_kind_name(FaultKind kind);
+
+struct Scenario {
+  struct LinkChange {
+    int64_t time_us = 0;
+    LinkChangeKind kind = LinkChangeKind::kDown;
+    RouterId source = 0;
+    RouterId target = 0;
+    uint32_t weight = 0;
+  };
+
+  struct Surge {
+    TimeSpan span;
+    RouterId source = kNoRouter;  // kNoRouter matches every router.
+    RouterId target = kNoRouter;
+    double factor = 1;
+  };
+
+  struct Fault {
+    TimeSpan span;
+    FaultKind kind = FaultKind::kKill;
+    ProcessId process;
+  };
+
+  uint64_t seed = 0;
+  int64_t epoch_us = 0;
+  size_t epoch_count = 0;
+  Topology topology;
+  std::vector<Demand> demands;
+  std::vector<uint32_t> record_budgets;  // Indexed by RouterId.
+
+  double ipv6_share = 0.2;
+  double long_lived_share = 0.3;
+  double mean_packets_per_flow = 8;
+  std::string capture_path;  // If set, this file's packets replace the synthetic traffic.
+
+  int64_t min_assignment_delay_us = 0;
+  int64_t max_assignment_delay_us = 0;
+  int64_t clock_skew_us = 0;
+  std::map<ProcessId, int64_t> clock_offsets_us;  // Overrides, which may exceed clock_skew_us.
+
+  std::vector<LinkChange> link_changes;  // In time order, as are the faults.
+  std::vector<Surge> surges;
+  std::vector<Fault> faults;
+
+  int64_t get_duration_us() const { return epoch_us * static_cast<int64_t>(epoch_count); }
+  TimeSpan get_epoch_span(size_t epoch_index) const {
+    const int64_t begin_us = epoch_us * static_cast<int64_t>(epoch_index);
+    return {begin_us, begin_us + epoch_us};
+  }
+  // No clock within the skew bound maps these times to an epoch outside the run.
+  TimeSpan get_traffic_span() const {
+    return {clock_skew_us + 1, get_duration_us() - clock_skew_us};
+  }
+  // Those that are killed or paused at some time of the epoch.
+  std::set<RouterId> list_down_routers(size_t epoch_index) const;
+
+  int64_t get_clock_offset_us(ProcessId process) const;
+  // The topology after the first `change_count` link changes.
+  Topology build_topology(size_t change_count) const;
+  // As in an event's `node` key, such as "router:NAME" or "collector:1".
+  std::string format_process(ProcessId process) const;
+};
+
+// Throws InputError.
+Scenario load_scenario(const std::string& path);
+
+}  // namespace flowstitch::testbed

@@ -1,0 +1,164 @@
+#include "testbed/traffic/flow_model.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "common/base/error.h"
+
+namespace flowstitch::testbed {
+namespace {
+
+// Multiples of these fractions (square roots of 2 and 3) and of the golden ratio fill the unit cube
+// evenly. Pairs, lifetimes and sizes are thus independent, with far less noise than random draws.
+constexpr uint64_t kLifetimeFraction = 0x6A09'E667'F3BC'C909;
+constexpr uint64_t kSizeFraction = 0xBB67'AE85'84CA'A73B;
+
+constexpr double kMaxFlowCount = 0x1p34;  // The oracle keeps bitmaps over all flows.
+constexpr size_t kQuantileCount = 4096;
+constexpr double kParetoShape = 1.1;
+constexpr int kBisectionStepCount = 48;
+constexpr uint32_t kFullDurationPacketCount = 64;  // Smaller flows last proportionally less.
+constexpr uint16_t kMinLength = 60;                // IPv6 and TCP headers.
+
+// Counts are 1, or 2 plus a Pareto tail whose scale gives the mean.
+std::vector<uint32_t> make_packet_counts(double mean, double multi_packet_share) {
+  std::vector<double> tail(std::lround(multi_packet_share * kQuantileCount));
+  for (size_t index = 0; index < tail.size(); ++index) {
+    const double quantile = (static_cast<double>(index) + 0.5) / static_cast<double>(tail.size());
+    tail[index] = std::pow(quantile, -1 / kParetoShape) - 1;
+  }
+  std::vector<uint32_t> counts(kQuantileCount, 1);
+  double lower_scale = 0;
+  double upper_scale = mean;
+  for (int step = 0; step < kBisectionStepCount; ++step) {
+    const double scale = std::midpoint(lower_scale, upper_scale);
+    std::ranges::transform(tail, counts.begin(),
+                           [&](double value) { return 2 + static_cast<uint32_t>(scale * value); });
+    const double total = std::accumulate(counts.begin(), counts.end(), 0.0);
+    (total < mean * kQuantileCount ? lower_scale : upper_scale) = scale;
+  }
+  return counts;
+}
+
+// Bulk transfers have full packets, and short flows mostly have headers.
+uint16_t draw_length(size_t quantile_index, uint64_t fraction) {
+  if (quantile_index < kQuantileCount / 50) return 1200 + scale_fraction(fraction, 301);
+  if (quantile_index < kQuantileCount / 10) return 200 + scale_fraction(fraction, 600);
+  return kMinLength + scale_fraction(fraction, 100);
+}
+
+}  // namespace
+
+uint32_t PacketTrain::count_packets_before(int64_t time_us) const {
+  if (time_us <= first_us) return 0;
+  if (time_us > get_time_us(packet_count - 1)) return packet_count;
+  const uint64_t scaled_offset = static_cast<uint64_t>(time_us - first_us) << kGapFractionBits;
+  return static_cast<uint32_t>((scaled_offset + scaled_gap - 1) / scaled_gap);
+}
+
+FlowModel::FlowModel(const Scenario& scenario)
+    : scenario_(scenario),
+      seed_(derive_random(scenario.seed, 0)),
+      multi_packet_share_(std::min(0.5, (scenario.mean_packets_per_flow - 1) / 2)),
+      packet_counts_(make_packet_counts(scenario.mean_packets_per_flow, multi_packet_share_)) {
+  samplers_.emplace_back(scenario.demands);
+  for (const Scenario::Surge& surge : scenario.surges) {
+    samplers_.emplace_back(scenario.demands, surge.source, surge.target);
+  }
+  const double base_count = samplers_[0].get_flow_count();
+  const double survival_share = scenario.long_lived_share;
+  add_cohort({.survival_share = survival_share, .is_preexisting = true},
+             base_count * survival_share);
+  for (size_t epoch_index = 0; epoch_index < scenario.epoch_count; ++epoch_index) {
+    const TimeSpan epoch = scenario.get_epoch_span(epoch_index);
+    add_cohort({.epoch_index = epoch_index, .start_span = epoch, .survival_share = survival_share},
+               base_count * (1 - survival_share));
+    for (size_t index = 1; index < samplers_.size(); ++index) {
+      const Scenario::Surge& surge = scenario.surges[index - 1];
+      const TimeSpan overlap = surge.span.intersect(epoch);
+      const double epoch_share =
+          static_cast<double>(overlap.get_length_us()) / static_cast<double>(scenario.epoch_us);
+      add_cohort({.epoch_index = epoch_index, .start_span = overlap, .sampler_index = index},
+                 samplers_[index].get_flow_count() * (surge.factor - 1) * epoch_share);
+    }
+  }
+}
+
+void FlowModel::add_cohort(Cohort cohort, double flow_count) {
+  cohort.start_span = cohort.start_span.intersect(scenario_.get_traffic_span());
+  if (!cohort.is_preexisting && cohort.start_span.get_length_us() <= 0) return;
+  exact_flow_count_ += flow_count;
+  if (exact_flow_count_ > kMaxFlowCount) {
+    throw InputError("the scenario has more than {:.0f} flows in total", kMaxFlowCount);
+  }
+  cohort.first_id = get_flow_count();
+  cohort.end_id = std::llround(exact_flow_count_);
+  if (cohort.first_id < cohort.end_id) cohorts_.push_back(cohort);
+}
+
+int64_t FlowModel::get_start_us(const Cohort& cohort, uint64_t flow_id) const {
+  const double position = static_cast<double>(flow_id - cohort.first_id) +
+                          convert_to_share(derive_random(~seed_, flow_id));
+  const double offset_us = position * static_cast<double>(cohort.start_span.get_length_us() - 1) /
+                           static_cast<double>(cohort.end_id - cohort.first_id);
+  return cohort.start_span.begin_us + static_cast<int64_t>(offset_us);
+}
+
+bool FlowModel::is_active(const Cohort& cohort, uint64_t flow_id, size_t epoch_index) const {
+  const double lifetime_rank = convert_to_share((flow_id + seed_) * kLifetimeFraction);
+  double active_share = 1;
+  for (size_t index = cohort.epoch_index; index < epoch_index; ++index) {
+    active_share *= cohort.survival_share;
+    if (lifetime_rank >= active_share) return false;
+  }
+  return epoch_index >= cohort.epoch_index;
+}
+
+PacketTrain FlowModel::make_train(const Cohort& cohort, uint64_t flow_id,
+                                  size_t epoch_index) const {
+  PacketTrain train;
+  train.starts_flow = epoch_index == cohort.epoch_index && !cohort.is_preexisting;
+  train.ends_flow = !is_active(cohort, flow_id, epoch_index + 1);
+
+  // The flows with the shortest lifetimes have one packet, so that the share of one-packet flows
+  // is the same in an epoch and in the whole run. A large flow stays large in later epochs.
+  double quantile = convert_to_share((flow_id + seed_) * kSizeFraction);
+  if (train.starts_flow) {
+    const double lifetime_rank = convert_to_share((flow_id + seed_) * kLifetimeFraction);
+    quantile = lifetime_rank < multi_packet_share_ ? quantile * multi_packet_share_ : lifetime_rank;
+  }
+  const auto quantile_index = static_cast<size_t>(quantile * kQuantileCount);
+  train.packet_count = packet_counts_[quantile_index];
+
+  const uint64_t random = derive_random(seed_ + epoch_index, flow_id);
+  if (train.starts_flow && train.packet_count > 2) {
+    // A later start leaves time for fewer packets. Equal sizes would cause a burst at every epoch's
+    // end. The weight's mean is 1.
+    const double weight = 2 * static_cast<double>(cohort.end_id - flow_id) /
+                          static_cast<double>(cohort.end_id - cohort.first_id + 1);
+    train.packet_count = 2 + static_cast<uint32_t>((train.packet_count - 2) * weight +
+                                                   convert_to_share(random << 24));
+  }
+  train.length = draw_length(quantile_index, random << 48);
+  train.first_length = train.starts_flow ? kMinLength + random % 64 : train.length;
+
+  const TimeSpan epoch =
+      scenario_.get_epoch_span(epoch_index).intersect(scenario_.get_traffic_span());
+  train.first_us = train.starts_flow ? get_start_us(cohort, flow_id) : epoch.begin_us;
+  uint64_t duration_us = epoch.end_us - train.first_us;
+  if (train.ends_flow) {
+    uint64_t longest_us = epoch.get_length_us();
+    if (train.starts_flow && train.packet_count < kFullDurationPacketCount) {
+      longest_us = longest_us * train.packet_count / kFullDurationPacketCount;
+    }
+    duration_us = std::min(duration_us, 1 + scale_fraction(random, longest_us));
+  }
+  train.scaled_gap = (duration_us << PacketTrain::kGapFractionBits) / train.packet_count;
+  if (!train.starts_flow) {
+    train.first_us += static_cast<int64_t>(scale_fraction(random << 24, train.scaled_gap) >>
+                                           PacketTrain::kGapFractionBits);
+  }
+  return train;
+}
+
+}  // namespace flowstitch::testbed

@@ -1,0 +1,35 @@
+// The keys and packet headers of synthetic flows.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "common/flow/record.h"
+
+namespace flowstitch::testbed {
+
+// An invertible map from flow ids to keys, so the oracle needs no table of keys. A flow joins a
+// client, whose address and port encode the id, and a server with a skewed address and port.
+class SyntheticKeys {
+ public:
+  static constexpr uint64_t kMaxFlowCount = uint64_t{1} << 40;
+
+  SyntheticKeys(uint64_t seed, double ipv6_share) : seed_(seed), ipv6_share_(ipv6_share) {}
+
+  FlowKey make_key(uint64_t flow_id) const;
+  // Returns nullopt if make_key returns `key` for no id.
+  std::optional<uint64_t> find_flow_id(const FlowKey& key) const;
+
+ private:
+  uint64_t seed_;
+  double ipv6_share_;
+};
+
+struct alignas(64) HeaderBuffer : std::array<uint8_t, 64> {};
+
+// Writes the IP header and the TCP or UDP header of a packet and returns their size. Checksums are
+// zero, as in a capture from an interface with checksum offload.
+uint16_t write_packet_headers(const FlowKey& key, uint16_t ip_length, uint8_t tcp_flags,
+                              HeaderBuffer& buffer);
+
+}  // namespace flowstitch::testbed

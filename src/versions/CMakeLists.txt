@@ -1,1 +1,0 @@
-add_module(versions MODULES protocol PACKAGES libzstd)

@@ -1,0 +1,131 @@
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+
+#include "client/console/coverage_text.h"
+#include "collector/api/coverage_routes.h"
+#include "collector/api/shard_retention.h"
+#include "common/api/openapi.h"
+#include "tests/collector/coverage/line_network.h"
+
+namespace flowstitch::collector {
+namespace {
+
+using Json = nlohmann::json;
+using Parameters = std::multimap<std::string, std::string>;
+
+class RoutesTest : public testing::Test, protected LineNetwork {
+ protected:
+  RoutesTest() {
+    transit_manifest.set_retained_share(0.5);
+    transit_manifest.set_refused_flow_count(7);
+    inputs.save_objects(store);
+    add_openapi_route(routes_);
+  }
+
+  ApiResponse call_route(const std::string& path, const Parameters& parameters = {}) {
+    ApiResponse response =
+        std::ranges::find(routes_, path, &ApiRoute::path)->handle({"GET", path, parameters});
+    if (response.write_body) response.write_body([&](auto bytes) { response.body += bytes; });
+    return response;
+  }
+
+  Json fetch_json(const std::string& path, const Parameters& parameters = {}) {
+    return Json::parse(call_route(path, parameters).body);
+  }
+
+  Deployment deployment_{.routers = {{"a"}, {"b\"", 100, false}, {"c"}}};
+  ApiContext context_{deployment_, 0, store, history_builder, get_time_us};
+  Epoch first_retained_epoch_ = kFirstTimedEpoch;
+  ApiRoutes routes_ =
+      make_coverage_routes({context_, reports, [this] { return first_retained_epoch_; }});
+};
+
+TEST_F(RoutesTest, ListsOnePathPerLineOnlyOnRequest) {
+  EXPECT_FALSE(fetch_json("/v1/report").contains("paths"));
+  EXPECT_TRUE(call_route("/v1/report", {{"paths", "true"}}).body.ends_with(R"("paths":[
+{"routers":["a"],"coverage":1},
+{"routers":["c","b\"","a"],"coverage":0.75},
+{"routers":["c"],"coverage":1},
+{"routers":["a","b\"","c"],"coverage":0.75}
+]})"));
+  EXPECT_EQ(call_route("/v1/report", {{"epoch", std::to_string(kEpoch + 1)}}).status,
+            kHttpNotFound);
+}
+
+TEST_F(RoutesTest, FiltersPaths) {
+  const auto count_paths = [&](const Parameters& parameters) {
+    return fetch_json("/v1/report", parameters).at("paths").size();
+  };
+  EXPECT_EQ(count_paths({{"ingress", "a"}, {"egress", "c"}}), 1);
+  EXPECT_EQ(count_paths({{"router", "a"}}), 3);
+  EXPECT_EQ(count_paths({{"below", "1"}}), 2);
+  EXPECT_EQ(count_paths({{"below", "0.75"}}), 0);
+  EXPECT_THROW(count_paths({{"egress", "b\""}}), InputError);
+  EXPECT_THROW(count_paths({{"router", "d"}}), InputError);
+  EXPECT_THROW(count_paths({{"limit", "0"}}), InputError);
+}
+
+TEST_F(RoutesTest, ExplainsTheWorstPath) {
+  const std::string body = call_route("/v1/report", {{"limit", "1"}, {"details", "true"}}).body;
+  const Json paths = Json::parse(body).at("paths");
+  ASSERT_EQ(paths.size(), 1);
+  EXPECT_EQ(paths[0]["losses"].dump(), R"([{"reason":"overflow","router":"b\"","share":0.25}])");
+  EXPECT_EQ(paths[0]["hops"][1]["holdings"][0]["ranges"].dump(), "[[2147483648,4294967296]]");
+  const std::string text = client::format_report_text(body);
+  EXPECT_NE(text.find("refused 7 flows"), std::string::npos) << text;
+  EXPECT_TRUE(text.ends_with(" 75.000%  c > b\" > a  25.000% overflow at b\"\n")) << text;
+}
+
+TEST_F(RoutesTest, GivesThePairMatrix) {
+  EXPECT_EQ(fetch_json("/v1/report/pairs")["min_coverage"], Json::parse("[[1,0.75],[0.75,1]]"));
+}
+
+TEST_F(RoutesTest, CountsEpochsWithoutAReportAsUncovered) {
+  EXPECT_EQ(fetch_json("/v1/coverage")["min_coverage"], 0.75);
+  const Json period = fetch_json("/v1/coverage", {{"from", "4m"}, {"points", "2"}});
+  EXPECT_EQ(period["min_coverage"], 0);
+  EXPECT_EQ(period["expected_coverage"], 0.875 / 4);
+  EXPECT_EQ(period["gaps"][0]["refused_flow_count"], 7);
+  ASSERT_EQ(period["series"].size(), 2);
+  EXPECT_EQ(period["series"][1]["expected_coverage"], 0.875 / 2);
+  EXPECT_NE(client::format_series_text(period.dump()).find("1 of 4 epochs reported"),
+            std::string::npos);
+}
+
+TEST_F(RoutesTest, OmitsEpochsThatAnotherShardHasDeleted) {
+  first_retained_epoch_ = kEpoch + 1;
+  const Parameters epoch = {{"epoch", std::to_string(kEpoch)}};
+  EXPECT_EQ(fetch_json("/v1/coverage", epoch)["expected_coverage"], 0);
+  for (const char* path : {"/v1/report", "/v1/report/pairs", "/v1/report/routers"}) {
+    EXPECT_EQ(call_route(path, epoch).status, kHttpNotFound) << path;
+  }
+}
+
+TEST_F(RoutesTest, ConfirmsAnotherShardsDeletionByAQuorumRead) {
+  deployment_.collectors.resize(size_t{2} * kReplicaCount);
+  now_us = kTiming.get_start_us(kEpoch + 100);
+  std::map<std::string, Json> responses;
+  context_.call_shard = [&](uint16_t /*shard*/, const ApiRequest& request, const ByteSink& sink) {
+    sink(responses.at(request.path).dump());
+  };
+  responses["/v1/replica"]["oldest_us"] = kTiming.get_start_us(kEpoch + 50);
+  EXPECT_EQ(find_first_retained_epoch(context_, kEpoch + 60), kEpoch + 60);
+  Json& quorum_epochs = responses["/v1/epochs"]["epochs"] = Json::array();
+  EXPECT_EQ(find_first_retained_epoch(context_, kEpoch), kEpoch + 50);
+  quorum_epochs.push_back({{"epoch", kEpoch + 10}});  // The replica is catching up.
+  EXPECT_EQ(find_first_retained_epoch(context_, kEpoch), kEpoch + 10);
+}
+
+TEST_F(RoutesTest, DescribesEveryRouteAndParameter) {
+  const Json paths = fetch_json("/v1/openapi.json").at("paths");
+  EXPECT_EQ(paths.size(), routes_.size());
+  for (const ApiRoute& route : routes_) {
+    const Json& operation = paths.at(route.path).at("get");
+    EXPECT_EQ(operation.value("parameters", Json()).size(), route.parameters.size());
+    EXPECT_EQ(operation.contains("security"), route.is_public);
+  }
+}
+
+}  // namespace
+}  // namespace flowstitch::collector

@@ -1,0 +1,89 @@
+// The definition of coverage, evaluated hash by hash and instant by instant.
+#pragma once
+
+#include <set>
+
+#include "tests/collector/history/reference_paths.h"
+#include "tests/support/epoch_inputs.h"
+
+namespace flowstitch::collector {
+
+class ReferenceCoverage {
+ public:
+  ReferenceCoverage(const EpochInputs& inputs, const RouterPath& path) : inputs_(inputs) {
+    for (const Context& context : list_path_contexts(path)) {
+      for (auto [entry, end] = inputs.manifests.equal_range(context.router); entry != end;
+           ++entry) {
+        add_owner(entry->second, context);
+      }
+    }
+  }
+
+  // A packet's timestamps lie within one guard interval after one of `window_starts_us`.
+  double compute_coverage(const std::set<int64_t>& window_starts_us) const {
+    const int64_t last_epoch_us = inputs_.timing.get_end_us(inputs_.epoch) - 1;
+    double coverage = 0;
+    for (auto hash = bounds_.begin(); *hash < kHashSpaceSize; ++hash) {
+      double least_weight = 1;
+      for (const int64_t first_us : window_starts_us) {
+        const int64_t last_us = std::min(first_us + inputs_.timing.get_guard_us(), last_epoch_us);
+        double weight = 0;
+        for (const Owner& owner : owners_) {
+          if (records_throughout(owner, *hash, first_us, last_us)) {
+            weight = std::max(weight, owner.manifest->retained_share());
+          }
+        }
+        least_weight = std::min(least_weight, weight);
+      }
+      coverage += least_weight * static_cast<double>(*std::next(hash) - *hash) / kHashSpaceSize;
+    }
+    return coverage;
+  }
+
+ private:
+  struct Grant {
+    HashRange range;
+    int64_t begin_us;
+    int64_t end_us;
+  };
+
+  struct Owner {
+    const pb::Manifest* manifest;
+    std::vector<Grant> grants;
+  };
+
+  void add_owner(const pb::Manifest& manifest, const Context& context) {
+    Owner& owner = owners_.emplace_back(Owner{&manifest});
+    for (const pb::RecordingPeriod& period : manifest.periods()) {
+      for (const ContextRanges& entry : decode_range_table(context.router, period.ranges())) {
+        if (entry.context != context) continue;
+        for (const HashRange& range : entry.ranges) {
+          owner.grants.push_back({range, period.begin_us(), period.end_us()});
+          bounds_.insert({range.begin, range.end});
+        }
+      }
+    }
+  }
+
+  static bool records_throughout(const Owner& owner, uint64_t hash, int64_t first_us,
+                                 int64_t last_us) {
+    for (const pb::DropPeriod& drop : owner.manifest->drops()) {
+      if (std::max(drop.begin_us(), first_us) < std::min(drop.end_us(), last_us + 1)) return false;
+    }
+    for (int64_t time_us = first_us; time_us <= last_us;) {
+      const auto grant = std::ranges::find_if(owner.grants, [&](const Grant& candidate) {
+        return candidate.range.begin <= hash && hash < candidate.range.end &&
+               candidate.begin_us <= time_us && time_us < candidate.end_us;
+      });
+      if (grant == owner.grants.end()) return false;
+      time_us = grant->end_us;
+    }
+    return true;
+  }
+
+  const EpochInputs& inputs_;
+  std::vector<Owner> owners_;
+  std::set<uint64_t> bounds_ = {0, kHashSpaceSize};
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,236 @@
+#include <gtest/gtest.h>
+
+#include "common/base/file.h"
+#include "tests/collector/coverage/line_network.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kAfterTimeoutUs = 2 * kSecondUs;
+
+double get_metric(const ReportService& reports, const std::string& name) {
+  Metrics metrics;
+  reports.collect_metrics(metrics);
+  const auto metric = std::ranges::find(metrics, name, &Metric::name);
+  return metric == metrics.end() ? -1 : metric->value;
+}
+
+class ReportTest : public testing::Test, protected LineNetwork {
+ protected:
+  pb::CoverageSummary publish_summary() {
+    inputs.save_objects(store);
+    now_us += kAfterTimeoutUs;
+    return reports.get_report(kEpoch)->get_summary();
+  }
+
+  // Two of the four pairs cross the transit router.
+  pb::Gap expect_gap(RouterId router, pb::Gap::Reason reason, double expected_coverage = 0.5) {
+    const pb::CoverageSummary summary = publish_summary();
+    EXPECT_EQ(get_min_coverage(summary), expected_coverage);
+    EXPECT_EQ(summary.gaps_size(), 1);
+    const pb::Gap& gap = summary.gaps().at(0);
+    EXPECT_EQ(gap.router(), router);
+    EXPECT_EQ(gap.reason(), reason);
+    EXPECT_EQ(gap.expected_loss(), (1 - expected_coverage) / 2);
+    return gap;
+  }
+
+  // The edge routers take over the upper half in the middle of the epoch.
+  void move_upper_half(int64_t overlap_us) {
+    const int64_t receipt_us = kTiming.epoch_us / 2;
+    const int64_t release_us = receipt_us + overlap_us;
+    transit_manifest.mutable_periods(0)->set_end_us(inputs.start_us + release_us);
+    inputs.add_period(transit_manifest, 2, receipt_us, kTiming.epoch_us, {});
+    for (const RouterId edge : {0, 2}) {
+      inputs.add_period(inputs.manifests.find(edge)->second, 2, receipt_us, kTiming.epoch_us,
+                        {{{kNoRouter, edge, 1}, {{0, kHashSpaceSize}}}});
+    }
+  }
+};
+
+TEST_F(ReportTest, ClaimsExactlyOneIfAHandoverOverlapsByTheGuardInterval) {
+  move_upper_half(kTiming.get_guard_us());
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(get_min_coverage(summary), 1);
+  EXPECT_EQ(summary.expected_coverage(), 1);
+  EXPECT_EQ(summary.full_path_count(), 4);
+  EXPECT_TRUE(summary.gaps().empty() && summary.is_final());
+}
+
+TEST_F(ReportTest, ReportsAShorterOverlapAsUnassigned) {
+  move_upper_half(kTiming.get_guard_us() - 1);
+  expect_gap(kNoRouter, pb::Gap::UNASSIGNED);
+}
+
+TEST_F(ReportTest, WeightsRangesByTheRetainedShare) {
+  transit_manifest.set_retained_share(0.5);
+  transit_manifest.set_refused_flow_count(7);
+  EXPECT_EQ(expect_gap(1, pb::Gap::OVERFLOW, 0.75).refused_flow_count(), 7);
+}
+
+TEST_F(ReportTest, ReportsARestart) {
+  transit_manifest.mutable_periods(0)->set_begin_us(inputs.start_us + 5);
+  EXPECT_EQ(expect_gap(1, pb::Gap::NOT_RECORDING).duration_us(), 5);
+}
+
+TEST_F(ReportTest, ReportsCaptureDrops) {
+  inputs.add_drop(transit_manifest, 10, 30);
+  EXPECT_EQ(expect_gap(1, pb::Gap::CAPTURE_DROP).duration_us(), 20);
+}
+
+TEST_F(ReportTest, ListsTheGapOfARouterThatOwnedNothingAtTheTime) {
+  move_upper_half(kSecondUs);
+  inputs.add_drop(transit_manifest, 50 * kSecondUs, 55 * kSecondUs);
+  expect_gap(1, pb::Gap::CAPTURE_DROP, 1);
+}
+
+TEST_F(ReportTest, ExcludesAClockOutsideItsBound) {
+  transit_manifest.set_clock_error_us(kTiming.clock_error_us + 1);
+  expect_gap(1, pb::Gap::CLOCK_ERROR);
+}
+
+TEST_F(ReportTest, NeverAddsRangesOfDifferentHashKeys) {
+  transit_manifest.set_hash_key_id(2);
+  expect_gap(1, pb::Gap::HASH_KEY);
+}
+
+TEST_F(ReportTest, ExcludesAManifestOfAnUnknownFormat) {
+  transit_manifest.set_format_version(99);
+  expect_gap(1, pb::Gap::INVALID_MANIFEST);
+}
+
+TEST_F(ReportTest, CountsAManifestOnlyWithItsBatches) {
+  transit_manifest.add_batches()->set_sequence(4);
+  expect_gap(1, pb::Gap::MISSING_BATCH);
+  store.write_quorum({{kEpoch, ObjectKind::kBatch, 1, 1, 4}});
+  EXPECT_EQ(get_min_coverage(publish_summary()), 1);
+}
+
+TEST_F(ReportTest, DoesNotWaitForAFencedRouter) {
+  inputs.manifests.erase(1);
+  inputs.save_objects(store);
+  store.write_quorum({{.epoch = kEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  EXPECT_NE(reports.get_report(kEpoch), nullptr);
+  expect_gap(1, pb::Gap::FENCED);
+}
+
+TEST_F(ReportTest, ClaimsNoNetworkBoundWithoutACompleteHistory) {
+  inputs.has_history = false;
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(get_min_coverage(summary), 0);
+  EXPECT_EQ(summary.full_path_count(), 4);
+  EXPECT_EQ(summary.gaps().at(0).reason(), pb::Gap::INCOMPLETE_HISTORY);
+  reports.refresh_reports();
+  EXPECT_EQ(get_metric(reports, "routing_history_incomplete"), 1);
+}
+
+TEST_F(ReportTest, PublishesAtTheEpochsEndIfAllInputsAreSaved) {
+  inputs.save_objects(store);
+  --now_us;
+  EXPECT_EQ(reports.get_report(kEpoch), nullptr);
+  EXPECT_TRUE(reports.get_summaries(kEpoch, kEpoch).empty());
+  ++now_us;
+  EXPECT_EQ(reports.find_latest_epoch(), kEpoch);
+}
+
+TEST_F(ReportTest, PublishesAfterATimeoutAndRevises) {
+  auto late_manifest = inputs.manifests.extract(1);
+  inputs.save_objects(store);
+  EXPECT_EQ(reports.get_report(kEpoch), nullptr);
+  expect_gap(1, pb::Gap::NO_MANIFEST);
+  const auto early_summary = reports.get_summaries(kEpoch, kEpoch).at(0);
+  EXPECT_FALSE(early_summary->is_final());
+  inputs.manifests.insert(std::move(late_manifest));
+  inputs.save_objects(store);
+  const auto summary = reports.get_summaries(kEpoch, kEpoch).at(0);
+  EXPECT_EQ(get_min_coverage(*summary), 1);
+  EXPECT_NE(summary->revision(), early_summary->revision());
+}
+
+TEST_F(ReportTest, ReflectsEveryManifestThatWasSavedBeforeTheRequest) {
+  now_us += kAfterTimeoutUs;
+  EpochInputs arrived(kTiming, kEpoch, topology);
+  for (const auto& entry : inputs.manifests) {
+    arrived.manifests.insert(entry);
+    arrived.save_objects(store);
+    EXPECT_EQ(reports.get_summary(kEpoch)->manifest_count(), arrived.manifests.size());
+  }
+}
+
+TEST_F(ReportTest, UsesOnlyEarlierRoutesForAnEpochWithoutAHistory) {
+  const auto save_link_failure = [&](Epoch epoch) {
+    EpochInputs other_inputs(kTiming, epoch, topology);
+    other_inputs.add_link_event(kSecondUs, {0, 1, 1, false});
+    other_inputs.save_objects(store);
+    history_builder.build_history(other_inputs.make_snapshot());
+  };
+  inputs.has_history = false;
+  save_link_failure(kEpoch + 1);
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(reports.get_summary(kEpoch)->path_count(), 4);
+  save_link_failure(kEpoch - 3);
+  EXPECT_EQ(reports.get_summary(kEpoch)->path_count(), 2);
+  EXPECT_NE(reports.get_summary(kEpoch)->revision(), summary.revision());
+}
+
+TEST_F(ReportTest, DoesNotRecomputeForUnrelatedObjects) {
+  const uint64_t revision = publish_summary().revision();
+  store.write_quorum({{kEpoch, ObjectKind::kVersion}});
+  EXPECT_EQ(publish_summary().revision(), revision);
+  EXPECT_EQ(get_metric(reports, "coverage_reports_total"), 1);
+}
+
+TEST_F(ReportTest, BackfillsOneOldSummaryPerRefresh) {
+  for (const Epoch age : {500, 900})
+    EpochInputs(kTiming, kEpoch - age, topology).save_objects(store);
+  for (const int expected_count : {1, 2, 2}) {
+    reports.refresh_reports();
+    EXPECT_EQ(get_metric(reports, "coverage_reports_total"), expected_count);
+  }
+}
+
+TEST_F(ReportTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
+  constexpr Epoch kEpochCount = 40;
+  for (Epoch epoch = kEpoch - kEpochCount; epoch < kEpoch; ++epoch) {
+    EpochInputs(kTiming, epoch, topology).save_objects(store);
+  }
+  reports.refresh_reports();
+  const std::string path = store.get_cache_directory(kEpoch - 20) + "/coverage-summary";
+  std::string content = read_file(path);
+  content.back() ^= 1;
+  write_file(path, content);
+  EpochInputs late_inputs(kTiming, kEpoch - 30, topology);
+  late_inputs.add_steady_manifest(0, {});
+  late_inputs.save_objects(store);
+  store.remove_epoch(kEpoch - kEpochCount);
+
+  ReportService restarted({kTiming, 3}, store, history_builder, get_time_us);
+  const auto summaries = restarted.get_summaries(kFirstTimedEpoch, kEpoch);
+  ASSERT_EQ(summaries.size(), kEpochCount - 1);
+  for (size_t index = 0; index < summaries.size(); ++index) {
+    EXPECT_EQ(summaries[index]->epoch(), kEpoch - kEpochCount + 1 + index);
+    EXPECT_EQ(summaries[index]->manifest_count(), summaries[index]->epoch() == kEpoch - 30);
+  }
+  EXPECT_EQ(get_metric(restarted, "coverage_reports_total"), 2);
+}
+
+TEST_F(ReportTest, IncludesManifestsThatArriveJustAfterTheRequest) {
+  int clock_read_count = 0;
+  ReportService service({kTiming, 3}, store, history_builder, [&] {
+    if (++clock_read_count == 2) inputs.save_objects(store);  // After the first quorum read.
+    return now_us + kAfterTimeoutUs;
+  });
+  EXPECT_TRUE(service.get_report(kEpoch)->get_summary().is_final());
+}
+
+TEST_F(ReportTest, ReplicaWithSlowClockWaitsForWhatAnotherHasPublished) {
+  while (!reports.get_report(kEpoch)) now_us += kMillisecondUs;
+  const int64_t offset_us = now_us - 2 * kTiming.clock_error_us - read_clock_us();
+  ReportService slow({kTiming, 3}, store, history_builder,
+                     [&] { return read_clock_us() + offset_us; });
+  slow.wait_for_publication_time();
+  EXPECT_NE(slow.get_report(kEpoch), nullptr);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector

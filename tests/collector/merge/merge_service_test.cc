@@ -1,0 +1,195 @@
+#include <gtest/gtest.h>
+
+#include "collector/merge/background_merger.h"
+#include "collector/merge/merge_schedule.h"
+#include "common/base/file.h"
+#include "common/protocol/routing.pb.h"
+#include "tests/collector/merge/merged_rows.h"
+#include "tests/support/memory_object_store.h"
+#include "tests/support/record_builder.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr Timing kTiming{.epoch_us = kSecondUs};
+constexpr Epoch kEpoch = 1'000'000;
+const int64_t kStartUs = kTiming.get_start_us(kEpoch);
+
+class MergeServiceTest : public testing::Test {
+ protected:
+  // The flow enters and leaves at `router`, so no path has the contexts of two routers.
+  void save_packet(RouterId router, int64_t offset_us, uint64_t bytes) {
+    const int64_t time_us = kStartUs + offset_us;
+    save_batches(store_, {.epoch = kTiming.get_epoch(time_us)},
+                 {{.key = make_flow_key(1),
+                   .context = {.router = router},
+                   .parts = {{{1, bytes, time_us, time_us}}}}});
+  }
+
+  MergedEpochPointer read_epoch() { return service_.read_epochs(kEpoch, kEpoch).at(0); }
+  EpochStatus read_status() { return service_.read_statuses(kEpoch, kEpoch).at(0); }
+  uint64_t read_flow_bytes() {
+    return read_rows(*read_epoch(), RowKind::kFlows).at(0).counters.bytes;
+  }
+  std::string get_overlay_path() { return store_.get_cache_directory(kEpoch) + "/merge.overlay"; }
+
+  MemoryObjectStore store_;
+  HistoryBuilder history_builder_{kTiming, {{"a", "b"}}, {true, true}};
+  MergeService service_{kTiming, store_, history_builder_};
+};
+
+TEST_F(MergeServiceTest, LateObjectsReviseTheirEpochAndTheNext) {
+  save_packet(0, 10, 100);
+  EXPECT_EQ(read_flow_bytes(), 100);
+  const uint64_t first_revision = read_status().revision;
+
+  save_packet(1, -10, 100);
+  EXPECT_NE(read_status().revision, first_revision);
+  EXPECT_EQ(read_status().flow_count, std::nullopt);
+  EXPECT_EQ(read_flow_bytes(), 0);
+
+  pb::RoutingHistory history;
+  history.set_format_version(1);
+  history.set_begin_us(kStartUs - kSecondUs);
+  history.set_end_us(kStartUs + 2 * kSecondUs);
+  store_.write_quorum(
+      {{kEpoch, ObjectKind::kRoutingHistory}, SharedBytes(history.SerializeAsString())});
+  EXPECT_EQ(read_flow_bytes(), 100);
+}
+
+TEST_F(MergeServiceTest, RetentionChangesNoCounterOfAServedEpoch) {
+  save_packet(1, -10, 100);
+  save_packet(0, 10, 100);
+  store_.set_first_served_epoch(kEpoch);
+  EXPECT_EQ(service_.read_epochs(kEpoch - 1, kEpoch).size(), 1);
+  EXPECT_EQ(read_flow_bytes(), 0);
+
+  store_.set_first_served_epoch(kEpoch + 1);
+  store_.remove_epoch(kEpoch - 1);
+  EXPECT_TRUE(service_.read_epochs(kEpoch - 1, kEpoch).empty());
+  EXPECT_TRUE(store_.read_quorum(kEpoch, kEpoch).empty());
+}
+
+// The hash by which merge groups records omits the protocol.
+TEST_F(MergeServiceTest, SeparatesFlowsWithEqualKeyHashes) {
+  std::vector<FlowRecord> records;
+  for (const auto& [router, protocol] : {std::pair(0, 6), {0, 17}, {0, 132}, {1, 6}, {1, 132}}) {
+    FlowRecord& record = records.emplace_back(FlowRecord{.key = make_flow_key(1)});
+    record.key.protocol = protocol;
+    record.context.router = router;
+    record.parts[0] = {1, 100, kStartUs, kStartUs};
+  }
+  save_batches(store_, {.epoch = kEpoch}, records);
+  EXPECT_EQ(read_epoch()->get_status().flow_count, 3);
+}
+
+TEST_F(MergeServiceTest, ReusesTheOverlayAfterARestartAndAfterUnrelatedObjects) {
+  save_packet(0, 10, 100);
+  const uint64_t revision = read_epoch()->get_revision();
+  store_.write_quorum({{kEpoch, ObjectKind::kBillingTotals}, SharedBytes("totals")});
+  const EpochStatus status =
+      MergeService(kTiming, store_, history_builder_).read_statuses(kEpoch, kEpoch).at(0);
+  EXPECT_EQ(status.revision, revision);
+  EXPECT_EQ(status.flow_count, 1);
+}
+
+TEST_F(MergeServiceTest, RecomputesAnOverlayWithABitFlip) {
+  save_packet(0, 10, 100);
+  save_packet(1, 20, 300);
+  const std::vector<FlowRow> expected = read_rows(*read_epoch(), RowKind::kFlows);
+  const std::string overlay = read_file(get_overlay_path());
+  for (size_t offset = 0; offset < overlay.size(); offset += 23) {
+    std::string flipped = overlay;
+    flipped[offset] ^= 1;
+    write_file(get_overlay_path(), flipped);
+    std::vector<FlowRow> rows;
+    try {
+      rows = read_rows(*read_epoch(), RowKind::kFlows);
+    } catch (const UnavailableError&) {
+      rows = read_rows(*read_epoch(), RowKind::kFlows);
+    }
+    EXPECT_TRUE(rows == expected) << offset;
+  }
+  EXPECT_TRUE(store_.get_corrupt_ids().empty());
+}
+
+TEST_F(MergeServiceTest, ReportsACorruptBatchAndGivesNoAnswer) {
+  save_packet(0, 10, 100);
+  read_epoch();
+  const StoredObject batch = store_.read_local(kEpoch)->objects.at(0);
+  std::string flipped(batch.content.view());
+  flipped[flipped.size() / 3] ^= 1;
+  store_.write_quorum({batch.id, SharedBytes(flipped)});
+  EXPECT_THROW(read_flow_bytes(), UnavailableError);  // Found by the scan.
+  EXPECT_THROW(read_epoch(), UnavailableError);       // Found by the merge.
+  EXPECT_TRUE(store_.get_corrupt_ids() == std::vector(2, batch.id));
+}
+
+TEST_F(MergeServiceTest, AnswersWhenTheOverlayCannotBeSaved) {
+  save_packet(0, 10, 100);
+  std::filesystem::create_directory(get_overlay_path());
+  EXPECT_EQ(read_flow_bytes(), 100);
+  EXPECT_EQ(read_status().flow_count, 1);
+}
+
+TEST_F(MergeServiceTest, AddressIndexFindsEveryAddressAndSkipsMostOtherBatches) {
+  constexpr uint32_t kBatchCount = 20;
+  constexpr uint32_t kBatchSize = 2000;
+  const auto make_address = [](uint64_t index) { return NumericAddress{4, index << 32, 0}; };
+  for (uint32_t sequence = 0; sequence < kBatchCount; ++sequence) {
+    std::vector<FlowRecord> records(kBatchSize, {.context = {.router = 0}});
+    for (uint32_t row = 0; row < kBatchSize; ++row) {
+      FlowKey& key = records[row].key;
+      (row % 2 == 0 ? key.src_addr : key.dst_addr) =
+          make_address(sequence * kBatchSize + row).get_bytes();
+    }
+    save_batches(store_, {.epoch = kEpoch, .sequence = sequence}, records);
+  }
+  const MergedEpochPointer epoch = read_epoch();
+  size_t false_positive_count = 0;
+  for (uint32_t index = 1; index < kBatchCount * kBatchSize; ++index) {
+    const std::vector<size_t> batches = epoch->find_batches(std::array{make_address(index)});
+    ASSERT_EQ(std::ranges::count(batches, index / kBatchSize), 1);
+    false_positive_count += batches.size() - 1;
+  }
+  EXPECT_LT(false_positive_count, 0.03 * kBatchCount * kBatchCount * kBatchSize);
+}
+
+TEST_F(MergeServiceTest, SplitsALongPeriodIntoConsecutiveParts) {
+  for (int64_t index = 0; index < 100; ++index) save_packet(0, index * kSecondUs, 1);
+  const std::vector<std::pair<Epoch, Epoch>> expected = {{5, kEpoch + 63},
+                                                         {kEpoch + 64, INT64_MAX}};
+  EXPECT_EQ(service_.split_period(5, INT64_MAX), expected);
+}
+
+TEST_F(MergeServiceTest, BackgroundMergerPreparesAnEpochWithoutARequest) {
+  const BackgroundMerger merger(service_, store_, kTiming);
+  save_packet(0, 10, 100);
+  const int64_t deadline_us = read_clock_us() + 60 * kSecondUs;
+  while (!read_status().flow_count && read_clock_us() < deadline_us) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+  EXPECT_EQ(read_status().flow_count, 1);
+}
+
+TEST(MergeScheduleTest, WaitsUntilAnEpochStopsChangingAndThenRevisesTheNextOneFirst) {
+  MergeSchedule schedule(10, 100, [](Epoch) { return false; });
+  schedule.update_digests(0, {{7, 1}, {8, 1}});
+  schedule.update_digests(90, {{7, 2}, {8, 1}});
+  EXPECT_EQ(schedule.pop_due_epoch(189), std::nullopt);
+  schedule.update_digests(190, {{7, 2}, {8, 1}});
+  EXPECT_EQ(schedule.pop_due_epoch(190), 8);
+  EXPECT_EQ(schedule.pop_due_epoch(190), 7);
+  EXPECT_EQ(schedule.pop_due_epoch(1000), std::nullopt);
+}
+
+TEST(MergeScheduleTest, MergesSoonerOnceAllManifestsHaveArrived) {
+  MergeSchedule schedule(10, 100, [](Epoch epoch) { return epoch == 7; });
+  schedule.update_digests(0, {{7, 1}, {9, 1}});
+  EXPECT_EQ(schedule.pop_due_epoch(9), std::nullopt);
+  EXPECT_EQ(schedule.pop_due_epoch(10), 7);
+  EXPECT_EQ(schedule.pop_due_epoch(99), std::nullopt);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector

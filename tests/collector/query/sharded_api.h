@@ -1,0 +1,106 @@
+#pragma once
+
+#include <algorithm>
+#include <deque>
+
+#include "collector/query/query_executor.h"
+#include "collector/query/query_routes.h"
+#include "common/batch/shard.h"
+#include "tests/support/memory_object_store.h"
+#include "tests/support/record_builder.h"
+
+namespace flowstitch::collector {
+
+// The query routes of several shards, which call each other directly. The routers form a line.
+class ShardedApi {
+ public:
+  static constexpr Epoch kFirstEpoch = 30'000'000;
+  static constexpr Epoch kEpochCount = 2;
+  static constexpr const char* kCoverageJson = R"({"min_coverage":0.5})";
+
+  using Parameters = std::multimap<std::string, std::string>;
+
+  explicit ShardedApi(uint16_t shard_count, const QueryLimits& limits = {{2}}) {
+    for (const char* name : {"a", "=1+1", "c,\"d\""}) deployment_.routers.push_back({name});
+    deployment_.collectors.resize(size_t{shard_count} * kReplicaCount);
+    for (uint16_t shard = 0; shard < shard_count; ++shard)
+      shards_.emplace_back(*this, shard, limits);
+  }
+
+  void save_records(Epoch epoch, const std::vector<FlowRecord>& records) {
+    std::vector<std::vector<FlowRecord>> shard_records(shards_.size());
+    for (const FlowRecord& record : records) {
+      shard_records[get_flow_shard(record.key, 0, shards_.size())].push_back(record);
+    }
+    for (size_t shard = 0; shard < shards_.size(); ++shard) {
+      save_batches(shards_[shard].store, {.epoch = epoch}, shard_records[shard]);
+    }
+  }
+
+  std::string fetch(const std::string& path, const Parameters& parameters,
+                    const std::optional<std::string>& body = {}) {
+    std::string response;
+    call_shard(0, {body ? "POST" : "GET", path, parameters, body.value_or("")},
+               [&](std::string_view bytes) { response += bytes; });
+    return response;
+  }
+
+  MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
+
+  std::optional<uint16_t> unavailable_shard;
+  std::optional<uint16_t> expiring_shard;  // Deletes kFirstEpoch once its coverage has been read.
+
+ private:
+  struct Shard : CoverageProvider {
+    Shard(ShardedApi& api, uint16_t shard, const QueryLimits& limits)
+        : api(api),
+          history_builder({},
+                          {api.deployment_.get_router_names(), {{0, 1}, {1, 0}, {1, 2}, {2, 1}}},
+                          {true, true, true}),
+          context{api.deployment_,
+                  static_cast<uint16_t>(shard * kReplicaCount),
+                  store,
+                  history_builder,
+                  [] { return Timing().get_start_us(kFirstEpoch + kEpochCount); },
+                  std::bind_front(&ShardedApi::call_shard, &api)},
+          routes(make_query_routes(context, *this, merge_service, limits)) {}
+
+    PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override {
+      if (!api.expiring_shard) return {0.5, 0.75, kCoverageJson};
+      api.get_store(*api.expiring_shard).remove_epoch(kFirstEpoch);
+      return {0.5, 0.75, kCoverageJson, kFirstEpoch};
+    }
+
+    Epoch find_first_retained_epoch(Epoch first) const override {
+      const uint16_t shard = context.get_local_shard();
+      return api.expiring_shard.value_or(shard) == shard ? first : kFirstEpoch + 1;
+    }
+
+    ShardedApi& api;
+    MemoryObjectStore store;
+    HistoryBuilder history_builder;
+    MergeService merge_service{{}, store, history_builder};
+    ApiContext context;
+    ApiRoutes routes;
+  };
+
+  void call_shard(uint16_t shard, const ApiRequest& request, const ByteSink& sink) {
+    if (shard == unavailable_shard) throw UnavailableError("shard {} is unavailable", shard);
+    const ApiRoute& route =
+        *std::ranges::find_if(shards_[shard].routes, [&](const ApiRoute& candidate) {
+          return candidate.method == request.method && candidate.path == request.path;
+        });
+    for (const auto& [name, value] : request.parameters) {
+      if (std::ranges::count(route.parameters, name, &ApiParameter::name) == 0) {
+        throw Error("parameter {} is not declared", name);
+      }
+    }
+    const ApiResponse response = route.handle(request);
+    response.write_body ? response.write_body(sink) : sink(response.body);
+  }
+
+  Deployment deployment_;
+  std::deque<Shard> shards_;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,41 @@
+#include "collector/replication/local_store.h"
+
+#include <gtest/gtest.h>
+
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr Epoch kStoredEpoch = 30'000'000;
+
+std::vector<ObjectRecord> make_large_records(uint32_t first_sequence, uint32_t count) {
+  constexpr uint32_t kSize = 1 << 20;
+  std::vector<ObjectRecord> records;
+  for (uint32_t sequence = first_sequence; records.size() < count; ++sequence) {
+    const SharedBytes content(std::string(kSize, static_cast<char>(sequence)));
+    const ObjectId id{.epoch = kStoredEpoch, .kind = ObjectKind::kBatch, .sequence = sequence};
+    records.push_back({{id, compute_checksum(content.view()), kSize}, content});
+  }
+  return records;
+}
+
+TEST(LocalStoreTest, ParallelWritesKeepSelectionsExactAndSurviveARestart) {
+  const TemporaryDirectory directory;
+  const std::unique_ptr<Disk> disk = open_disk(directory.get_path());
+  LocalStore store(*disk, /*write_thread_count=*/3);
+  store.write_objects(make_large_records(0, 13));
+  EXPECT_EQ(disk->list_directory(get_epoch_directory(kStoredEpoch)).size(), 3);
+
+  const EpochSelection selection = store.read_inventory(kStoredEpoch).first;
+  store.write_objects(make_large_records(13, 1));  // Extends the first segment.
+  EXPECT_EQ(store.make_snapshot(selection)->objects.size(), 13);
+
+  LocalStore restarted(*disk);
+  for (const auto& [info, content] : make_large_records(0, 14)) {
+    EXPECT_EQ(restarted.find_verified_checksum(info.id), info.checksum);
+  }
+}
+
+}  // namespace
+}  // namespace flowstitch::collector

@@ -1,0 +1,200 @@
+#include "tests/collector/replication/test_shard.h"
+
+namespace flowstitch::collector {
+namespace {
+
+class ReplicationTest : public ShardTest {
+ protected:
+  std::vector<StoredObject> upload_epochs(Epoch first, Epoch last) {
+    std::vector<StoredObject> objects;
+    for (Epoch epoch = first; epoch <= last; ++epoch) {
+      objects.insert(objects.end(), {make_batch(epoch, 0), make_manifest(epoch)});
+    }
+    upload_objects(objects);
+    run_for(3 * kSecondUs);
+    return objects;
+  }
+
+  const StoredObject batch_ = make_batch(kEpoch, 0);
+};
+
+TEST_F(ReplicationTest, ReadCopiesAnObjectToTwoReplicasBeforeItAnswers) {
+  stop_replica(2);
+  block_link(kRouter, get_collector(1));
+  upload_objects({batch_});
+  ASSERT_FALSE(has_valid_copy(1, batch_));
+  EXPECT_EQ(read_quorum(0), get_contents({batch_}));
+  EXPECT_TRUE(has_valid_copy(1, batch_));
+}
+
+TEST_F(ReplicationTest, ReadIncludesAnObjectThatOnlyThePeersHaveSaved) {
+  block_link(kRouter, get_collector(0));
+  upload_objects({batch_});
+  stop_replica(1);
+  EXPECT_EQ(read_quorum(0), get_contents({batch_}));
+}
+
+TEST_F(ReplicationTest, ReplicaThatOnlyReceivesRefusesToAnswer) {
+  upload_objects({batch_});
+  for (const uint16_t peer : {1, 2}) block_link(get_collector(0), get_collector(peer));
+  EXPECT_THROW(read_quorum(0), UnavailableError);
+  EXPECT_EQ(read_quorum(1), get_contents({batch_}));
+}
+
+TEST_F(ReplicationTest, StalledDiskOfOnePeerDoesNotDelayARead) {
+  get_process(1).is_disk_stalled = true;
+  upload_objects({batch_});
+  const int64_t start_us = now_us_;
+  EXPECT_EQ(read_quorum(0), get_contents({batch_}));
+  EXPECT_LE(now_us_ - start_us, 10 * kMillisecondUs);
+}
+
+TEST_F(ReplicationTest, FetchMovesToTheOtherPeerIfOneListsAnObjectButNeverSendsIt) {
+  block_link(kRouter, get_collector(0));
+  for (const uint16_t silent_peer : {1, 2}) {
+    should_drop_message_ = [=](NodeId source, const Message& message) {
+      return source == get_collector(silent_peer) && !message.payload.empty();
+    };
+    upload_objects({make_batch(kEpoch, silent_peer)});
+    EXPECT_TRUE(read_quorum(0).contains(make_batch(kEpoch, silent_peer).id));
+  }
+}
+
+TEST_F(ReplicationTest, AntiEntropyRestoresTheThirdCopy) {
+  block_link(kRouter, get_collector(2));
+  upload_objects({batch_});
+  run_for(2 * kSecondUs);
+  EXPECT_TRUE(has_valid_copy(2, batch_));
+}
+
+TEST_F(ReplicationTest, WipedReplicaNeitherAnswersNorVotesUntilBothPeersHaveAnswered) {
+  isolate_node(get_collector(2));
+  upload_objects({batch_});
+  processes_.erase(kRouter);
+  blocked_links_.clear();
+  isolate_node(get_collector(1));
+  get_disk(0) = {};
+  start_replica(0);
+  EXPECT_THROW(read_quorum(0), UnavailableError);
+  EXPECT_THROW(read_quorum(2), UnavailableError);
+  EXPECT_EQ(read_quorum(0, kEpoch + 1), Contents());
+
+  blocked_links_.clear();
+  EXPECT_EQ(read_quorum(0), get_contents({batch_}));
+}
+
+TEST_F(ReplicationTest, OldDiskCatchesUpOnMoreEpochsThanOneComparisonHolds) {
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 600, kEpoch - 1);
+  const MemoryDisk backup = get_disk(0);
+  const std::vector<StoredObject> later_objects{make_batch(kEpoch - 599, 1), batch_};
+  upload_objects(later_objects);
+  processes_.erase(kRouter);
+  get_disk(0) = backup;
+  start_replica(0);
+  while (!get_process(0).replica->get_health().is_caught_up) run_for(1);
+  for (const StoredObject& object : later_objects) EXPECT_TRUE(has_valid_copy(0, object));
+  EXPECT_EQ(read_quorum(0).size(), objects.size() + later_objects.size());
+}
+
+TEST_F(ReplicationTest, EveryTruncationAndBitFlipIsRepaired) {
+  const Contents expected = get_contents(upload_epochs(kEpoch, kEpoch));
+  const MemoryDisk backup = get_disk(0);
+  for (const std::string& name : get_disk(0).list_directory(get_epoch_directory(kEpoch))) {
+    const std::string path = get_epoch_directory(kEpoch) + "/" + name;
+    for (size_t offset = 0; offset < MemoryDisk(backup).get_used_bytes(path); offset += 7) {
+      for (const bool should_truncate : {false, true}) {
+        get_disk(0) = backup;
+        edit_file(get_collector(0), path, [&](std::string& file) {
+          file[offset] ^= 4;
+          if (should_truncate) file.resize(offset);
+        });
+        start_replica(0);
+        run_for(kSecondUs / 2);
+        ASSERT_EQ(read_quorum(0), expected) << path << " at offset " << offset;
+      }
+    }
+  }
+}
+
+TEST_F(ReplicationTest, TornContentAfterAValidHeaderDoesNotCountAsACopy) {
+  upload_objects({batch_});
+  edit_file(get_collector(0), get_segment_path(kEpoch, 0),
+            [](std::string& file) { std::fill(file.begin() + 100, file.end(), 0); });
+  EXPECT_FALSE(LocalStore(get_disk(0)).contains_object(batch_.id));
+}
+
+TEST_F(ReplicationTest, RetentionByAgeKeepsPermanentObjectsAndRefusesExpiredUploads) {
+  const StoredObject customer{{kPermanentEpoch, ObjectKind::kCustomer}, SharedBytes("customer")};
+  get_process(0).replica->write_quorum(now_us_, customer, [](int64_t, const QuorumResult&) {});
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 1);
+  for (uint16_t index = 0; index < kReplicaCount; ++index) {
+    start_replica(index, {.retention_us = 3 * kTiming.epoch_us});
+  }
+  now_us_ += 1000 * kTiming.epoch_us;  // A clock that jumps ahead deletes nothing more.
+  run_for(kSecondUs);
+  Contents expected = get_contents({objects.end() - 10, objects.end()});
+  expected.merge(get_contents({customer}));
+  EXPECT_EQ(read_quorum(1), expected);
+  EXPECT_EQ(get_process(1).store->get_first_served_epoch(), kEpoch - 4);
+  EXPECT_EQ(get_process(1).store->get_early_deletion_count(), 0);
+  upload_objects({make_batch(kEpoch - 9, 1)});
+  EXPECT_EQ(get_result(make_batch(kEpoch - 9, 1)), false);
+}
+
+TEST_F(ReplicationTest, PeersDoNotUndoRetentionBySizeEvenAfterARestart) {
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 20, kEpoch - 1);
+  const uint64_t max_bytes = get_disk(0).get_used_bytes("epochs") / 2;
+  start_replica(0, {.retention_bytes = max_bytes});
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(get_process(0).store->get_early_deletion_count(), 10);
+  start_replica(0);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), max_bytes);
+  EXPECT_TRUE(has_valid_copy(0, objects.back()));
+  EXPECT_TRUE(has_valid_copy(1, objects.front()));
+}
+
+TEST_F(ReplicationTest, ShortestRetentionAppliesWhicheverPeerAnswersUntilThatReplicaIsRefilled) {
+  const Contents all_contents = get_contents(upload_epochs(kEpoch - 20, kEpoch - 1));
+  start_replica(0, {.retention_bytes = 1});
+  run_for(3 * kSecondUs);
+  const Contents retained_contents = read_quorum(0);
+  ASSERT_LT(retained_contents.size(), all_contents.size());
+  stop_replica(0);
+  EXPECT_EQ(read_quorum(1), retained_contents);
+  EXPECT_EQ(get_process(1).store->get_first_served_epoch(),
+            retained_contents.begin()->first.epoch + 1);
+
+  get_disk(0).remove_path("first-retained-epoch");
+  start_replica(0);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(read_quorum(1), all_contents);
+}
+
+// Billing saves an epoch's totals while it is the second last.
+TEST_F(ReplicationTest, ShortestRetentionServesTheLastTwoEpochs) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  start_replica(0, {.retention_bytes = 1});
+  run_for(kSecondUs / 10);
+  EXPECT_EQ(get_process(0).store->get_first_served_epoch(), kTiming.get_epoch(now_us_) - 2);
+}
+
+TEST_F(ReplicationTest, RetentionContinuesAfterTheClockIsSetBack) {
+  start_replica(0, {.retention_bytes = 1});
+  now_us_ += 1000 * kTiming.epoch_us;
+  run_for(kSecondUs);
+  now_us_ -= 1000 * kTiming.epoch_us;
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 9);
+  run_for(3 * kSecondUs);
+  EXPECT_TRUE(has_valid_copy(1, objects.front()));
+  EXPECT_EQ(get_process(0).store->get_early_deletion_count(), 1);
+}
+
+TEST(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
+  EXPECT_EQ(compute_default_retention_bytes(1000, 10), 900);
+  EXPECT_EQ(compute_default_retention_bytes(1000, 950), 950);
+  EXPECT_EQ(compute_default_retention_bytes(0, 10), UINT64_MAX);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector

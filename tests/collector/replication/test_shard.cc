@@ -1,0 +1,136 @@
+#include "tests/collector/replication/test_shard.h"
+
+#include "common/base/log.h"
+#include "common/batch/batch_encoder.h"
+#include "common/protocol/manifest.pb.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kStepUs = 5 * kMillisecondUs;
+
+}  // namespace
+
+StoredObject make_batch(Epoch epoch, uint32_t sequence, uint32_t record_count) {
+  const BatchInfo info{
+      .epoch = epoch, .incarnation = 1, .sequence = sequence, .router = kRouter.index};
+  std::string content = encode_batch(info, record_count, [&](uint32_t index, FlowRecord& record) {
+    record.key.src_port = index;
+    record.context.router = kRouter.index;
+    record.parts[0] = {1, 40 + index, kTiming.get_start_us(epoch), kTiming.get_start_us(epoch)};
+  });
+  return {{epoch, ObjectKind::kBatch, kRouter.index, 1, sequence}, SharedBytes(std::move(content))};
+}
+
+StoredObject make_manifest(Epoch epoch) {
+  pb::Manifest manifest;
+  manifest.set_format_version(1);
+  return {{epoch, ObjectKind::kManifest, kRouter.index, 1, 0},
+          SharedBytes(manifest.SerializeAsString())};
+}
+
+void ManualExecutor::run_tasks(int64_t now_us) {
+  for (const auto& [task, completion] : std::exchange(tasks_, {})) {
+    task();
+    completion(now_us);
+  }
+}
+
+ShardTest::ShardTest() {
+  set_log_level(LogLevel::kOff);
+  for (uint16_t index = 0; index < kReplicaCount; ++index) start_replica(index);
+  start_writer(kRouter);
+  start_writer(kController);
+  run_for(10 * kStepUs);
+}
+
+void ShardTest::start_replica(uint16_t index, const MaintenanceOptions& options) {
+  stop_replica(index);
+  TestProcess& process = processes_[get_collector(index)];
+  const ReplicaEnvironment environment{process, process.store.emplace(get_disk(index)),
+                                       process.executor, process.executor};
+  process.replica.emplace(ReplicaOptions{index, kTiming, options}, environment, ++now_us_);
+}
+
+void ShardTest::start_writer(NodeId writer, const UploaderOptions& options) {
+  processes_.erase(writer);
+  TestProcess& process = processes_[writer];
+  process.uploader.emplace(
+      options, process,
+      [this](int64_t, const UploadResult& result) { results_[result.id] = result.is_saved; },
+      &disks_[writer], &process.executor);
+}
+
+void ShardTest::edit_file(NodeId node, const std::string& path,
+                          const std::function<void(std::string&)>& edit_content) {
+  MemoryDisk& disk = disks_.at(node);
+  std::string content(disk.map_file(path).view());
+  edit_content(content);
+  disk.remove_path(path);
+  disk.append_to_file(path, std::array<std::string_view, 1>{content});
+}
+
+void ShardTest::isolate_node(NodeId node) {
+  for (const auto& [other_node, disk] : disks_) {
+    block_link(node, other_node);
+    block_link(other_node, node);
+  }
+}
+
+void ShardTest::run_for(int64_t duration_us) {
+  for (const int64_t end_us = now_us_ + duration_us; now_us_ < end_us; now_us_ += kStepUs) {
+    for (auto& [node, process] : processes_) {
+      process.get_machine().handle_tick(now_us_);
+      if (!process.is_disk_stalled) process.executor.run_tasks(now_us_);
+      deliver_messages(node, process);
+    }
+  }
+}
+
+void ShardTest::upload_objects(const std::vector<StoredObject>& objects, NodeId writer) {
+  std::vector<UploadObject> uploads;
+  for (const StoredObject& object : objects) uploads.push_back({object});
+  processes_.at(writer).uploader->add_objects(now_us_, std::move(uploads));
+  run_for(20 * kStepUs);
+}
+
+std::optional<bool> ShardTest::get_result(const StoredObject& object) const {
+  return results_.contains(object.id) ? std::optional(results_.at(object.id)) : std::nullopt;
+}
+
+ShardTest::Contents ShardTest::read_quorum(uint16_t index, Epoch first, Epoch last) {
+  std::optional<QuorumResult> result;
+  get_process(index).replica->read_quorum(
+      now_us_, first, last, [&](int64_t, QuorumResult value) { result = std::move(value); });
+  while (!result) run_for(kStepUs);
+  Contents contents;
+  for (const auto& snapshot : make_snapshots(*get_process(index).store, *result)) {
+    contents.merge(get_contents(snapshot->objects));
+  }
+  return contents;
+}
+
+bool ShardTest::has_valid_copy(uint16_t index, const StoredObject& object) {
+  // A store on a copy of the disk shows what a power loss would leave, and repairs nothing.
+  MemoryDisk disk = get_disk(index);
+  disk.lose_unsynced_data([](size_t) { return 0; });
+  const auto record = LocalStore(disk).read_verified_object(object.id);
+  return record && record->content.view() == object.content.view();
+}
+
+ShardTest::Contents ShardTest::get_contents(const std::vector<StoredObject>& objects) {
+  Contents contents;
+  for (const auto& [id, content] : objects) contents.emplace(id, content.view());
+  return contents;
+}
+
+void ShardTest::deliver_messages(NodeId source, TestProcess& process) {
+  for (const auto& [destination, message] : std::exchange(process.outbox, {})) {
+    if (processes_.contains(destination) && !blocked_links_.contains({source, destination}) &&
+        !(should_drop_message_ && should_drop_message_(source, message))) {
+      processes_.at(destination).get_machine().handle_message(now_us_, source, message);
+    }
+  }
+}
+
+}  // namespace flowstitch::collector

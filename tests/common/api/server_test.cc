@@ -1,0 +1,176 @@
+#include "common/api/server.h"
+
+#include <arpa/inet.h>
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+
+#include "common/api_client/client.h"
+#include "common/base/descriptor_limit.h"
+#include "common/base/file_descriptor.h"
+#include "common/config/certificate.h"
+#include "common/config/secrets.h"
+#include "common/http/client.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr const char* kToken = "test-token";
+constexpr const char* kHost = "127.0.0.1";
+
+class ServerTest : public testing::Test {
+ protected:
+  ServerTest() {
+    deployment_.collectors = {
+        {{kHost, 1}, {kHost, 2}}, {{kHost, 3}, {kHost, 4}}, {{kHost, 5}, {kHost, 6}}};
+    initialize_deployment(deployment_, {deployment_.get_router_names()});
+  }
+
+  // Serves POST /v1/test on a free port. The deployment only supplies certificates.
+  Address start_server(std::function<ApiResponse(const ApiRequest&)> handle) {
+    servers_.push_back(std::make_unique<ApiServer>(
+        Address{kHost, 0}, deployment_.get_tls_files({Role::kCollector, 0}), kToken,
+        ApiRoutes{{"POST", "/v1/test", "", {{"name"}}, std::move(handle)}}));
+    return {kHost, servers_.back()->get_port()};
+  }
+
+  Address start_echo_server() {
+    return start_server([](const ApiRequest& request) {
+      return ApiResponse{request.get_text("name").value_or("") + request.body};
+    });
+  }
+
+  std::string fetch_from(const std::vector<Address>& addresses, const std::string& token = kToken) {
+    return ApiClient(addresses, deployment_.get_authority_path(), token).fetch(request_);
+  }
+
+  TemporaryDirectory directory_;
+  Deployment deployment_{.directory = directory_.get_path(), .routers = {{"a"}}};
+  std::vector<std::unique_ptr<ApiServer>> servers_;
+  ApiRequest request_{.method = "POST", .path = "/v1/test", .body = "body"};
+};
+
+TEST_F(ServerTest, PassesParametersAndBodyUnchanged) {
+  request_.parameters = {{"name", "a+b,c &d=%41/é;"}};
+  EXPECT_EQ(fetch_from({start_echo_server()}), "a+b,c &d=%41/é;body");
+}
+
+TEST_F(ServerTest, ClientRejectsACertificateWhoseIpv6AddressStartsWithTheHost) {
+  issue_certificate({"collector:0",
+                     {"7f00:1::"},
+                     deployment_.get_tls_files({Role::kCollector, 0}),
+                     deployment_.directory + "/authority/ca.key"});
+  HttpClient client({start_echo_server(), {deployment_.get_authority_path()}, kToken});
+  EXPECT_THROW(client.send_request({"POST", "/v1/test"}), UnavailableError);
+}
+
+TEST_F(ServerTest, RequiresTheExactToken) {
+  const Address address = start_echo_server();
+  for (const char* token : {"", "test-toke", "test-tokem", "test-token2"}) {
+    HttpClient client({address, {deployment_.get_authority_path()}, token});
+    EXPECT_EQ(client.send_request({"POST", "/v1/test"}).status, kHttpUnauthorized);
+  }
+  EXPECT_THROW(fetch_from({address}, "wrong"), InputError);
+}
+
+TEST_F(ServerTest, RejectsUnknownParametersAndOversizedBodies) {
+  const Address address = start_echo_server();
+  request_.parameters = {{"nane", "a"}};
+  EXPECT_THROW(fetch_from({address}), InputError);
+  request_.parameters.clear();
+  request_.body.assign(kMaxRequestBodyBytes + 1, 'x');
+  EXPECT_THROW(fetch_from({address}), InputError);
+}
+
+TEST_F(ServerTest, ClosesAConnectionWithOversizedHeadersButAcceptsTheLargestBody) {
+  const Address address = start_echo_server();
+  // Without the limit, the server would read the whole header and then answer.
+  HttpClient oversized_client(
+      {address, {deployment_.get_authority_path()}, std::string(1 << 20, 'x')});
+  EXPECT_THROW(oversized_client.send_request({"POST", "/v1/test"}), UnavailableError);
+
+  HttpClient client({address, {deployment_.get_authority_path()}, kToken});
+  const std::string name(4000, 'n');
+  for (int index = 0; index < 40; ++index) {
+    ASSERT_EQ(client.send_request({"POST", "/v1/test", {{"name", name}}}).body, name);
+  }
+  request_.body.assign(kMaxRequestBodyBytes, 'x');
+  EXPECT_EQ(fetch_from({address}).size(), kMaxRequestBodyBytes);
+}
+
+TEST_F(ServerTest, AnswersWhileStalledHandshakesOccupyEverySlot) {
+  constexpr int kStalledCount = 520;
+  raise_open_file_limit();
+  const Address address = start_echo_server();
+  const sockaddr_in target{AF_INET, htons(address.port), {htonl(INADDR_LOOPBACK)}};
+  std::vector<FileDescriptor> sockets;
+  for (int index = 0; index < kStalledCount; ++index) {
+    const int descriptor = sockets.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+    ASSERT_EQ(connect(descriptor, reinterpret_cast<const sockaddr*>(&target), sizeof(target)), 0);
+  }
+  EXPECT_EQ(fetch_from({address}), "body");
+}
+
+TEST_F(ServerTest, ReportsAWrongTokenForARequestWithTheLargestBody) {
+  request_.body.assign(kMaxRequestBodyBytes, 'x');
+  EXPECT_THROW(fetch_from({start_echo_server()}, "wrong"), InputError);
+}
+
+TEST_F(ServerTest, SendsBodiesOfEverySizeAroundATlsRecord) {
+  HttpClient client({start_echo_server(), {deployment_.get_authority_path()}, kToken});
+  for (size_t size = 16'382; size <= 16'387; ++size) {
+    const std::string body(size, 'x');
+    EXPECT_EQ(client.send_request({"POST", "/v1/test", {}, body}).body, body);
+  }
+}
+
+TEST_F(ServerTest, FailsOverPastAPausedCollectorAndOneWithoutAQuorum) {
+  // A socket that listens and never accepts behaves like that of a stopped process.
+  const int listener = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  ASSERT_EQ(bind(listener, reinterpret_cast<sockaddr*>(&address), size), 0);
+  ASSERT_EQ(listen(listener, 1), 0);
+  getsockname(listener, reinterpret_cast<sockaddr*>(&address), &size);
+  const Address unavailable =
+      start_server([](const ApiRequest&) -> ApiResponse { throw UnavailableError("no quorum"); });
+  EXPECT_EQ(fetch_from({{kHost, ntohs(address.sin_port)}, unavailable, start_echo_server()}),
+            "body");
+  EXPECT_THROW(fetch_from({unavailable}), UnavailableError);
+  close(listener);
+}
+
+TEST_F(ServerTest, FailsOverIfACollectorStopsAnsweringDuringARequest) {
+  std::promise<void> request_arrived;
+  std::promise<void> test_ended;
+  const Address stalled = start_server([&](const ApiRequest&) {
+    request_arrived.set_value();
+    test_ended.get_future().wait_for(std::chrono::seconds(60));
+    return ApiResponse{"late"};
+  });
+  const Address healthy = start_echo_server();
+  // The destructor closes the listening socket at once and then waits for the handler.
+  const std::jthread stopper([&] {
+    request_arrived.get_future().wait_for(std::chrono::seconds(60));
+    servers_.front().reset();
+  });
+  EXPECT_EQ(fetch_from({stalled, healthy}), "body");
+  test_ended.set_value();
+}
+
+TEST_F(ServerTest, ReportsAnAbortedStreamInsteadOfAShortOrRepeatedResult) {
+  const Address address = start_server([](const ApiRequest& request) {
+    return ApiResponse{.write_body = [request](const ByteSink& sink) {
+      for (const char* chunk : {"first", "", "second"}) sink(chunk);
+      if (request.body == "abort") throw Error("aborted");
+    }};
+  });
+  EXPECT_EQ(fetch_from({address}), "firstsecond");
+  request_.body = "abort";
+  EXPECT_THROW(fetch_from({address, start_echo_server()}), UnavailableError);
+}
+
+}  // namespace
+}  // namespace flowstitch

@@ -1,0 +1,151 @@
+#include "common/net/node_runtime.h"
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+
+#include <fstream>
+#include <thread>
+
+#include "common/base/file.h"
+#include "common/config/secrets.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr NodeId kRouter{Role::kRouter, 1};
+constexpr NodeId kCollector{Role::kCollector, 0};
+
+Address find_free_address() {
+  const int descriptor = socket(AF_INET, SOCK_STREAM, 0);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof(address);
+  EXPECT_EQ(bind(descriptor, reinterpret_cast<sockaddr*>(&address), size), 0);
+  getsockname(descriptor, reinterpret_cast<sockaddr*>(&address), &size);
+  close(descriptor);
+  return {"127.0.0.1", ntohs(address.sin_port)};
+}
+
+// Only collector 0 runs, so the other addresses are never used.
+Deployment create_deployment(const std::string& directory, const Address& collector_address) {
+  Deployment deployment{.directory = directory, .routers = {{"a"}, {"b"}}};
+  deployment.collectors = {{collector_address, {"127.0.0.1", 1}},
+                           {{"127.0.0.1", 2}, {"127.0.0.1", 3}},
+                           {{"127.0.0.1", 4}, {"127.0.0.1", 5}}};
+  initialize_deployment(deployment, {deployment.get_router_names(), {}});
+  return deployment;
+}
+
+// Returns each message with its sender's identity as the header.
+class EchoServer : public StateMachine {
+ public:
+  explicit EchoServer(const Deployment& deployment, NodeId self = kCollector)
+      : runtime_(deployment, self, {.connection_thread_count = 2}),
+        thread_([this] { runtime_.run({this}, kSecondUs); }) {}
+  ~EchoServer() override { runtime_.stop(); }
+
+  void handle_message(int64_t, NodeId source, const Message& message) override {
+    runtime_.get_transport().send_message(
+        source, {message.channel, SharedBytes(format_node_id(source)), message.payload});
+  }
+  void handle_tick(int64_t) override {}
+
+ private:
+  NodeRuntime runtime_;
+  std::jthread thread_;
+};
+
+// Sends `payload` at every tick until a reply arrives or `timeout_us` passes.
+class EchoClient : public StateMachine {
+ public:
+  explicit EchoClient(const Deployment& deployment, const RuntimeOptions& options = {})
+      : runtime_(deployment, kRouter, options) {}
+
+  std::optional<Message> request_echo(std::string payload, int64_t timeout_us) {
+    payload_ = SharedBytes(std::move(payload));
+    deadline_us_ = runtime_.get_time_us() + timeout_us;
+    runtime_.run({this}, 50 * kMillisecondUs);
+    return reply_;
+  }
+  void handle_message(int64_t, NodeId source, const Message& message) override {
+    EXPECT_EQ(source, kCollector);
+    reply_ = message;
+    runtime_.stop();
+  }
+  void handle_tick(int64_t now_us) override {
+    if (now_us > deadline_us_) runtime_.stop();
+    runtime_.get_transport().send_message(kCollector, {Channel::kUpload, {}, payload_});
+  }
+
+ private:
+  NodeRuntime runtime_;
+  SharedBytes payload_;
+  int64_t deadline_us_ = 0;
+  std::optional<Message> reply_;
+};
+
+class NodeRuntimeTest : public testing::Test {
+ protected:
+  TemporaryDirectory directory_;
+  Address address_ = find_free_address();
+  Deployment deployment_ = create_deployment(directory_.get_path(), address_);
+};
+
+TEST_F(NodeRuntimeTest, DeliversLargePayloadWithSenderIdentity) {
+  std::string payload;
+  for (int index = 0; index < 300'000; ++index) payload += std::to_string(index);
+  EchoServer server(deployment_);
+  const auto reply = EchoClient(deployment_).request_echo(payload, 30 * kSecondUs);
+  ASSERT_TRUE(reply);
+  EXPECT_EQ(reply->channel, Channel::kUpload);
+  EXPECT_EQ(reply->header.view(), "router:1");
+  EXPECT_TRUE(reply->payload.view() == payload);
+}
+
+TEST_F(NodeRuntimeTest, ConnectsToServerThatStartsLater) {
+  std::optional<EchoServer> server;
+  std::jthread starter([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(300));
+    server.emplace(deployment_);
+  });
+  EXPECT_TRUE(EchoClient(deployment_).request_echo("", 30 * kSecondUs));
+}
+
+TEST_F(NodeRuntimeTest, ConnectsToAHostName) {
+  EchoServer server(deployment_);
+  deployment_.collectors[0].address.host = "localhost";
+  EXPECT_TRUE(EchoClient(deployment_).request_echo("", 30 * kSecondUs));
+}
+
+TEST_F(NodeRuntimeTest, RejectsClientOfAnotherAuthority) {
+  const TemporaryDirectory other_directory;
+  const Deployment other = create_deployment(other_directory.get_path(), address_);
+  write_file(other.get_authority_path(), read_file(deployment_.get_authority_path()));
+  EchoServer server(deployment_);
+  EXPECT_FALSE(EchoClient(other).request_echo("x", kSecondUs / 2));
+}
+
+TEST_F(NodeRuntimeTest, RejectsServerWithCertificateOfAnotherNode) {
+  Deployment swapped = deployment_;
+  std::swap(swapped.collectors[0], swapped.collectors[1]);
+  EchoServer server(swapped, {Role::kCollector, 1});
+  EXPECT_FALSE(EchoClient(deployment_).request_echo("x", kSecondUs / 2));
+}
+
+struct PartitionedHost : Host {
+  bool is_partitioned() const override { return !is_healed; }
+  std::atomic<bool> is_healed = false;
+};
+
+TEST_F(NodeRuntimeTest, LosesMessagesOnlyWhileHostIsPartitioned) {
+  const auto host = std::make_shared<PartitionedHost>();
+  const RuntimeOptions options{.host = host};
+  EchoServer server(deployment_);
+  EXPECT_FALSE(EchoClient(deployment_, options).request_echo("x", kSecondUs / 2));
+  EchoClient client(deployment_, options);
+  host->is_healed = true;
+  EXPECT_TRUE(client.request_echo("x", 30 * kSecondUs));
+}
+
+}  // namespace
+}  // namespace flowstitch

@@ -1,0 +1,3 @@
+add_library(control_model STATIC model_cluster.cc model_router.cc)
+target_include_directories(control_model PUBLIC ${PROJECT_SOURCE_DIR})
+target_link_libraries(control_model PUBLIC flowstitch_collector_versions flowstitch_controller_node)

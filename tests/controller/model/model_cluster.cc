@@ -1,0 +1,212 @@
+#include "tests/controller/model/model_cluster.h"
+
+#include "common/base/hash_ranges.h"
+#include "common/protocol/link_states.h"
+#include "common/protocol/upload.pb.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr int64_t kTicksPerReport = 20;
+constexpr NodeId kServiceNode{Role::kCollector, 0};
+
+}  // namespace
+
+// One node's view of the network, of etcd and of its worker threads.
+class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdClient {
+ public:
+  Node(ModelCluster& cluster, NodeId id) : cluster_(cluster), id_(id) {}
+
+  void send_message(NodeId destination, Message message) override {
+    const int64_t epoch_us = cluster_.config_.timing.epoch_us;
+    std::uniform_int_distribution delay_us(epoch_us / 60, 8 * epoch_us / 60);
+    const bool is_delayed = id_.role == Role::kController && destination.role == Role::kRouter;
+    if (cluster_.partitioned_nodes_.contains(id_)) return;
+    cluster_.events_.emplace(
+        cluster_.now_us_ + (is_delayed ? delay_us(cluster_.random_) : 1),
+        [this, destination, message] { cluster_.deliver_message(id_, destination, message); });
+  }
+  size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
+
+  void submit_task(std::function<void()> task,
+                   std::function<void(int64_t)> handle_completion) override {
+    cluster_.events_.emplace(cluster_.now_us_ + 1, [this, task, handle_completion] {
+      task();
+      handle_completion(cluster_.now_us_);
+    });
+  }
+
+  EtcdResult run_transaction(const EtcdTransaction& transaction) override {
+    return get_etcd().run_transaction(transaction);
+  }
+  int64_t grant_lease(int64_t ttl_seconds) override { return get_etcd().grant_lease(ttl_seconds); }
+  void renew_lease(int64_t lease) override { get_etcd().renew_lease(lease); }
+  void revoke_lease(int64_t lease) override { get_etcd().revoke_lease(lease); }
+
+ private:
+  EtcdClient& get_etcd() {
+    if (cluster_.partitioned_nodes_.contains(id_)) throw UnavailableError("partitioned");
+    return cluster_.etcd_;
+  }
+
+  ModelCluster& cluster_;
+  NodeId id_;
+};
+
+ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> demands,
+                           uint64_t seed, const DeadlineFactory& start_deadline)
+    : config_(config),
+      random_(seed),
+      now_us_(config.timing.get_start_us(2 * kFirstTimedEpoch)),
+      etcd_([this] { return now_us_; }),
+      demands_(std::move(demands)) {
+  config_.collector_count = kReplicaCount;
+  Node& service_node = get_node(kServiceNode);
+  service_ = std::make_unique<collector::VersionService>(config.timing, service_node, store_,
+                                                         service_node);
+  for (config_.index = 0; config_.index < 3; ++config_.index) {
+    Node& node = get_node({Role::kController, config_.index});
+    controllers_.push_back(std::make_unique<Controller>(
+        config_, ControllerEnvironment{node, node, node, node, start_deadline}));
+  }
+  for (RouterId router = 0; router < config.get_router_count(); ++router) {
+    routers_.emplace_back(config.timing, router, config.record_budgets[router], now_us_);
+  }
+  run_epochs(1);  // Traffic starts once every router has the first version.
+  update_loads();
+}
+
+ModelCluster::~ModelCluster() = default;
+
+ModelCluster::Node& ModelCluster::get_node(NodeId id) {
+  std::unique_ptr<Node>& node = nodes_[id];
+  if (!node) node = std::make_unique<Node>(*this, id);
+  return *node;
+}
+
+void ModelCluster::run_epochs(double epoch_count, const std::function<void()>& check_state) {
+  const int64_t report_interval_us = get_report_interval_us(config_.timing);
+  const int64_t end_us =
+      now_us_ + std::llround(epoch_count * static_cast<double>(config_.timing.epoch_us));
+  while (now_us_ < end_us) {
+    now_us_ += report_interval_us / kTicksPerReport;
+    while (!events_.empty() && events_.begin()->first <= now_us_) {
+      events_.extract(events_.begin()).mapped()();
+    }
+    if (now_us_ % report_interval_us == 0) advance_routers();
+    service_->handle_tick(now_us_);
+    for (const auto& controller : controllers_) controller->handle_tick(now_us_);
+    if (check_state) check_state();
+  }
+}
+
+void ModelCluster::advance_routers() {
+  for (RouterId router = 0; router < routers_.size(); ++router) {
+    const auto select_loads = [&](const std::vector<ContextLoad>& loads) {
+      return std::ranges::equal_range(loads, router, {},
+                                      [](const ContextLoad& load) { return load.context.router; });
+    };
+    routers_[router].add_traffic(now_us_ - get_report_interval_us(config_.timing), now_us_,
+                                 select_loads(steady_loads_), select_loads(surge_loads_), random_);
+    send_report(router, /*has_load=*/true);
+    if (routers_[router].get_newest_version() != 0) continue;
+    pb::VersionRequest request;
+    request.set_router_incarnation(routers_[router].get_incarnation());
+    get_node({Role::kRouter, router})
+        .send_message(kServiceNode, make_message(Channel::kVersion, request));
+  }
+}
+
+void ModelCluster::send_report(RouterId router, bool has_load) {
+  const Message message = make_message(Channel::kControl, routers_[router].make_report(has_load));
+  for (uint16_t index = 0; index < controllers_.size(); ++index) {
+    get_node({Role::kRouter, router}).send_message({Role::kController, index}, message);
+  }
+}
+
+void ModelCluster::deliver_message(NodeId source, NodeId destination, const Message& message) {
+  if (partitioned_nodes_.contains(destination)) return;
+  if (destination.role == Role::kController) {
+    controllers_[destination.index]->handle_message(now_us_, source, message);
+  } else if (destination.role == Role::kRouter) {
+    const auto assignment = parse_proto<pb::Assignment>(message.header.view());
+    if (routers_[destination.index].accept_assignment(assignment)) {
+      send_report(destination.index, /*has_load=*/false);
+    }
+  } else if (message.channel == Channel::kUpload) {
+    store_upload(source, destination, message);
+  } else if (destination == kServiceNode) {
+    service_->handle_message(now_us_, source, message);
+  }
+}
+
+void ModelCluster::store_upload(NodeId source, NodeId collector, const Message& message) {
+  const auto upload = parse_proto<pb::Upload>(message.header.view());
+  if (!upload.is_probe()) store_.write_quorum({decode_object_id(upload.id()), message.payload});
+  pb::UploadReply reply;
+  reply.set_id(upload.id());
+  reply.set_status(upload.is_probe() ? pb::UploadReply::MISSING : pb::UploadReply::DURABLE);
+  reply.mutable_incarnations()->Resize(kReplicaCount, 1);
+  get_node(collector).send_message(source, make_message(Channel::kUpload, reply));
+}
+
+void ModelCluster::update_loads() {
+  steady_loads_ = planner_.compute_context_loads(config_.topology, demands_);
+  surge_loads_.clear();
+  if (surge_demands_.empty()) return;
+  surge_loads_ = planner_.compute_context_loads(config_.topology, surge_demands_);
+}
+
+void ModelCluster::set_topology(const Topology& topology) {
+  config_.topology = topology;
+  pb::TopologyUpdate update;
+  update.set_incarnation(1);
+  update.set_event_count(++link_event_count_);
+  update.set_last_event_us(now_us_);
+  encode_links(topology.links, *update.mutable_links());
+  for (uint16_t index = 0; index < controllers_.size(); ++index) {
+    get_node({Role::kFeed})
+        .send_message({Role::kController, index}, make_message(Channel::kTopology, update));
+  }
+  update_loads();
+}
+
+void ModelCluster::set_surge(std::vector<Demand> added_demands) {
+  surge_demands_ = std::move(added_demands);
+  update_loads();
+}
+
+void ModelCluster::set_partitioned(NodeId node, bool is_partitioned) {
+  partitioned_nodes_.erase(node);
+  if (is_partitioned) partitioned_nodes_.insert(node);
+}
+
+void ModelCluster::restart_router(RouterId router) {
+  routers_[router] = ModelRouter(config_.timing, router, config_.record_budgets[router], now_us_);
+}
+
+double ModelCluster::sum_shed_counts() const {
+  double count = 0;
+  for (const ModelRouter& router : routers_) count += router.get_shed_count();
+  return count;
+}
+
+NodeId ModelCluster::get_leader() const {
+  return {Role::kController, static_cast<uint16_t>(get_status().leader_index())};
+}
+
+std::vector<pb::VersionInfo> ModelCluster::list_versions() const {
+  return service_->list_versions(kFirstTimedEpoch, get_epoch());
+}
+
+double ModelCluster::compute_coverage(const std::vector<RouterId>& path) const {
+  HashRanges ranges;
+  for (size_t index = 0; index < path.size(); ++index) {
+    const Context context{index == 0 ? kNoRouter : path[index - 1], path[index],
+                          index + 1 == path.size() ? kNoRouter : path[index + 1]};
+    ranges = unite_ranges(ranges, routers_[context.router].get_ranges(context));
+  }
+  return compute_hash_share(ranges);
+}
+
+}  // namespace flowstitch::controller

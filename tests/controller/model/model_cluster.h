@@ -1,0 +1,75 @@
+// Three production controllers and a version service in simulated time, with model routers.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <random>
+#include <set>
+
+#include "collector/versions/version_service.h"
+#include "controller/node/controller.h"
+#include "tests/controller/model/model_router.h"
+#include "tests/support/memory_etcd.h"
+#include "tests/support/memory_object_store.h"
+
+namespace flowstitch::controller {
+
+class ModelCluster {
+ public:
+  // Messages from controllers to routers are delayed by 1/60 to 8/60 of an epoch.
+  ModelCluster(const ControllerConfig& config, std::vector<Demand> demands, uint64_t seed = 1,
+               const DeadlineFactory& start_deadline = {});
+  ~ModelCluster();
+
+  // Calls `check_state` after every step.
+  void run_epochs(double epoch_count, const std::function<void()>& check_state = {});
+
+  void set_topology(const Topology& topology);
+  void set_surge(std::vector<Demand> added_demands);
+  void set_partitioned(NodeId node, bool is_partitioned);
+  void restart_router(RouterId router);
+
+  ModelRouter& get_router(RouterId router) { return routers_[router]; }
+  EtcdClient& get_etcd() { return etcd_; }
+  MemoryObjectStore& get_store() { return store_; }
+  int64_t get_time_us() const { return now_us_; }
+  Epoch get_epoch() const { return config_.timing.get_epoch(now_us_); }
+  pb::ControllerStatus get_status() const { return service_->get_leader_status()->status; }
+  double sum_shed_counts() const;
+  NodeId get_leader() const;
+  std::vector<pb::VersionInfo> list_versions() const;
+
+  // The share of hashes that the routers of `path` record at this moment.
+  double compute_coverage(const std::vector<RouterId>& path) const;
+
+ private:
+  class Node;
+
+  void deliver_message(NodeId source, NodeId destination, const Message& message);
+  void store_upload(NodeId source, NodeId collector, const Message& message);
+  void send_report(RouterId router, bool has_load);
+  void advance_routers();
+  void update_loads();
+  Node& get_node(NodeId id);
+
+  ControllerConfig config_;
+  std::mt19937_64 random_;
+  int64_t now_us_;
+  std::multimap<int64_t, std::function<void()>> events_;
+  std::set<NodeId> partitioned_nodes_;
+  std::map<NodeId, std::unique_ptr<Node>> nodes_;
+  MemoryEtcd etcd_;
+  MemoryObjectStore store_;
+  std::unique_ptr<collector::VersionService> service_;
+  std::vector<std::unique_ptr<Controller>> controllers_;
+  std::vector<ModelRouter> routers_;
+
+  Planner planner_;
+  uint64_t link_event_count_ = 0;
+  std::vector<Demand> demands_;
+  std::vector<Demand> surge_demands_;
+  std::vector<ContextLoad> steady_loads_;
+  std::vector<ContextLoad> surge_loads_;
+};
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,281 @@
+#include <gtest/gtest.h>
+
+#include "common/base/log.h"
+#include "common/protocol/fence.h"
+#include "tests/controller/model/model_cluster.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr RouterId kCoreCount = 4;
+constexpr RouterId kRouterCount = 12;
+constexpr RouterId kSource = kCoreCount;
+constexpr RouterId kTarget = kCoreCount + 1;
+constexpr RouterId kCore = 0;
+constexpr NodeId kCoreNode{Role::kRouter, kCore};
+
+// Every edge router links to every core router. The demands fill half of all tables.
+ControllerConfig make_config() {
+  set_log_level(LogLevel::kOff);
+  ControllerConfig config{.record_budgets = std::vector<uint32_t>(kRouterCount, 100'000)};
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    config.topology.router_names.push_back(std::to_string(router));
+    if (router >= kCoreCount) config.edge_routers.push_back(router);
+  }
+  for (const RouterId edge : config.edge_routers) {
+    for (RouterId core = 0; core < kCoreCount; ++core) {
+      config.topology.set_link({edge, core});
+      config.topology.set_link({core, edge});
+    }
+    for (const RouterId target : config.edge_routers) {
+      if (target != edge) config.demands.push_back({edge, target, 10'000});
+    }
+  }
+  return config;
+}
+
+class ControllerTest : public testing::Test {
+ protected:
+  void start_cluster(const ControllerConfig& config) {
+    cluster_ = std::make_unique<ModelCluster>(config, config.demands);
+    cluster_->run_epochs(2);
+  }
+  void SetUp() override { start_cluster(make_config()); }
+
+  double compute_min_coverage() const {
+    double coverage = 1;
+    for (RouterId core = 0; core < kCoreCount; ++core) {
+      for (RouterId edge = kTarget; edge < kRouterCount; ++edge) {
+        coverage = std::min({coverage, cluster_->compute_coverage({kSource, core, edge}),
+                             cluster_->compute_coverage({edge, core, kSource})});
+      }
+    }
+    return coverage;
+  }
+
+  void run_without_gaps(double epoch_count) {
+    double coverage = 1;
+    cluster_->run_epochs(epoch_count,
+                         [&] { coverage = std::min(coverage, compute_min_coverage()); });
+    EXPECT_EQ(coverage, 1);
+  }
+
+  std::optional<pb::VersionInfo> find_version(std::string_view cause) const {
+    const std::vector<pb::VersionInfo> versions = cluster_->list_versions();
+    const auto version = std::ranges::find(versions, cause, &pb::VersionInfo::cause);
+    return version == versions.end() ? std::nullopt : std::optional(*version);
+  }
+
+  bool is_core_fenced(Epoch epoch) const {
+    return std::ranges::any_of(
+        cluster_->get_store().read_local(epoch)->objects,
+        [](const StoredObject& object) { return is_fence_for_router(object.id, kCore); });
+  }
+
+  void partition_role(Role role, bool is_partitioned) {
+    for (uint16_t index = 0; index < 3; ++index) {
+      cluster_->set_partitioned({role, index}, is_partitioned);
+    }
+  }
+
+  void start_surge() { cluster_->set_surge({{kSource, kTarget, 250'000}}); }
+
+  std::unique_ptr<ModelCluster> cluster_;
+};
+
+TEST_F(ControllerTest, SteadyTrafficCausesNoVersion) {
+  run_without_gaps(20);
+  EXPECT_EQ(cluster_->list_versions().size(), 1);
+  EXPECT_EQ(cluster_->sum_shed_counts(), 0);
+}
+
+TEST_F(ControllerTest, AnswersLinkEventWithinOneSecond) {
+  const int64_t event_us = cluster_->get_time_us();
+  Topology topology = make_config().topology;
+  topology.set_link({.source = kSource, .target = kCore, .is_up = false});
+  cluster_->set_topology(topology);
+  cluster_->run_epochs(0.5);
+  const pb::VersionInfo version = find_version("topology").value();
+  EXPECT_EQ(version.link_event_count(), 1);
+  EXPECT_EQ(version.cause_us(), event_us);
+  EXPECT_GT(version.send_us(), event_us);
+  EXPECT_LT(version.send_us(), event_us + kSecondUs);
+}
+
+TEST_F(ControllerTest, AnswersSurgeBeforeAnyTableOverflows) {
+  const int64_t surge_us = cluster_->get_time_us();
+  start_surge();
+  run_without_gaps(3);
+  EXPECT_LT(find_version("load").value().send_us(), surge_us + 3 * kSecondUs);
+  EXPECT_EQ(cluster_->sum_shed_counts(), 0);
+  EXPECT_EQ(cluster_->get_status().versions_size(), 1);
+}
+
+TEST_F(ControllerTest, BoundaryVersionsLetTheSameSurgeOverflow) {
+  ControllerConfig config = make_config();
+  config.cuts_over_at_epoch_boundaries = true;
+  start_cluster(config);
+  start_surge();
+  run_without_gaps(3);
+  EXPECT_GT(cluster_->sum_shed_counts(), 0);
+  EXPECT_EQ(cluster_->list_versions().at(1).cutover_us() % config.timing.epoch_us, 0);
+}
+
+TEST_F(ControllerTest, LearnsSkewedLoadWithoutPrior) {
+  ControllerConfig config = make_config();
+  std::vector<Demand> demands = std::exchange(config.demands, {});
+  demands[0].flow_count = 250'000;
+  cluster_ = std::make_unique<ModelCluster>(config, demands);
+  run_without_gaps(1);
+  const double first_epoch_count = cluster_->sum_shed_counts();
+  run_without_gaps(4);
+  EXPECT_GT(cluster_->list_versions().size(), 1);
+  EXPECT_EQ(cluster_->sum_shed_counts(), first_epoch_count);
+}
+
+TEST_F(ControllerTest, DrainsAndReturnsRouterWithoutGap) {
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  run_without_gaps(0.5);
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "drained");
+
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/false);
+  run_without_gaps(0.5);
+  EXPECT_TRUE(find_version("return"));
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "active");
+}
+
+TEST_F(ControllerTest, RestoresRangesOfRouterThatMissesVersion) {
+  const NodeId source_node{Role::kRouter, kSource};
+  cluster_->set_partitioned(source_node, true);
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  cluster_->run_epochs(0.03);
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/false);
+  start_surge();
+  run_without_gaps(1);
+  const pb::ControllerStatus status = cluster_->get_status();
+  EXPECT_EQ(status.routers(kSource).state(), "unreachable");
+  ASSERT_EQ(status.versions_size(), 1);
+  EXPECT_GT(status.versions(0).version(), 2);
+  EXPECT_EQ(cluster_->get_router(kSource).get_newest_version(), 1);
+
+  cluster_->set_partitioned(source_node, false);
+  run_without_gaps(1);
+  EXPECT_EQ(cluster_->get_status().routers(kSource).state(), "active");
+}
+
+TEST_F(ControllerTest, MovesRangesOfSilentRouterOnlyInFencedEpochs) {
+  cluster_->set_partitioned(kCoreNode, true);
+  run_without_gaps(6);
+  const pb::VersionInfo fence = find_version("fence").value();
+  EXPECT_EQ(fence.version(), 2);
+  const Epoch first_epoch = Timing().get_epoch(fence.commit_us());
+  EXPECT_FALSE(is_core_fenced(first_epoch - 1));
+  for (Epoch epoch = first_epoch; epoch <= cluster_->get_epoch() + 1; ++epoch) {
+    EXPECT_TRUE(is_core_fenced(epoch));
+  }
+  cluster_->restart_router(kCore);
+  EXPECT_EQ(compute_min_coverage(), 1);
+
+  cluster_->set_partitioned(kCoreNode, false);
+  run_without_gaps(4);
+  EXPECT_FALSE(is_core_fenced(Timing().get_epoch(find_version("return").value().commit_us())));
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "active");
+}
+
+TEST_F(ControllerTest, DoesNotFenceRouterWhoseManifestsArrive) {
+  cluster_->set_partitioned(kCoreNode, true);
+  for (int index = 0; index < 8; ++index) {
+    cluster_->get_store().write_quorum({{cluster_->get_epoch() - 1, ObjectKind::kManifest, kCore}});
+    cluster_->run_epochs(1);
+    EXPECT_FALSE(is_core_fenced(cluster_->get_epoch() + 1));
+  }
+}
+
+TEST_F(ControllerTest, NewLeaderFinishesRollout) {
+  const NodeId former_leader = cluster_->get_leader();
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  run_without_gaps(0.03);
+  ASSERT_EQ(cluster_->get_status().versions_size(), 2);
+  cluster_->set_partitioned(former_leader, true);
+  run_without_gaps(0.5);
+  EXPECT_NE(cluster_->get_leader(), former_leader);
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+  EXPECT_EQ(cluster_->list_versions().size(), 2);
+}
+
+TEST_F(ControllerTest, SendsNoVersionBeforeCollectorsSaveIt) {
+  partition_role(Role::kCollector, true);
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  cluster_->run_epochs(4);
+  EXPECT_EQ(cluster_->get_router(kCore).get_newest_version(), 1);
+  partition_role(Role::kCollector, false);
+  run_without_gaps(1);
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+}
+
+TEST_F(ControllerTest, RestartedRouterConfirmsVersionWithLeaderAlone) {
+  partition_role(Role::kCollector, true);
+  cluster_->restart_router(kSource);
+  EXPECT_LT(compute_min_coverage(), 1);
+  cluster_->run_epochs(0.2);
+  EXPECT_EQ(compute_min_coverage(), 1);
+}
+
+TEST_F(ControllerTest, VersionOutlivesRetentionWithoutLeader) {
+  partition_role(Role::kController, true);
+  for (int index = 0; index < 6; ++index) {
+    cluster_->run_epochs(1);
+    for (Epoch age = 2; age < 8; ++age) {
+      cluster_->get_store().remove_epoch(cluster_->get_epoch() - age);
+    }
+  }
+  cluster_->restart_router(kSource);
+  cluster_->run_epochs(0.05);
+  EXPECT_EQ(compute_min_coverage(), 1);
+}
+
+TEST_F(ControllerTest, LeaderSavesVersionAgainAfterShardLostIt) {
+  for (Epoch age = 0; age < 8; ++age) {
+    cluster_->get_store().remove_epoch(cluster_->get_epoch() - age);
+  }
+  ASSERT_TRUE(cluster_->list_versions().empty());
+  cluster_->run_epochs(1);
+  EXPECT_EQ(cluster_->list_versions().size(), 1);
+}
+
+TEST_F(ControllerTest, RotatesKeyOnlyOnceEveryRouterHoldsIt) {
+  request_hash_key(cluster_->get_etcd(), 2);
+  for (RouterId router = 1; router < kRouterCount; ++router) {
+    cluster_->get_router(router).add_hash_key(2);
+  }
+  cluster_->run_epochs(2);
+  EXPECT_FALSE(find_version("key_rotation"));
+  EXPECT_EQ(cluster_->get_status().requested_hash_key_id(), 2);
+
+  cluster_->get_router(0).add_hash_key(2);
+  run_without_gaps(0.5);
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    const pb::HashKeySchedule& schedule = cluster_->get_router(router).get_hash_keys();
+    EXPECT_EQ(get_hash_key_id(schedule, cluster_->get_epoch() + 1), 1);
+    EXPECT_EQ(get_hash_key_id(schedule, cluster_->get_epoch() + 2), 2);
+  }
+}
+
+TEST_F(ControllerTest, RecoversVersionsFromCollectorsAfterEtcdLostThem) {
+  request_hash_key(cluster_->get_etcd(), 2);
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    cluster_->get_router(router).add_hash_key(2);
+  }
+  cluster_->run_epochs(4);
+  cluster_->get_etcd().run_transaction({.deletions = {make_prefix_range("/")}});
+  run_without_gaps(1);
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  run_without_gaps(1);
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+  EXPECT_EQ(find_version("drain").value().version(), 3);
+  EXPECT_EQ(get_hash_key_id(cluster_->get_router(kCore).get_hash_keys(), cluster_->get_epoch()), 2);
+}
+
+}  // namespace
+}  // namespace flowstitch::controller

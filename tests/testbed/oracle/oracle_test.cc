@@ -1,0 +1,230 @@
+#include "testbed/oracle/oracle.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/testbed/scenario/test_scenario.h"
+
+namespace flowstitch::testbed {
+namespace {
+
+constexpr RouterId kIngress = 0;
+constexpr RouterId kEgress = 3;
+constexpr RouterId kKilledRouter = 2;
+
+Scenario make_scenario() {
+  Scenario scenario = make_square_scenario(4000);
+  scenario.record_budgets[1] = 500;
+  scenario.faults = {
+      {{9 * kSecondUs, 10 * kSecondUs}, FaultKind::kKill, {ProcessRole::kRouter, kKilledRouter}}};
+  return scenario;
+}
+
+// Starts with the results of a correct cluster that records every flow at its ingress router.
+// The tests corrupt the second epoch.
+class OracleTest : public testing::Test {
+ protected:
+  OracleTest() {
+    observations_.versions = {{1, {}}, {2, {}}};
+    for (size_t index = 0; index < truth_.get_scenario().epoch_count; ++index) add_epoch(index);
+    records_ = flows_;
+    observations_.epochs[2].reports[0].gaps = {{kKilledRouter, "not_recording"}};
+  }
+
+  void add_epoch(size_t index) {
+    std::vector<FlowRow>& rows = flows_.emplace_back();
+    std::set<uint64_t> all_hashes;
+    truth_.get_traffic().visit_flows(index, [&](uint64_t flow_id) {
+      const TrafficFlow flow = truth_.get_traffic().get_flow(flow_id);
+      const Counters counters = truth_.count_packets(flow, index);
+      rows.push_back({truth_.get_traffic().get_key(flow_id), counters, index, counters.packets,
+                      counters.bytes, 1, Context{.router = flow.selector.source}});
+      ++observations_.saved_record_counts[{index, flow.selector.source, "1-0"}];
+      std::vector<uint64_t> hashes;
+      truth_.hash_paths(flow, index, hashes);
+      all_hashes.insert(hashes.begin(), hashes.end());
+    });
+    ObservedReport report{.received_us = truth_.get_scenario().get_epoch_span(index).end_us,
+                          .listing = ObservedReport::Listing::kAllPaths};
+    for (const uint64_t hash : all_hashes) report.claims.push_back({hash, 1});
+    observations_.epochs.push_back({{report}});
+  }
+
+  ObservedReport& get_report() { return observations_.epochs[1].reports[0]; }
+
+  size_t find_ingress_row() const {
+    const auto get_router = [](const FlowRow& row) { return row.context.router; };
+    return std::ranges::find(flows_[1], kIngress, get_router) - flows_[1].begin();
+  }
+
+  // Removes every second flow, as if no router had recorded it.
+  void lose_half_of_the_flows(double claimed_coverage, const ObservedReport::Gap& gap) {
+    std::erase_if(flows_[1], [index = 0](const FlowRow&) mutable { return ++index % 2 == 0; });
+    records_[1] = flows_[1];
+    std::erase_if(observations_.saved_record_counts,
+                  [](const auto& entry) { return entry.first.epoch_index == 1; });
+    for (ObservedReport::Claim& claim : get_report().claims) claim.coverage = claimed_coverage;
+    get_report().gaps = {gap};
+  }
+
+  void add_removed_duplicate(uint32_t version) {
+    FlowRow row = records_[1][find_ingress_row()];
+    row.context.router = kEgress;
+    row.version = version;
+    row.status = RecordStatus::kDuplicate;
+    row.merged_packets = row.merged_bytes = 0;
+    records_[1].push_back(row);
+  }
+
+  // Marks the only record of a flow as a duplicate.
+  void remove_only_record(bool is_in_adjacent_epoch) {
+    const auto flow = std::ranges::find_if(flows_[1], [&](const FlowRow& row) {
+      const auto row_count = std::ranges::count(flows_[0], row.key, &FlowRow::key) +
+                             std::ranges::count(flows_[2], row.key, &FlowRow::key);
+      return (row_count > 0) == is_in_adjacent_epoch;
+    });
+    FlowRow& record = records_[1].at(flow - flows_[1].begin());
+    record.status = RecordStatus::kDuplicate;
+    record.merged_packets = record.merged_bytes = 0;
+    flow->counters = {};
+  }
+
+  RunVerdict run_oracle() const {
+    return check_run(truth_, observations_, [&](size_t index, RowKind kind, const auto& handle) {
+      handle(kind == RowKind::kFlows ? flows_[index] : records_[index]);
+    });
+  }
+
+  std::string join_violations() const {
+    std::string text;
+    for (const std::string& violation : run_oracle().violations) text += violation + '\n';
+    return text;
+  }
+
+  void expect_violation(const char* expected_text) const {
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, expected_text, join_violations());
+  }
+
+  const GroundTruth truth_{make_scenario()};
+  Observations observations_;
+  std::vector<std::vector<FlowRow>> flows_;
+  std::vector<std::vector<FlowRow>> records_;
+};
+
+TEST_F(OracleTest, AcceptsCorrectResults) {
+  add_removed_duplicate(/*version=*/2);
+  EXPECT_EQ(join_violations(), "");
+  EXPECT_EQ(run_oracle().worst_missing_flow_share, 0);
+  EXPECT_EQ(run_oracle().missing_byte_share, 0);
+}
+
+TEST_F(OracleTest, AcceptsAndMeasuresReportedLoss) {
+  lose_half_of_the_flows(0.4, {kNoRouter, "unassigned"});
+  EXPECT_EQ(join_violations(), "");
+  const RunVerdict verdict = run_oracle();
+  EXPECT_NEAR(verdict.worst_missing_flow_share, 0.5, 0.01);
+  EXPECT_NEAR(verdict.epochs[1].understatement, 0.1, 0.01);
+  EXPECT_GT(verdict.missing_byte_share, 0.05);
+  EXPECT_EQ(verdict.epochs[1].missing_flow_counts_by_gap.at({kNoRouter, "unassigned"}),
+            verdict.epochs[1].missing_flow_count);
+}
+
+TEST_F(OracleTest, DownRoutersShareCountsOnlyFlowsThatNoOtherRouterHolds) {
+  constexpr size_t kDownFlowCount = 40;
+  for (FlowRow& row : std::span(records_[2]).first(kDownFlowCount))
+    row.context.router = kKilledRouter;
+  FlowRow duplicate = records_[2].back();
+  duplicate.context.router = kKilledRouter;
+  records_[2].insert(records_[2].end(), {duplicate, records_[2].front()});
+  for (const size_t index : {1, 2}) {
+    const EpochVerdict exact = run_oracle().epochs[index];
+    EXPECT_EQ(exact.down_router_flow_count, index == 2 ? kDownFlowCount : 0);
+    const double share = compute_share(exact.down_router_flow_count, exact.true_flow_count);
+    for (auto& claim : observations_.epochs[index].reports[0].claims)
+      claim.coverage = 0.989 - share;
+    EXPECT_GT(run_oracle().epochs[index].understatement, 0.01 + share);
+  }
+}
+
+TEST_F(OracleTest, CatchesLostBatch) {
+  std::erase_if(flows_[1], [](const FlowRow& row) { return row.context.router == kEgress; });
+  records_[1] = flows_[1];
+  expect_violation("records were acknowledged, 0 were read back");
+}
+
+TEST_F(OracleTest, CatchesDoubledRecordThatMergeAddsUp) {
+  const size_t index = find_ingress_row();
+  records_[1][index].status = RecordStatus::kJoined;
+  records_[1].push_back(records_[1][index]);
+  records_[1].back().version = 2;
+  append_counters(flows_[1][index].counters, records_[1][index].counters);
+  expect_violation("has an excess of");
+}
+
+TEST_F(OracleTest, CatchesRecordDoubledUnderOneVersion) {
+  add_removed_duplicate(/*version=*/1);
+  expect_violation("recorded twice under version 1");
+}
+
+TEST_F(OracleTest, CatchesRemovalOfEveryRecordUnlessAnAdjacentEpochHasTheFlow) {
+  remove_only_record(/*is_in_adjacent_epoch=*/true);
+  EXPECT_EQ(join_violations(), "");
+  remove_only_record(/*is_in_adjacent_epoch=*/false);
+  expect_violation("every record was removed");
+}
+
+TEST_F(OracleTest, CatchesDoubledMergedRow) {
+  flows_[1].push_back(flows_[1][0]);
+  expect_violation("several merged rows");
+}
+
+TEST_F(OracleTest, CatchesMergedRowThatContradictsItsRecords) {
+  --flows_[1][0].counters.bytes;
+  expect_violation("merged counters differ");
+}
+
+TEST_F(OracleTest, CatchesFlowThatWasNeverSent) {
+  flows_[1][0].key.protocol = records_[1][0].key.protocol = 47;
+  expect_violation("was never sent");
+}
+
+TEST_F(OracleTest, CatchesExceededBudget) {
+  for (FlowRow& row : records_[1]) row.context.router = 1;
+  expect_violation("exceed its budget of 500");
+}
+
+TEST_F(OracleTest, CatchesOverstatedReport) {
+  lose_half_of_the_flows(0.7, {kNoRouter, "unassigned"});
+  expect_violation("a report claims coverage 0.7 for");
+}
+
+TEST_F(OracleTest, CatchesOneMissingFlowUnderFullCoverage) {
+  flows_[1].erase(flows_[1].begin() + std::ssize(flows_[1]) / 2);
+  expect_violation("a report claims coverage 1 for");
+}
+
+TEST_F(OracleTest, CatchesUncountedRefusals) {
+  lose_half_of_the_flows(0.5, {kIngress, "overflow", 1000});
+  expect_violation("1000 refusals");
+}
+
+TEST_F(OracleTest, CatchesLateAndEarlyReports) {
+  get_report().received_us += kReportDeadlineUs + 1;
+  expect_violation("no report was received within 30 s");
+  get_report().received_us = 7 * kSecondUs;
+  expect_violation("before the epoch ended");
+}
+
+TEST_F(OracleTest, CatchesUnreportedPath) {
+  get_report().claims.pop_back();
+  expect_violation("a path that carried flows had no report");
+}
+
+TEST_F(OracleTest, CatchesUnlistedRouterFault) {
+  observations_.epochs[2].reports[0].gaps.clear();
+  expect_violation("no gap for the kill of router:c");
+}
+
+}  // namespace
+}  // namespace flowstitch::testbed
