@@ -5,10 +5,10 @@
 #include <vector>
 
 #include "collector/api/api_context.h"
-#include "collector/query/concurrency_limiter.h"
 #include "collector/query/group_table.h"
 #include "collector/query/shard_scanner.h"
 #include "common/api/row_stream.h"
+#include "common/base/concurrency_limiter.h"
 
 namespace flowstitch::collector {
 

@@ -134,6 +134,7 @@ struct QueryEndpoint {
 // Adds `route` as GET, and as POST with a prefix list.
 void add_route_methods(ApiRoute route, ApiRoutes& routes) {
   route.method = "GET";
+  route.is_read_only = true;
   routes.push_back(route);
   route.method = "POST";
   route.body_description = "One address or prefix per line, or a table with a `prefix` column";

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <stop_token>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,7 @@ inline constexpr size_t kMaxRequestBodyBytes = size_t{16} << 20;
 inline constexpr int kHttpOk = 200;
 inline constexpr int kHttpBadRequest = 400;
 inline constexpr int kHttpUnauthorized = 401;
+inline constexpr int kHttpForbidden = 403;
 inline constexpr int kHttpNotFound = 404;
 inline constexpr int kHttpLengthRequired = 411;
 inline constexpr int kHttpContentTooLarge = 413;
@@ -30,6 +32,8 @@ struct ApiRequest {
   std::string body;
   // Client only: the caller repeats an interrupted stream, so it fails if its collector is paused.
   bool is_resumable = false;
+  // The server requests a stop when the client disconnects, and ApiClient then ends the request.
+  std::stop_token cancellation;
 
   std::optional<std::string> get_text(const std::string& name) const;
   std::optional<int64_t> get_integer(const std::string& name, int64_t min, int64_t max) const;
@@ -73,9 +77,11 @@ struct ApiRoute {
   std::vector<std::string> response_types = {"application/json"};
   std::string body_description;  // Empty if the request has no body.
   std::string body_type = "application/json";
-  bool is_public = false;  // Needs no token.
+  bool is_public = false;  // Needs no token, and ignores unknown parameters.
   // Few bulk requests run at once, so that they cannot occupy the threads that serve reports.
   bool is_bulk = false;
+  // Unless this is set, a method other than GET needs an administrative token.
+  bool is_read_only = false;
 };
 
 using ApiRoutes = std::vector<ApiRoute>;

@@ -3,7 +3,7 @@
 #include <condition_variable>
 #include <mutex>
 
-namespace flowstitch::collector {
+namespace flowstitch {
 
 // A counting semaphore with the interface that std::lock_guard needs.
 class ConcurrencyLimiter {
@@ -28,4 +28,4 @@ class ConcurrencyLimiter {
   int free_count_;
 };
 
-}  // namespace flowstitch::collector
+}  // namespace flowstitch
