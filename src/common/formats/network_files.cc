@@ -45,10 +45,23 @@ GraphParser select_graph_parser(std::string_view text) {
   return is_gml(text) ? parse_gml : nullptr;
 }
 
+// Ignoring a second weight column would make an asymmetric link symmetric.
+void check_ignored_link_cell(std::string_view column_name, std::string_view /*value*/) {
+  const std::string name = normalize_name(column_name);
+  const auto contains_any = [&](std::initializer_list<std::string_view> words) {
+    return std::ranges::any_of(words, [&](auto word) { return name.find(word) != name.npos; });
+  };
+  if (contains_any({"weight", "cost", "metric"}) && contains_any({"rev", "back", "return"})) {
+    throw InputError("column {} is unknown; name it reverse_weight or remove it",
+                     quote_text(column_name));
+  }
+}
+
 GraphBuilder parse_link_table(std::string_view text, const std::string& path) {
-  const TableSchema schema =
+  TableSchema schema =
       make_pair_schema({{"weight", {"cost", "metric"}},
                         {"reverse_weight", {"reverse_cost", "reverse_metric"}, false}});
+  schema.check_ignored_cell = check_ignored_link_cell;
   GraphBuilder builder;
   parse_table(text, path, schema, [&](const TableRow& row) {
     for (const size_t column : {kSource, kTarget}) {

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <optional>
+#include <set>
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/base/log.h"
 #include "common/formats/csv_field.h"
 #include "common/formats/number.h"
 #include "common/formats/text.h"
@@ -17,6 +19,7 @@ namespace {
 
 constexpr std::string_view kSeparators = ",;\t|";
 constexpr size_t kMaxHeaderLineNumber = 100;
+constexpr size_t kMaxColumnCount = 1000;
 constexpr size_t kMaxRowBytes = size_t{1} << 20;
 
 // True for an empty line, a comment and a Markdown code fence.
@@ -71,6 +74,7 @@ struct Layout {
   size_t header_line_number = 0;                     // 0 if there is no header.
   size_t field_count = SIZE_MAX;                     // Of the header.
   std::vector<std::optional<size_t>> field_indexes;  // By schema column.
+  std::vector<std::string> field_names;              // As the header spells them.
   size_t matched_count = 0;
   std::vector<std::string_view> missing_names;
   std::string_view repeated_name;
@@ -78,11 +82,13 @@ struct Layout {
 
 // Interprets `line` as the header.
 Layout match_header(std::string_view line, char separator, const TableSchema& schema) {
-  std::vector<std::string> names;
+  Layout layout{.separator = separator};
   if (RowSplitter splitter(separator); splitter.add_line(line) == RowSplitter::Result::kComplete) {
-    std::ranges::transform(splitter.get_fields(), std::back_inserter(names), normalize_name);
+    layout.field_names = splitter.get_fields();
   }
-  Layout layout{.separator = separator, .field_count = names.size()};
+  layout.field_count = layout.field_names.size();
+  std::vector<std::string> names;
+  std::ranges::transform(layout.field_names, std::back_inserter(names), normalize_name);
   for (const TableColumn& column : schema.columns) {
     auto position = std::ranges::find(names, column.name);
     if (position == names.end()) position = std::ranges::find_first_of(names, column.aliases);
@@ -150,12 +156,58 @@ bool select_cells(const std::vector<std::string>& fields, const Layout& layout,
     throw InputError("the row has {} fields but the header has {}; quote values that contain {:?}",
                      field_count, layout.field_count, layout.separator);
   }
+  if (field_count > kMaxColumnCount) {
+    throw InputError("the row has {} fields, and the limit is {}", field_count, kMaxColumnCount);
+  }
   for (size_t column = 0; column < cells.size(); ++column) {
     const size_t index = layout.field_indexes[column].value_or(field_count);
     cells[column] = index < field_count ? std::string_view(fields[index]) : std::string_view();
   }
   return field_count > 0;
 }
+
+// Collects the columns that have values but are not in the schema.
+class IgnoredColumns {
+ public:
+  IgnoredColumns(const TableSchema& schema, const Layout& layout)
+      : schema_(schema), layout_(layout) {}
+
+  void add_row(const std::vector<std::string>& fields) {
+    for (size_t index = 0; index < fields.size(); ++index) {
+      if (fields[index].empty() ||
+          std::ranges::count(layout_.field_indexes, std::optional(index)) > 0) {
+        continue;
+      }
+      if (schema_.check_ignored_cell) schema_.check_ignored_cell(get_name(index), fields[index]);
+      field_indexes_.insert(index);
+    }
+  }
+
+  // Logs a warning if there are any, and returns their names.
+  std::vector<std::string> report_columns(std::string_view source_name) const {
+    std::vector<std::string> names;
+    std::vector<std::string> quoted_names;
+    for (const size_t index : field_indexes_) {
+      quoted_names.push_back(quote_text(names.emplace_back(get_name(index))));
+    }
+    if (names.empty()) return names;
+    std::vector<std::string_view> known_names;
+    std::ranges::transform(schema_.columns, std::back_inserter(known_names), &TableColumn::name);
+    log_warning("{}: ignored columns: {}; the known columns are {}", source_name,
+                fmt::join(quoted_names, ", "), fmt::join(known_names, ", "));
+    return names;
+  }
+
+ private:
+  std::string get_name(size_t index) const {
+    const bool has_name = index < layout_.field_names.size() && !layout_.field_names[index].empty();
+    return has_name ? layout_.field_names[index] : std::to_string(index + 1);
+  }
+
+  const TableSchema& schema_;
+  const Layout& layout_;
+  std::set<size_t> field_indexes_;
+};
 
 }  // namespace
 
@@ -172,14 +224,15 @@ uint32_t TableRow::get_integer(size_t column, uint32_t minimum, uint32_t maximum
   return convert_to_integer(get_number(column), schema_.columns[column].name, minimum, maximum);
 }
 
-void parse_table(std::string_view text, std::string_view source_name, const TableSchema& schema,
-                 const RowHandler& handle_row) {
+std::vector<std::string> parse_table(std::string_view text, std::string_view source_name,
+                                     const TableSchema& schema, const RowHandler& handle_row) {
   if (text.find('\0') != std::string_view::npos) {
     throw InputError("{} contains NUL bytes; save it as CSV in UTF-8", source_name);
   }
   text = remove_byte_order_mark(text);
   const Layout layout = find_layout(text, source_name, schema);
   RowSplitter splitter(layout.separator);
+  IgnoredColumns ignored_columns(schema, layout);
   std::vector<std::string_view> cells(schema.columns.size());
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string_view line = take_line(text);
@@ -198,12 +251,14 @@ void parse_table(std::string_view text, std::string_view source_name, const Tabl
       }
       if (result != RowSplitter::Result::kComplete) throw InputError("a quote is not balanced");
       if (select_cells(splitter.get_fields(), layout, cells)) {
+        ignored_columns.add_row(splitter.get_fields());
         handle_row(TableRow(schema, cells, layout.separator));
       }
     } catch (const InputError& error) {
       throw InputError("{}:{}: {}", source_name, first_line_number, error.what());
     }
   }
+  return ignored_columns.report_columns(source_name);
 }
 
 void read_table(const std::string& path, const TableSchema& schema, const RowHandler& handle_row) {

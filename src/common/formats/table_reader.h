@@ -20,6 +20,10 @@ struct TableSchema {
   std::vector<TableColumn> columns;
   // If true, a table without a header has `columns` in their order. For plain lists.
   bool is_header_optional = false;
+  // Optional. Receives each non-empty cell outside `columns`, before its row is handled. It throws
+  // InputError if ignoring the cell could change the result. A column without a name in the header
+  // is named by its number, from 1.
+  std::function<void(std::string_view column_name, std::string_view value)> check_ignored_cell;
 };
 
 // One data row. `column` is an index into TableSchema::columns. Every getter throws InputError for
@@ -46,11 +50,13 @@ class TableRow {
 using RowHandler = std::function<void(const TableRow& row)>;
 
 // Calls `handle_row` for each data row of the file `path`. Throws InputError. An InputError from
-// `handle_row` is rethrown with the prefix "PATH:LINE: ".
+// `handle_row` is rethrown with the prefix "PATH:LINE: ". Logs a warning that names the ignored
+// columns: those that have values but are not in `schema`.
 void read_table(const std::string& path, const TableSchema& schema, const RowHandler& handle_row);
 
-// The same for UTF-8 text in memory. `source_name` stands for the path in error messages.
-void parse_table(std::string_view text, std::string_view source_name, const TableSchema& schema,
-                 const RowHandler& handle_row);
+// The same for UTF-8 text in memory. `source_name` stands for the path in messages. Returns the
+// names of the ignored columns, which a server must pass on to its client.
+std::vector<std::string> parse_table(std::string_view text, std::string_view source_name,
+                                     const TableSchema& schema, const RowHandler& handle_row);
 
 }  // namespace flowstitch

@@ -103,6 +103,7 @@ TEST_F(NetworkFiles, InvalidTopologiesNameTheCause) {
   for (const auto& [text, expected_error] : std::vector<std::pair<std::string, std::string>>{
            {"source,target,weight\n", "no routers"},
            {"source,target,weight\na,b,0\n", ":2: weight 0 is not an integer from 1"},
+           {"source,target,cost,Cost back\na,b,1,2\n", "name it reverse_weight"},
            {"source,target,weight\nZ\xFCrich,b,1\n", "UTF-8"},
            {"graph [ node [ id 1 ] node [ id 1 ] ]", "node id \"1\" appears twice"},
            {"graph [ node [ id 1 ] edge [ source 1 target 2 ] ]", "undefined node \"2\""},

@@ -57,6 +57,21 @@ TEST(TableReader, ReadsAListWithOrWithoutItsHeader) {
   }
 }
 
+TEST(TableReader, ReportsEveryIgnoredColumnThatHasAValue) {
+  using Names = std::vector<std::string>;
+  TableSchema schema{.columns = {{"router", {"node"}}}, .is_header_optional = true};
+  const auto parse_text = [&](const char* text) {
+    return parse_table(text, "table", schema, [](const TableRow&) {});
+  };
+  EXPECT_EQ(parse_text("Site,router,,Empty,node\n,a\nx,b,y,,z\n"), (Names{"Site", "3", "node"}));
+  EXPECT_EQ(parse_text("a,24\n"), Names{"2"});
+  EXPECT_EQ(parse_text("router,\na,\n"), Names{});
+  schema.check_ignored_cell = [](std::string_view name, std::string_view value) {
+    throw InputError("{} is {}", name, value);
+  };
+  expect_input_error([&] { parse_text("router,Site\na,\nb,x\n"); }, "table:3: Site is x");
+}
+
 TEST(Number, AcceptsUnambiguousLocalForms) {
   for (const char* text :
        {"1234.5", "1234,5", "1,234.5", "1.234,5", "1\u00A0234,5", "1'234.5", "1,2345E+03"}) {
