@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const router::Packet packet{.data = data + 2,
                               .size = static_cast<uint16_t>(size - 2),
                               .link_type = router::read_big_endian_16({data, size}, 0)};
-  ParsedPacket parsed;
+  router::ParsedPacket parsed;
   if (router::parse_packet(packet, parsed) != router::ParseStatus::kParsed) return 0;
   // The round trip also proves that the unused bytes of an IPv4 address are zero.
   for (const IpAddress& address : {parsed.key.src_addr, parsed.key.dst_addr}) {

@@ -1,4 +1,3 @@
-// Internal to capture/.
 #pragma once
 
 #include <array>
@@ -20,6 +19,7 @@ struct IpLayout {
   uint8_t length_offset = 0;
   uint8_t uncounted_size = 0;  // What the length field omits.
   uint8_t protocol_offset = 0;
+  uint8_t ttl_offset = 0;
   uint8_t source_offset = 0;
   uint8_t destination_offset = 0;
   uint16_t fragment_offset_mask = 0;
@@ -35,6 +35,7 @@ inline constexpr auto kIpLayouts = [] {
                                 .header_size = ipv4_size < kIpv4HeaderSize ? uint8_t{0} : ipv4_size,
                                 .length_offset = 2,
                                 .protocol_offset = 9,
+                                .ttl_offset = 8,
                                 .source_offset = 12,
                                 .destination_offset = 16,
                                 .fragment_offset_mask = kIpv4FragmentOffsetMask};
@@ -44,6 +45,7 @@ inline constexpr auto kIpLayouts = [] {
                                 .length_offset = 4,
                                 .uncounted_size = kIpv6HeaderSize,
                                 .protocol_offset = 6,
+                                .ttl_offset = 7,
                                 .source_offset = 8,
                                 .destination_offset = 24};
   }

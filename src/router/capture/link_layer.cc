@@ -29,6 +29,7 @@ struct Cursor {
 
 constexpr uint16_t kMaxEthernetLength = 1500;  // Greater values of the field are EtherTypes.
 constexpr size_t kPppoeHeaderSize = 6;
+constexpr size_t kLabelTtlOffset = 3;
 constexpr size_t kLoopbackHeaderSize = 4;
 
 Layer get_link_type_layer(uint16_t link_type) {
@@ -53,7 +54,7 @@ Layer get_link_type_layer(uint16_t link_type) {
       return Layer::kVlan;
     case 113:  // LINUX_SLL
       return Layer::kLinuxCooked;
-    case 219:  // MPLS
+    case kLinkTypeMpls:
       return Layer::kMpls;
     case 239:  // NFLOG
       return Layer::kNflog;
@@ -194,10 +195,13 @@ Cursor skip_header(const Cursor& cursor) {
 IpHeaderLocation skip_link_headers(uint16_t link_type, ByteView frame) {
   Cursor cursor{get_link_type_layer(link_type), frame};
   // Each step consumes at least one byte or ends the parse.
+  while (cursor.layer < Layer::kIp && cursor.layer != Layer::kMpls) cursor = skip_header(cursor);
+  const bool has_label = cursor.layer == Layer::kMpls && cursor.bytes.size() > kLabelTtlOffset;
+  const uint8_t label_ttl = has_label ? cursor.bytes[kLabelTtlOffset] : 0;
   while (cursor.layer < Layer::kIp) cursor = skip_header(cursor);
   switch (cursor.layer) {
     case Layer::kIp:
-      return {ParseStatus::kParsed, cursor.bytes};
+      return {ParseStatus::kParsed, cursor.bytes, label_ttl};
     case Layer::kNotIp:
       return {ParseStatus::kNotIp};
     case Layer::kTruncated:

@@ -11,7 +11,8 @@ inline constexpr uint16_t kEtherTypeIpv6 = 0x86DD;
 
 struct IpHeaderLocation {
   ParseStatus status = ParseStatus::kParsed;
-  ByteView bytes;  // From the IP header to the end of the frame; may be empty.
+  ByteView bytes;         // From the IP header to the end of the frame; may be empty.
+  uint8_t label_ttl = 0;  // Of the top MPLS label.
 };
 
 // Skips the link header and any VLAN tags, MPLS labels, pseudowire, PPPoE and SNAP headers.

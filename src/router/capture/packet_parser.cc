@@ -62,17 +62,34 @@ size_t get_extension_header_size(uint8_t protocol, size_t length_field) {
   }
 }
 
+// Scanners divide the TCP header among 8-byte fragments, so that the second one holds the flags.
+void parse_later_fragment(size_t fragment_offset, ByteView payload, ParsedPacket& parsed) {
+  if (parsed.key.protocol == IPPROTO_TCP && fragment_offset <= kTcpFlagsOffset &&
+      fragment_offset + payload.size() > kTcpFlagsOffset) {
+    parsed.tcp_flags = payload[kTcpFlagsOffset - fragment_offset];
+  }
+}
+
+// The length field is 0 in a packet that awaits segmentation offload and in a jumbogram, but also
+// in an IPv6 packet without a payload, which link padding may follow.
+uint32_t compute_ip_length(ByteView header, const IpLayout& layout, uint32_t uncaptured_size) {
+  const uint32_t length_field = read_big_endian_16(header, layout.length_offset);
+  if (length_field != 0 || header[layout.protocol_offset] == IPPROTO_NONE) [[likely]]
+    return length_field + layout.uncounted_size;
+  return header.size() + uncaptured_size;
+}
+
 // Handles IPv6 extension headers, ICMP and truncated payloads.
 [[gnu::noinline]] void parse_uncommon_payload(ByteView payload, ParsedPacket& parsed) {
   while (parsed.key.ip_version == 6 && payload.size() >= 4) {
     const size_t extension_size = get_extension_header_size(parsed.key.protocol, payload[1]);
     if (extension_size == 0) break;
-    const bool is_non_first_fragment =
-        parsed.key.protocol == IPPROTO_FRAGMENT &&
-        (read_big_endian_16(payload, 2) & kIpv6FragmentOffsetMask) != 0;
+    const size_t fragment_offset = parsed.key.protocol == IPPROTO_FRAGMENT
+                                       ? read_big_endian_16(payload, 2) & kIpv6FragmentOffsetMask
+                                       : 0;
     parsed.key.protocol = payload[0];
-    if (is_non_first_fragment) return;
     payload = skip_bytes(payload, extension_size);
+    if (fragment_offset != 0) return parse_later_fragment(fragment_offset, payload, parsed);
   }
   const PortLayout layout = kPortLayouts[parsed.key.protocol];
   if (layout == PortLayout::kTwoPorts && payload.size() >= 4) {
@@ -85,7 +102,8 @@ size_t get_extension_header_size(uint8_t protocol, size_t length_field) {
 }  // namespace
 
 ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
-  const auto [status, header] = find_ip_header(packet.link_type, {packet.data, packet.size});
+  const auto [status, header, label_ttl] =
+      find_ip_header(packet.link_type, {packet.data, packet.size});
   if (status != ParseStatus::kParsed) return status;
   if (header.empty()) [[unlikely]]
     return ParseStatus::kTruncated;
@@ -102,17 +120,22 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
   key.src_port = key.dst_port = key.padding = 0;
   key.protocol = protocol;
   key.ip_version = layout.ip_version;
-  parsed.ip_length = read_big_endian_16(header, layout.length_offset) + layout.uncounted_size;
+  parsed.ip_length = compute_ip_length(header, layout, packet.uncaptured_size);
+  parsed.ttl = label_ttl << 8 | header[layout.ttl_offset];
   parsed.tcp_flags = 0;
   parsed.copy_metadata(packet);
-  if ((read_big_endian_16(header, 6) & layout.fragment_offset_mask) != 0) [[unlikely]] {
+  const ByteView payload =
+      skip_bytes(header.first(std::min<size_t>(header.size(), parsed.ip_length)),
+                 layout.header_size);  // Without link padding.
+  if (const size_t offset_field = read_big_endian_16(header, 6) & layout.fragment_offset_mask)
+      [[unlikely]] {
+    parse_later_fragment(8 * offset_field, payload, parsed);
     return ParseStatus::kParsed;
   }
-  if (kPortLayouts[protocol] == PortLayout::kTwoPorts && header.size() >= layout.header_size + 4U)
-      [[likely]] {
-    parse_two_ports(protocol, header.subspan(layout.header_size), parsed);
+  if (kPortLayouts[protocol] == PortLayout::kTwoPorts && payload.size() >= 4) [[likely]] {
+    parse_two_ports(protocol, payload, parsed);
   } else {
-    parse_uncommon_payload(skip_bytes(header, layout.header_size), parsed);
+    parse_uncommon_payload(payload, parsed);
   }
   return ParseStatus::kParsed;
 }

@@ -27,15 +27,23 @@ using ParseStatusCounts = std::array<uint64_t, kParseStatusNames.size()>;
 
 struct alignas(64) ParsedPacket {
   FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
-  uint32_t ip_length = 0;  // As declared in the IP header, whatever was captured.
+  uint32_t ip_length = 0;  // As declared in the IP header, or by the frame if that is 0.
   uint8_t tcp_flags = 0;
+  bool is_ingress_fragment = false;
+  // The IP TTL or hop limit, plus 256 times the TTL of the top MPLS label, if there is one.
+  uint16_t ttl = 0;
   int64_t time_us = 0;
   uint32_t hops = 0;  // A result of pack_hops.
+  PortIndex input_port = kNoPort;
+  PortIndex output_port = kNoPort;
 
   void copy_metadata(const Packet& packet) {
     time_us = packet.time_us;
     // GCC does not merge the two loads of pack_hops.
     hops = std::rotl(pack_hops(packet.next, packet.previous), 16);
+    input_port = packet.input_port;
+    output_port = packet.output_port;
+    is_ingress_fragment = packet.is_ingress_fragment;
   }
 };
 

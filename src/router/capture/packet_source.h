@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <vector>
 
 #include "common/base/context.h"
@@ -11,6 +12,11 @@ namespace flowstitch::router {
 // Values of the tcpdump.org LINKTYPE registry.
 inline constexpr uint16_t kLinkTypeEthernet = 1;
 inline constexpr uint16_t kLinkTypeRawIp = 101;
+inline constexpr uint16_t kLinkTypeMpls = 219;
+
+// An index into PacketSource::get_port_names.
+using PortIndex = uint16_t;
+inline constexpr PortIndex kNoPort = 0;  // A link, a discard, or an external port without a name.
 
 struct Packet {
   int64_t time_us = 0;  // By the router's clock.
@@ -18,7 +24,13 @@ struct Packet {
   uint16_t size = 0;  // Captured bytes at `data`.
   uint16_t link_type = kLinkTypeRawIp;
   RouterId previous = kNoRouter;
-  RouterId next = kNoRouter;
+  RouterId next = kNoRouter;  // kDiscardHop if the router discarded or consumed the packet.
+  PortIndex input_port = kNoPort;
+  PortIndex output_port = kNoPort;
+  uint32_t uncaptured_size : 24 = 0;  // The bytes of the frame after the first `size`.
+  // A non-first IPv4 fragment that entered the network here. Later routers cannot tell it from a
+  // fragment made inside the network and ignore it, so this router records it whatever its hash.
+  bool is_ingress_fragment = false;
 };
 
 // Packets with timestamps in [begin_us, end_us) were, or may have been, lost before the sampler.
@@ -44,6 +56,9 @@ class PacketSource {
 
   // Returns the drops detected since the previous call.
   virtual std::vector<CaptureDrop> take_drops() = 0;
+
+  // The names of the external ports, by PortIndex; that of kNoPort is empty. They never change.
+  virtual std::vector<std::string> get_port_names() const { return {""}; }
 };
 
 }  // namespace flowstitch::router

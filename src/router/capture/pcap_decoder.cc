@@ -1,3 +1,5 @@
+#include <utility>
+
 #include "common/base/time.h"
 #include "router/capture/capture_decoder.h"
 
@@ -23,10 +25,8 @@ class PcapDecoder : public CaptureDecoder {
     DecodeProgress progress{.required_byte_count = kRecordHeaderSize};
     while (progress.packet_count < packets.size() && bytes.size() >= kRecordHeaderSize) {
       auto frame_size = order_.read_integer<uint32_t>(bytes, kCapturedLengthOffset);
-      if (may_swap_lengths_) {
-        frame_size =
-            std::min(frame_size, order_.read_integer<uint32_t>(bytes, kOriginalLengthOffset));
-      }
+      auto original_size = order_.read_integer<uint32_t>(bytes, kOriginalLengthOffset);
+      if (may_swap_lengths_ && frame_size > original_size) std::swap(frame_size, original_size);
       const size_t record_size = kRecordHeaderSize + frame_size;
       if (record_size > bytes.size()) {
         progress.required_byte_count = record_size;
@@ -35,8 +35,8 @@ class PcapDecoder : public CaptureDecoder {
       const auto fraction = order_.read_integer<uint32_t>(bytes, 4);
       const int64_t time_us = order_.read_integer<uint32_t>(bytes, 0) * kSecondUs +
                               (has_nanoseconds_ ? fraction / 1000 : fraction);
-      packets[progress.packet_count++] =
-          make_captured_packet(time_us, bytes.subspan(kRecordHeaderSize, frame_size), link_type_);
+      packets[progress.packet_count++] = make_captured_packet(
+          time_us, bytes.subspan(kRecordHeaderSize, frame_size), original_size, link_type_);
       progress.consumed_byte_count += record_size;
       bytes = bytes.subspan(record_size);
     }

@@ -158,7 +158,7 @@ class PcapngDecoder : public CaptureDecoder {
     const uint64_t upper_ticks = order_.read_integer<uint32_t>(body, 4);
     time_us_ = interface.convert_ticks(upper_ticks << 32 | order_.read_integer<uint32_t>(body, 8));
     return make_captured_packet(time_us_, body.subspan(kFixedSize, frame_size),
-                                interface.link_type);
+                                order_.read_integer<uint32_t>(body, 16), interface.link_type);
   }
 
   // The block has no timestamp, so the packet takes that of its predecessor.
@@ -166,12 +166,12 @@ class PcapngDecoder : public CaptureDecoder {
     constexpr size_t kFixedSize = 4;
     require_body_size(body, kFixedSize);
     const Interface& interface = get_interface(0);
-    size_t frame_size =
-        std::min<size_t>(order_.read_integer<uint32_t>(body, 0), body.size() - kFixedSize);
+    const auto original_size = order_.read_integer<uint32_t>(body, 0);
+    size_t frame_size = std::min<size_t>(original_size, body.size() - kFixedSize);
     // The rest of the body is padding.
     if (interface.snap_length != 0)
       frame_size = std::min<size_t>(frame_size, interface.snap_length);
-    return make_captured_packet(time_us_, body.subspan(kFixedSize, frame_size),
+    return make_captured_packet(time_us_, body.subspan(kFixedSize, frame_size), original_size,
                                 interface.link_type);
   }
 

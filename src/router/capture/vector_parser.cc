@@ -21,7 +21,7 @@ constexpr size_t kEthernetSize = kEtherTypeOffset + 2;
 constexpr uint8_t kZeroByte = 0x80;  // In a shuffle.
 using VectorBytes = std::array<uint8_t, kVectorSize>;
 
-// The third vector of a ParsedPacket has the rest of the key, the length and the flags.
+// The third vector of a ParsedPacket has the rest of the key, the length, flags and TTL.
 constexpr size_t kFieldsOffset = offsetof(FlowKey, src_port);
 static_assert(offsetof(ParsedPacket, time_us) == kFieldsOffset + kVectorSize);
 
@@ -65,6 +65,8 @@ struct alignas(kVectorSize) IpPattern {
     expect_byte(kFlagsLane, type_size + layout.protocol_offset, IPPROTO_TCP);
     expect_byte(kUdpLane, type_size + layout.protocol_offset, IPPROTO_UDP);
     fields[kProtocolLane] = type_size + layout.protocol_offset;
+    fields[offsetof(ParsedPacket, ttl) - kFieldsOffset] = type_size + layout.ttl_offset;
+    min_lengths[kLengthLane] = layout.header_size - layout.uncounted_size + kTcpFlagsOffset + 1;
     select_big_endian_16(fields, kLengthLane, type_size + layout.length_offset);
     addends[offsetof(FlowKey, ip_version) - kFieldsOffset] = layout.ip_version;
     addends[kLengthLane] = layout.uncounted_size;
@@ -96,7 +98,8 @@ struct alignas(kVectorSize) IpPattern {
 
   VectorBytes compared_bits{};
   VectorBytes expected{};
-  VectorBytes addends{};                   // Added to the third vector as 32-bit integers.
+  VectorBytes min_lengths{};  // A smaller length field is 0, or link padding may follow.
+  VectorBytes addends{};      // Added to the third vector as 32-bit integers.
   uint32_t destination_vector_offset = 0;  // From the start of the IP header.
   uint32_t ports_end = 0;                  // From the start of the frame.
   uint32_t flags_end = 0;
@@ -144,12 +147,13 @@ template <uint16_t kLinkType, uint8_t kFirstByte>
   const __m128i source = shuffle_vector(header + kSourceVectorOffset, kPattern.source);
   const __m128i destination =
       shuffle_vector(header + kPattern.destination_vector_offset, kPattern.destination);
-  result.copy_metadata(packet);
   auto* vectors = reinterpret_cast<__m128i*>(&result);
   vectors[0] = source;
   vectors[1] = destination;
   vectors[2] = _mm_add_epi32(fields, load_vector(kPattern.addends.data()));
-  return is_tcp_or_udp_match(matches);
+  result.copy_metadata(packet);
+  const __m128i raised_fields = _mm_max_epu16(fields, load_vector(kPattern.min_lengths.data()));
+  return is_tcp_or_udp_match(matches & _mm_cmpeq_epi16(raised_fields, fields));
 }
 
 template <uint16_t kLinkType>

@@ -10,6 +10,18 @@
 #include "common/formats/text.h"
 
 namespace flowstitch::router {
+namespace {
+
+constexpr size_t kMaxPortCount = 4096;
+
+PortIndex find_or_add_port(std::string_view name, std::vector<std::string>& port_names) {
+  const size_t index = std::ranges::find(port_names, name) - port_names.begin();
+  if (index > kMaxPortCount) throw InputError("a router can name at most {} ports", kMaxPortCount);
+  if (index == port_names.size()) port_names.emplace_back(name);
+  return static_cast<PortIndex>(index);
+}
+
+}  // namespace
 
 InterfaceRole InterfaceMap::find_role(const std::string& interface_name) const {
   const auto match = std::ranges::find_if(rules, [&](const Rule& rule) {
@@ -20,9 +32,11 @@ InterfaceRole InterfaceMap::find_role(const std::string& interface_name) const {
 
 InterfaceMap read_interface_map(const std::string& path,
                                 const std::vector<std::string>& router_names, RouterId router) {
-  enum Column : size_t { kInterface, kNeighbor, kRouter };
-  const TableSchema schema{
-      {{"interface"}, {"neighbor", {"neighbour"}}, {.name = "router", .is_required = false}}};
+  enum Column : size_t { kInterface, kNeighbor, kRouter, kPort };
+  const TableSchema schema{{{"interface"},
+                            {"neighbor", {"neighbour"}},
+                            {.name = "router", .is_required = false},
+                            {.name = "port", .is_required = false}}};
   const RouterIndex routers(router_names);
   const auto parse_role = [&](std::string_view text) -> InterfaceRole {
     const std::string keyword = normalize_name(text);
@@ -37,10 +51,17 @@ InterfaceMap read_interface_map(const std::string& path,
   InterfaceMap map;
   read_table(path, schema, [&](const TableRow& row) {
     if (row.has_value(kRouter) && row.get_text(kRouter) != router_names[router]) return;
-    const InterfaceRole role = parse_role(row.get_text(kNeighbor));
+    InterfaceRole role = parse_role(row.get_text(kNeighbor));
     if (role.neighbor == router) {
       if (!row.has_value(kRouter)) return;  // A shared row, for this router's neighbors.
       throw InputError("neighbor {} is this router", quote_text(router_names[router]));
+    }
+    if (row.has_value(kPort)) {
+      if (role != InterfaceRole{InterfaceRole::Kind::kCaptured}) {
+        throw InputError("port {} needs the neighbor \"external\"",
+                         quote_text(row.get_text(kPort)));
+      }
+      role.port = find_or_add_port(row.get_text(kPort), map.port_names);
     }
     map.rules.push_back({std::string(row.get_text(kInterface)), role});
   });

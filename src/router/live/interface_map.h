@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/base/context.h"
+#include "router/capture/packet_source.h"
 
 namespace flowstitch::router {
 
@@ -16,6 +17,7 @@ struct InterfaceRole {
 
   Kind kind = Kind::kUnlisted;
   RouterId neighbor = kNoRouter;
+  PortIndex port = kNoPort;
 
   bool operator==(const InterfaceRole&) const = default;
 };
@@ -27,13 +29,14 @@ struct InterfaceMap {
     InterfaceRole role;
   };
 
-  std::vector<Rule> rules;  // The first match applies.
+  std::vector<Rule> rules;                     // The first match applies.
+  std::vector<std::string> port_names = {""};  // By PortIndex.
 
   InterfaceRole find_role(const std::string& interface_name) const;
 };
 
-// Reads the rows for `router` from a table of `interface,neighbor` with an optional `router`
-// column. Throws InputError.
+// Reads the rows for `router` from a table of `interface,neighbor` with the optional columns
+// `router` and `port`. Throws InputError.
 InterfaceMap read_interface_map(const std::string& path,
                                 const std::vector<std::string>& router_names, RouterId router);
 

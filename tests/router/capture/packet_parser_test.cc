@@ -22,13 +22,14 @@ struct ParseResult {
   FlowKey key;
   uint32_t ip_length;
   uint8_t tcp_flags;
+  uint16_t ttl;
 };
 
 ParseResult parse_frame(const Frame& frame, uint16_t link_type = kLinkTypeRawIp) {
   ParsedPacket parsed;
   const ParseStatus status =
       parse_packet({0, frame.data(), static_cast<uint16_t>(frame.size()), link_type}, parsed);
-  return {status, parsed.key, parsed.ip_length, parsed.tcp_flags};
+  return {status, parsed.key, parsed.ip_length, parsed.tcp_flags, parsed.ttl};
 }
 
 FlowKey remove_ports(FlowKey key) {
@@ -106,6 +107,44 @@ TEST(PacketParserTest, OnlyTheFirstFragmentHasPorts) {
   EXPECT_EQ(parse_frame(frame).key, remove_ports(kIpv6Key));
 }
 
+TEST(PacketParserTest, SecondEightByteFragmentHasTheTcpFlags) {
+  Frame first = build_ip_headers(kIpv4Key, 28, 0x10);  // The flags lie in the link padding.
+  store_big_endian_16(first, 6, 0x2000);
+  EXPECT_EQ(parse_frame(first).tcp_flags, 0);
+  Frame second = first;
+  store_big_endian_16(second, 6, 0x2001);
+  second[20 + 5] = 0x02;
+  EXPECT_EQ(parse_frame(second).tcp_flags, 0x02);
+
+  second = insert_extension_headers(IPPROTO_FRAGMENT, {IPPROTO_TCP, 0, 0, 9, 0, 0, 0, 0});
+  second[48 + 5] = 0x02;
+  EXPECT_EQ(parse_frame(second).tcp_flags, 0x02);
+}
+
+TEST(PacketParserTest, ZeroLengthFieldMeansTheLengthOfTheFrame) {
+  for (const Frame& frame : {build_ip_headers(kIpv4Key, 0), build_ip_headers(kIpv6Key, 40)}) {
+    const auto size = static_cast<uint16_t>(frame.size());
+    const Packet packet{.data = frame.data(), .size = size, .uncaptured_size = 100'000U - size};
+    ParsedPacket parsed;
+    ParseStatusCounts counts{};
+    ASSERT_EQ(parse_packets({&packet, 1}, &parsed, counts), 1);
+    EXPECT_EQ(parsed.ip_length, 100'000);
+    EXPECT_NE(parsed.key.dst_port, 0);
+  }
+  Frame padded = build_ip_headers(kIpv6Key, 40);
+  padded[6] = IPPROTO_NONE;
+  EXPECT_EQ(parse_frame(padded).ip_length, 40);
+}
+
+TEST(PacketParserTest, TtlIncludesTheTopLabel) {
+  for (const FlowKey& key : {kIpv4Key, kIpv6Key}) {
+    const Frame frame = build_ip_headers(key, 100);
+    EXPECT_EQ(parse_frame(frame).ttl, 64);
+    const Frame labels = {0, 1, 0, 7, 0, 2, 1, 9};
+    EXPECT_EQ(parse_frame(concatenate_frames({labels, frame}), kLinkTypeMpls).ttl, 7 * 256 + 64);
+  }
+}
+
 TEST(PacketParserTest, SkipsOptionsAndExtensionHeaders) {
   Frame frame = build_ip_headers(kIpv4Key, 1400);
   frame[0] = 0x47;
@@ -157,7 +196,8 @@ Frame generate_damaged_frame(uint16_t link_type, std::mt19937& random) {
               .ip_version = random() % 2 == 0 ? uint8_t{4} : uint8_t{6}};
   std::ranges::generate(key.src_addr, std::ref(random));
   std::ranges::generate(key.dst_addr, std::ref(random));
-  Frame frame = build_ip_headers(key, 60 + random() % 65'000, static_cast<uint8_t>(random()));
+  Frame frame = build_ip_headers(key, random() % 2 == 0 ? random() % 64 : random() % 65'000,
+                                 static_cast<uint8_t>(random()));
   if (link_type == kLinkTypeEthernet) {
     frame =
         concatenate_frames({build_ethernet_header(key.ip_version == 4 ? 0x0800 : 0x86DD), frame});
@@ -171,7 +211,8 @@ Frame generate_damaged_frame(uint16_t link_type, std::mt19937& random) {
 // parse_packets uses vector instructions where the processor has them, and parse_packet does not.
 TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
   const auto get_fields = [](const ParsedPacket& parsed) {
-    return std::tie(parsed.key, parsed.ip_length, parsed.tcp_flags, parsed.time_us, parsed.hops);
+    return std::tie(parsed.key, parsed.ip_length, parsed.tcp_flags, parsed.time_us, parsed.hops,
+                    parsed.ttl, parsed.input_port, parsed.output_port, parsed.is_ingress_fragment);
   };
   std::mt19937 random(1);
   for (size_t iteration = 0; iteration < 1000; ++iteration) {
@@ -183,7 +224,7 @@ TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
       const uint16_t link_type = random() % 2 == 0 ? kLinkTypeEthernet : kLinkTypeRawIp;
       frame = generate_damaged_frame(link_type, random);
       packets.push_back({std::ssize(packets), frame.data(), static_cast<uint16_t>(frame.size()),
-                         link_type, 1, 2});
+                         link_type, 1, 2, 3, 4, 5, random() % 2 == 0});
       ParsedPacket parsed;
       const ParseStatus status = parse_packet(packets.back(), parsed);
       ++expected_counts[static_cast<size_t>(status)];

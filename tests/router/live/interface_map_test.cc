@@ -24,6 +24,15 @@ TEST(InterfaceMap, TheFirstMatchingRowOfTheRouterApplies) {
   EXPECT_EQ(map.find_role("wg0").kind, kUnlisted);
 }
 
+TEST(InterfaceMap, ExternalInterfacesMayShareAPort) {
+  const InterfaceMap map = parse_map(
+      "interface,neighbor,port\neth0,external,acme\neth1,external,\neth2,external,acme\n");
+  EXPECT_EQ(map.port_names, (std::vector<std::string>{"", "acme"}));
+  EXPECT_EQ(map.find_role("eth1").port, kNoPort);
+  EXPECT_EQ(map.find_role("eth2").port, 1);
+  expect_input_error([] { parse_map("interface,neighbor,port\neth0,b,acme\n"); }, "external");
+}
+
 TEST(InterfaceMap, InvalidMapsNameTheCause) {
   expect_input_error([] { parse_map("interface,neighbor\neth0,c\n"); }, "router \"c\" is not");
   expect_input_error([] { parse_map("router,interface,neighbor\na,eth0,a\n"); }, "is this router");
