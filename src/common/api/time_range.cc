@@ -5,40 +5,29 @@
 #include <algorithm>
 #include <charconv>
 
+#include "common/api/calendar_time.h"
 #include "common/base/error.h"
 #include "common/protocol/object.h"
 
 namespace flowstitch {
 namespace {
 
-constexpr int64_t kMaxSeconds = 100'000'000'000;  // Beyond the year 5000; rejects milliseconds.
+// In 2001. A lesser number is more likely a date, an hour or an age without its unit.
+constexpr int64_t kMinUnixSeconds = 1'000'000'000;
 
 std::optional<int64_t> parse_numeric_time_us(std::string_view text, int64_t now_us) {
   const bool has_sign = text.starts_with('-');
   if (has_sign) text.remove_prefix(1);
   double value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || !(value >= 0 && value <= kMaxSeconds)) return std::nullopt;
+  if (error != std::errc() || !(value >= 0 && value <= kMaxUnixSeconds)) return std::nullopt;
   const std::string_view suffix(end, text.end());
-  if (suffix.empty() && !has_sign) return convert_to_us(value);
-  for (const auto& [unit, seconds] : {std::pair{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}}) {
-    if (suffix == unit && value * seconds <= kMaxSeconds) {
-      return std::max<int64_t>(now_us - convert_to_us(value * seconds), 0);
-    }
+  if (suffix.empty() && !has_sign && (value == 0 || value >= kMinUnixSeconds)) {
+    return convert_to_us(value);
   }
-  return std::nullopt;
-}
-
-std::optional<int64_t> parse_calendar_time_us(std::string text) {
-  constexpr size_t kDateLength = sizeof("2027-01-08") - 1;
-  if (text.size() > kDateLength && text[kDateLength] == ' ') text[kDateLength] = 'T';
-  std::ranges::replace(text, ' ', '+');  // A zone's unescaped plus sign arrives as a space.
-  for (const char* format : {"%Y-%m-%dT%H:%M:%E*S%Ez", "%Y-%m-%dT%H:%M:%E*S", "%Y-%m-%dT%H:%M%Ez",
-                             "%Y-%m-%dT%H:%M", "%Y-%m-%d"}) {
-    absl::Time time;
-    if (absl::ParseTime(format, text, &time, nullptr) && time >= absl::UnixEpoch() &&
-        time <= absl::FromUnixSeconds(kMaxSeconds)) {
-      return absl::ToUnixMicros(time);
+  for (const auto& [unit, seconds] : {std::pair{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}}) {
+    if (suffix == unit && value * seconds <= kMaxUnixSeconds) {
+      return std::max<int64_t>(now_us - convert_to_us(value * seconds), 0);
     }
   }
   return std::nullopt;
@@ -49,10 +38,10 @@ std::optional<int64_t> parse_calendar_time_us(std::string text) {
 int64_t parse_time_us(std::string_view text, int64_t now_us) {
   if (text == "now") return now_us;
   if (const auto time_us = parse_numeric_time_us(text, now_us)) return *time_us;
-  if (const auto time_us = parse_calendar_time_us(std::string(text))) return *time_us;
+  if (const auto time_us = parse_calendar_time_us(text)) return *time_us;
   throw InputError(
-      "cannot parse time '{}': expected 2027-01-08T14:30:00Z, 2027-01-08, Unix seconds, now, or "
-      "an age such as 15m",
+      "cannot parse time '{:.80}': expected 2027-01-08T14:30:00Z, 2027-01-08, Unix seconds with "
+      "10 digits, now, or an age such as 15m",
       text);
 }
 
@@ -74,7 +63,7 @@ EpochRange parse_epoch_range(const ApiRequest& request, const Timing& timing, in
                              int64_t default_duration_us) {
   const auto from = request.get_text("from");
   const auto to = request.get_text("to");
-  const int64_t max_epoch = kMaxSeconds * kSecondUs / timing.epoch_us;
+  const int64_t max_epoch = kMaxUnixSeconds * kSecondUs / timing.epoch_us;
   const auto epoch_count = request.get_integer("epoch_count", 1, max_epoch);
   if (const auto epoch = request.get_integer("epoch", kFirstTimedEpoch, max_epoch)) {
     if (from || to) throw InputError("parameter epoch cannot be combined with from or to");

@@ -19,8 +19,8 @@ struct EpochRange {
   uint64_t get_epoch_count() const { return first > last ? 0 : last - first + 1; }
 };
 
-// Accepts RFC 3339 with optional seconds, time and zone (default UTC), Unix seconds, "now", and an
-// age such as 90s, 15m, 2h or 7d. Throws InputError.
+// Accepts the notations of parse_calendar_time_us, Unix seconds from 2001 on, 0, "now", and an age
+// such as 90s, 15m, 2h or 7d. Throws InputError.
 int64_t parse_time_us(std::string_view text, int64_t now_us);
 
 // RFC 3339 in UTC, truncated to seconds.

@@ -19,15 +19,25 @@ EpochRange parse_range(const std::multimap<std::string, std::string>& parameters
 TEST(TimeRangeTest, ParsesEveryNotationOfOneInstant) {
   for (const char* text :
        {"2027-01-15T08:00:00Z", "2027-01-15 08:00", "2027-01-15T08:00Z",
-        "2027-01-15T09:30:00.000+01:30", "2027-01-15T09:00 01:00", "1800000000", "30s", "-0.5m"}) {
+        "2027-01-15T09:30:00.000+01:30", "2027-01-15T09:00 01:00", "1800000000", "30s", "-0.5m",
+        "2027-01-15 08:00:00 UTC", "2027-01-15 09:00:00 +0100", "202701150800", "20270115080000",
+        "20270115T080000Z", "2027/01/15 8:00", "1/15/2027 8:00 AM", "15 Jan 2027 08:00 gmt"}) {
     EXPECT_EQ(parse_time_us(text, kNowUs), kTiming.get_start_us(kOpenEpoch)) << text;
   }
-  EXPECT_EQ(format_time(parse_time_us("2027-01-15", kNowUs)), "2027-01-15T00:00:00Z");
+}
+
+TEST(TimeRangeTest, ParsesEveryUnambiguousNotationOfOneDate) {
+  for (const char* text :
+       {"2027-01-15", "20270115", "2027/01/15", "2027.1.15", "15 Jan 2027", "15-Jan-2027",
+        "January 15, 2027", "15.01.2027", "15/01/2027", "01/15/2027", "2027-01-15 UTC"}) {
+    EXPECT_EQ(format_time(parse_time_us(text, kNowUs)), "2027-01-15T00:00:00Z") << text;
+  }
 }
 
 TEST(TimeRangeTest, RejectsMalformedTimes) {
   for (const char* text : {"", "yesterday", "2027-02-30", "1800000000000", "-5", "nan", "1e99d",
-                           "infinite-future", "5x"}) {
+                           "infinite-future", "5x", "10", "2027", "1430", "30000000", "20271301",
+                           "01/02/2027", "15/01/27", "2027-01-15 08:00 CET", "2027-01-15 08"}) {
     EXPECT_THROW(parse_time_us(text, kNowUs), InputError) << text;
   }
 }
