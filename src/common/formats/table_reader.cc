@@ -1,6 +1,5 @@
 #include "common/formats/table_reader.h"
 
-#include <csv.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -12,62 +11,14 @@
 #include "common/base/log.h"
 #include "common/formats/csv_field.h"
 #include "common/formats/number.h"
+#include "common/formats/row_splitter.h"
 #include "common/formats/text.h"
 
 namespace flowstitch {
 namespace {
 
-constexpr std::string_view kSeparators = ",;\t|";
 constexpr size_t kMaxHeaderLineNumber = 100;
 constexpr size_t kMaxColumnCount = 1000;
-constexpr size_t kMaxRowBytes = size_t{1} << 20;
-
-// True for an empty line, a comment and a Markdown code fence.
-bool is_ignored_line(std::string_view line) {
-  line = trim_spaces(line);
-  return line.empty() || line.starts_with('#') || line.starts_with("```");
-}
-
-// Splits rows into fields, one line at a time.
-class RowSplitter {
- public:
-  enum class Result { kComplete, kInsideQuotes, kInvalidQuote };
-
-  explicit RowSplitter(char separator) {
-    csv_init(&parser_, CSV_STRICT);
-    csv_set_delim(&parser_, static_cast<unsigned char>(separator));
-  }
-  RowSplitter(const RowSplitter&) = delete;
-  RowSplitter& operator=(const RowSplitter&) = delete;
-  ~RowSplitter() { csv_free(&parser_); }
-
-  Result add_line(std::string_view line) {
-    if (is_complete_) fields_.clear();
-    is_complete_ = false;
-    for (const std::string_view bytes : {line, std::string_view("\n")}) {
-      if (csv_parse(&parser_, bytes.data(), bytes.size(), add_field, end_row, this) !=
-          bytes.size()) {
-        return Result::kInvalidQuote;
-      }
-    }
-    return is_complete_ ? Result::kComplete : Result::kInsideQuotes;
-  }
-
-  const std::vector<std::string>& get_fields() const { return fields_; }
-
- private:
-  static void add_field(void* data, size_t size, void* splitter) {
-    static_cast<RowSplitter*>(splitter)->fields_.emplace_back(
-        trim_spaces({static_cast<const char*>(data), size}));
-  }
-  static void end_row(int /*terminator*/, void* splitter) {
-    static_cast<RowSplitter*>(splitter)->is_complete_ = true;
-  }
-
-  csv_parser parser_{};
-  std::vector<std::string> fields_;
-  bool is_complete_ = false;
-};
 
 struct Layout {
   char separator = ',';
@@ -108,7 +59,8 @@ Layout make_headerless_layout(std::string_view text, const TableSchema& schema) 
   std::string_view line;
   while (!text.empty() && is_ignored_line(line)) line = take_line(text);
   Layout layout;
-  if (const size_t offset = line.find_first_of(kSeparators); offset != std::string_view::npos) {
+  if (const size_t offset = line.find_first_of(kFieldSeparators);
+      offset != std::string_view::npos) {
     layout.separator = line[offset];
   }
   for (size_t index = 0; index < schema.columns.size(); ++index) {
@@ -125,7 +77,7 @@ Layout find_layout(std::string_view text, std::string_view source_name, const Ta
   for (size_t line_number = 1; line_number <= kMaxHeaderLineNumber && !is_header(); ++line_number) {
     const std::string_view line = take_line(remaining);
     if (is_ignored_line(line) || line.size() > kMaxRowBytes) continue;
-    for (const char separator : kSeparators) {
+    for (const char separator : kFieldSeparators) {
       Layout candidate = match_header(line, separator, schema);
       candidate.header_line_number = line_number;
       if (std::pair(candidate.missing_names.size(), best.matched_count) <
