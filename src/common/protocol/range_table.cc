@@ -1,25 +1,21 @@
 #include "common/protocol/range_table.h"
 
+#include <algorithm>
+#include <iterator>
 #include <numeric>
 
 #include "common/base/error.h"
 
 namespace flowstitch {
 
-pb::RangeTable encode_range_table(std::span<const ContextRanges> contexts) {
-  pb::RangeTable table;
-  for (const auto& [context, ranges] : contexts) {
-    table.add_hops(pack_hops(context.previous, context.next));
-    table.add_range_counts(static_cast<uint32_t>(ranges.size()));
-    for (const HashRange& range : ranges) {
-      table.add_bounds(static_cast<uint32_t>(range.begin));
-      table.add_bounds(static_cast<uint32_t>(range.end - 1));
-    }
-  }
-  return table;
+namespace {
+
+bool belongs_in_extension(const Context& context) {
+  return context.next == kDiscardHop ||
+         (is_router(context.next) && context.next == context.previous);
 }
 
-std::vector<ContextRanges> decode_range_table(RouterId router, const pb::RangeTable& table) {
+std::vector<ContextRanges> decode_range_columns(RouterId router, const pb::RangeTable& table) {
   const int64_t range_count =
       std::accumulate(table.range_counts().begin(), table.range_counts().end(), int64_t{0});
   if (table.hops_size() != table.range_counts_size() || table.bounds_size() != 2 * range_count) {
@@ -42,6 +38,41 @@ std::vector<ContextRanges> decode_range_table(RouterId router, const pb::RangeTa
     }
   }
   return contexts;
+}
+
+bool have_equal_columns(const pb::RangeTable& left, const pb::RangeTable& right) {
+  return std::ranges::equal(left.hops(), right.hops()) &&
+         std::ranges::equal(left.range_counts(), right.range_counts()) &&
+         std::ranges::equal(left.bounds(), right.bounds());
+}
+
+}  // namespace
+
+pb::RangeTable encode_range_table(std::span<const ContextRanges> contexts) {
+  pb::RangeTable table;
+  for (const auto& [context, ranges] : contexts) {
+    pb::RangeTable& columns = belongs_in_extension(context) ? *table.mutable_extension() : table;
+    columns.add_hops(pack_hops(context.previous, context.next));
+    columns.add_range_counts(static_cast<uint32_t>(ranges.size()));
+    for (const HashRange& range : ranges) {
+      columns.add_bounds(static_cast<uint32_t>(range.begin));
+      columns.add_bounds(static_cast<uint32_t>(range.end - 1));
+    }
+  }
+  return table;
+}
+
+std::vector<ContextRanges> decode_range_table(RouterId router, const pb::RangeTable& table) {
+  std::vector<ContextRanges> contexts = decode_range_columns(router, table);
+  if (!table.has_extension()) return contexts;
+  std::ranges::move(decode_range_columns(router, table.extension()), std::back_inserter(contexts));
+  std::ranges::stable_sort(contexts, {},
+                           [](const ContextRanges& entry) { return entry.context.pack(); });
+  return contexts;
+}
+
+bool are_range_tables_equal(const pb::RangeTable& left, const pb::RangeTable& right) {
+  return have_equal_columns(left, right) && have_equal_columns(left.extension(), right.extension());
 }
 
 }  // namespace flowstitch

@@ -14,4 +14,6 @@ pb::RangeTable encode_range_table(std::span<const ContextRanges> contexts);
 // Throws InputError if the columns of `table` disagree or its ranges are unordered.
 std::vector<ContextRanges> decode_range_table(RouterId router, const pb::RangeTable& table);
 
+bool are_range_tables_equal(const pb::RangeTable& left, const pb::RangeTable& right);
+
 }  // namespace flowstitch

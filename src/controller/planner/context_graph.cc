@@ -1,6 +1,7 @@
 #include "controller/planner/context_graph.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/base/error.h"
 
@@ -9,6 +10,8 @@ namespace {
 
 constexpr uint16_t kNoPort = UINT16_MAX;
 constexpr VertexId kNoVertex = UINT32_MAX;
+// The next hops of the ports that follow a router's links.
+constexpr std::array<RouterId, 2> kExitHops = {kDiscardHop, kNoRouter};
 
 }  // namespace
 
@@ -57,7 +60,7 @@ void ContextGraph::index_links() {
     incoming_vertices_[router].push_back(get_ingress_vertex(router));
     for (const VertexId tail : incoming_vertices_[router]) {
       first_sorted_indexes_[tail] = context_count;
-      context_count += get_degree(router) + 1;
+      context_count += get_degree(router) + kExitHops.size();
     }
   }
   sorted_ids_.resize(context_count);
@@ -80,7 +83,7 @@ std::vector<uint32_t> ContextGraph::trace_routes(const Routing& routing, RouterI
     const RouterId router = routers[rank];
     if (first_arrivals[router] == kNoVertex) continue;
     ports.clear();
-    if (router == target) ports.push_back(get_degree(router));
+    if (router == target) ports.push_back(get_exit_port(router, kNoRouter));
     for (const RouterId next_hop : routing.get_next_hops(router, target)) {
       ports.push_back(get_port(router, next_hop));
       const VertexId head = first_links_[router] + ports.back();
@@ -107,13 +110,14 @@ void ContextGraph::number_contexts() {
   for (RouterId router = 0; router < router_count_; ++router) {
     for (const VertexId tail : incoming_vertices_[router]) {
       const RouterId previous = tail < links_.size() ? links_[tail].source : kNoRouter;
-      for (uint32_t port = 0; port <= get_degree(router); ++port) {
-        const bool is_egress = port == get_degree(router);
-        const VertexId head = is_egress ? get_egress_vertex(router) : first_links_[router] + port;
+      for (uint32_t port = 0; port < get_degree(router) + kExitHops.size(); ++port) {
+        const bool is_exit = port >= get_degree(router);
+        const VertexId head = is_exit ? get_egress_vertex(router) : first_links_[router] + port;
         const uint32_t index = first_sorted_indexes_[tail] + port;
         const ContextId id = is_routed[index] ? next_routed_id++ : next_spare_id++;
         sorted_ids_[index] = id;
-        contexts_[id] = {previous, router, is_egress ? kNoRouter : links_[head].target};
+        contexts_[id] = {previous, router,
+                         is_exit ? kExitHops[port - get_degree(router)] : links_[head].target};
         arcs_[id] = {tail, head};
       }
     }
@@ -134,8 +138,8 @@ ContextId ContextGraph::find_context(const Context& context) const {
     if (previous_port == kNoPort) return kNoContext;
     tail = first_links_[context.previous] + previous_port;
   }
-  const uint32_t port = context.next == kNoRouter ? get_degree(context.router)
-                                                  : find_port(context.router, context.next);
+  const uint32_t port = is_router(context.next) ? find_port(context.router, context.next)
+                                                : get_exit_port(context.router, context.next);
   return port == kNoPort ? kNoContext : sorted_ids_[first_sorted_indexes_[tail] + port];
 }
 

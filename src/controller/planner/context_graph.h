@@ -20,7 +20,7 @@ inline constexpr size_t kMaxContextCount = 4'000'000;
 
 struct ContextArc {
   VertexId tail = 0;  // The link from the previous hop.
-  VertexId head = 0;  // The link to the next hop.
+  VertexId head = 0;  // The link to the next hop. A discard leads to the egress vertex.
 };
 
 // The routers between which paths are planned. Both lists are ascending.
@@ -56,11 +56,7 @@ class ContextGraph {
   const Context& get_context(ContextId id) const { return contexts_[id]; }
   RouterId get_router(ContextId id) const { return contexts_[id].router; }
   const ContextArc& get_arc(ContextId id) const { return arcs_[id]; }
-  // Whether the context sends packets back to their previous hop. It must own no range: in a
-  // transient routing loop it would count a packet on every pass.
-  bool is_reversal(ContextId id) const {
-    return contexts_[id].previous == contexts_[id].next && contexts_[id].next != kNoRouter;
-  }
+  bool is_discard(ContextId id) const { return contexts_[id].next == kDiscardHop; }
 
   // All contexts, ascending by Context::pack().
   std::span<const ContextId> get_sorted_ids() const { return sorted_ids_; }
@@ -80,6 +76,9 @@ class ContextGraph {
   void number_contexts();
   uint32_t get_degree(RouterId router) const {
     return first_links_[router + 1] - first_links_[router];
+  }
+  uint32_t get_exit_port(RouterId router, RouterId exit_hop) const {
+    return get_degree(router) + (exit_hop - kDiscardHop);
   }
   uint16_t get_port(RouterId source, RouterId target) const {
     return ports_[source * router_count_ + target];

@@ -206,8 +206,7 @@ RangesByContext compute_level_ranges(const PlanningProblem& problem, const Level
   RangesByContext ranges(problem.graph.get_context_count());
   for (ContextId id = 0; id < ranges.size(); ++id) {
     const ContextArc arc = problem.graph.get_arc(id);
-    if (get_width(plan.levels, arc) == 0 || problem.get_mode(id) == RouterMode::kExcluded ||
-        problem.graph.is_reversal(id)) {
+    if (get_width(plan.levels, arc) == 0 || problem.get_mode(id) == RouterMode::kExcluded) {
       continue;
     }
     const uint64_t begin = plan.levels[arc.tail] * kHashesPerLevel;

@@ -81,26 +81,31 @@ std::string format_plan_file(const PlanInput& input, const PlanReport& report) {
     quoted_names.push_back(nlohmann::ordered_json(name).dump());
   }
   const auto get_name = [&](RouterId router) {
-    return router == kNoRouter ? "null" : std::string_view(quoted_names[router]);
+    return is_router(router) ? std::string_view(quoted_names[router]) : "null";
   };
   std::string header = build_plan_header(input, report).dump();
   header.pop_back();  // The closing brace.
   fmt::memory_buffer text;
   const fmt::appender output(text);
-  fmt::format_to(output, R"({},"contexts":[)", header);
-  const char* separator = "";
-  for (const auto& [context, ranges] : report.plan.assignment) {
-    fmt::format_to(output,
-                   FMT_COMPILE("{}\n{{\"previous\":{},\"router\":{},\"next\":{},\"ranges\":"),
-                   std::exchange(separator, ","), get_name(context.previous),
-                   get_name(context.router), get_name(context.next));
-    char prefix = '[';
-    for (const auto& [begin, end] : ranges) {
-      fmt::format_to(output, FMT_COMPILE("{}[{},{}]"), std::exchange(prefix, ','), begin, end);
+  text.append(header);
+  for (const bool lists_discards : {false, true}) {
+    fmt::format_to(output, R"(,"{}":[)", lists_discards ? "discard_contexts" : "contexts");
+    const char* separator = "";
+    for (const auto& [context, ranges] : report.plan.assignment) {
+      if ((context.next == kDiscardHop) != lists_discards) continue;
+      fmt::format_to(output,
+                     FMT_COMPILE("{}\n{{\"previous\":{},\"router\":{},\"next\":{},\"ranges\":"),
+                     std::exchange(separator, ","), get_name(context.previous),
+                     get_name(context.router), get_name(context.next));
+      char prefix = '[';
+      for (const auto& [begin, end] : ranges) {
+        fmt::format_to(output, FMT_COMPILE("{}[{},{}]"), std::exchange(prefix, ','), begin, end);
+      }
+      text.append(std::string_view("]}"));
     }
-    text.append(std::string_view("]}"));
+    text.append(std::string_view("\n]"));
   }
-  text.append(std::string_view("\n]}\n"));
+  text.append(std::string_view("}\n"));
   return fmt::to_string(text);
 }
 

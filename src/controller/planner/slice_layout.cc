@@ -91,7 +91,8 @@ std::vector<uint64_t> predict_covered_masks(const ContextGraph& graph,
   return covered;
 }
 
-// A spare context gets the hashes that no path covers before its tail or after its head.
+// A spare context gets the hashes that no path covers before its tail or after its head. For a
+// discard context, those are the hashes that no earlier hop owns on any planned path.
 void assign_spare_ranges(const ContextGraph& graph, RangesByContext& ranges) {
   const std::span routed_ranges = std::span(ranges).first(graph.get_routed_count());
   for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges)) {
@@ -99,7 +100,7 @@ void assign_spare_ranges(const ContextGraph& graph, RangesByContext& ranges) {
     const std::vector<uint64_t> before = predict_covered_masks(graph, masks, Direction::kUpstream);
     const std::vector<uint64_t> after = predict_covered_masks(graph, masks, Direction::kDownstream);
     for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
-      if (!graph.is_reversal(id)) group.append_ranges(~(before[id] | after[id]), ranges[id]);
+      group.append_ranges(~(before[id] | after[id]), ranges[id]);
     }
   }
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/protocol/range_table.h"
+
 namespace flowstitch::controller {
 namespace {
 
@@ -26,14 +28,6 @@ Message make_assignment_message(std::span<const VersionPointer> versions, int64_
     if (version.version() <= state.newest_version) version.clear_ranges();
   }
   return make_message(Channel::kControl, assignment);
-}
-
-bool have_equal_ranges(const Version& left, const Version& right, RouterId router) {
-  const pb::RangeTable& left_table = left.get_table(router);
-  const pb::RangeTable& right_table = right.get_table(router);
-  return std::ranges::equal(left_table.hops(), right_table.hops()) &&
-         std::ranges::equal(left_table.range_counts(), right_table.range_counts()) &&
-         std::ranges::equal(left_table.bounds(), right_table.bounds());
 }
 
 }  // namespace
@@ -126,7 +120,7 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
   }
   return std::ranges::any_of(versions_, [&](const VersionPointer& other) {
     return (other == versions_.front() || other->get_number() == acknowledged) &&
-           have_equal_ranges(*other, version, router);
+           are_range_tables_equal(other->get_table(router), version.get_table(router));
   });
 }
 

@@ -148,6 +148,52 @@ TEST(Planner, LevelPlanCoversEverySingleLinkFailureExactlyOnce) {
   }
 }
 
+HashRanges find_owned_ranges(const Plan& plan, const Context& context) {
+  const auto entry = std::ranges::find(plan.assignment, context, &ContextRanges::context);
+  return entry == plan.assignment.end() ? HashRanges() : entry->ranges;
+}
+
+TEST(Planner, LevelPlanCoversEveryWalkWithReversalsDownLinksAndDiscards) {
+  for (const NetworkShape& shape : {kHierarchy, kMesh}) {
+    Planner planner;
+    const TestNetwork network = fail_link(make_network(shape, 3), 5);
+    const Plan plan = planner.solve(make_plan_input(planner, network, 2 * kAmpleBudget));
+    std::mt19937 random(1);
+    for (int walk = 0; walk < 200; ++walk) {
+      Context context{.router =
+                          static_cast<RouterId>(random() % network.topology.get_router_count())};
+      HashRanges covered;
+      for (int hop = 0; hop < walk % 7; ++hop) {
+        const auto links =
+            std::ranges::equal_range(network.topology.links, context.router, {}, &Link::source);
+        context.next = links[static_cast<ptrdiff_t>(random() % links.size())].target;
+        covered = unite_ranges(covered, find_owned_ranges(plan, context));
+        context = {context.router, context.next};
+      }
+      context.next = walk % 2 == 0 ? kNoRouter : kDiscardHop;
+      ASSERT_EQ(unite_ranges(covered, find_owned_ranges(plan, context)), get_all_hashes()) << walk;
+    }
+  }
+}
+
+TEST(Planner, DiscardContextOfPatternPlanOwnsWhatNoEarlierHopOwns) {
+  Planner planner;
+  const TestNetwork network = make_network(kMesh, 4);
+  const Plan plan = planner.solve(make_plan_input(planner, network, kTightBudget));
+  std::map<Context, HashRanges> earlier_ranges;
+  visit_paths(network, [&](const std::vector<Context>& path, double) {
+    HashRanges covered;
+    for (const Context& context : path) {
+      HashRanges& ranges = earlier_ranges[{context.previous, context.router, kDiscardHop}];
+      ranges = unite_ranges(ranges, covered);
+      covered = unite_ranges(covered, find_owned_ranges(plan, context));
+    }
+  });
+  for (const auto& [context, ranges] : earlier_ranges) {
+    EXPECT_EQ(find_owned_ranges(plan, context), subtract_ranges(get_all_hashes(), ranges));
+  }
+}
+
 TEST(Planner, EvaluationMatchesEnumerationOnUnplannedRoutes) {
   Planner planner;
   const TestNetwork base = make_network(kMesh, 4);
