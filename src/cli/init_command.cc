@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "cli/command.h"
 #include "common/base/error.h"
 #include "common/config/secrets.h"
@@ -15,19 +17,30 @@ struct InitOptions {
   bool is_renewal = false;
 };
 
+Deployment run_update(const InitOptions& options) {
+  DeploymentUpdate update = update_deployment(options.directory, options.inputs, read_clock_us());
+  for (const std::string& change : update.changes) fmt::print("{}\n", change);
+  if (update.changes.empty()) fmt::print("The configuration is unchanged\n");
+  return std::move(update.deployment);
+}
+
 void run_init(const InitOptions& options) {
   if (options.is_renewal) {
     renew_certificates(load_deployment(Deployment{options.directory}.get_config_path()));
     fmt::print("Renewed every certificate in {}\n", options.directory);
     return;
   }
-  if (options.inputs.topology_path.empty()) throw InputError("--topology is required");
+  if (!options.is_update && options.inputs.topology_path.empty()) {
+    throw InputError("--topology is required");
+  }
   const Deployment deployment =
       options.is_update
-          ? update_deployment(options.directory, options.inputs)
+          ? run_update(options)
           : create_deployment(options.directory, options.inputs, options.layout, options.timing);
+  const auto router_count = std::ranges::count_if(
+      deployment.routers, [](const RouterConfig& router) { return !router.retired_epoch; });
   fmt::print("Wrote {} for {} routers, {} collectors and {} controllers\n",
-             deployment.get_config_path(), deployment.routers.size(), deployment.collectors.size(),
+             deployment.get_config_path(), router_count, deployment.collectors.size(),
              deployment.controllers.size());
 }
 
@@ -49,10 +62,20 @@ void add_init_command(CLI::App& app) {
   auto* topology = command.add_option("--topology", inputs.topology_path, "Routers and links");
   command.add_option("--demands", inputs.demands_path,
                      "Prior for the first plan; the routers that it names are the edge routers");
-  command.add_option("--budget", inputs.default_budget, "Records per router and epoch");
+  command
+      .add_option("--budget", inputs.budget,
+                  fmt::format("Records per new router and epoch. Default: {}, or with --update the "
+                              "value that the deployment was created with",
+                              kDefaultRecordBudget))
+      ->check(CLI::Range(1U, kMaxRecordBudget));
   command.add_option("--budgets", inputs.budgets_path, "Table of router,budget");
   auto* update = command.add_flag("--update", options->is_update,
-                                  "Add the topology's new routers to an existing deployment");
+                                  "Change an existing deployment. Adds the topology's new routers "
+                                  "and retires those that it lacks");
+  command.add_option("--rename", inputs.renames, "Give a router another name; may be repeated")
+      ->type_name("OLD NEW")
+      ->default_str("")
+      ->needs(update);
   command.add_flag("--renew-certificates", options->is_renewal, "Issue every certificate again")
       ->excludes(topology, update);
 

@@ -34,7 +34,13 @@ inline constexpr uint32_t kDefaultRecordBudget = 150'000;
 struct RouterConfig {
   std::string name;
   uint32_t record_budget = kDefaultRecordBudget;
-  bool is_edge = true;  // Traffic may enter and leave here. Paths run between edge routers.
+  bool is_edge = true;    // Traffic may enter and leave here. Paths run between edge routers.
+  Epoch first_epoch = 0;  // Not 0 for a router that was added to an existing deployment.
+  std::optional<Epoch> retired_epoch;  // The first epoch in which the network lacks this router.
+
+  bool is_active(Epoch epoch) const {
+    return epoch >= first_epoch && (!retired_epoch || epoch < *retired_epoch);
+  }
 };
 
 struct CollectorConfig {
@@ -62,6 +68,7 @@ struct Deployment {
   std::vector<CollectorConfig> collectors;  // kReplicaCount per shard.
   std::vector<Address> controllers;
   std::vector<EtcdMemberConfig> etcd_members;
+  std::optional<uint32_t> default_record_budget;  // For routers that `init --update` adds.
 
   uint16_t get_shard_count() const {
     return static_cast<uint16_t>(collectors.size() / kReplicaCount);

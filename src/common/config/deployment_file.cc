@@ -84,10 +84,17 @@ Timing parse_timing(const toml::table& root) {
   return timing;
 }
 
+std::optional<Epoch> get_optional_epoch(const toml::table& table, std::string_view key) {
+  if (!table[key]) return std::nullopt;
+  return get_number<int64_t>(table[key], key, 0, INT64_MAX);
+}
+
 std::vector<RouterConfig> parse_routers(const toml::table& root) {
   std::vector<RouterConfig> routers;
   std::set<std::string> names;
-  for (const auto* table : get_tables(root, "router", {"id", "name", "record_budget", "edge"})) {
+  for (const auto* table :
+       get_tables(root, "router",
+                  {"id", "name", "record_budget", "edge", "first_epoch", "retired_epoch"})) {
     const std::string name = get_string(*table, "name");
     if (!names.insert(name).second) throw InputError("router '{}' is listed twice", name);
     if ((*table)["id"] != static_cast<int64_t>(routers.size())) {
@@ -100,7 +107,9 @@ std::vector<RouterConfig> parse_routers(const toml::table& root) {
     routers.push_back({name,
                        get_number<uint32_t>((*table)["record_budget"], "record_budget of " + name,
                                             1, kMaxRecordBudget),
-                       (*table)["edge"].value_or(true)});
+                       (*table)["edge"].value_or(true),
+                       get_optional_epoch(*table, "first_epoch").value_or(0),
+                       get_optional_epoch(*table, "retired_epoch")});
   }
   if (routers.empty() || routers.size() >= kNoRouter) {
     throw InputError("there must be 1 to {} routers, not {}", kNoRouter - 1, routers.size());
@@ -109,8 +118,9 @@ std::vector<RouterConfig> parse_routers(const toml::table& root) {
 }
 
 Deployment parse_deployment(const toml::table& root) {
-  check_keys(root, {"format_version", "epoch_seconds", "clock_error_ms", "path_delay_ms",
-                    "shard_seed", "router", "collector", "controller", "etcd"});
+  check_keys(root,
+             {"format_version", "epoch_seconds", "clock_error_ms", "path_delay_ms", "shard_seed",
+              "default_record_budget", "router", "collector", "controller", "etcd"});
   std::set<std::string> addresses;
   const auto get_address = [&](const toml::table* table, std::string_view key) {
     const std::string text = get_string(*table, key);
@@ -121,6 +131,10 @@ Deployment parse_deployment(const toml::table& root) {
   deployment.timing = parse_timing(root);
   deployment.shard_seed = get_number(root["shard_seed"], "shard_seed", INT64_MIN, INT64_MAX);
   deployment.routers = parse_routers(root);
+  if (const Node budget = root["default_record_budget"]) {
+    deployment.default_record_budget =
+        get_number<uint32_t>(budget, "default_record_budget", 1, kMaxRecordBudget);
+  }
   for (const auto* table : get_tables(root, "collector", {"address", "api_address"})) {
     deployment.collectors.push_back(
         {get_address(table, "address"), get_address(table, "api_address")});
@@ -172,6 +186,10 @@ void save_deployment(const Deployment& deployment) {
       kFormatVersion, convert_to_seconds(timing.epoch_us),
       static_cast<int64_t>(deployment.shard_seed), convert_to_seconds(1000 * timing.clock_error_us),
       convert_to_seconds(1000 * timing.path_delay_us));
+  if (deployment.default_record_budget) {
+    text += fmt::format("default_record_budget = {}  # For routers that init --update adds.\n",
+                        *deployment.default_record_budget);
+  }
   for (const CollectorConfig& collector : deployment.collectors) {
     text += fmt::format("\n[[collector]]\naddress = {}\napi_address = {}\n",
                         quote_address(collector.address), quote_address(collector.api_address));
@@ -187,6 +205,8 @@ void save_deployment(const Deployment& deployment) {
     const RouterConfig& router = deployment.routers[id];
     text += fmt::format("\n[[router]]\nid = {}\nname = {}\nrecord_budget = {}\nedge = {}\n", id,
                         quote_string(router.name), router.record_budget, router.is_edge);
+    if (router.first_epoch != 0) text += fmt::format("first_epoch = {}\n", router.first_epoch);
+    if (router.retired_epoch) text += fmt::format("retired_epoch = {}\n", *router.retired_epoch);
   }
   parse_document(deployment.get_config_path(), text, parse_deployment);  // Validates the values.
   write_file(deployment.get_config_path(), text);

@@ -14,13 +14,6 @@ namespace {
 // Applied to every weight of a graph that has a fractional one.
 constexpr double kFractionalWeightScale = 1000;
 
-bool is_control_character(unsigned char byte) { return std::iscntrl(byte) != 0; }
-
-bool is_valid_name(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxRouterNameBytes && is_valid_utf8(name) &&
-         std::ranges::none_of(name, is_control_character);
-}
-
 // Sorts `links` and keeps the least weight of each (source, target).
 void remove_parallel_links(std::vector<Link>& links) {
   std::ranges::sort(links);
@@ -34,9 +27,10 @@ void remove_parallel_links(std::vector<Link>& links) {
 void GraphBuilder::add_node(std::string_view id, std::string_view label) {
   if (nodes_.size() == kNoRouter) throw InputError("more than {} routers", kNoRouter);
   std::string name(trim_spaces(label));
-  std::ranges::replace_if(name, is_control_character, ' ');
-  if (!is_valid_name(name)) name = id;
-  if (!is_valid_name(name)) {
+  std::ranges::replace_if(
+      name, [](unsigned char byte) { return std::iscntrl(byte) != 0; }, ' ');
+  if (!is_valid_name(name, kMaxRouterNameBytes)) name = id;
+  if (!is_valid_name(name, kMaxRouterNameBytes)) {
     throw InputError("router name {} must be 1 to {} bytes of UTF-8 without control characters",
                      quote_text(name), kMaxRouterNameBytes);
   }

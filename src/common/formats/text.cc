@@ -61,4 +61,10 @@ bool is_valid_utf8(std::string_view text) {
   return static_cast<size_t>(valid_size) == text.size();
 }
 
+bool is_valid_name(std::string_view name, size_t max_bytes) {
+  const auto is_control = [](unsigned char byte) { return std::iscntrl(byte) != 0; };
+  return !name.empty() && name.size() <= max_bytes && std::ranges::none_of(name, is_control) &&
+         is_valid_utf8(name);
+}
+
 }  // namespace flowstitch

@@ -25,4 +25,7 @@ std::string quote_text(std::string_view text);
 
 bool is_valid_utf8(std::string_view text);
 
+// True for 1 to `max_bytes` bytes of UTF-8 without control characters.
+bool is_valid_name(std::string_view name, size_t max_bytes);
+
 }  // namespace flowstitch

@@ -1,67 +1,134 @@
 #include "common/setup/setup.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <map>
 #include <random>
 
 #include "common/base/error.h"
 #include "common/config/secrets.h"
+#include "common/formats/graph_builder.h"
 #include "common/formats/network_files.h"
+#include "common/formats/text.h"
+#include "common/setup/change_list.h"
 
 namespace flowstitch {
 namespace {
 
-// Adds the routers of `topology` that `deployment` lacks. Returns the deployment's id of each one.
-std::vector<RouterId> add_routers(Deployment& deployment, const Topology& topology,
-                                  const NetworkInputs& inputs) {
-  std::map<std::string, RouterId> known_ids;
-  for (const RouterConfig& router : deployment.routers) {
-    known_ids.emplace(router.name, known_ids.size());
+DeploymentFiles load_files(const std::string& directory, bool keeps_demands) {
+  DeploymentFiles files{load_deployment(Deployment{directory}.get_config_path())};
+  files.topology = load_initial_topology(files.deployment);
+  if (const std::string path = files.deployment.get_demands_path();
+      keeps_demands && std::filesystem::exists(path)) {
+    files.demands = read_demands(path, files.topology);
   }
-  std::vector<RouterId> ids;
-  for (const std::string& name : topology.router_names) {
-    const auto [entry, is_new] = known_ids.emplace(name, known_ids.size());
-    if (is_new) {
-      deployment.routers.push_back({name, inputs.default_budget, inputs.demands_path.empty()});
-    }
-    ids.push_back(entry->second);
-  }
-  return ids;
+  return files;
 }
 
-// Reads every input before it writes a file.
-void apply_inputs(Deployment& deployment, const NetworkInputs& inputs) {
-  const Topology imported = read_topology(inputs.topology_path);
-  const std::vector<RouterId> ids = add_routers(deployment, imported, inputs);
-  Topology topology{deployment.get_router_names(), {}};
+void save_files(const DeploymentFiles& files) {
+  initialize_deployment(files.deployment, files.topology);
+  if (!files.demands.empty()) {
+    write_demands(files.deployment.get_demands_path(), files.topology, files.demands);
+  }
+}
+
+// Files of release 0.3.0 and earlier have no default, so their most frequent budget stands for it.
+uint32_t get_default_budget(const Deployment& deployment) {
+  if (deployment.default_record_budget) return *deployment.default_record_budget;
+  std::map<uint32_t, size_t> router_counts;
+  for (const RouterConfig& router : deployment.routers) ++router_counts[router.record_budget];
+  const auto get_count = [](const auto& entry) { return entry.second; };
+  return std::ranges::max_element(router_counts, {}, get_count)->first;
+}
+
+void rename_router(DeploymentFiles& files, const std::string& old_name,
+                   const std::string& new_name) {
+  const RouterId id = files.deployment.get_router_id(old_name);
+  if (!is_valid_name(new_name, kMaxRouterNameBytes) || trim_spaces(new_name) != new_name) {
+    throw InputError(
+        "router name {} must be 1 to {} bytes of UTF-8, without control characters or surrounding "
+        "spaces",
+        quote_text(new_name), kMaxRouterNameBytes);
+  }
+  if (std::ranges::count(files.topology.router_names, new_name) > 0) {
+    throw InputError("the deployment already has a router named '{}'", new_name);
+  }
+  files.deployment.routers[id].name = files.topology.router_names[id] = new_name;
+}
+
+// Makes the routers of `imported` the active ones and replaces the links. A router that the
+// deployment lacks gets the settings of `new_router`.
+void replace_topology(DeploymentFiles& files, const Topology& imported,
+                      const RouterConfig& new_router) {
+  std::vector<RouterConfig>& routers = files.deployment.routers;
+  std::map<std::string, RouterId> known_ids;
+  for (RouterConfig& router : routers) {
+    known_ids.emplace(router.name, known_ids.size());
+    if (!router.retired_epoch) router.retired_epoch = new_router.first_epoch + 1;
+  }
+  std::vector<RouterId> ids;
+  for (const std::string& name : imported.router_names) {
+    const auto [entry, is_new] = known_ids.emplace(name, known_ids.size());
+    if (is_new) routers.emplace_back(new_router).name = name;
+    routers[entry->second].retired_epoch.reset();
+    ids.push_back(entry->second);
+  }
+  files.topology = {files.deployment.get_router_names(), {}};
   for (const Link& link : imported.links) {
-    topology.set_link({ids[link.source], ids[link.target], link.weight});
+    files.topology.set_link({ids[link.source], ids[link.target], link.weight});
+  }
+}
+
+// Reads the input files and writes none. New routers are active from `first_epoch`.
+void apply_inputs(DeploymentFiles& files, const NetworkInputs& inputs, Epoch first_epoch) {
+  std::vector<RouterConfig>& routers = files.deployment.routers;
+  if (!inputs.topology_path.empty()) {
+    replace_topology(files, read_topology(inputs.topology_path),
+                     {.record_budget = inputs.budget.value_or(get_default_budget(files.deployment)),
+                      .is_edge = inputs.demands_path.empty(),
+                      .first_epoch = first_epoch});
   }
   if (!inputs.budgets_path.empty()) {
     constexpr uint32_t kUnlisted = UINT32_MAX;
-    const std::vector<uint32_t> budgets = read_budgets(inputs.budgets_path, topology, kUnlisted);
+    const auto budgets = read_budgets(inputs.budgets_path, files.topology, kUnlisted);
     for (size_t id = 0; id < budgets.size(); ++id) {
-      if (budgets[id] != kUnlisted) deployment.routers[id].record_budget = budgets[id];
+      if (budgets[id] != kUnlisted) routers[id].record_budget = budgets[id];
     }
   }
-  std::vector<Demand> demands;
-  if (!inputs.demands_path.empty()) demands = read_demands(inputs.demands_path, topology);
-  for (const Demand& demand : demands) {
-    deployment.routers[demand.source].is_edge = deployment.routers[demand.target].is_edge = true;
+  if (!inputs.demands_path.empty()) {
+    files.demands = read_demands(inputs.demands_path, files.topology);
+    for (const Demand& demand : files.demands) {
+      routers[demand.source].is_edge = routers[demand.target].is_edge = true;
+    }
   }
-  initialize_deployment(deployment, topology);
-  if (!demands.empty()) write_demands(deployment.get_demands_path(), topology, demands);
+  std::erase_if(files.demands, [&](const Demand& demand) {
+    return routers[demand.source].retired_epoch || routers[demand.target].retired_epoch;
+  });
+}
+
+// Certificates name routers by id, so a renamed router keeps its secrets.
+void move_router_directories(Deployment deployment, const NetworkInputs& inputs) {
+  for (const auto& [old_name, new_name] : inputs.renames) {
+    const NodeId node{Role::kRouter, deployment.get_router_id(old_name)};
+    const std::string old_directory = deployment.get_node_directory(node);
+    deployment.routers[node.index].name = new_name;
+    if (std::filesystem::exists(old_directory)) {
+      std::filesystem::rename(old_directory, deployment.get_node_directory(node));
+    }
+  }
 }
 
 }  // namespace
 
 Deployment create_deployment(const std::string& directory, const NetworkInputs& inputs,
                              const ServerLayout& layout, const Timing& timing) {
-  Deployment deployment{.directory = std::filesystem::absolute(directory), .timing = timing};
+  DeploymentFiles files{{.directory = std::filesystem::absolute(directory), .timing = timing}};
+  Deployment& deployment = files.deployment;
   if (std::filesystem::exists(deployment.get_config_path())) {
     throw InputError("{} exists; use --update to change its routers and links",
                      deployment.get_config_path());
   }
+  deployment.default_record_budget = inputs.budget.value_or(kDefaultRecordBudget);
   std::random_device random;
   deployment.shard_seed = std::uniform_int_distribution<uint64_t>()(random);
   uint32_t port = layout.first_port;
@@ -75,14 +142,23 @@ Deployment create_deployment(const std::string& directory, const NetworkInputs& 
     deployment.controllers.push_back(allocate_address(host));
     deployment.etcd_members.push_back({allocate_address(host), allocate_address(host)});
   }
-  apply_inputs(deployment, inputs);
+  apply_inputs(files, inputs, /*first_epoch=*/0);
+  save_files(files);
   return deployment;
 }
 
-Deployment update_deployment(const std::string& directory, const NetworkInputs& inputs) {
-  Deployment deployment = load_deployment(Deployment{directory}.get_config_path());
-  apply_inputs(deployment, inputs);
-  return deployment;
+DeploymentUpdate update_deployment(const std::string& directory, const NetworkInputs& inputs,
+                                   int64_t now_us) {
+  const DeploymentFiles before =
+      load_files(directory, /*keeps_demands=*/inputs.demands_path.empty());
+  DeploymentFiles after = before;
+  for (const auto& [old_name, new_name] : inputs.renames) rename_router(after, old_name, new_name);
+  apply_inputs(after, inputs, after.deployment.timing.get_epoch(now_us));
+  save_deployment(after.deployment);  // Refuses invalid values before a directory moves.
+  move_router_directories(before.deployment, inputs);
+  save_files(after);
+  if (after.demands.empty()) std::filesystem::remove(after.deployment.get_demands_path());
+  return {after.deployment, list_changes(before, after)};
 }
 
 }  // namespace flowstitch

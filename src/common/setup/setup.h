@@ -1,7 +1,9 @@
 // Turns an operator's input files into a deployment directory.
 #pragma once
 
+#include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/config/deployment.h"
@@ -9,10 +11,11 @@
 namespace flowstitch {
 
 struct NetworkInputs {
-  std::string topology_path;
-  std::string demands_path;  // Optional. Without it every new router is an edge router.
-  std::string budgets_path;  // Optional.
-  uint32_t default_budget = kDefaultRecordBudget;
+  std::string topology_path;       // Optional in an update.
+  std::string demands_path;        // Optional. Without it every new router is an edge router.
+  std::string budgets_path;        // Optional.
+  std::optional<uint32_t> budget;  // Of new routers. By default that of the deployment.
+  std::vector<std::pair<std::string, std::string>> renames;  // Old and new name. Updates only.
 };
 
 struct ServerLayout {
@@ -25,8 +28,15 @@ struct ServerLayout {
 Deployment create_deployment(const std::string& directory, const NetworkInputs& inputs,
                              const ServerLayout& layout, const Timing& timing);
 
-// Appends the topology's new routers and replaces the initial links. Known routers keep their ids
-// and secrets, and their budgets unless `inputs` lists them.
-Deployment update_deployment(const std::string& directory, const NetworkInputs& inputs);
+struct DeploymentUpdate {
+  Deployment deployment;
+  std::vector<std::string> changes;  // One sentence each.
+};
+
+// Renames routers, appends the topology's new ones, retires those that it lacks and replaces the
+// initial links. Known routers keep their ids and secrets, and their budgets unless `inputs` lists
+// them. Throws InputError before it changes a file.
+DeploymentUpdate update_deployment(const std::string& directory, const NetworkInputs& inputs,
+                                   int64_t now_us);
 
 }  // namespace flowstitch
