@@ -14,11 +14,12 @@ std::string flowstitch::generate_valid_input(unsigned int seed) {
     record.key.src_addr[random() % 4] = static_cast<uint8_t>(draw_skewed());
     record.key.dst_addr[random() % 4] = static_cast<uint8_t>(draw_skewed());
     record.context.router = 0;
-    record.part_count = static_cast<uint8_t>(1 + random() % kMaxPartCount);
+    record.parts.resize(1 + random() % kMaxPartCount);
     int64_t time_us = 0;
-    for (Counters& part : std::span(record.parts).first(record.part_count)) {
-      part = {1 + uint64_t{draw_skewed()}, draw_skewed(), time_us += draw_skewed(),
-              time_us += draw_skewed()};
+    for (RecordPart& part : record.parts) {
+      part = {{1 + uint64_t{draw_skewed()}, draw_skewed(), time_us += draw_skewed(),
+               time_us += draw_skewed()},
+              unpack_ttl(draw_skewed())};
     }
   }
   return encode_batch({}, records);

@@ -10,7 +10,6 @@
 #include <set>
 
 #include "collector/history/epoch_history.h"
-#include "collector/merge/counters.h"
 #include "collector/merge/part_selector.h"
 #include "common/batch/numeric_key.h"
 #include "common/topology/routing.h"

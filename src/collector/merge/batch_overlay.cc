@@ -4,7 +4,7 @@
 
 namespace flowstitch::collector {
 
-std::string encode_batch_overlay(std::span<const uint8_t> states,
+std::string encode_batch_overlay(std::span<const uint32_t> states,
                                  std::vector<FlowOverride> overrides) {
   if (overrides.empty() && std::ranges::none_of(states, std::identity())) return {};
   std::string output;

@@ -16,18 +16,17 @@ namespace flowstitch::collector {
 // The result of merge for one record. All zero for the only record of a flow that counts in full.
 struct RecordState {
   RecordStatus status = RecordStatus::kUnique;
-  bool is_secondary = false;  // Another record represents the flow.
-  uint8_t removed_parts = 0;  // One bit per part index.
+  bool is_secondary = false;   // Another record represents the flow.
+  uint32_t removed_parts = 0;  // One bit per part index.
 
-  uint8_t pack() const {
-    return static_cast<uint8_t>(status) | static_cast<int>(is_secondary) << 2 | removed_parts << 3;
+  uint32_t pack() const {
+    return static_cast<uint32_t>(status) | uint32_t{is_secondary} << 2 | removed_parts << 3;
   }
 };
-static_assert(kMaxPartCount <= 5, "RecordState::pack has 5 bits for removed_parts");
+static_assert(kMaxPartCount <= 29, "RecordState::pack has 29 bits for removed_parts");
 
 inline RecordState unpack_record_state(uint64_t bits) {
-  return {static_cast<RecordStatus>(bits & 3), (bits & 4) != 0,
-          static_cast<uint8_t>(bits >> 3 & 31)};
+  return {static_cast<RecordStatus>(bits & 3), (bits & 4) != 0, static_cast<uint32_t>(bits >> 3)};
 }
 
 // The values of a merged flow that differ from those of the record that represents it.
@@ -38,7 +37,7 @@ struct FlowOverride {
 };
 
 // `states` has RecordState::pack of each row. The result is empty if merge changed nothing.
-std::string encode_batch_overlay(std::span<const uint8_t> states,
+std::string encode_batch_overlay(std::span<const uint32_t> states,
                                  std::vector<FlowOverride> overrides);
 
 // A view of a non-empty result of encode_batch_overlay.

@@ -154,9 +154,9 @@ class EpochMerger {
     std::vector<std::string> overlays(changes_.size());
     std::vector<size_t> flow_counts(changes_.size());
     run_tasks(changes_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
-      const std::vector<uint8_t> states = std::move(changes_[index].states);
+      const std::vector<uint32_t> states = std::move(changes_[index].states);
       flow_counts[index] = std::ranges::count_if(
-          states, [](uint8_t state) { return !unpack_record_state(state).is_secondary; });
+          states, [](uint32_t state) { return !unpack_record_state(state).is_secondary; });
       overlays[index] = encode_batch_overlay(states, std::move(changes_[index].overrides));
     });
     OverlayHeader header{.revision = input_.compute_revision()};

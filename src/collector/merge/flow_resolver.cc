@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "collector/merge/counters.h"
-
 namespace flowstitch::collector {
 
 FlowResolver::FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
@@ -19,8 +17,8 @@ void FlowResolver::read_group(RecordGroup group) {
     const FlowRecord& record = *loaded.record;
     const BatchReader& batch = batches_[reference.batch_index];
     const bool is_previous = reference.batch_index >= changes_.size();
-    if (!is_previous) contributions_.push_back({reference, record.tcp_flags, record.part_count});
-    for (const Counters& counters : std::span(record.parts).first(record.part_count)) {
+    if (!is_previous) contributions_.push_back({reference, record.tcp_flags, record.parts.size()});
+    for (const Counters& counters : record.parts) {
       (is_previous ? previous_parts_ : parts_)
           .push_back({counters, record.context, batch.get_info().incarnation,
                       batch.get_info().clock_error_us});
@@ -66,7 +64,7 @@ void FlowResolver::resolve_flow(RecordGroup group) {
   selector_.select_parts(parts_, previous_parts_);
   const RecordPart* part = parts_.data();
   for (Contribution& contribution : contributions_) {
-    for (int index = 0; index < contribution.part_count; ++index, ++part) {
+    for (size_t index = 0; index < contribution.part_count; ++index, ++part) {
       add_counters(part->counters, contribution.recorded);
       if (part->is_counted) {
         add_counters(part->counters, contribution.counted);

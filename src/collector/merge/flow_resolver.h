@@ -12,7 +12,7 @@ namespace flowstitch::collector {
 
 // The overlay of one batch, while several threads compute it.
 struct BatchChanges {
-  std::vector<uint8_t> states;  // RecordState::pack by row. Each has one writer.
+  std::vector<uint32_t> states;  // RecordState::pack by row. Each has one writer.
   std::mutex override_mutex;
   std::vector<FlowOverride> overrides;
 };
@@ -31,8 +31,8 @@ class FlowResolver {
   struct Contribution {
     RecordReference record;
     uint8_t tcp_flags = 0;
-    uint8_t part_count = 0;
-    uint8_t removed_parts = 0;
+    size_t part_count = 0;
+    uint32_t removed_parts = 0;
     Counters recorded;
     Counters counted;
   };

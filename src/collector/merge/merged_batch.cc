@@ -92,7 +92,7 @@ void MergedBatch::apply_states(RowSelection rows) {
     row.status = state.status;
     if (kind_ == RowKind::kFlows || state.removed_parts == 0) continue;
     reader_.read_values(rows[index], record);
-    for (size_t part = 0; part < record.part_count; ++part) {
+    for (size_t part = 0; part < record.parts.size(); ++part) {
       if ((state.removed_parts >> part & 1) == 0) continue;
       row.merged_packets -= record.parts[part].packets;
       row.merged_bytes -= record.parts[part].bytes;

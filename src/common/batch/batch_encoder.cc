@@ -7,6 +7,7 @@
 #include "common/batch/address_dictionary.h"
 #include "common/batch/batch_format.h"
 #include "common/batch/key_columns.h"
+#include "common/batch/part_columns.h"
 
 namespace flowstitch {
 namespace {
@@ -27,15 +28,6 @@ class BatchEncoder {
   }
 
  private:
-  // The columns of the records that have a part with one index.
-  struct Split {
-    RankBitmapBuilder rows;
-    std::vector<uint64_t> packets;
-    std::vector<uint64_t> bytes;
-    std::vector<uint64_t> first_us;
-    std::vector<uint64_t> previous_last_us;
-  };
-
   // The result is valid until the next call.
   const FlowRecord& load_record(uint32_t index) {
     read_record_(index, record_);
@@ -84,41 +76,25 @@ class BatchEncoder {
     return order;
   }
 
-  // Adds the later parts of `record` to `splits_`. Rows must ascend.
-  void add_parts(uint32_t row, const FlowRecord& record) {
-    for (size_t part_index = 1; part_index < record.part_count; ++part_index) {
-      if (splits_.size() < part_index) splits_.push_back({RankBitmapBuilder(record_count_)});
-      Split& split = splits_[part_index - 1];
-      const Counters& part = record.parts[part_index];
-      split.rows.set_bit(row, true);
-      split.packets.push_back(part.packets);
-      split.bytes.push_back(part.bytes);
-      split.first_us.push_back(part.first_us);
-      split.previous_last_us.push_back(record.parts[part_index - 1].last_us);
-    }
-  }
-
   void write_values(RouterId router, const std::vector<uint16_t>& order) {
     constexpr auto kFirstColumn = static_cast<size_t>(BatchColumn::kTcpFlags);
     std::array<std::vector<uint64_t>, kBatchColumnCount> columns;
     for (auto& column : std::span(columns).subspan(kFirstColumn)) column.resize(record_count_);
-    std::vector<bool> is_split(record_count_);
+    std::vector<uint32_t> ttls(record_count_);
+    std::vector<uint8_t> part_counts(record_count_);
     // The records are read in index order, which is their order in memory.
     for (uint32_t index = 0; index < record_count_; ++index) {
       const FlowRecord& record = load_record(index);
-      if (record.context.router != router || record.part_count - 1U >= kMaxPartCount) {
-        throw Error("cannot encode a record with router {} and part_count {} for router {}",
-                    record.context.router, record.part_count, router);
+      if (record.context.router != router || record.parts.size() - 1 >= kMaxPartCount) {
+        throw Error("cannot encode a record with router {} and {} parts for router {}",
+                    record.context.router, record.parts.size(), router);
       }
       const auto set_value = [&](BatchColumn column, uint64_t value) {
         columns[static_cast<size_t>(column)][index] = value;
       };
-      Counters total = record.parts[0];
-      for (const Counters& part : std::span(record.parts).first(record.part_count).subspan(1)) {
-        total = {total.packets + part.packets, total.bytes + part.bytes, total.first_us,
-                 part.last_us};
-        is_split[index] = true;
-      }
+      const RecordPart total = record.sum_parts();
+      ttls[index] = pack_ttl(total.ttl);
+      part_counts[index] = static_cast<uint8_t>(record.parts.size());
       set_value(BatchColumn::kTcpFlags, record.tcp_flags);
       set_value(BatchColumn::kVersion, record.version);
       set_value(BatchColumn::kHops, pack_hops(record.context.previous, record.context.next));
@@ -133,20 +109,26 @@ class BatchEncoder {
       write_column(order, is_counter ? ColumnEncoding::kSparse : ColumnEncoding::kDictionary,
                    [&](size_t record_index) { return values[record_index]; });
     }
-    write_splits(order, is_split);
+    write_column(order, ColumnEncoding::kDictionary, [&](size_t index) { return ttls[index]; });
+    write_parts(order, part_counts);
   }
 
-  void write_splits(const std::vector<uint16_t>& order, const std::vector<bool>& is_split) {
-    for (uint32_t row = 0; row < record_count_; ++row) {
-      if (is_split[order[row]]) add_parts(row, load_record(order[row]));
-    }
-    for (Split& split : splits_) {
-      split.rows.append_to(output_);
-      for (auto* values :
-           {&split.packets, &split.bytes, &split.first_us, &split.previous_last_us}) {
-        append_column(std::move(*values), ColumnEncoding::kSparse, output_);
+  // Reads a record once per part, so that only one section's columns are in memory.
+  void write_parts(std::vector<uint16_t> candidates, const std::vector<uint8_t>& part_counts) {
+    for (size_t part_index = 0;; ++part_index) {
+      PartColumnsBuilder columns(candidates.size());
+      std::vector<uint16_t> members;
+      for (size_t candidate = 0; candidate < candidates.size(); ++candidate) {
+        const uint16_t record_index = candidates[candidate];
+        if (part_counts[record_index] <= std::max<size_t>(part_index, 1)) continue;
+        const FlowRecord& record = load_record(record_index);
+        columns.add_part(candidate, record.parts[part_index], record.sum_parts().first_us);
+        members.push_back(record_index);
       }
+      if (members.empty()) return;
+      columns.append_to(output_);
       writer_.end_section();
+      candidates = std::move(members);
     }
   }
 
@@ -155,7 +137,6 @@ class BatchEncoder {
   FlowRecord record_;
   SectionWriter writer_{kBatchFormat};
   std::string& output_ = writer_.get_output();
-  std::vector<Split> splits_;
 };
 
 }  // namespace

@@ -8,7 +8,9 @@
 
 namespace flowstitch {
 
-inline constexpr SectionFormat kBatchFormat{{'F', 'S', 'B', 'T'}, 1};
+inline constexpr SectionFormat kBatchFormat{{'F', 'S', 'B', 'T'}, 2};
+// Releases 0.1.0 to 0.3.0 wrote this version, which has no TTLs.
+inline constexpr uint32_t kLegacyBatchVersion = 1;
 
 // The columns with one value per record, in stored order. Counters are totals over all parts.
 enum class BatchColumn {
@@ -31,7 +33,9 @@ inline constexpr size_t kSourceDictionarySection = 1;
 inline constexpr size_t kSourceRunSection = 2;
 inline constexpr size_t kDestinationDictionarySection = 3;
 inline constexpr size_t kFirstColumnSection = 4;
-// One section follows for each part index from 1 that some record has.
-inline constexpr size_t kFirstSplitSection = kFirstColumnSection + kBatchColumnCount;
+inline constexpr size_t kTtlSection = kFirstColumnSection + kBatchColumnCount;
+// One section follows for each part index of the records that have several parts.
+inline constexpr size_t kFirstPartSection = kTtlSection + 1;
+inline constexpr size_t kFirstLegacyPartSection = kTtlSection;
 
 }  // namespace flowstitch

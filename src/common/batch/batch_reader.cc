@@ -6,6 +6,8 @@ namespace flowstitch {
 
 namespace {
 
+constexpr size_t kMaxLegacyPartSectionCount = 3;
+
 NumericKey make_key(const NumericAddress& source, const NumericAddress& destination,
                     const auto& get_value) {
   return {source, destination, static_cast<uint16_t>(get_value(BatchColumn::kSourcePort)),
@@ -15,22 +17,26 @@ NumericKey make_key(const NumericAddress& source, const NumericAddress& destinat
 
 }  // namespace
 
-BatchReader::Split::Split(ByteCursor& cursor, uint32_t record_count) : rows(cursor, record_count) {
-  for (Column* column : {&packets, &bytes, &first_us, &previous_last_us}) {
-    *column = Column(cursor, rows.get_rank(record_count));
-  }
-}
-
-BatchReader::BatchReader(std::string_view bytes) : sections_(bytes, kBatchFormat) {
+BatchReader::BatchReader(std::string_view bytes)
+    : sections_(bytes, kBatchFormat, kLegacyBatchVersion) {
   ByteCursor cursor(sections_.read_section(kBatchHeaderSection));
   info_ = cursor.read_value<BatchInfo>();
   record_count_ = cursor.read_value<uint32_t>();
   const size_t section_count = sections_.get_section_count();
-  if (record_count_ > kMaxBatchRecordCount || section_count < kFirstSplitSection ||
-      section_count >= kFirstSplitSection + kMaxPartCount) {
+  const size_t first_part_section = has_ttls() ? kFirstPartSection : kFirstLegacyPartSection;
+  if (record_count_ > kMaxBatchRecordCount || section_count < first_part_section ||
+      section_count >
+          first_part_section + (has_ttls() ? kMaxPartCount : kMaxLegacyPartSectionCount)) {
     throw CorruptDataError("a batch has {} records and {} sections", record_count_, section_count);
   }
-  splits_.resize(section_count - kFirstSplitSection);
+}
+
+void BatchReader::allocate_part_views() const {
+  if (has_ttls()) {
+    parts_.resize(sections_.get_section_count() - kFirstPartSection);
+  } else {
+    legacy_parts_.resize(sections_.get_section_count() - kFirstLegacyPartSection);
+  }
 }
 
 void BatchReader::load_all_sections() const {
@@ -43,7 +49,10 @@ void BatchReader::load_all_sections() const {
   for (size_t index = 0; index < kBatchColumnCount; ++index) {
     get_column(static_cast<BatchColumn>(index));
   }
-  for (size_t index = 0; index < splits_.size(); ++index) get_split(index);
+  if (has_ttls()) get_ttls();
+  allocate_part_views();
+  for (size_t index = 0; index < parts_.size(); ++index) get_parts(index);
+  for (size_t index = 0; index < legacy_parts_.size(); ++index) get_legacy_parts(index);
 }
 
 NumericKey BatchReader::read_key(uint32_t row) const {
@@ -59,20 +68,28 @@ void BatchReader::assign_values(uint32_t row, const auto& get_value, FlowRecord&
   record.version = static_cast<uint32_t>(get_value(BatchColumn::kVersion));
   const uint64_t first_us = get_value(BatchColumn::kFirstUs);
   const auto last_us = static_cast<int64_t>(first_us + get_value(BatchColumn::kDurationUs));
-  record.part_count = 1;
-  record.parts[0] = {get_value(BatchColumn::kPackets), get_value(BatchColumn::kBytes),
-                     static_cast<int64_t>(first_us), last_us};
-  for (size_t split_index = 0; split_index < splits_.size(); ++split_index) {
-    const Split& split = get_split(split_index);
-    if (!split.rows.get_bit(row)) break;
-    const uint32_t index = split.rows.get_rank(row);
-    const Counters part{split.packets.get_value(index), split.bytes.get_value(index),
-                        static_cast<int64_t>(split.first_us.get_value(index)), last_us};
-    record.parts[split_index].last_us =
-        static_cast<int64_t>(split.previous_last_us.get_value(index));
-    record.parts[0].packets -= part.packets;
-    record.parts[0].bytes -= part.bytes;
-    record.parts[record.part_count++] = part;
+  record.parts.resize(1);
+  record.parts[0] = {{get_value(BatchColumn::kPackets), get_value(BatchColumn::kBytes),
+                      static_cast<int64_t>(first_us), last_us}};
+  allocate_part_views();
+  if (!has_ttls()) return read_legacy_parts(row, record.parts);
+  record.parts[0].ttl = unpack_ttl(get_ttls().get_value(row));
+  read_parts(row, record.parts);
+}
+
+void BatchReader::read_parts(uint32_t row, std::vector<RecordPart>& parts) const {
+  const int64_t first_us = parts[0].first_us;
+  uint32_t candidate = row;
+  for (size_t index = 0; index < parts_.size() && get_parts(index).has_part(candidate); ++index) {
+    candidate = get_parts(index).get_index(candidate);
+    parts.resize(index + 1);
+    parts[index] = get_parts(index).read_part(candidate, first_us);
+  }
+}
+
+void BatchReader::read_legacy_parts(uint32_t row, std::vector<RecordPart>& parts) const {
+  for (size_t index = 0; index < legacy_parts_.size(); ++index) {
+    if (!get_legacy_parts(index).extract_part(row, parts)) return;
   }
 }
 

@@ -9,6 +9,7 @@
 #include "common/batch/address_dictionary.h"
 #include "common/batch/batch_format.h"
 #include "common/batch/column.h"
+#include "common/batch/part_columns.h"
 
 namespace flowstitch {
 
@@ -24,6 +25,7 @@ class BatchReader {
 
   const BatchInfo& get_info() const { return info_; }
   uint32_t get_record_count() const { return record_count_; }
+  bool has_ttls() const { return sections_.get_version() != kLegacyBatchVersion; }
 
   const AddressDictionary& get_sources() const {
     return load_section(sources_, kSourceDictionarySection);
@@ -39,31 +41,27 @@ class BatchReader {
     const auto index = static_cast<size_t>(column);
     return load_section(columns_[index], kFirstColumnSection + index);
   }
+  // pack_ttl of the union over each record's parts. Requires has_ttls().
+  const Column& get_ttls() const { return load_section(ttls_, kTtlSection); }
 
   uint32_t get_source_index(uint32_t row) const { return get_source_runs().get_rank(row + 1) - 1; }
   NumericKey read_key(uint32_t row) const;
   // Sets every field of `record` except its key.
   void read_values(uint32_t row, FlowRecord& record) const;
   FlowRecord read_record(uint32_t row) const;
-  // Faster than read_record. It leaves the parts beyond each record's part_count unchanged.
+  // Faster than read_record.
   void read_records(RowSelection rows, FlowRecord* records) const;
 
  private:
-  struct Split {
-    Split(ByteCursor& cursor, uint32_t record_count);
-
-    RankBitmap rows;
-    Column packets;
-    Column bytes;
-    Column first_us;
-    Column previous_last_us;
-  };
-
   template <typename View>
   const View& load_section(std::optional<View>& view, size_t section_index) const {
+    return load_section(view, section_index, record_count_);
+  }
+  template <typename View>
+  const View& load_section(std::optional<View>& view, size_t section_index, uint32_t size) const {
     if (!view) [[unlikely]] {
       ByteCursor cursor(sections_.read_section(section_index));
-      view.emplace(cursor, record_count_);
+      view.emplace(cursor, size);
     }
     return *view;
   }
@@ -71,8 +69,19 @@ class BatchReader {
   // `get_value` gives the row's value in a BatchColumn.
   void assign_values(uint32_t row, const auto& get_value, FlowRecord& record) const;
 
-  const Split& get_split(size_t index) const {
-    return load_section(splits_[index], kFirstSplitSection + index);
+  // Deferred, because a search opens many batches and reads the parts of few.
+  void allocate_part_views() const;
+  // Both replace `parts`, whose only element is the total of `row`, with the row's parts.
+  void read_parts(uint32_t row, std::vector<RecordPart>& parts) const;
+  void read_legacy_parts(uint32_t row, std::vector<RecordPart>& parts) const;
+
+  // The preceding section must have been loaded.
+  const PartColumns& get_parts(size_t index) const {
+    return load_section(parts_[index], kFirstPartSection + index,
+                        index == 0 ? record_count_ : parts_[index - 1]->get_part_count());
+  }
+  const LegacyPartColumns& get_legacy_parts(size_t index) const {
+    return load_section(legacy_parts_[index], kFirstLegacyPartSection + index);
   }
 
   SectionReader sections_;
@@ -82,7 +91,9 @@ class BatchReader {
   mutable std::optional<RankBitmap> source_runs_;
   mutable std::optional<AddressDictionary> destinations_;
   mutable std::array<std::optional<Column>, kBatchColumnCount> columns_;
-  mutable std::vector<std::optional<Split>> splits_;
+  mutable std::optional<Column> ttls_;
+  mutable std::vector<std::optional<PartColumns>> parts_;
+  mutable std::vector<std::optional<LegacyPartColumns>> legacy_parts_;
 };
 
 // Returns the records in row order. Throws CorruptDataError.

@@ -43,15 +43,16 @@ std::string SectionWriter::finish_file() {
   return std::move(output_);
 }
 
-SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format) {
+SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format,
+                             uint32_t min_version) {
   const std::string_view magic(format.magic.data(), format.magic.size());
   check_readable(bytes.substr(0, sizeof format));
   if (bytes.size() < sizeof format + sizeof(Trailer) || !bytes.starts_with(magic)) {
     throw CorruptDataError("{} bytes are not an {} file", bytes.size(), magic);
   }
-  const uint32_t version = load_value<SectionFormat>(bytes.data()).version;
-  if (version != format.version) {
-    throw CorruptDataError("{} format version is {}, expected {}", magic, version, format.version);
+  version_ = load_value<SectionFormat>(bytes.data()).version;
+  if (version_ < min_version || version_ > format.version) {
+    throw CorruptDataError("{} format version is {}, expected {}", magic, version_, format.version);
   }
   check_readable(bytes.substr(bytes.size() - sizeof(Trailer)));
   bytes.remove_suffix(sizeof(Trailer));

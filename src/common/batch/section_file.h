@@ -37,8 +37,12 @@ class SectionWriter {
 // A view of a section file. Its functions throw CorruptDataError.
 class SectionReader {
  public:
-  SectionReader(std::string_view bytes, const SectionFormat& format);
+  SectionReader(std::string_view bytes, const SectionFormat& format)
+      : SectionReader(bytes, format, format.version) {}
+  // Accepts the versions from `min_version` through that of `format`.
+  SectionReader(std::string_view bytes, const SectionFormat& format, uint32_t min_version);
 
+  uint32_t get_version() const { return version_; }
   size_t get_section_count() const { return section_count_; }
   // Verifies the checksum of the section on every call.
   std::string_view read_section(size_t index) const;
@@ -46,6 +50,7 @@ class SectionReader {
  private:
   std::string_view content_;  // Everything before the section table.
   size_t section_count_ = 0;
+  uint32_t version_ = 0;
 };
 
 }  // namespace flowstitch

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <vector>
 
 #include "common/base/context.h"
 
@@ -35,19 +37,57 @@ struct Counters {
   bool operator==(const Counters&) const = default;
 };
 
-inline constexpr size_t kMaxPartCount = 4;
+// Adds `part` to `total`. A `total` without packets has no time window yet.
+inline void add_counters(const Counters& part, Counters& total) {
+  const bool is_first = total.packets == 0;
+  total.first_us = is_first ? part.first_us : std::min(total.first_us, part.first_us);
+  total.last_us = is_first ? part.last_us : std::max(total.last_us, part.last_us);
+  total.packets += part.packets;
+  total.bytes += part.bytes;
+}
+
+// The TTLs of some packets. All fields are 0 if they are unknown, as in batch format version 1.
+struct TtlRange {
+  uint8_t min = 0;  // Of the IP header. A TTL of 0 counts as 1.
+  uint8_t max = 0;
+  uint8_t label = 0;  // That of the top MPLS label of every packet, or 0 without labels.
+
+  bool is_known() const { return max != 0; }
+  bool is_exact() const { return is_known() && min == max; }
+  bool operator==(const TtlRange&) const = default;
+};
+
+inline TtlRange unite_ttls(TtlRange first, TtlRange second) {
+  if (!first.is_known() || !second.is_known() || first.label != second.label) return {};
+  return {std::min(first.min, second.min), std::max(first.max, second.max), first.label};
+}
+
+// Some of the packets of a record, none of them twice.
+struct RecordPart : Counters {
+  TtlRange ttl;
+
+  bool operator==(const RecordPart&) const = default;
+};
+
+inline constexpr size_t kMaxPartCount = 24;
 
 // What one router counted for one flow on one context in one epoch.
 struct FlowRecord {
   FlowKey key;
   Context context;
   uint8_t tcp_flags = 0;  // Union over all packets.
-  uint8_t part_count = 1;
   uint32_t version = 0;
-  // The counters, split at cutover times and a guard interval after the epoch's start. Parts are
-  // non-empty, in time order and share no packet.
-  std::array<Counters, kMaxPartCount> parts{};
+  // 1 to kMaxPartCount. A packet that passed the context twice is in two parts with different TTLs.
+  std::vector<RecordPart> parts = std::vector<RecordPart>(1);
 
+  RecordPart sum_parts() const {
+    RecordPart total = parts.front();
+    for (size_t index = 1; index < parts.size(); ++index) {
+      add_counters(parts[index], total);
+      total.ttl = unite_ttls(total.ttl, parts[index].ttl);
+    }
+    return total;
+  }
   bool operator==(const FlowRecord&) const = default;
 };
 

@@ -25,7 +25,7 @@ FlowKey attach_context(FlowKey key, ContextIndex context) {
   return key;
 }
 
-using NewestFirstParts = std::array<Part, kMaxPartCount>;
+using NewestFirstParts = std::array<Part, 4>;
 
 // Joins the two adjacent parts with the fewest bytes, which leaves the last element unused. Merge
 // drops a part that it cannot prove disjoint, so this bounds the loss from the removed split.
@@ -122,7 +122,7 @@ void FlowTable::close_part(SlotIndex slot) {
       {{record.get_packet_count(), record.bytes, record.first_us, record.last_us}}};
   size_t part_count = 1;
   while (stack != 0) parts[part_count++] = closed_parts_.pop_part(stack);
-  if (part_count == kMaxPartCount) {
+  if (part_count == parts.size()) {
     join_smallest_parts(parts);
     --part_count;
   }
@@ -186,17 +186,17 @@ void FlowTable::read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& 
   record.key = source.key;
   record.key.padding = 0;
   record.tcp_flags = source.get_tcp_flags();
-  record.part_count = 0;
+  record.parts.clear();
   record.version = details_[slot].version;
   const auto add_part = [&](const Part& part) {
-    record.parts[record.part_count++] = {part.packets, part.bytes, epoch_start_us + part.first_us,
-                                         epoch_start_us + part.last_us};
+    record.parts.push_back({{part.packets, part.bytes, epoch_start_us + part.first_us,
+                             epoch_start_us + part.last_us}});
   };
   add_part({source.get_packet_count(), source.bytes, source.first_us, source.last_us});
   for (PartPool::Stack stack = details_[slot].link; stack != 0;) {
     add_part(closed_parts_.read_part(stack));
   }
-  std::reverse(record.parts.begin(), record.parts.begin() + record.part_count);
+  std::reverse(record.parts.begin(), record.parts.end());
 }
 
 }  // namespace flowstitch::router

@@ -77,7 +77,7 @@ TEST_F(MergeServiceTest, SeparatesFlowsWithEqualKeyHashes) {
     FlowRecord& record = records.emplace_back(FlowRecord{.key = make_flow_key(1)});
     record.key.protocol = protocol;
     record.context.router = router;
-    record.parts[0] = {1, 100, kStartUs, kStartUs};
+    record.parts[0] = {{1, 100, kStartUs, kStartUs}};
   }
   save_batches(store_, {.epoch = kEpoch}, records);
   EXPECT_EQ(read_epoch()->get_status().flow_count, 3);

@@ -5,7 +5,6 @@
 #include <random>
 #include <set>
 
-#include "collector/merge/counters.h"
 #include "collector/merge/epoch_merger.h"
 #include "tests/collector/merge/merged_rows.h"
 #include "tests/support/memory_object_store.h"
@@ -116,18 +115,16 @@ class RandomNetwork {
         const int64_t local_us =
             time_us + clock_offsets_us_[router] + draw_integer(kShortTiming.path_delay_us + 1);
         FlowRecord& record = records[{kShortTiming.get_epoch(local_us), router}];
-        record.part_count += record.parts[0].packets > 0 && record.part_count < kMaxPartCount &&
-                             draw_integer(4) == 0;
+        if (record.parts[0].packets > 0 && draw_integer(4) == 0) record.parts.emplace_back();
         record.tcp_flags |= 1 << draw_integer(8);
-        add_counters({1, uint64_t{1} << packet_index, local_us, local_us},
-                     record.parts[record.part_count - 1]);
+        add_counters({1, uint64_t{1} << packet_index, local_us, local_us}, record.parts.back());
       }
     }
     for (auto& [owner, record] : records) {
       record.key = key;
       record.context.router = owner.second;
       batches_[owner].push_back(record);
-      for (const Counters& counters : std::span(record.parts).first(record.part_count)) {
+      for (const Counters& counters : record.parts) {
         parts[{owner.first, key}].push_back({owner.second, counters});
       }
     }

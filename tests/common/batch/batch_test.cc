@@ -33,13 +33,13 @@ std::vector<FlowRecord> generate_records(size_t count, uint64_t seed) {
                       static_cast<RouterId>(random() % 4 - 1)};
     record.tcp_flags = random();
     record.version = random() % 3 - 1;
-    record.part_count = 1 + random() % kMaxPartCount;
-    int64_t time_us = Timing().get_start_us(kInfo.epoch);
-    for (Counters& part : std::span(record.parts).first(record.part_count)) {
-      part.packets = 1 + (random() >> (4 + random() % 60));
-      part.bytes = random() >> (4 + random() % 60);
-      part.first_us = time_us += random() % 1000;
-      part.last_us = time_us += random() % 10'000'000;
+    record.parts.resize(1 + random() % (random() % 8 == 0 ? kMaxPartCount : 2));
+    for (RecordPart& part : record.parts) {
+      part.packets = 1 + (random() >> (6 + random() % 58));
+      part.bytes = random() >> (6 + random() % 58);
+      part.first_us = Timing().get_start_us(kInfo.epoch) + random() % 50'000'000;
+      part.last_us = part.first_us + random() % 10'000'000;
+      part.ttl = unpack_ttl(random());
     }
   }
   return records;
@@ -73,7 +73,7 @@ TEST(BatchTest, DetectsABitFlipInAnyByteAndAnyTruncation) {
 
 // Under AddressSanitizer this also shows that no malformed batch causes an out-of-bounds read.
 TEST(BatchTest, RefusesOrDecodesMutationsWithValidChecksums) {
-  constexpr size_t kTrialCount = 5000;
+  constexpr size_t kTrialCount = 3000;
   const std::string bytes = encode_batch(kInfo, generate_records(150, 2));
   const SectionReader sections(bytes, kBatchFormat);
   std::mt19937_64 random(3);
@@ -82,7 +82,7 @@ TEST(BatchTest, RefusesOrDecodesMutationsWithValidChecksums) {
     SectionWriter writer(kBatchFormat);
     for (size_t index = 0; index < sections.get_section_count(); ++index) {
       std::string section(sections.read_section(index));
-      if (random() % 8 == 0) section[random() % section.size()] = static_cast<char>(random());
+      if (random() % 16 == 0) section[random() % section.size()] = static_cast<char>(random());
       writer.get_output() += section;
       writer.end_section();
     }

@@ -136,7 +136,7 @@ class RouterTest : public testing::Test, public Transport {
 
   static Numbers get_part_packets(const FlowRecord& record) {
     Numbers packets;
-    for (const Counters& part : std::span(record.parts).first(record.part_count)) {
+    for (const Counters& part : record.parts) {
       packets.push_back(static_cast<int64_t>(part.packets));
     }
     return packets;

@@ -152,7 +152,6 @@ TEST(SamplerTest, CountsFlowsOnContextsThatOwnNothing) {
 }
 
 TEST(SamplerTest, JoinsTheSmallestPartsWhenSplitsExceedTheLimit) {
-  static_assert(kMaxPartCount == 4);
   Sampler sampler = create_sampler(10, {{kTestHops, get_all_hashes()}});
   TestTraffic traffic;
   for (const size_t ip_length : {1000, 100, 200, 900, 500}) {
@@ -160,8 +159,8 @@ TEST(SamplerTest, JoinsTheSmallestPartsWhenSplitsExceedTheLimit) {
     sampler.process_packets({&traffic.packets.back(), 1});
     sampler.split_all_counters();
   }
-  const std::array<Counters, 4> expected = {
-      {{1, 1000, 0, 0}, {2, 300, 1, 2}, {1, 900, 3, 3}, {1, 500, 4, 4}}};
+  const std::vector<RecordPart> expected = {
+      {{1, 1000, 0, 0}}, {{2, 300, 1, 2}}, {{1, 900, 3, 3}}, {{1, 500, 4, 4}}};
   FlowRecord record;
   sampler.read_record(0, record);
   EXPECT_EQ(record.parts, expected);
