@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 
@@ -11,8 +12,14 @@ namespace flowstitch::collector {
 struct PeriodCoverage {
   double min_coverage = 0;       // A lower bound for every path in every epoch.
   double expected_coverage = 0;  // The mean over epochs and ingress-egress pairs.
-  std::string json;              // An object with both figures, the period and its gaps.
+  std::string json;              // An object with all figures, the period and its gaps.
   std::optional<Epoch> first_reported_epoch;
+  // The estimated share of the flows that are held, and its 99% confidence interval. Empty if no
+  // epoch has a sampled flow.
+  std::optional<double> measured_flow_coverage;
+  std::optional<std::array<double, 2>> measured_flow_coverage_interval;
+  // A lower bound. Empty if an epoch's ingress bytes are unknown or it has not been merged yet.
+  std::optional<double> byte_coverage;
 };
 
 // Tells queries and bills how much of a period the cluster holds. Thread-safe. Both methods throw

@@ -48,4 +48,13 @@ std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch
   return objects;
 }
 
+// A parser merges concatenated messages.
+void add_following_byte_count(uint64_t byte_count, UploadObject& manifest) {
+  pb::Manifest addition;
+  addition.mutable_measurement()->set_following_byte_count(byte_count);
+  std::string content(manifest.object.content.view());
+  addition.AppendToString(&content);
+  manifest.object.content = SharedBytes(std::move(content));
+}
+
 }  // namespace flowstitch::router

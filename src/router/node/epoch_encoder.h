@@ -20,4 +20,7 @@ struct ExportOptions {
 std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch, Sampler& sampler,
                                        pb::Manifest manifest);
 
+// Adds Measurement.following_byte_count to the last result of encode_epoch.
+void add_following_byte_count(uint64_t byte_count, UploadObject& manifest);
+
 }  // namespace flowstitch::router

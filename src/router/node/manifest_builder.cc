@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/batch/flow_fingerprint.h"
 #include "common/protocol/format_versions.h"
 #include "common/protocol/range_table.h"
 
@@ -16,6 +17,20 @@ pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {
     contexts.push_back({unpack_hops(kNoRouter, hops), ranges});
   }
   return encode_range_table(contexts);
+}
+
+void write_measurement(const Sampler& sampler, pb::Measurement& measurement) {
+  std::vector<uint32_t> context_hops;
+  sampler.visit_contexts(
+      [&](uint32_t hops, const ContextTraffic& /*traffic*/) { context_hops.push_back(hops); });
+  const TrafficMeter& meter = sampler.get_meter();
+  meter.write_measurement(context_hops, measurement);
+  const FlowTable& table = sampler.get_table();
+  table.visit_slots([&](SlotIndex slot) {
+    if (!meter.is_audited(table.get_hash(slot))) return;
+    measurement.mutable_audit_list()->add_record_fingerprints(
+        compute_flow_fingerprint(table.get_key(slot)));
+  });
 }
 
 }  // namespace
@@ -97,6 +112,7 @@ pb::Manifest ManifestBuilder::finish_epoch(Epoch epoch, const Sampler& sampler,
   sampler.visit_contexts([&](uint32_t hops, const ContextTraffic& traffic) {
     if (traffic.is_observed) manifest.add_observed_hops(hops);
   });
+  write_measurement(sampler, *manifest.mutable_measurement());
   return manifest;
 }
 

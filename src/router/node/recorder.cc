@@ -31,6 +31,7 @@ Recorder::Recorder(const SamplerOptions& options, const Timing& timing,
                      convert_to_seconds(timing.epoch_us), UINT32_MAX / kSecondUs);
   }
   open_epoch();
+  sampler_.get_meter().set_process_start(start_us);
 }
 
 void Recorder::schedule_assignment(int64_t effective_us, RouterAssignment assignment) {
@@ -58,6 +59,7 @@ void Recorder::process_packets(int64_t now_us) {
 
 void Recorder::stop_recording() {
   manifest_.end_all_periods(processed_us_);
+  sampler_.get_meter().set_process_end(processed_us_);
   handle_epoch_(epoch_, sampler_, manifest_.finish_epoch(epoch_, sampler_, hash_key_id_));
 }
 
@@ -83,12 +85,17 @@ void Recorder::read_source() {
     sampler_.process_packets({packets.data(), count});
   }
   if (const uint64_t discard_count = count_discards() - previous_discard_count) {
-    manifest_.add_drop({processed_us_, std::max(limit_us_, processed_us_ + 1), discard_count});
+    add_drop({processed_us_, std::max(limit_us_, processed_us_ + 1), discard_count});
   }
   for (const CaptureDrop& drop : source_.take_drops()) {
     dropped_packet_count_ += drop.packet_count;
-    manifest_.add_drop(drop);
+    add_drop(drop);
   }
+}
+
+void Recorder::add_drop(const CaptureDrop& drop) {
+  manifest_.add_drop(drop);
+  sampler_.get_meter().add_drop(drop.begin_us, drop.end_us);
 }
 
 void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {

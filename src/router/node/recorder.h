@@ -56,6 +56,7 @@ class Recorder {
 
   int64_t get_next_boundary_us() const;
   void read_source();
+  void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);
   void open_epoch();
   void close_epoch(int64_t now_us);

@@ -17,14 +17,22 @@ NumberedHashKey get_newest_key(const std::map<uint32_t, HashKey>& hash_keys) {
   return {hash_keys.rbegin()->first, hash_keys.rbegin()->second};
 }
 
+SamplerOptions make_sampler_options(const RouterOptions& options, const PacketSource& source) {
+  SamplerOptions sampler = options.sampler;
+  sampler.measurement.timing = options.timing;
+  sampler.measurement.port_names = source.get_port_names();
+  return sampler;
+}
+
 }  // namespace
 
 Router::Router(const RouterOptions& options, RouterEnvironment environment, int64_t now_us)
     : options_(options),
       environment_(std::move(environment)),
       hash_keys_(environment_.load_hash_keys()),
-      recorder_(options.sampler, options.timing, get_newest_key(hash_keys_), now_us,
-                environment_.source, std::bind_front(&Router::export_epoch, this)),
+      recorder_(make_sampler_options(options, environment_.source), options.timing,
+                get_newest_key(hash_keys_), now_us, environment_.source,
+                std::bind_front(&Router::export_epoch, this)),
       now_us_(now_us),
       latest_us_(now_us),
       clock_error_us_(options.timing.clock_error_us),
@@ -144,13 +152,19 @@ void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) 
   }
 }
 
-// With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so that
-// a process that starts later cannot record in it again.
+// The manifest needs the bytes that enter in the head of the next epoch. With a clock beyond its
+// bound, an epoch is uploaded only once it has ended in true time, so that a process that starts
+// later cannot record in it again.
 void Router::release_closed_epoch(int64_t earliest_time_us) {
-  if (!closed_objects_.empty() &&
-      options_.timing.get_end_us(closed_objects_.back().object.id.epoch) <= earliest_time_us) {
-    environment_.handle_closed_epoch(now_us_, std::exchange(closed_objects_, {}));
+  if (closed_objects_.empty()) return;
+  const int64_t end_us = options_.timing.get_end_us(closed_objects_.back().object.id.epoch);
+  const TrafficMeter& meter = recorder_.get_sampler().get_meter();
+  const bool is_head_counted = recorder_.get_processed_us() >= meter.get_head_end_us();
+  if (earliest_time_us != INT64_MAX && (earliest_time_us < end_us || !is_head_counted)) return;
+  if (const auto byte_count = meter.get_head_byte_count(); byte_count && is_head_counted) {
+    add_following_byte_count(*byte_count, closed_objects_.back());
   }
+  environment_.handle_closed_epoch(now_us_, std::exchange(closed_objects_, {}));
 }
 
 void Router::send_report(bool includes_load) {

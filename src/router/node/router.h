@@ -63,6 +63,7 @@ class Router final : public StateMachine {
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
   void adopt_deferred_assignment();
   void export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest);
+  // INT64_MAX releases it unconditionally.
   void release_closed_epoch(int64_t earliest_time_us);
   void send_report(bool includes_load);
   void request_version();

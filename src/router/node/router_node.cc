@@ -15,8 +15,14 @@ RouterOptions get_router_options(const RouterNodeOptions& options, const Deploym
   const size_t hop_count = deployment.routers.size() + 1;
   const auto max_context_count =
       static_cast<ContextIndex>(std::min<size_t>(hop_count * hop_count, kNoContext));
-  return {.sampler = {router, deployment.routers[router].record_budget, max_context_count,
-                      options.large_flow_share},
+  const uint32_t audit_level = choose_audit_level(
+      deployment.routers.size(),
+      std::ranges::max(deployment.routers, {}, &RouterConfig::record_budget).record_budget);
+  return {.sampler = {router,
+                      deployment.routers[router].record_budget,
+                      max_context_count,
+                      options.large_flow_share,
+                      {.audit_level = audit_level}},
           .timing = deployment.timing,
           .incarnation = static_cast<uint64_t>(now_us),
           .shard_seed = deployment.shard_seed,

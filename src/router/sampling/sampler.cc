@@ -22,6 +22,7 @@ uint32_t get_split_capacity(uint32_t record_budget) {
 
 Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
     : hasher_(hash_key),
+      meter_(options.measurement, options.max_context_count),
       router_(options.router),
       contexts_(options.max_context_count),
       traffic_(options.max_context_count),
@@ -34,6 +35,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
 
 void Sampler::start_epoch(int64_t start_us) {
   epoch_start_us_ = earliest_us_ = start_us;
+  meter_.start_epoch(start_us);
   table_.clear();
   shedder_.clear();
   std::swap(recent_flows_, epoch_flows_);
@@ -95,6 +97,9 @@ void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
     find_contexts(get_upcoming_quarter(2));
+    meter_.set_context_count(contexts_.get_context_count());
+    meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
+                       packet_contexts_.data());
     classify_packets();
     remove_unowned_packets();
     predict_slots();

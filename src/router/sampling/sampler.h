@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "router/measurement/traffic_meter.h"
 #include "router/sampling/assignment.h"
 #include "router/sampling/context_table.h"
 #include "router/sampling/packet_batch.h"
@@ -19,6 +20,7 @@ struct SamplerOptions {
   // coverage claim by up to this share and biases the sample. Turn it on where bytes matter most.
   // See journal/shedding.md.
   double large_flow_share = 0;
+  MeasurementOptions measurement;
 };
 
 // The traffic of one context, owned or not. The estimates accumulate over all epochs. A flow counts
@@ -43,7 +45,10 @@ class Sampler {
   // Lowers the budget of the open epoch, which must have no records.
   void withhold_budget(uint32_t record_count) { table_.withhold_slots(record_count); }
   // The open epoch must have no records.
-  void set_hash_key(const HashKey& hash_key) { hasher_ = FlowHasher(hash_key); }
+  void set_hash_key(const HashKey& hash_key) {
+    hasher_ = FlowHasher(hash_key);
+    meter_.clear_sample();
+  }
   // Records the union of the ascending `versions` from now on. A record is optional if only
   // released versions own it, and its first packet is not earlier than their release.
   void set_versions(std::span<const RouterVersionPointer> versions,
@@ -57,6 +62,8 @@ class Sampler {
   // Timestamps must be less than 2^32 microseconds after the start of the epoch.
   void process_packets(std::span<const Packet> packets);
 
+  TrafficMeter& get_meter() { return meter_; }
+  const TrafficMeter& get_meter() const { return meter_; }
   FlowTable& get_table() { return table_; }
   const FlowTable& get_table() const { return table_; }
   // Leaves the unused parts of `record` unchanged.
@@ -113,6 +120,7 @@ class Sampler {
 
   FlowHasher hasher_;
   PacketBatch batch_;
+  TrafficMeter meter_;
   RouterId router_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.

@@ -97,7 +97,12 @@ class RouterTest : public testing::Test, public Transport {
                             make_message(Channel::kControl, assignment));
   }
 
-  void run_tick(int64_t time_ms) { router_->handle_tick(time_ms * kMillisecondUs); }
+  // At an epoch's end, continues until the router has uploaded the epoch.
+  void run_tick(int64_t time_ms) {
+    const int64_t time_us = time_ms * kMillisecondUs;
+    router_->handle_tick(time_us);
+    if (time_us % kTiming.epoch_us == 0) router_->handle_tick(time_us + 2 * kTiming.clock_error_us);
+  }
 
   // Queues a packet of each of `flow_count` flows at each time.
   void add_packets(const Numbers& times_ms, uint32_t flow_count = 1) {
@@ -167,6 +172,22 @@ TEST_F(RouterTest, RecordsNothingUntilAnAssignmentNamesItsIncarnation) {
   EXPECT_EQ(get_part_packets(get_records(0).at(0)), Numbers{1});
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 1000, 4000}}));
   EXPECT_EQ(get_manifest(0).recording_since_us(), kSecondUs);
+}
+
+TEST_F(RouterTest, AManifestCountsTheIngressBytesAroundItsEpochUnlessSomeWereDropped) {
+  for (const int64_t time_ms : {3979, 3980, 5000, 8000, 8019, 8020}) {
+    source_.traffic.add_packet(time_ms * kMillisecondUs, 1, 100, pack_hops(kNoRouter, 2));
+  }
+  run_tick(8000);
+  source_.drops = {{11'990 * kMillisecondUs, 12'010 * kMillisecondUs, 1}};
+  run_tick(16'000);
+  EXPECT_FALSE(get_manifest(0).measurement().has_preceding_byte_count());
+  const pb::Measurement measurement = get_manifest(1).measurement();
+  EXPECT_EQ(measurement.preceding_byte_count(), 100);
+  EXPECT_EQ(measurement.contexts().at(0).byte_count(), 100);
+  EXPECT_EQ(measurement.following_byte_count(), 200);
+  EXPECT_FALSE(get_manifest(2).measurement().has_following_byte_count());
+  EXPECT_FALSE(get_manifest(3).measurement().has_preceding_byte_count());
 }
 
 TEST_F(RouterTest, ExportsAManifestForEveryEmptyEpoch) {

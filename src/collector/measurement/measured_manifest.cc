@@ -1,0 +1,69 @@
+#include "collector/measurement/measured_manifest.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "common/protocol/format_versions.h"
+
+namespace flowstitch::collector {
+namespace {
+
+bool has_valid_audit_list(const pb::Measurement& measurement) {
+  constexpr uint32_t kLevelCount = 64;
+  const pb::AuditList& list = measurement.audit_list();
+  const auto is_valid_column = [&](const auto& column, uint64_t limit) {
+    return column.size() == list.fingerprints_size() &&
+           std::ranges::all_of(column, [&](uint64_t value) { return value < limit; });
+  };
+  return list.initial_level() <= list.min_level() && list.min_level() < kLevelCount &&
+         is_valid_column(list.context_indexes(), measurement.contexts_size()) &&
+         is_valid_column(list.input_ports(), measurement.ports_size() + 1) &&
+         is_valid_column(list.ttls(), UINT16_MAX + 1) &&
+         is_valid_column(list.levels(), kLevelCount) &&
+         list.is_interior_size() == list.fingerprints_size();
+}
+
+}  // namespace
+
+std::optional<pb::MeasuredManifest> parse_measured_manifest(const Timing& timing,
+                                                            const StoredObject& object,
+                                                            size_t router_count) {
+  pb::MeasuredManifest manifest;
+  if (object.id.kind != ObjectKind::kManifest || object.id.source >= router_count ||
+      !manifest.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) ||
+      manifest.format_version() != kManifestFormatVersion || !manifest.has_measurement()) {
+    return std::nullopt;
+  }
+  const pb::Measurement& measurement = manifest.measurement();
+  if (measurement.begin_us() < timing.get_start_us(object.id.epoch) ||
+      measurement.begin_us() > measurement.end_us() ||
+      measurement.end_us() > timing.get_end_us(object.id.epoch) ||
+      !has_valid_audit_list(measurement)) {
+    return std::nullopt;
+  }
+  return manifest;
+}
+
+int64_t compute_counted_us(const pb::MeasuredManifest& manifest) {
+  const int64_t end_us = manifest.measurement().end_us();
+  std::vector<std::pair<int64_t, int64_t>> drops = {{end_us, end_us}};
+  for (const pb::DropPeriod& drop : manifest.drops()) {
+    drops.emplace_back(std::min(drop.begin_us(), end_us), drop.end_us());
+  }
+  std::ranges::sort(drops);
+  int64_t counted_us = 0;
+  int64_t time_us = manifest.measurement().begin_us();
+  for (const auto& [drop_begin_us, drop_end_us] : drops) {
+    if (drop_begin_us > time_us) counted_us += drop_begin_us - time_us;
+    time_us = std::max({time_us, drop_begin_us, drop_end_us});
+  }
+  return counted_us;
+}
+
+bool is_measurement_complete(const Timing& timing, const pb::MeasuredManifest& manifest) {
+  return compute_counted_us(manifest) == timing.epoch_us &&
+         manifest.clock_error_us() <= timing.clock_error_us;
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,56 @@
+// The exact packet and byte counters of one epoch. They include traffic that no table recorded.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/base/context.h"
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+struct TrafficCount {
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+
+  bool operator==(const TrafficCount&) const = default;
+  TrafficCount& operator+=(const TrafficCount& other) {
+    packets += other.packets;
+    bytes += other.bytes;
+    return *this;
+  }
+};
+
+struct ContextCount {
+  TrafficCount traffic;
+  uint64_t boundary_packet_count = 0;  // Those that a neighbor may not count in this epoch.
+};
+
+struct PortCount {
+  TrafficCount ingress;  // From outside into the network.
+  TrafficCount egress;
+};
+
+// Sums over all processes of one router, strictly within the epoch by the router's clock.
+struct RouterCounters {
+  // The time in which a process ran without capture drops. It is 0 without a manifest, and for a
+  // manifest of release 0.3.0 or earlier.
+  int64_t counted_us = 0;
+  bool is_complete = false;  // counted_us is the whole epoch, and the clock was within its bound.
+  std::map<Context, ContextCount> contexts;
+  std::map<std::string, PortCount> ports;  // The named external ports.
+  // Bytes from outside in the guard interval before the epoch, and in twice the clock error bound
+  // after it. Empty if unknown.
+  std::optional<uint64_t> preceding_byte_count;
+  std::optional<uint64_t> following_byte_count;
+};
+
+// Indexed by RouterId. Every shard has all manifests, so `snapshot` may come from any shard.
+std::vector<RouterCounters> read_router_counters(const Timing& timing,
+                                                 const EpochSnapshot& snapshot,
+                                                 size_t router_count);
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,100 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/base/time.h"
+#include "router/measurement/audit_buffer.h"
+
+namespace flowstitch::pb {
+class Measurement;
+}
+
+namespace flowstitch::router {
+
+struct MeasurementOptions {
+  Timing timing;
+  uint32_t audit_level = 8;                    // A result of choose_audit_level.
+  std::vector<std::string> port_names = {""};  // By PortIndex.
+};
+
+// Measures all traffic of the open epoch, whether or not the router records it: exact counters per
+// context and per named port, and the audit sample. Only the constructor and write_measurement
+// allocate.
+class TrafficMeter {
+ public:
+  TrafficMeter(const MeasurementOptions& options, size_t max_context_count);
+
+  void start_epoch(int64_t start_us);
+  // The process sees the packets between these two times only.
+  void set_process_start(int64_t time_us);
+  void set_process_end(int64_t time_us) { process_end_us_ = time_us; }
+  // The sample depends on the hash key, so it must start again when that changes.
+  void clear_sample() { audit_.clear(); }
+
+  // Context indexes must be less than the greatest `context_count` so far.
+  void set_context_count(size_t context_count) {
+    if (context_count > contexts_.size()) contexts_.resize(context_count);
+  }
+  // `hashes` and `context_indexes` have one element per packet.
+  void add_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
+                   const uint16_t* context_indexes);
+  // Some packets of [begin_us, end_us) may not have been passed to add_packets.
+  void add_drop(int64_t begin_us, int64_t end_us);
+
+  // The head of an epoch lasts for twice the clock error bound. Another router may stamp a packet
+  // of the head with a time in the preceding epoch.
+  int64_t get_head_end_us() const { return start_us_ + 2 * options_.timing.clock_error_us; }
+  // The bytes from outside in the head. Empty after a drop in it, and if this meter did not measure
+  // the preceding epoch.
+  std::optional<uint64_t> get_head_byte_count() const { return head_byte_count_; }
+
+  // Whether a manifest must list the fingerprint of a record with this hash.
+  bool is_audited(FlowHash hash) const {
+    return get_audit_level(hash) >= audit_.get_initial_level();
+  }
+  // Sets all fields except the fingerprints of records. `context_hops` has a result
+  // of pack_hops for each context index.
+  void write_measurement(std::span<const uint32_t> context_hops,
+                         pb::Measurement& measurement) const;
+
+ private:
+  // Packets and bytes, which one vector instruction adds.
+  using Count [[gnu::vector_size(2 * sizeof(uint64_t))]] = uint64_t;
+
+  struct ContextCounters {
+    Count count{};
+    uint64_t boundary_packet_count = 0;
+  };
+
+  struct PortCounters {
+    Count ingress{};
+    Count egress{};
+  };
+
+  template <bool has_named_ports>
+  void count_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
+                     const uint16_t* context_indexes);
+  void count_boundary_packet(const ParsedPacket& packet, ContextCounters& context);
+  int64_t get_tail_start_us() const {
+    return start_us_ + options_.timing.epoch_us - options_.timing.get_guard_us();
+  }
+
+  MeasurementOptions options_;
+  AuditBuffer audit_;
+  std::vector<ContextCounters> contexts_;
+  std::vector<PortCounters> ports_;
+  int64_t start_us_ = INT64_MIN;
+  int64_t process_start_us_ = INT64_MIN;
+  int64_t process_end_us_ = INT64_MAX;
+  int64_t last_drop_end_us_ = INT64_MIN;
+  // Bytes from outside. The tail is the last guard interval of an epoch.
+  std::optional<uint64_t> head_byte_count_;
+  std::optional<uint64_t> tail_byte_count_;
+  std::optional<uint64_t> previous_tail_byte_count_;
+};
+
+}  // namespace flowstitch::router
