@@ -18,6 +18,12 @@ void add_role_options(CLI::App& command, feed::FeedNodeOptions& options) {
             ->check(CLI::Range(0.0, 60.0))}) {
     option->needs(ospf_routers)->capture_default_str();
   }
+  command
+      .add_option("--time-error-seconds", options.time_error_seconds,
+                  "Longest time between an input event's time_us and its effect on forwarding")
+      ->check(CLI::Range(0.0, 60.0))
+      ->excludes(ospf_routers)
+      ->capture_default_str();
 }
 
 namespace {

@@ -9,7 +9,7 @@ void add_worker_options(CLI::App& command, testbed::TestbedOptions& options) {
   command.option_defaults()->group("Several hosts");
   auto* config = command.add_option("--config", options.config_path,
                                     "Use this deployment.toml, written by `init`");
-  config->excludes("--shards", "--no-demands");
+  config->excludes("--shards", "--demands");
   command.add_option("--host", options.host, "Run the deployment's servers that have this host")
       ->needs(config);
   auto* start = command.add_option("--start-time", options.start_seconds,
@@ -33,7 +33,11 @@ void add_testbed_command(CLI::App& app) {
       ->excludes("--dump");
   command.add_flag("--offline-coverage", options->computes_offline_coverage,
                    "Add the coverage of a plan for each epoch's true traffic to the summary");
-  command.add_flag("--no-demands", options->omits_demands, "Give the controller no demands file");
+  command.add_option("--check-sample", options->sample_divisor, "Check one in this many flows")
+      ->check(CLI::Range(1, 1'000'000))
+      ->excludes("--dump", "--no-check");
+  command.add_flag("--demands,!--no-demands", options->provides_demands,
+                   "Give the controller the scenario's demands. Default: it has none");
   command.add_option("--shards", options->shard_count, "Collector shards")
       ->check(CLI::Range(1, 64));
   command.add_option("--replay-threads", options->replay_thread_count, "Default: by packet rate")

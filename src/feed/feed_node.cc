@@ -35,7 +35,8 @@ void run_feed(const FeedNodeOptions& options) {
   Feed feed({.timing = deployment.timing,
              .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
              .incarnation = incarnation,
-             .time_error_us = is_ospf ? ospf_timing.get_time_error_us() : 0},
+             .time_error_us = is_ospf ? ospf_timing.get_time_error_us()
+                                      : convert_to_us(options.time_error_seconds)},
             load_initial_topology(deployment), runtime.get_transport(), upload_history);
   const std::unique_ptr<StateMachine> source =
       is_ospf ? make_frr_source(

@@ -9,6 +9,7 @@ def cluster(tmp_path_factory):
     Tests share it, so a test that stops nodes or changes the plan must use start_cluster.
     """
     directory = tmp_path_factory.mktemp("cluster")
-    with start_cluster(generate_scenario(directory), directory / "run") as running_cluster:
+    scenario_path = generate_scenario(directory)
+    with start_cluster(scenario_path, directory / "run", "--demands") as running_cluster:
         assert running_cluster.wait_for_summary()["violations"] == []
         yield running_cluster

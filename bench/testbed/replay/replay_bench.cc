@@ -13,11 +13,15 @@
 namespace flowstitch::testbed {
 namespace {
 
+// A packet that re-enters counts twice. The scenario must have no link change.
 uint64_t count_true_packets(const GroundTruth& truth) {
   uint64_t packet_count = 0;
   for (size_t index = 0; index < truth.get_scenario().epoch_count; ++index) {
     truth.get_traffic().visit_flows(index, [&](uint64_t flow_id) {
-      packet_count += truth.count_packets(truth.get_traffic().get_flow(flow_id), index).packets;
+      const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
+      const auto reentry_count =
+          std::ranges::count(truth.list_paths(flow, index, index)[0], kNoRouter);
+      packet_count += truth.count_packets(flow, index).packets * (1 + reentry_count);
     });
   }
   return packet_count;

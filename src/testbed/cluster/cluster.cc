@@ -121,8 +121,11 @@ std::vector<std::string> Cluster::make_arguments(ProcessId process, const Node& 
   if (!node.metrics_address.empty()) add_option("metrics-address", node.metrics_address);
   if (process.role == ProcessRole::kRouter) add_option("replay-ring", "/proc/self/fd/0");
   if (process.role == ProcessRole::kController) {
-    add_option("min-router-delay-us", scenario_.min_assignment_delay_us);
-    add_option("max-router-delay-us", scenario_.max_assignment_delay_us);
+    add_option("min-router-delay-us", scenario_.assignment_delay.min_us);
+    add_option("max-router-delay-us", scenario_.assignment_delay.max_us);
+  }
+  if (process == kFeedProcess) {
+    add_option("time-error-seconds", convert_to_seconds(scenario_.get_history_error_us()));
   }
   return arguments;
 }

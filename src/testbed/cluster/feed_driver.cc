@@ -37,11 +37,14 @@ void FeedDriver::send_events(int64_t now_us, int64_t start_us) {
   const int64_t clock_offset_us = scenario_.get_clock_offset_us(kFeedProcess);
   for (; start_us != 0 && change_count_ < scenario_.link_changes.size(); ++change_count_) {
     const Scenario::LinkChange& change = scenario_.link_changes[change_count_];
-    if (start_us + change.time_us >= now_us) break;
+    const int64_t time_us =
+        std::max(last_event_us_, start_us + scenario_.get_detection_time_us(change_count_));
+    if (time_us >= now_us) break;
+    last_event_us_ = time_us;
     nlohmann::json event = {{"kind", get_kind_name(change.kind)},
                             {"source", scenario_.topology.router_names[change.source]},
                             {"target", scenario_.topology.router_names[change.target]},
-                            {"time_us", start_us + change.time_us + clock_offset_us}};
+                            {"time_us", time_us + clock_offset_us}};
     if (change.kind == LinkChangeKind::kWeight) event["weight"] = change.weight;
     queued_text_ += event.dump() + '\n';
   }

@@ -8,6 +8,7 @@
 namespace flowstitch::testbed {
 
 // Writes the scenario's link changes and heartbeats to the standard input of `flowstitch feed`.
+// Like a source that polls, it states the time at which it detects a change.
 // Never blocks: the lines for a paused feed are queued and arrive late.
 class FeedDriver {
  public:
@@ -26,6 +27,7 @@ class FeedDriver {
   FileDescriptor read_end_;
   FileDescriptor write_end_;
   size_t change_count_ = 0;
+  int64_t last_event_us_ = 0;
   int64_t sent_until_us_ = read_clock_us();
   std::string queued_text_;
 };

@@ -19,7 +19,7 @@ constexpr size_t kControllerCount = 3;
 Deployment create_loopback_deployment(const Scenario& scenario, const TestbedOptions& options,
                                       PortReservation& ports) {
   Deployment deployment{fs::path(options.output_directory) / kDeploymentDirectoryName};
-  deployment.timing = {scenario.epoch_us, scenario.clock_skew_us};
+  deployment.timing = scenario.get_timing();
   deployment.shard_seed = scenario.seed & INT64_MAX;
   for (size_t router = 0; router < scenario.topology.get_router_count(); ++router) {
     deployment.routers.push_back({scenario.topology.router_names[router],
@@ -37,7 +37,7 @@ Deployment create_loopback_deployment(const Scenario& scenario, const TestbedOpt
     deployment.etcd_members.push_back({ports.reserve_address(), ports.reserve_address()});
   }
   initialize_deployment(deployment, scenario.topology);
-  if (!options.omits_demands) {
+  if (options.provides_demands) {
     write_demands(deployment.get_demands_path(), scenario.topology, scenario.demands);
   }
   return deployment;

@@ -33,7 +33,8 @@ EpochDelays compute_delays(const Scenario& scenario, const Observations& observa
   return delays;
 }
 
-OrderedJson convert_to_json(std::optional<double> value) {
+template <typename Value>
+OrderedJson convert_to_json(const std::optional<Value>& value) {
   return value ? OrderedJson(*value) : OrderedJson();
 }
 
@@ -63,11 +64,26 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
           {"ingress_only_flow_count", verdict.ingress_only_flow_count},
           {"merged_flow_count", verdict.merged_flow_count},
           {"record_count", verdict.record_count},
+          {"extra_record_share", compute_share(verdict.record_count - verdict.merged_flow_count,
+                                               verdict.merged_flow_count)},
           {"true_byte_count", verdict.true_byte_count},
           {"merged_byte_count", verdict.merged_byte_count},
           {"peak_table_utilization", verdict.peak_table_utilization},
           {"understatement", verdict.understatement},
           {"missing_flows_by_gap", causes}};
+}
+
+// Those of the last report.
+OrderedJson describe_figures(const ObservedEpoch& epoch) {
+  const CoverageFigures figures =
+      epoch.reports.empty() ? CoverageFigures() : epoch.reports.back().figures;
+  return {
+      {"min_coverage", convert_to_json(figures.min_coverage)},
+      {"min_listed_coverage", convert_to_json(figures.min_listed_coverage)},
+      {"unlisted_path_coverage", convert_to_json(figures.unlisted_path_coverage)},
+      {"measured_flow_coverage", convert_to_json(figures.measured_flow_coverage)},
+      {"measured_flow_coverage_interval", convert_to_json(figures.measured_flow_coverage_interval)},
+      {"byte_coverage", convert_to_json(figures.byte_coverage)}};
 }
 
 OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
@@ -82,6 +98,7 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
                        {"report_count", summary.observations.epochs[index].reports.size()},
                        {"down_router_share",
                         compute_share(down_routers.size(), scenario.topology.get_router_count())}};
+  epoch.update(describe_figures(summary.observations.epochs[index]));
   if (!summary.verdict.epochs.empty()) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
     const EpochVerdict& verdict = summary.verdict.epochs[index];
@@ -181,6 +198,8 @@ std::string format_summary_json(const Scenario& scenario, const RunSummary& summ
   if (!summary.verdict.epochs.empty()) {
     document["worst_missing_flow_share"] = summary.verdict.worst_missing_flow_share;
     document["missing_byte_share"] = summary.verdict.missing_byte_share;
+    document["merge_loss_byte_share"] = summary.verdict.merge_loss_byte_share;
+    document["sample_divisor"] = summary.verdict.sample_divisor;
   }
   document["max_replay_lag_seconds"] = convert_to_seconds(summary.max_replay_lag_us);
   document["max_fault_lag_seconds"] = convert_to_seconds(summary.max_fault_lag_us);

@@ -51,7 +51,7 @@ class TestbedRun {
              get_output_path(kLogDirectoryName));
     cluster_.start_nodes();
     const int64_t deadline_us =
-        read_clock_us() + kStartupTimeoutUs + scenario_.max_assignment_delay_us;
+        read_clock_us() + kStartupTimeoutUs + scenario_.assignment_delay.max_us;
     supervise_until([&] {
       if (!failures_.empty()) throw Error("{}", failures_.front());
       const size_t recording_count = event_log_.count_recording_routers();
@@ -152,7 +152,10 @@ class TestbedRun {
 
   int64_t select_start_us() const {
     const Timing& timing = deployment_.timing;
-    const int64_t earliest_us = read_clock_us() + Replay::kMinStartDelayUs + timing.get_guard_us();
+    // The first epoch's routing history must begin one error bound before the epoch.
+    const int64_t ready_us =
+        std::max(read_clock_us(), launch_us_ + scenario_.get_history_error_us());
+    const int64_t earliest_us = ready_us + Replay::kMinStartDelayUs + timing.get_guard_us();
     const int64_t requested_us =
         options_.start_seconds > 0 ? convert_to_us(options_.start_seconds) : earliest_us;
     const int64_t start_us = timing.get_end_us(timing.get_epoch(requested_us - 1));
@@ -212,12 +215,17 @@ class TestbedRun {
     const EpochRowReader read_rows = [&](size_t index, RowKind kind, const FlowRowHandler& handle) {
       connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle);
     };
+    const auto& controller_arguments =
+        options_.node_arguments[static_cast<size_t>(ProcessRole::kController)];
+    const OracleOptions oracle_options = {
+        .allows_overlap = std::ranges::count(controller_arguments, "--allow-overlap") > 0,
+        .sample_divisor = options_.sample_divisor};
     Observations& observations = summary_.observations;
     for (int attempt = 0; attempt < kMaxCheckAttemptCount; ++attempt) {
       observations.saved_record_counts =
           event_log_.list_saved_batches(get_first_epoch(), scenario_.epoch_count);
       const std::vector<std::string> revisions = read_row_revisions();
-      summary_.verdict = check_run(truth_, observations, read_rows);
+      summary_.verdict = check_run(truth_, observations, read_rows, oracle_options);
       if (options_.writes_dump) {
         write_dump(options_.output_directory, truth_, summary_.start_us, observations, read_rows);
       }

@@ -24,12 +24,13 @@ struct TestbedOptions {
   bool keeps_running = false;
   bool skips_check = false;
   bool computes_offline_coverage = false;
+  uint32_t sample_divisor = 1;     // The oracle checks one in this many flows.
   size_t replay_thread_count = 0;  // 0 selects one from the packet rate.
   std::array<std::vector<std::string>, kProcessRoleCount> node_arguments;  // By ProcessRole.
 
   // For a deployment that the testbed creates.
   size_t shard_count = 1;
-  bool omits_demands = false;
+  bool provides_demands = false;
 
   // For an existing deployment, which may span hosts that each run one worker.
   std::string config_path;

@@ -3,6 +3,7 @@
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/file_mapping.h"
+#include "common/protocol/control.pb.h"
 
 namespace flowstitch::testbed {
 namespace {
@@ -11,6 +12,14 @@ SharedBytes map_partition_flag(const std::string& path) {
   if (path.empty()) return {};
   if (read_file(path).empty()) throw InputError("partition flag file {} is empty", path);
   return map_file(path);
+}
+
+// Equal for a message and its repeats, which may omit the ranges that the router has acknowledged.
+std::string identify_message(const Message& message) {
+  if (message.channel != Channel::kControl) return std::string(message.header.view());
+  auto assignment = parse_proto<pb::Assignment>(message.header.view());
+  for (pb::VersionRanges& version : *assignment.mutable_versions()) version.clear_ranges();
+  return assignment.SerializeAsString();
 }
 
 }  // namespace
@@ -28,18 +37,24 @@ void FaultyHost::send_message(Transport& transport, NodeId destination, Message 
   if (destination.role != Role::kRouter || faults_.max_router_delay_us == 0) {
     return transport.send_message(destination, std::move(message));
   }
-  const int64_t delay_us = std::uniform_int_distribution(faults_.min_router_delay_us,
-                                                         faults_.max_router_delay_us)(random_);
-  delayed_messages_.emplace(read_clock_us(CLOCK_MONOTONIC) + delay_us,
-                            std::pair(destination, std::move(message)));
+  RouterQueue& queue = queues_[destination];
+  int64_t send_us = read_clock_us(CLOCK_MONOTONIC);
+  if (std::string identity = identify_message(message); identity != queue.last_identity) {
+    queue.last_identity = std::move(identity);
+    send_us += std::uniform_int_distribution(faults_.min_router_delay_us,
+                                             faults_.max_router_delay_us)(random_);
+  }
+  queue.messages.emplace_back(send_us, std::move(message));
 }
 
 void FaultyHost::flush_messages(Transport& transport) {
   const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
-  while (!delayed_messages_.empty() && delayed_messages_.begin()->first <= now_us) {
-    auto& [destination, message] = delayed_messages_.begin()->second;
-    if (!is_partitioned()) transport.send_message(destination, std::move(message));
-    delayed_messages_.erase(delayed_messages_.begin());
+  for (auto& [destination, queue] : queues_) {
+    for (auto& messages = queue.messages; !messages.empty() && messages.front().first <= now_us;
+         messages.pop_front()) {
+      if (!is_partitioned())
+        transport.send_message(destination, std::move(messages.front().second));
+    }
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <random>
 #include <string>
@@ -12,7 +13,8 @@ namespace flowstitch::testbed {
 // Faults that the testbed injects into one node. The defaults inject none.
 struct InjectedFaults {
   int64_t clock_offset_us = 0;
-  // Each message from this node to a router is delayed by a uniform draw from this interval.
+  // Each version or release that this node sends to a router is delayed by one uniform draw from
+  // this interval. Messages to one router stay in order.
   int64_t min_router_delay_us = 0;
   int64_t max_router_delay_us = 0;
   // A file of at least one byte. While its first byte is '1', all messages to and from other nodes
@@ -31,10 +33,16 @@ class FaultyHost final : public Host {
   void flush_messages(Transport& transport) override;
 
  private:
+  // Times are monotonic.
+  struct RouterQueue {
+    std::deque<std::pair<int64_t, Message>> messages;  // With the earliest time to send each.
+    std::string last_identity;
+  };
+
   const InjectedFaults faults_;
   const SharedBytes partition_flag_;
   std::mt19937_64 random_{std::random_device()()};
-  std::multimap<int64_t, std::pair<NodeId, Message>> delayed_messages_;  // By monotonic send time.
+  std::map<NodeId, RouterQueue> queues_;
 };
 
 }  // namespace flowstitch::testbed

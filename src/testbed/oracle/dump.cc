@@ -99,7 +99,9 @@ class DumpWriter {
     std::string text;
     for (const RouterPath& path : paths) {
       text += text.empty() ? "[" : ",[";
-      for (const RouterId router : path) text.append(quoted_names_[router]) += ',';
+      for (const RouterId router : path) {
+        text.append(is_router(router) ? quoted_names_[router] : "null") += ',';
+      }
       text.back() = ']';
     }
     return text;

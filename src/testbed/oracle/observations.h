@@ -1,6 +1,7 @@
 // What clients of a cluster observed in a run. Times count from the first epoch's start.
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -12,6 +13,18 @@
 namespace flowstitch::testbed {
 
 inline constexpr int64_t kReportDeadlineUs = 30 * kSecondUs;
+
+// The figures that a report gives for its whole epoch. Each is empty if it is absent or null.
+struct CoverageFigures {
+  std::optional<double> min_coverage;
+  std::optional<double> min_listed_coverage;
+  std::optional<double> unlisted_path_coverage;
+  std::optional<double> measured_flow_coverage;
+  std::optional<std::array<double, 2>> measured_flow_coverage_interval;
+  std::optional<double> byte_coverage;
+
+  bool operator==(const CoverageFigures&) const = default;
+};
 
 struct ObservedReport {
   struct Gap {
@@ -33,6 +46,7 @@ struct ObservedReport {
   bool is_final = false;
   bool is_history_complete = true;
   uint64_t path_count = 0;
+  CoverageFigures figures;
   std::vector<Gap> gaps;
   Listing listing = Listing::kNone;
   std::vector<Claim> claims;            // Ascending by path_hash.

@@ -53,7 +53,7 @@ double estimate_needed_budget(const Topology& topology, std::span<const Demand> 
 double compute_offline_coverage(const GroundTruth& truth, size_t epoch_index) {
   const Scenario& scenario = truth.get_scenario();
   const std::vector<Demand> demands = count_true_demands(truth, epoch_index);
-  const std::span<const RoutePeriod> periods = truth.get_routes().get_periods_from(-1);
+  const std::span<const RoutePeriod> periods = truth.get_routes().get_periods();
   std::map<std::vector<Link>, int64_t> durations_us;
   for (size_t index = 0; index < periods.size(); ++index) {
     const TimeSpan overlap =

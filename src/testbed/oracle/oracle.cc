@@ -21,11 +21,13 @@ struct EpochResult {
 
 // Compares the epoch's true flows with the merged rows that `rows` has seen.
 std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_index,
-                                        RowChecker& rows, EpochVerdict& verdict) {
+                                        const OracleOptions& options, RowChecker& rows,
+                                        EpochVerdict& verdict) {
   std::vector<uint32_t> unused_budgets = truth.get_scenario().record_budgets;
+  for (uint32_t& budget : unused_budgets) budget /= options.sample_divisor;
   absl::flat_hash_map<uint64_t, PathTally> tallies_by_hash;
-  std::vector<uint64_t> path_hashes;
   truth.get_traffic().visit_flows(epoch_index, [&](uint64_t flow_id) {
+    if (!options.is_sampled(flow_id)) return;
     const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
     const Counters counters = truth.count_packets(flow, epoch_index);
     if (counters.packets == 0) return;
@@ -40,10 +42,7 @@ std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_i
       --unused_budget;
       ++verdict.ingress_only_flow_count;
     }
-    truth.hash_paths(flow, epoch_index, path_hashes);
-    uint64_t set_hash = 0;
-    for (const uint64_t hash : path_hashes) set_hash += hash;
-    PathTally& tally = tallies_by_hash[set_hash];
+    PathTally& tally = tallies_by_hash[truth.hash_path_set(flow, epoch_index)];
     tally = {flow_id, tally.flow_count + 1, tally.missing_count + is_missing};
   });
   std::vector<PathTally> tallies;
@@ -70,26 +69,29 @@ void check_removed_flows(const GroundTruth& truth, const EpochRowReader& read_ro
 }
 
 EpochResult check_epoch(const GroundTruth& truth, const Observations& observations,
-                        const EpochRowReader& read_rows, size_t epoch_index) {
-  EpochVerdict verdict;
+                        const EpochRowReader& read_rows, const OracleOptions& options,
+                        size_t epoch_index) {
+  EpochVerdict verdict{.has_all_flows = options.sample_divisor == 1};
   Violations violations(fmt::format("epoch {}: ", epoch_index + 1));
-  RowChecker rows(truth, observations, epoch_index, verdict, violations);
+  RowChecker rows(truth, observations, options, epoch_index, verdict, violations);
   read_rows(epoch_index, RowKind::kFlows, std::bind_front(&RowChecker::add_flows, &rows));
   read_rows(epoch_index, RowKind::kRecords, std::bind_front(&RowChecker::add_records, &rows));
   rows.check_rows();
   check_removed_flows(truth, read_rows, epoch_index, rows.take_removed_flow_ids(), violations);
-  const std::vector<PathTally> tallies = tally_true_flows(truth, epoch_index, rows, verdict);
+  const std::vector<PathTally> tallies =
+      tally_true_flows(truth, epoch_index, options, rows, verdict);
   check_reports(truth, epoch_index, observations.epochs[epoch_index].reports, tallies, verdict,
                 violations);
   return {verdict, violations.get_messages(), rows.take_excesses()};
 }
 
-std::vector<std::string> check_counters(const Traffic& traffic,
-                                        const std::vector<EpochResult>& results) {
+// The sums over the whole run, for the flows that have an entry which satisfies `is_selected`.
+absl::flat_hash_map<uint64_t, CounterExcess> sum_excesses(
+    const std::vector<EpochResult>& results, bool (*is_selected)(const CounterExcess&)) {
   absl::flat_hash_map<uint64_t, CounterExcess> totals;
   for (const EpochResult& result : results) {
     for (const CounterExcess& excess : result.excesses) {
-      if (excess.packets > 0 || excess.bytes > 0) totals.try_emplace(excess.flow_id);
+      if (is_selected(excess)) totals.try_emplace(excess.flow_id);
     }
   }
   for (const EpochResult& result : results) {
@@ -97,9 +99,27 @@ std::vector<std::string> check_counters(const Traffic& traffic,
       if (const auto entry = totals.find(excess.flow_id); entry != totals.end()) {
         entry->second.packets += excess.packets;
         entry->second.bytes += excess.bytes;
+        entry->second.removed_bytes += excess.removed_bytes;
       }
     }
   }
+  return totals;
+}
+
+// Merge gave up no more of a flow than it removed, and no more than the flow lacks.
+int64_t count_merge_loss_bytes(const std::vector<EpochResult>& results) {
+  int64_t byte_count = 0;
+  for (const auto& [flow_id, total] : sum_excesses(
+           results, [](const CounterExcess& excess) { return excess.removed_bytes > 0; })) {
+    byte_count += std::clamp<int64_t>(-total.bytes, 0, total.removed_bytes);
+  }
+  return byte_count;
+}
+
+std::vector<std::string> check_counters(const Traffic& traffic,
+                                        const std::vector<EpochResult>& results) {
+  const auto totals = sum_excesses(
+      results, [](const CounterExcess& excess) { return excess.packets > 0 || excess.bytes > 0; });
   Violations violations;
   for (const auto& [flow_id, total] : totals) {
     if (total.packets <= 0 && total.bytes <= 0) continue;
@@ -113,11 +133,11 @@ std::vector<std::string> check_counters(const Traffic& traffic,
 }  // namespace
 
 RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
-                     const EpochRowReader& read_rows) {
+                     const EpochRowReader& read_rows, const OracleOptions& options) {
   std::vector<EpochResult> results(truth.get_scenario().epoch_count);
   run_tasks(results.size(), {get_usable_core_count(kMaxThreadCount)},
             [&](size_t index, size_t /*thread_index*/) {
-              results[index] = check_epoch(truth, observations, read_rows, index);
+              results[index] = check_epoch(truth, observations, read_rows, options, index);
             });
 
   RunVerdict run;
@@ -134,6 +154,8 @@ RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
     run.violations.insert(run.violations.end(), result.violations.begin(), result.violations.end());
   }
   run.missing_byte_share = compute_share(missing_byte_count, true_byte_count);
+  run.merge_loss_byte_share = compute_share(count_merge_loss_bytes(results), true_byte_count);
+  run.sample_divisor = options.sample_divisor;
   if (true_byte_count > 0 && observations.saved_record_counts.empty()) {
     run.violations.emplace_back("no batch was acknowledged");
   }

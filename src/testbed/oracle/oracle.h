@@ -12,7 +12,19 @@ namespace flowstitch::testbed {
 // Streams one epoch's merged flows or saved records. Called from several threads at once.
 using EpochRowReader = std::function<void(size_t epoch_index, RowKind, const FlowRowHandler&)>;
 
+struct OracleOptions {
+  bool allows_overlap = false;  // A plan may give one flow to several routers of a path.
+  // Only one in this many flows is compared with the truth, and the verdict's flow and byte counts
+  // are those of this sample. The checks of budgets and acknowledgements still count every record.
+  uint32_t sample_divisor = 1;
+
+  bool is_sampled(uint64_t flow_id) const {
+    return scale_fraction(mix_bits(flow_id), sample_divisor) == 0;
+  }
+};
+
 struct EpochVerdict {
+  bool has_all_flows = true;     // False for a sample.
   uint64_t true_flow_count = 0;  // Counted flows only; see GroundTruth::is_counted.
   uint64_t missing_flow_count = 0;
   uint64_t ingress_only_flow_count = 0;  // What the ingress routers' budgets alone could hold.
@@ -32,12 +44,15 @@ struct RunVerdict {
   std::vector<EpochVerdict> epochs;
   double worst_missing_flow_share = 0;
   double missing_byte_share = 0;
+  // An upper bound on the bytes that some record held and no merged row counts, as a share of all.
+  double merge_loss_byte_share = 0;
+  uint32_t sample_divisor = 1;
   std::vector<std::string> violations;
 };
 
-// Checks several epochs at once. Each needs 8 bytes per record and 4 bits per flow of the run.
+// Checks several epochs at once. Each needs 8 bytes per record and 5 bits per flow of the run.
 RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
-                     const EpochRowReader& read_rows);
+                     const EpochRowReader& read_rows, const OracleOptions& options = {});
 
 // 0 if `total` is 0.
 inline double compute_share(double part, uint64_t total) {

@@ -12,6 +12,7 @@ using Listing = ObservedReport::Listing;
 
 constexpr int64_t kInjectionDelayUs = 200 * kMillisecondUs;  // How late a fault may begin.
 constexpr double kToleratedDeviations = 6;
+constexpr double kRoundingTolerance = 1e-9;
 constexpr double kMinRefusedShare = 0.95;  // Distinct refused flows are an estimate.
 
 // Coverage is a share of the hash space, so the flows that it misses vary around its expectation.
@@ -20,10 +21,17 @@ bool exceeds_sampling_error(uint64_t actual_count, double expected_count) {
          expected_count + kToleratedDeviations * (std::sqrt(expected_count) + 1);
 }
 
-std::optional<double> find_claim(const ObservedReport& report, uint64_t path_hash) {
+struct TruePath {
+  uint64_t hash = 0;
+  bool must_be_listed = false;  // It was a shortest path at some time of the epoch.
+};
+
+// Empty if the report says nothing about the path.
+std::optional<double> find_claim(const ObservedReport& report, TruePath path) {
   const auto claim =
-      std::ranges::lower_bound(report.claims, path_hash, {}, &ObservedReport::Claim::path_hash);
-  if (claim != report.claims.end() && claim->path_hash == path_hash) return claim->coverage;
+      std::ranges::lower_bound(report.claims, path.hash, {}, &ObservedReport::Claim::path_hash);
+  if (claim != report.claims.end() && claim->path_hash == path.hash) return claim->coverage;
+  if (!path.must_be_listed) return report.figures.unlisted_path_coverage;
   if (report.listing == Listing::kIncompletePaths && report.is_history_complete) return 1;
   return std::nullopt;
 }
@@ -39,11 +47,11 @@ class ReportChecker {
         tallies_(tallies),
         verdict_(verdict),
         violations_(violations) {
-    std::vector<uint64_t> hashes;
     for (const PathTally& tally : tallies) {
-      truth.hash_paths(truth.get_traffic().get_flow(tally.example_flow_id), epoch_index, hashes);
-      path_hashes_.insert(path_hashes_.end(), hashes.begin(), hashes.end());
-      hash_offsets_.push_back(path_hashes_.size());
+      for (const RouterPath& path : list_paths(tally)) {
+        paths_.push_back({hash_path(path), truth.get_routes().is_routed_during(epoch_, path)});
+      }
+      path_offsets_.push_back(paths_.size());
     }
   }
 
@@ -60,6 +68,7 @@ class ReportChecker {
       violations_.add_violation("a report has coverage {}, outside [0, 1]", claim.coverage);
     }
     if (report.listing != Listing::kNone) check_claims(report);
+    check_figures(report.figures);
     check_refusals(report);
     check_fault_gaps(report);
   }
@@ -76,9 +85,9 @@ class ReportChecker {
       listings.push_back(report.listing == Listing::kAllPaths ? &report : &reports.back());
     }
     if (listings.empty()) return violations_.add_violation("no report was received within 30 s");
-    for (const uint64_t hash : path_hashes_) {
+    for (const TruePath path : paths_) {
       const auto has_path = [&](const auto* report) {
-        return find_claim(*report, hash).has_value();
+        return find_claim(*report, path).has_value();
       };
       if (std::ranges::none_of(listings, has_path)) {
         return violations_.add_violation("a path that carried flows had no report within 30 s");
@@ -95,7 +104,11 @@ class ReportChecker {
       const auto add_causes = [&](RouterId router) {
         causes.insert(reasons.lower_bound(router), reasons.upper_bound(router));
       };
-      for (const RouterPath& path : list_paths(tally)) std::ranges::for_each(path, add_causes);
+      for (const RouterPath& path : list_paths(tally)) {
+        for (const RouterId router : path) {
+          if (is_router(router)) add_causes(router);
+        }
+      }
       if (causes.empty()) add_causes(kNoRouter);
       if (causes.empty()) causes.emplace(kNoRouter, "unreported");
       for (const auto& cause : causes) {
@@ -116,7 +129,12 @@ class ReportChecker {
     for (const RouterPath& path : list_paths(tally)) {
       const char* separator = text.empty() ? "" : " and ";
       for (const RouterId router : path) {
-        text += std::exchange(separator, " > ") + scenario_.topology.router_names[router];
+        text += std::exchange(separator, " > ");
+        if (is_router(router)) {
+          text += scenario_.topology.router_names[router];
+        } else {
+          text += router == kDiscardHop ? "(discarded)" : "(outside)";
+        }
       }
     }
     return text;
@@ -124,24 +142,27 @@ class ReportChecker {
 
   // A flow with several paths is held to the least of their claims.
   void check_claims(const ObservedReport& report) {
-    const auto get_claim = [&](uint64_t hash) { return find_claim(report, hash).value_or(0); };
-    std::unordered_map<uint64_t, PathTally> totals_by_path;
+    const auto get_claim = [&](TruePath path) {
+      return find_claim(report, path).value_or(report.figures.unlisted_path_coverage.value_or(0));
+    };
+    std::unordered_map<uint64_t, std::pair<double, PathTally>> claims_by_path;
     double admitted_count = 0;
     for (size_t index = 0; index < tallies_.size(); ++index) {
       const PathTally& tally = tallies_[index];
-      const std::span hashes(path_hashes_.data() + hash_offsets_[index],
-                             path_hashes_.data() + hash_offsets_[index + 1]);
-      const uint64_t hash = std::ranges::min(hashes, {}, get_claim);
-      const double coverage = get_claim(hash);
+      const std::span paths(paths_.data() + path_offsets_[index],
+                            paths_.data() + path_offsets_[index + 1]);
+      const TruePath path = std::ranges::min(paths, {}, get_claim);
+      const double coverage = get_claim(path);
       if (coverage >= 1 && tally.missing_count == 0) continue;
       admitted_count += tally.flow_count * (1 - coverage);
-      PathTally& total = totals_by_path[hash];
+      PathTally& total =
+          claims_by_path.try_emplace(path.hash, coverage, PathTally()).first->second.second;
       if (tally.missing_count > 0) total.example_flow_id = tally.example_flow_id;
       total.flow_count += tally.flow_count;
       total.missing_count += tally.missing_count;
     }
-    for (const auto& [hash, total] : totals_by_path) {
-      const double coverage = get_claim(hash);
+    for (const auto& entry : claims_by_path) {
+      const auto& [coverage, total] = entry.second;
       if (coverage >= 1 ||
           exceeds_sampling_error(total.missing_count, total.flow_count * (1 - coverage))) {
         violations_.add_violation("a report claims coverage {} for {}, which lacks {} of {} flows",
@@ -156,6 +177,26 @@ class ReportChecker {
     verdict_.understatement =
         compute_share(admitted_count - static_cast<double>(verdict_.missing_flow_count),
                       verdict_.true_flow_count);
+  }
+
+  void check_figures(const CoverageFigures& figures) {
+    const uint64_t missing_count = verdict_.missing_flow_count;
+    const double min_coverage = figures.min_coverage.value_or(0);
+    const double admitted_count =
+        static_cast<double>(verdict_.true_flow_count) * (1 - min_coverage);
+    if (min_coverage >= 1 ? missing_count > 0
+                          : exceeds_sampling_error(missing_count, admitted_count)) {
+      violations_.add_violation("a report has min_coverage {}, but {} of {} flows are missing",
+                                min_coverage, missing_count, verdict_.true_flow_count);
+    }
+    // A few flows carry most bytes, so a sample says little about the share of bytes.
+    if (!verdict_.has_all_flows || verdict_.true_byte_count == 0) return;
+    const double byte_coverage =
+        compute_share(verdict_.merged_byte_count, verdict_.true_byte_count);
+    if (figures.byte_coverage > byte_coverage + kRoundingTolerance) {
+      violations_.add_violation("a report has byte_coverage {}, but the merged rows hold {}",
+                                *figures.byte_coverage, byte_coverage);
+    }
   }
 
   void check_refusals(const ObservedReport& report) {
@@ -193,8 +234,8 @@ class ReportChecker {
   size_t epoch_index_;
   TimeSpan epoch_;
   std::span<const PathTally> tallies_;
-  std::vector<uint64_t> path_hashes_;
-  std::vector<size_t> hash_offsets_ = {0};  // Of each tally's paths in path_hashes_.
+  std::vector<TruePath> paths_;
+  std::vector<size_t> path_offsets_ = {0};  // Of each tally's paths in paths_.
   EpochVerdict& verdict_;
   Violations& violations_;
 };

@@ -48,11 +48,29 @@ class ReportParser {
     }
   }
 
+  template <typename Value>
+  static void parse_figure(const Json& summary, const char* name, std::optional<Value>& figure) {
+    if (!summary.value(name, Json()).is_null()) figure = summary.at(name).get<Value>();
+  }
+
+  static CoverageFigures parse_figures(const Json& summary) {
+    CoverageFigures figures;
+    parse_figure(summary, "min_coverage", figures.min_coverage);
+    parse_figure(summary, "min_listed_coverage", figures.min_listed_coverage);
+    parse_figure(summary, "unlisted_path_coverage", figures.unlisted_path_coverage);
+    parse_figure(summary, "measured_flow_coverage", figures.measured_flow_coverage);
+    parse_figure(summary, "measured_flow_coverage_interval",
+                 figures.measured_flow_coverage_interval);
+    parse_figure(summary, "byte_coverage", figures.byte_coverage);
+    return figures;
+  }
+
   void parse_summary(const Json& summary) {
     report_.revision = summary.at("revision");
     report_.is_final = summary.at("is_final");
     report_.is_history_complete = summary.at("is_history_complete");
     report_.path_count = summary.at("path_count");
+    report_.figures = parse_figures(summary);
     for (const Json& gap : summary.at("gaps")) {
       const Json& name = gap.at("router");
       const RouterId router = name.is_null() ? kNoRouter : find_router(name.get<std::string>());

@@ -12,9 +12,11 @@ uint64_t weigh_counters(uint64_t flow_id, uint64_t packets, uint64_t bytes) {
 }  // namespace
 
 RowChecker::RowChecker(const GroundTruth& truth, const Observations& observations,
-                       size_t epoch_index, EpochVerdict& verdict, Violations& violations)
+                       const OracleOptions& options, size_t epoch_index, EpochVerdict& verdict,
+                       Violations& violations)
     : truth_(truth),
       observations_(observations),
+      options_(options),
       epoch_index_(epoch_index),
       verdict_(verdict),
       violations_(violations),
@@ -22,13 +24,14 @@ RowChecker::RowChecker(const GroundTruth& truth, const Observations& observation
       merged_flows_(truth.get_traffic().get_flow_count()),
       recorded_flows_(merged_flows_.size()),
       healthy_flows_(merged_flows_.size()),
+      undercounted_flows_(merged_flows_.size()),
       irregular_flows_(merged_flows_.size()),
       record_counts_(truth.get_scenario().topology.get_router_count()) {}
 
 std::optional<uint64_t> RowChecker::find_flow_id(const FlowRow& row) {
   const std::optional<uint64_t> flow_id = truth_.get_traffic().find_flow_id(row.key);
   if (!flow_id) violations_.add_violation("flow {} was never sent", describe_flow_key(row.key));
-  return flow_id;
+  return flow_id && options_.is_sampled(*flow_id) ? flow_id : std::nullopt;
 }
 
 std::string RowChecker::describe_flow(uint64_t flow_id) const {
@@ -36,11 +39,11 @@ std::string RowChecker::describe_flow(uint64_t flow_id) const {
 }
 
 void RowChecker::add_flows(std::span<const FlowRow> rows) {
-  verdict_.merged_flow_count += rows.size();
   for (const FlowRow& row : rows) {
-    verdict_.merged_byte_count += row.counters.bytes;
     const std::optional<uint64_t> flow_id = find_flow_id(row);
     if (!flow_id) continue;
+    ++verdict_.merged_flow_count;
+    verdict_.merged_byte_count += row.counters.bytes;
     if (merged_flows_[*flow_id]) {
       violations_.add_violation("flow {} has several merged rows", describe_flow(*flow_id));
     }
@@ -48,6 +51,7 @@ void RowChecker::add_flows(std::span<const FlowRow> rows) {
     contribution_checksum_ += weigh_counters(*flow_id, row.counters.packets, row.counters.bytes);
     const Counters expected =
         truth_.count_packets(truth_.get_traffic().get_flow(*flow_id), epoch_index_);
+    undercounted_flows_[*flow_id] = row.counters.bytes < expected.bytes;
     if (row.counters.packets != expected.packets || row.counters.bytes != expected.bytes) {
       excesses_.push_back({*flow_id, static_cast<int64_t>(row.counters.packets - expected.packets),
                            static_cast<int64_t>(row.counters.bytes - expected.bytes)});
@@ -56,12 +60,17 @@ void RowChecker::add_flows(std::span<const FlowRow> rows) {
 }
 
 void RowChecker::add_records(std::span<const FlowRow> rows) {
-  verdict_.record_count += rows.size();
   auto owner_entry = owner_indexes_.end();
   for (const FlowRow& row : rows) {
     ++record_counts_.at(row.context.router);
     const std::optional<uint64_t> flow_id = find_flow_id(row);
     if (!flow_id) continue;
+    ++verdict_.record_count;
+    if (row.merged_bytes < row.counters.bytes && undercounted_flows_[*flow_id]) {
+      excesses_.push_back(
+          {.flow_id = *flow_id,
+           .removed_bytes = static_cast<int64_t>(row.counters.bytes - row.merged_bytes)});
+    }
     if ((row.status == RecordStatus::kDuplicate) != (row.merged_packets == 0) ||
         row.merged_packets > row.counters.packets || row.merged_bytes > row.counters.bytes) {
       violations_.add_violation("flow {}: a record's contribution contradicts its other fields",
@@ -118,6 +127,8 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
     violations_.add_violation("flow {}: its {} contributing records have the wrong status",
                               describe_flow(flow.id), contributor_count);
   }
+  const auto has_one_owner = [](const auto& entry) { return entry.second.size() == 1; };
+  if (options_.allows_overlap || std::ranges::all_of(routers_by_version, has_one_owner)) return;
 
   // A skewed clock may put a packet of an adjacent epoch into this one.
   const std::vector<RouterPath> paths =
@@ -171,7 +182,8 @@ void RowChecker::add_unrecorded_flow(const TrafficFlow& flow, const Counters& tr
   }
   const TimeSpan epoch = scenario.get_epoch_span(epoch_index_);
   if (flow.is_long_lived || !epoch.contains(true_counters.first_us - offset_us) ||
-      !epoch.contains(true_counters.last_us + offset_us)) {
+      !epoch.contains(true_counters.last_us + offset_us +
+                      truth_.get_forwarding().get_max_transit_us())) {
     excesses_.push_back({flow.id, -static_cast<int64_t>(true_counters.packets),
                          -static_cast<int64_t>(true_counters.bytes)});
   }

@@ -14,14 +14,16 @@ struct CounterExcess {
   uint64_t flow_id = 0;
   int64_t packets = 0;
   int64_t bytes = 0;
+  int64_t removed_bytes = 0;  // Of its records' bytes, those that merge did not count.
 };
 
 // Checks one epoch's rows: no flow is recorded twice under one version or counted twice (promise
 // 1), acknowledged records are read back (2), and no router exceeds its budget (3).
 class RowChecker {
  public:
-  RowChecker(const GroundTruth& truth, const Observations& observations, size_t epoch_index,
-             EpochVerdict& verdict, Violations& violations);
+  RowChecker(const GroundTruth& truth, const Observations& observations,
+             const OracleOptions& options, size_t epoch_index, EpochVerdict& verdict,
+             Violations& violations);
 
   void add_flows(std::span<const FlowRow> rows);
   void add_records(std::span<const FlowRow> rows);
@@ -47,6 +49,7 @@ class RowChecker {
 
   using Owner = std::pair<uint32_t, RouterId>;  // A version and a router.
 
+  // Empty for a flow that is outside the sample or was never sent.
   std::optional<uint64_t> find_flow_id(const FlowRow& row);
   void check_flow_records(std::span<const RecordEntry> records);
   void check_record_counts();
@@ -54,6 +57,7 @@ class RowChecker {
 
   const GroundTruth& truth_;
   const Observations& observations_;
+  OracleOptions options_;
   size_t epoch_index_;
   EpochVerdict& verdict_;
   Violations& violations_;
@@ -63,6 +67,7 @@ class RowChecker {
   std::vector<bool> merged_flows_;
   std::vector<bool> recorded_flows_;
   std::vector<bool> healthy_flows_;
+  std::vector<bool> undercounted_flows_;
   std::vector<bool> irregular_flows_;  // Those with anything but one record of status `unique`.
 
   std::vector<RecordEntry> records_;

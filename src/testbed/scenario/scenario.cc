@@ -24,6 +24,26 @@ const char* get_kind_name(FaultKind kind) {
   return kNames[static_cast<size_t>(kind)];
 }
 
+int64_t DelayRange::select_delay_us(uint64_t fraction) const {
+  return min_us + static_cast<int64_t>(scale_fraction(fraction, max_us - min_us + 1));
+}
+
+Timing Scenario::get_timing() const {
+  return {epoch_us, clock_skew_us, path_delay_us > 0 ? path_delay_us : Timing().path_delay_us};
+}
+
+int64_t Scenario::get_detection_time_us(size_t change_index) const {
+  constexpr int64_t kFeedPollIntervalUs = 500 * kMillisecondUs;
+  const DelayRange delay = {
+      0, std::min(feed_time_error_us, convergence_delay.max_us + kFeedPollIntervalUs)};
+  return link_changes[change_index].time_us +
+         delay.select_delay_us(derive_random(derive_seed(RandomStream::kFeed), change_index));
+}
+
+uint64_t Scenario::derive_seed(RandomStream stream) const {
+  return derive_random(seed, static_cast<uint64_t>(stream));
+}
+
 std::set<RouterId> Scenario::list_down_routers(size_t epoch_index) const {
   std::set<RouterId> routers;
   for (const Fault& fault : faults) {

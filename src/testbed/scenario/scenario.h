@@ -41,6 +41,18 @@ struct TimeSpan {
   }
 };
 
+// The bounds of a uniformly distributed delay.
+struct DelayRange {
+  int64_t min_us = 0;
+  int64_t max_us = 0;
+
+  // Maps `fraction` / 2^64 to [min_us, max_us].
+  int64_t select_delay_us(uint64_t fraction) const;
+};
+
+// The independent random choices that a scenario's seed determines.
+enum class RandomStream : uint8_t { kFlows, kKeys, kPolicies, kWaypoints, kConvergence, kFeed };
+
 enum class LinkChangeKind : uint8_t { kDown, kUp, kWeight };
 enum class FaultKind : uint8_t { kKill, kWipe, kPause, kPartition };
 
@@ -80,10 +92,15 @@ struct Scenario {
   double ipv6_share = 0.2;
   double long_lived_share = 0.3;
   double mean_packets_per_flow = 8;
+  double detour_share = 0;
+  double discard_share = 0;
+  double reentry_share = 0;
   std::string capture_path;  // If set, this file's packets replace the synthetic traffic.
 
-  int64_t min_assignment_delay_us = 0;
-  int64_t max_assignment_delay_us = 0;
+  DelayRange assignment_delay;
+  DelayRange convergence_delay;
+  int64_t path_delay_us = 0;
+  int64_t feed_time_error_us = 0;
   int64_t clock_skew_us = 0;
   std::map<ProcessId, int64_t> clock_offsets_us;  // Overrides, which may exceed clock_skew_us.
 
@@ -96,13 +113,23 @@ struct Scenario {
     const int64_t begin_us = epoch_us * static_cast<int64_t>(epoch_index);
     return {begin_us, begin_us + epoch_us};
   }
-  // No clock within the skew bound maps these times to an epoch outside the run.
+  // A packet that enters at these times and does not loop is within the run by every router's
+  // clock.
   TimeSpan get_traffic_span() const {
-    return {clock_skew_us + 1, get_duration_us() - clock_skew_us};
+    return {clock_skew_us + 1, get_duration_us() - clock_skew_us - path_delay_us};
   }
   // Those that are killed or paused at some time of the epoch.
   std::set<RouterId> list_down_routers(size_t epoch_index) const;
 
+  // The bounds that the nodes are given. Without link delays, they keep the default path delay.
+  Timing get_timing() const;
+  // Every router adopts a link change within this time of the time that the feed states for it.
+  int64_t get_history_error_us() const {
+    return std::max(feed_time_error_us, convergence_delay.max_us);
+  }
+  // When the feed learns of link_changes[change_index], unless it learns of an earlier one later.
+  int64_t get_detection_time_us(size_t change_index) const;
+  uint64_t derive_seed(RandomStream stream) const;
   int64_t get_clock_offset_us(ProcessId process) const;
   // The topology after the first `change_count` link changes.
   Topology build_topology(size_t change_count) const;

@@ -19,6 +19,8 @@ constexpr int64_t kMaxEpochCount = 10'000;
 constexpr double kMaxSeconds = kMaxEpochSeconds * kMaxEpochCount;
 constexpr double kMaxMeanPacketCount = 1000;
 constexpr double kMaxSurgeFactor = 10'000;
+constexpr double kMaxPathDelayMs = 10'000;
+constexpr double kMaxRoutingDelaySeconds = 20;  // Routing history must precede the report deadline.
 constexpr double kMaxClockOffsetMs = 3'600'000;
 
 RouterId find_router(const TableFields& fields, std::string_view key, std::string_view name,
@@ -104,31 +106,44 @@ void read_event(const TableFields& fields, Scenario& scenario) {
 }
 
 void read_traffic(const TableFields& fields, Scenario& scenario) {
-  fields.check_keys({"ipv6_share", "long_lived_share", "mean_packets_per_flow", "capture"});
+  fields.check_keys({"ipv6_share", "long_lived_share", "mean_packets_per_flow", "detour_share",
+                     "discard_share", "reentry_share", "capture"});
   scenario.ipv6_share = fields.get_number("ipv6_share", 0, 1, scenario.ipv6_share);
   scenario.long_lived_share =
       fields.get_number("long_lived_share", 0, 1, scenario.long_lived_share);
   scenario.mean_packets_per_flow = fields.get_number(
       "mean_packets_per_flow", 1, kMaxMeanPacketCount, scenario.mean_packets_per_flow);
+  scenario.detour_share = fields.get_number("detour_share", 0, 1, 0);
+  scenario.discard_share = fields.get_number("discard_share", 0, 1, 0);
+  scenario.reentry_share = fields.get_number("reentry_share", 0, 1, 0);
   if (fields.has_key("capture")) scenario.capture_path = fields.get_path("capture");
 }
 
-void read_network(const TableFields& fields, Scenario& scenario) {
-  constexpr std::string_view kDelayKey = "assignment_delay_seconds";
-  fields.check_keys({kDelayKey, "clock_skew_ms"});
-  const double max_skew_ms = convert_to_seconds(scenario.epoch_us) * 1000 / 10;
-  scenario.clock_skew_us =
-      convert_to_us(fields.get_number("clock_skew_ms", 0, max_skew_ms, 0) / 1000);
-  if (!fields.has_key(kDelayKey)) return;
-  const toml::node_view delays(fields.get_node(kDelayKey));
+DelayRange read_delay_range(const TableFields& fields, std::string_view key, double max_seconds) {
+  if (!fields.has_key(key)) return {};
+  const toml::node_view delays(fields.get_node(key));
   const double minimum = delays[0].value_or(-1.0);
   const double maximum = delays[1].value_or(-1.0);
-  if (delays[2] || !(0 <= minimum && minimum <= maximum && maximum <= kMaxEpochSeconds)) {
-    fields.reject_value(
-        kDelayKey, fmt::format("must be [min, max] with 0 <= min <= max <= {}", kMaxEpochSeconds));
+  if (delays[2] || !(0 <= minimum && minimum <= maximum && maximum <= max_seconds)) {
+    fields.reject_value(key,
+                        fmt::format("must be [min, max] with 0 <= min <= max <= {}", max_seconds));
   }
-  scenario.min_assignment_delay_us = convert_to_us(minimum);
-  scenario.max_assignment_delay_us = convert_to_us(maximum);
+  return {convert_to_us(minimum), convert_to_us(maximum)};
+}
+
+void read_network(const TableFields& fields, Scenario& scenario) {
+  fields.check_keys({"assignment_delay_seconds", "clock_skew_ms", "path_delay_ms",
+                     "convergence_seconds", "feed_time_error_seconds"});
+  const double max_ms = convert_to_seconds(scenario.epoch_us) * 1000 / 10;
+  scenario.clock_skew_us = convert_to_us(fields.get_number("clock_skew_ms", 0, max_ms, 0) / 1000);
+  scenario.path_delay_us = convert_to_us(
+      fields.get_number("path_delay_ms", 0, std::min(2 * max_ms, kMaxPathDelayMs), 0) / 1000);
+  scenario.assignment_delay =
+      read_delay_range(fields, "assignment_delay_seconds", kMaxEpochSeconds);
+  scenario.convergence_delay =
+      read_delay_range(fields, "convergence_seconds", kMaxRoutingDelaySeconds);
+  scenario.feed_time_error_us =
+      convert_to_us(fields.get_number("feed_time_error_seconds", 0, kMaxRoutingDelaySeconds, 0));
 }
 
 toml::table parse_toml_file(const std::string& path) {

@@ -58,7 +58,7 @@ uint32_t PacketTrain::count_packets_before(int64_t time_us) const {
 
 FlowModel::FlowModel(const Scenario& scenario)
     : scenario_(scenario),
-      seed_(derive_random(scenario.seed, 0)),
+      seed_(scenario.derive_seed(RandomStream::kFlows)),
       multi_packet_share_(std::min(0.5, (scenario.mean_packets_per_flow - 1) / 2)),
       packet_counts_(make_packet_counts(scenario.mean_packets_per_flow, multi_packet_share_)) {
   samplers_.emplace_back(scenario.demands);

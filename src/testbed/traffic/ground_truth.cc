@@ -2,69 +2,71 @@
 
 #include <fmt/core.h>
 
+#include <numeric>
+
 #include "common/flow/address.h"
 
 namespace flowstitch::testbed {
+
+uint64_t hash_path(std::span<const RouterId> path) {
+  return std::accumulate(path.begin(), path.end(), uint64_t{0}, extend_path_hash);
+}
 
 GroundTruth::GroundTruth(Scenario scenario)
     : scenario_(std::move(scenario)),
       traffic_(scenario_.capture_path.empty() ? make_synthetic_traffic(scenario_)
                                               : load_capture_traffic(scenario_)),
-      routes_(scenario_) {}
+      routes_(scenario_),
+      forwarding_(scenario_, routes_) {}
 
 template <typename Visitor>
-void GroundTruth::visit_periods(const TrafficFlow& flow, size_t epoch_index,
-                                const Visitor& visit) const {
-  const TimeSpan epoch = scenario_.get_epoch_span(epoch_index);
-  const Counters total = traffic_->count_packets(flow.id, epoch);
-  if (total.packets == 0) return;
-  for (const RoutePeriod& period : routes_.get_periods_from(total.first_us)) {
-    if (period.get_span().begin_us > total.last_us) return;
-    if (!period.has_route(flow.selector)) continue;
-    if (period.get_span().contains(total.first_us) && period.get_span().contains(total.last_us)) {
-      return visit(period, total);
+void GroundTruth::visit_paths(const TrafficFlow& flow, size_t epoch_index,
+                              const Visitor& visit) const {
+  thread_local std::vector<PacketHop> hops;
+  thread_local RouterPath path;
+  for (Counters remaining = count_packets(flow, epoch_index); remaining.packets > 0;) {
+    const int64_t end_us = forwarding_.trace_packet(flow.selector, remaining.first_us, hops);
+    path.clear();
+    for (const PacketHop& hop : hops) {
+      if (hop.context.previous == kNoRouter && !path.empty()) path.push_back(kNoRouter);
+      path.push_back(hop.context.router);
     }
-    const Counters counters = traffic_->count_packets(flow.id, period.get_span().intersect(epoch));
-    if (counters.packets > 0) visit(period, counters);
+    if (hops.back().context.next == kDiscardHop) path.push_back(kDiscardHop);
+    visit(path);
+    if (end_us > remaining.last_us) return;
+    remaining = traffic_->count_packets(flow.id, {end_us, remaining.last_us + 1});
   }
 }
 
 Counters GroundTruth::count_packets(const TrafficFlow& flow, size_t epoch_index) const {
-  Counters total;
-  visit_periods(flow, epoch_index, [&](const RoutePeriod& /*period*/, const Counters& counters) {
-    append_counters(total, counters);
-  });
-  return total;
+  return traffic_->count_packets(flow.id, scenario_.get_epoch_span(epoch_index));
 }
 
 std::vector<RouterPath> GroundTruth::list_paths(const TrafficFlow& flow, size_t first_index,
                                                 size_t last_index) const {
   std::vector<RouterPath> paths;
   for (size_t epoch_index = first_index; epoch_index <= last_index; ++epoch_index) {
-    visit_periods(flow, epoch_index, [&](const RoutePeriod& period, const Counters& /*counters*/) {
-      RouterPath path;
-      period.visit_routers(flow.selector, [&](RouterId router) { path.push_back(router); });
-      if (std::ranges::count(paths, path) == 0) paths.push_back(std::move(path));
+    visit_paths(flow, epoch_index, [&](const RouterPath& path) {
+      if (std::ranges::count(paths, path) == 0) paths.push_back(path);
     });
   }
   return paths;
 }
 
-void GroundTruth::hash_paths(const TrafficFlow& flow, size_t epoch_index,
-                             std::vector<uint64_t>& hashes) const {
+uint64_t GroundTruth::hash_path_set(const TrafficFlow& flow, size_t epoch_index) const {
+  thread_local std::vector<uint64_t> hashes;
   hashes.clear();
-  visit_periods(flow, epoch_index, [&](const RoutePeriod& period, const Counters& /*counters*/) {
-    uint64_t hash = 0;
-    period.visit_routers(flow.selector,
-                         [&](RouterId router) { hash = extend_path_hash(hash, router); });
+  visit_paths(flow, epoch_index, [&](const RouterPath& path) {
+    const uint64_t hash = hash_path(path);
     if (std::ranges::count(hashes, hash) == 0) hashes.push_back(hash);
   });
+  return std::reduce(hashes.begin(), hashes.end());
 }
 
 bool GroundTruth::is_counted(const Counters& counters, size_t epoch_index) const {
   const TimeSpan epoch = scenario_.get_epoch_span(epoch_index);
   const TimeSpan interior = {epoch.begin_us + scenario_.clock_skew_us + 1,
-                             epoch.end_us - scenario_.clock_skew_us};
+                             epoch.end_us - scenario_.clock_skew_us - scenario_.path_delay_us};
   return interior.contains(counters.first_us) || interior.contains(counters.last_us);
 }
 

@@ -4,11 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "testbed/traffic/route_timeline.h"
+#include "testbed/traffic/forwarding.h"
 #include "testbed/traffic/traffic.h"
 
 namespace flowstitch::testbed {
 
+// kNoRouter follows a router at which the packet left and re-entered, and kDiscardHop one that
+// discarded it.
 using RouterPath = std::vector<RouterId>;
 
 // Hashes a path router by router, starting from 0.
@@ -16,8 +18,10 @@ inline uint64_t extend_path_hash(uint64_t hash, RouterId router) {
   return derive_random(hash, router);
 }
 
-// The flows and paths that follow from a scenario alone. A packet for which there is no route is
-// not sent and is part of no flow. Times count from the first epoch's start. Thread-safe.
+uint64_t hash_path(std::span<const RouterId> path);
+
+// The flows and paths that follow from a scenario alone. Times are those at the ingress, and count
+// from the first epoch's start. Thread-safe.
 class GroundTruth {
  public:
   // Throws InputError.
@@ -28,6 +32,7 @@ class GroundTruth {
   const Scenario& get_scenario() const { return scenario_; }
   const Traffic& get_traffic() const { return *traffic_; }
   const RouteTimeline& get_routes() const { return routes_; }
+  const Forwarding& get_forwarding() const { return forwarding_; }
 
   Counters count_packets(const TrafficFlow& flow, size_t epoch_index) const;
 
@@ -35,20 +40,22 @@ class GroundTruth {
   std::vector<RouterPath> list_paths(const TrafficFlow& flow, size_t first_index,
                                      size_t last_index) const;
 
-  // Replaces `hashes` with those of the flow's distinct paths in the epoch.
-  void hash_paths(const TrafficFlow& flow, size_t epoch_index, std::vector<uint64_t>& hashes) const;
+  // Equal for flows that have the same set of paths in the epoch, up to hash collisions.
+  uint64_t hash_path_set(const TrafficFlow& flow, size_t epoch_index) const;
 
-  // Whether every clock within the skew bound puts the first or the last packet in this epoch.
+  // Whether every router sees the first or the last packet in this epoch, given the bounds on clock
+  // skew and path delay.
   bool is_counted(const Counters& counters, size_t epoch_index) const;
 
  private:
-  // Calls `visit` with each RoutePeriod in which the flow sent packets, and their Counters.
+  // Calls `visit` with the RouterPath of every packet, but skips most repetitions.
   template <typename Visitor>
-  void visit_periods(const TrafficFlow& flow, size_t epoch_index, const Visitor& visit) const;
+  void visit_paths(const TrafficFlow& flow, size_t epoch_index, const Visitor& visit) const;
 
   Scenario scenario_;
   std::unique_ptr<Traffic> traffic_;
   RouteTimeline routes_;
+  Forwarding forwarding_;
 };
 
 // For messages, such as "192.0.2.1:40000 > 198.51.100.7:443 protocol 6".

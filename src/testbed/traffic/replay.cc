@@ -1,10 +1,13 @@
 #include "testbed/traffic/replay.h"
 
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
 #include <unistd.h>
 
 #include <numeric>
 
 #include "common/base/parallel.h"
+#include "router/capture/link_layer.h"
 #include "testbed/traffic/ring_writer.h"
 
 namespace flowstitch::testbed {
@@ -16,7 +19,7 @@ constexpr int64_t kStepUs = 8 * PacketSchedule::kSliceUs;
 constexpr int64_t kFullRingPollUs = 2 * kMillisecondUs;
 
 constexpr double kRingSeconds = 1.2;
-constexpr double kMeanEntryBytes = 60;
+constexpr double kMeanEntryBytes = 68;
 constexpr double kMinRingBytes = 256 << 10;
 constexpr double kMaxTotalRingBytes = 0x1p32;
 constexpr uint64_t kRateSampleCount = 200'000;
@@ -35,6 +38,7 @@ std::vector<double> estimate_packet_rates(const GroundTruth& truth) {
       const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
       for (const RouterPath& path : truth.list_paths(flow, epoch_index, epoch_index)) {
         for (const RouterId router : path) {
+          if (!is_router(router)) continue;
           rates[router] += rate_per_sample;
           peak_rates[router] = std::max(peak_rates[router], rates[router]);
         }
@@ -69,6 +73,14 @@ size_t select_thread_count(const Scenario& scenario) {
                               get_usable_core_count(SIZE_MAX) / 2);
 }
 
+// `packet` must contain an IP header.
+size_t find_ttl_offset(const router::Packet& packet) {
+  const router::ByteView header =
+      router::find_ip_header(packet.link_type, {packet.data, packet.size}).bytes;
+  return header.data() - packet.data +
+         (header[0] >> 4 == 6 ? offsetof(ip6_hdr, ip6_hlim) : offsetof(iphdr, ttl));
+}
+
 }  // namespace
 
 // Writes one lane of every ring.
@@ -78,7 +90,7 @@ class Replay::Generator {
       : scenario_(truth.get_scenario()),
         replay_(replay),
         schedule_(truth.get_traffic().make_schedule(lane_index, lane_count)),
-        period_(truth.get_routes().get_periods_from(0).data()),
+        forwarding_(truth.get_forwarding()),
         destinations_(replay.rings_.size()),
         routers_by_hop_(replay.rings_.size()) {
     for (RouterId router = 0; router < destinations_.size(); ++router) {
@@ -157,28 +169,32 @@ class Replay::Generator {
   void forward_batch(std::span<const router::Packet> packets,
                      std::span<const RouteSelector> selectors) {
     forwarded_count_ += packets.size();
-    while (!packets.empty()) {
-      while (packets[0].time_us >= period_->get_span().end_us) ++period_;
-      const size_t count = std::ranges::lower_bound(packets, period_->get_span().end_us, {},
-                                                    &router::Packet::time_us) -
-                           packets.begin();
-      compute_paths(selectors.first(count));
-      for (size_t index = 0; index < count; ++index) {
-        deliver_packet(packets[index], selectors[index].target, index);
+    const RoutePeriod* period =
+        forwarding_.find_stable_period({packets.front().time_us, packets.back().time_us + 1});
+    if (period != nullptr) compute_paths(*period, selectors);
+    for (size_t index = 0; index < packets.size(); ++index) {
+      const router::Packet& packet = packets[index];
+      if (packet.time_us >= next_fault_us_) begin_pauses(packet.time_us);
+      if (period != nullptr && routers_by_hop_[0][index] != kNoRouter) {
+        forward_on_computed_path(packet, selectors[index], index);
+        continue;
       }
-      packets = packets.subspan(count);
-      selectors = selectors.subspan(count);
+      forwarding_.trace_packet(selectors[index], packet.time_us, hops_);
+      const size_t ttl_offset = find_ttl_offset(packet);
+      for (const PacketHop& hop : hops_) deliver_packet(packet, ttl_offset, hop);
     }
   }
 
   // Advances all packets by one hop at a time. The lookup loops have no branch or store address
-  // that depends on a lookup, so their cache misses overlap.
-  void compute_paths(std::span<const RouteSelector> selectors) {
+  // that depends on a lookup, so their cache misses overlap. The first router is kNoRouter for a
+  // packet that must be traced instead.
+  void compute_paths(const RoutePeriod& period, std::span<const RouteSelector> selectors) {
     std::array<uint16_t, PacketSchedule::kBatchSize> active_indexes;
     size_t active_count = selectors.size();
     for (uint16_t index = 0; index < selectors.size(); ++index) {
       const RouteSelector selector = selectors[index];
-      routers_by_hop_[0][index] = period_->has_route(selector) ? selector.source : kNoRouter;
+      const bool is_routed = period.has_route(selector) && !forwarding_.has_policy(selector);
+      routers_by_hop_[0][index] = is_routed ? selector.source : kNoRouter;
       active_indexes[index] = index;
     }
     for (size_t hop = 0; active_count > 0; ++hop) {
@@ -188,46 +204,66 @@ class Replay::Generator {
         active_count += routers[index] != kNoRouter && routers[index] != selectors[index].target;
       }
       for (const uint16_t index : std::span(active_indexes).first(active_count)) {
-        routers_by_hop_[hop + 1][index] =
-            period_->select_next_hop(selectors[index], routers[index]);
+        routers_by_hop_[hop + 1][index] = period.select_next_hop(selectors[index], routers[index]);
       }
     }
   }
 
-  void deliver_packet(router::Packet packet, RouterId target, size_t index) {
-    const int64_t unix_time_us = start_us_ + packet.time_us;
-    if (packet.time_us >= next_fault_us_) begin_pauses(packet.time_us);
-    RouterId router = routers_by_hop_[0][index];
-    for (size_t hop = 1; router != kNoRouter; ++hop) {
-      Destination& destination = destinations_[router];
-      packet.time_us = unix_time_us + destination.clock_offset_us;
-      packet.next = router == target ? kNoRouter : routers_by_hop_[hop][index];
-      if (destination.writer && (packet.time_us < destination.pause_end_us ||
-                                 !destination.writer->try_write_packet(packet))) {
-        retry_or_drop_packet(router, packet);
-      }
-      packet.previous = std::exchange(router, packet.next);
+  void forward_on_computed_path(const router::Packet& packet, RouteSelector selector,
+                                size_t index) {
+    const size_t ttl_offset = find_ttl_offset(packet);
+    PacketHop hop = {{kNoRouter, selector.source}, forwarding_.get_initial_ttl(selector)};
+    for (size_t hop_count = 1;; ++hop_count, --hop.ttl) {
+      const RouterId router = hop.context.router;
+      const RouterId next =
+          router == selector.target ? kNoRouter : routers_by_hop_[hop_count][index];
+      hop.context.next = next;
+      deliver_packet(packet, ttl_offset, hop);
+      if (next == kNoRouter) return;
+      hop.context = {router, next};
+      hop.delay_us += forwarding_.get_link_delay_us(router, next);
     }
   }
 
-  [[gnu::noinline]] void retry_or_drop_packet(RouterId router, router::Packet packet) {
+  [[gnu::always_inline]] void deliver_packet(const router::Packet& packet, size_t ttl_offset,
+                                             PacketHop hop) {
+    Destination& destination = destinations_[hop.context.router];
+    if (!destination.writer) return;
+    const RingEntry entry = {start_us_ + packet.time_us + destination.clock_offset_us,
+                             hop.delay_us,
+                             hop.context.previous,
+                             hop.context.next,
+                             packet.size,
+                             packet.link_type};
+    uint8_t* data = entry.get_arrival_us() < destination.pause_end_us
+                        ? nullptr
+                        : destination.writer->try_write_packet(entry, packet.data);
+    if (data == nullptr) data = retry_or_drop_packet(hop.context.router, entry, packet.data);
+    if (data != nullptr) data[ttl_offset] = hop.ttl;
+  }
+
+  // Returns the copy of `data` in the ring, or null if the packet was dropped.
+  [[gnu::noinline]] uint8_t* retry_or_drop_packet(RouterId router, RingEntry entry,
+                                                  const uint8_t* data) {
     Destination& destination = destinations_[router];
-    while (packet.time_us >= destination.pause_end_us && replay_.running_flags_[router] &&
+    while (entry.get_arrival_us() >= destination.pause_end_us && replay_.running_flags_[router] &&
            !stop_token_.stop_requested()) {
       // Without this, two threads could each wait for a router that waits for the other's lane.
-      publish_watermarks(packet.time_us - destination.clock_offset_us);
+      publish_watermarks(entry.ingress_us - destination.clock_offset_us);
       usleep(kFullRingPollUs);
-      if (destination.writer->try_write_packet(packet)) return;
+      if (uint8_t* copy = destination.writer->try_write_packet(entry, data)) return copy;
     }
-    destination.writer->add_drop({packet.time_us, packet.time_us + 1, 1});
+    destination.writer->add_drop({entry.ingress_us, entry.get_arrival_us() + 1, 1});
+    return nullptr;
   }
 
   const Scenario& scenario_;
   const Replay& replay_;
   std::unique_ptr<PacketSchedule> schedule_;
-  const RoutePeriod* period_;
+  const Forwarding& forwarding_;
   std::vector<Destination> destinations_;  // Indexed by RouterId.
   std::vector<std::array<RouterId, PacketSchedule::kBatchSize>> routers_by_hop_;
+  std::vector<PacketHop> hops_;
   std::stop_token stop_token_;
   int64_t start_us_ = 0;
   size_t fault_index_ = 0;

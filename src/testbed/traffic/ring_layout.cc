@@ -13,7 +13,7 @@
 namespace flowstitch::testbed {
 namespace {
 
-constexpr uint64_t kFormatTag = 0x3130'676e'6972'7366;  // "fsring01"
+constexpr uint64_t kFormatTag = 0x3230'676e'6972'7366;  // "fsring02"
 constexpr size_t kMaxEntryBytes = get_entry_bytes(kMaxRingDataBytes);
 constexpr size_t kMinLaneBytes = 2 * kMaxEntryBytes;
 static_assert(kMaxEntryBytes % kCacheLineBytes == 0);

@@ -1,7 +1,7 @@
 // The shared memory through which the testbed passes packets to one router.
 //
 // A ring has one single-producer, single-consumer lane per generator thread. A lane holds
-// variable-length entries in time order.
+// variable-length entries in the order in which their packets entered the network.
 #pragma once
 
 #include <atomic>
@@ -16,15 +16,19 @@ namespace flowstitch::testbed {
 
 // Followed by `size` bytes of data, padded to a multiple of 8.
 struct RingEntry {
-  int64_t time_us = 0;  // By the router's clock.
+  int64_t ingress_us = 0;  // By the router's clock.
+  uint32_t delay_us = 0;   // From the ingress to this router.
   RouterId previous = kNoRouter;
   RouterId next = kNoRouter;
   uint16_t size = 0;
   uint16_t link_type = 0;
+
+  int64_t get_arrival_us() const { return ingress_us + delay_us; }
+  const uint8_t* get_data() const { return reinterpret_cast<const uint8_t*>(this + 1); }
 };
 
 inline constexpr uint16_t kDropLinkType = 0xFFFF;  // The entry's data is a CaptureDrop.
-inline constexpr uint16_t kMaxRingDataBytes = 496;
+inline constexpr uint16_t kMaxRingDataBytes = 488;
 inline constexpr size_t kCacheLineBytes = 64;
 
 constexpr size_t get_entry_bytes(size_t data_bytes) {
@@ -37,6 +41,9 @@ struct RingLane {
   alignas(kCacheLineBytes) std::atomic<uint64_t> write_position;
   std::atomic<int64_t> watermark_us;  // No entry after write_position has an earlier time.
   alignas(kCacheLineBytes) std::atomic<uint64_t> read_position;
+  // Packets before read_position that arrive before this time may exist only in the reader's
+  // memory.
+  std::atomic<int64_t> held_end_us;
 
   uint8_t* get_data() { return reinterpret_cast<uint8_t*>(this + 1); }
 };

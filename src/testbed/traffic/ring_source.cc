@@ -5,16 +5,27 @@
 #include <utility>
 
 namespace flowstitch::testbed {
+namespace {
+
+router::Packet convert_to_packet(const RingEntry& entry) {
+  return {entry.get_arrival_us(), entry.get_data(), entry.size,
+          entry.link_type,        entry.previous,   entry.next};
+}
+
+}  // namespace
 
 RingSource::RingSource(const std::string& path, int64_t open_time_us)
     : memory_(path), open_time_us_(open_time_us) {
   for (size_t index = 0; index < memory_.get_lane_count(); ++index) {
-    positions_.push_back(memory_.get_lane(index).read_position.load());
+    const RingLane& lane = memory_.get_lane(index);
+    positions_.push_back(lane.read_position.load());
+    if (lane.held_end_us > open_time_us) drops_.push_back({open_time_us, lane.held_end_us});
   }
 }
 
 size_t RingSource::read_packets(std::span<router::Packet> packets, int64_t limit_us) {
   limit_us_ = limit_us;
+  if (earliest_held_us_ < limit_us) return release_held_packets(packets);
   for (size_t visited_count = 0;; ++visited_count) {
     memory_.get_lane(lane_index_)
         .read_position.store(positions_[lane_index_], std::memory_order_release);
@@ -34,17 +45,18 @@ size_t RingSource::read_lane(size_t lane_index, std::span<router::Packet> packet
   size_t packet_count = 0;
   while (position < end_position && packet_count < packets.size()) {
     const auto& entry = *reinterpret_cast<const RingEntry*>(lane.get_data() + offset);
-    if (entry.time_us >= limit_us_) break;
+    if (entry.ingress_us >= limit_us_) break;
     __builtin_prefetch(lane.get_data() + std::min(offset + kPrefetchBytes, lane_bytes));
-    const uint8_t* data = lane.get_data() + offset + sizeof(RingEntry);
     if (entry.link_type == kDropLinkType) {
       router::CaptureDrop drop;
-      memcpy(&drop, data, sizeof(drop));
+      memcpy(&drop, entry.get_data(), sizeof(drop));
       drop.begin_us = std::max(drop.begin_us, open_time_us_);
       if (drop.begin_us < drop.end_us) drops_.push_back(drop);
-    } else if (entry.time_us >= open_time_us_) {
-      packets[packet_count++] = {entry.time_us,   data,           entry.size,
-                                 entry.link_type, entry.previous, entry.next};
+    } else if (entry.get_arrival_us() >= limit_us_) {
+      lane.held_end_us = std::max(lane.held_end_us.load(), entry.get_arrival_us() + 1);
+      hold_entry(entry);
+    } else if (entry.get_arrival_us() >= open_time_us_) {
+      packets[packet_count++] = convert_to_packet(entry);
     }
     position += get_entry_bytes(entry.size);
     offset += get_entry_bytes(entry.size);
@@ -54,15 +66,38 @@ size_t RingSource::read_lane(size_t lane_index, std::span<router::Packet> packet
   return packet_count;
 }
 
+void RingSource::hold_entry(const RingEntry& entry) {
+  const auto* bytes = reinterpret_cast<const uint8_t*>(&entry);
+  held_entries_.insert(held_entries_.end(), bytes, bytes + get_entry_bytes(entry.size));
+  earliest_held_us_ = std::min(earliest_held_us_, entry.get_arrival_us());
+}
+
+size_t RingSource::release_held_packets(std::span<router::Packet> packets) {
+  released_entries_.swap(held_entries_);
+  held_entries_.clear();
+  earliest_held_us_ = INT64_MAX;
+  size_t packet_count = 0;
+  for (size_t offset = 0; offset < released_entries_.size();) {
+    const auto& entry = *reinterpret_cast<const RingEntry*>(&released_entries_[offset]);
+    if (entry.get_arrival_us() < limit_us_ && packet_count < packets.size()) {
+      packets[packet_count++] = convert_to_packet(entry);
+    } else {
+      hold_entry(entry);
+    }
+    offset += get_entry_bytes(entry.size);
+  }
+  return packet_count;
+}
+
 int64_t RingSource::get_watermark_us() const {
-  int64_t watermark_us = limit_us_;
+  int64_t watermark_us = std::min(limit_us_, earliest_held_us_);
   for (size_t index = 0; index < positions_.size(); ++index) {
     RingLane& lane = memory_.get_lane(index);
     // The writer stores the position first, so the watermark must be loaded first.
     watermark_us = std::min(watermark_us, lane.watermark_us.load(std::memory_order_acquire));
     if (positions_[index] < lane.write_position.load(std::memory_order_acquire)) {
       const uint8_t* entry = lane.get_data() + positions_[index] % memory_.get_lane_bytes();
-      watermark_us = std::min(watermark_us, reinterpret_cast<const RingEntry*>(entry)->time_us);
+      watermark_us = std::min(watermark_us, reinterpret_cast<const RingEntry*>(entry)->ingress_us);
     }
   }
   return watermark_us;

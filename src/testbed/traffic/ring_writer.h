@@ -9,15 +9,17 @@
 
 namespace flowstitch::testbed {
 
-// The generator's end of one lane. Times are by the router's clock and must not decrease.
+// The generator's end of one lane. Times are by the router's clock. Ingress times and the
+// beginnings of drops must not decrease.
 class RingWriter {
  public:
   RingWriter(const RingMemory& memory, size_t lane_index)
       : lane_(&memory.get_lane(lane_index)), lane_bytes_(memory.get_lane_bytes()) {}
 
-  // Returns false if the lane is full. Reads `packet.data` up to the next multiple of 8 bytes.
-  bool try_write_packet(const router::Packet& packet) {
-    return (!pending_drop_ || try_write_drop()) && try_write_entry(packet);
+  // Reads `data` up to the next multiple of 8 bytes. Returns its copy, which the caller may modify
+  // until the next watermark, or null if the lane is full.
+  uint8_t* try_write_packet(const RingEntry& entry, const uint8_t* data) {
+    return !pending_drop_ || try_write_drop() ? try_write_entry(entry, data) : nullptr;
   }
 
   // Declares lost packets. Never fails: drops are merged until a later packet or watermark
@@ -41,30 +43,28 @@ class RingWriter {
   // The hardware prefetcher cannot follow hundreds of rings.
   static constexpr size_t kPrefetchBytes = 3 * kCacheLineBytes;
 
-  bool try_write_entry(const router::Packet& packet) {
-    const size_t entry_bytes = get_entry_bytes(packet.size);
+  uint8_t* try_write_entry(const RingEntry& entry, const uint8_t* data) {
+    const size_t entry_bytes = get_entry_bytes(entry.size);
     if (position_ + entry_bytes > end_position_) {
       end_position_ = lane_->read_position.load(std::memory_order_acquire) + lane_bytes_;
-      if (position_ + entry_bytes > end_position_) return false;
+      if (position_ + entry_bytes > end_position_) return nullptr;
     }
     uint8_t* destination = lane_->get_data() + offset_;
     __builtin_prefetch(destination + kPrefetchBytes, /*rw=*/1);
-    const RingEntry entry{packet.time_us, packet.previous, packet.next, packet.size,
-                          packet.link_type};
     *reinterpret_cast<RingEntry*>(destination) = entry;
-    memcpy(destination + sizeof(entry), packet.data, entry_bytes - sizeof(entry));
+    memcpy(destination + sizeof(entry), data, entry_bytes - sizeof(entry));
     position_ += entry_bytes;
     offset_ += entry_bytes;
     if (offset_ >= lane_bytes_) offset_ -= lane_bytes_;
-    return true;
+    return destination + sizeof(entry);
   }
 
   bool try_write_drop() {
     const auto* data = reinterpret_cast<const uint8_t*>(&*pending_drop_);
-    if (try_write_entry(
-            {pending_drop_->begin_us, data, sizeof(router::CaptureDrop), kDropLinkType})) {
-      pending_drop_.reset();
-    }
+    const RingEntry entry = {.ingress_us = pending_drop_->begin_us,
+                             .size = sizeof(router::CaptureDrop),
+                             .link_type = kDropLinkType};
+    if (try_write_entry(entry, data) != nullptr) pending_drop_.reset();
     return !pending_drop_;
   }
 

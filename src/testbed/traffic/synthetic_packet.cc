@@ -21,7 +21,6 @@ constexpr int kClientHostBits = 2 * kHalfIdBits - kClientPortBits;
 constexpr uint32_t kClientHostMask = (1U << kClientHostBits) - 1;
 constexpr int kServerRankBits = 20;
 constexpr uint32_t kIpv6Prefix = 0x2001'0DB8;
-constexpr uint8_t kHopLimit = 60;
 
 constexpr uint64_t kInverseGoldenRatio = 0xF1DE'83E1'9937'733D;
 static_assert(kGoldenRatioFraction * kInverseGoldenRatio == 1);
@@ -79,7 +78,6 @@ uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, HeaderBuffer& b
     header.ip6_vfc = 6 << 4;
     header.ip6_plen = htons(ip_length - sizeof(header));
     header.ip6_nxt = key.protocol;
-    header.ip6_hlim = kHopLimit;
     memcpy(&header.ip6_src, key.src_addr.data(), sizeof(header.ip6_src));
     memcpy(&header.ip6_dst, key.dst_addr.data(), sizeof(header.ip6_dst));
     return sizeof(header);
@@ -88,7 +86,6 @@ uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, HeaderBuffer& b
   header.version = 4;
   header.ihl = sizeof(header) / 4;
   header.tot_len = htons(ip_length);
-  header.ttl = kHopLimit;
   header.protocol = key.protocol;
   memcpy(&header.saddr, key.src_addr.data(), sizeof(header.saddr));
   memcpy(&header.daddr, key.dst_addr.data(), sizeof(header.daddr));

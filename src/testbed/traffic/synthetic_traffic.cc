@@ -172,7 +172,7 @@ class SyntheticTraffic final : public Traffic {
   explicit SyntheticTraffic(const Scenario& scenario)
       : scenario_(scenario),
         model_(scenario),
-        keys_(derive_random(scenario.seed, 1), scenario.ipv6_share) {}
+        keys_(scenario.derive_seed(RandomStream::kKeys), scenario.ipv6_share) {}
 
   uint64_t get_flow_count() const override { return model_.get_flow_count(); }
 

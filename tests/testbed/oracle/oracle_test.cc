@@ -41,9 +41,9 @@ class OracleTest : public testing::Test {
       rows.push_back({truth_.get_traffic().get_key(flow_id), counters, index, counters.packets,
                       counters.bytes, 1, Context{.router = flow.selector.source}});
       ++observations_.saved_record_counts[{index, flow.selector.source, "1-0"}];
-      std::vector<uint64_t> hashes;
-      truth_.hash_paths(flow, index, hashes);
-      all_hashes.insert(hashes.begin(), hashes.end());
+      for (const RouterPath& path : truth_.list_paths(flow, index, index)) {
+        if (truth_.get_routes().is_routed(0, path)) all_hashes.insert(hash_path(path));
+      }
     });
     ObservedReport report{.received_us = truth_.get_scenario().get_epoch_span(index).end_us,
                           .listing = ObservedReport::Listing::kAllPaths};

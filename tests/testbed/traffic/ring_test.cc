@@ -17,10 +17,13 @@ class RingTest : public testing::Test {
   }
 
   // The size and the content of a packet follow from its time.
-  static bool try_write(RingWriter& writer, int64_t time_us) {
+  static bool try_write(RingWriter& writer, int64_t time_us, uint32_t delay_us = 0) {
     std::array<uint8_t, 64> data;
     data.fill(static_cast<uint8_t>(time_us));
-    return writer.try_write_packet({time_us, data.data(), static_cast<uint16_t>(1 + time_us % 64)});
+    const RingEntry entry = {.ingress_us = time_us - delay_us,
+                             .delay_us = delay_us,
+                             .size = static_cast<uint16_t>(1 + time_us % 64)};
+    return writer.try_write_packet(entry, data.data()) != nullptr;
   }
 
   static std::vector<int64_t> read_times(RingSource& source, int64_t limit_us) {
@@ -53,6 +56,27 @@ TEST_F(RingTest, WatermarkFollowsTheSlowestLaneAndTheLimit) {
   EXPECT_EQ(source.get_watermark_us(), 30);
   EXPECT_EQ(read_times(source, 50), std::vector<int64_t>{30});
   EXPECT_EQ(source.get_watermark_us(), 40);
+}
+
+TEST_F(RingTest, DelayedPacketWaitsForItsArrivalTimeAndHoldsUpNoOther) {
+  RingSource source = open_source(0);
+  for (int64_t time_us = 50; time_us < 56; ++time_us) ASSERT_TRUE(try_write(first_, time_us, 45));
+  ASSERT_TRUE(try_write(first_, 20));
+  first_.publish_watermark(100);
+  second_.publish_watermark(100);
+  EXPECT_EQ(read_times(source, 30), std::vector<int64_t>{20});
+  EXPECT_EQ(source.get_watermark_us(), 30);
+  EXPECT_EQ(read_times(source, 55), (std::vector<int64_t>{50, 51, 52, 53, 54}));
+  EXPECT_EQ(read_times(source, 60), std::vector<int64_t>{55});
+}
+
+TEST_F(RingTest, PacketThatAKilledRouterHeldIsADropForItsSuccessor) {
+  RingSource source = open_source(0);
+  ASSERT_TRUE(try_write(first_, 50, 45));
+  first_.publish_watermark(100);
+  EXPECT_TRUE(read_times(source, 30).empty());
+  EXPECT_EQ(open_source(40).take_drops().at(0).end_us, 51);
+  EXPECT_TRUE(open_source(51).take_drops().empty());
 }
 
 TEST_F(RingTest, RestartedRouterSeesNothingFromBeforeItsStart) {

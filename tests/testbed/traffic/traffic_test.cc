@@ -174,7 +174,7 @@ TEST(GroundTruth, FlowsFollowTheRoutesInForce) {
   EXPECT_NEAR(counts[0][{upper}] / counts[0][{lower}], 1, 0.06);
   EXPECT_GT((counts[1][{upper, lower}]), 100);
   EXPECT_FALSE(counts[1].contains({lower, upper}));
-  EXPECT_NEAR(counts[2][{}], 0.7 * kFlowCount, 20);
+  EXPECT_NEAR((counts[2][{{0, kDiscardHop}}]), 0.7 * kFlowCount, 20);
 }
 
 }  // namespace
