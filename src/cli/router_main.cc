@@ -16,9 +16,8 @@ void add_live_router_options(CLI::App& command) {
       ->required();
   command
       .add_option("--capture-buffer-kib", live_options->capture_buffer_kib,
-                  "Size of the kernel's capture queue")
-      ->check(CLI::Range(4, 1 << 20))
-      ->capture_default_str();
+                  "Total size of the kernel's capture rings; by default 1024 for each CPU")
+      ->check(CLI::Range(4, 1 << 20));
   command.add_flag(
       "--trust-clock", live_options->trusts_clock,
       "Assume that the clock is within its bound even if the kernel reports otherwise");

@@ -49,13 +49,12 @@ struct FileByteOrder {
 inline Packet make_captured_packet(int64_t time_us, ByteView frame, uint32_t original_size,
                                    uint16_t link_type) {
   const auto size = static_cast<uint16_t>(std::min<size_t>(frame.size(), UINT16_MAX));
-  constexpr uint32_t kMaxUncapturedSize = (1 << 24) - 1;
+  constexpr uint32_t kMaxOriginalSize = kMaxCaptureRecordBytes;
   return {.time_us = time_us,
           .data = frame.data(),
           .size = size,
           .link_type = link_type,
-          .uncaptured_size =
-              std::min(std::max<uint32_t>(original_size, size) - size, kMaxUncapturedSize)};
+          .uncaptured_size = std::clamp<uint32_t>(original_size, size, kMaxOriginalSize) - size};
 }
 
 }  // namespace flowstitch::router

@@ -29,7 +29,6 @@ struct Cursor {
 
 constexpr uint16_t kMaxEthernetLength = 1500;  // Greater values of the field are EtherTypes.
 constexpr size_t kPppoeHeaderSize = 6;
-constexpr size_t kLabelTtlOffset = 3;
 constexpr size_t kLoopbackHeaderSize = 4;
 
 Layer get_link_type_layer(uint16_t link_type) {
@@ -104,7 +103,6 @@ Cursor skip_snap_header(ByteView bytes) {
 
 // MPLS does not name its payload. Like a router, this infers it from the first four bits.
 Cursor skip_mpls_label(ByteView bytes) {
-  constexpr size_t kLabelSize = 4;
   constexpr size_t kControlWordSize = 4;
   if (bytes.size() <= kLabelSize) return {};
   const ByteView payload = bytes.subspan(kLabelSize);

@@ -8,6 +8,8 @@ namespace flowstitch::router {
 inline constexpr size_t kEtherTypeOffset = 12;
 inline constexpr uint16_t kEtherTypeIpv4 = 0x0800;
 inline constexpr uint16_t kEtherTypeIpv6 = 0x86DD;
+inline constexpr size_t kLabelSize = 4;
+inline constexpr size_t kLabelTtlOffset = 3;
 
 struct IpHeaderLocation {
   ParseStatus status = ParseStatus::kParsed;

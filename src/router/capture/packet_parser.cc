@@ -8,14 +8,12 @@
 
 #include "router/capture/byte_view.h"
 #include "router/capture/ip_layout.h"
+#include "router/capture/ip_payload.h"
 #include "router/capture/link_layer.h"
 #include "router/capture/vector_parser.h"
 
 namespace flowstitch::router {
 namespace {
-
-constexpr size_t kIpv6FragmentHeaderSize = 8;
-constexpr uint16_t kIpv6FragmentOffsetMask = 0xFFF8;
 
 enum class PortLayout : uint8_t { kNone, kTwoPorts, kTypeAndCode };
 
@@ -46,22 +44,6 @@ void parse_two_ports(uint8_t protocol, ByteView header, ParsedPacket& parsed) {
   parsed.key.dst_port = read_big_endian_16(header, 2);
 }
 
-// Returns 0 if `protocol` is not an extension header. `length_field` is the header's second byte.
-size_t get_extension_header_size(uint8_t protocol, size_t length_field) {
-  switch (protocol) {
-    case IPPROTO_HOPOPTS:
-    case IPPROTO_ROUTING:
-    case IPPROTO_DSTOPTS:
-      return 8 * (length_field + 1);
-    case IPPROTO_AH:
-      return 4 * (length_field + 2);
-    case IPPROTO_FRAGMENT:
-      return kIpv6FragmentHeaderSize;
-    default:
-      return 0;
-  }
-}
-
 // Scanners divide the TCP header among 8-byte fragments, so that the second one holds the flags.
 void parse_later_fragment(size_t fragment_offset, ByteView payload, ParsedPacket& parsed) {
   if (parsed.key.protocol == IPPROTO_TCP && fragment_offset <= kTcpFlagsOffset &&
@@ -79,17 +61,13 @@ uint32_t compute_ip_length(ByteView header, const IpLayout& layout, uint32_t unc
   return header.size() + uncaptured_size;
 }
 
-// Handles IPv6 extension headers, ICMP and truncated payloads.
-[[gnu::noinline]] void parse_uncommon_payload(ByteView payload, ParsedPacket& parsed) {
-  while (parsed.key.ip_version == 6 && payload.size() >= 4) {
-    const size_t extension_size = get_extension_header_size(parsed.key.protocol, payload[1]);
-    if (extension_size == 0) break;
-    const size_t fragment_offset = parsed.key.protocol == IPPROTO_FRAGMENT
-                                       ? read_big_endian_16(payload, 2) & kIpv6FragmentOffsetMask
-                                       : 0;
-    parsed.key.protocol = payload[0];
-    payload = skip_bytes(payload, extension_size);
-    if (fragment_offset != 0) return parse_later_fragment(fragment_offset, payload, parsed);
+// Handles fragments, IPv6 extension headers, ICMP and truncated payloads.
+[[gnu::noinline]] void parse_uncommon_payload(ByteView packet, ParsedPacket& parsed) {
+  const IpPayload ip_payload = find_ip_payload(packet);
+  const ByteView payload = ip_payload.bytes;
+  parsed.key.protocol = ip_payload.protocol;
+  if (ip_payload.fragment_offset != 0) {
+    return parse_later_fragment(ip_payload.fragment_offset, payload, parsed);
   }
   const PortLayout layout = kPortLayouts[parsed.key.protocol];
   if (layout == PortLayout::kTwoPorts && payload.size() >= 4) {
@@ -100,6 +78,8 @@ uint32_t compute_ip_length(ByteView header, const IpLayout& layout, uint32_t unc
 }
 
 }  // namespace
+
+bool has_ports(uint8_t protocol) { return kPortLayouts[protocol] != PortLayout::kNone; }
 
 ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
   const auto [status, header, label_ttl] =
@@ -124,18 +104,14 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
   parsed.ttl = label_ttl << 8 | header[layout.ttl_offset];
   parsed.tcp_flags = 0;
   parsed.copy_metadata(packet);
-  const ByteView payload =
-      skip_bytes(header.first(std::min<size_t>(header.size(), parsed.ip_length)),
-                 layout.header_size);  // Without link padding.
-  if (const size_t offset_field = read_big_endian_16(header, 6) & layout.fragment_offset_mask)
-      [[unlikely]] {
-    parse_later_fragment(8 * offset_field, payload, parsed);
-    return ParseStatus::kParsed;
-  }
-  if (kPortLayouts[protocol] == PortLayout::kTwoPorts && payload.size() >= 4) [[likely]] {
+  const size_t unpadded_size = std::clamp<size_t>(parsed.ip_length, layout.min_size, header.size());
+  const ByteView payload = skip_bytes(header.first(unpadded_size), layout.header_size);
+  const bool is_later_fragment = (read_big_endian_16(header, 6) & layout.fragment_offset_mask) != 0;
+  if (!is_later_fragment && kPortLayouts[protocol] == PortLayout::kTwoPorts && payload.size() >= 4)
+      [[likely]] {
     parse_two_ports(protocol, payload, parsed);
   } else {
-    parse_uncommon_payload(payload, parsed);
+    parse_uncommon_payload(header.first(unpadded_size), parsed);
   }
   return ParseStatus::kParsed;
 }

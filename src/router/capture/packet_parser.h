@@ -29,7 +29,6 @@ struct alignas(64) ParsedPacket {
   FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
   uint32_t ip_length = 0;  // As declared in the IP header, or by the frame if that is 0.
   uint8_t tcp_flags = 0;
-  bool is_ingress_fragment = false;
   // The IP TTL or hop limit, plus 256 times the TTL of the top MPLS label, if there is one.
   uint16_t ttl = 0;
   int64_t time_us = 0;
@@ -43,9 +42,11 @@ struct alignas(64) ParsedPacket {
     hops = std::rotl(pack_hops(packet.next, packet.previous), 16);
     input_port = packet.input_port;
     output_port = packet.output_port;
-    is_ingress_fragment = packet.is_ingress_fragment;
   }
 };
+
+// True if the keys of this IP protocol have ports, or an ICMP type and code.
+bool has_ports(uint8_t protocol);
 
 // Reads no byte past `packet.size`. `parsed` is meaningful only if the result is kParsed.
 ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed);

@@ -27,10 +27,7 @@ struct Packet {
   RouterId next = kNoRouter;  // kDiscardHop if the router discarded or consumed the packet.
   PortIndex input_port = kNoPort;
   PortIndex output_port = kNoPort;
-  uint32_t uncaptured_size : 24 = 0;  // The bytes of the frame after the first `size`.
-  // A non-first IPv4 fragment that entered the network here. Later routers cannot tell it from a
-  // fragment made inside the network and ignore it, so this router records it whatever its hash.
-  bool is_ingress_fragment = false;
+  uint32_t uncaptured_size = 0;  // The bytes of the frame after the first `size`.
 };
 
 // Packets with timestamps in [begin_us, end_us) were, or may have been, lost before the sampler.
@@ -38,6 +35,8 @@ struct CaptureDrop {
   int64_t begin_us = 0;
   int64_t end_us = 0;
   uint64_t packet_count = 0;
+  // The router changed the addresses of these packets, so later routers cannot record their flows.
+  bool is_address_rewrite = false;
 };
 
 // The capture queue of a router. Used from one thread; no call blocks.
@@ -59,6 +58,11 @@ class PacketSource {
 
   // The names of the external ports, by PortIndex; that of kNoPort is empty. They never change.
   virtual std::vector<std::string> get_port_names() const { return {""}; }
+
+  // The addresses from which this router may send encapsulated packets, as 4 or 16 bytes each.
+  virtual std::vector<std::string> get_local_tunnel_endpoints() const { return {}; }
+  // Takes those of all routers, so that the source can leave out their outer headers.
+  virtual void set_tunnel_endpoints(const std::vector<std::string>& /*addresses*/) {}
 };
 
 }  // namespace flowstitch::router

@@ -1,14 +1,12 @@
 #include "router/live/capture_program.h"
 
-#include <bpf/bpf.h>
 #include <bpf/libbpf.h>
-#include <poll.h>
 
+#include <algorithm>
+#include <bit>
 #include <cerrno>
 #include <cstring>
-#include <numeric>
-#include <utility>
-#include <vector>
+#include <string>
 
 #include "common/base/error.h"
 
@@ -27,7 +25,19 @@ namespace {
 constexpr uint32_t kFilterPriority = 1;
 constexpr uint32_t kFilterHandle = 0xF105;
 
-bpf_tc_hook make_hook(int interface_index, bpf_tc_attach_point point = BPF_TC_EGRESS) {
+constexpr uint64_t kDefaultRingBytes = 1 << 20;
+constexpr uint64_t kMinRingBytes = 4 << 10;
+constexpr uint64_t kMaxRingBytes = 256 << 20;  // The verifier refuses greater offsets.
+
+struct FilterDirection {
+  bpf_tc_attach_point point;
+  const char* name;
+};
+// In the order of FilterIds.
+constexpr std::array<FilterDirection, 2> kDirections = {
+    {{BPF_TC_EGRESS, "egress"}, {BPF_TC_INGRESS, "ingress"}}};
+
+bpf_tc_hook make_hook(int interface_index, bpf_tc_attach_point point) {
   bpf_tc_hook hook;
   memset(&hook, 0, sizeof(hook));  // libbpf requires the padding to be zero.
   hook.sz = sizeof(hook);
@@ -52,80 +62,91 @@ uint32_t query_filter(const bpf_tc_hook& hook) {
 
 }  // namespace
 
-CaptureProgram::CaptureProgram(uint32_t buffer_bytes, RecordHandler handle_record)
-    : handle_record_(std::move(handle_record)),
-      object_(nullptr, bpf_object__close),
-      ring_(nullptr, ring_buffer__free) {
+CaptureProgram::CaptureProgram(std::optional<uint32_t> buffer_kib)
+    : object_(nullptr, bpf_object__close) {
   libbpf_set_print(nullptr);  // It prints a warning for each absent filter and existing qdisc.
+  const int cpu_count = libbpf_num_possible_cpus();
+  if (cpu_count <= 0) throw Error("cannot count the CPUs: {}", strerror(-cpu_count));
+  const uint64_t requested_size =
+      buffer_kib ? (uint64_t{*buffer_kib} << 10) / cpu_count : kDefaultRingBytes;
+  const uint64_t ring_size =
+      std::bit_ceil(std::clamp(requested_size, kMinRingBytes, kMaxRingBytes));
+  load_object(cpu_count, ring_size);
+  ring_states_ = map_bpf_array(bpf_object__find_map_fd_by_name(object_.get(), "ring_states"), 0,
+                               cpu_count * sizeof(CaptureRingState));
+  const int rings_descriptor = bpf_object__find_map_fd_by_name(object_.get(), "rings");
+  for (CaptureRingState& state :
+       std::span(reinterpret_cast<CaptureRingState*>(ring_states_.get()), cpu_count)) {
+    rings_.emplace_back(state, rings_descriptor, rings_.size(), ring_size);
+  }
+}
+
+void CaptureProgram::load_object(uint32_t cpu_count, uint32_t ring_size) {
   object_.reset(
       bpf_object__open_mem(kCaptureObjectBegin, kCaptureObjectEnd - kCaptureObjectBegin, nullptr));
-  bpf_map* records = object_ ? bpf_object__find_map_by_name(object_.get(), "records") : nullptr;
-  if (records == nullptr || bpf_map__set_max_entries(records, buffer_bytes) != 0 ||
-      bpf_object__load(object_.get()) != 0) {
-    if (errno == EACCES) {
-      throw Error(
-          "this kernel's verifier or security policy refuses the capture program; CAP_PERFMON "
-          "relaxes the verifier");
-    }
-    throw Error("cannot load the capture program: {}; it needs CAP_BPF and CAP_NET_ADMIN",
-                strerror(errno));
+  if (!object_) throw Error("cannot open the capture program: {}", strerror(errno));
+  const auto resize_map = [&](const char* name, uint32_t value_size) {
+    bpf_map* map = bpf_object__find_map_by_name(object_.get(), name);
+    return bpf_map__set_max_entries(map, cpu_count) == 0 &&
+           bpf_map__set_value_size(map, value_size) == 0;
+  };
+  const uint64_t ring_mask = ring_size - 1;
+  bpf_map* constants = bpf_object__find_map_by_name(object_.get(), ".rodata");
+  if (resize_map("ring_states", sizeof(CaptureRingState)) &&
+      resize_map("rings", ring_size + kRingOverhangBytes) &&
+      bpf_map__set_initial_value(constants, &ring_mask, sizeof(ring_mask)) == 0 &&
+      bpf_object__load(object_.get()) == 0) {
+    return;
   }
-  records_descriptor_ = bpf_map__fd(records);
-  drop_counts_descriptor_ = bpf_object__find_map_fd_by_name(object_.get(), "drop_counts");
-  ring_.reset(ring_buffer__new(records_descriptor_, receive_record, this, nullptr));
-  if (!ring_) throw Error("cannot map the capture buffer: {}", strerror(errno));
+  throw Error(
+      "cannot load the capture program: {}; it needs CAP_BPF, CAP_NET_ADMIN, CAP_PERFMON, and "
+      "Linux 6.1 or later with /sys/kernel/btf/vmlinux",
+      strerror(errno));
 }
 
-uint32_t CaptureProgram::attach_filter(int interface_index, bool is_ethernet) const {
-  bpf_tc_hook hook = make_hook(interface_index);
-  if (bpf_tc_hook_create(&hook) != 0 && errno != EEXIST) {
-    throw Error("cannot add the clsact qdisc: {}", strerror(errno));
+// The egress filter comes first and goes last, because without it every arrival looks discarded.
+FilterIds CaptureProgram::attach_filters(int interface_index, bool is_ethernet) const {
+  FilterIds ids{};
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const auto [point, direction] = kDirections[index];
+    bpf_tc_hook hook = make_hook(interface_index, point);
+    if (bpf_tc_hook_create(&hook) != 0 && errno != EEXIST) {
+      throw Error("cannot add the clsact qdisc: {}", strerror(errno));
+    }
+    const std::string name =
+        fmt::format("capture_{}_{}", is_ethernet ? "ethernet" : "layer3", direction);
+    bpf_tc_opts filter = make_filter();
+    filter.flags = BPF_TC_F_REPLACE;
+    filter.prog_fd = bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name.c_str()));
+    if (const int result = bpf_tc_attach(&hook, &filter); result != 0) {
+      detach_capture_filters(interface_index);
+      throw Error("cannot add an {} filter with priority {}: {}", direction, kFilterPriority,
+                  strerror(-result));
+    }
+    ids[index] = filter.prog_id;
   }
-  bpf_tc_opts filter = make_filter();
-  filter.flags = BPF_TC_F_REPLACE;
-  filter.prog_fd = bpf_program__fd(bpf_object__find_program_by_name(
-      object_.get(), is_ethernet ? "capture_ethernet" : "capture_raw_ip"));
-  if (bpf_tc_attach(&hook, &filter) != 0) {
-    throw Error("cannot add an egress filter with priority {}: {}", kFilterPriority,
-                strerror(errno));
-  }
-  // The ingress qdisc accepts an egress filter, but runs it on received packets.
-  if (query_filter(make_hook(interface_index, BPF_TC_INGRESS)) == filter.prog_id) {
-    detach_capture_filter(interface_index);
+  // The ingress qdisc accepts an egress filter, but takes it for an ingress filter.
+  if (query_capture_filters(interface_index) != ids) {
+    detach_capture_filters(interface_index);
     throw Error("it has the ingress qdisc, which must be replaced by clsact");
   }
-  return filter.prog_id;
+  return ids;
 }
 
-int CaptureProgram::receive_record(void* program, void* data, size_t size) {
-  const auto headers = std::span(static_cast<uint8_t*>(data), size).subspan(sizeof(CaptureRecord));
-  const RecordHandler& handle_record = static_cast<CaptureProgram*>(program)->handle_record_;
-  return handle_record(*static_cast<CaptureRecord*>(data), headers) ? 0 : -ECANCELED;
+FilterIds query_capture_filters(int interface_index) {
+  FilterIds ids{};
+  std::ranges::transform(kDirections, ids.begin(), [&](const FilterDirection& direction) {
+    return query_filter(make_hook(interface_index, direction.point));
+  });
+  return ids;
 }
 
-bool CaptureProgram::read_records() {
-  // libbpf also stops at a record that another CPU is still writing; the map is readable then.
-  pollfd request{records_descriptor_, POLLIN};
-  return ring_buffer__consume(ring_.get()) >= 0 && poll(&request, 1, 0) == 0;
-}
-
-uint64_t CaptureProgram::read_drop_count() const {
-  const uint32_t key = 0;
-  std::vector<uint64_t> counts(libbpf_num_possible_cpus());
-  if (bpf_map_lookup_elem(drop_counts_descriptor_, &key, counts.data()) != 0) {
-    throw Error("cannot read the capture drop count: {}", strerror(errno));
+void detach_capture_filters(int interface_index) {
+  for (const bpf_tc_attach_point point : {BPF_TC_INGRESS, BPF_TC_EGRESS}) {
+    const bpf_tc_hook hook = make_hook(interface_index, point);
+    const bpf_tc_opts filter = make_filter();
+    bpf_tc_detach(&hook, &filter);
   }
-  return std::reduce(counts.begin(), counts.end());
-}
-
-uint32_t query_capture_filter(int interface_index) {
-  return query_filter(make_hook(interface_index));
-}
-
-void detach_capture_filter(int interface_index) {
-  const bpf_tc_hook hook = make_hook(interface_index);
-  const bpf_tc_opts filter = make_filter();
-  bpf_tc_detach(&hook, &filter);
 }
 
 }  // namespace flowstitch::router

@@ -13,8 +13,13 @@ namespace flowstitch::router {
 namespace {
 
 constexpr size_t kMaxPortCount = 4096;
+constexpr size_t kMaxPortNameBytes = 200;
 
 PortIndex find_or_add_port(std::string_view name, std::vector<std::string>& port_names) {
+  if (name.size() > kMaxPortNameBytes) {
+    throw InputError("the port's name has {} bytes, the limit is {}", name.size(),
+                     kMaxPortNameBytes);
+  }
   const size_t index = std::ranges::find(port_names, name) - port_names.begin();
   if (index > kMaxPortCount) throw InputError("a router can name at most {} ports", kMaxPortCount);
   if (index == port_names.size()) port_names.emplace_back(name);

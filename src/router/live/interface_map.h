@@ -9,16 +9,18 @@
 namespace flowstitch::router {
 
 struct InterfaceRole {
-  enum class Kind {
+  enum class Kind : uint8_t {
     kUnlisted,  // Its packets have no known context, so they are counted as lost.
     kCaptured,
     kIgnored,  // It only carries packets that pass another interface too.
+    kVrf,      // Ignored too, but the kernel names it as the input of its members' packets.
   };
 
   Kind kind = Kind::kUnlisted;
   RouterId neighbor = kNoRouter;
   PortIndex port = kNoPort;
 
+  bool is_captured() const { return kind == Kind::kCaptured; }
   bool operator==(const InterfaceRole&) const = default;
 };
 

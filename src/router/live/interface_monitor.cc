@@ -1,14 +1,10 @@
 #include "router/live/interface_monitor.h"
 
-#include <ifaddrs.h>
-#include <linux/if_packet.h>
 #include <linux/rtnetlink.h>
-#include <net/if.h>
-#include <net/if_arp.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <cstring>
-#include <map>
 #include <set>
 #include <utility>
 
@@ -23,36 +19,8 @@ namespace {
 // Scans without a notification retry failed filters and find changes that had none.
 constexpr int64_t kScanIntervalUs = kSecondUs;
 constexpr int64_t kRemovedInterfaceLifetimeUs = 10 * kSecondUs;
-
-struct KernelInterface {
-  std::string name;
-  bool is_ethernet = false;
-  bool is_ignored = false;  // Loopback, or a member of a bond.
-  bool may_have_sent = true;
-};
-
-// By interface index.
-std::map<int, KernelInterface> list_kernel_interfaces() {
-  ifaddrs* first_entry = nullptr;
-  if (getifaddrs(&first_entry) != 0) throw Error("cannot list interfaces: {}", strerror(errno));
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, freeifaddrs);
-  std::map<int, KernelInterface> interfaces;
-  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
-    // Only an interface's own entry has statistics. It has no address on a layer 3 interface.
-    const auto* statistics = static_cast<const rtnl_link_stats*>(entry->ifa_data);
-    if (statistics == nullptr) continue;
-    const auto* address = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
-    const int index = address != nullptr ? address->sll_ifindex
-                                         : static_cast<int>(if_nametoindex(entry->ifa_name));
-    if (index == 0) continue;
-    interfaces[index] = {
-        .name = entry->ifa_name,
-        .is_ethernet = address != nullptr && address->sll_hatype == ARPHRD_ETHER,
-        .is_ignored = (entry->ifa_flags & (IFF_LOOPBACK | IFF_SLAVE)) != 0,
-        .may_have_sent = (entry->ifa_flags & IFF_UP) != 0 || statistics->tx_packets > 0};
-  }
-  return interfaces;
-}
+// Each check takes several system calls, during which no packet is read.
+constexpr size_t kUnpromptedChecksPerScan = 8;
 
 }  // namespace
 
@@ -99,6 +67,7 @@ InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
       if (errno == EAGAIN) return notifications;
       if (errno != ENOBUFS) throw Error("cannot read interface changes: {}", strerror(errno));
       notifications.has_unverifiable_interface = true;
+      for (auto& [index, interface] : interfaces_) interface.needs_check = true;
     } else if (message.header.nlmsg_type == RTM_DELLINK) {
       const auto entry = interfaces_.find(message.link.ifi_index);
       notifications.has_unverifiable_interface |= entry == interfaces_.end() ||
@@ -108,6 +77,10 @@ InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
                message.header.nlmsg_type == RTM_DELQDISC) {
       tc_deletion_indexes.insert(message.traffic_control.tcm_ifindex);
     }
+    static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
+    if (const auto entry = interfaces_.find(message.link.ifi_index); entry != interfaces_.end()) {
+      entry->second.needs_check = true;
+    }
     notifications.has_change = true;
   }
 }
@@ -116,7 +89,7 @@ InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
 bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
   scan_us_ = now_us;
   has_attach_error_ = false;
-  const auto kernel_interfaces = list_kernel_interfaces();
+  auto [kernel_interfaces, addresses] = list_kernel_interfaces();
   for (auto& [index, interface] : interfaces_) {
     if (!interface.removed_us && !kernel_interfaces.contains(index)) interface.removed_us = now_us;
   }
@@ -124,37 +97,66 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
     return now_us - entry.second.removed_us.value_or(now_us) > kRemovedInterfaceLifetimeUs;
   });
 
+  schedule_checks();
+  cached_roles_.fill({});
+
+  bool has_tunnel = is_srv6_enabled();
   std::vector<int> unfiltered_indexes;
   for (const auto& [index, kernel_interface] : kernel_interfaces) {
     Interface& interface = interfaces_[index];
-    const InterfaceRole role = kernel_interface.is_ignored
-                                   ? InterfaceRole{InterfaceRole::Kind::kIgnored}
-                                   : map_.find_role(kernel_interface.name);
-    if (!interface.name.empty() && role != interface.role) interface.role_since_us = now_us;
-    interface.name = kernel_interface.name;
-    interface.role = role;
-    interface.removed_us.reset();
-    if (role.kind == InterfaceRole::Kind::kIgnored) {
-      if (std::exchange(interface.program_id, 0) != 0) detach_capture_filter(index);
-    } else if (interface.program_id == 0 || query_capture_filter(index) != interface.program_id) {
-      attach_filter(index, kernel_interface.is_ethernet, interface);
+    update_role(kernel_interface, now_us, interface);
+    has_tunnel |= interface.driver == InterfaceDriver::kTunnel && kernel_interface.is_up;
+    const bool needs_check = std::exchange(interface.needs_check, false);
+    if (interface.role.kind == InterfaceRole::Kind::kIgnored ||
+        interface.role.kind == InterfaceRole::Kind::kVrf) {
+      if (std::exchange(interface.filter_ids, std::nullopt)) detach_capture_filters(index);
+    } else if (!interface.filter_ids ||
+               (needs_check && query_capture_filters(index) != interface.filter_ids)) {
+      attach_filters(index, kernel_interface.is_ethernet, interface);
       unfiltered_indexes.push_back(index);
     }
   }
+  tunnel_endpoints_ = has_tunnel ? std::move(addresses) : std::vector<std::string>{};
   if (unfiltered_indexes.empty()) return true;
   // An interface that is still unused now that it has the filter has lost nothing.
-  const auto current_interfaces = list_kernel_interfaces();
+  const auto current_interfaces = list_kernel_interfaces().by_index;
   return std::ranges::all_of(unfiltered_indexes, [&](int index) {
-    return current_interfaces.contains(index) && !current_interfaces.at(index).may_have_sent;
+    return current_interfaces.contains(index) && !current_interfaces.at(index).may_have_traffic;
   });
 }
 
-void InterfaceMonitor::attach_filter(int interface_index, bool is_ethernet, Interface& interface) {
-  if (std::exchange(interface.program_id, 0) != 0) {
+void InterfaceMonitor::schedule_checks() {
+  for (size_t count = 0; count < std::min(kUnpromptedChecksPerScan, interfaces_.size()); ++count) {
+    auto entry = interfaces_.upper_bound(last_checked_index_);
+    if (entry == interfaces_.end()) entry = interfaces_.begin();
+    entry->second.needs_check = true;
+    last_checked_index_ = entry->first;
+  }
+}
+
+void InterfaceMonitor::update_role(const KernelInterface& kernel_interface, int64_t now_us,
+                                   Interface& interface) {
+  if (interface.name != kernel_interface.name || interface.removed_us) {
+    interface.driver = query_interface_driver(notification_socket_.get(), kernel_interface.name);
+  }
+  InterfaceRole role = map_.find_role(kernel_interface.name);
+  if (interface.driver == InterfaceDriver::kVrf) {
+    role = {InterfaceRole::Kind::kVrf};
+  } else if (kernel_interface.is_ignored || interface.driver == InterfaceDriver::kIntermediate) {
+    role = {InterfaceRole::Kind::kIgnored};
+  }
+  if (!interface.name.empty() && role != interface.role) interface.role_since_us = now_us;
+  interface.name = kernel_interface.name;
+  interface.role = role;
+  interface.removed_us.reset();
+}
+
+void InterfaceMonitor::attach_filters(int interface_index, bool is_ethernet, Interface& interface) {
+  if (std::exchange(interface.filter_ids, std::nullopt)) {
     log_warning("the capture filter of interface {} was removed", interface.name);
   }
   try {
-    interface.program_id = program_.attach_filter(interface_index, is_ethernet);
+    interface.filter_ids = program_.attach_filters(interface_index, is_ethernet);
     interface.attach_error.clear();
     log_info("capturing on interface {}", interface.name);
   } catch (const Error& error) {
@@ -167,22 +169,24 @@ void InterfaceMonitor::attach_filter(int interface_index, bool is_ethernet, Inte
 
 void InterfaceMonitor::detach_filters() {
   for (const auto& [index, interface] : interfaces_) {
-    if (interface.program_id != 0 && query_capture_filter(index) == interface.program_id) {
-      detach_capture_filter(index);
+    if (interface.filter_ids && query_capture_filters(index) == interface.filter_ids) {
+      detach_capture_filters(index);
     }
   }
 }
 
-std::optional<RouterId> InterfaceMonitor::find_neighbor(int interface_index, int64_t time_us) {
+InterfaceMonitor::CachedRole InterfaceMonitor::look_up_role(int interface_index) const {
   const auto entry = interfaces_.find(interface_index);
-  if (entry == interfaces_.end() || time_us < entry->second.role_since_us) return {};
-  Interface& interface = entry->second;
-  if (interface.role.kind == InterfaceRole::Kind::kCaptured) return interface.role.neighbor;
-  if (!std::exchange(interface.is_use_logged, true)) {
+  if (entry == interfaces_.end()) return {interface_index};
+  return {interface_index, entry->second.role, entry->second.role_since_us};
+}
+
+void InterfaceMonitor::log_unlisted_interface(int interface_index) {
+  const auto entry = interfaces_.find(interface_index);
+  if (entry != interfaces_.end() && !std::exchange(entry->second.is_use_logged, true)) {
     log_error("interface {} has no neighbor in the interface map; its packets are capture drops",
-              interface.name);
+              entry->second.name);
   }
-  return {};
 }
 
 }  // namespace flowstitch::router

@@ -1,17 +1,20 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
-#include <unordered_map>
+#include <vector>
 
 #include "common/base/file_descriptor.h"
 #include "router/live/capture_program.h"
 #include "router/live/interface_map.h"
+#include "router/live/kernel_interfaces.h"
 
 namespace flowstitch::router {
 
-// Keeps the capture filter on every interface of the network namespace that is not ignored, while
+// Keeps the capture filters on every interface of the network namespace that is not ignored, while
 // interfaces and filters come and go. Destruction detaches the filters.
 class InterfaceMonitor {
  public:
@@ -21,13 +24,26 @@ class InterfaceMonitor {
   InterfaceMonitor& operator=(const InterfaceMonitor&) = delete;
   ~InterfaceMonitor() { detach_filters(); }
 
-  // Applies the kernel's pending change notifications. Returns false if a packet may have left
-  // through an interface without the filter since the previous call.
+  // Applies the kernel's pending change notifications. Returns false if a packet may have used
+  // an interface without its filters since the previous call.
   bool maintain_filters(int64_t now_us);
 
-  // The neighbor behind an interface at `time_us`: kNoRouter if it is external, nothing if it is
-  // unknown. Logs the first use of an unlisted interface.
-  std::optional<RouterId> find_neighbor(int interface_index, int64_t time_us);
+  // The role of an interface at `time_us`; kUnlisted if it is unknown.
+  InterfaceRole find_role(int interface_index, int64_t time_us) {
+    CachedRole& cached = cached_roles_[static_cast<size_t>(interface_index) % cached_roles_.size()];
+    if (cached.interface_index != interface_index) [[unlikely]]
+      cached = look_up_role(interface_index);
+    if (time_us < cached.since_us) [[unlikely]]
+      return {};
+    return cached.role;
+  }
+
+  // Logs once for each interface.
+  void log_unlisted_interface(int interface_index);
+
+  const InterfaceMap& get_map() const { return map_; }
+  // The host's addresses if it has a tunnel interface or SRv6, otherwise none.
+  const std::vector<std::string>& get_tunnel_endpoints() const { return tunnel_endpoints_; }
 
  private:
   struct Interface {
@@ -35,9 +51,17 @@ class InterfaceMonitor {
     InterfaceRole role;
     int64_t role_since_us = 0;
     std::optional<int64_t> removed_us;  // The entry stays for the packets that are still queued.
-    uint32_t program_id = 0;            // 0 while it has no filter.
+    InterfaceDriver driver = InterfaceDriver::kOther;
+    std::optional<FilterIds> filter_ids;
+    bool needs_check = false;  // Its filters may have changed.
     std::string attach_error;
     bool is_use_logged = false;
+  };
+
+  struct CachedRole {
+    int interface_index = 0;
+    InterfaceRole role;
+    int64_t since_us = 0;
   };
 
   struct Notifications {
@@ -47,13 +71,19 @@ class InterfaceMonitor {
 
   Notifications read_notifications();
   bool scan_interfaces(int64_t now_us);
-  void attach_filter(int interface_index, bool is_ethernet, Interface& interface);
+  CachedRole look_up_role(int interface_index) const;
+  void update_role(const KernelInterface& kernel_interface, int64_t now_us, Interface& interface);
+  void schedule_checks();
+  void attach_filters(int interface_index, bool is_ethernet, Interface& interface);
   void detach_filters();
 
   const InterfaceMap map_;
   const CaptureProgram& program_;
   FileDescriptor notification_socket_;
-  std::unordered_map<int, Interface> interfaces_;  // By interface index.
+  std::map<int, Interface> interfaces_;  // By interface index.
+  std::array<CachedRole, 1024> cached_roles_{};
+  std::vector<std::string> tunnel_endpoints_;
+  int last_checked_index_ = 0;
   bool has_attach_error_ = false;
   int64_t scan_us_ = 0;
 };

@@ -1,20 +1,22 @@
-// Captures the traffic that a Linux router forwards. See docs/live-capture.md.
+// Captures the traffic that a Linux router receives. See docs/live-capture.md.
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 
 #include "router/capture/packet_source.h"
 #include "router/live/interface_map.h"
 
 namespace flowstitch::router {
 
-inline constexpr uint32_t kDefaultCaptureBufferKib = 2048;
-
 struct LiveCaptureOptions {
   InterfaceMap interfaces;
-  uint32_t buffer_kib = kDefaultCaptureBufferKib;  // Rounded up to a power of two.
-  int64_t clock_offset_us = 0;                     // Of the router's clock from the system's.
+  std::optional<uint32_t> buffer_kib;  // For all CPUs together.
+  // Called if a packet that was reported as discarded left for another router after all, `delay_us`
+  // after its timestamp.
+  std::function<void(int64_t delay_us)> handle_late_departure = [](int64_t /*delay_us*/) {};
 };
 
 // Captures on all interfaces of the caller's network namespace, including those that appear later.

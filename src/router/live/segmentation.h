@@ -6,6 +6,9 @@
 #include <optional>
 #include <span>
 
+#include "router/capture/byte_view.h"
+#include "router/live/capture_record.h"
+
 namespace flowstitch::router {
 
 struct Segments {
@@ -14,13 +17,12 @@ struct Segments {
   uint32_t last_ip_size = 0;
 };
 
-// `headers` starts at the IP header of a GSO packet of `ip_size` bytes. Handles TCP and UDP, also
-// inside IP-in-IP, SRv6 and GRE. Returns nothing if the size of the repeated headers is unknown,
-// or if they imply more segments than `kernel_count`, the packet's gso_segs (0 if not computed).
-std::optional<Segments> compute_segments(std::span<const uint8_t> headers, uint32_t ip_size,
-                                         uint32_t segment_size, uint32_t kernel_count = 0);
+// `headers` starts at the IP header of `aggregate`. Handles TCP and UDP, also inside IP-in-IP, SRv6
+// and GRE, and TCP inside a UDP tunnel. Returns nothing if the size of the repeated headers is
+// unknown.
+std::optional<Segments> compute_segments(ByteView headers, const CaptureAggregate& aggregate);
 
-// Sets the length field of the IP header at `headers`, which compute_segments has accepted.
+// Sets the length field of the IP header at `headers`.
 void set_ip_size(std::span<uint8_t> headers, uint32_t ip_size);
 
 }  // namespace flowstitch::router

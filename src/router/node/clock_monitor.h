@@ -1,15 +1,25 @@
 #pragma once
 
+#include <sys/timex.h>
+
+#include <algorithm>
 #include <cstdint>
-#include <optional>
 
 namespace flowstitch::router {
 
-// Watches the host's wall clock for evidence that it is outside the deployment's error bound.
+// The offset from true time that the kernel's NTP `state` allows.
+int64_t estimate_clock_error_us(const timex& state);
+
+// Watches for evidence that packet timestamps are outside the deployment's error bound.
 class ClockMonitor {
  public:
   // If `checks_synchronization`, the kernel's NTP state counts as evidence. Steps always do.
   ClockMonitor(int64_t error_bound_us, bool checks_synchronization);
+
+  // Adds `error_us` to the next result of read_error_us.
+  void add_timestamp_error(int64_t error_us) {
+    timestamp_error_us_ = std::max(timestamp_error_us_, error_us);
+  }
 
   // Returns a bound on the clock's offset since the previous call; error_bound_us if it is healthy.
   int64_t read_error_us();
@@ -19,7 +29,8 @@ class ClockMonitor {
 
   int64_t error_bound_us_;
   bool checks_synchronization_;
-  std::optional<int64_t> boot_time_us_;  // Wall clock minus monotonic clock; changed only by steps.
+  int64_t monotonic_origin_us_;
+  int64_t timestamp_error_us_ = 0;
 };
 
 }  // namespace flowstitch::router

@@ -15,11 +15,14 @@ constexpr int64_t kLiveTickUs = 5 * kMillisecondUs;
 void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& live_options) {
   retain_freed_memory(kRetainedHeapBytes);
   run_router(options, [&](const Deployment& deployment, RouterId router, int64_t /*now_us*/) {
-    ClockMonitor clock(deployment.timing.clock_error_us, !live_options.trusts_clock);
-    return Capture{open_live_source({read_interface_map(live_options.interfaces_path,
-                                                        deployment.get_router_names(), router),
-                                     live_options.capture_buffer_kib}),
-                   kLiveTickUs, [clock]() mutable { return clock.read_error_us(); }};
+    const auto clock = std::make_shared<ClockMonitor>(deployment.timing.clock_error_us,
+                                                      !live_options.trusts_clock);
+    const LiveCaptureOptions capture_options{
+        read_interface_map(live_options.interfaces_path, deployment.get_router_names(), router),
+        live_options.capture_buffer_kib,
+        std::bind_front(&ClockMonitor::add_timestamp_error, clock)};
+    return Capture{open_live_source(capture_options), kLiveTickUs,
+                   std::bind_front(&ClockMonitor::read_error_us, clock)};
   });
 }
 

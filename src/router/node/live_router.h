@@ -7,7 +7,7 @@ namespace flowstitch::router {
 
 struct LiveRouterOptions {
   std::string interfaces_path;
-  uint32_t capture_buffer_kib = kDefaultCaptureBufferKib;
+  std::optional<uint32_t> capture_buffer_kib;
   bool trusts_clock = false;
 };
 

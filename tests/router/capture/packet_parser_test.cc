@@ -212,7 +212,7 @@ Frame generate_damaged_frame(uint16_t link_type, std::mt19937& random) {
 TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
   const auto get_fields = [](const ParsedPacket& parsed) {
     return std::tie(parsed.key, parsed.ip_length, parsed.tcp_flags, parsed.time_us, parsed.hops,
-                    parsed.ttl, parsed.input_port, parsed.output_port, parsed.is_ingress_fragment);
+                    parsed.ttl, parsed.input_port, parsed.output_port);
   };
   std::mt19937 random(1);
   for (size_t iteration = 0; iteration < 1000; ++iteration) {
@@ -224,7 +224,7 @@ TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
       const uint16_t link_type = random() % 2 == 0 ? kLinkTypeEthernet : kLinkTypeRawIp;
       frame = generate_damaged_frame(link_type, random);
       packets.push_back({std::ssize(packets), frame.data(), static_cast<uint16_t>(frame.size()),
-                         link_type, 1, 2, 3, 4, 5, random() % 2 == 0});
+                         link_type, 1, 2, 3, 4, 5});
       ParsedPacket parsed;
       const ParseStatus status = parse_packet(packets.back(), parsed);
       ++expected_counts[static_cast<size_t>(status)];

@@ -1,0 +1,37 @@
+#include "router/live/capture_ring.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+
+#include "common/base/error.h"
+#include "common/base/invariant.h"
+
+namespace flowstitch::router {
+
+std::shared_ptr<uint8_t> map_bpf_array(int descriptor, size_t offset, size_t size) {
+  const size_t page_offset = offset % getpagesize();
+  size += page_offset;
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor,
+                       static_cast<off_t>(offset - page_offset));
+  if (address == MAP_FAILED) throw Error("cannot map the capture buffer: {}", strerror(errno));
+  return {static_cast<uint8_t*>(address) + page_offset,
+          [address, size](uint8_t* /*bytes*/) { munmap(address, size); }};
+}
+
+CaptureRing::Cursor CaptureRing::create_cursor() {
+  const uint64_t end_position =
+      std::atomic_ref(state_.write_position).load(std::memory_order_acquire);
+  CHECK_INVARIANT(end_position - position_ <= size_,
+                  "the ring of CPU {} is read at {} and written at {}", cpu_, position_,
+                  end_position);
+  if (!bytes_ && end_position > 0) {
+    const size_t element_size = size_ + kRingOverhangBytes;
+    bytes_ = map_bpf_array(rings_descriptor_, cpu_ * element_size, element_size);
+  }
+  return {bytes_.get(), size_ - 1, position_, end_position};
+}
+
+}  // namespace flowstitch::router

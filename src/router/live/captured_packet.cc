@@ -1,0 +1,95 @@
+#include "router/live/captured_packet.h"
+
+#include <netinet/icmp6.h>
+#include <netinet/ip.h>
+
+#include <cstring>
+#include <string_view>
+
+#include "router/capture/ip_payload.h"
+#include "router/live/capture_ring.h"
+
+namespace flowstitch::router {
+namespace {
+
+constexpr size_t kBothPortsSize = 4;
+
+ByteView skip_label_stack(ByteView bytes) {
+  bool is_bottom_of_stack = false;
+  while (!is_bottom_of_stack && !bytes.empty()) {
+    is_bottom_of_stack = bytes.size() >= kLabelSize && (bytes[2] & 1) != 0;
+    bytes = skip_bytes(bytes, kLabelSize);
+  }
+  return bytes;
+}
+
+ByteView get_destination_address(ByteView ip_bytes) {
+  const ByteView addresses = get_ip_addresses(ip_bytes);
+  return addresses.last(addresses.size() / 2);
+}
+
+uint64_t hash_bytes(ByteView bytes) {
+  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+}  // namespace
+
+CopyStatus copy_record(const CaptureRecord& record, const TunnelEndpoints& endpoints,
+                       CapturedPacket& packet) {
+  const ByteView bytes = get_captured_bytes(record);
+  const ByteView outer = (record.flags & kRecordHasLabels) != 0 ? skip_label_stack(bytes) : bytes;
+  if (!has_ip_header(outer)) return CopyStatus::kNotIp;
+  const ByteView inner = endpoints.skip_srv6_headers(outer);
+  if (!has_ip_header(inner)) {
+    return bytes.size() == kMaxCapturedBytes ? CopyStatus::kTruncated : CopyStatus::kNotIp;
+  }
+  if (bytes.size() == kMaxCapturedBytes && inner.size() < outer.size() &&
+      find_ip_payload(inner).bytes.size() < kBothPortsSize) {
+    return CopyStatus::kTruncated;
+  }
+  if (outer.size() < bytes.size()) {
+    packet.set_outer_ttl(bytes[kLabelTtlOffset]);
+  } else {
+    packet.set_outer_ttl(inner.size() < outer.size() ? get_ip_ttl(outer) : 0);
+  }
+  packet.size = kLabelSize + inner.size();
+  std::ranges::copy(inner, packet.get_ip_bytes().begin());
+  packet.aggregate.reset();
+  if ((record.flags & kRecordIsAggregate) != 0) {
+    CaptureAggregate& aggregate = packet.aggregate.emplace();
+    memcpy(&aggregate, bytes.data() + bytes.size(), sizeof(aggregate));
+    const size_t ip_offset = bytes.size() - inner.size();
+    aggregate.size -= ip_offset;
+    if (aggregate.inner_tcp_offset != 0) aggregate.inner_tcp_offset -= ip_offset;
+  }
+  return CopyStatus::kCopied;
+}
+
+bool is_multicast(ByteView ip_bytes) {
+  const ByteView address = get_destination_address(ip_bytes);
+  return address.size() == sizeof(in_addr) ? address[0] >> 4 == 0xE : address[0] == 0xFF;
+}
+
+bool is_link_local(ByteView ip_bytes) {
+  const ByteView address = get_destination_address(ip_bytes);
+  const uint16_t prefix = read_big_endian_16(address, 0);
+  if (address.size() == sizeof(in_addr)) return prefix == 0xE000 && address[2] == 0;  // 224.0.0/24
+  if (prefix == 0xFE80 || prefix == 0xFF02) return true;
+  const IpPayload payload = find_ip_payload(ip_bytes);
+  return payload.protocol == IPPROTO_ICMPV6 && !payload.is_fragment && !payload.bytes.empty() &&
+         payload.bytes[0] >= ND_ROUTER_SOLICIT && payload.bytes[0] <= ND_REDIRECT;
+}
+
+uint64_t compute_packet_fingerprint(ByteView ip_bytes) {
+  const IpPayload payload = find_ip_payload(ip_bytes);
+  const uint64_t fingerprint = hash_bytes(get_ip_addresses(ip_bytes)) + payload.identification +
+                               (uint64_t{payload.protocol} << 32);
+  // The identification is unique only in a packet that may be fragmented.
+  const bool may_be_fragmented =
+      payload.is_fragment ||
+      (ip_bytes[0] >> 4 == 4 && (read_big_endian_16(ip_bytes, 6) & IP_DF) == 0);
+  if (may_be_fragmented || payload.bytes.size() < kBothPortsSize) return fingerprint;
+  return fingerprint ^ hash_bytes(payload.bytes.first(kBothPortsSize));
+}
+
+}  // namespace flowstitch::router

@@ -1,0 +1,83 @@
+#include "router/live/packet_queue.h"
+
+#include "common/base/invariant.h"
+#include "router/capture/ip_layout.h"
+#include "router/capture/ip_payload.h"
+#include "router/capture/packet_parser.h"
+#include "router/live/segmentation.h"
+
+namespace flowstitch::router {
+
+bool PacketQueue::add_packet(const CapturedPacket& packet, InterfaceRole output) {
+  CHECK_INVARIANT(!is_full(), "the packet queue has {} runs", runs_.size());
+  const ByteView ip_bytes = packet.get_ip_bytes();
+  const IpPayload payload = find_ip_payload(ip_bytes);
+  const bool is_ingress = !is_router(packet.input.neighbor);
+  const bool is_later_fragment = payload.fragment_offset != 0;
+  // Only the ingress router knows that these entered the network and were not made inside it. Their
+  // path therefore ends there.
+  if (is_multicast(ip_bytes) || (is_later_fragment && has_ports(payload.protocol))) {
+    if (!is_ingress) return true;
+    if (is_router(output.neighbor)) output.neighbor = kNoRouter;
+  } else if (is_later_fragment && !is_ingress && ip_bytes[0] >> 4 == 4) {
+    extend_first_fragment(ip_bytes);
+    return true;
+  }
+
+  if (!packet.aggregate) {
+    runs_.push_back({packet, output});
+    return true;
+  }
+  const std::optional<Segments> segments = compute_segments(ip_bytes, *packet.aggregate);
+  if (!segments) return false;
+  if (segments->count > 1) add_segments(packet, output, segments->count - 1, segments->ip_size);
+  add_segments(packet, output, 1, segments->last_ip_size);
+  return true;
+}
+
+void PacketQueue::add_segments(const CapturedPacket& packet, const InterfaceRole& output,
+                               uint32_t count, uint32_t ip_size) {
+  runs_.push_back({packet, output, count});
+  set_ip_size(runs_.back().packet.get_ip_bytes(), ip_size);
+}
+
+// All IPv4 fragments of a protocol without ports have one key. Whoever fragmented the datagram, its
+// payload and one header entered the network.
+void PacketQueue::extend_first_fragment(ByteView fragment) {
+  constexpr size_t kSearchedRunCount = 16;
+  const IpLayout& layout = kIpLayouts[fragment[0]];
+  const uint32_t fragment_size = get_ip_size(fragment);
+  if (fragment_size <= layout.header_size) return;
+  const uint64_t fingerprint = compute_packet_fingerprint(fragment);
+  for (Run& run : std::span(runs_).last(std::min(runs_.size(), kSearchedRunCount))) {
+    const std::span<uint8_t> first = run.packet.get_ip_bytes();
+    if (!find_ip_payload(first).is_fragment || compute_packet_fingerprint(first) != fingerprint)
+      continue;
+    const uint32_t size = get_ip_size(first) + fragment_size - layout.header_size;
+    return set_ip_size(first, std::min<uint32_t>(size, UINT16_MAX));
+  }
+}
+
+size_t PacketQueue::read_packets(std::span<Packet> packets) {
+  size_t packet_count = 0;
+  while (packet_count < packets.size() && has_packets()) {
+    auto& [packet, output, count] = runs_[run_index_];
+    packets[packet_count++] = {.time_us = packet.time_us,
+                               .data = packet.bytes.data(),
+                               .size = packet.size,
+                               .link_type = kLinkTypeMpls,
+                               .previous = packet.input.neighbor,
+                               .next = output.neighbor,
+                               .input_port = packet.input.port,
+                               .output_port = output.port};
+    if (--count == 0) ++run_index_;
+  }
+  return packet_count;
+}
+
+void PacketQueue::clear() {
+  runs_.clear();
+  run_index_ = 0;
+}
+
+}  // namespace flowstitch::router

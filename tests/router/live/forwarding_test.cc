@@ -1,0 +1,231 @@
+// What the live source reports for packets that the kernel does not simply forward.
+#include "tests/router/live/live_fixture.h"
+
+namespace flowstitch::router {
+namespace {
+
+constexpr uint16_t kMoreFragments = 0x2000;
+
+std::string get_address_bytes(const char* text) {
+  const auto [address, ip_version] = parse_ip_address(text).value();
+  return {address.begin(), address.begin() + (ip_version == 4 ? 4 : 16)};
+}
+
+bool try_shell(const std::string& command) {
+  return system((command + " 2>/dev/null").c_str()) == 0;
+}
+
+TEST_F(LiveSource, ReportsEachDiscardedOrConsumedPacketOnce) {
+  open_source();
+  for (const std::string route :
+       {"blackhole 2001::2", "unreachable 2001::2", "local 2001::2 dev in0"}) {
+    run_ip("link set lo up\nroute replace " + route);
+    for (int index = 0; index < 1500; ++index) send_packet(100);
+    EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1500})) << route;
+  }
+}
+
+TEST_F(LiveSource, PacketsThatWaitForANeighborAreForwarded) {
+  use_ipv4();
+  open_source();
+  run_ip("neighbor del 192.0.2.2 dev out0");
+  for (int index = 0; index < 3; ++index) send_packet(100);
+  run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
+  EXPECT_EQ(read_totals(), (Totals{3, 300}));
+}
+
+TEST_F(LiveSource, ADiscardedPacketThatLeavesAfterAllOnlyReportsItsDelay) {
+  use_ipv4();
+  open_source();
+  run_ip("neighbor del 192.0.2.2 dev out0");
+  send_packet(100);
+  EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1}));
+  run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
+  EXPECT_EQ(read_totals(), Totals{});
+  EXPECT_GT(delay_us_, 10 * kMillisecondUs);
+}
+
+TEST_F(LiveSource, APacketThatThisRouterFragmentsCountsAsItArrived) {
+  use_ipv4();
+  run_ip("link set out0 mtu 1280");
+  open_source();
+  send_packet(1500);
+  EXPECT_EQ(read_totals(), (Totals{1, 1500}));
+}
+
+TEST_F(LiveSource, ADatagramWithFragmentationOffloadIsOnePacket) {
+  use_ipv4();
+  open_source();
+  send_ip_packet(build_packet(key_, 5000), {1, Offload::kUdpFragments, 0, 1000, 34, 6});
+  EXPECT_EQ(read_totals(), (Totals{1, 5000}));
+}
+
+TEST_F(LiveSource, OnlyTheIngressReportsLaterFragmentsAndMulticast) {
+  use_ipv4();
+  for (const RouterId previous : {kNoRouter, kUpstream}) {
+    previous_ = previous;
+    open_source();
+    send_ip_packet(build_packet(key_, 100, 185));
+    send_ip_packet(build_packet(make_key("198.51.100.1", "239.1.1.1"), 100));
+    send_ip_packet(build_packet(make_key("198.51.100.1", "224.0.0.5"), 100));
+    std::vector<uint32_t> hops;
+    for (const ParsedPacket& packet : read_packets()) hops.push_back(packet.hops);
+    const std::vector ingress_hops = {pack_hops(kNoRouter, kNoRouter),
+                                      pack_hops(kNoRouter, kDiscardHop)};
+    EXPECT_EQ(hops, previous == kNoRouter ? ingress_hops : std::vector<uint32_t>{});
+  }
+}
+
+TEST_F(LiveSource, FragmentsWithoutPortsFromANeighborCountAsTheirDatagram) {
+  use_ipv4(IPPROTO_ESP);
+  key_.src_port = key_.dst_port = 0;
+  previous_ = kUpstream;
+  open_source();
+  std::jthread([&] {  // A network card gives both fragments to one CPU.
+    cpu_set_t cpus{};
+    CPU_SET(sched_getcpu(), &cpus);
+    sched_setaffinity(0, sizeof(cpus), &cpus);
+    send_ip_packet(build_packet(key_, 20 + 800, kMoreFragments));
+    send_ip_packet(build_packet(key_, 20 + 300, 800 / 8));
+  })
+      .join();
+  EXPECT_EQ(read_totals(), (Totals{1, 20 + 1100}));
+}
+
+TEST_F(LiveSource, IgnoresTunnelPacketsOnlyBetweenTwoEndpoints) {
+  previous_ = kUpstream;
+  open_source();
+  source_->set_tunnel_endpoints({get_address_bytes("2001::1")});
+  expect_working_capture();
+  source_->set_tunnel_endpoints({get_address_bytes("2001::2"), get_address_bytes("2001::1")});
+  send_packet(100);
+  EXPECT_EQ(read_totals(), Totals{});
+}
+
+TEST_F(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {
+  use_ipv4();
+  run_ip("link add out1 type vxlan id 1 remote 192.0.2.2 dstport 4789");
+  route_to_output("out1");
+  key_ = make_key("2001::1", "2001::2");
+  open_source();
+  EXPECT_EQ(source_->get_local_tunnel_endpoints(), std::vector{get_address_bytes("192.0.2.1")});
+  expect_working_capture();
+  run_ip("link set in0 down");  // A TAP interface may belong to a tunnel too.
+  open_source();
+  EXPECT_EQ(source_->get_local_tunnel_endpoints().size(), 1);
+  run_ip("link set out1 down");
+  open_source();
+  EXPECT_TRUE(source_->get_local_tunnel_endpoints().empty());
+}
+
+TEST_F(LiveSource, NatIsAGapExceptAtTheIngress) {
+  use_ipv4();
+  if (!try_shell("nft 'add table ip t; add chain ip t c { type filter hook forward priority 0; }; "
+                 "add rule ip t c ip saddr set 192.0.2.9'")) {
+    GTEST_SKIP() << "needs nftables";
+  }
+  const Frame packet = build_packet(key_, 100);
+  previous_ = kUpstream;
+  open_source();
+  send_ip_packet(packet);
+  EXPECT_EQ(read_packets().at(0).key, key_);
+  EXPECT_TRUE(source_->take_drops().at(0).is_address_rewrite);
+
+  previous_ = kNoRouter;
+  open_source();
+  send_ip_packet(packet);
+  key_ = make_key("192.0.2.9", "192.0.2.2");
+  EXPECT_EQ(read_totals(), (Totals{1, 100}));
+}
+
+TEST_F(LiveSource, ReadsPastTheSrv6HeadersOfAnEndpoint) {
+  previous_ = kUpstream;
+  std::ofstream("/proc/sys/net/ipv6/conf/all/seg6_enabled") << 1;
+  open_source();
+  source_->set_tunnel_endpoints({get_address_bytes("2001::7")});
+  Frame outer = build_ip_headers(make_key("2001::7", "2001::2", IPPROTO_ROUTING), 40 + 24 + 100);
+  outer.resize(40);
+  outer[7] = 9;
+  key_ = make_key("198.51.100.1", "192.0.2.2");
+  send_ip_packet(
+      concatenate_frames({outer, {IPPROTO_IPIP, 2, 4}, Frame(21), build_packet(key_, 100)}));
+  const ParsedPacket packet = read_packets().at(0);
+  EXPECT_EQ(packet.key, key_);
+  EXPECT_EQ(packet.ip_length, 100);
+  EXPECT_EQ(packet.ttl, 9 * 256 + 64);
+}
+
+// Minimal kernels lack the features of the following tests. scripts/test-debian-kernel runs them.
+
+TEST_F(LiveSource, Srv6EncapsulationIsAGapUntilItsSourceIsAnEndpoint) {
+  if (!try_shell("ip route add 2001::5 encap seg6 mode encap segs 2001::2 dev out0")) GTEST_SKIP();
+  std::ofstream("/proc/sys/net/ipv6/conf/all/seg6_enabled") << 1;
+  run_ip("address add 2001::7 dev out0 nodad");
+  key_ = make_key("2001::1", "2001::5");
+  open_source();
+  send_packet(100);
+  EXPECT_EQ(read_totals(), (Totals{1, 100, 0, 1, true}));
+  source_->set_tunnel_endpoints(source_->get_local_tunnel_endpoints());
+  expect_working_capture();
+}
+
+TEST_F(LiveSource, Srv6DecapsulationKeepsTheInnerKey) {
+  if (!try_shell("ip route add 2001::6 encap seg6local action End.DT6 table 254 dev out0"))
+    GTEST_SKIP();
+  previous_ = kUpstream;
+  open_source();
+  source_->set_tunnel_endpoints({get_address_bytes("2001::7")});
+  Frame outer = build_ip_headers(make_key("2001::7", "2001::6", IPPROTO_IPV6), 40 + 100);
+  outer.resize(40);
+  send_ip_packet(concatenate_frames({outer, build_packet(key_, 100)}));
+  EXPECT_EQ(read_totals(), (Totals{1, 100}));
+}
+
+TEST_F(LiveSource, AVrfKeepsTheInputInterface) {
+  if (!try_shell("ip link add red up type vrf table 10")) GTEST_SKIP();
+  run_ip("link set in0 master red\nlink set out0 master red");
+  use_ipv4();
+  open_source();
+  expect_working_capture();
+  run_ip("neighbor del 192.0.2.2 dev out0");
+  send_packet(100);
+  run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
+  EXPECT_EQ(read_totals(), (Totals{1, 100}));
+}
+
+TEST_F(LiveSource, MplsPushSwapAndPopKeepTheKey) {
+  if (!(std::ofstream("/proc/sys/net/mpls/platform_labels") << 1000)) GTEST_SKIP();
+  std::ofstream("/proc/sys/net/mpls/conf/in0/input") << 1;
+  use_ipv4();
+  run_shell("ip -M route add 16 as 20 via inet 192.0.2.2 && ip -M route add 32 via inet 192.0.2.2");
+  run_ip("route add 203.0.113.1 encap mpls 20 via 192.0.2.2");
+  key_ = make_key("198.51.100.1", "203.0.113.1");
+  open_source();
+  send_packet(100);
+  for (const Frame& label : {Frame{0, 1, 1, 9}, Frame{0, 2, 1, 9}, Frame{0, 1, 1, 1}}) {
+    send_frame(
+        concatenate_frames({build_ethernet_header(ETH_P_MPLS_UC), label, build_packet(key_, 100)}));
+  }
+  EXPECT_EQ(read_totals(), (Totals{3, 300, 1}));  // The TTL of the last label expires.
+}
+
+TEST_F(LiveSource, VlansOnBondsCountOnce) {
+  if (!try_shell("ip link add in1 type bond")) GTEST_SKIP();
+  run_ip("link add out1 type bond");
+  for (const char* side : {"in", "out"}) {
+    run_ip(
+        fmt::format("link set {0}0 down\nlink set {0}0 master {0}1\nlink set {0}1 up\n"
+                    "link add {0}2 up link {0}1 type vlan id 5",
+                    side));
+  }
+  route_to_output("out1");
+  open_source();
+  expect_working_capture();
+  route_to_output("out2");
+  send_frame(concatenate_frames(
+      {build_ethernet_header(ETH_P_8021Q), {0, 5, 0x86, 0xDD}, build_packet(key_, 100)}));
+  EXPECT_EQ(read_totals(), (Totals{1, 100}));
+}
+
+}  // namespace
+}  // namespace flowstitch::router
