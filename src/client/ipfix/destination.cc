@@ -5,18 +5,20 @@
 #include <thread>
 #include <utility>
 
-#include <asio/connect.hpp>
-#include <asio/io_context.hpp>
-#include <asio/ip/tcp.hpp>
-#include <asio/ip/udp.hpp>
-#include <asio/posix/stream_descriptor.hpp>
-#include <asio/write.hpp>
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/write.hpp>
 
 #include "common/base/error.h"
 #include "common/config/deployment.h"
 
 namespace flowstitch::client {
 namespace {
+
+namespace asio = boost::asio;
 
 using Clock = std::chrono::steady_clock;
 
@@ -32,7 +34,7 @@ class SocketDestination : public Destination {
  public:
   explicit SocketDestination(const std::string& target) : target_(target) {
     const Address address = parse_address(target.substr(target.find("//") + 2));
-    std::error_code error;
+    boost::system::error_code error;
     const auto endpoints = typename Protocol::resolver(io_context_)
                                .resolve(address.host, std::to_string(address.port), error);
     if (!error) asio::connect(socket_, endpoints, error);
@@ -41,7 +43,7 @@ class SocketDestination : public Destination {
 
   void send_message(std::string_view message) override {
     const bool was_idle = Clock::now() - last_send_time_ >= kMinIdleDuration;
-    std::error_code error;
+    boost::system::error_code error;
     while (!message.empty() && !error) {
       message.remove_prefix(socket_.send(asio::buffer(message), 0, error));
     }
@@ -51,7 +53,7 @@ class SocketDestination : public Destination {
   }
 
  private:
-  void check_error(std::error_code error) const {
+  void check_error(boost::system::error_code error) const {
     if (error) throw UnavailableError("cannot send to {}: {}", target_, error.message());
   }
 
@@ -88,7 +90,7 @@ class FileDestination final : public Destination {
   }
 
   void send_message(std::string_view message) override {
-    std::error_code error;
+    boost::system::error_code error;
     const size_t written_bytes = asio::write(stream_, asio::buffer(message), error);
     if (!error) return;
     // A partial message would make every message that is appended later unreadable.

@@ -15,7 +15,7 @@ constexpr const char* kDocumentWithoutPaths = R"({
   "components": {
     "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}},
     "responses": {"error": {
-      "description": "400: invalid request. 401: wrong token. 503: ask another collector",
+      "description": "400: invalid request. 401, 403: wrong token. 503: ask another collector",
       "content": {"application/json": {"schema": {
         "type": "object", "properties": {"error": {"type": "string"}}}}}}}}})";
 

@@ -1,14 +1,14 @@
 #include "common/api/server.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <openssl/crypto.h>
-
 #include <algorithm>
-#include <condition_variable>
+#include <atomic>
 
 #include "common/api/json_text.h"
+#include "common/base/concurrency_limiter.h"
 #include "common/base/error.h"
 #include "common/base/log.h"
+#include "common/config/access_list.h"
+#include "common/config/certificate.h"
 #include "common/http/server.h"
 
 namespace flowstitch {
@@ -18,16 +18,54 @@ constexpr size_t kMaxApiConnectionCount = 512;
 constexpr int kMaxRunningHandlerCount = 64;
 constexpr int kMaxBulkRequestCount = 24;
 
-const httplib::Headers kDefaultHeaders = {
+const HttpParameters kDefaultHeaders = {
     {"Cache-Control", "no-store"},
     {"Content-Security-Policy",
      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"},
     {"Referrer-Policy", "no-referrer"},
     {"X-Content-Type-Options", "nosniff"}};
 
-void set_error(httplib::Response& response, int status, std::string_view message) {
-  response.status = status;
-  response.set_content(format_error_body(message), "application/json");
+enum class Permission { kNone, kRead, kAdminister };
+
+ApiResponse make_error_response(int status, std::string_view message) {
+  ApiResponse response{.body = format_error_body(message), .status = status};
+  if (status == kHttpUnauthorized) response.headers["WWW-Authenticate"] = "Bearer";
+  return response;
+}
+
+// Runs before the body is read. Returns the error response if the request is refused.
+std::optional<ApiResponse> find_refusal(const ApiRoute& route, Permission permission,
+                                        const HttpExchange& exchange) {
+  if (!route.is_public && permission == Permission::kNone) {
+    return make_error_response(kHttpUnauthorized, "the API token is missing or wrong");
+  }
+  if (route.method == "GET") return std::nullopt;
+  if (!route.is_read_only && permission != Permission::kAdminister) {
+    return make_error_response(kHttpForbidden, "the API token is read-only");
+  }
+  if (!exchange.get_content_length() || !exchange.get_header("Content-Encoding").empty()) {
+    return make_error_response(kHttpLengthRequired,
+                               "the body needs a Content-Length and no encoding");
+  }
+  if (*exchange.get_content_length() > kMaxRequestBodyBytes) {
+    return make_error_response(kHttpContentTooLarge,
+                               fmt::format("the body exceeds {} bytes", kMaxRequestBodyBytes));
+  }
+  return std::nullopt;
+}
+
+ApiRequest read_request(const ApiRoute& route, HttpExchange& exchange) {
+  ApiRequest request{
+      .method = route.method, .path = route.path, .cancellation = exchange.get_cancellation()};
+  if (route.is_public) return request;
+  if (route.method != "GET") request.body = exchange.read_body();
+  for (auto& [name, value] : parse_target_parameters(exchange.get_target())) {
+    if (std::ranges::count(route.parameters, name, &ApiParameter::name) == 0) {
+      throw InputError("{} has no parameter '{}'", route.path, name);
+    }
+    request.parameters.emplace(std::move(name), std::move(value));
+  }
+  return request;
 }
 
 }  // namespace
@@ -36,16 +74,13 @@ class ApiServer::Implementation {
  public:
   Implementation(const Address& address, const TlsFiles& tls, const std::string& token,
                  ApiRoutes routes)
-      : authorization_("Bearer " + token),
+      : operator_token_digest_(compute_digest(token)),
+        access_(get_access_list_path(tls.authority_path)),
         routes_(std::move(routes)),
-        server_({"API", kMaxApiConnectionCount, tls,
-                 std::bind_front(&Implementation::is_authorized, this)}) {
-    server_.set_default_headers(kDefaultHeaders);
-    register_handlers();
-    port_ = server_.start_listening(address);
-  }
+        server_({"API", address, kMaxApiConnectionCount, tls},
+                std::bind_front(&Implementation::serve_request, this)) {}
 
-  uint16_t get_port() const { return port_; }
+  uint16_t get_port() const { return server_.get_port(); }
 
   void collect_metrics(Metrics& metrics) const {
     const std::lock_guard lock(mutex_);
@@ -58,56 +93,18 @@ class ApiServer::Implementation {
   }
 
  private:
-  void register_handlers() {
-    using HandlerResponse = HttpServer::HandlerResponse;
-    server_.set_pre_routing_handler([this](const auto& request, httplib::Response& response) {
-      if (admit_request(request, response)) return HandlerResponse::Unhandled;
-      response.set_header("Connection", "close");  // The request's body has not been read.
-      return HandlerResponse::Handled;
-    });
-    for (const ApiRoute& route : routes_) {
-      const HttpServer::Handler handler = [this, &route](const auto& request, auto& response) {
-        serve_request(route, request, response);
-      };
-      if (route.method == "GET") server_.Get(route.path, handler);
-      if (route.method == "POST") server_.Post(route.path, handler);
-      if (route.method == "PUT") server_.Put(route.path, handler);
-      if (route.method == "DELETE") server_.Delete(route.path, handler);
+  // Comparing digests reveals nothing about a token through timing.
+  Permission find_permission(std::string_view authorization) {
+    constexpr std::string_view kScheme = "Bearer ";
+    if (!authorization.starts_with(kScheme)) return Permission::kNone;
+    const std::string digest = compute_digest(authorization.substr(kScheme.size()));
+    if (digest == operator_token_digest_) return Permission::kAdminister;
+    const std::shared_ptr<const AccessList> list = access_.get_list();
+    for (const auto& [name, token] : list->tokens) {
+      if (token.digest != digest) continue;
+      return token.is_administrative ? Permission::kAdminister : Permission::kRead;
     }
-    server_.set_logger([this](const httplib::Request&, const httplib::Response& response) {
-      const std::lock_guard lock(mutex_);
-      ++response_counts_[response.status];
-    });
-  }
-
-  // Runs before the body is read. Sets an error response unless it returns true.
-  bool admit_request(const httplib::Request& request, httplib::Response& response) const {
-    const std::string method = request.method == "HEAD" ? "GET" : request.method;
-    const auto route = std::ranges::find_if(routes_, [&](const ApiRoute& candidate) {
-      return candidate.method == method && candidate.path == request.path;
-    });
-    if (route == routes_.end()) {
-      set_error(response, kHttpNotFound,
-                fmt::format("no route {} {}; see /v1/openapi.json", method, request.path));
-    } else if (!route->is_public && !is_authorized(request)) {
-      response.set_header("WWW-Authenticate", "Bearer");
-      set_error(response, kHttpUnauthorized, "the API token is missing or wrong");
-    } else if (request.has_header("Transfer-Encoding") || request.has_header("Content-Encoding") ||
-               (method.starts_with('P') && !request.has_header("Content-Length"))) {
-      set_error(response, kHttpLengthRequired, "the body needs a Content-Length and no encoding");
-    } else if (request.get_header_value<uint64_t>("Content-Length") > kMaxRequestBodyBytes) {
-      set_error(response, kHttpContentTooLarge,
-                fmt::format("the body exceeds {} bytes", kMaxRequestBodyBytes));
-    } else {
-      return true;
-    }
-    return false;
-  }
-
-  bool is_authorized(const httplib::Request& request) const {
-    const std::string header = request.get_header_value("Authorization");
-    return header.size() == authorization_.size() &&
-           CRYPTO_memcmp(header.data(), authorization_.data(), header.size()) == 0;
+    return Permission::kNone;
   }
 
   // The slot is free again when the last copy of the result is destroyed.
@@ -120,79 +117,60 @@ class ApiServer::Implementation {
     return slot;
   }
 
-  // Public routes do not wait, so that a busy collector still answers its clients' probes.
-  ApiResponse run_handler(const ApiRoute& route, const ApiRequest& request) {
-    std::unique_lock lock(mutex_);
-    handler_ended_.wait(
-        lock, [&] { return route.is_public || running_handler_count_ < kMaxRunningHandlerCount; });
-    ++running_handler_count_;
-    lock.unlock();
-    const absl::Cleanup release_slot = [&] {
-      lock.lock();
-      --running_handler_count_;
-      handler_ended_.notify_one();
-    };
-    return route.handle(request);
-  }
-
-  void serve_request(const ApiRoute& route, const httplib::Request& request,
-                     httplib::Response& response) {
+  // `bulk_slot` must be held until the response has been sent.
+  ApiResponse dispatch_request(HttpExchange& exchange, std::shared_ptr<void>& bulk_slot) {
+    const Permission permission = find_permission(exchange.get_header("Authorization"));
+    if (permission != Permission::kNone) exchange.mark_authenticated();
+    const std::string_view method = exchange.get_method() == "HEAD" ? "GET" : exchange.get_method();
+    const std::string_view path = get_target_path(exchange.get_target());
+    const auto route = std::ranges::find_if(routes_, [&](const ApiRoute& candidate) {
+      return candidate.method == method && candidate.path == path;
+    });
+    if (route == routes_.end()) {
+      return make_error_response(kHttpNotFound,
+                                 fmt::format("no route {} {}; see /v1/openapi.json", method, path));
+    }
+    if (auto refusal = find_refusal(*route, permission, exchange)) return *std::move(refusal);
     try {
-      for (const auto& [name, value] : request.params) {
-        if (std::ranges::count(route.parameters, name, &ApiParameter::name) == 0) {
-          throw InputError("{} has no parameter '{}'", route.path, name);
-        }
-      }
-      const auto slot = route.is_bulk ? acquire_bulk_slot() : nullptr;
-      set_response(run_handler(route, {route.method, route.path, request.params, request.body}),
-                   slot, response);
+      const ApiRequest request = read_request(*route, exchange);
+      // Public routes do not wait, so that a busy collector still answers its clients' probes.
+      if (route->is_public) return route->handle(request);
+      if (route->is_bulk) bulk_slot = acquire_bulk_slot();
+      const std::lock_guard handler_slot(handler_limiter_);
+      return route->handle(request);
     } catch (const InputError& error) {
-      set_error(response, kHttpBadRequest, error.what());
+      return make_error_response(kHttpBadRequest, error.what());
     } catch (const UnavailableError& error) {
-      set_error(response, kHttpUnavailable, error.what());
+      return make_error_response(kHttpUnavailable, error.what());
     } catch (const std::exception& error) {
-      log_error("{} {} failed: {}", route.method, route.path, error.what());
-      set_error(response, kHttpInternalError, error.what());
+      if (exchange.get_cancellation().stop_requested()) throw;
+      log_error("{} {} failed: {}", method, path, error.what());
+      return make_error_response(kHttpInternalError, error.what());
     }
   }
 
-  static void set_response(ApiResponse result, const std::shared_ptr<void>& slot,
-                           httplib::Response& response) {
-    response.status = result.status;
-    for (const auto& [name, value] : result.headers) response.set_header(name, value);
-    if (!result.write_body) {
-      response.set_header("Content-Type", result.content_type);
-      response.body = std::move(result.body);
-      return;
+  void serve_request(HttpExchange& exchange) {
+    std::shared_ptr<void> bulk_slot;
+    ApiResponse result = dispatch_request(exchange, bulk_slot);
+    {
+      const std::lock_guard lock(mutex_);
+      ++response_counts_[result.status];
     }
-    response.set_chunked_content_provider(
-        result.content_type,
-        [slot, write_body = std::move(result.write_body)](size_t, httplib::DataSink& sink) {
-          try {
-            write_body([&](std::string_view bytes) {
-              // An empty chunk would end the body.
-              if (!bytes.empty() && !sink.write(bytes.data(), bytes.size())) {
-                throw Error("the client has disconnected");
-              }
-            });
-          } catch (const std::exception& error) {
-            log_warning("aborted a streamed response: {}", error.what());
-            return false;
-          }
-          sink.done();
-          return true;
-        });
+    HttpResponse response{result.status, kDefaultHeaders, std::move(result.body)};
+    response.headers.emplace_back("Content-Type", result.content_type);
+    response.headers.insert(response.headers.end(), result.headers.begin(), result.headers.end());
+    if (result.write_body) return exchange.stream_response(response, result.write_body);
+    exchange.send_response(response);
   }
 
-  const std::string authorization_;
+  const std::string operator_token_digest_;
+  AccessListWatcher access_;
   const ApiRoutes routes_;
-  uint16_t port_ = 0;
   std::atomic<int> bulk_request_count_ = 0;
+  ConcurrencyLimiter handler_limiter_{kMaxRunningHandlerCount};
   mutable std::mutex mutex_;
   std::map<int, uint64_t> response_counts_;  // By status.
-  int running_handler_count_ = 0;
-  std::condition_variable handler_ended_;
-  HttpServer server_;  // Last, because its threads use the other members.
+  HttpServer server_;                        // Last, because its threads use the other members.
 };
 
 ApiServer::ApiServer(const Address& address, const TlsFiles& tls, const std::string& token,

@@ -12,6 +12,7 @@ namespace flowstitch {
 // Serves `routes` over HTTPS on its own threads, from construction to destruction.
 class ApiServer {
  public:
+  // Accepts the administrative `token`, and those in the access.toml beside tls.authority_path.
   // Port 0 selects a free port. Throws Error if the TLS files or the address are unusable.
   ApiServer(const Address& address, const TlsFiles& tls, const std::string& token,
             ApiRoutes routes);

@@ -27,7 +27,7 @@ void abort_if_unresponsive(const std::stop_token& stop, HttpClientOptions option
     try {
       HttpClient(options).send_request({.path = "/healthz"});
     } catch (const Error&) {
-      if (!stop.stop_requested()) client.abort_request();
+      if (!stop.stop_requested()) client.abort_requests();
       return;
     }
   }
@@ -56,7 +56,7 @@ void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
         preferred_index_ = index;
         return;
       } catch (const UnavailableError& error) {
-        if (has_received_bytes) throw;
+        if (has_received_bytes || request.cancellation.stop_requested()) throw;
         failures += fmt::format("\n  {}", error.what());
       }
     }
@@ -78,6 +78,8 @@ void ApiClient::send_request(const Address& address, int64_t connect_timeout_us,
                                   .connect_timeout_us = connect_timeout_us,
                                   .read_timeout_us = kReadTimeoutUs};
   HttpClient client(options);
+  const std::stop_callback abort_on_cancellation(request.cancellation,
+                                                 [&] { client.abort_requests(); });
   std::jthread prober(abort_if_unresponsive, options, std::ref(client));
   const auto receive_bytes = [&](std::string_view bytes) {
     // No failover is possible any more, so a caller that cannot resume must wait.
@@ -95,6 +97,7 @@ void ApiClient::send_request(const Address& address, int64_t connect_timeout_us,
   switch (response.status) {
     case kHttpBadRequest:
     case kHttpUnauthorized:
+    case kHttpForbidden:
     case kHttpContentTooLarge:
       throw InputError("{}", message);
     case kHttpUnavailable:

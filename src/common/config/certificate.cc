@@ -1,5 +1,6 @@
 #include "common/config/certificate.h"
 
+#include <absl/strings/escaping.h>
 #include <openssl/err.h>
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
@@ -142,6 +143,24 @@ int64_t read_certificate_expiry(const std::string& certificate_path) {
   check_result(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry),
                "read the expiry time of " + certificate_path);
   return timegm(&expiry);
+}
+
+std::string compute_digest(std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  check_result(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(digest.data()),
+                          nullptr, EVP_sha256(), nullptr),
+               "compute a digest");
+  return absl::BytesToHexString(digest);
+}
+
+std::string compute_key_digest(const X509* certificate) {
+  const ASN1_BIT_STRING* key = X509_get0_pubkey_bitstr(certificate);
+  return compute_digest({reinterpret_cast<const char*>(ASN1_STRING_get0_data(key)),
+                         static_cast<size_t>(ASN1_STRING_length(key))});
+}
+
+std::string read_key_digest(const std::string& certificate_path) {
+  return compute_key_digest(read_pem(certificate_path, PEM_read_bio_X509, X509_free).get());
 }
 
 }  // namespace flowstitch

@@ -1,6 +1,8 @@
 // X.509 certificates with P-256 keys, which browsers, OpenSSL and etcd all accept.
 #pragma once
 
+#include <openssl/types.h>
+
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -25,5 +27,12 @@ void issue_certificate(const CertificateRequest& request);
 
 // Returns the end of the certificate's validity in Unix seconds. Throws InputError.
 int64_t read_certificate_expiry(const std::string& certificate_path);
+
+// SHA-256 in hexadecimal.
+std::string compute_digest(std::string_view bytes);
+// The digest of the certificate's public key, which renewals do not change.
+std::string compute_key_digest(const X509* certificate);
+// Throws InputError.
+std::string read_key_digest(const std::string& certificate_path);
 
 }  // namespace flowstitch

@@ -1,6 +1,4 @@
 // Reads and writes deployment.toml and initial-topology.toml.
-#include <toml++/toml.h>
-
 #include <algorithm>
 #include <filesystem>
 #include <set>
@@ -9,67 +7,10 @@
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/config/deployment.h"
+#include "common/config/toml_document.h"
 
 namespace flowstitch {
 namespace {
-
-constexpr int64_t kFormatVersion = 1;
-constexpr size_t kMaxFileBytes = size_t{16} << 20;
-
-using Node = toml::node_view<const toml::node>;
-
-template <typename Number>
-Number get_number(Node node, std::string_view name, Number minimum, Number maximum) {
-  const std::optional<Number> value = node.value<Number>();
-  if (!value || !(*value >= minimum && *value <= maximum)) {
-    throw InputError("{} must be a number from {} to {}", name, minimum, maximum);
-  }
-  return *value;
-}
-
-std::string get_string(const toml::table& table, std::string_view key) {
-  std::string value = table[key].value_or(std::string());
-  if (value.empty()) {
-    throw InputError("line {}: {} must be a non-empty string", table.source().begin.line, key);
-  }
-  return value;
-}
-
-void check_keys(const toml::table& table, std::initializer_list<std::string_view> known_keys) {
-  for (const auto& [key, value] : table) {
-    if (std::ranges::find(known_keys, key.str()) == known_keys.end()) {
-      throw InputError("line {}: unknown key '{}'", value.source().begin.line, key.str());
-    }
-  }
-}
-
-std::vector<const toml::table*> get_tables(const toml::table& root, std::string_view key,
-                                           std::initializer_list<std::string_view> known_keys) {
-  if (!root[key]) return {};
-  if (!root[key].is_array_of_tables()) throw InputError("{0} must be written as [[{0}]]", key);
-  std::vector<const toml::table*> tables;
-  for (const toml::node& node : *root[key].as_array()) {
-    check_keys(*node.as_table(), known_keys);
-    tables.push_back(node.as_table());
-  }
-  return tables;
-}
-
-// Calls `convert` on the parsed `text` and adds `path` to any error.
-template <typename Convert>
-auto parse_document(const std::string& path, std::string_view text, Convert convert) {
-  try {
-    const toml::table root = toml::parse(text);
-    if (root["format_version"] != kFormatVersion) {
-      throw InputError("format_version must be {}", kFormatVersion);
-    }
-    return convert(root);
-  } catch (const toml::parse_error& error) {
-    throw InputError("{}: line {}: {}", path, error.source().begin.line, error.description());
-  } catch (const InputError& error) {
-    throw InputError("{}: {}", path, error.what());
-  }
-}
 
 Timing parse_timing(const toml::table& root) {
   const auto get_us = [&](std::string_view key, double unit_seconds, double minimum) {

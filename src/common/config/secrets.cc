@@ -5,12 +5,14 @@
 #include <openssl/crypto.h>
 #include <openssl/rand.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <iomanip>
 #include <sstream>
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/config/access_list.h"
 #include "common/config/certificate.h"
 
 namespace flowstitch {
@@ -98,6 +100,11 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
            << "\n  cert-file: " << std::quoted(tls.certificate_path)
            << "\n  key-file: " << std::quoted(tls.key_path);
   const EtcdMemberConfig& member = deployment.etcd_members[member_index];
+  // etcd advises a heartbeat per round trip and an election timeout of ten, and allows 50 s.
+  const int64_t heartbeat_ms =
+      std::clamp<int64_t>(2 * deployment.timing.path_delay_us / kMillisecondUs, 100, 5000);
+  // A multihomed peer connects from addresses that its certificate does not name. etcd 3.4 ignores
+  // the flag for that when it has a file, so the file sets the flag's field, SkipClientSANVerify.
   // With --config-file, etcd 3.4 serves the JSON gateway only if the file enables it.
   // A member keeps its log in memory until a snapshot: by default 100,000 entries, or gigabytes.
   write_file(
@@ -107,11 +114,13 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
                   "auto-compaction-mode: revision\nauto-compaction-retention: '100'\n"
                   "listen-client-urls: {1}\nadvertise-client-urls: https://{2}\n"
                   "listen-peer-urls: {3}\ninitial-advertise-peer-urls: https://{4}\n"
-                  "initial-cluster: {5}\n"
+                  "initial-cluster: {5}\nheartbeat-interval: {7}\nelection-timeout: {8}\n"
+                  "PeerTLSInfo:\n  SkipClientSANVerify: true\n"
                   "client-transport-security:{6}\npeer-transport-security:{6}\n",
                   member_index, format_listen_url(member.client_address),
                   format_address(member.client_address), format_listen_url(member.peer_address),
-                  format_address(member.peer_address), members, security.str()));
+                  format_address(member.peer_address), members, security.str(), heartbeat_ms,
+                  10 * heartbeat_ms));
 }
 
 void copy_secret(const Deployment& deployment, std::string_view name, const fs::path& directory) {
@@ -129,6 +138,14 @@ void copy_shared_secrets(const Deployment& deployment) {
     copy_secret(deployment, kApiTokenFileName, deployment.get_node_directory(node));
   }
   copy_secret(deployment, kApiTokenFileName, deployment.get_operator_directory());
+}
+
+template <typename Edit>
+void edit_access_list(const Deployment& deployment, Edit edit) {
+  const std::string path = get_access_list_path(deployment.get_authority_path());
+  AccessList list = load_access_list(path);
+  edit(list);
+  save_access_list(path, list);
 }
 
 }  // namespace
@@ -159,6 +176,55 @@ void renew_certificates(const Deployment& deployment) {
   for (const CertificateRequest& request : list_certificates(deployment)) {
     issue_certificate(request);
   }
+}
+
+std::string replace_node_key(const Deployment& deployment, const std::string& node_name) {
+  for (const CertificateRequest& request : list_certificates(deployment)) {
+    const TlsFiles& files = request.files;
+    const fs::path directory = fs::path(files.key_path).parent_path();
+    if (directory.filename() != node_name ||
+        files.authority_path != deployment.get_authority_path()) {
+      continue;
+    }
+    // Issuing comes first, so that nothing changes if the authority's key is absent.
+    CertificateRequest replacement = request;
+    replacement.files.key_path += ".new";
+    replacement.files.certificate_path += ".new";
+    issue_certificate(replacement);
+    edit_access_list(deployment, [&](AccessList& list) {
+      list.revoked_keys[read_key_digest(files.certificate_path)] = node_name;
+    });
+    fs::rename(replacement.files.key_path, files.key_path);
+    fs::rename(replacement.files.certificate_path, files.certificate_path);
+    return directory;
+  }
+  throw InputError(
+      "'{}' is no router, collector, controller or feed; use the name of its directory in {}/nodes",
+      node_name, deployment.directory);
+}
+
+std::string create_named_token(const Deployment& deployment, const std::string& name,
+                               bool is_administrative) {
+  const auto is_allowed = [](char character) {
+    return absl::ascii_isalnum(character) ||
+           std::string_view("-_.@").find(character) != std::string_view::npos;
+  };
+  if (name.empty() || !std::ranges::all_of(name, is_allowed)) {
+    throw InputError("token name '{}' must consist of ASCII letters, digits and -_.@", name);
+  }
+  std::string token = generate_hex(kApiTokenBytes);
+  edit_access_list(deployment, [&](AccessList& list) {
+    if (!list.tokens.insert({name, {compute_digest(token), is_administrative}}).second) {
+      throw InputError("a token named '{}' exists; revoke it first", name);
+    }
+  });
+  return token;
+}
+
+void revoke_named_token(const Deployment& deployment, const std::string& name) {
+  edit_access_list(deployment, [&](AccessList& list) {
+    if (list.tokens.erase(name) == 0) throw InputError("no token is named '{}'", name);
+  });
 }
 
 uint32_t add_hash_key(const Deployment& deployment) {

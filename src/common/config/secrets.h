@@ -17,6 +17,15 @@ void initialize_deployment(const Deployment& deployment, const Topology& topolog
 // Replaces every node, etcd and operator certificate. The authorities stay.
 void renew_certificates(const Deployment& deployment);
 
+// Revokes the key of the node with this directory name, such as "router-ams", and issues a
+// certificate with a new key. Returns the node's directory. Throws InputError for an unknown node.
+std::string replace_node_key(const Deployment& deployment, const std::string& node_name);
+
+// Returns the token, of which only a digest is stored. Throws InputError if `name` is in use.
+std::string create_named_token(const Deployment& deployment, const std::string& name,
+                               bool is_administrative);
+void revoke_named_token(const Deployment& deployment, const std::string& name);
+
 // Appends a random flow hash key to every router's key file and returns its id.
 uint32_t add_hash_key(const Deployment& deployment);
 

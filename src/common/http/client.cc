@@ -1,88 +1,159 @@
 #include "common/http/client.h"
 
-#include <httplib.h>
-#include <openssl/err.h>
+#include <poll.h>
 
-#include <chrono>
-#include <csignal>
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+#include <optional>
 
 #include "common/base/error.h"
+#include "common/config/access_list.h"
+#include "common/config/certificate.h"
+#include "common/http/tls_context.h"
 
 namespace flowstitch {
 
+namespace http = boost::beast::http;
+
+class HttpClient::Implementation {
+ public:
+  explicit Implementation(const HttpClientOptions& options)
+      : options_(options), tls_context_(load_tls_context(options.tls)) {
+    tls_context_.set_verify_mode(asio::ssl::verify_peer);
+    X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(tls_context_.native_handle());
+    const std::string& host = options.address.host;
+    if (X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) != 1 &&
+        X509_VERIFY_PARAM_set1_host(parameters, host.c_str(), host.size()) != 1) {
+      throw InputError("{} is not a valid host name", host);
+    }
+  }
+
+  HttpResponse send_request(const HttpRequest& request, const HttpBodySink& sink) {
+    description_ = fmt::format("{} https://{}{}", request.method, format_address(options_.address),
+                               request.path);
+    if (!std::exchange(is_reusable_, false) || has_server_closed()) open_connection();
+    write_request(request);
+    return read_response(sink);
+  }
+
+  void abort_requests() {
+    is_aborted_ = true;
+    asio::post(io_context_, [this] {
+      if (stream_) stream_->next_layer().close();
+    });
+  }
+
+ private:
+  static constexpr size_t kReadBytes = size_t{64} << 10;
+
+  // Calls start_operation(handler) and waits for the asynchronous operation that it starts.
+  template <typename Start>
+  void run_operation(int64_t timeout_us, Start start_operation) {
+    if (is_aborted_) check_success(asio::error::operation_aborted);
+    ErrorCode result;
+    stream_->next_layer().expires_after(std::chrono::microseconds(timeout_us));
+    start_operation([&](ErrorCode error, const auto&...) { result = error; });
+    io_context_.restart();
+    io_context_.run();
+    check_success(result);
+  }
+
+  void check_success(ErrorCode error) {
+    if (!error) return;
+    const long verify_result = SSL_get_verify_result(stream_->native_handle());
+    throw UnavailableError("{} failed: {}", description_,
+                           verify_result == X509_V_OK
+                               ? error.message()
+                               : X509_verify_cert_error_string(verify_result));
+  }
+
+  bool has_server_closed() {
+    pollfd entry{stream_->next_layer().socket().native_handle(), POLLIN};
+    return poll(&entry, 1, 0) != 0;
+  }
+
+  void open_connection() {
+    stream_.emplace(io_context_, tls_context_);
+    buffer_.clear();
+    buffer_.reserve(kReadBytes);
+    ErrorCode error;
+    const auto endpoints =
+        asio::ip::tcp::resolver(io_context_)
+            .resolve(options_.address.host, std::to_string(options_.address.port), error);
+    check_success(error);
+    run_operation(options_.connect_timeout_us,
+                  [&](auto handler) { stream_->next_layer().async_connect(endpoints, handler); });
+    stream_->next_layer().socket().set_option(asio::ip::tcp::no_delay(true), error);
+    run_operation(options_.connect_timeout_us, [&](auto handler) {
+      stream_->async_handshake(asio::ssl::stream_base::client, handler);
+    });
+    const AccessList access = load_access_list(get_access_list_path(options_.tls.authority_path));
+    if (access.revoked_keys.contains(
+            compute_key_digest(SSL_get0_peer_certificate(stream_->native_handle())))) {
+      throw UnavailableError("{} failed: the server's key is revoked", description_);
+    }
+  }
+
+  // An Accept header would make etcd log a warning for each request.
+  void write_request(const HttpRequest& request) {
+    http::request<http::span_body<const char>> message;
+    message.method_string(request.method);
+    message.target(format_target(request.path, request.parameters));
+    message.set(http::field::host, format_address(options_.address));
+    if (!options_.bearer_token.empty()) {
+      message.set(http::field::authorization, "Bearer " + options_.bearer_token);
+    }
+    if (!request.body.empty()) message.set(http::field::content_type, request.content_type);
+    message.body() = {request.body.data(), request.body.size()};
+    message.prepare_payload();
+    run_operation(options_.read_timeout_us,
+                  [&](auto handler) { http::async_write(*stream_, message, handler); });
+  }
+
+  HttpResponse read_response(const HttpBodySink& sink) {
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(UINT64_MAX);
+    auto& message = parser.get();
+    while (!parser.is_done()) {
+      run_operation(options_.read_timeout_us, [&](auto handler) {
+        http::async_read_some(*stream_, buffer_, parser, handler);
+      });
+      if (sink && message.result() == http::status::ok && !message.body().empty()) {
+        sink(message.body());
+        message.body().clear();
+      }
+    }
+    is_reusable_ = parser.keep_alive();
+    HttpResponse response{static_cast<int>(message.result_int()), {}, std::move(message.body())};
+    for (const auto& field : message) {
+      response.headers.emplace_back(field.name_string(), field.value());
+    }
+    return response;
+  }
+
+  const HttpClientOptions options_;
+  asio::ssl::context tls_context_;
+  asio::io_context io_context_{1};
+  std::optional<asio::ssl::stream<boost::beast::tcp_stream>> stream_;
+  boost::beast::flat_buffer buffer_;
+  std::string description_;  // Of the current request, for error messages.
+  bool is_reusable_ = false;
+  std::atomic<bool> is_aborted_ = false;
+};
+
 HttpClient::HttpClient(const HttpClientOptions& options)
-    : origin_("https://" + format_address(options.address)),
-      client_(std::make_unique<httplib::SSLClient>(options.address.host, options.address.port,
-                                                   options.tls.certificate_path,
-                                                   options.tls.key_path)) {
-  if (!client_->is_valid()) {
-    throw InputError("cannot load certificate {} with key {}", options.tls.certificate_path,
-                     options.tls.key_path);
-  }
-  // The library's own check compares an IP address without its length, and with uninitialized
-  // bytes.
-  X509_VERIFY_PARAM* parameters = SSL_CTX_get0_param(client_->ssl_context());
-  const std::string& host = options.address.host;
-  if (X509_VERIFY_PARAM_set1_ip_asc(parameters, host.c_str()) != 1 &&
-      X509_VERIFY_PARAM_set1_host(parameters, host.c_str(), host.size()) != 1) {
-    throw InputError("{} is not a valid host name", host);
-  }
-  std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to the socket without MSG_NOSIGNAL.
-  client_->set_ca_cert_path(options.tls.authority_path);
-  client_->set_bearer_token_auth(options.bearer_token);
-  client_->set_connection_timeout(std::chrono::microseconds(options.connect_timeout_us));
-  client_->set_read_timeout(std::chrono::microseconds(options.read_timeout_us));
-  client_->set_write_timeout(std::chrono::microseconds(options.read_timeout_us));
-  client_->set_keep_alive(true);
-  client_->set_tcp_nodelay(true);
-}
+    : implementation_(std::make_unique<Implementation>(options)) {}
 
 HttpClient::~HttpClient() = default;
 
-void HttpClient::abort_request() { client_->stop(); }
-
 HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBodySink& sink) {
-  httplib::Request message;
-  message.method = request.method;
-  message.path = request.parameters.empty()
-                     ? request.path
-                     : httplib::append_query_params(
-                           request.path, {request.parameters.begin(), request.parameters.end()});
-  message.body = request.body;
-  if (!request.body.empty()) message.set_header("Content-Type", request.content_type);
-
-  HttpResponse response;
-  std::exception_ptr sink_exception;
-  message.response_handler = [&](const httplib::Response& head) {
-    response.status = head.status;
-    return true;
-  };
-  message.content_receiver = [&](const char* data, size_t size, uint64_t, uint64_t) {
-    if (!sink || response.status != 200) {
-      response.body.append(data, size);
-      return true;
-    }
-    try {
-      sink({data, size});
-    } catch (...) {
-      sink_exception = std::current_exception();
-    }
-    return !sink_exception;
-  };
-
-  ERR_clear_error();  // SSL_get_error needs an empty queue, and the library never clears it.
-  const httplib::Result result = client_->send(message);
-  if (sink_exception) std::rethrow_exception(sink_exception);
-  if (!result) {
-    const long verify_result = client_->get_openssl_verify_result();
-    throw UnavailableError("{} {}{} failed: {}", request.method, origin_, request.path,
-                           verify_result == X509_V_OK
-                               ? httplib::to_string(result.error())
-                               : X509_verify_cert_error_string(verify_result));
-  }
-  response.status = result->status;
-  response.headers.assign(result->headers.begin(), result->headers.end());
-  return response;
+  return implementation_->send_request(request, sink);
 }
+
+void HttpClient::abort_requests() { implementation_->abort_requests(); }
 
 }  // namespace flowstitch

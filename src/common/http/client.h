@@ -1,18 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <string>
-#include <string_view>
-#include <utility>
-#include <vector>
 
 #include "common/config/deployment.h"
-
-namespace httplib {
-class SSLClient;
-}
+#include "common/http/message.h"
 
 namespace flowstitch {
 
@@ -20,11 +13,9 @@ struct HttpClientOptions {
   Address address;
   TlsFiles tls;              // An empty certificate_path sends no client certificate.
   std::string bearer_token;  // Empty for none.
-  int64_t connect_timeout_us = 3 * kSecondUs;  // Also limits each wait in the TLS handshake.
+  int64_t connect_timeout_us = 3 * kSecondUs;  // Also limits the TLS handshake.
   int64_t read_timeout_us = 60 * kSecondUs;    // Limits each wait for data, not the whole response.
 };
-
-using HttpParameters = std::vector<std::pair<std::string, std::string>>;
 
 struct HttpRequest {
   std::string method = "GET";
@@ -33,15 +24,6 @@ struct HttpRequest {
   std::string body;
   std::string content_type = "application/json";
 };
-
-struct HttpResponse {
-  int status = 0;
-  HttpParameters headers;
-  std::string body;
-};
-
-// Receives the next bytes of a body. An exception that it throws ends the request and propagates.
-using HttpBodySink = std::function<void(std::string_view bytes)>;
 
 // A blocking HTTPS client that keeps its connection open. Use it from one thread at a time.
 class HttpClient {
@@ -54,12 +36,12 @@ class HttpClient {
   // UnavailableError if the connection fails, times out or ends before the response is complete.
   HttpResponse send_request(const HttpRequest& request, const HttpBodySink& sink = {});
 
-  // Makes a send_request that is running on another thread fail.
-  void abort_request();
+  // Makes the running send_request and all later ones fail. Thread-safe.
+  void abort_requests();
 
  private:
-  std::string origin_;
-  std::unique_ptr<httplib::SSLClient> client_;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace flowstitch

@@ -1,53 +1,63 @@
 #pragma once
 
-#include <httplib.h>
-
-#include <functional>
-#include <list>
 #include <memory>
 #include <optional>
-#include <thread>
+#include <stop_token>
 
 #include "common/config/deployment.h"
+#include "common/http/message.h"
 
 namespace flowstitch {
 
-struct HttpServerOptions {
-  std::string name;  // For messages, such as "API".
-  size_t max_connection_count = 0;
-  std::optional<TlsFiles> tls;  // Empty for plain HTTP.
-  // Called before the body is read.
-  std::function<bool(const httplib::Request&)> is_authenticated = [](const httplib::Request&) {
-    return false;
-  };
+// One request, whose header has been read, and the means to answer it once. Methods that read or
+// write throw Error if the connection fails.
+class HttpExchange {
+ public:
+  virtual ~HttpExchange() = default;
+
+  virtual std::string_view get_method() const = 0;
+  virtual std::string_view get_target() const = 0;
+  // Empty if the request has no such header.
+  virtual std::string_view get_header(std::string_view name) const = 0;
+  virtual std::optional<uint64_t> get_content_length() const = 0;
+  // A stop is requested when the client disconnects.
+  virtual std::stop_token get_cancellation() const = 0;
+
+  // Only an authenticated request may take unlimited time and leave its connection open.
+  virtual void mark_authenticated() = 0;
+  // The caller must have limited get_content_length().
+  virtual std::string read_body() = 0;
+
+  virtual void send_response(const HttpResponse& response) = 0;
+  // Sends the status and headers of `response`, and then a chunked body. If `write_body` throws,
+  // the connection closes without the final chunk.
+  virtual void stream_response(const HttpResponse& response,
+                               const std::function<void(const HttpBodySink&)>& write_body) = 0;
 };
 
-// Uses the library's parser and routing, but not its connection handling, which limits neither the
-// size nor the duration of a request's headers and stops listening after most errors of accept.
-//
-// Each connection has a thread. Only an authenticated request may have a body, take unlimited time
-// and leave its connection open. A connection without one is closed if a new client needs its slot.
-class HttpServer final : public httplib::Server {
- public:
-  // Throws InputError if the TLS files cannot be loaded.
-  explicit HttpServer(HttpServerOptions options);
-  // Stops listening, and then waits for the running handlers.
-  ~HttpServer() override;
+// Runs on the connection's own thread and may block. An exception closes the connection.
+using HttpHandler = std::function<void(HttpExchange&)>;
 
-  // Call once, after the handlers are set. Port 0 selects a free port. Returns the port, or throws
-  // Error.
-  uint16_t start_listening(const Address& address);
+struct HttpServerOptions {
+  std::string name;  // For messages, such as "API".
+  Address address;   // Port 0 selects a free port.
+  // Beyond this, connections without an authenticated request are closed for new clients.
+  size_t max_connection_count = 0;
+  std::optional<TlsFiles> tls;  // Empty for plain HTTP.
+};
+
+class HttpServer {
+ public:
+  // Throws InputError if the TLS files cannot be loaded, and Error if the address is unusable.
+  HttpServer(const HttpServerOptions& options, HttpHandler handler);
+  // Stops listening, and then waits for the running handlers.
+  ~HttpServer();
+
+  uint16_t get_port() const;
 
  private:
-  struct Session;
-
-  void run_listener(const std::stop_token& stop);
-  void accept_session(const std::stop_token& stop, std::list<Session>& sessions);
-  void serve_session(const std::stop_token& stop, Session& session);
-
-  const HttpServerOptions options_;
-  std::unique_ptr<SSL_CTX, void (*)(SSL_CTX*)> tls_context_{nullptr, SSL_CTX_free};
-  std::jthread listener_;
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace flowstitch

@@ -1,1 +1,1 @@
-add_module(MODULES common/http common/protocol PACKAGES prometheus-cpp-core cpp-httplib openssl)
+add_module(MODULES common/http common/protocol PACKAGES prometheus-cpp-core openssl)

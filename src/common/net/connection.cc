@@ -2,13 +2,14 @@
 
 #include <netinet/tcp.h>
 
-#include <asio/dispatch.hpp>
-#include <asio/read.hpp>
-#include <asio/write.hpp>
+#include <boost/asio/dispatch.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
 
 #include <bit>
 #include <functional>
 
+#include "common/config/certificate.h"
 #include "common/protocol/state_machine.h"
 
 namespace flowstitch {
@@ -46,8 +47,7 @@ Connection::Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_con
 
 template <typename Continuation>
 auto Connection::make_handler(Continuation continuation) {
-  return [self = shared_from_this(), continuation](std::error_code error,
-                                                   const auto&... result) -> void {
+  return [self = shared_from_this(), continuation](ErrorCode error, const auto&... result) -> void {
     if (error) self->close_socket(error.message());
     if (!self->is_closed_) continuation(result...);
   };
@@ -61,7 +61,7 @@ void Connection::start_client(NodeId peer, const Address& address, int64_t delay
 }
 
 void Connection::start_server() {
-  std::error_code error;
+  ErrorCode error;
   const auto endpoint = stream_.next_layer().remote_endpoint(error);
   remote_address_ = {endpoint.address().to_string(), endpoint.port()};
   asio::dispatch(stream_.get_executor(), [self = shared_from_this()] {
@@ -84,10 +84,21 @@ void Connection::close(const std::string& reason) {
                  [self = shared_from_this(), reason] { self->close_socket(reason); });
 }
 
+void Connection::close_if_revoked() {
+  asio::post(stream_.get_executor(), [self = shared_from_this()] {
+    if (self->is_established_) self->check_peer_key();
+  });
+}
+
+void Connection::check_peer_key() {
+  const X509* certificate = SSL_get0_peer_certificate(stream_.native_handle());
+  if (observer_.is_key_revoked(compute_key_digest(certificate))) close_socket("its key is revoked");
+}
+
 void Connection::close_socket(const std::string& reason) {
   if (std::exchange(is_closed_, true)) return;
   is_established_ = false;
-  std::error_code error;
+  ErrorCode error;
   stream_.next_layer().close(error);
   timer_.cancel();
   asio::dispatch(observer_.get_executor(), [self = shared_from_this(), reason] {
@@ -97,7 +108,7 @@ void Connection::close_socket(const std::string& reason) {
 
 void Connection::resolve_address() {
   // Asio resolves on one thread, where a literal address would wait for every slow DNS query.
-  std::error_code error;
+  ErrorCode error;
   const asio::ip::address literal = asio::ip::make_address(remote_address_.host, error);
   if (!error) {
     endpoints_ = {{literal, remote_address_.port}};
@@ -115,14 +126,14 @@ void Connection::resolve_address() {
 // Each endpoint has its own timeout, so that one that discards packets does not hide the others.
 void Connection::connect_socket() {
   timer_.expires_after(std::chrono::microseconds(kConnectTimeoutUs));
-  timer_.async_wait([self = shared_from_this(), count = endpoints_.size()](std::error_code error) {
+  timer_.async_wait([self = shared_from_this(), count = endpoints_.size()](ErrorCode error) {
     if (!error && self->endpoints_.size() == count) self->stream_.next_layer().cancel(error);
   });
   stream_.next_layer().async_connect(
       endpoints_.front(), std::bind_front(&Connection::finish_connect, shared_from_this()));
 }
 
-void Connection::finish_connect(std::error_code error) {
+void Connection::finish_connect(ErrorCode error) {
   if (is_closed_) return;
   if (!error) {
     endpoints_.clear();
@@ -140,7 +151,7 @@ void Connection::finish_connect(std::error_code error) {
 void Connection::start_handshake(asio::ssl::stream_base::handshake_type type) {
   configure_socket(stream_.next_layer().native_handle());
   timer_.expires_after(std::chrono::microseconds(kHandshakeTimeoutUs));
-  timer_.async_wait([self = shared_from_this()](std::error_code error) {
+  timer_.async_wait([self = shared_from_this()](ErrorCode error) {
     if (!error && !self->is_established_) self->close_socket("TLS handshake timed out");
   });
   stream_.async_handshake(type, make_handler([this] { finish_handshake(); }));
@@ -158,6 +169,8 @@ void Connection::finish_handshake() {
                              identity ? "is another node" : "is not in deployment.toml"));
     return;
   }
+  check_peer_key();
+  if (is_closed_) return;
   peer_ = identity;
   is_established_ = true;
   stream_.next_layer().non_blocking(true);
@@ -190,7 +203,7 @@ void Connection::read_body() {
 // Reads all that has arrived. An asynchronous read yields after each TLS record, so the bodies of
 // all connections would be in memory at once.
 void Connection::continue_body(asio::mutable_buffer remainder) {
-  std::error_code error;
+  ErrorCode error;
   while (remainder.size() > 0 && !error) remainder += stream_.read_some(remainder, error);
   if (!error) return deliver_message();
   if (error != asio::error::would_block) return close_socket(error.message());

@@ -1,11 +1,9 @@
 // Internal to net/.
 #pragma once
 
-#include <utility>  // Asio 1.22 uses std::exchange without including this.
-
-#include <asio/ip/tcp.hpp>
-#include <asio/ssl/stream.hpp>
-#include <asio/steady_timer.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/steady_timer.hpp>
 
 #include <atomic>
 #include <deque>
@@ -15,6 +13,7 @@
 #include <vector>
 
 #include "common/config/deployment.h"
+#include "common/http/tls_context.h"
 #include "common/protocol/message.h"
 
 namespace flowstitch {
@@ -24,8 +23,9 @@ class Connection;
 class ConnectionObserver {
  public:
   virtual ~ConnectionObserver() = default;
-  // Thread-safe. The other methods are called on this executor.
+  // The first two are thread-safe. The other methods are called on this executor.
   virtual asio::any_io_executor get_executor() const = 0;
+  virtual bool is_key_revoked(const std::string& key_digest) = 0;
   virtual void handle_open(const std::shared_ptr<Connection>& connection) = 0;
   virtual void handle_receive(NodeId source, const Message& message) = 0;
   virtual void handle_close(const Connection& connection, const std::string& reason) = 0;
@@ -45,6 +45,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Messages queue until the handshake ends, and are lost if the connection closes.
   void send_message(Message message);
   void close(const std::string& reason);
+  void close_if_revoked();
 
   size_t get_queued_bytes() const { return queued_bytes_; }
   // Empty on the server side until the handshake ends.
@@ -67,9 +68,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void close_socket(const std::string& reason);
   void resolve_address();
   void connect_socket();
-  void finish_connect(std::error_code error);
+  void finish_connect(ErrorCode error);
   void start_handshake(asio::ssl::stream_base::handshake_type type);
   void finish_handshake();
+  void check_peer_key();
   void read_prefix();
   void read_body();
   void continue_body(asio::mutable_buffer remainder);

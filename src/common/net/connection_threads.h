@@ -1,10 +1,8 @@
 // Internal to net/.
 #pragma once
 
-#include <utility>  // Asio 1.22 uses std::exchange without including this.
-
-#include <asio/any_io_executor.hpp>
-#include <asio/thread_pool.hpp>
+#include <boost/asio/any_io_executor.hpp>
+#include <boost/asio/thread_pool.hpp>
 
 #include <deque>
 #include <optional>
@@ -19,21 +17,21 @@ class ConnectionThreads {
   }
 
   // Round-robin. Empty if there is no thread.
-  std::optional<asio::any_io_executor> select_executor() {
+  std::optional<boost::asio::any_io_executor> select_executor() {
     if (pools_.empty()) return std::nullopt;
     return pools_[selection_count_++ % pools_.size()].get_executor();
   }
 
   // No handler runs after this. Sockets may exist until destruction.
   void stop() {
-    for (asio::thread_pool& pool : pools_) {
+    for (boost::asio::thread_pool& pool : pools_) {
       pool.stop();
       pool.join();
     }
   }
 
  private:
-  std::deque<asio::thread_pool> pools_;
+  std::deque<boost::asio::thread_pool> pools_;
   size_t selection_count_ = 0;
 };
 

@@ -2,7 +2,7 @@
 
 #include <prometheus/text_serializer.h>
 
-#include "common/http/server.h"
+#include <algorithm>
 
 namespace flowstitch {
 namespace {
@@ -26,26 +26,20 @@ std::string format_metrics(const Metrics& metrics) {
   return prometheus::TextSerializer().Serialize(families);
 }
 
+HttpResponse make_metrics_response(std::string_view path, const MetricsServer::Source& source) {
+  const HttpParameters headers = {{"Content-Type", "text/plain; version=0.0.4"}};
+  if (path != "/metrics" && path != "/healthz") return {404};
+  const std::optional<Metrics> metrics = source();
+  if (!metrics) return {503, headers, "the event loop does not respond\n"};
+  return {200, headers, path == "/metrics" ? format_metrics(*metrics) : "ok\n"};
+}
+
 }  // namespace
 
 MetricsServer::MetricsServer(const Address& address, const Source& source)
-    : server_(
-          std::make_unique<HttpServer>(HttpServerOptions{"metrics", kMaxMetricsConnectionCount})) {
-  server_->set_pre_routing_handler([source](const auto& request, httplib::Response& response) {
-    if (request.path != "/metrics" && request.path != "/healthz") {
-      response.status = 404;
-    } else if (const std::optional<Metrics> metrics = source()) {
-      response.set_content(request.path == "/metrics" ? format_metrics(*metrics) : "ok\n",
-                           "text/plain; version=0.0.4");
-    } else {
-      response.status = 503;
-      response.set_content("the event loop does not respond\n", "text/plain");
-    }
-    return httplib::Server::HandlerResponse::Handled;
-  });
-  port_ = server_->start_listening(address);
-}
-
-MetricsServer::~MetricsServer() = default;
+    : server_({"metrics", address, kMaxMetricsConnectionCount}, [source](HttpExchange& exchange) {
+        exchange.send_response(
+            make_metrics_response(get_target_path(exchange.get_target()), source));
+      }) {}
 
 }  // namespace flowstitch

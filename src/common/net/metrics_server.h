@@ -1,15 +1,12 @@
 #pragma once
 
 #include <functional>
-#include <memory>
 #include <optional>
 
 #include "common/base/metrics.h"
-#include "common/config/deployment.h"
+#include "common/http/server.h"
 
 namespace flowstitch {
-
-class HttpServer;
 
 // Serves GET /metrics and /healthz over plain HTTP, on its own threads, until it is destroyed.
 class MetricsServer {
@@ -19,13 +16,11 @@ class MetricsServer {
 
   // Port 0 selects a free port.
   MetricsServer(const Address& address, const Source& source);
-  ~MetricsServer();
 
-  uint16_t get_port() const { return port_; }
+  uint16_t get_port() const { return server_.get_port(); }
 
  private:
-  std::unique_ptr<HttpServer> server_;
-  uint16_t port_ = 0;
+  HttpServer server_;
 };
 
 }  // namespace flowstitch

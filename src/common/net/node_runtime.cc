@@ -8,8 +8,8 @@
 #include "common/net/metrics_server.h"
 #include "common/net/tls_transport.h"
 
-#include <asio/post.hpp>
-#include <asio/signal_set.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
 
 namespace flowstitch {
 namespace {
@@ -55,7 +55,7 @@ class NodeRuntime::Implementation final : public Transport {
     if (options_.metrics_address) {
       metrics_server.emplace(*options_.metrics_address, [this] { return request_metrics(); });
     }
-    signals_.async_wait([this](std::error_code, int) { io_context_.stop(); });
+    signals_.async_wait([this](ErrorCode, int) { io_context_.stop(); });
     deliver_tick(tick_interval_us);
     io_context_.run();
     io_context_.restart();
@@ -87,7 +87,8 @@ class NodeRuntime::Implementation final : public Transport {
     tick_timer_.expires_after(std::chrono::microseconds(interval_us - get_time_us() % interval_us));
     for (StateMachine* machine : machines_) machine->handle_tick(get_time_us());
     options_.host->flush_messages(transport_);
-    tick_timer_.async_wait([this, interval_us](std::error_code error) {
+    transport_.close_revoked_connections();
+    tick_timer_.async_wait([this, interval_us](ErrorCode error) {
       if (!error) deliver_tick(interval_us);
     });
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/file.h"
 #include "common/base/log.h"
 
 namespace flowstitch {
@@ -14,23 +13,9 @@ constexpr size_t kMaxRouterQueueBytes = size_t{4} << 20;
 constexpr size_t kMaxServerQueueBytes = 2 * kMaxMessageBytes;
 
 asio::ssl::context create_tls_context(const TlsFiles& files) {
-  asio::ssl::context context(asio::ssl::context::tlsv13);
-  try {
-    context.add_certificate_authority(asio::buffer(read_file(files.authority_path)));
-    context.use_certificate_chain(asio::buffer(read_file(files.certificate_path)));
-    context.use_private_key(asio::buffer(read_file(files.key_path)), asio::ssl::context::pem);
-  } catch (const std::system_error& error) {
-    throw InputError("cannot load {}, {} and {}: {}", files.authority_path, files.certificate_path,
-                     files.key_path, error.what());
-  }
-  // Loading compares the key only with a certificate of the same algorithm.
-  if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
-    throw InputError("{} is not the key of {}", files.key_path, files.certificate_path);
-  }
-  context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+  asio::ssl::context context = load_tls_context(files);
+  SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
-  SSL_CTX_set_num_tickets(context.native_handle(), 0);
-  SSL_CTX_set_mode(context.native_handle(), SSL_MODE_NO_AUTO_CHAIN);  // Peers have the authority.
   return context;
 }
 
@@ -44,6 +29,7 @@ TlsTransport::TlsTransport(asio::io_context& io_context, ConnectionThreads& thre
       self_(self),
       receiver_(std::move(receiver)),
       tls_context_(create_tls_context(deployment.get_tls_files(self))),
+      access_(get_access_list_path(deployment.get_authority_path())),
       acceptor_(io_context),
       accept_retry_timer_(io_context) {
   const std::optional<Address> address = deployment.get_listen_address(self);
@@ -52,8 +38,8 @@ TlsTransport::TlsTransport(asio::io_context& io_context, ConnectionThreads& thre
     asio::ip::tcp::resolver resolver(io_context);
     const auto endpoints = resolver.resolve(address->host, std::to_string(address->port));
     acceptor_ = asio::ip::tcp::acceptor(io_context, endpoints.begin()->endpoint());
-  } catch (const std::system_error& error) {
-    throw Error("cannot listen on {}: {}", format_address(*address), error.what());
+  } catch (const boost::system::system_error& error) {
+    throw Error("cannot listen on {}: {}", format_address(*address), error.code().message());
   }
   accept_connection();
 }
@@ -86,11 +72,23 @@ size_t TlsTransport::get_queued_bytes(NodeId destination) const {
 }
 
 void TlsTransport::collect_metrics(Metrics& metrics) const {
+  metrics.push_back({"revoked_keys", "Node keys that this node refuses",
+                     static_cast<double>(revoked_key_count_)});
   metrics.push_back({"rejected_connections_total", "Incoming connections that did not authenticate",
                      static_cast<double>(rejected_connection_count_)});
   metrics.push_back({"discarded_messages_total",
                      "Messages not sent because the peer was not connected or its queue was full",
                      static_cast<double>(discarded_message_count_)});
+}
+
+void TlsTransport::close_revoked_connections() {
+  const size_t key_count = access_.get_list()->revoked_keys.size();
+  if (std::exchange(revoked_key_count_, key_count) == key_count) return;
+  for (const auto& [address, connection] : open_connections_) connection->close_if_revoked();
+}
+
+bool TlsTransport::is_key_revoked(const std::string& key_digest) {
+  return access_.get_list()->revoked_keys.contains(key_digest);
 }
 
 void TlsTransport::handle_open(const std::shared_ptr<Connection>& connection) {
@@ -114,6 +112,7 @@ void TlsTransport::handle_receive(NodeId source, const Message& message) {
 }
 
 void TlsTransport::handle_close(const Connection& connection, const std::string& reason) {
+  open_connections_.erase(&connection);
   const std::string address = format_address(connection.get_remote_address());
   const std::optional<NodeId> node = connection.get_peer();
   if (!node) {
@@ -139,16 +138,19 @@ void TlsTransport::handle_close(const Connection& connection, const std::string&
 
 std::shared_ptr<Connection> TlsTransport::create_connection(asio::ip::tcp::socket socket) {
   ConnectionObserver& observer = *this;
-  return std::make_shared<Connection>(std::move(socket), tls_context_, deployment_, observer);
+  auto connection =
+      std::make_shared<Connection>(std::move(socket), tls_context_, deployment_, observer);
+  open_connections_[connection.get()] = connection;
+  return connection;
 }
 
 void TlsTransport::accept_connection() {
   const asio::any_io_executor executor = threads_.select_executor().value_or(get_executor());
-  acceptor_.async_accept(executor, [this](std::error_code error, asio::ip::tcp::socket socket) {
+  acceptor_.async_accept(executor, [this](ErrorCode error, asio::ip::tcp::socket socket) {
     if (error) {
       log_error("cannot accept a connection: {}", error.message());
       accept_retry_timer_.expires_after(std::chrono::microseconds(kMaxBackoffUs));
-      accept_retry_timer_.async_wait([this](std::error_code) { accept_connection(); });
+      accept_retry_timer_.async_wait([this](ErrorCode) { accept_connection(); });
       return;
     }
     create_connection(std::move(socket))->start_server();

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "common/config/access_list.h"
 #include "common/net/connection.h"
 #include "common/net/connection_threads.h"
 #include "common/protocol/state_machine.h"
@@ -23,6 +24,8 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void send_message(NodeId destination, Message message) override;
   size_t get_queued_bytes(NodeId destination) const override;
   void collect_metrics(Metrics& metrics) const;
+  // Applies changes of access.toml. Call it at least once per second.
+  void close_revoked_connections();
 
  private:
   struct Peer {
@@ -33,6 +36,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   };
 
   asio::any_io_executor get_executor() const override { return io_context_.get_executor(); }
+  bool is_key_revoked(const std::string& key_digest) override;
   void handle_open(const std::shared_ptr<Connection>& connection) override;
   void handle_receive(NodeId source, const Message& message) override;
   void handle_close(const Connection& connection, const std::string& reason) override;
@@ -45,9 +49,12 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   NodeId self_;
   Receiver receiver_;
   asio::ssl::context tls_context_;
+  AccessListWatcher access_;
+  size_t revoked_key_count_ = 0;
   asio::ip::tcp::acceptor acceptor_;
   asio::steady_timer accept_retry_timer_;
   std::map<NodeId, Peer> peers_;
+  std::map<const Connection*, std::shared_ptr<Connection>> open_connections_;
   int64_t last_rejection_log_us_ = 0;
   uint64_t rejected_connection_count_ = 0;
   uint64_t discarded_message_count_ = 0;

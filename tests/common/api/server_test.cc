@@ -9,6 +9,7 @@
 #include "common/api_client/client.h"
 #include "common/base/descriptor_limit.h"
 #include "common/base/file_descriptor.h"
+#include "common/base/sleep.h"
 #include "common/config/certificate.h"
 #include "common/config/secrets.h"
 #include "common/http/client.h"
@@ -75,6 +76,36 @@ TEST_F(ServerTest, RequiresTheExactToken) {
   EXPECT_THROW(fetch_from({address}, "wrong"), InputError);
 }
 
+TEST_F(ServerTest, OnlyAnAdministrativeTokenMayChangeState) {
+  const std::string reader = create_named_token(deployment_, "analyst", false);
+  const std::string administrator = create_named_token(deployment_, "billing", true);
+  const Address address = start_echo_server();
+  EXPECT_EQ(fetch_from({address}, administrator), "body");
+  HttpClient client({address, {deployment_.get_authority_path()}, reader});
+  EXPECT_EQ(client.send_request({"POST", "/v1/test"}).status, kHttpForbidden);
+}
+
+TEST_F(ServerTest, ClientRejectsAServerWhoseKeyIsRevoked) {
+  const Address revoked = start_echo_server();
+  replace_node_key(deployment_, "collector-0");
+  EXPECT_THROW(fetch_from({revoked}), UnavailableError);
+  EXPECT_EQ(fetch_from({revoked, start_echo_server()}), "body");
+}
+
+TEST_F(ServerTest, CancellingARequestCancelsItsHandler) {
+  std::stop_source cancellation;
+  std::promise<bool> was_cancelled;
+  const Address address = start_server([&](const ApiRequest& request) {
+    cancellation.request_stop();
+    was_cancelled.set_value(!sleep_unless_stopped(request.cancellation, std::chrono::seconds(30)));
+    return ApiResponse{};
+  });
+  request_.cancellation = cancellation.get_token();
+  EXPECT_THROW(fetch_from({address, start_echo_server()}), UnavailableError);
+  EXPECT_TRUE(was_cancelled.get_future().get());
+  servers_.clear();
+}
+
 TEST_F(ServerTest, RejectsUnknownParametersAndOversizedBodies) {
   const Address address = start_echo_server();
   request_.parameters = {{"nane", "a"}};
@@ -87,9 +118,10 @@ TEST_F(ServerTest, RejectsUnknownParametersAndOversizedBodies) {
 TEST_F(ServerTest, ClosesAConnectionWithOversizedHeadersButAcceptsTheLargestBody) {
   const Address address = start_echo_server();
   // Without the limit, the server would read the whole header and then answer.
-  HttpClient oversized_client(
-      {address, {deployment_.get_authority_path()}, std::string(1 << 20, 'x')});
-  EXPECT_THROW(oversized_client.send_request({"POST", "/v1/test"}), UnavailableError);
+  HttpClient oversized_client({address, {deployment_.get_authority_path()}, kToken});
+  EXPECT_THROW(
+      oversized_client.send_request({"POST", "/v1/test", {{"name", std::string(1 << 20, 'x')}}}),
+      UnavailableError);
 
   HttpClient client({address, {deployment_.get_authority_path()}, kToken});
   const std::string name(4000, 'n');

@@ -1,0 +1,174 @@
+#include "common/http/server_session.h"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/ssl/ssl_stream.hpp>
+
+#include "common/base/error.h"
+#include "common/base/log.h"
+
+namespace flowstitch {
+
+namespace http = boost::beast::http;
+
+namespace {
+
+constexpr uint32_t kMaxHeaderBytes = 64 << 10;
+constexpr int64_t kRequestReadTimeoutUs = 10 * kSecondUs;
+constexpr int64_t kResponseWriteTimeoutUs = 300 * kSecondUs;  // A client may feed a slow program.
+
+class DisconnectionError : public Error {
+ public:
+  using Error::Error;
+};
+
+template <typename Stream>
+class StreamExchange final : public HttpExchange {
+ public:
+  StreamExchange(ServerSession& session, Stream& stream, boost::beast::flat_buffer& buffer)
+      : session_(session), stream_(stream), buffer_(buffer) {
+    parser_.header_limit(kMaxHeaderBytes);
+    parser_.body_limit(UINT64_MAX);
+    // In Boost 1.81, header_limit does not count the fields that earlier reads have parsed.
+    for (size_t header_bytes = 0; !parser_.is_header_done();) {
+      header_bytes += read_next_bytes();
+      if (header_bytes > kMaxHeaderBytes) throw DisconnectionError("the header is too large");
+    }
+  }
+
+  std::string_view get_method() const override { return parser_.get().method_string(); }
+  std::string_view get_target() const override { return parser_.get().target(); }
+  std::string_view get_header(std::string_view name) const override { return parser_.get()[name]; }
+  std::stop_token get_cancellation() const override { return session_.disconnection.get_token(); }
+
+  std::optional<uint64_t> get_content_length() const override {
+    if (const auto length = parser_.content_length()) return *length;
+    return std::nullopt;
+  }
+
+  void mark_authenticated() override {
+    is_authenticated_ = true;
+    session_.idle_since_us = session_.deadline_us = ServerSession::kNever;
+  }
+
+  std::string read_body() override {
+    if (boost::beast::iequals(get_header("Expect"), "100-continue")) {
+      write_buffers(asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
+    }
+    buffer_.reserve(parser_.is_done() ? 0 : kMaxHeaderBytes);  // Sets the size of each read.
+    while (!parser_.is_done()) read_next_bytes();
+    return std::move(parser_.get().body());
+  }
+
+  void send_response(const HttpResponse& response) override {
+    Message message = make_message(response);
+    message.content_length(response.body.size());
+    if (get_method() != "HEAD") message.body() = {response.body.data(), response.body.size()};
+    transfer_bytes(kResponseWriteTimeoutUs,
+                   [&](ErrorCode& error) { http::write(stream_, message, error); });
+  }
+
+  void stream_response(const HttpResponse& response,
+                       const std::function<void(const HttpBodySink&)>& write_body) override {
+    Message message = make_message(response);
+    message.chunked(true);
+    http::response_serializer<typename Message::body_type> serializer(message);
+    transfer_bytes(kResponseWriteTimeoutUs,
+                   [&](ErrorCode& error) { http::write_header(stream_, serializer, error); });
+    if (get_method() == "HEAD") return;
+    write_body([this](std::string_view bytes) {
+      // An empty chunk would end the body.
+      if (!bytes.empty()) write_buffers(http::make_chunk(asio::buffer(bytes)));
+    });
+    write_buffers(http::make_chunk_last());
+  }
+
+  // An unread body would be parsed as the next request.
+  bool is_connection_reusable() const {
+    return is_authenticated_ && parser_.is_done() && parser_.keep_alive();
+  }
+
+ private:
+  using Message = http::response<http::span_body<const char>>;
+
+  Message make_message(const HttpResponse& response) const {
+    Message message;
+    message.result(response.status);
+    for (const auto& [name, value] : response.headers) message.set(name, value);
+    message.keep_alive(is_connection_reusable());
+    return message;
+  }
+
+  // An unauthenticated request keeps the deadline that its start has set.
+  template <typename Operation>
+  void transfer_bytes(int64_t timeout_us, Operation operation) {
+    if (is_authenticated_) session_.deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
+    ErrorCode error;
+    operation(error);
+    if (error) throw DisconnectionError("the client has disconnected: {}", error.message());
+    if (is_authenticated_) session_.deadline_us = ServerSession::kNever;
+  }
+
+  size_t read_next_bytes() {
+    size_t parsed_bytes = 0;
+    transfer_bytes(kRequestReadTimeoutUs, [&](ErrorCode& error) {
+      parsed_bytes = http::read_some(stream_, buffer_, parser_, error);
+    });
+    return parsed_bytes;
+  }
+
+  template <typename Buffers>
+  void write_buffers(const Buffers& buffers) {
+    transfer_bytes(kResponseWriteTimeoutUs,
+                   [&](ErrorCode& error) { asio::write(stream_, buffers, error); });
+  }
+
+  ServerSession& session_;
+  Stream& stream_;
+  boost::beast::flat_buffer& buffer_;
+  http::request_parser<http::string_body> parser_;
+  bool is_authenticated_ = false;
+};
+
+void start_idle_timeout(ServerSession& session) {
+  session.idle_since_us = read_clock_us(CLOCK_MONOTONIC);
+  session.deadline_us = session.idle_since_us + kRequestReadTimeoutUs;
+}
+
+template <typename Stream>
+void serve_stream(ServerSession& session, Stream& stream, const HttpHandler& handler) {
+  boost::beast::flat_buffer buffer;
+  while (true) {
+    StreamExchange<Stream> exchange(session, stream, buffer);
+    handler(exchange);
+    if (!exchange.is_connection_reusable()) return;
+    start_idle_timeout(session);
+  }
+}
+
+}  // namespace
+
+void ServerSession::serve_requests(asio::ssl::context* tls_context, const HttpHandler& handler) {
+  start_idle_timeout(*this);
+  ErrorCode error;
+  socket.set_option(asio::ip::tcp::no_delay(true), error);
+  try {
+    if (tls_context == nullptr) {
+      serve_stream(*this, socket, handler);
+    } else {
+      boost::beast::ssl_stream<asio::ip::tcp::socket&> stream(socket, *tls_context);
+      stream.handshake(asio::ssl::stream_base::server, error);
+      if (!error) serve_stream(*this, stream, handler);
+    }
+  } catch (const DisconnectionError&) {
+    // The usual end of a connection.
+  } catch (const std::exception& exception) {
+    if (!disconnection.stop_requested()) log_warning("aborted a response: {}", exception.what());
+  }
+  // Closing a socket with unread input resets the connection, which can discard the response.
+  if (idle_since_us == kNever) start_idle_timeout(*this);
+  socket.shutdown(asio::socket_base::shutdown_send, error);
+  for (std::array<char, 4096> input{}; !error;) socket.read_some(asio::buffer(input), error);
+}
+
+}  // namespace flowstitch
