@@ -1,12 +1,20 @@
 # The files beside the program, and the Debian package that scripts/package builds.
 install(DIRECTORY examples packaging/prometheus DESTINATION share/flowstitch)
 install(DIRECTORY docs DESTINATION share/doc/flowstitch)
-install(FILES README.md DESTINATION share/doc/flowstitch)
+configure_file(packaging/debian/changelog changelog COPYONLY)
+execute_process(COMMAND gzip -9nkf ${PROJECT_BINARY_DIR}/changelog COMMAND_ERROR_IS_FATAL ANY)
+install(FILES README.md CHANGELOG.md packaging/debian/copyright ${PROJECT_BINARY_DIR}/changelog.gz
+        DESTINATION share/doc/flowstitch)
 install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)
-set(CPACK_PACKAGE_CONTACT "flowstitch maintainers")
+set(CPACK_PACKAGE_CONTACT "flowstitch maintainers <maintainers@flowstitch.example>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "Network-wide flow sampling for backbone operators")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "Routers divide the flow hash space among themselves, so that together they
+record nearly every flow exactly once within their memory budgets. This package
+contains the router, controller, collector, topology feed and client commands.")
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
