@@ -26,6 +26,7 @@ Feed::Feed(const FeedOptions& options, Topology initial_topology, Transport& tra
 
 void Feed::set_state(int64_t now_us, int64_t time_us, std::vector<Link> links,
                      std::optional<uint64_t> event_count) {
+  check_clock(now_us);
   const bool is_changed = links != topology_.links;
   if (is_observing() && !is_changed && event_count == event_count_) {
     advance_watermark(time_us);
@@ -44,6 +45,7 @@ void Feed::set_state(int64_t now_us, int64_t time_us, std::vector<Link> links,
 }
 
 void Feed::add_event(int64_t now_us, int64_t time_us, std::vector<Link> links) {
+  check_clock(now_us);
   for (const Link& link : links) topology_.set_link(link);
   ++event_count_;
   last_event_us_ = time_us;
@@ -69,7 +71,21 @@ void Feed::restart_observation(int64_t begin_us) {
 
 void Feed::handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) {}
 
+// After a backward step, no history would be recorded until the clock had caught up.
+void Feed::check_clock(int64_t now_us) {
+  const int64_t lead_us = recorder_.get_confirmed_us() - now_us;
+  if (std::exchange(last_clock_us_, now_us) <= now_us || lead_us <= options_.timing.epoch_us)
+    return;
+  log_warning("the clock stepped back by {} s; routing history starts again", lead_us / kSecondUs);
+  const bool was_observing = is_observing();
+  recorder_.discard_observation();
+  if (!was_observing) return;
+  ++gap_count_;
+  recorder_.begin_observation(now_us, topology_.links);
+}
+
 void Feed::handle_tick(int64_t now_us) {
+  check_clock(now_us);
   if (last_update_us_ && has_elapsed(now_us, *last_update_us_, kHeartbeatIntervalUs)) {
     send_update(now_us);
   }
@@ -80,6 +96,7 @@ void Feed::send_update(int64_t now_us) {
   update.set_incarnation(incarnation_);
   update.set_event_count(event_count_);
   update.set_last_event_us(last_event_us_);
+  update.set_time_us(now_us);
   encode_links(topology_.links, *update.mutable_links());
   const Message message = make_message(Channel::kTopology, update);
   for (uint16_t index = 0; index < options_.controller_count; ++index) {

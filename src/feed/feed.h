@@ -49,6 +49,7 @@ class Feed : public StateMachine {
 
  private:
   void restart_observation(int64_t begin_us);
+  void check_clock(int64_t now_us);
   void send_update(int64_t now_us);
 
   const FeedOptions options_;
@@ -60,6 +61,7 @@ class Feed : public StateMachine {
   uint64_t event_count_ = 0;
   int64_t last_event_us_ = 0;
   std::optional<int64_t> last_update_us_;
+  int64_t last_clock_us_ = 0;
   uint64_t gap_count_ = 0;
 };
 

@@ -20,7 +20,7 @@ void run_feed(const FeedNodeOptions& options) {
   NodeRuntime runtime(deployment, {Role::kFeed}, options.node.runtime);
   std::optional<Uploader> uploader;  // Outlives the executor.
   WorkerExecutor executor(runtime);
-  uploader.emplace(UploaderOptions{deployment.timing, deployment.get_shard_count()},
+  uploader.emplace(UploaderOptions{deployment.timing, deployment.get_shard_layout()},
                    runtime.get_transport(), Uploader::ResultHandler(), disk.get(), &executor);
 
   const auto incarnation = static_cast<uint64_t>(runtime.get_time_us());

@@ -7,6 +7,12 @@
 #include "common/protocol/link_states.h"
 
 namespace flowstitch::feed {
+namespace {
+
+// A source that confirms more epochs at once has had a clock step. They get no history.
+constexpr Epoch kMaxConfirmedEpochCount = 120;
+
+}  // namespace
 
 HistoryRecorder::HistoryRecorder(const Timing& timing, int64_t time_error_us,
                                  HistoryHandler handle_history)
@@ -31,6 +37,12 @@ void HistoryRecorder::end_observation() {
   is_observing_ = false;
 }
 
+void HistoryRecorder::discard_observation() {
+  events_.clear();
+  is_observing_ = false;
+  confirmed_us_ = 0;
+}
+
 void HistoryRecorder::add_event(FeedEvent event) {
   if (!is_observing_) return;
   confirm_until(event.time_us - 1);
@@ -39,6 +51,13 @@ void HistoryRecorder::add_event(FeedEvent event) {
 
 void HistoryRecorder::confirm_until(int64_t time_us) {
   if (!is_observing_) return;
+  if (time_us >= timing_.get_start_us(next_epoch_ + kMaxConfirmedEpochCount)) {
+    Topology state = base_state_;
+    for (const FeedEvent& event : events_) {
+      for (const Link& link : event.links) state.set_link(link);
+    }
+    return begin_observation(time_us, std::move(state.links));
+  }
   confirmed_us_ = std::max(confirmed_us_, time_us);
   while (timing_.get_end_us(next_epoch_) + margin_us_ <= confirmed_us_) emit_next_history();
 }

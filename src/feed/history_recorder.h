@@ -37,6 +37,8 @@ class HistoryRecorder {
   void begin_observation(int64_t begin_us, std::vector<Link> links);
   // Emits partial histories for the epochs that the observation does not span.
   void end_observation();
+  // Ends the observation without a history, and forgets the confirmed time.
+  void discard_observation();
 
   // These two do nothing outside an observation. `event.time_us` must exceed get_confirmed_us().
   void add_event(FeedEvent event);

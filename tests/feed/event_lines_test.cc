@@ -97,6 +97,19 @@ TEST_F(EventLines, ARestartedSourceSupersedesHigherEventCounts) {
   EXPECT_EQ(feed_.get_topology().links, (std::vector<Link>{{0, 2, 1}, {2, 0, 1}}));
 }
 
+TEST_F(EventLines, HistoryResumesAfterAForwardAndABackwardClockStep) {
+  constexpr int64_t kStepSeconds = 20 * 86'400;
+  const auto confirm_time = [&](int64_t seconds) {
+    feed_.handle_tick(seconds * kSecondUs);
+    feed_.advance_watermark(seconds * kSecondUs);
+  };
+  feed_.set_state(5 * kSecondUs, 5 * kSecondUs, feed_.get_topology().links);
+  for (const int64_t seconds : {25L, kStepSeconds + 26, kStepSeconds + 45, 46L, 65L}) {
+    confirm_time(seconds);
+  }
+  EXPECT_EQ(list_complete_epochs(), (std::vector<Epoch>{1, 5, kStepSeconds / 10 + 3}));
+}
+
 // The weight of link a-b is the number of its latest event, so a history can be checked exactly.
 TEST_F(EventLines, EveryHistoryIsTrueWhenTheSourceRestartsAtRandom) {
   std::mt19937 random(1);

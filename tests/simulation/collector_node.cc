@@ -178,7 +178,9 @@ class Client {
 void start_collector(Cluster& cluster, Process& process) {
   Host& host = process.get_host();
   auto& store = process.add_component<collector::LocalStore>(
-      process.add_component<ObservedDisk>(cluster, host));
+      process.add_component<ObservedDisk>(cluster, host),
+      collector::StoreOptions{1, cluster.timing,
+                              [&cluster] { return cluster.scheduler.get_time_us(); }});
   cluster.local_stores[host.id.index] = &store;
   collector::ReplicaOptions options{host.id.index, cluster.timing};
   options.maintenance.scrub_interval_us = 2 * cluster.timing.epoch_us;

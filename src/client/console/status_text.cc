@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "common/api/time_range.h"
 #include "common/formats/text_table.h"
@@ -102,12 +103,41 @@ std::string format_replicas(const Json& replicas) {
   return format_section("Collectors", "<<<<><<", rows);
 }
 
+std::string format_duration(int64_t duration_us) {
+  const double seconds = convert_to_seconds(duration_us);
+  for (const auto& [unit_seconds, unit] : {std::pair(86'400, "days"), {3600, "h"}, {60, "min"}}) {
+    if (seconds >= 2 * unit_seconds) return fmt::format("{:.1f} {}", seconds / unit_seconds, unit);
+  }
+  return fmt::format("{:.1f} s", seconds);
+}
+
+std::string format_clock_errors(const Json& errors) {
+  std::vector<TextRow> rows = {{"NODE", "CLOCK"}};
+  for (const Json& error : errors) {
+    const int64_t offset_us = error.at("offset_us");
+    rows.push_back({error.at("node").get<std::string>(),
+                    format_duration(std::abs(offset_us)) + (offset_us > 0 ? " ahead" : " behind")});
+  }
+  return format_section("Nodes whose clocks disagree with the others", "<<", rows);
+}
+
+std::string format_outdated_nodes(const Json& replicas) {
+  std::set<std::string> nodes;
+  for (const Json& replica : replicas) {
+    nodes.merge(replica.value("nodes_with_outdated_shards", std::set<std::string>()));
+  }
+  std::vector<TextRow> rows = {{"NODE"}};
+  for (const std::string& node : nodes) rows.push_back({node});
+  return format_section("Nodes that must restart with the new list of shards", "<", rows);
+}
+
 }  // namespace
 
 std::string format_status_text(const std::string& body) {
   const Json status = Json::parse(body);
   return format_controller(status.at("controller"), status.at("time_us")) +
-         format_replicas(status.at("replicas"));
+         format_clock_errors(status.value("clock_errors", Json::array())) +
+         format_outdated_nodes(status.at("replicas")) + format_replicas(status.at("replicas"));
 }
 
 }  // namespace flowstitch::client

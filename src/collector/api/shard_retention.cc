@@ -19,6 +19,8 @@ constexpr int64_t kRetentionPollsPerEpoch = 4;
 Epoch find_first_held_epoch(const ApiContext& context, uint16_t shard, EpochRange range) {
   const Timing& timing = context.deployment.timing;
   const Json replica = Json::parse(context.fetch_from_shard(shard, {.path = "/v1/replica"}));
+  const Epoch first_continuous = replica.value("first_continuous_epoch", Epoch{0});
+  range.first = std::clamp(first_continuous, range.first, range.last + 1);
   if (const Json& oldest_us = replica.at("oldest_us"); !oldest_us.is_null()) {
     range.last = std::min(range.last, timing.get_epoch(oldest_us) - 1);
   }
@@ -31,15 +33,53 @@ Epoch find_first_held_epoch(const ApiContext& context, uint16_t shard, EpochRang
   return epochs.empty() ? range.last + 1 : epochs.front().at("epoch").get<Epoch>();
 }
 
+Epoch get_first_shard_epoch(const ApiContext& context, uint16_t shard) {
+  return context.deployment.collectors.at(size_t{shard} * kReplicaCount).first_epoch;
+}
+
+// A shard that was added later has no manifests of earlier epochs, so it cannot state their
+// coverage.
+void check_shard_existed(const ApiContext& context, Epoch first) {
+  if (context.get_local_shard() == 0) return;
+  const Epoch shard_epoch = get_first_shard_epoch(context, context.get_local_shard());
+  const Epoch end =
+      std::min(shard_epoch, context.deployment.timing.get_epoch(context.get_time_us()));
+  first = std::max(first, kFirstTimedEpoch);
+  if (first >= end || find_first_held_epoch(context, 0, {first, end - 1}) >= end) return;
+  throw UnavailableError(
+      "this collector's shard begins with epoch {}; ask a collector of shard 0 for earlier epochs",
+      shard_epoch);
+}
+
 }  // namespace
 
+ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes) {
+  if (get_first_shard_epoch(context, context.get_local_shard()) == 0) return routes;
+  for (ApiRoute& route : routes) {
+    route.handle = [&context, handle = std::move(route.handle)](const ApiRequest& request) {
+      const Timing& timing = context.deployment.timing;
+      if (!request.get_flag("local_shard")) {
+        check_shard_existed(
+            context,
+            parse_epoch_range(request, timing, context.get_time_us(), timing.epoch_us).first);
+      }
+      return handle(request);
+    };
+  }
+  return routes;
+}
+
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
+  check_shard_existed(context, first);
   // The first epoch that every shard serves, because its predecessor is protected too.
   const Epoch first_protected =
       context.deployment.timing.get_epoch(context.get_time_us()) - kProtectedEpochCount + 1;
   for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
-    if (shard == context.get_local_shard() || first >= first_protected) continue;
-    first = find_first_held_epoch(context, shard, {first, first_protected - 1});
+    const Epoch first_needed = std::max(first, get_first_shard_epoch(context, shard));
+    if (shard == context.get_local_shard() || first_needed >= first_protected) continue;
+    const Epoch first_held =
+        find_first_held_epoch(context, shard, {first_needed, first_protected - 1});
+    if (first_held > first_needed) first = first_held;
   }
   return first;
 }
@@ -59,9 +99,11 @@ RetentionMonitor::RetentionMonitor(const ApiContext& context)
 void RetentionMonitor::poll_shards(const std::stop_token& stop) {
   const std::chrono::microseconds interval(context_.deployment.timing.epoch_us /
                                            kRetentionPollsPerEpoch);
+  const Epoch first =
+      std::max(kFirstTimedEpoch, get_first_shard_epoch(context_, context_.get_local_shard()));
   do {
     try {
-      first_retained_epoch_ = find_first_retained_epoch(context_, kFirstTimedEpoch);
+      first_retained_epoch_ = find_first_retained_epoch(context_, first);
     } catch (const UnavailableError&) {
       continue;  // /v1/status shows the state of that shard.
     } catch (const std::exception& error) {

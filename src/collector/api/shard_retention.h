@@ -9,7 +9,11 @@
 
 namespace flowstitch::collector {
 
-// Implements CoverageProvider::find_first_retained_epoch.
+// On a shard that was added later, makes `routes` throw UnavailableError for earlier epochs, so
+// that clients ask an older shard. Requests with the flag `local_shard` are exempt.
+ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes);
+
+// Implements CoverageProvider::find_first_retained_epoch. Throws as the routes above do.
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first);
 
 // Throws UnavailableError unless every shard still holds `epoch`, and hence all later epochs.

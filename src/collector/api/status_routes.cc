@@ -1,8 +1,10 @@
 #include "collector/api/status_routes.h"
 
+#include <algorithm>
 #include <future>
 #include <nlohmann/json.hpp>
 
+#include "collector/api/clock_errors.h"
 #include "collector/api/coverage_json.h"
 #include "common/api/json_text.h"
 
@@ -51,19 +53,23 @@ Json describe_controller(const Deployment& deployment, const std::optional<Leade
   if (!leader) return nullptr;
   const pb::ControllerStatus& status = leader->status;
   Json routers = Json::array();
-  for (const pb::RouterStatus& router : status.routers()) {
-    routers.push_back(
-        {{"router", describe_router(deployment, static_cast<uint32_t>(routers.size()))},
-         {"state", router.state()},
-         {"is_reachable", router.is_reachable()},
-         {"last_report_us", describe_time(router.last_report_us())},
-         {"acknowledged_version", router.acknowledged_version()},
-         {"record_count", router.record_count()},
-         {"record_budget", router.record_budget()},
-         {"expected_utilization", router.expected_utilization()},
-         {"retained_share", router.retained_share()},
-         {"limiting_weight", router.limiting_weight()},
-         {"needed_budget", router.needed_budget()}});
+  const Epoch epoch = deployment.timing.get_epoch(leader->received_us);
+  for (uint32_t id = 0; std::cmp_less(id, status.routers_size()); ++id) {
+    if (id < deployment.routers.size() &&
+        deployment.routers[id].retired_epoch.value_or(UINT64_MAX) <= epoch)
+      continue;
+    const pb::RouterStatus& router = status.routers(static_cast<int>(id));
+    routers.push_back({{"router", describe_router(deployment, id)},
+                       {"state", router.state()},
+                       {"is_reachable", router.is_reachable()},
+                       {"last_report_us", describe_time(router.last_report_us())},
+                       {"acknowledged_version", router.acknowledged_version()},
+                       {"record_count", router.record_count()},
+                       {"record_budget", router.record_budget()},
+                       {"expected_utilization", router.expected_utilization()},
+                       {"retained_share", router.retained_share()},
+                       {"limiting_weight", router.limiting_weight()},
+                       {"needed_budget", router.needed_budget()}});
   }
   return {{"leader_index", status.leader_index()},
           {"leader_term", status.leader_term()},
@@ -75,10 +81,11 @@ Json describe_controller(const Deployment& deployment, const std::optional<Leade
           {"routers", std::move(routers)}};
 }
 
-std::string get_replica_state(const ReplicaStatus& status) {
-  if (!status.write_error.empty()) return "write_error";
-  if (status.reachable_peer_count == 0) return "no_quorum";
-  return status.is_catching_up ? "catching_up" : "healthy";
+std::string get_replica_state(const ReplicaHealth& health) {
+  if (!health.write_error.empty()) return "write_error";
+  if (health.reachable_peer_count == 0) return "no_quorum";
+  if (health.hides_present) return "clock_error";
+  return health.is_caught_up ? "healthy" : "catching_up";
 }
 
 Json describe_collector(const Deployment& deployment, uint16_t index, const std::string& state) {
@@ -91,25 +98,37 @@ Json describe_collector(const Deployment& deployment, uint16_t index, const std:
 
 Json describe_local_replica(const ApiContext& context, const StatusSources& sources) {
   const Timing& timing = context.deployment.timing;
-  const ReplicaStatus status = sources.get_replica_status();
+  const ReplicaHealth health = sources.get_replica_health();
   const auto epochs =
       context.store.list_local_epochs(kFirstTimedEpoch, timing.get_epoch(context.get_time_us()));
   Json replica =
-      describe_collector(context.deployment, context.collector_index, get_replica_state(status));
-  if (!status.write_error.empty()) replica["error"] = status.write_error;
+      describe_collector(context.deployment, context.collector_index, get_replica_state(health));
+  if (!health.write_error.empty()) replica["error"] = health.write_error;
   replica["software_version"] = FLOWSTITCH_VERSION;
-  replica["reachable_peer_count"] = status.reachable_peer_count;
-  replica["stored_bytes"] = status.stored_bytes;
-  replica["max_stored_bytes"] = status.max_stored_bytes;
+  replica["reachable_peer_count"] = health.reachable_peer_count;
+  replica["stored_bytes"] = health.used_bytes;
+  replica["max_stored_bytes"] = health.max_bytes == UINT64_MAX ? 0 : health.max_bytes;
   replica["epoch_count"] = epochs.size();
   replica["oldest_us"] = epochs.empty() ? Json() : Json(timing.get_start_us(epochs.front().epoch));
+  replica["first_continuous_epoch"] = health.first_continuous_epoch;
+  Json& outdated_nodes = replica["nodes_with_outdated_shards"] = Json::array();
+  for (const NodeId node : health.outdated_writers) {
+    outdated_nodes.push_back(context.deployment.get_node_name(node));
+  }
+  replica["time_us"] = context.get_time_us();
   return replica;
 }
 
 Json describe_replica(const ApiContext& context, const StatusSources& sources, uint16_t index) {
   if (index == context.collector_index) return describe_local_replica(context, sources);
   try {
-    return Json::parse(sources.fetch_replica_status(index));
+    const int64_t start_us = context.get_time_us();
+    Json replica = Json::parse(sources.fetch_replica_status(index));
+    const int64_t end_us = std::max(context.get_time_us(), start_us);
+    const int64_t time_us = replica.value("time_us", start_us);  // Absent up to release 0.3.0.
+    // The part of the difference that the round trip cannot explain.
+    replica["clock_offset_us"] = time_us - std::clamp(time_us, start_us, end_us);
+    return replica;
   } catch (const std::exception& error) {
     Json replica = describe_collector(context.deployment, index, "unreachable");
     replica["error"] = error.what();
@@ -131,12 +150,26 @@ Json describe_replicas(const ApiContext& context, const StatusSources& sources) 
 ApiResponse serve_status(const ApiContext& context, const StatusSources& sources,
                          const ApiRequest& request) {
   const Deployment& deployment = context.deployment;
-  Json status = {
-      {"time_us", context.get_time_us()},
-      {"epoch_us", deployment.timing.epoch_us},
-      {"collector", context.collector_index},
-      {"controller", describe_controller(deployment, sources.versions.get_leader_status())}};
-  if (request.get_flag("replicas")) status["replicas"] = describe_replicas(context, sources);
+  const std::optional<LeaderStatus> leader = sources.versions.get_leader_status();
+  Json status = {{"time_us", context.get_time_us()},
+                 {"epoch_us", deployment.timing.epoch_us},
+                 {"collector", context.collector_index},
+                 {"controller", describe_controller(deployment, leader)}};
+  ClockOffsets offsets = leader ? list_reported_clock_offsets(*leader) : ClockOffsets();
+  offsets[{Role::kCollector, context.collector_index}] = 0;
+  if (request.get_flag("replicas")) {
+    status["replicas"] = describe_replicas(context, sources);
+    for (const Json& replica : status["replicas"]) {
+      if (!replica.contains("clock_offset_us")) continue;
+      offsets[{Role::kCollector, replica["collector"].get<uint16_t>()}] =
+          replica["clock_offset_us"];
+    }
+  }
+  Json& clock_errors = status["clock_errors"] = Json::array();
+  for (const auto& [node, offset_us] : find_clock_errors(deployment.timing, offsets)) {
+    if (!deployment.parse_node_id(format_node_id(node))) continue;
+    clock_errors.push_back({{"node", deployment.get_node_name(node)}, {"offset_us", offset_us}});
+  }
   return {format_json(status)};
 }
 
@@ -153,13 +186,15 @@ ApiResponse serve_versions(const ApiContext& context, const StatusSources& sourc
       parse_epoch_range(request, timing, now_us, kDefaultVersionEpochCount * timing.epoch_us);
   if (!request.get_text("to") && !request.get_text("epoch")) range.last = timing.get_epoch(now_us);
   std::vector<pb::VersionInfo> versions;
-  if (range.first <= range.last) versions = sources.versions.list_versions(range.first, range.last);
+  if (range.first <= range.last) {
+    versions = sources.versions.list_versions(range.first, range.last, request.cancellation);
+  }
   return {format_json({{"versions", describe_versions(context.deployment, versions)}})};
 }
 
 ApiResponse serve_health(const ApiContext& /*context*/, const StatusSources& sources,
                          const ApiRequest& /*request*/) {
-  const std::string state = get_replica_state(sources.get_replica_status());
+  const std::string state = get_replica_state(sources.get_replica_health());
   return {.body = format_json({{"state", state}}),
           .status = state == "healthy" ? kHttpOk : kHttpUnavailable};
 }
@@ -188,8 +223,13 @@ ApiRoutes make_status_routes(const ApiContext& context, const StatusSources& sou
            {},
            bind(serve_replica),
            "Its state, peers and disk use"},
-          {"GET", "/v1/versions", "Assignment versions", add_time_range_parameters(),
-           bind(serve_versions), "The versions that were in force in the period, ascending"}};
+          {.method = "GET",
+           .path = "/v1/versions",
+           .summary = "Assignment versions",
+           .parameters = add_time_range_parameters(),
+           .handle = bind(serve_versions),
+           .response_description = "The versions that were in force in the period, ascending",
+           .is_bulk = true}};
 }
 
 }  // namespace flowstitch::collector

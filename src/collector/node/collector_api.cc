@@ -51,15 +51,15 @@ class CollectorApi : public StateMachine {
   }
 
   void start_server(const VersionService& versions,
-                    std::function<ReplicaStatus()> get_replica_status) {
+                    std::function<ReplicaHealth()> get_replica_health) {
     const CoverageSources coverage_sources{
         context_, reports_,
         std::bind_front(&RetentionMonitor::get_first_retained_epoch, &retention_monitor_)};
     const StatusSources status_sources{
-        versions, std::move(get_replica_status),
+        versions, std::move(get_replica_health),
         std::bind_front(&PeerClients::fetch_replica_status, &peers_)};
     const std::vector<ApiRoutes> route_groups = {
-        make_coverage_routes(coverage_sources),
+        refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
         make_query_routes(context_, coverage_, merge_service_),
         make_billing_routes(context_, billing_),
@@ -100,9 +100,9 @@ class CollectorApi : public StateMachine {
 
 std::unique_ptr<StateMachine> start_collector_api(
     const Deployment& deployment, uint16_t index, NodeRuntime& runtime, ObjectStore& store,
-    const VersionService& versions, std::function<ReplicaStatus()> get_replica_status) {
+    const VersionService& versions, std::function<ReplicaHealth()> get_replica_health) {
   auto api = std::make_unique<CollectorApi>(deployment, index, runtime, store);
-  api->start_server(versions, std::move(get_replica_status));
+  api->start_server(versions, std::move(get_replica_health));
   return api;
 }
 

@@ -13,6 +13,6 @@ namespace flowstitch::collector {
 // The arguments must outlive it, and blocked calls of `store` must return for it to stop.
 std::unique_ptr<StateMachine> start_collector_api(
     const Deployment& deployment, uint16_t index, NodeRuntime& runtime, ObjectStore& store,
-    const VersionService& versions, std::function<ReplicaStatus()> get_replica_status);
+    const VersionService& versions, std::function<ReplicaHealth()> get_replica_health);
 
 }  // namespace flowstitch::collector

@@ -19,17 +19,6 @@ constexpr int64_t kCollectorTickUs = 20 * kMillisecondUs;
 constexpr size_t kMaxIngestThreadCount = 6;
 constexpr size_t kMinConnectionThreadCount = 2;  // One would only add handovers.
 
-ReplicaStatus describe_replica(const ReplicaHealth& health, const MaintenanceOptions& maintenance,
-                               int64_t min_contact_us) {
-  ReplicaStatus status{0, !health.is_caught_up, health.used_bytes,
-                       maintenance.retention_bytes == UINT64_MAX ? 0 : maintenance.retention_bytes,
-                       health.write_error};
-  for (const int64_t contact_us : health.last_contact_us) {
-    status.reachable_peer_count += contact_us >= min_contact_us;
-  }
-  return status;
-}
-
 MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& options,
                                                uint64_t used_bytes) {
   MaintenanceOptions maintenance = options.maintenance;
@@ -54,12 +43,12 @@ void run_collector(const CollectorNodeOptions& options) {
     runtime_options.connection_thread_count = thread_count;
   NodeRuntime runtime(deployment, {Role::kCollector, options.index}, runtime_options);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
-  LocalStore local_store(*disk, thread_count);
+  LocalStore local_store(*disk, {thread_count, timing});
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);
   WorkerExecutor version_executor(runtime);
-  Replica replica({options.index, timing, maintenance},
+  Replica replica({options.index, timing, maintenance, deployment.get_shard_layout()},
                   {runtime.get_transport(), local_store, write_executor, scrub_executor},
                   runtime.get_time_us());
   ReplicatedStore store(replica, local_store, options.node.data_directory, [&](auto task) {
@@ -71,12 +60,14 @@ void run_collector(const CollectorNodeOptions& options) {
     store.close();
     version_executor.stop();
   };
-  api = start_collector_api(deployment, options.index, runtime, store, versions, [&] {
-    return describe_replica(replica.get_health(), maintenance,
-                            runtime.get_time_us() - timing.epoch_us / 2);
-  });
+  api = start_collector_api(deployment, options.index, runtime, store, versions,
+                            std::bind_front(&Replica::get_health, &replica));
   runtime.post_task([&] { store.open(); });
   runtime.run({&replica, &versions, api.get()}, kCollectorTickUs);
+
+  store.close();
+  replica.start_handover([&] { runtime.stop(); });
+  runtime.run({&replica}, kCollectorTickUs);
 }
 
 }  // namespace flowstitch::collector

@@ -35,6 +35,9 @@ EpochIndex decode_summary(const pb::IndexSummary& summary) {
   for (int row = 0; row < summary.segments_size(); ++row) {
     index.segment_sizes[summary.segments(row)] = summary.segment_sizes(row);
   }
+  if (summary.has_write_times()) {
+    index.write_times = {summary.write_times().object_us(), summary.write_times().fence_us()};
+  }
   return index;
 }
 
@@ -78,6 +81,10 @@ void write_index_file(Disk& disk, Epoch epoch, const EpochIndex& index) {
   summary.set_format_version(kFormatVersion);
   summary.set_digest(index.digest);
   summary.set_object_count(index.object_count);
+  if (index.write_times) {
+    summary.mutable_write_times()->set_object_us(index.write_times->object_us);
+    summary.mutable_write_times()->set_fence_us(index.write_times->fence_us);
+  }
   for (const auto& [segment, size] : index.segment_sizes) {
     summary.add_segments(segment);
     summary.add_segment_sizes(size);

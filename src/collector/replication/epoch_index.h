@@ -1,4 +1,5 @@
-// An epoch's index file, which spares a scan of its segments. It can always be recomputed.
+// An epoch's index file, which spares a scan of its segments. It can be recomputed, except for the
+// write times, whose loss only postpones the epoch's deletion.
 #pragma once
 
 #include <map>
@@ -25,11 +26,20 @@ struct IndexEntry {
 using IndexEntries = std::map<ObjectId, IndexEntry>;
 using SegmentSizes = std::map<uint32_t, uint64_t>;
 
+// When an epoch last received an object of any kind, and a fence. See LocalStore::get_elapsed_us.
+struct WriteTimes {
+  static constexpr int64_t kNeverUs = INT64_MIN / 2;
+
+  int64_t object_us = kNeverUs;
+  int64_t fence_us = kNeverUs;
+};
+
 struct EpochIndex {
   SegmentSizes segment_sizes;
   uint64_t digest = 0;
   size_t object_count = 0;
   IndexEntries entries;
+  std::optional<WriteTimes> write_times;
 };
 
 enum class IndexParts { kWithoutEntries, kAll };

@@ -1,10 +1,13 @@
 #include "collector/replication/local_store.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "collector/replication/retention_marker.h"
 #include "common/base/error.h"
-#include "common/base/log.h"
+#include "common/base/invariant.h"
 #include "common/base/parallel.h"
+#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -13,8 +16,22 @@ constexpr size_t kMaxLoadedIndexCount = 128;
 constexpr size_t kMinWriteBytesPerThread = size_t{4} << 20;
 // Bounds the time for which one call of write_index_files delays the writing of objects.
 constexpr int kMaxIndexWriteCount = 64;
-// Holds one empty file, whose name is the first retained epoch.
-constexpr const char* kRetentionDirectory = "first-retained-epoch";
+
+// The oldest retained epoch is not served, because merge needs an epoch's predecessor.
+Epoch skip_oldest_epoch(Epoch first_retained_epoch) {
+  return first_retained_epoch > kFirstTimedEpoch ? first_retained_epoch + 1 : kFirstTimedEpoch;
+}
+
+WriteTimes compute_write_times(int64_t elapsed_us, std::span<const ObjectRecord> records) {
+  WriteTimes times;
+  for (const ObjectRecord& record : records) {
+    const int64_t time_us = elapsed_us - record.min_age_us;
+    times.object_us = std::max(times.object_us, time_us);
+    if (record.info.id.kind == ObjectKind::kFence)
+      times.fence_us = std::max(times.fence_us, time_us);
+  }
+  return times;
+}
 
 }  // namespace
 
@@ -34,8 +51,8 @@ auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
   return result;
 }
 
-LocalStore::LocalStore(Disk& disk, size_t write_thread_count)
-    : disk_(disk), write_thread_count_(write_thread_count) {
+LocalStore::LocalStore(Disk& disk, StoreOptions options)
+    : disk_(disk), options_(std::move(options)) {
   for (const std::string& name : disk_.list_directory("epochs")) {
     const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
     if (name != std::to_string(epoch)) continue;
@@ -44,10 +61,37 @@ LocalStore::LocalStore(Disk& disk, size_t write_thread_count)
     stored.unload_index();
     used_bytes_ += epoch_bytes_[epoch] = disk_.get_used_bytes(get_epoch_directory(epoch));
   }
-  for (const std::string& name : disk_.list_directory(kRetentionDirectory)) {
-    const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
-    first_retained_epoch_ = std::max(first_retained_epoch_.load(), epoch);
+  const RetentionMarker marker = read_retention_marker(disk_);
+  first_retained_epoch_ = marker.first_retained_epoch;
+  first_undeleted_epoch_ = marker.first_undeleted_epoch;
+  start_clock();
+}
+
+void LocalStore::start_clock() {
+  int64_t start_us = 0;
+  for (const auto& [epoch, stored] : epochs_) {
+    start_us = std::max(start_us, stored.get_write_times().value_or(WriteTimes()).object_us);
   }
+  clock_origin_us_ = options_.read_monotonic_us() - start_us;
+
+  // Releases up to 0.3.0 stored no write times. Each later epoch that they stored took one epoch of
+  // real time, apart from the open one and those that hold only fences.
+  int64_t later_epoch_count = -static_cast<int64_t>(kMaxFenceLeadEpochCount);
+  for (auto& [epoch, stored] : epochs_ | std::views::reverse) {
+    if (unindexed_epochs_.contains(epoch)) {  // The index file was missing or outdated.
+      stored.add_write_times({start_us, start_us});
+    } else if (!stored.get_write_times() && stored.get_object_count() > 0) {
+      const int64_t time_us = -std::max<int64_t>(later_epoch_count++, 0) * options_.timing.epoch_us;
+      stored.add_write_times({time_us, time_us});
+    }
+  }
+}
+
+int64_t LocalStore::get_min_age_us(const ObjectId& id) {
+  const auto times =
+      visit_epoch(id.epoch, [](StoredEpoch& stored) { return stored.get_write_times(); });
+  if (!times) return 0;
+  return get_elapsed_us() - (id.kind == ObjectKind::kFence ? times->fence_us : times->object_us);
 }
 
 std::vector<EpochSelection> LocalStore::select_epochs(Epoch first, Epoch last, size_t max_count) {
@@ -104,9 +148,30 @@ std::set<Epoch> LocalStore::take_epochs_with_loss() {
   return std::exchange(epochs_with_loss_, {});
 }
 
-Epoch LocalStore::get_first_served_epoch() const {
-  const Epoch first = std::max(first_retained_epoch_.load(), peer_first_retained_epoch_.load());
-  return first > kFirstTimedEpoch ? first + 1 : kFirstTimedEpoch;
+bool LocalStore::is_deleted(Epoch epoch) {
+  const std::scoped_lock lock(mutex_);
+  return is_expired(epoch, first_retained_epoch_) ||
+         (epoch >= evicted_begin_ && epoch < evicted_end_);
+}
+
+Epoch LocalStore::find_first_continuous_epoch(Epoch open_epoch) {
+  const Epoch last_deleted = first_undeleted_epoch_ - 1;
+  const bool has_gap = last_deleted >= first_retained_epoch_ && last_deleted < open_epoch &&
+                       select_epochs(last_deleted, last_deleted).empty();
+  return std::max(get_first_served_epoch(), has_gap ? skip_oldest_epoch(last_deleted + 1) : 0);
+}
+
+Epoch LocalStore::get_first_served_epoch() const { return skip_oldest_epoch(first_shard_epoch_); }
+
+std::vector<EpochDigest> LocalStore::list_served_epochs(Epoch first, Epoch last) {
+  const Epoch first_listed =
+      std::max(get_first_served_epoch(), skip_oldest_epoch(first_retained_epoch_));
+  std::vector<EpochDigest> digests;
+  for (const EpochSelection& selection : select_epochs(first, last)) {
+    if (is_expired(selection.epoch, first_listed)) continue;
+    digests.push_back({selection.epoch, selection.digest});
+  }
+  return digests;
 }
 
 void LocalStore::mark_size_changed(Epoch epoch) {
@@ -118,8 +183,7 @@ void LocalStore::write_objects(std::vector<ObjectRecord> records) {
   std::map<Epoch, std::vector<ObjectRecord>> records_by_epoch;
   for (ObjectRecord& record : records) {
     const Epoch epoch = record.info.id.epoch;
-    if (!is_expired(epoch, first_retained_epoch_))
-      records_by_epoch[epoch].push_back(std::move(record));
+    if (!is_deleted(epoch)) records_by_epoch[epoch].push_back(std::move(record));
   }
   for (const auto& [epoch, epoch_records] : records_by_epoch) write_epoch(epoch, epoch_records);
 }
@@ -127,10 +191,11 @@ void LocalStore::write_objects(std::vector<ObjectRecord> records) {
 void LocalStore::write_epoch(Epoch epoch, std::span<const ObjectRecord> records) {
   size_t byte_count = 0;
   for (const ObjectRecord& record : records) byte_count += record.info.size;
-  const size_t part_count = std::clamp<size_t>(byte_count / kMinWriteBytesPerThread, 1,
-                                               std::min(write_thread_count_, records.size()));
+  const size_t part_count =
+      std::clamp<size_t>(byte_count / kMinWriteBytesPerThread, 1,
+                         std::min(options_.write_thread_count, records.size()));
   auto& slots = open_segments_[epoch];
-  slots.resize(write_thread_count_);
+  slots.resize(options_.write_thread_count);
   run_tasks(part_count, {part_count}, [&](size_t index, size_t /*thread_index*/) {
     const size_t begin = index * records.size() / part_count;
     const size_t end = (index + 1) * records.size() / part_count;
@@ -165,6 +230,7 @@ void LocalStore::append_to_segment(Epoch epoch, std::span<const ObjectRecord> re
   visit_epoch(epoch, [&](StoredEpoch& stored) {
     unindexed_epochs_.insert(epoch);
     stored.add_objects(segment.number, segment.size, locations);
+    stored.add_write_times(compute_write_times(get_elapsed_us(), records));
     return resized_epochs_.insert(epoch).second;
   });
 }
@@ -199,41 +265,58 @@ void LocalStore::measure_resized_epochs() {
   }
 }
 
-void LocalStore::apply_retention(Epoch first, uint64_t max_bytes, Epoch first_protected) {
+std::vector<EpochUsage> LocalStore::measure_epochs() {
   measure_resized_epochs();
-  const size_t epoch_count = epoch_bytes_.size();
-  first_retained_epoch_ = std::max(first_retained_epoch_.load(), std::min(first, first_protected));
-  for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch); entry != epoch_bytes_.end();
-       entry = epoch_bytes_.erase(entry)) {
-    const auto [epoch, bytes] = *entry;
-    if (epoch >= first_retained_epoch_ && (used_bytes_ <= max_bytes || epoch >= first_protected)) {
-      break;
-    }
-    if (epoch >= first_retained_epoch_) {
-      ++early_deletion_count_;
-      log_warning("deleting epoch {} before its retention age: {} bytes exceed the limit of {}",
-                  epoch, used_bytes_.load(), max_bytes);
-    }
-    first_retained_epoch_ = std::max(first_retained_epoch_.load(), epoch + 1);
-    {
-      const std::scoped_lock lock(mutex_);
-      epochs_.erase(epoch);
-      std::erase(loaded_epochs_, epoch);
-    }
-    open_segments_.erase(epoch);
-    disk_.remove_path(get_epoch_directory(epoch));
-    used_bytes_ -= bytes;
+  const int64_t elapsed_us = get_elapsed_us();
+  const std::scoped_lock lock(mutex_);
+  std::vector<EpochUsage> usages;
+  for (const auto& [epoch, stored] : epochs_) {
+    const std::optional<WriteTimes>& times = stored.get_write_times();
+    if (epoch < first_retained_epoch_ || !times) continue;
+    usages.push_back({epoch, epoch_bytes_[epoch], elapsed_us - times->object_us});
   }
-  if (epoch_bytes_.size() < epoch_count) save_first_retained_epoch();
+  return usages;
 }
 
-// Keeps the next catch-up from fetching the deleted epochs again. It follows the deletion, which
-// must work on a full disk.
-void LocalStore::save_first_retained_epoch() {
-  const std::string path = fmt::format("{}/{}", kRetentionDirectory, first_retained_epoch_.load());
-  disk_.remove_path(kRetentionDirectory);
-  disk_.append_to_file(path, {});
-  disk_.sync_file(path);
+void LocalStore::set_first_retained_epoch(Epoch first) {
+  first_retained_epoch_ = first;
+  first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), first);
+  for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch);
+       entry != epoch_bytes_.end() && entry->first < first;) {
+    remove_epoch((entry++)->first);
+  }
+  // The marker keeps the next catch-up from fetching the deleted epochs again. It follows the
+  // deletion, which must work on a full disk.
+  write_retention_marker(disk_, {first, first_undeleted_epoch_});
+}
+
+void LocalStore::evict_future_epoch(Epoch epoch) {
+  {
+    const std::scoped_lock lock(mutex_);
+    if (evicted_begin_ >= evicted_end_ || epoch < evicted_begin_) evicted_begin_ = epoch;
+    evicted_end_ = epoch + 1;
+  }
+  first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), epoch + 1);
+  remove_epoch(epoch);
+  write_retention_marker(disk_, {first_retained_epoch_, first_undeleted_epoch_});
+}
+
+void LocalStore::admit_epochs_before(Epoch end) {
+  const std::scoped_lock lock(mutex_);
+  evicted_begin_ = std::max(evicted_begin_, end);
+}
+
+void LocalStore::remove_epoch(Epoch epoch) {
+  CHECK_INVARIANT(epoch >= kFirstTimedEpoch, "retention deletes the permanent partition {}", epoch);
+  {
+    const std::scoped_lock lock(mutex_);
+    epochs_.erase(epoch);
+    std::erase(loaded_epochs_, epoch);
+  }
+  open_segments_.erase(epoch);
+  disk_.remove_path(get_epoch_directory(epoch));
+  used_bytes_ -= epoch_bytes_[epoch];
+  epoch_bytes_.erase(epoch);
 }
 
 void LocalStore::limit_loaded_indexes(Epoch used_epoch) {

@@ -2,18 +2,37 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <mutex>
 
 #include "collector/replication/stored_epoch.h"
 
 namespace flowstitch::collector {
 
+struct StoreOptions {
+  size_t write_thread_count = 1;  // A large write goes to up to this many segments at once.
+  Timing timing;
+  // Thread-safe. A time daemon neither steps nor slews the default clock.
+  std::function<int64_t()> read_monotonic_us = [] { return read_clock_us(CLOCK_MONOTONIC_RAW); };
+};
+
+struct EpochUsage {
+  Epoch epoch = 0;
+  uint64_t bytes = 0;
+  int64_t min_age_us = 0;  // Of its newest object.
+};
+
 // One replica's durable objects. Thread-safe, but the methods that change files must not run
 // concurrently with each other. No reader waits for a write or a sync.
 class LocalStore {
  public:
-  // A large write goes to up to `write_thread_count` segments at once.
-  explicit LocalStore(Disk& disk, size_t write_thread_count = 1);
+  explicit LocalStore(Disk& disk, StoreOptions options = {});
+
+  // The store's clock. It resumes at the last stored write time and stands still between processes,
+  // so it never advances faster than real time, whatever the wall clock does.
+  int64_t get_elapsed_us() const { return options_.read_monotonic_us() - clock_origin_us_; }
+  // A lower bound on the real time since any replica received the object `id`.
+  int64_t get_min_age_us(const ObjectId& id);
 
   // The newest `max_count` non-empty epochs in [first, last], ascending.
   std::vector<EpochSelection> select_epochs(Epoch first, Epoch last, size_t max_count = SIZE_MAX);
@@ -33,14 +52,19 @@ class LocalStore {
   std::set<Epoch> take_epochs_with_loss();
   // Earlier timed epochs have been deleted.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
-  // Another replica has deleted the earlier timed epochs.
-  void set_peer_first_retained_epoch(Epoch epoch) { peer_first_retained_epoch_ = epoch; }
-  // See ObjectStore.
+  // True if this replica neither stores nor fetches objects of `epoch`.
+  bool is_deleted(Epoch epoch);
+  // A replica can hold earlier epochs than one that it has deleted, after a clock step. Returns the
+  // first served epoch after all such deletions before `open_epoch`.
+  Epoch find_first_continuous_epoch(Epoch open_epoch);
+  // The shard has withdrawn the earlier timed epochs, although this replica may still hold them.
+  Epoch get_first_shard_epoch() const { return first_shard_epoch_; }
+  void set_first_shard_epoch(Epoch epoch) { first_shard_epoch_ = epoch; }
+  // See ObjectStore for both.
   Epoch get_first_served_epoch() const;
+  std::vector<EpochDigest> list_served_epochs(Epoch first, Epoch last);
   uint64_t get_used_bytes() const { return used_bytes_; }
-  // The number of epochs that the size limit has deleted.
-  uint64_t get_early_deletion_count() const { return early_deletion_count_; }
-  // Makes apply_retention measure the epoch's directory again.
+  // Makes measure_epochs measure the epoch's directory again.
   void mark_size_changed(Epoch epoch);
 
   // The remaining methods change files and throw Error.
@@ -49,9 +73,14 @@ class LocalStore {
   void write_objects(std::vector<ObjectRecord> records);
   // Updates the index files of some changed epochs, newest first, which shortens the next start.
   void write_index_files();
-  // Deletes the timed epochs before `first`, and further old ones while more than `max_bytes` are
-  // used, but none from `first_protected` on.
-  void apply_retention(Epoch first, uint64_t max_bytes, Epoch first_protected);
+  // The non-empty timed epochs, ascending. Also updates get_used_bytes.
+  std::vector<EpochUsage> measure_epochs();
+  // Deletes the timed epochs before `first`, or accepts those from `first` on again.
+  void set_first_retained_epoch(Epoch first);
+  // Deletes `epoch`, which must be the first stored one from the last admit_epochs_before on.
+  void evict_future_epoch(Epoch epoch);
+  // Accepts objects again for the evicted epochs before `end`.
+  void admit_epochs_before(Epoch end);
 
  private:
   struct OpenSegment {
@@ -62,21 +91,23 @@ class LocalStore {
   // Calls `visit` under the lock. Returns a default value if the epoch does not exist.
   template <typename Visit>
   auto visit_epoch(Epoch epoch, Visit visit);
+  void start_clock();
   void write_epoch(Epoch epoch, std::span<const ObjectRecord> records);
   void append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
                          std::optional<OpenSegment>& slot);
   std::optional<Epoch> take_unindexed_epoch();
   void measure_resized_epochs();
-  void save_first_retained_epoch();
+  void remove_epoch(Epoch epoch);
   void limit_loaded_indexes(Epoch used_epoch);
 
   Disk& disk_;
-  const size_t write_thread_count_;
+  const StoreOptions options_;
+  int64_t clock_origin_us_ = 0;
   std::atomic<uint64_t> loss_count_ = 0;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;
-  std::atomic<Epoch> peer_first_retained_epoch_ = kFirstTimedEpoch;
+  std::atomic<Epoch> first_undeleted_epoch_ = kFirstTimedEpoch;
+  std::atomic<Epoch> first_shard_epoch_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
-  std::atomic<uint64_t> early_deletion_count_ = 0;
 
   std::mutex mutex_;
   std::map<Epoch, StoredEpoch> epochs_;
@@ -84,6 +115,8 @@ class LocalStore {
   std::set<Epoch> epochs_with_loss_;
   std::set<Epoch> resized_epochs_;
   std::set<Epoch> unindexed_epochs_;
+  Epoch evicted_begin_ = 0;  // The future epochs in [begin, end) are deleted.
+  Epoch evicted_end_ = 0;
 
   // Used only by the methods that change files. A process appends only to segments that it
   // created, so no record follows a torn one.

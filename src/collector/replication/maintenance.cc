@@ -2,49 +2,31 @@
 
 #include "common/base/error.h"
 #include "common/base/log.h"
-#include "common/protocol/retention.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kScrubObjectsPerTask = 64;
-constexpr uint64_t kDefaultCapacityPercent = 90;
 
 }  // namespace
 
-uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_bytes) {
-  if (capacity_bytes == 0) return UINT64_MAX;
-  return std::max(capacity_bytes / 100 * kDefaultCapacityPercent, used_bytes);
-}
-
-void Maintenance::handle_tick(int64_t now_us) {
+void Maintenance::handle_tick(int64_t now_us, const ShardClock& clock) {
   // The schedule moves with a clock that is set back.
   const int64_t step_us = now_us - std::exchange(last_tick_us_, now_us);
   for (int64_t* time_us : {&next_retention_us_, &next_scrub_us_, &scrub_start_us_}) {
     if (step_us < 0 && *time_us != INT64_MAX) *time_us += step_us;
   }
-  if (now_us >= next_retention_us_) start_retention(now_us);
+  if (now_us >= next_retention_us_) start_retention(clock);
   if (now_us >= next_scrub_us_) start_scrub(now_us);
 }
 
-void Maintenance::start_retention(int64_t now_us) {
-  const Epoch open_epoch = timing_.get_epoch(now_us);
-  // One more epoch than is served, for the merge of the oldest served one.
-  const auto retained_count = static_cast<size_t>(options_.retention_us / timing_.epoch_us) + 2;
+void Maintenance::start_retention(const ShardClock& clock) {
   next_retention_us_ = INT64_MAX;
   write_executor_.submit_task(
-      [&store = store_, open_epoch, retained_count, max_bytes = options_.retention_bytes] {
-        // Age counts from the newest manifest, so that a clock that jumps ahead deletes nothing.
-        Epoch newest_epoch = 0;
-        for (const auto& selection : store.select_epochs(0, open_epoch, kProtectedEpochCount + 1)) {
-          if (!store.list_ids(selection.epoch, ObjectKind::kManifest).empty()) {
-            newest_epoch = selection.epoch;
-          }
-        }
+      [this, clock] {
         try {
-          store.apply_retention(newest_epoch + 1 - std::min(newest_epoch, retained_count),
-                                max_bytes, open_epoch - kProtectedEpochCount);
-          store.write_index_files();
+          retention_.apply_limits(clock);
+          store_.write_index_files();
         } catch (const Error& error) {
           log_error("store maintenance failed: {}", error.what());
         }

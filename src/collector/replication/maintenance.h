@@ -1,6 +1,6 @@
 #pragma once
 
-#include "collector/replication/local_store.h"
+#include "collector/replication/retention_policy.h"
 #include "common/base/task_executor.h"
 
 namespace flowstitch::collector {
@@ -12,10 +12,6 @@ struct MaintenanceOptions {
   int64_t scrub_interval_us = 86'400 * kSecondUs;  // Least time between the starts of two passes.
 };
 
-// The size limit for a store of `used_bytes` on a file system of `capacity_bytes`, which is 0 if
-// unknown. It ignores free space, so that another program's files never cause a deletion.
-uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_bytes);
-
 // Retention, index files and scrubbing.
 class Maintenance {
  public:
@@ -25,20 +21,22 @@ class Maintenance {
       : options_(options),
         timing_(timing),
         store_(store),
+        retention_(timing, options.retention_us, options.retention_bytes, store),
         write_executor_(write_executor),
         scrub_executor_(scrub_executor) {}
 
-  void handle_tick(int64_t now_us);
-  uint64_t get_retention_bytes() const { return options_.retention_bytes; }
+  void handle_tick(int64_t now_us, const ShardClock& clock);
+  const RetentionPolicy& get_retention() const { return retention_; }
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
 
  private:
-  void start_retention(int64_t now_us);
+  void start_retention(const ShardClock& clock);
   void start_scrub(int64_t now_us);
 
   MaintenanceOptions options_;
   Timing timing_;
   LocalStore& store_;
+  RetentionPolicy retention_;
   TaskExecutor& write_executor_;
   TaskExecutor& scrub_executor_;
   int64_t last_tick_us_ = 0;

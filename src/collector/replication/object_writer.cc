@@ -13,12 +13,12 @@ constexpr uint64_t kMaxPendingBytes = uint64_t{1} << 30;
 }  // namespace
 
 void ObjectWriter::add_object(int64_t now_us, const ObjectId& id, const SharedBytes& content,
-                              uint64_t checksum) {
+                              uint64_t checksum, int64_t min_age_us) {
   if (!can_accept(now_us) || is_present(id)) return;
   if (compute_checksum(content.view()) != checksum) {
     throw InputError("{} fails its checksum", format_object_id(id));
   }
-  queue_.push_back({{id, checksum, static_cast<uint32_t>(content.size())}, content});
+  queue_.push_back({{id, checksum, static_cast<uint32_t>(content.size())}, content, min_age_us});
   pending_ids_.insert(id);
   pending_bytes_ += content.size();
   start_write();

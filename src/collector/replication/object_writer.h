@@ -18,8 +18,8 @@ class ObjectWriter {
 
   // Ignores an object that is present, or that arrives while can_accept is false. Throws InputError
   // if `content` fails `checksum`.
-  void add_object(int64_t now_us, const ObjectId& id, const SharedBytes& content,
-                  uint64_t checksum);
+  void add_object(int64_t now_us, const ObjectId& id, const SharedBytes& content, uint64_t checksum,
+                  int64_t min_age_us = 0);
 
   // False while the disk is behind, and for the retry interval after an error.
   bool can_accept(int64_t now_us) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/elapsed.h"
+#include "common/base/invariant.h"
 #include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
@@ -39,10 +40,18 @@ void PeerGroup::register_incarnation(ReplicaIndex peer, uint64_t incarnation) {
   incarnations_[peer] = std::max(incarnations_[peer], incarnation);
 }
 
+void PeerGroup::raise_own_incarnation(uint64_t incarnation) {
+  CHECK_INVARIANT(incarnation > incarnations_[self_], "incarnation {} follows {}", incarnation,
+                  incarnations_[self_]);
+  incarnations_[self_] = incarnation;
+}
+
 void PeerGroup::send_message(ReplicaIndex peer, pb::Replication message, SharedBytes payload) {
-  const NodeId node{Role::kCollector, static_cast<uint16_t>(first_collector_index_ + peer)};
+  const NodeId node{Role::kCollector, get_collector_index(peer)};
   if (transport_.get_queued_bytes(node) > kMaxQueuedBytes) return;
   message.set_incarnation(get_own_incarnation());
+  *message.mutable_state() = own_state_;
+  message.mutable_state()->set_sequence(++message_count_);
   transport_.send_message(node, make_message(Channel::kReplication, message, std::move(payload)));
 }
 
@@ -50,9 +59,7 @@ size_t PeerGroup::fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<con
                                 bool is_urgent) {
   size_t missing_count = 0;
   for (const ObjectId& id : ids) {
-    if (is_expired(id.epoch, store_.get_first_retained_epoch()) || store_.contains_object(id)) {
-      continue;
-    }
+    if (store_.is_deleted(id.epoch) || store_.contains_object(id)) continue;
     ++missing_count;
     if (writer_.is_pending(id) || is_requested(peer, id)) continue;
     queues_[peer].scheduled.try_emplace(id, is_urgent ? now_us : now_us + retry_interval_us_ / 2);
@@ -93,6 +100,7 @@ void PeerGroup::handle_fetch_request(ReplicaIndex peer, std::string_view encoded
     pb::Replication message;
     message.mutable_copy()->set_id(encode_object_id(id));
     message.mutable_copy()->set_checksum(record->info.checksum);
+    message.mutable_copy()->set_min_age_us(store_.get_min_age_us(id));
     send_message(peer, std::move(message), std::move(record->content));
   }
 }
@@ -104,7 +112,7 @@ void PeerGroup::handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectC
   queues_[peer].progress_us = now_us;
   queues_[peer].has_timed_out = false;
   ++copy_count_;
-  writer_.add_object(now_us, id, content, copy.checksum());
+  writer_.add_object(now_us, id, content, copy.checksum(), std::max<int64_t>(copy.min_age_us(), 0));
   send_fetch_requests(now_us);
 }
 

@@ -10,6 +10,8 @@ namespace flowstitch::collector {
 
 using ReplicaIndex = uint16_t;  // Within a shard.
 
+inline constexpr Epoch kLastEpoch = UINT64_MAX - 1;
+
 // How long a replica waits for a reply before it asks again.
 inline int64_t get_retry_interval_us(const Timing& timing) {
   return std::min(timing.epoch_us / 20, kSecondUs / 2);
@@ -22,6 +24,9 @@ class PeerGroup {
             ObjectWriter& writer);
 
   std::array<ReplicaIndex, 2> get_peers() const;
+  uint16_t get_collector_index(ReplicaIndex replica) const {
+    return first_collector_index_ + replica;
+  }
   // Throws InputError unless `node` is another replica of this shard.
   ReplicaIndex get_peer(NodeId node) const;
 
@@ -29,7 +34,9 @@ class PeerGroup {
   const std::array<uint64_t, kReplicaCount>& get_incarnations() const { return incarnations_; }
   uint64_t get_own_incarnation() const { return incarnations_[self_]; }
   void register_incarnation(ReplicaIndex peer, uint64_t incarnation);
-  void set_own_incarnation(uint64_t incarnation) { incarnations_[self_] = incarnation; }
+  void raise_own_incarnation(uint64_t incarnation);
+  // Every later message carries `state`.
+  void set_own_state(pb::ReplicaState state) { own_state_ = std::move(state); }
 
   uint64_t allocate_request_id() { return ++last_request_id_; }
   // Discards the message if the connection to `peer` is congested.
@@ -65,6 +72,8 @@ class PeerGroup {
   ObjectWriter& writer_;
   std::array<uint64_t, kReplicaCount> incarnations_{};
   std::array<FetchQueue, kReplicaCount> queues_;
+  pb::ReplicaState own_state_;
+  uint64_t message_count_ = 0;
   uint64_t last_request_id_ = 0;
   uint64_t copy_count_ = 0;
 };

@@ -2,9 +2,11 @@
 
 #include <list>
 
+#include "collector/replication/handover.h"
 #include "collector/replication/maintenance.h"
+#include "collector/replication/peer_states.h"
 #include "collector/replication/replica_health.h"
-#include "collector/replication/sync_session.h"
+#include "common/base/shard_layout.h"
 #include "common/protocol/upload.pb.h"
 
 namespace flowstitch::collector {
@@ -13,6 +15,7 @@ struct ReplicaOptions {
   uint16_t collector_index = 0;
   Timing timing;
   MaintenanceOptions maintenance;
+  ShardLayout shards;
 };
 
 // The references must outlive the replica, and the executors must stop before it is destroyed.
@@ -27,13 +30,17 @@ struct QuorumResult {
   std::string error;  // Empty on success.
   std::vector<EpochSelection> selections;
   uint64_t loss_count = 0;  // Of the store, when the selections were valid.
+  Epoch first = 0;          // The range that was read.
+  Epoch last = 0;
 };
 
-// Thread-safe. Throws UnavailableError if the read failed or an object has been lost since.
+// Thread-safe. Throws UnavailableError if the read failed or an object has been lost or deleted
+// since.
 std::vector<EpochSnapshotPointer> make_snapshots(LocalStore& store, const QuorumResult& result);
+// The same for the digests of the served epochs.
+std::vector<EpochDigest> make_digests(const LocalStore& store, const QuorumResult& result);
 
-// One replica of a shard. docs/collector.md describes the protocol. It treats its disk as possibly
-// outdated at every start, and serves an earlier epoch only after copying it from both peers.
+// One replica of a shard. docs/collector.md describes the protocol.
 class Replica final : public StateMachine {
  public:
   using QuorumHandler = std::function<void(int64_t now_us, QuorumResult result)>;
@@ -43,6 +50,10 @@ class Replica final : public StateMachine {
   // See ObjectStore. Both call `handle_result` once, never from within the call.
   void read_quorum(int64_t now_us, Epoch first, Epoch last, QuorumHandler handle_result);
   void write_quorum(int64_t now_us, const StoredObject& object, QuorumHandler handle_result);
+
+  // Ends all acknowledgements and answers, and hands the objects over to a peer. A later tick calls
+  // `handle_end` once, when that has succeeded or timed out.
+  void start_handover(std::function<void()> handle_end);
 
   // Thread-safe. As of the last tick.
   ReplicaHealth get_health() const;
@@ -63,37 +74,49 @@ class Replica final : public StateMachine {
 
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
   bool is_caught_up(Epoch first, Epoch last) const;
+  void update_shared_state(int64_t now_us);
   void handle_losses();
+  bool supersede_incarnation(uint64_t known_incarnation);
   void advance_all(int64_t now_us);
+  void advance_handover();
 
   void handle_upload(int64_t now_us, NodeId source, const Message& message);
+  bool has_same_shards(NodeId writer, const ObjectId& id, const pb::Upload& upload);
+  bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(int64_t now_us, const ObjectId& id);
+  bool is_fenced(int64_t now_us, const ObjectId& id);
   void send_acknowledgements();
   void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status);
 
   void handle_replication(int64_t now_us, NodeId source, const Message& message);
-  void record_peer_retention(ReplicaIndex peer, uint64_t incarnation, Epoch first_retained_epoch);
-  void handle_sync_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
+  void handle_sync_request(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);
+  void handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);
 
   void advance_read(int64_t now_us, QuorumRead& read);
+  bool is_conclusive(const QuorumRead& read, const SyncSession& session) const;
   std::optional<QuorumResult> get_read_result(int64_t now_us, const QuorumRead& read) const;
+  std::string describe_read_failure(const QuorumRead& read) const;
   void finish_reads(int64_t now_us);
 
   const Timing timing_;
+  const ShardLayout shards_;
+  const Epoch first_stored_epoch_;  // The shard receives no earlier timed epoch.
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter writer_;
   PeerGroup peers_;
+  PeerStates peer_states_;
   Maintenance maintenance_;
+  CatchUp catch_up_;
+  HandoverWitness witness_;
+  std::optional<HandoverSender> handover_;
+  std::function<void()> handle_handover_end_;
 
   uint64_t handled_loss_count_ = 0;
-  std::list<SyncSession> catch_up_sessions_;
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;
-  // By replica: its newest incarnation and that one's first retained epoch.
-  std::array<std::pair<uint64_t, Epoch>, kReplicaCount> peer_retentions_{};
-  std::array<int64_t, kReplicaCount> last_contact_us_{};
+  std::set<NodeId> outdated_writers_;
 
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;

@@ -1,18 +1,22 @@
 #pragma once
 
-#include <array>
+#include <set>
 #include <string>
 
 #include "common/base/node_id.h"
+#include "common/base/time.h"
 
 namespace flowstitch::collector {
 
 struct ReplicaHealth {
+  uint32_t reachable_peer_count = 0;  // Of the other replicas of the shard.
   bool is_caught_up = false;
-  std::string write_error;  // Empty unless the last write failed.
   uint64_t used_bytes = 0;
-  // By replica of the shard: the time of its last message, or 0.
-  std::array<int64_t, kReplicaCount> last_contact_us{};
+  uint64_t max_bytes = UINT64_MAX;
+  std::string write_error;            // Empty unless the last write failed.
+  Epoch first_continuous_epoch = 0;   // See LocalStore::find_first_continuous_epoch.
+  bool hides_present = false;         // Retention is ahead of the clock, so uploads wait.
+  std::set<NodeId> outdated_writers;  // Their deployment.toml lacks a shard.
 };
 
 }  // namespace flowstitch::collector

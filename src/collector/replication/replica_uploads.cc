@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "collector/replication/replica.h"
+#include "common/base/invariant.h"
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
 #include "common/protocol/fence.h"
@@ -48,11 +49,11 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
   if (!is_authorized(source, id)) {
     throw InputError("its certificate does not allow it to write {}", format_object_id(id));
   }
-  // A restarted replica does not catch up on later epochs, so none may be acknowledged early.
-  if (id.kind != ObjectKind::kFence &&
-      id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) {
-    return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
+  supersede_incarnation(upload.known_incarnation());
+  if (!has_same_shards(source, id, upload)) {
+    return send_upload_reply(source, id, pb::UploadReply::REFUSED);
   }
+  if (is_deferred(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   const std::optional<uint64_t> stored_checksum = store_.find_verified_checksum(id);
   if (stored_checksum && stored_checksum != upload.checksum() && is_router_object(id)) {
     log_error("refusing {}: it is stored with other content", format_object_id(id));
@@ -71,15 +72,56 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
   unanswered_uploads_.emplace(id, source);
 }
 
-bool Replica::is_refused(int64_t now_us, const ObjectId& id) {
-  if (is_expired(id.epoch, store_.get_first_retained_epoch())) return true;
-  if (id.kind == ObjectKind::kFence) {
-    return id.epoch <= timing_.get_epoch(now_us + timing_.get_guard_us());
+// Routers that divide an epoch's flows differently would store one flow on two shards, where no
+// merge removes the duplicate.
+bool Replica::has_same_shards(NodeId writer, const ObjectId& id, const pb::Upload& upload) {
+  const auto decode_count = [&](uint32_t count) -> uint32_t {
+    return count == 0 ? shards_.get_shard_count(0) : count;
+  };
+  if (decode_count(upload.configured_shard_count()) >= shards_.get_shard_count()) {
+    outdated_writers_.erase(writer);
+  } else {
+    outdated_writers_.insert(writer);
   }
-  return is_router_object(id) && std::ranges::any_of(store_.list_ids(id.epoch, ObjectKind::kFence),
-                                                     [&](const ObjectId& fence) {
-                                                       return is_fence_for_router(fence, id.source);
-                                                     });
+  const uint32_t shard_count = decode_count(upload.shard_count());
+  const uint32_t expected_count = shards_.get_shard_count(id.epoch + 1);
+  if (!is_router_object(id) || shard_count == expected_count) return true;
+  log_error("refusing {}: it was made for {} shards, but this deployment.toml has {} in that epoch",
+            format_object_id(id), shard_count, expected_count);
+  return false;
+}
+
+bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {
+  // A restarted replica does not catch up on later epochs, so none may be acknowledged early.
+  if (id.kind != ObjectKind::kFence &&
+      id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) {
+    return true;
+  }
+  // Retention is about to accept the present epochs again.
+  const Epoch first_retained_epoch = store_.get_first_retained_epoch();
+  return is_expired(id.epoch, first_retained_epoch) &&
+         hides_present(first_retained_epoch, timing_.get_epoch(now_us));
+}
+
+bool Replica::is_refused(int64_t now_us, const ObjectId& id) {
+  if (id.epoch < std::max(store_.get_first_retained_epoch(), first_stored_epoch_)) return true;
+  if (id.kind == ObjectKind::kFence) {
+    const Epoch open_epoch = timing_.get_epoch(now_us + timing_.get_guard_us());
+    return id.epoch <= open_epoch || id.epoch > open_epoch + kMaxFenceLeadEpochCount;
+  }
+  return is_router_object(id) && is_fenced(now_us, id);
+}
+
+// A fence that arrived long before its epoch began was written while the clocks ran ahead. No
+// version relies on it.
+bool Replica::is_fenced(int64_t now_us, const ObjectId& id) {
+  constexpr int64_t kDriftDivisor = 100;  // The store's clock may run up to 1% fast.
+  const int64_t max_age_us = now_us - timing_.get_start_us(id.epoch - kMaxFenceLeadEpochCount - 1);
+  return std::ranges::any_of(
+      store_.list_ids(id.epoch, ObjectKind::kFence), [&](const ObjectId& fence) {
+        return is_fence_for_router(fence, id.source) &&
+               store_.get_min_age_us(fence) <= max_age_us + max_age_us / kDriftDivisor;
+      });
 }
 
 void Replica::send_acknowledgements() {
@@ -94,6 +136,9 @@ void Replica::send_acknowledgements() {
 }
 
 void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status) {
+  CHECK_INVARIANT(status != pb::UploadReply::DURABLE || (!writer_.is_pending(id) && !handover_),
+                  "{} is acknowledged before its fsync or after the handover",
+                  format_object_id(id));
   pb::UploadReply reply;
   reply.set_id(encode_object_id(id));
   reply.set_status(status);

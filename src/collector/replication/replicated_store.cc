@@ -16,12 +16,7 @@ void ReplicatedStore::close() {
 }
 
 std::vector<EpochDigest> ReplicatedStore::list_local_epochs(Epoch first, Epoch last) {
-  std::vector<EpochDigest> digests;
-  for (const EpochSelection& selection : store_.select_epochs(first, last)) {
-    if (is_expired(selection.epoch, store_.get_first_served_epoch())) continue;
-    digests.push_back({selection.epoch, selection.digest});
-  }
-  return digests;
+  return store_.list_served_epochs(first, last);
 }
 
 EpochSnapshotPointer ReplicatedStore::read_local(Epoch epoch) {
@@ -30,9 +25,11 @@ EpochSnapshotPointer ReplicatedStore::read_local(Epoch epoch) {
 }
 
 std::vector<EpochSnapshotPointer> ReplicatedStore::read_retained(Epoch first, Epoch last) {
-  return make_snapshots(store_, wait_for_result([this, first, last](int64_t now_us, auto handler) {
-                          replica_.read_quorum(now_us, first, last, std::move(handler));
-                        }));
+  return make_snapshots(store_, wait_for_read(first, last));
+}
+
+std::vector<EpochDigest> ReplicatedStore::read_quorum_digests(Epoch first, Epoch last) {
+  return make_digests(store_, wait_for_read(first, last));
 }
 
 void ReplicatedStore::write_quorum(const StoredObject& object) {
@@ -46,11 +43,21 @@ void ReplicatedStore::write_quorum(const StoredObject& object) {
 void ReplicatedStore::report_corruption(const ObjectId& id) { store_.read_verified_object(id); }
 
 std::string ReplicatedStore::get_cache_directory(Epoch epoch) {
-  std::string path = fmt::format("{}/{}/cache", data_directory_, get_epoch_directory(epoch));
+  std::string path = get_cache_path(epoch);
   std::error_code error;  // The caller's write reports it.
   std::filesystem::create_directories(path, error);
   store_.mark_size_changed(epoch);
   return path;
+}
+
+std::string ReplicatedStore::get_cache_path(Epoch epoch) {
+  return fmt::format("{}/{}/cache", data_directory_, get_epoch_directory(epoch));
+}
+
+QuorumResult ReplicatedStore::wait_for_read(Epoch first, Epoch last) {
+  return wait_for_result([this, first, last](int64_t now_us, auto handler) {
+    replica_.read_quorum(now_us, first, last, std::move(handler));
+  });
 }
 
 QuorumResult ReplicatedStore::wait_for_result(

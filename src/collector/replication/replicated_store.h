@@ -27,11 +27,14 @@ class ReplicatedStore final : public ObjectStore {
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override;
   EpochSnapshotPointer read_local(Epoch epoch) override;
   std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override;
+  std::vector<EpochDigest> read_quorum_digests(Epoch first, Epoch last) override;
   void write_quorum(const StoredObject& object) override;
   void report_corruption(const ObjectId& id) override;
   std::string get_cache_directory(Epoch epoch) override;
+  std::string get_cache_path(Epoch epoch) override;
 
  private:
+  QuorumResult wait_for_read(Epoch first, Epoch last);
   QuorumResult wait_for_result(std::function<void(int64_t, Replica::QuorumHandler)> start_call);
 
   Replica& replica_;

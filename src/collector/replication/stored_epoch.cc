@@ -20,6 +20,12 @@ bool EpochSelection::contains_object(const ObjectId& id, RecordPosition position
          std::ranges::binary_search(later_ids, id);
 }
 
+uint64_t EpochSelection::compute_total_digest() const {
+  uint64_t total_digest = digest;
+  for (const ObjectId& id : later_ids) total_digest += hash_id(id);
+  return total_digest;
+}
+
 std::string get_segment_path(Epoch epoch, uint32_t segment) {
   return fmt::format("{}/{}.objects", get_epoch_directory(epoch), segment);
 }
@@ -38,6 +44,7 @@ StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
   if (!summary.segment_sizes.empty()) next_segment_ = summary.segment_sizes.rbegin()->first + 1;
   digest_ = summary.digest;
   object_count_ = summary.object_count;
+  write_times_ = summary.write_times;
   if (summary.segment_sizes != segment_sizes_) read_entries();
   shared_segment_sizes_ = std::make_shared<SegmentSizes>(segment_sizes_);
 }
@@ -88,7 +95,7 @@ EpochSnapshotPointer StoredEpoch::make_snapshot(const EpochSelection& selection)
 
 EpochIndex StoredEpoch::copy_index() {
   const Index& index = load_index();
-  return {segment_sizes_, digest_, object_count_, index.entries};
+  return {segment_sizes_, digest_, object_count_, index.entries, write_times_};
 }
 
 void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
@@ -101,6 +108,12 @@ void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
     if (index.entries.emplace(info.id, entry).second) digest_ += hash_id(info.id);
   }
   object_count_ = index.entries.size();
+}
+
+void StoredEpoch::add_write_times(const WriteTimes& times) {
+  const WriteTimes former = write_times_.value_or(WriteTimes());
+  write_times_ = {std::max(former.object_us, times.object_us),
+                  std::max(former.fence_us, times.fence_us)};
 }
 
 void StoredEpoch::discard_object(const ObjectId& id) {

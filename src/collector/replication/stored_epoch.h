@@ -15,6 +15,8 @@ struct EpochSelection {
   std::vector<ObjectId> later_ids;                    // Sorted.
 
   bool contains_object(const ObjectId& id, RecordPosition position) const;
+  // Includes later_ids.
+  uint64_t compute_total_digest() const;
 };
 
 std::string get_segment_path(Epoch epoch, uint32_t segment);
@@ -28,6 +30,8 @@ class StoredEpoch {
   EpochSelection select_all() const { return {epoch_, digest_, shared_segment_sizes_}; }
   size_t get_object_count() const { return object_count_; }
   bool is_index_loaded() const { return index_.has_value(); }
+  // Empty if neither the index file nor add_write_times has stated them.
+  const std::optional<WriteTimes>& get_write_times() const { return write_times_; }
   // True once after an object that was durable has been found missing or corrupt.
   bool take_loss() { return std::exchange(has_loss_, false); }
 
@@ -44,6 +48,8 @@ class StoredEpoch {
 
   void add_objects(uint32_t segment, uint64_t segment_size,
                    std::span<const ObjectLocation> objects);
+  // Keeps the later of each time.
+  void add_write_times(const WriteTimes& times);
   void discard_object(const ObjectId& id);
   uint32_t allocate_segment() { return next_segment_++; }
   void unload_index() { index_.reset(); }
@@ -68,6 +74,7 @@ class StoredEpoch {
   uint32_t next_segment_ = 0;
   uint64_t digest_ = 0;
   size_t object_count_ = 0;
+  std::optional<WriteTimes> write_times_;
   bool has_loss_ = false;
   std::set<RecordPosition> discarded_positions_;
   std::optional<Index> index_;

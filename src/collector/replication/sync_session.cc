@@ -18,6 +18,31 @@ std::vector<ObjectId> subtract_ids(const std::vector<ObjectId>& ids,
   return remainder;
 }
 
+std::optional<Epoch> find_newest_difference(const pb::SyncRequest& request,
+                                            Epoch first_retained_epoch, LocalStore& store) {
+  if (request.epochs_size() != request.digests_size()) {
+    throw InputError("a sync request has {} epochs and {} digests", request.epochs_size(),
+                     request.digests_size());
+  }
+  std::map<Epoch, uint64_t, std::greater<>> digest_differences;
+  for (int index = 0; index < request.epochs_size(); ++index) {
+    digest_differences[request.epochs(index)] = request.digests(index);
+  }
+  // The newest difference lies within one more epoch than the request lists. Without that limit,
+  // the catch-up of an empty replica takes time quadratic in the number of epochs.
+  for (const auto& [first, last] :
+       {std::pair(request.first_epoch(), std::min(request.last_epoch(), kFirstTimedEpoch - 1)),
+        std::pair(std::max(request.first_epoch(), first_retained_epoch), request.last_epoch())}) {
+    for (const auto& selection : store.select_epochs(first, last, request.epochs_size() + 1)) {
+      digest_differences[selection.epoch] -= selection.digest;
+    }
+  }
+  for (const auto& [epoch, difference] : digest_differences) {
+    if (difference != 0 && !is_expired(epoch, first_retained_epoch)) return epoch;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 SyncSession::SyncSession(const SyncScope& scope, const Timing& timing, LocalStore& store,
@@ -31,6 +56,7 @@ SyncSession::SyncSession(const SyncScope& scope, const Timing& timing, LocalStor
 
 void SyncSession::restart() {
   end_ = scope_.last + 1;
+  first_shared_epoch_ = kFirstTimedEpoch;
   peer_incarnation_ = 0;
   selections_.clear();
   transfer_.reset();
@@ -61,6 +87,7 @@ void SyncSession::handle_reply(int64_t now_us, uint64_t peer_incarnation,
     return;
   }
   peer_incarnation_ = peer_incarnation;
+  first_shared_epoch_ = std::max(first_shared_epoch_, reply.first_retained_epoch());
   if (transfer_) {
     transfer_->peer_missing_count = reply.missing_count();
     if (is_expired(transfer_->selection.epoch, reply.first_retained_epoch())) transfer_.reset();
@@ -85,15 +112,21 @@ void SyncSession::advance_transfer(int64_t now_us) {
     request_.reset();
   } else if (!request_ &&
              has_elapsed(now_us, request_us_, retry_interval_us_ / kOffersPerRetryInterval)) {
-    // The range is empty. Even without an offer, the reply shows whether the epoch has expired.
-    pb::SyncRequest request;
-    request.set_request_id(peers_.allocate_request_id());
-    request.set_first_epoch(1);
-    if (transfer_->peer_missing_count > 0) {
-      request.set_offered_ids(encode_object_ids(transfer_->offered_ids));
-    }
-    send_request(now_us, std::move(request));
+    send_offer(now_us);
   }
+}
+
+// Even if no object is left to offer, the reply shows whether the peer has deleted the epoch.
+void SyncSession::send_offer(int64_t now_us) {
+  pb::SyncRequest request;
+  request.set_request_id(peers_.allocate_request_id());
+  request.set_is_offer(true);
+  request.set_first_epoch(transfer_->selection.epoch);
+  request.set_last_epoch(transfer_->selection.epoch);
+  if (transfer_->peer_missing_count > 0) {
+    request.set_offered_ids(encode_object_ids(transfer_->offered_ids));
+  }
+  send_request(now_us, std::move(request));
 }
 
 void SyncSession::send_request(int64_t now_us, pb::SyncRequest request) {
@@ -139,36 +172,18 @@ void SyncSession::handle_comparison(const pb::SyncReply& reply) {
 
 pb::SyncReply answer_sync_request(int64_t now_us, ReplicaIndex peer, const pb::SyncRequest& request,
                                   LocalStore& store, PeerGroup& peers) {
-  if (request.epochs_size() != request.digests_size()) {
-    throw InputError("a sync request has {} epochs and {} digests", request.epochs_size(),
-                     request.digests_size());
-  }
-  std::map<Epoch, uint64_t, std::greater<>> digest_differences;
-  for (int index = 0; index < request.epochs_size(); ++index) {
-    digest_differences[request.epochs(index)] = request.digests(index);
-  }
-  const Epoch first_retained_epoch =
-      std::max(request.first_retained_epoch(), store.get_first_retained_epoch());
-  // The newest difference lies within one more epoch than the request lists. Without that limit,
-  // the catch-up of an empty replica takes time quadratic in the number of epochs.
-  for (const auto& [first, last] :
-       {std::pair(request.first_epoch(), std::min(request.last_epoch(), kFirstTimedEpoch - 1)),
-        std::pair(std::max(request.first_epoch(), first_retained_epoch), request.last_epoch())}) {
-    for (const auto& selection : store.select_epochs(first, last, request.epochs_size() + 1)) {
-      digest_differences[selection.epoch] -= selection.digest;
-    }
-  }
   pb::SyncReply reply;
   reply.set_request_id(request.request_id());
+  reply.set_first_retained_epoch(
+      std::max(request.first_retained_epoch(), store.get_first_retained_epoch()));
+  // Releases up to 0.3.0 offer objects without is_offer.
   reply.set_missing_count(
       peers.fetch_objects(now_us, peer, decode_object_ids(request.offered_ids()), false));
-  reply.set_first_retained_epoch(first_retained_epoch);
-  for (const auto& [epoch, difference] : digest_differences) {
-    if (difference == 0 || is_expired(epoch, reply.first_retained_epoch())) continue;
+  if (request.is_offer()) return reply;
+  if (const auto epoch = find_newest_difference(request, reply.first_retained_epoch(), store)) {
     reply.set_has_difference(true);
-    reply.set_epoch(epoch);
-    reply.set_ids(encode_object_ids(store.read_inventory(epoch).second));
-    break;
+    reply.set_epoch(*epoch);
+    reply.set_ids(encode_object_ids(store.read_inventory(*epoch).second));
   }
   return reply;
 }

@@ -31,9 +31,11 @@ class SyncSession {
   void restart();
 
   bool is_finished() const { return end_ <= scope_.first; }
-  bool has_pending_epoch(Epoch first, Epoch last) const {
-    return !is_finished() && first < end_ && scope_.first <= last;
-  }
+  const SyncScope& get_scope() const { return scope_; }
+  // The epochs of the scope from this one on are reconciled.
+  Epoch get_pending_end() const { return end_; }
+  // One of the two replicas has deleted the earlier timed epochs, so they are not reconciled.
+  Epoch get_first_shared_epoch() const { return first_shared_epoch_; }
   // The time at which a comparison or a copy last completed, or 0.
   int64_t get_progress_us() const { return progress_us_; }
   // For a finished quorum read: the objects that both replicas hold, ascending.
@@ -51,6 +53,7 @@ class SyncSession {
 
   void advance_transfer(int64_t now_us);
   void send_request(int64_t now_us, pb::SyncRequest request);
+  void send_offer(int64_t now_us);
   void send_comparison(int64_t now_us);
   void handle_comparison(const pb::SyncReply& reply);
 
@@ -59,7 +62,8 @@ class SyncSession {
   LocalStore& store_;
   PeerGroup& peers_;
 
-  Epoch end_ = 0;  // Epochs from this one on are reconciled.
+  Epoch end_ = 0;
+  Epoch first_shared_epoch_ = 0;
   uint64_t peer_incarnation_ = 0;
   std::vector<EpochSelection> selections_;  // Newest first.
   std::optional<Transfer> transfer_;

@@ -11,6 +11,8 @@ namespace {
 // A leader sends a version only if it was saved in the open epoch or the one before. One more
 // epoch on each side allows for the offset between its clock and this one.
 constexpr Epoch kPastEpochCount = 2;
+// Each epoch of a read keeps its files mapped, and a process may have only 65,530 mappings.
+constexpr size_t kMaxEpochsPerRead = 32;
 
 using VersionObjects = std::map<uint32_t, StoredObject>;  // By version.
 
@@ -94,13 +96,31 @@ void copy_versions(ObjectStore& store, std::span<const VersionPointer> versions,
   }
 }
 
-std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last) {
+std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last,
+                                                const std::stop_token& cancellation) {
   // A version that is released early in an epoch is not copied into it.
   first = std::max(first, kFirstTimedEpoch + 1) - 1;
+  std::map<uint32_t, pb::StoredVersion> versions;
+  const auto read_through = [&](Epoch part_last) {
+    for (const auto& [number, object] :
+         find_version_objects(store.read_retained(first, part_last))) {
+      if (versions.contains(number)) continue;
+      const pb::StoredVersion stored = decode_object(store, object, parse_stored_version);
+      *versions[number].mutable_info() = stored.info();
+      versions[number].set_previous_send_us(stored.previous_send_us());
+    }
+    first = part_last + 1;
+  };
+  const std::vector<EpochDigest> epochs = store.list_local_epochs(first, last);
+  for (size_t index = kMaxEpochsPerRead; index < epochs.size(); index += kMaxEpochsPerRead) {
+    if (cancellation.stop_requested()) throw UnavailableError("the client has disconnected");
+    read_through(epochs[index].epoch - 1);
+  }
+  read_through(last);
+
   std::vector<pb::VersionInfo> infos;
-  for (const auto& [version, object] : find_version_objects(store.read_retained(first, last))) {
-    const pb::StoredVersion stored = decode_object(store, object, parse_stored_version);
-    if (!infos.empty() && infos.back().version() + 1 == version) {
+  for (const auto& [number, stored] : versions) {
+    if (!infos.empty() && infos.back().version() + 1 == number) {
       infos.back().set_send_us(stored.previous_send_us());
     }
     infos.push_back(stored.info());

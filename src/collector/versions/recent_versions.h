@@ -2,6 +2,7 @@
 // quorum.
 #pragma once
 
+#include <stop_token>
 #include <vector>
 
 #include "common/protocol/object_store.h"
@@ -21,7 +22,8 @@ RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32
 // Saves those of `versions` in `epoch` that this replica does not hold there.
 void copy_versions(ObjectStore& store, std::span<const VersionPointer> versions, Epoch epoch);
 
-// The versions stored in the epochs [first - 1, last], ascending.
-std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last);
+// The versions stored in the epochs [first - 1, last], ascending. Reads a few epochs at a time.
+std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last,
+                                                const std::stop_token& cancellation);
 
 }  // namespace flowstitch::collector

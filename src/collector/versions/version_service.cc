@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "collector/versions/recent_versions.h"
+#include "common/base/elapsed.h"
 #include "common/base/log.h"
 #include "common/protocol/control.h"
 
@@ -55,7 +56,7 @@ void VersionService::handle_status(int64_t now_us, NodeId leader, pb::Controller
 void VersionService::handle_tick(int64_t now_us) {
   {
     const std::scoped_lock lock(status_mutex_);
-    if (leader_status_ && now_us - leader_status_->received_us > kLeaderTimeoutUs) {
+    if (leader_status_ && has_elapsed(now_us, leader_status_->received_us, kLeaderTimeoutUs)) {
       leader_status_->is_current = false;
     }
   }
@@ -64,6 +65,7 @@ void VersionService::handle_tick(int64_t now_us) {
   const int64_t retry_interval_us = get_report_interval_us(timing_);
   // The periodic read waits for the middle of the epoch, when the uploads of the last one are over.
   const Epoch due_epoch = timing_.get_epoch(now_us - timing_.epoch_us / 2);
+  if (copied_epoch_ > due_epoch + 1) copied_epoch_ = 0;  // The clock was set back.
   const bool is_copy_due = copied_epoch_ < due_epoch && idle_us >= retry_interval_us;
   const bool is_answer_due = (!recent_ || !requests_.empty()) && idle_us >= retry_interval_us / 4;
   if (is_copy_due || is_answer_due) start_read(now_us, is_copy_due);
@@ -127,8 +129,9 @@ std::optional<LeaderStatus> VersionService::get_leader_status() const {
   return leader_status_;
 }
 
-std::vector<pb::VersionInfo> VersionService::list_versions(Epoch first, Epoch last) const {
-  std::vector<pb::VersionInfo> infos = read_version_infos(store_, first, last);
+std::vector<pb::VersionInfo> VersionService::list_versions(
+    Epoch first, Epoch last, const std::stop_token& cancellation) const {
+  std::vector<pb::VersionInfo> infos = read_version_infos(store_, first, last, cancellation);
   const std::scoped_lock lock(status_mutex_);
   if (infos.empty() || !leader_status_) return infos;
   for (const pb::VersionInfo& unreleased : leader_status_->status.versions()) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "common/base/context.h"
@@ -41,7 +42,8 @@ class VersionService : public StateMachine {
 
   // The versions that were saved or in force in the epochs [first, last], ascending. Thread-safe.
   // Blocks, and throws UnavailableError without a quorum.
-  std::vector<pb::VersionInfo> list_versions(Epoch first, Epoch last) const;
+  std::vector<pb::VersionInfo> list_versions(Epoch first, Epoch last,
+                                             const std::stop_token& cancellation = {}) const;
 
  private:
   using Requests = std::map<RouterId, uint64_t>;  // The incarnation of each waiting router.

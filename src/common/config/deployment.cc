@@ -73,6 +73,14 @@ std::optional<Address> Deployment::get_listen_address(NodeId node) const {
   return std::nullopt;
 }
 
+ShardLayout Deployment::get_shard_layout() const {
+  ShardLayout layout(get_shard_count());
+  for (size_t shard = 0; shard < get_shard_count(); ++shard) {
+    layout.first_epochs[shard] = collectors[shard * kReplicaCount].first_epoch;
+  }
+  return layout;
+}
+
 std::vector<std::string> Deployment::get_router_names() const {
   std::vector<std::string> names;
   names.reserve(routers.size());

@@ -9,6 +9,7 @@
 
 #include "common/base/context.h"
 #include "common/base/node_id.h"
+#include "common/base/shard_layout.h"
 #include "common/base/time.h"
 #include "common/topology/topology.h"
 
@@ -44,8 +45,9 @@ struct RouterConfig {
 };
 
 struct CollectorConfig {
-  Address address;      // Mutual TLS, for nodes.
-  Address api_address;  // HTTPS with a bearer token, for clients.
+  Address address;        // Mutual TLS, for nodes.
+  Address api_address;    // HTTPS with a bearer token, for clients.
+  Epoch first_epoch = 0;  // Of its shard. Not 0 if that was added to an existing deployment.
 };
 
 struct EtcdMemberConfig {
@@ -73,6 +75,9 @@ struct Deployment {
   uint16_t get_shard_count() const {
     return static_cast<uint16_t>(collectors.size() / kReplicaCount);
   }
+  // The shards below this number hold the flows of `epoch`.
+  uint16_t get_shard_count(Epoch epoch) const { return get_shard_layout().get_shard_count(epoch); }
+  ShardLayout get_shard_layout() const;
   std::vector<std::string> get_router_names() const;
   // Throws InputError for an unknown name.
   RouterId get_router_id(std::string_view name) const;

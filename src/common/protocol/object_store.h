@@ -30,8 +30,8 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
-  // Answers omit the earlier timed epochs: a replica has deleted them or their predecessor, without
-  // which merge could count a packet in two epochs.
+  // Answers omit the earlier timed epochs: the shard has withdrawn them or their predecessor,
+  // without which merge could count a packet in two epochs.
   virtual Epoch get_first_served_epoch() = 0;
 
   // The non-empty, served epochs in [first, last] on this replica, ascending. Cheap enough to poll.
@@ -42,7 +42,8 @@ class ObjectStore {
   virtual EpochSnapshotPointer read_local(Epoch epoch) = 0;
 
   // The non-empty epochs in [first, last], ascending. Each holds every object that was saved
-  // before the call and only objects that two replicas hold. Throws UnavailableError.
+  // before the call and only objects that two replicas hold. Throws UnavailableError, also if only
+  // the other replicas still hold some of the epochs.
   virtual std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) = 0;
 
   // The served epochs among those of read_retained.
@@ -54,6 +55,15 @@ class ObjectStore {
     return snapshots;
   }
 
+  // The digests of the result of read_quorum. A replica finds them without opening any epoch.
+  virtual std::vector<EpochDigest> read_quorum_digests(Epoch first, Epoch last) {
+    std::vector<EpochDigest> digests;
+    for (const auto& snapshot : read_quorum(first, last)) {
+      digests.push_back({snapshot->epoch, snapshot->digest});
+    }
+    return digests;
+  }
+
   // Returns once two replicas hold `object`. Throws UnavailableError.
   virtual void write_quorum(const StoredObject& object) = 0;
 
@@ -63,6 +73,8 @@ class ObjectStore {
   // An existing directory for files that can be recomputed from the objects of `epoch`.
   // Retention counts its size and deletes it with the epoch.
   virtual std::string get_cache_directory(Epoch epoch) = 0;
+  // The same path for readers. The directory need not exist.
+  virtual std::string get_cache_path(Epoch epoch) { return get_cache_directory(epoch); }
 };
 
 }  // namespace flowstitch

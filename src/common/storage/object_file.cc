@@ -30,7 +30,7 @@ struct Header {
   uint32_t size;
   uint32_t record_count;
   uint16_t shard;
-  uint16_t reserved;
+  uint16_t shard_count;
   uint64_t content_checksum;
   uint64_t header_checksum;  // Of the fields above.
 
@@ -49,9 +49,9 @@ uint64_t get_record_size(const ObjectInfo& info) {
 
 Header encode_header(const ObjectInfo& info) {
   const ObjectId& id = info.id;
-  Header header{
-      kMagic,      kFormatVersion, id.kind,           id.source,  id.epoch, id.incarnation,
-      id.sequence, info.size,      info.record_count, info.shard, 0,        info.checksum};
+  Header header{kMagic,           kFormatVersion, id.kind,   id.source,         id.epoch,
+                id.incarnation,   id.sequence,    info.size, info.record_count, info.shard,
+                info.shard_count, info.checksum};
   header.header_checksum = header.compute_header_checksum();
   return header;
 }
@@ -71,7 +71,8 @@ std::optional<ObjectInfo> decode_header(std::string_view bytes) {
                     header.content_checksum,
                     header.size,
                     header.record_count,
-                    header.shard};
+                    header.shard,
+                    header.shard_count};
 }
 
 }  // namespace
@@ -92,7 +93,7 @@ std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,
   headers.reserve(records.size());
   std::vector<std::string_view> parts;
   std::vector<ObjectLocation> locations;
-  for (const auto& [info, content] : records) {
+  for (const auto& [info, content, min_age_us] : records) {
     parts.insert(parts.end(), {headers.emplace_back(encode_header(info)).get_bytes(),
                                content.view(),
                                {kPadding.data(), get_padding_size(info.size)}});

@@ -17,11 +17,13 @@ struct ObjectInfo {
   uint32_t size = 0;
   uint32_t record_count = 0;    // Used by spools only.
   uint16_t shard = kAllShards;  // Used by spools only.
+  uint16_t shard_count = 0;     // Used by spools only. See pb::Upload.
 };
 
 struct ObjectRecord {
   ObjectInfo info;
   SharedBytes content;
+  int64_t min_age_us = 0;  // For how long another replica has held the object. Not stored.
 };
 
 struct ObjectLocation {

@@ -33,7 +33,7 @@ Spool::Spool(Disk* disk, TaskExecutor* executor) : disk_(disk), executor_(execut
 Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
   const GroupId id = next_id_++;
   Group& group = groups_[id];
-  for (const auto& [info, content] : records) {
+  for (const auto& [info, content, min_age_us] : records) {
     group.objects.push_back({info});
     group.contents.push_back(content);
     group.size += info.size;

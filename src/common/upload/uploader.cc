@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/elapsed.h"
+#include "common/base/invariant.h"
 #include "common/base/log.h"
 #include "common/protocol/object_ids.h"
 #include "common/protocol/upload.pb.h"
@@ -21,6 +22,12 @@ int64_t get_probe_interval_us(const Timing& timing) {
 // How long saved objects are still offered to the third replica. Anti-entropy takes over after it.
 int64_t get_third_copy_timeout_us(const Timing& timing) { return timing.epoch_us / 4; }
 
+bool is_destination(const ShardLayout& layout, const ObjectInfo& info, uint16_t shard) {
+  const Epoch first_epoch = layout.first_epochs[shard];
+  if (info.id.epoch < first_epoch) return info.id.epoch + 1 == first_epoch;
+  return info.shard == kAllShards || info.shard == shard;
+}
+
 }  // namespace
 
 Uploader::Uploader(const UploaderOptions& options, Transport& transport,
@@ -29,24 +36,30 @@ Uploader::Uploader(const UploaderOptions& options, Transport& transport,
       transport_(transport),
       handle_result_(std::move(handle_result)),
       spool_(disk, executor),
-      collectors_(size_t{options.shard_count} * kReplicaCount) {
+      collectors_(size_t{options.shards.get_shard_count()} * kReplicaCount) {
   for (const auto& [group_id, group] : spool_.get_groups()) start_group(0, group_id);
 }
 
 void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
   std::vector<ObjectRecord> records;
   for (auto& [object, shard, record_count] : objects) {
-    const ObjectInfo info{object.id, compute_checksum(object.content.view()),
-                          static_cast<uint32_t>(object.content.size()), record_count, shard};
+    const ObjectInfo info{object.id,
+                          compute_checksum(object.content.view()),
+                          static_cast<uint32_t>(object.content.size()),
+                          record_count,
+                          shard,
+                          options_.shards.get_shard_count(object.id.epoch + 1)};
     records.push_back({info, std::move(object.content)});
-    if (uploads_.contains(info.id)) drop_group(now_us, uploads_.at(info.id).group_id);
+    if (uploads_.contains(info.id)) {
+      drop_group(now_us, uploads_.at(info.id).group_id, "a newer object has the same id");
+    }
   }
   start_group(now_us, spool_.add_group(std::move(records)));
   while (groups_.size() > 1 && spool_.get_total_bytes() > options_.max_spool_bytes) {
-    drop_group(now_us, groups_.begin()->first);
+    drop_group(now_us, groups_.begin()->first, "the spool is full");
   }
   while (const auto group_id = spool_.find_group_over_memory_limit(options_.max_memory_bytes)) {
-    drop_group(now_us, *group_id);
+    drop_group(now_us, *group_id, "the spool cannot be written");
   }
   send_queued(now_us);
 }
@@ -85,6 +98,7 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
 }
 
 void Uploader::handle_tick(int64_t now_us) {
+  drop_misdated_groups(now_us);
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     const auto& [group_id, group] = *entry++;
     if (group.pending_count == 0 &&
@@ -117,7 +131,7 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
     const ObjectInfo& info = objects[index].info;
     Upload& upload = uploads_[info.id] = {group_id, index, info};
     for (uint16_t collector = 0; collector < collectors_.size(); ++collector) {
-      if (info.shard == kAllShards || info.shard == collector / kReplicaCount) {
+      if (is_destination(options_.shards, info, collector / kReplicaCount)) {
         upload.replies[collector] = {};
       }
     }
@@ -130,11 +144,26 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
   release_manifests(now_us, group);
 }
 
-void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id) {
+void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
-    finish_upload(now_us, uploads_.at(object.info.id), false);
+    finish_upload(now_us, uploads_.at(object.info.id), reason);
   }
   remove_group(group_id);
+}
+
+// An object that exists shortly before its epoch begins was dated by a clock that ran ahead. The
+// collectors would soon accept it as a part of the wrong period. Later epochs stay in the spool,
+// because the present reading of the clock may be the wrong one.
+void Uploader::drop_misdated_groups(int64_t now_us) {
+  const Epoch epoch = options_.timing.get_epoch(now_us) + 2;
+  std::set<Spool::GroupId> group_ids;
+  for (auto entry = uploads_.lower_bound({epoch});
+       entry != uploads_.end() && entry->first.epoch == epoch; ++entry) {
+    if (entry->first.kind != ObjectKind::kFence) group_ids.insert(entry->second.group_id);
+  }
+  for (const Spool::GroupId group_id : group_ids) {
+    drop_group(now_us, group_id, "it was dated by a clock that ran ahead");
+  }
 }
 
 void Uploader::remove_group(Spool::GroupId group_id) {
@@ -172,23 +201,28 @@ void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
     refusal_counts[index / kReplicaCount] += reply.is_refusal;
   }
   const auto is_quorum = [](const auto& entry) { return entry.second >= kQuorumSize; };
-  const bool is_saved = std::ranges::all_of(acknowledgement_counts, is_quorum);
-  if (is_saved || std::ranges::any_of(refusal_counts, is_quorum)) {
-    finish_upload(now_us, upload, is_saved);
+  if (std::ranges::all_of(acknowledgement_counts, is_quorum)) {
+    finish_upload(now_us, upload, "");
+  } else if (std::ranges::any_of(refusal_counts, is_quorum)) {
+    finish_upload(now_us, upload,
+                  "the collectors refuse it (a fence, retention, malformed content or another "
+                  "list of shards)");
   }
 }
 
-void Uploader::finish_upload(int64_t now_us, Upload& upload, bool is_saved) {
+void Uploader::finish_upload(int64_t now_us, Upload& upload, std::string_view failure_reason) {
   if (std::exchange(upload.has_result, true)) return;
+  const bool is_saved = failure_reason.empty();
+  const auto acknowledgement_count = std::ranges::count_if(
+      upload.replies, [](const auto& entry) { return entry.second.acknowledged_incarnation != 0; });
+  CHECK_INVARIANT(!is_saved || acknowledgement_count >= kQuorumSize,
+                  "{} counts as saved after {} acknowledgements", format_object_id(upload.info.id),
+                  acknowledgement_count);
   results_.push_back({upload.info.id, upload.info.record_count, is_saved});
   ++(is_saved ? saved_count_ : failed_count_);
   GroupProgress& group = groups_.at(upload.group_id);
   if (!is_saved && !std::exchange(group.has_failure, true)) {
-    const bool is_refused = std::ranges::any_of(
-        upload.replies, [](const auto& entry) { return entry.second.is_refusal; });
-    log_warning("{} is not saved: {}", format_object_id(upload.info.id),
-                is_refused ? "the collectors refuse it (a fence, retention or malformed content)"
-                           : "the spool is full or damaged");
+    log_warning("{} is not saved: {}", format_object_id(upload.info.id), failure_reason);
   }
   --group.pending_count;
   group.finished_us = now_us;
@@ -203,7 +237,7 @@ void Uploader::release_manifests(int64_t now_us, GroupProgress& group) {
   }
   for (const ObjectId& id : std::exchange(group.waiting_manifests, {})) {
     if (group.has_failure) {
-      finish_upload(now_us, uploads_.at(id), false);
+      finish_upload(now_us, uploads_.at(id), "one of its batches is not saved");
     } else {
       enqueue_upload(uploads_.at(id));
     }
@@ -237,7 +271,7 @@ void Uploader::send_queued(int64_t now_us) {
         collector.in_flight_bytes += upload.info.size;
         send_upload(index, upload.info, std::move(content));
       } else {
-        finish_upload(now_us, upload, false);
+        finish_upload(now_us, upload, "the spool is damaged");
       }
     }
   }
@@ -249,6 +283,9 @@ void Uploader::send_upload(uint16_t collector_index, const ObjectInfo& info,
   upload.set_id(encode_object_id(info.id));
   upload.set_checksum(info.checksum);
   upload.set_is_probe(!content);
+  upload.set_known_incarnation(collectors_[collector_index].incarnation);
+  upload.set_shard_count(info.shard_count);
+  upload.set_configured_shard_count(options_.shards.get_shard_count());
   transport_.send_message({Role::kCollector, collector_index},
                           make_message(Channel::kUpload, upload, content.value_or(SharedBytes())));
 }

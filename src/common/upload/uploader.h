@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "common/base/shard_layout.h"
 #include "common/protocol/state_machine.h"
 #include "common/upload/spool.h"
 
@@ -11,7 +12,7 @@ namespace flowstitch {
 
 struct UploaderOptions {
   Timing timing;
-  uint16_t shard_count = 1;
+  ShardLayout shards;
   // Beyond either limit the oldest objects are dropped. The memory limit applies to objects that
   // the disk has not accepted, apart from the latest ones.
   uint64_t max_spool_bytes = uint64_t{256} << 20;
@@ -82,12 +83,14 @@ class Uploader final : public StateMachine {
   };
 
   void start_group(int64_t now_us, Spool::GroupId group_id);
-  void drop_group(int64_t now_us, Spool::GroupId group_id);
+  void drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason);
+  void drop_misdated_groups(int64_t now_us);
   void remove_group(Spool::GroupId group_id);
   void enqueue_upload(const Upload& upload);
   void cancel_transfer(Collector& collector, const Upload& upload);
   void evaluate_replies(int64_t now_us, Upload& upload);
-  void finish_upload(int64_t now_us, Upload& upload, bool is_saved);
+  // `failure_reason` is empty if the object is saved.
+  void finish_upload(int64_t now_us, Upload& upload, std::string_view failure_reason);
   void release_manifests(int64_t now_us, GroupProgress& group);
   void send_probes(int64_t now_us, uint16_t collector_index,
                    std::map<ObjectId, int64_t>& send_times);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/base/elapsed.h"
+#include "common/base/shard_layout.h"
 #include "common/base/time.h"
 #include "common/topology/topology.h"
 #include "controller/planner/planner.h"
@@ -15,7 +16,7 @@ struct ControllerConfig {
   uint16_t index = 0;
   uint64_t incarnation = 0;  // The start time of the process.
   Timing timing;
-  uint16_t collector_count = 0;
+  ShardLayout shards;
   Topology topology;                     // Applies until the feed reports.
   std::vector<uint32_t> record_budgets;  // Indexed by RouterId.
   std::vector<RouterId> edge_routers;    // Ascending and not empty.
@@ -30,6 +31,11 @@ struct ControllerConfig {
   bool cuts_over_at_epoch_boundaries = false;
 
   RouterId get_router_count() const { return static_cast<RouterId>(record_budgets.size()); }
+
+  // A cutover that lies far ahead was chosen by a wrong clock, and counts as past.
+  int64_t get_credible_cutover_us(int64_t now_us, int64_t cutover_us) const {
+    return cutover_us > now_us + timing.epoch_us + 2 * kSecondUs ? 0 : cutover_us;
+  }
 
   // etcd grants no lease shorter than 2 s.
   int64_t get_lease_seconds() const {

@@ -10,6 +10,9 @@ namespace {
 
 constexpr int64_t kEvaluationsPerReportInterval = 2;
 constexpr int64_t kStatusIntervalUs = 500 * kMillisecondUs;
+// A feed's incarnation is its start time, which falls if its clock was set back. Any process
+// therefore replaces one that has been silent for this long.
+constexpr int64_t kFeedTimeoutUs = 2 * kSecondUs;
 // Counts are cumulative, so samples beyond this backlog can be discarded.
 constexpr size_t kMaxSamplesPerRouter = 32;
 
@@ -51,8 +54,14 @@ void Controller::handle_message(int64_t now_us, NodeId source, const Message& me
     handle_report(now_us, source.index, parse_proto<pb::RouterReport>(message.header.view()));
   } else if (message.channel == Channel::kTopology) {
     require_role(source, Role::kFeed, "a topology update");
-    handle_topology(parse_proto<pb::TopologyUpdate>(message.header.view()));
+    const auto update = parse_proto<pb::TopologyUpdate>(message.header.view());
+    if (update.incarnation() < feed_position_.first) {
+      if (!has_elapsed(now_us, last_feed_update_us_, kFeedTimeoutUs)) return;
+      feed_position_ = {};
+    }
+    handle_topology(update);
     last_feed_update_us_ = now_us;
+    status_.set_feed_clock_offset_us(update.time_us() == 0 ? 0 : update.time_us() - now_us);
   } else if (message.channel == Channel::kStatus && leader_) {
     require_role(source, Role::kCollector, "a store summary");
     leader_->handle_summary(now_us, parse_proto<pb::StoreSummary>(message.header.view()));
@@ -79,7 +88,11 @@ void Controller::handle_term(int64_t now_us, const std::optional<Term>& term) {
       throw InputError("the current version has {} routers, but deployment.toml has only {}",
                        tables.routers_size(), config_.get_router_count());
     }
-    handle_topology(tables.routes());  // The feed may be down since before this process started.
+    // The feed may be down since before this process started.
+    if (tables.routes().incarnation() == feed_position_.first ||
+        has_elapsed(now_us, last_feed_update_us_, kFeedTimeoutUs)) {
+      handle_topology(tables.routes());
+    }
   }
   leader_ = std::make_unique<Leader>(
       now_us, *term, LeaderEnvironment{config_, routers_, election_, saver_, transport_});
@@ -134,11 +147,13 @@ void Controller::start_planning(int64_t now_us) {
 
 void Controller::send_status(int64_t now_us) {
   const uint64_t sequence = status_.sequence() + 1;
+  const int64_t feed_clock_offset_us = status_.feed_clock_offset_us();
   status_ = leader_->make_status(now_us);
+  status_.set_feed_clock_offset_us(feed_clock_offset_us);
   status_.set_sequence(sequence);
   status_.set_last_feed_update_us(last_feed_update_us_);
   const Message message = make_message(Channel::kStatus, status_);
-  for (uint16_t index = 0; index < config_.collector_count; ++index) {
+  for (uint16_t index = 0; index < config_.shards.get_shard_count() * kReplicaCount; ++index) {
     const NodeId collector{Role::kCollector, index};
     if (transport_.get_queued_bytes(collector) == 0) transport_.send_message(collector, message);
   }

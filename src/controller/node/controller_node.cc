@@ -20,7 +20,7 @@ ControllerConfig complete_config(ControllerConfig config, const Deployment& depl
   }
   config.incarnation = read_clock_us();
   config.timing = deployment.timing;
-  config.collector_count = static_cast<uint16_t>(deployment.collectors.size());
+  config.shards = deployment.get_shard_layout();
   config.topology = load_initial_topology(deployment);
   for (RouterId router = 0; router < deployment.routers.size(); ++router) {
     config.record_budgets.push_back(deployment.routers[router].record_budget);

@@ -55,7 +55,8 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
 
 void Leader::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
   publisher_.handle_summary(now_us, summary);
-  fencing_.handle_summary(summary);
+  // An epoch from a clock that runs ahead would make every later manifest look old.
+  if (summary.epoch() <= config_.timing.get_epoch(now_us) + 1) fencing_.handle_summary(summary);
 }
 
 void Leader::handle_tick(int64_t now_us) {
@@ -155,7 +156,8 @@ std::optional<int64_t> Leader::choose_cutover_us(int64_t now_us) const {
   const pb::VersionInfo& newest = get_newest_info();
   if (newest.version() == 0) return now_us;
   const int64_t delivery_us = rollout_.get_delivery_us();
-  const int64_t cutover_us = std::max(now_us + delivery_us, newest.cutover_us());
+  const int64_t cutover_us =
+      std::max(now_us + delivery_us, config_.get_credible_cutover_us(now_us, newest.cutover_us()));
   if (!config_.cuts_over_at_epoch_boundaries) return cutover_us;
   const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
   if (boundary_us - now_us > delivery_us + get_report_interval_us(config_.timing)) return {};
@@ -188,7 +190,8 @@ VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, Pla
   if (info.cause().empty()) info.set_cause(last_result_.answers_overload ? "load" : "improvement");
   info.set_version(choose_version_number());
   info.set_commit_us(now_us);
-  const int64_t earliest_cutover_us = std::max(now_us, get_newest_info().cutover_us());
+  const int64_t earliest_cutover_us =
+      std::max(now_us, config_.get_credible_cutover_us(now_us, get_newest_info().cutover_us()));
   info.set_cutover_us(last_result_.changes_ranges
                           ? choose_cutover_us(now_us).value_or(earliest_cutover_us)
                           : earliest_cutover_us);
@@ -253,6 +256,7 @@ pb::ControllerStatus Leader::make_status(int64_t now_us) const {
     entry.set_state(std::string(get_router_state(now_us, router)));
     entry.set_is_reachable(rollout_.is_reachable(now_us, router));
     entry.set_last_report_us(state.last_report_us);
+    entry.set_clock_offset_us(state.clock_offset_us);
     entry.set_acknowledged_version(state.newest_version);
     entry.set_record_count(state.record_count);
     entry.set_record_budget(state.record_budget);

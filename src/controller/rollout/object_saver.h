@@ -13,12 +13,11 @@ class ObjectSaver {
   ObjectSaver(const ControllerConfig& config, Transport& transport)
       : controller_index_(config.index),
         next_incarnation_(config.incarnation),
-        uploader_({.timing = config.timing,
-                   .shard_count = static_cast<uint16_t>(config.collector_count / kReplicaCount),
-                   .max_memory_bytes = kMaxMemoryBytes},
-                  transport, [this](int64_t /*now_us*/, const UploadResult& result) {
-                    if (is_saved_.contains(result.id)) is_saved_[result.id] = result.is_saved;
-                  }) {}
+        uploader_(
+            {.timing = config.timing, .shards = config.shards, .max_memory_bytes = kMaxMemoryBytes},
+            transport, [this](int64_t /*now_us*/, const UploadResult& result) {
+              if (is_saved_.contains(result.id)) is_saved_[result.id] = result.is_saved;
+            }) {}
 
   // Returns the object's id. The upload continues even if the object is forgotten.
   ObjectId save_object(int64_t now_us, Epoch epoch, ObjectKind kind, uint32_t sequence,

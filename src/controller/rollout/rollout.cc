@@ -137,8 +137,10 @@ std::optional<uint32_t> Rollout::find_releasable_version(int64_t now_us) {
       continue;
     }
     held_us = std::min(held_us.value_or(now_us), now_us);
+    const int64_t cutover_us =
+        config_.get_credible_cutover_us(now_us, version.get_info().cutover_us());
     // One guard interval allows for the difference between two clocks, and reports deduct another.
-    if (now_us >= std::max(*held_us, version.get_info().cutover_us()) + 2 * guard_us) {
+    if (now_us >= std::max(*held_us, cutover_us) + 2 * guard_us) {
       releasable = version.get_number();
     }
   }

@@ -11,6 +11,7 @@ namespace flowstitch::controller {
 struct RouterState {
   bool has_reported = false;
   int64_t last_report_us = 0;
+  int64_t clock_offset_us = 0;  // See pb::RouterStatus.
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
   uint64_t first_seen_check =

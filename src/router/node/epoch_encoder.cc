@@ -19,10 +19,11 @@ std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch
   std::vector<UploadObject> objects;
   BatchInfo info{epoch, options.incarnation, manifest.clock_error_us(), 0, options.router, 0};
   FlowTable& table = sampler.get_table();
-  for (; info.shard < options.shard_count; ++info.shard) {
+  const uint16_t shard_count = options.shards.get_shard_count(epoch);
+  for (; info.shard < shard_count; ++info.shard) {
     uint32_t remaining_count = table.move_to_last_slots([&](SlotIndex slot) {
-      return info.shard + 1 == options.shard_count ||
-             get_flow_shard(table.get_key(slot), options.shard_seed, options.shard_count) ==
+      return info.shard + 1 == shard_count ||
+             get_flow_shard(table.get_key(slot), options.shard_seed, options.shards, epoch) ==
                  info.shard;
     });
     for (; remaining_count > 0; ++info.sequence) {

@@ -12,7 +12,7 @@ struct ExportOptions {
   RouterId router = 0;
   uint64_t incarnation = 0;
   uint64_t shard_seed = 0;
-  uint16_t shard_count = 1;
+  ShardLayout shards;
 };
 
 // Encodes the records of `sampler` as batches, followed by `manifest` with references to them.

@@ -142,7 +142,7 @@ void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) 
                 epoch, manifest.record_budget(), manifest.refused_flow_count());
   }
   const ExportOptions export_options{options_.sampler.router, options_.incarnation,
-                                     options_.shard_seed, options_.shard_count};
+                                     options_.shard_seed, options_.shards};
   release_closed_epoch(INT64_MAX);
   closed_objects_ = encode_epoch(export_options, epoch, sampler, std::move(manifest));
   try {

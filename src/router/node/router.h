@@ -17,7 +17,7 @@ struct RouterOptions {
   Timing timing;
   uint64_t incarnation = 0;  // Different at each process start.
   uint64_t shard_seed = 0;
-  uint16_t shard_count = 1;
+  ShardLayout shards;
   uint16_t controller_count = 1;
   StopRecord previous_stop;  // The last result of stop_recording on this router.
 };

@@ -26,7 +26,7 @@ RouterOptions get_router_options(const RouterNodeOptions& options, const Deploym
           .timing = deployment.timing,
           .incarnation = static_cast<uint64_t>(now_us),
           .shard_seed = deployment.shard_seed,
-          .shard_count = deployment.get_shard_count(),
+          .shards = deployment.get_shard_layout(),
           .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
           .previous_stop = load_stop_record(options.node.data_directory)};
 }
@@ -54,7 +54,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   };
   std::optional<Uploader> uploader;  // Outlives the executor.
   WorkerExecutor executor(runtime);
-  uploader.emplace(UploaderOptions{deployment.timing, deployment.get_shard_count(),
+  uploader.emplace(UploaderOptions{deployment.timing, deployment.get_shard_layout(),
                                    uint64_t{options.spool_mib} << 20},
                    runtime.get_transport(), log_result, disk.get(), &executor);
 

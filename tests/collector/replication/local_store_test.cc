@@ -23,7 +23,7 @@ std::vector<ObjectRecord> make_large_records(uint32_t first_sequence, uint32_t c
 TEST(LocalStoreTest, ParallelWritesKeepSelectionsExactAndSurviveARestart) {
   const TemporaryDirectory directory;
   const std::unique_ptr<Disk> disk = open_disk(directory.get_path());
-  LocalStore store(*disk, /*write_thread_count=*/3);
+  LocalStore store(*disk, {.write_thread_count = 3});
   store.write_objects(make_large_records(0, 13));
   EXPECT_EQ(disk->list_directory(get_epoch_directory(kStoredEpoch)).size(), 3);
 
@@ -32,7 +32,7 @@ TEST(LocalStoreTest, ParallelWritesKeepSelectionsExactAndSurviveARestart) {
   EXPECT_EQ(store.make_snapshot(selection)->objects.size(), 13);
 
   LocalStore restarted(*disk);
-  for (const auto& [info, content] : make_large_records(0, 14)) {
+  for (const auto& [info, content, min_age_us] : make_large_records(0, 14)) {
     EXPECT_EQ(restarted.find_verified_checksum(info.id), info.checksum);
   }
 }

@@ -5,16 +5,6 @@ namespace {
 
 class ReplicationTest : public ShardTest {
  protected:
-  std::vector<StoredObject> upload_epochs(Epoch first, Epoch last) {
-    std::vector<StoredObject> objects;
-    for (Epoch epoch = first; epoch <= last; ++epoch) {
-      objects.insert(objects.end(), {make_batch(epoch, 0), make_manifest(epoch)});
-    }
-    upload_objects(objects);
-    run_for(3 * kSecondUs);
-    return objects;
-  }
-
   const StoredObject batch_ = make_batch(kEpoch, 0);
 };
 
@@ -121,79 +111,6 @@ TEST_F(ReplicationTest, TornContentAfterAValidHeaderDoesNotCountAsACopy) {
   edit_file(get_collector(0), get_segment_path(kEpoch, 0),
             [](std::string& file) { std::fill(file.begin() + 100, file.end(), 0); });
   EXPECT_FALSE(LocalStore(get_disk(0)).contains_object(batch_.id));
-}
-
-TEST_F(ReplicationTest, RetentionByAgeKeepsPermanentObjectsAndRefusesExpiredUploads) {
-  const StoredObject customer{{kPermanentEpoch, ObjectKind::kCustomer}, SharedBytes("customer")};
-  get_process(0).replica->write_quorum(now_us_, customer, [](int64_t, const QuorumResult&) {});
-  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 1);
-  for (uint16_t index = 0; index < kReplicaCount; ++index) {
-    start_replica(index, {.retention_us = 3 * kTiming.epoch_us});
-  }
-  now_us_ += 1000 * kTiming.epoch_us;  // A clock that jumps ahead deletes nothing more.
-  run_for(kSecondUs);
-  Contents expected = get_contents({objects.end() - 10, objects.end()});
-  expected.merge(get_contents({customer}));
-  EXPECT_EQ(read_quorum(1), expected);
-  EXPECT_EQ(get_process(1).store->get_first_served_epoch(), kEpoch - 4);
-  EXPECT_EQ(get_process(1).store->get_early_deletion_count(), 0);
-  upload_objects({make_batch(kEpoch - 9, 1)});
-  EXPECT_EQ(get_result(make_batch(kEpoch - 9, 1)), false);
-}
-
-TEST_F(ReplicationTest, PeersDoNotUndoRetentionBySizeEvenAfterARestart) {
-  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 20, kEpoch - 1);
-  const uint64_t max_bytes = get_disk(0).get_used_bytes("epochs") / 2;
-  start_replica(0, {.retention_bytes = max_bytes});
-  run_for(3 * kSecondUs);
-  EXPECT_EQ(get_process(0).store->get_early_deletion_count(), 10);
-  start_replica(0);
-  run_for(3 * kSecondUs);
-  EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), max_bytes);
-  EXPECT_TRUE(has_valid_copy(0, objects.back()));
-  EXPECT_TRUE(has_valid_copy(1, objects.front()));
-}
-
-TEST_F(ReplicationTest, ShortestRetentionAppliesWhicheverPeerAnswersUntilThatReplicaIsRefilled) {
-  const Contents all_contents = get_contents(upload_epochs(kEpoch - 20, kEpoch - 1));
-  start_replica(0, {.retention_bytes = 1});
-  run_for(3 * kSecondUs);
-  const Contents retained_contents = read_quorum(0);
-  ASSERT_LT(retained_contents.size(), all_contents.size());
-  stop_replica(0);
-  EXPECT_EQ(read_quorum(1), retained_contents);
-  EXPECT_EQ(get_process(1).store->get_first_served_epoch(),
-            retained_contents.begin()->first.epoch + 1);
-
-  get_disk(0).remove_path("first-retained-epoch");
-  start_replica(0);
-  run_for(3 * kSecondUs);
-  EXPECT_EQ(read_quorum(1), all_contents);
-}
-
-// Billing saves an epoch's totals while it is the second last.
-TEST_F(ReplicationTest, ShortestRetentionServesTheLastTwoEpochs) {
-  upload_epochs(kEpoch - 9, kEpoch - 1);
-  start_replica(0, {.retention_bytes = 1});
-  run_for(kSecondUs / 10);
-  EXPECT_EQ(get_process(0).store->get_first_served_epoch(), kTiming.get_epoch(now_us_) - 2);
-}
-
-TEST_F(ReplicationTest, RetentionContinuesAfterTheClockIsSetBack) {
-  start_replica(0, {.retention_bytes = 1});
-  now_us_ += 1000 * kTiming.epoch_us;
-  run_for(kSecondUs);
-  now_us_ -= 1000 * kTiming.epoch_us;
-  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 9);
-  run_for(3 * kSecondUs);
-  EXPECT_TRUE(has_valid_copy(1, objects.front()));
-  EXPECT_EQ(get_process(0).store->get_early_deletion_count(), 1);
-}
-
-TEST(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
-  EXPECT_EQ(compute_default_retention_bytes(1000, 10), 900);
-  EXPECT_EQ(compute_default_retention_bytes(1000, 950), 950);
-  EXPECT_EQ(compute_default_retention_bytes(0, 10), UINT64_MAX);
 }
 
 }  // namespace

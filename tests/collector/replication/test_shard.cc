@@ -2,6 +2,7 @@
 
 #include "common/base/log.h"
 #include "common/batch/batch_encoder.h"
+#include "common/protocol/fence.h"
 #include "common/protocol/manifest.pb.h"
 
 namespace flowstitch::collector {
@@ -17,7 +18,7 @@ StoredObject make_batch(Epoch epoch, uint32_t sequence, uint32_t record_count) {
   std::string content = encode_batch(info, record_count, [&](uint32_t index, FlowRecord& record) {
     record.key.src_port = index;
     record.context.router = kRouter.index;
-    record.parts[0] = {1, 40 + index, kTiming.get_start_us(epoch), kTiming.get_start_us(epoch)};
+    record.parts[0] = {{1, 40 + index, kTiming.get_start_us(epoch), kTiming.get_start_us(epoch)}};
   });
   return {{epoch, ObjectKind::kBatch, kRouter.index, 1, sequence}, SharedBytes(std::move(content))};
 }
@@ -29,6 +30,11 @@ StoredObject make_manifest(Epoch epoch) {
           SharedBytes(manifest.SerializeAsString())};
 }
 
+StoredObject make_fence(Epoch epoch) {
+  return {{epoch, ObjectKind::kFence, 0, 1, kRouter.index},
+          SharedBytes(std::string(kFenceContent))};
+}
+
 void ManualExecutor::run_tasks(int64_t now_us) {
   for (const auto& [task, completion] : std::exchange(tasks_, {})) {
     task();
@@ -38,7 +44,7 @@ void ManualExecutor::run_tasks(int64_t now_us) {
 
 ShardTest::ShardTest() {
   set_log_level(LogLevel::kOff);
-  for (uint16_t index = 0; index < kReplicaCount; ++index) start_replica(index);
+  start_all_replicas();
   start_writer(kRouter);
   start_writer(kController);
   run_for(10 * kStepUs);
@@ -46,10 +52,24 @@ ShardTest::ShardTest() {
 
 void ShardTest::start_replica(uint16_t index, const MaintenanceOptions& options) {
   stop_replica(index);
+  ++now_us_;
   TestProcess& process = processes_[get_collector(index)];
-  const ReplicaEnvironment environment{process, process.store.emplace(get_disk(index)),
-                                       process.executor, process.executor};
-  process.replica.emplace(ReplicaOptions{index, kTiming, options}, environment, ++now_us_);
+  process.store.emplace(get_disk(index),
+                        StoreOptions{1, kTiming, [this] { return monotonic_us_; }});
+  const ReplicaEnvironment environment{process, *process.store, process.executor, process.executor};
+  process.replica.emplace(ReplicaOptions{index, kTiming, options, shards_}, environment,
+                          get_time_us(get_collector(index)));
+}
+
+void ShardTest::start_all_replicas(const MaintenanceOptions& options) {
+  for (uint16_t index = 0; index < kReplicaCount; ++index) start_replica(index, options);
+}
+
+void ShardTest::stop_replica_in_order(uint16_t index) {
+  bool has_ended = false;
+  get_process(index).replica->start_handover([&] { has_ended = true; });
+  while (!has_ended) run_for(kStepUs);
+  stop_replica(index);
 }
 
 void ShardTest::start_writer(NodeId writer, const UploaderOptions& options) {
@@ -80,10 +100,11 @@ void ShardTest::isolate_node(NodeId node) {
 void ShardTest::run_for(int64_t duration_us) {
   for (const int64_t end_us = now_us_ + duration_us; now_us_ < end_us; now_us_ += kStepUs) {
     for (auto& [node, process] : processes_) {
-      process.get_machine().handle_tick(now_us_);
-      if (!process.is_disk_stalled) process.executor.run_tasks(now_us_);
+      process.get_machine().handle_tick(get_time_us(node));
+      if (!process.is_disk_stalled) process.executor.run_tasks(get_time_us(node));
       deliver_messages(node, process);
     }
+    monotonic_us_ += kStepUs;
   }
 }
 
@@ -92,6 +113,16 @@ void ShardTest::upload_objects(const std::vector<StoredObject>& objects, NodeId 
   for (const StoredObject& object : objects) uploads.push_back({object});
   processes_.at(writer).uploader->add_objects(now_us_, std::move(uploads));
   run_for(20 * kStepUs);
+}
+
+std::vector<StoredObject> ShardTest::upload_epochs(Epoch first, Epoch last) {
+  std::vector<StoredObject> objects;
+  for (Epoch epoch = first; epoch <= last; ++epoch) {
+    objects.insert(objects.end(), {make_batch(epoch, 0), make_manifest(epoch)});
+  }
+  upload_objects(objects);
+  run_for(3 * kSecondUs);
+  return objects;
 }
 
 std::optional<bool> ShardTest::get_result(const StoredObject& object) const {
@@ -108,6 +139,21 @@ ShardTest::Contents ShardTest::read_quorum(uint16_t index, Epoch first, Epoch la
     contents.merge(get_contents(snapshot->objects));
   }
   return contents;
+}
+
+std::string ShardTest::get_read_error(uint16_t index, Epoch first, Epoch last) {
+  try {
+    read_quorum(index, first, last);
+    return "";
+  } catch (const UnavailableError& error) {
+    return error.what();
+  }
+}
+
+double ShardTest::get_metric(uint16_t index, const std::string& name) {
+  Metrics metrics;
+  get_process(index).replica->collect_metrics(metrics);
+  return std::ranges::find(metrics, name, &Metrics::value_type::name)->value;
 }
 
 bool ShardTest::has_valid_copy(uint16_t index, const StoredObject& object) {
@@ -128,7 +174,9 @@ void ShardTest::deliver_messages(NodeId source, TestProcess& process) {
   for (const auto& [destination, message] : std::exchange(process.outbox, {})) {
     if (processes_.contains(destination) && !blocked_links_.contains({source, destination}) &&
         !(should_drop_message_ && should_drop_message_(source, message))) {
-      processes_.at(destination).get_machine().handle_message(now_us_, source, message);
+      processes_.at(destination)
+          .get_machine()
+          .handle_message(get_time_us(destination), source, message);
     }
   }
 }

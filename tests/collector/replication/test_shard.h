@@ -17,6 +17,7 @@ inline constexpr NodeId kController{Role::kController, 0};
 inline NodeId get_collector(uint16_t index) { return {Role::kCollector, index}; }
 StoredObject make_batch(Epoch epoch, uint32_t sequence, uint32_t record_count = 10);
 StoredObject make_manifest(Epoch epoch);
+StoredObject make_fence(Epoch epoch);
 
 // Runs its tasks only when told to.
 class ManualExecutor final : public TaskExecutor {
@@ -56,6 +57,9 @@ class ShardTest : public testing::Test {
   void start_replica(uint16_t index, const MaintenanceOptions& options = {});
   void start_writer(NodeId writer, const UploaderOptions& options = {kTiming});
   void stop_replica(uint16_t index) { processes_.erase(get_collector(index)); }
+  void start_all_replicas(const MaintenanceOptions& options = {});
+  // As SIGTERM does.
+  void stop_replica_in_order(uint16_t index);
   MemoryDisk& get_disk(uint16_t index) { return disks_[get_collector(index)]; }
   TestProcess& get_process(uint16_t index) { return processes_.at(get_collector(index)); }
   void edit_file(NodeId node, const std::string& path,
@@ -70,14 +74,22 @@ class ShardTest : public testing::Test {
 
   // Adds the objects to the uploader of `writer`, and runs for a few round trips.
   void upload_objects(const std::vector<StoredObject>& objects, NodeId writer = kRouter);
+  // A batch and a manifest for each epoch. Runs until all replicas have indexed them.
+  std::vector<StoredObject> upload_epochs(Epoch first, Epoch last);
   // Whether `object` was saved; empty while it has no result.
   std::optional<bool> get_result(const StoredObject& object) const;
   // Runs until the read ends. Throws UnavailableError if it fails.
   Contents read_quorum(uint16_t index, Epoch first = 0, Epoch last = UINT64_MAX);
+  // The error of a read; empty if it succeeds.
+  std::string get_read_error(uint16_t index, Epoch first = 0, Epoch last = UINT64_MAX);
+  double get_metric(uint16_t index, const std::string& name);
   bool has_valid_copy(uint16_t index, const StoredObject& object);
   static Contents get_contents(const std::vector<StoredObject>& objects);
 
-  int64_t now_us_ = kTiming.get_start_us(kEpoch);
+  int64_t now_us_ = kTiming.get_start_us(kEpoch);  // Changing it steps every wall clock.
+  int64_t monotonic_us_ = 0;
+  std::map<NodeId, int64_t> clock_offsets_us_;
+  ShardLayout shards_;  // For replicas that start later.
   std::map<NodeId, MemoryDisk> disks_;
   std::map<NodeId, TestProcess> processes_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
@@ -85,6 +97,7 @@ class ShardTest : public testing::Test {
   std::map<ObjectId, bool> results_;
 
  private:
+  int64_t get_time_us(NodeId node) { return now_us_ + clock_offsets_us_[node]; }
   void deliver_messages(NodeId source, TestProcess& process);
 };
 

@@ -1,4 +1,3 @@
-#include "common/protocol/fence.h"
 #include "tests/collector/replication/test_shard.h"
 
 namespace flowstitch::collector {
@@ -6,11 +5,6 @@ namespace {
 
 class UploadTest : public ShardTest {
  protected:
-  static StoredObject make_fence(Epoch epoch) {
-    return {{epoch, ObjectKind::kFence, 0, 1, kRouter.index},
-            SharedBytes(std::string(kFenceContent))};
-  }
-
   const StoredObject batch_ = make_batch(kEpoch, 0);
   const StoredObject manifest_ = make_manifest(kEpoch);
 };
@@ -121,6 +115,15 @@ TEST_F(UploadTest, RefusesMalformedMislabelledAndConflictingBatches) {
     EXPECT_EQ(get_result(object), false);
   }
   EXPECT_EQ(read_quorum(0), get_contents({batch_}));
+}
+
+TEST_F(UploadTest, ARouterThatLacksAnAddedShardIsNamedAndThenRefused) {
+  shards_.first_epochs.push_back(kEpoch + 1);
+  start_all_replicas();
+  upload_objects({make_batch(kEpoch - 1, 0), batch_});
+  EXPECT_EQ(get_result(make_batch(kEpoch - 1, 0)), true);
+  EXPECT_EQ(get_result(batch_), false);
+  EXPECT_EQ(get_process(0).replica->get_health().outdated_writers, std::set{kRouter});
 }
 
 TEST_F(UploadTest, RoleLimitsWhatAWriterMayUpload) {

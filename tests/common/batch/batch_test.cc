@@ -107,6 +107,22 @@ TEST(ShardTest, SpreadsFlowsEvenlyAndDependsOnTheSeed) {
   EXPECT_NEAR(moved_count, 6000, 200);
 }
 
+TEST(ShardTest, AddedShardsTakeAnEqualShareAndNoOtherFlowMoves) {
+  ShardLayout layout;
+  layout.first_epochs = {0, 0, 10, 20};
+  std::array<int, 4> counts{};
+  for (const FlowRecord& record : generate_records(8000, 4)) {
+    const auto get_shard = [&](Epoch epoch) {
+      return get_flow_shard(record.key, 1, layout, epoch);
+    };
+    ASSERT_EQ(get_shard(9), get_flow_shard(record.key, 1, 2));
+    ASSERT_TRUE(get_shard(10) == get_shard(9) || get_shard(10) == 2);
+    ASSERT_TRUE(get_shard(20) == get_shard(19) || get_shard(20) == 3);
+    ++counts.at(get_shard(20));
+  }
+  for (const int count : counts) EXPECT_NEAR(count, 2000, 200);
+}
+
 TEST(BatchTest, SortsManyIpv6AddressesThatShareAPrefixOfAnyLength) {
   std::mt19937 random(1);
   std::vector<FlowRecord> records(20'000, {.key = {.ip_version = 6}, .context = {.router = 0}});

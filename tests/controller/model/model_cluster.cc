@@ -60,7 +60,6 @@ ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> d
       now_us_(config.timing.get_start_us(2 * kFirstTimedEpoch)),
       etcd_([this] { return now_us_; }),
       demands_(std::move(demands)) {
-  config_.collector_count = kReplicaCount;
   Node& service_node = get_node(kServiceNode);
   service_ = std::make_unique<collector::VersionService>(config.timing, service_node, store_,
                                                          service_node);

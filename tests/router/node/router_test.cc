@@ -61,7 +61,7 @@ class RouterTest : public testing::Test, public Transport {
     const RouterOptions options{.sampler = {.record_budget = 100, .max_context_count = 2},
                                 .timing = kTiming,
                                 .incarnation = kIncarnation,
-                                .shard_count = kShardCount,
+                                .shards = kShardCount,
                                 .previous_stop = previous_stop};
     const RouterEnvironment environment{
         *this, source_, [this] { return keys_; },

@@ -1,0 +1,109 @@
+#include "collector/replication/catch_up.h"
+
+#include <algorithm>
+
+#include "common/base/log.h"
+
+namespace flowstitch::collector {
+
+CatchUp::CatchUp(const Timing& timing, LocalStore& store, PeerGroup& peers)
+    : timing_(timing), store_(store), peers_(peers), start_us_(store.get_elapsed_us()) {
+  restart_sessions();
+}
+
+void CatchUp::restart_sessions() {
+  witness_.reset();
+  startup_sessions_.clear();
+  add_sessions(startup_sessions_, kFirstTimedEpoch, kLastEpoch);
+  add_sessions(startup_sessions_, 0, kFirstTimedEpoch - 1);
+}
+
+void CatchUp::add_lost_epoch(Epoch epoch) { add_sessions(loss_sessions_, epoch, epoch); }
+
+void CatchUp::add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch last) {
+  for (const ReplicaIndex peer : peers_.get_peers()) {
+    sessions.emplace_back(SyncScope{SyncMode::kCatchUp, peer, first, last}, timing_, store_,
+                          peers_);
+  }
+}
+
+void CatchUp::accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
+                              EpochIntervals unproven_epochs) {
+  if (witness_ || startup_sessions_.empty() ||
+      witness_incarnation != peers_.get_incarnations()[witness]) {
+    return;
+  }
+  log_info("collector {} holds what this replica acknowledged before it stopped",
+           peers_.get_collector_index(witness));
+  witness_ = witness;
+  witness_incarnation_ = witness_incarnation;
+  unproven_epochs_ = std::move(unproven_epochs);
+}
+
+// A witness that restarts before its objects are copied may have lost them.
+void CatchUp::check_witness() {
+  const auto is_copying = [&](const SyncSession& session) {
+    return session.get_scope().peer == witness_ && !session.is_finished();
+  };
+  if (witness_ && witness_incarnation_ != peers_.get_incarnations()[*witness_] &&
+      std::ranges::any_of(startup_sessions_, is_copying)) {
+    witness_.reset();
+  }
+}
+
+// No replica acknowledges an object before its epoch begins, apart from fences. The start time is
+// derived from the present one, so that a clock that was wrong at the start has no lasting effect.
+void CatchUp::set_time(int64_t now_us) {
+  const int64_t uptime_us = store_.get_elapsed_us() - start_us_;
+  const bool is_held = !witness_ && uptime_us < get_startup_hold_us(timing_);
+  const int64_t start_us = std::max<int64_t>(now_us - uptime_us, 0);
+  first_own_epoch_ =
+      (is_held ? kLastEpoch : timing_.get_epoch(start_us + 2 * timing_.get_guard_us())) + 1;
+}
+
+void CatchUp::advance_sessions(int64_t now_us) {
+  check_witness();
+  size_t finished_count = 0;
+  for (std::list<SyncSession>* sessions : {&startup_sessions_, &loss_sessions_}) {
+    finished_count += sessions->remove_if(std::mem_fn(&SyncSession::is_finished));
+    for (SyncSession& session : *sessions) session.advance_sync(now_us);
+  }
+  if (finished_count > 0 && startup_sessions_.empty() && loss_sessions_.empty()) {
+    log_info("caught up with both replicas");
+  }
+}
+
+void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply) {
+  check_witness();
+  for (std::list<SyncSession>* sessions : {&startup_sessions_, &loss_sessions_}) {
+    for (SyncSession& session : *sessions) session.handle_reply(now_us, peer_incarnation, reply);
+  }
+}
+
+EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) const {
+  const auto list_epochs = [&](const SyncSession& session, Epoch end) {
+    if (peer && session.get_scope().peer != peer) return EpochIntervals();
+    return normalize_ranges(
+        {{session.get_scope().first, std::min(session.get_pending_end(), end)}});
+  };
+  EpochIntervals pending_epochs;
+  for (const SyncSession& session : startup_sessions_) {
+    EpochIntervals epochs = list_epochs(session, first_own_epoch_);
+    if (witness_ && session.get_scope().peer != witness_) {
+      epochs = intersect_ranges(epochs, unproven_epochs_);
+    }
+    pending_epochs = unite_ranges(pending_epochs, epochs);
+  }
+  for (const SyncSession& session : loss_sessions_) {
+    pending_epochs = unite_ranges(pending_epochs, list_epochs(session, kLastEpoch + 1));
+  }
+  return pending_epochs;
+}
+
+bool CatchUp::has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer) const {
+  return std::ranges::any_of(list_pending_epochs(peer), [&](const auto& interval) {
+    return first < interval.end && interval.begin <= last;
+  });
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <list>
+
+#include "collector/replication/sync_session.h"
+#include "common/base/hash_ranges.h"
+
+namespace flowstitch::collector {
+
+using EpochIntervals = HashRanges;  // The same set arithmetic applies to epoch numbers.
+
+// For this long after its start, a process acknowledges nothing unless both peers or its witness
+// know of it. A witness can therefore rule out a hidden process within a shorter outage.
+inline int64_t get_startup_hold_us(const Timing& timing) { return timing.epoch_us; }
+
+// Tracks the epochs in which this replica may lack an object that it has acknowledged. A disk may
+// be outdated at any start, so that is every epoch that began before the start, until it has been
+// copied from both peers or from the witness of a handover.
+class CatchUp {
+ public:
+  CatchUp(const Timing& timing, LocalStore& store, PeerGroup& peers);
+
+  // Forgets all progress.
+  void restart_sessions();
+  void add_lost_epoch(Epoch epoch);
+  void accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
+                       EpochIntervals unproven_epochs);
+  // Determines which epochs began before this process. `now_us` is the latest credible time.
+  void set_time(int64_t now_us);
+
+  void advance_sessions(int64_t now_us);
+  void handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
+
+  // With `peer`, only the epochs that wait for that replica.
+  EpochIntervals list_pending_epochs(std::optional<ReplicaIndex> peer = {}) const;
+  bool has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer = {}) const;
+
+ private:
+  void add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch last);
+  void check_witness();
+
+  const Timing timing_;
+  LocalStore& store_;
+  PeerGroup& peers_;
+  const int64_t start_us_;  // On the store's clock.
+  Epoch first_own_epoch_ = kLastEpoch + 1;
+  std::list<SyncSession> startup_sessions_;
+  std::list<SyncSession> loss_sessions_;
+  std::optional<ReplicaIndex> witness_;
+  uint64_t witness_incarnation_ = 0;
+  EpochIntervals unproven_epochs_;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,150 @@
+// The part of Replica that serves quorum reads and writes.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "collector/replication/replica.h"
+#include "common/base/elapsed.h"
+#include "common/base/invariant.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// A quorum read fails after this long without progress.
+int64_t get_read_timeout_us(const Timing& timing) { return 8 * get_retry_interval_us(timing); }
+
+// True if this replica has deleted epochs in [first, last] that the other two may still serve.
+bool lacks_served_epochs(const LocalStore& store, Epoch first, Epoch last) {
+  first = std::max(first, store.get_first_shard_epoch());
+  return first <= last && first < store.get_first_retained_epoch();
+}
+
+std::string describe_deleted_epochs(const LocalStore& store) {
+  return fmt::format(
+      "this replica's size limit has deleted the epochs before {}; ask another replica of its "
+      "shard, or use a later `from`",
+      store.get_first_retained_epoch());
+}
+
+void check_read_result(const LocalStore& store, const QuorumResult& result) {
+  if (!result.error.empty()) throw UnavailableError("{}", result.error);
+  if (store.get_loss_count() != result.loss_count) {
+    throw UnavailableError("this replica is restoring a corrupt object");
+  }
+  if (lacks_served_epochs(store, result.first, result.last)) {
+    throw UnavailableError("{}", describe_deleted_epochs(store));
+  }
+}
+
+}  // namespace
+
+std::vector<EpochSnapshotPointer> make_snapshots(LocalStore& store, const QuorumResult& result) {
+  std::vector<EpochSnapshotPointer> snapshots;
+  for (const EpochSelection& selection : result.selections) {
+    if (is_expired(selection.epoch, store.get_first_shard_epoch())) continue;
+    EpochSnapshotPointer snapshot = store.make_snapshot(selection);
+    if (!snapshot->objects.empty()) snapshots.push_back(std::move(snapshot));
+  }
+  check_read_result(store, result);
+  return snapshots;
+}
+
+std::vector<EpochDigest> make_digests(const LocalStore& store, const QuorumResult& result) {
+  check_read_result(store, result);
+  std::vector<EpochDigest> digests;
+  for (const EpochSelection& selection : result.selections) {
+    if (is_expired(selection.epoch, store.get_first_served_epoch())) continue;
+    digests.push_back({selection.epoch, selection.compute_total_digest()});
+  }
+  return digests;
+}
+
+void Replica::read_quorum(int64_t now_us, Epoch first, Epoch last, QuorumHandler handle_result) {
+  reads_.push_back({first, std::min(last, kLastEpoch), std::move(handle_result), now_us});
+  advance_read(now_us, reads_.back());
+}
+
+void Replica::write_quorum(int64_t now_us, const StoredObject& object,
+                           QuorumHandler handle_result) {
+  writer_.add_object(now_us, object.id, object.content, compute_checksum(object.content.view()));
+  reads_.push_back({object.id.epoch, object.id.epoch, std::move(handle_result), now_us, object.id});
+}
+
+void Replica::advance_read(int64_t now_us, QuorumRead& read) {
+  if (!is_caught_up(read.first, read.last)) return read.sessions.clear();
+  if (read.sessions.empty() && (!read.written_id || store_.contains_object(*read.written_id))) {
+    add_sessions(read.sessions, SyncMode::kQuorumRead, read.first, read.last);
+  }
+  for (SyncSession& session : read.sessions) session.advance_sync(now_us);
+}
+
+// A peer cannot confirm the epochs that it has deleted, so those need the other peer.
+bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) const {
+  if (!session.is_finished() || lacks_served_epochs(store_, read.first, read.last)) return false;
+  const Epoch first = std::max(read.first, store_.get_first_shard_epoch());
+  const Epoch last_unshared = std::min(read.last, session.get_first_shared_epoch() - 1);
+  return store_.select_epochs(first, last_unshared, 1).empty();
+}
+
+std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const QuorumRead& read) const {
+  if (peer_states_.get_max_shard_count() > shards_.get_shard_count()) {
+    return QuorumResult{
+        "a shard has been added; restart this collector with the new deployment.toml"};
+  }
+  int64_t progress_us = read.start_us;
+  for (const SyncSession& session : read.sessions) {
+    if (is_conclusive(read, session)) {
+      CHECK_INVARIANT(!handover_ && !catch_up_.has_pending_epoch(read.first, read.last),
+                      "epochs {} to {} are served before their catch-up", read.first, read.last);
+      return QuorumResult{"", session.get_selections(), handled_loss_count_, read.first, read.last};
+    }
+    progress_us = std::max(progress_us, session.get_progress_us());
+  }
+  const bool has_all_replies =
+      !read.sessions.empty() && std::ranges::all_of(read.sessions, &SyncSession::is_finished);
+  if (has_all_replies || has_elapsed(now_us, progress_us, get_read_timeout_us(timing_))) {
+    return QuorumResult{describe_read_failure(read)};
+  }
+  return std::nullopt;
+}
+
+std::string Replica::describe_read_failure(const QuorumRead& read) const {
+  if (handover_) return "the collector is stopping";
+  if (lacks_served_epochs(store_, read.first, read.last)) return describe_deleted_epochs(store_);
+  if (!writer_.get_error().empty()) return writer_.get_error();
+  const bool is_catching_up = !is_caught_up(read.first, read.last);
+  std::vector<uint16_t> silent_collectors;
+  for (const ReplicaIndex peer : peers_.get_peers()) {
+    const bool is_needed =
+        !is_catching_up || catch_up_.has_pending_epoch(read.first, read.last, peer);
+    if (is_needed && !peer_states_.has_contact_within(peer, get_read_timeout_us(timing_) / 2)) {
+      silent_collectors.push_back(peers_.get_collector_index(peer));
+    }
+  }
+  const char* cause =
+      is_catching_up
+          ? "this replica has not yet caught up on these epochs, and cannot tell whether its disk "
+            "holds all of their records"
+          : "no quorum: no other replica that holds these epochs and has caught up on them answers";
+  if (silent_collectors.empty()) return fmt::format("{}; retry after the catch-up", cause);
+  return fmt::format(
+      "{}; start or reconnect collector {}, with an empty data directory if its disk is lost",
+      cause, fmt::join(silent_collectors, is_catching_up ? " and collector " : " or collector "));
+}
+
+void Replica::finish_reads(int64_t now_us) {
+  for (auto read = reads_.begin(); read != reads_.end();) {
+    // A peer's clock may have revealed that these epochs began before this process.
+    if (!is_caught_up(read->first, read->last)) read->sessions.clear();
+    std::optional<QuorumResult> result = get_read_result(now_us, *read);
+    if (!result) {
+      ++read;
+      continue;
+    }
+    const QuorumHandler handle_result = std::move(read->handle_result);
+    read = reads_.erase(read);
+    handle_result(now_us, std::move(*result));
+  }
+}
+
+}  // namespace flowstitch::collector

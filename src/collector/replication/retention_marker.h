@@ -1,0 +1,19 @@
+// The files that say what retention has deleted. See docs/formats/collector-directory.md.
+#pragma once
+
+#include "common/protocol/object.h"
+#include "common/storage/disk.h"
+
+namespace flowstitch::collector {
+
+struct RetentionMarker {
+  Epoch first_retained_epoch = kFirstTimedEpoch;
+  // No epoch from this one on has ever been deleted. It is the greater one only after a clock step.
+  Epoch first_undeleted_epoch = kFirstTimedEpoch;
+};
+
+RetentionMarker read_retention_marker(Disk& disk);
+// Throws Error.
+void write_retention_marker(Disk& disk, const RetentionMarker& marker);
+
+}  // namespace flowstitch::collector

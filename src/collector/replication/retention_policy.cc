@@ -1,0 +1,113 @@
+#include "collector/replication/retention_policy.h"
+
+#include <algorithm>
+
+#include "common/base/log.h"
+#include "common/protocol/fence.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr uint64_t kDefaultCapacityPercent = 90;
+// Epochs expire this far below the size limit. Replicas with equal limits have then agreed to
+// withdraw an epoch before the first of them must delete it.
+constexpr uint64_t kExpiryMarginPercent = 1;
+
+// Only a wrong clock, now or earlier, explains a stored epoch from this one on.
+Epoch get_first_future_epoch(const ShardClock& clock) {
+  return clock.open_epoch + kMaxFenceLeadEpochCount + 2;
+}
+
+}  // namespace
+
+uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_bytes) {
+  if (capacity_bytes == 0) return UINT64_MAX;
+  return std::max(capacity_bytes / 100 * kDefaultCapacityPercent, used_bytes);
+}
+
+void RetentionPolicy::apply_limits(const ShardClock& clock) {
+  store_.admit_epochs_before(get_first_future_epoch(clock));
+  reopen_present_epochs(clock);
+  const std::vector<EpochUsage> epochs = store_.measure_epochs();
+  apply_age_limit(clock, epochs);
+  const auto first_retained =
+      std::ranges::lower_bound(epochs, store_.get_first_retained_epoch(), {}, &EpochUsage::epoch);
+  apply_size_limit(clock, {first_retained, epochs.end()});
+}
+
+// The first epoch that the wall clock keeps. It is the predecessor of the oldest served one.
+Epoch RetentionPolicy::get_first_recent_epoch(const ShardClock& clock) const {
+  const Epoch retained_count =
+      std::max(static_cast<Epoch>(retention_us_ / timing_.epoch_us) + 2, kProtectedEpochCount);
+  return std::max(clock.open_epoch, kFirstTimedEpoch + retained_count) - retained_count;
+}
+
+void RetentionPolicy::reopen_present_epochs(const ShardClock& clock) {
+  if (!clock.is_confirmed || !hides_present(first_unexpired_epoch_, clock.open_epoch)) return;
+  log_warning(
+      "retention has reached epoch {}, but the open epoch is {}, so a clock is or was wrong; "
+      "accepting every epoch again",
+      first_unexpired_epoch_.load(), clock.open_epoch);
+  first_unexpired_epoch_ = kFirstTimedEpoch;
+  store_.set_first_retained_epoch(kFirstTimedEpoch);
+}
+
+void RetentionPolicy::apply_age_limit(const ShardClock& clock, std::span<const EpochUsage> epochs) {
+  Epoch end = kFirstTimedEpoch;
+  for (size_t index = 0; index < epochs.size(); ++index) {
+    const EpochUsage& usage = epochs[index];
+    // Deleting an epoch also hides the next one.
+    const bool has_young_successor = index + 1 < epochs.size() &&
+                                     epochs[index + 1].epoch == usage.epoch + 1 &&
+                                     epochs[index + 1].min_age_us < retention_us_;
+    if (usage.epoch >= get_first_recent_epoch(clock) ||
+        usage.min_age_us < retention_us_ + timing_.epoch_us || has_young_successor) {
+      break;
+    }
+    end = usage.epoch + 1;
+  }
+  expire_epochs_before(end);
+  end = std::min(end, store_.get_first_shard_epoch());
+  if (end <= store_.get_first_retained_epoch()) return;
+  log_info("deleting the epochs before {}, which have reached the retention age", end);
+  store_.set_first_retained_epoch(end);
+}
+
+// The data that arrived first goes first, even if a wrong clock has dated it in the future.
+void RetentionPolicy::apply_size_limit(const ShardClock& clock,
+                                       std::span<const EpochUsage> epochs) {
+  const auto find_epoch = [&](Epoch epoch) {
+    return std::ranges::lower_bound(epochs, epoch, {}, &EpochUsage::epoch);
+  };
+  auto past = epochs.begin();
+  const auto past_end =
+      find_epoch(std::max(clock.open_epoch, kFirstTimedEpoch) - kProtectedEpochCount);
+  auto future = clock.is_confirmed ? find_epoch(get_first_future_epoch(clock)) : epochs.end();
+  const uint64_t expiry_bytes = max_bytes_ - max_bytes_ / 100 * kExpiryMarginPercent;
+  const int64_t protected_us = static_cast<int64_t>(kProtectedEpochCount) * timing_.epoch_us;
+  for (uint64_t used_bytes = store_.get_used_bytes(); used_bytes > expiry_bytes;) {
+    const bool is_future =
+        future != epochs.end() &&
+        future->min_age_us >= (past == past_end ? protected_us : past->min_age_us);
+    if (!is_future && past == past_end) return;
+    const EpochUsage& usage = is_future ? *future++ : *past++;
+    if (!is_future) expire_epochs_before(usage.epoch + 1);
+    if (used_bytes > max_bytes_) {
+      early_deletion_count_ += usage.epoch >= get_first_recent_epoch(clock) ? 1 : 0;
+      log_warning("deleting epoch {} before its retention age: {} bytes exceed the limit of {}",
+                  usage.epoch, used_bytes, max_bytes_);
+      if (is_future) {
+        store_.evict_future_epoch(usage.epoch);
+      } else {
+        store_.set_first_retained_epoch(usage.epoch + 1);
+      }
+    }
+    used_bytes -= usage.bytes;
+  }
+}
+
+void RetentionPolicy::expire_epochs_before(Epoch end) {
+  first_unexpired_epoch_ = std::max(first_unexpired_epoch_.load(), end);
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,61 @@
+// Decides which epochs one replica deletes. docs/retention.md describes the rules.
+#pragma once
+
+#include <atomic>
+
+#include "collector/replication/local_store.h"
+
+namespace flowstitch::collector {
+
+// The wall clock, as the replicas of a shard see it together.
+struct ShardClock {
+  Epoch open_epoch = 0;
+  bool is_confirmed = false;  // No clock of a majority is in a later epoch.
+};
+
+// True if retention from `first_retained_epoch` on does not serve the last ended epoch. It never
+// advances that far, so a clock has been set back since.
+inline bool hides_present(Epoch first_retained_epoch, Epoch open_epoch) {
+  return first_retained_epoch > kFirstTimedEpoch && first_retained_epoch + 1 >= open_epoch;
+}
+
+// The size limit for a store of `used_bytes` on a file system of `capacity_bytes`, which is 0 if
+// unknown. It ignores free space, so that another program's files never cause a deletion.
+uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_bytes);
+
+class RetentionPolicy {
+ public:
+  RetentionPolicy(const Timing& timing, int64_t retention_us, uint64_t max_bytes, LocalStore& store)
+      : timing_(timing),
+        retention_us_(retention_us),
+        max_bytes_(max_bytes),
+        store_(store),
+        first_unexpired_epoch_(store.get_first_retained_epoch()) {}
+
+  // Changes the store's files, and throws Error.
+  void apply_limits(const ShardClock& clock);
+
+  // The getters are thread-safe.
+
+  // This replica's vote: the shard withdraws the epochs that two replicas regard as expired.
+  Epoch get_first_unexpired_epoch() const { return first_unexpired_epoch_; }
+  // The number of epochs that the size limit has deleted before their retention age.
+  uint64_t get_early_deletion_count() const { return early_deletion_count_; }
+  uint64_t get_max_bytes() const { return max_bytes_; }
+
+ private:
+  Epoch get_first_recent_epoch(const ShardClock& clock) const;
+  void reopen_present_epochs(const ShardClock& clock);
+  void apply_age_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
+  void apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
+  void expire_epochs_before(Epoch end);
+
+  const Timing timing_;
+  const int64_t retention_us_;
+  const uint64_t max_bytes_;
+  LocalStore& store_;
+  std::atomic<Epoch> first_unexpired_epoch_;
+  std::atomic<uint64_t> early_deletion_count_ = 0;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,112 @@
+#include "tests/collector/replication/test_shard.h"
+
+namespace flowstitch::collector {
+namespace {
+
+using RetentionTest = ShardTest;
+
+constexpr MaintenanceOptions kThreeEpochs{.retention_us = 3 * kTiming.epoch_us};
+constexpr const char* kEarlyDeletions = "replica_early_deletions_total";
+
+TEST_F(RetentionTest, AgeLimitKeepsPermanentObjectsAndRefusesExpiredUploads) {
+  start_all_replicas(kThreeEpochs);
+  const StoredObject customer{{kPermanentEpoch, ObjectKind::kCustomer}, SharedBytes("customer")};
+  get_process(0).replica->write_quorum(now_us_, customer, [](int64_t, const QuorumResult&) {});
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch);
+  run_for(kTiming.get_end_us(kEpoch + 4) - now_us_ - kSecondUs / 2);
+  EXPECT_EQ(read_quorum(1, 0, 0), get_contents({customer}));
+  EXPECT_EQ(read_quorum(1, 1), get_contents({objects.end() - 4, objects.end()}));
+  EXPECT_EQ(get_process(1).store->get_first_served_epoch(), kEpoch);
+  EXPECT_FALSE(has_valid_copy(1, objects.front()));
+  EXPECT_EQ(get_metric(1, kEarlyDeletions), 0);
+  upload_objects({make_batch(kEpoch - 9, 1)});
+  EXPECT_EQ(get_result(make_batch(kEpoch - 9, 1)), false);
+}
+
+TEST_F(RetentionTest, AgeSurvivesARestartAndIsCopiedToAWipedReplica) {
+  const ObjectId id = upload_epochs(kEpoch - 9, kEpoch - 9).front().id;
+  upload_epochs(kEpoch, kEpoch);  // 3 s later. The store's clock resumes at its last write.
+  get_disk(0) = {};
+  start_all_replicas();
+  run_for(kSecondUs / 10);
+  EXPECT_GT(get_process(0).store->get_min_age_us(id), 3 * kSecondUs);
+  EXPECT_LT(get_process(0).store->get_min_age_us(id), monotonic_us_);
+}
+
+TEST_F(RetentionTest, OneReplicasShorterAgeLimitDeletesNothing) {
+  start_replica(0, {.retention_us = 0});
+  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
+  run_for(2 * kTiming.epoch_us);
+  EXPECT_EQ(read_quorum(0), expected);
+}
+
+TEST_F(RetentionTest, EpochsOfAnEarlierReleaseGetTheirAgeFromTheNumberOfLaterEpochs) {
+  upload_epochs(kEpoch - 19, kEpoch);
+  for (uint16_t replica = 0; replica < kReplicaCount; ++replica) {
+    for (Epoch epoch = kEpoch - 19; epoch <= kEpoch; ++epoch) {
+      EpochIndex index = read_index_file(get_disk(replica), epoch, IndexParts::kAll).value();
+      index.write_times.reset();
+      write_index_file(get_disk(replica), epoch, index);
+    }
+  }
+  now_us_ += 1000 * kTiming.epoch_us;
+  start_all_replicas(kThreeEpochs);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 6);
+}
+
+TEST_F(RetentionTest, PeersDoNotUndoASizeLimitEvenAfterARestart) {
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 20, kEpoch - 1);
+  const uint64_t max_bytes = get_disk(0).get_used_bytes("epochs") / 2;
+  start_replica(0, {.retention_bytes = max_bytes});
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(get_metric(0, kEarlyDeletions), 10);
+  start_replica(0);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), max_bytes);
+  EXPECT_TRUE(has_valid_copy(0, objects.back()));
+  EXPECT_TRUE(has_valid_copy(1, objects.front()));
+}
+
+TEST_F(RetentionTest, WhatTwoReplicasHoldIsServedAndTheThirdRefersToThem) {
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 20, kEpoch - 1);
+  start_replica(0, {.retention_bytes = 1});
+  run_for(3 * kSecondUs);
+  for (const uint16_t index : {1, 2}) EXPECT_EQ(read_quorum(index), get_contents(objects));
+  EXPECT_NE(get_read_error(0).find("ask another replica"), std::string::npos);
+  EXPECT_EQ(read_quorum(0, kEpoch - 1), get_contents({objects.end() - 2, objects.end()}));
+  stop_replica(0);
+  EXPECT_EQ(read_quorum(1), get_contents(objects));
+
+  get_disk(0).remove_path("first-retained-epoch");
+  start_replica(0);
+  EXPECT_EQ(read_quorum(0), get_contents(objects));
+}
+
+TEST_F(RetentionTest, AReplicaThatDeletedAnEpochDoesNotConfirmIt) {
+  upload_epochs(kEpoch - 20, kEpoch - 1);
+  start_replica(0, {.retention_bytes = 1});
+  run_for(3 * kSecondUs);
+  stop_replica(2);
+  EXPECT_NE(get_read_error(1).find("start or reconnect collector 2"), std::string::npos);
+}
+
+// Billing saves an epoch's totals while it is the second last.
+TEST_F(RetentionTest, TwoSizeLimitsWithdrawAllButTheLastTwoEpochs) {
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 1);
+  for (const uint16_t index : {0, 1}) start_replica(index, {.retention_bytes = 1});
+  run_for(kSecondUs / 10);
+  for (uint16_t index = 0; index < kReplicaCount; ++index) {
+    EXPECT_EQ(read_quorum(index), get_contents({objects.end() - 6, objects.end()}));
+    EXPECT_EQ(get_process(index).store->get_first_served_epoch(), kEpoch - 2);
+  }
+}
+
+TEST_F(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
+  EXPECT_EQ(compute_default_retention_bytes(1000, 10), 900);
+  EXPECT_EQ(compute_default_retention_bytes(1000, 950), 950);
+  EXPECT_EQ(compute_default_retention_bytes(0, 10), UINT64_MAX);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
