@@ -1,102 +1,109 @@
-// Runs the production controllers against model routers in simulated time, through the link events
-// and surges of a scenario, and prints the share of each epoch's flows that full tables shed.
-// Fails unless the routers end with the planned coverage on the final routes.
+// Runs a production controller against model tables in simulated time, on the flows, forwarding,
+// link events and surges of a scenario. Node faults are ignored. Prints one CSV row per epoch.
 //
-// Usage: control_benchmark SCENARIO [boundary] [no-demands] [overlap]
+// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [offline]
+//
+// `offline` prints the missing share of the offline plan instead, which is the reference for
+// regret.
+#include <fmt/core.h>
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "bench/controller/control/flow_network.h"
 #include "common/base/deadline.h"
 #include "common/base/error.h"
-#include "testbed/scenario/scenario.h"
-#include "testbed/traffic/route_timeline.h"
-#include "tests/controller/model/model_cluster.h"
 
 namespace flowstitch::controller {
 namespace {
 
 constexpr int kStepsPerEpoch = 200;
+constexpr int kOfflineSamplesPerEpoch = 3;
+constexpr int64_t kOfflineTimeLimitUs = 10 * kSecondUs;
 
-std::vector<Demand> list_surge_demands(const testbed::Scenario& scenario,
-                                       const std::vector<const testbed::Scenario::Surge*>& surges) {
-  std::vector<Demand> demands;
-  for (const testbed::Scenario::Surge* surge : surges) {
-    for (const auto& [source, target, flow_count] : scenario.demands) {
-      if ((surge->source == source || surge->source == kNoRouter) &&
-          (surge->target == target || surge->target == kNoRouter)) {
-        demands.push_back({source, target, (surge->factor - 1) * flow_count});
-      }
-    }
+std::vector<Demand> count_epoch_demands(const testbed::Scenario& scenario, size_t epoch_index) {
+  const testbed::FlowModel model(scenario);
+  const size_t router_count = scenario.topology.get_router_count();
+  std::vector<double> flow_counts(router_count * router_count);
+  visit_epoch_flows(model, epoch_index, [&](const auto& cohort, uint64_t flow_id) {
+    const testbed::RouteSelector selector = model.select_route(cohort, flow_id);
+    ++flow_counts[selector.source * router_count + selector.target];
+  });
+  std::vector<Demand> demands = scenario.demands;
+  for (Demand& demand : demands) {
+    demand.flow_count = flow_counts[demand.source * router_count + demand.target];
   }
   return demands;
 }
 
-// Lets the last rollout finish, then checks one path of every demand.
-void check_final_coverage(const testbed::Scenario& scenario, size_t link_event_count,
-                          ModelCluster& cluster) {
-  constexpr double kCoverageTolerance = 1e-6;
-  cluster.run_epochs(1);
-  double planned_coverage = 1;
-  const pb::ControllerStatus status = cluster.get_status();
-  for (const pb::VersionInfo& version : status.versions()) {
-    if (version.link_event_count() != link_event_count) {
-      throw Error("version {} reflects {} of {} link events", version.version(),
-                  version.link_event_count(), link_event_count);
+// Averages over the routes at a few evenly spaced times of each epoch.
+void print_offline_results(const testbed::Scenario& scenario) {
+  fmt::print("offline_missing_share\n");
+  for (size_t epoch_index = 0; epoch_index < scenario.epoch_count; ++epoch_index) {
+    std::map<std::vector<Link>, int> sample_counts;
+    for (int sample = 0; sample < kOfflineSamplesPerEpoch; ++sample) {
+      const int64_t time_us = scenario.get_epoch_span(epoch_index).begin_us +
+                              scenario.epoch_us * (2 * sample + 1) / 2 / kOfflineSamplesPerEpoch;
+      const auto next_change = std::ranges::upper_bound(scenario.link_changes, time_us, {},
+                                                        &testbed::Scenario::LinkChange::time_us);
+      ++sample_counts[scenario.build_topology(next_change - scenario.link_changes.begin()).links];
     }
-    planned_coverage = std::min(planned_coverage, version.min_coverage());
-  }
-  const testbed::RoutePeriod routes({}, scenario.build_topology(link_event_count));
-  uint32_t path_count = 0;
-  for (const Demand& demand : scenario.demands) {
-    const testbed::RouteSelector selector{demand.source, demand.target, /*ecmp_hash=*/path_count};
-    if (!routes.has_route(selector)) continue;
-    ++path_count;
-    std::vector<RouterId> path;
-    routes.visit_routers(selector, [&](RouterId router) { path.push_back(router); });
-    const double coverage = cluster.compute_coverage(path);
-    if (coverage < planned_coverage - kCoverageTolerance) {
-      throw Error("a path from router {} to {} has coverage {}, but {} is planned", demand.source,
-                  demand.target, coverage, planned_coverage);
+    const std::vector<Demand> demands = count_epoch_demands(scenario, epoch_index);
+    double missing_share = 0;
+    for (const auto& [links, sample_count] : sample_counts) {
+      Planner planner;
+      PlanInput input{{scenario.topology.router_names, links}, list_edge_routers(demands)};
+      input.loads = planner.compute_context_loads(input.topology, demands);
+      for (const double budget : scenario.record_budgets) input.routers.push_back({budget});
+      const Plan plan = planner.solve(
+          input, {}, make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs),
+          make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs / 2));
+      missing_share +=
+          (1 - plan.evaluation.total_coverage) * sample_count / kOfflineSamplesPerEpoch;
     }
+    fmt::print("{:.6f}\n", missing_share);
   }
-  fmt::print(stderr, "{} paths have a coverage of at least {:.4f}\n", path_count, planned_coverage);
 }
 
-void run_scenario(const testbed::Scenario& scenario, const std::set<std::string>& flags) {
-  ControllerConfig config{.timing = {scenario.epoch_us, scenario.clock_skew_us},
+void print_control_results(const testbed::Scenario& scenario, const std::set<std::string>& flags) {
+  ControllerConfig config{.timing = scenario.get_timing(),
                           .topology = scenario.topology,
                           .record_budgets = scenario.record_budgets,
                           .edge_routers = list_edge_routers(scenario.demands),
                           .planner = {.allow_overlap = flags.contains("overlap")},
                           .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
-  if (!flags.contains("no-demands")) config.demands = scenario.demands;
-  ModelCluster cluster(config, scenario.demands, scenario.seed,
-                       std::bind_front(make_deadline_check, CLOCK_PROCESS_CPUTIME_ID));
-  double flow_count = 0;
-  for (const Demand& demand : scenario.demands) flow_count += demand.flow_count;
-
-  auto change = scenario.link_changes.begin();
-  std::vector<const testbed::Scenario::Surge*> surges;
-  double shed_count = 0;
-  double worst_share = 0;
+  if (flags.contains("demands")) config.demands = scenario.demands;
+  FlowNetwork network(scenario, ModelCluster::get_traffic_start_us(config.timing));
+  ModelCluster cluster(config, {},
+                       {.seed = scenario.seed,
+                        .controller_count = 1,
+                        .min_delivery_us = scenario.assignment_delay.min_us,
+                        .max_delivery_us = scenario.assignment_delay.max_us,
+                        .uses_cpu_time = true,
+                        .load_source = &network});
+  fmt::print(
+      "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage\n");
+  size_t change_count = 0;
   for (int64_t time_us = 0; time_us < scenario.get_duration_us();) {
-    for (; change != scenario.link_changes.end() && change->time_us <= time_us; ++change) {
-      cluster.set_topology(scenario.build_topology(change - scenario.link_changes.begin() + 1));
+    while (change_count < scenario.link_changes.size() &&
+           scenario.get_detection_time_us(change_count) <= time_us) {
+      cluster.set_topology(scenario.build_topology(++change_count));
     }
-    std::vector<const testbed::Scenario::Surge*> active_surges;
-    for (const testbed::Scenario::Surge& surge : scenario.surges) {
-      if (surge.span.contains(time_us)) active_surges.push_back(&surge);
-    }
-    if (active_surges != surges) cluster.set_surge(list_surge_demands(scenario, active_surges));
-    surges = active_surges;
     cluster.run_epochs(1.0 / kStepsPerEpoch);
     time_us += scenario.epoch_us / kStepsPerEpoch;
     if (time_us % scenario.epoch_us != 0) continue;
-    const double share = (cluster.sum_shed_counts() - shed_count) / flow_count;
-    shed_count = cluster.sum_shed_counts();
-    worst_share = std::max(worst_share, share);
-    fmt::print(stderr, "epoch {}: {:.4f}% shed\n", time_us / scenario.epoch_us, 100 * share);
+    const EpochResult& result = network.get_results().at(time_us / scenario.epoch_us - 1);
+    const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
+    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f}\n", result.missing_share, result.extra_record_share,
+               result.ingress_only_missing_share, newest.version(), newest.min_coverage());
   }
-  fmt::print("{} versions, {:.4f}% of the demands shed in the worst epoch\n",
-             cluster.list_versions().size(), 100 * worst_share);
-  check_final_coverage(scenario, change - scenario.link_changes.begin(), cluster);
+  cluster.run_epochs(0.5);
+  const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
+  if (!config.cuts_over_at_epoch_boundaries && newest.link_event_count() != change_count) {
+    throw Error("version {} reflects {} of {} link events", newest.version(),
+                newest.link_event_count(), change_count);
+  }
 }
 
 }  // namespace
@@ -104,12 +111,18 @@ void run_scenario(const testbed::Scenario& scenario, const std::set<std::string>
 
 int main(int argument_count, char** arguments) {
   if (argument_count < 2) {
-    fmt::print(stderr, "usage: control_benchmark SCENARIO [boundary] [no-demands] [overlap]\n");
+    fmt::print(stderr,
+               "usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [offline]\n");
     return 2;
   }
   try {
-    flowstitch::controller::run_scenario(flowstitch::testbed::load_scenario(arguments[1]),
-                                         {arguments + 2, arguments + argument_count});
+    const auto scenario = flowstitch::testbed::load_scenario(arguments[1]);
+    const std::set<std::string> flags(arguments + 2, arguments + argument_count);
+    if (flags.contains("offline")) {
+      flowstitch::controller::print_offline_results(scenario);
+    } else {
+      flowstitch::controller::print_control_results(scenario, flags);
+    }
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
     return 1;

@@ -1,5 +1,6 @@
 #include "tests/controller/model/model_cluster.h"
 
+#include "common/base/deadline.h"
 #include "common/base/hash_ranges.h"
 #include "common/protocol/link_states.h"
 #include "common/protocol/upload.pb.h"
@@ -18,21 +19,37 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
   Node(ModelCluster& cluster, NodeId id) : cluster_(cluster), id_(id) {}
 
   void send_message(NodeId destination, Message message) override {
-    const int64_t epoch_us = cluster_.config_.timing.epoch_us;
-    std::uniform_int_distribution delay_us(epoch_us / 60, 8 * epoch_us / 60);
-    const bool is_delayed = id_.role == Role::kController && destination.role == Role::kRouter;
     if (cluster_.partitioned_nodes_.contains(id_)) return;
-    cluster_.events_.emplace(
-        cluster_.now_us_ + (is_delayed ? delay_us(cluster_.random_) : 1),
-        [this, destination, message] { cluster_.deliver_message(id_, destination, message); });
+    std::uniform_int_distribution delay_us(cluster_.options_.min_delivery_us,
+                                           cluster_.options_.max_delivery_us);
+    const bool is_delayed = id_.role == Role::kController && destination.role == Role::kRouter;
+    int64_t& arrival_us = last_arrivals_us_[destination];
+    arrival_us = std::max(arrival_us, cluster_.now_us_ + 1);
+    std::string& last_header = last_headers_[destination];
+    // A repeat of the preceding message arrives with it.
+    if (is_delayed && last_header != message.header.view()) {
+      last_header = message.header.view();
+      arrival_us = std::max(arrival_us, cluster_.now_us_ + delay_us(cluster_.random_));
+    }
+    cluster_.events_.emplace(arrival_us, [this, destination, message] {
+      cluster_.deliver_message(id_, destination, message);
+    });
   }
   size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
 
   void submit_task(std::function<void()> task,
                    std::function<void(int64_t)> handle_completion) override {
     cluster_.events_.emplace(cluster_.now_us_ + 1, [this, task, handle_completion] {
+      const auto read_cpu_us = [this] {
+        return cluster_.options_.uses_cpu_time ? read_clock_us(CLOCK_PROCESS_CPUTIME_ID) : 0;
+      };
+      const int64_t start_us = read_cpu_us();
       task();
-      handle_completion(cluster_.now_us_);
+      cluster_.events_.emplace(
+          cluster_.now_us_ + read_cpu_us() - start_us, [this, handle_completion] {
+            handle_completion(cluster_.now_us_ +
+                              (id_.role == Role::kController ? cluster_.controller_offset_us_ : 0));
+          });
     });
   }
 
@@ -51,19 +68,27 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
 
   ModelCluster& cluster_;
   NodeId id_;
+  std::map<NodeId, int64_t> last_arrivals_us_;
+  std::map<NodeId, std::string> last_headers_;
 };
 
 ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> demands,
-                           uint64_t seed, const DeadlineFactory& start_deadline)
+                           const ModelOptions& options)
     : config_(config),
-      random_(seed),
-      now_us_(config.timing.get_start_us(2 * kFirstTimedEpoch)),
+      options_(options),
+      random_(options.seed),
+      now_us_(get_traffic_start_us(config.timing) - config.timing.epoch_us),
       etcd_([this] { return now_us_; }),
       demands_(std::move(demands)) {
   Node& service_node = get_node(kServiceNode);
   service_ = std::make_unique<collector::VersionService>(config.timing, service_node, store_,
                                                          service_node);
-  for (config_.index = 0; config_.index < 3; ++config_.index) {
+  DeadlineFactory start_deadline;
+  if (options.uses_cpu_time) {
+    start_deadline = std::bind_front(make_deadline_check, CLOCK_PROCESS_CPUTIME_ID);
+  }
+  restart_feed(1);
+  for (config_.index = 0; config_.index < options.controller_count; ++config_.index) {
     Node& node = get_node({Role::kController, config_.index});
     controllers_.push_back(std::make_unique<Controller>(
         config_, ControllerEnvironment{node, node, node, node, start_deadline}));
@@ -77,6 +102,10 @@ ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> d
 
 ModelCluster::~ModelCluster() = default;
 
+int64_t ModelCluster::get_traffic_start_us(const Timing& timing) {
+  return timing.get_start_us(2 * kFirstTimedEpoch + 1);
+}
+
 ModelCluster::Node& ModelCluster::get_node(NodeId id) {
   std::unique_ptr<Node>& node = nodes_[id];
   if (!node) node = std::make_unique<Node>(*this, id);
@@ -89,12 +118,18 @@ void ModelCluster::run_epochs(double epoch_count, const std::function<void()>& c
       now_us_ + std::llround(epoch_count * static_cast<double>(config_.timing.epoch_us));
   while (now_us_ < end_us) {
     now_us_ += report_interval_us / kTicksPerReport;
+    if (options_.load_source != nullptr) options_.load_source->advance_time(now_us_);
     while (!events_.empty() && events_.begin()->first <= now_us_) {
       events_.extract(events_.begin()).mapped()();
     }
-    if (now_us_ % report_interval_us == 0) advance_routers();
+    if (now_us_ % report_interval_us == 0) {
+      advance_routers();
+      send_feed_update();
+    }
     service_->handle_tick(now_us_);
-    for (const auto& controller : controllers_) controller->handle_tick(now_us_);
+    for (const auto& controller : controllers_) {
+      controller->handle_tick(now_us_ + controller_offset_us_);
+    }
     if (check_state) check_state();
   }
 }
@@ -117,7 +152,11 @@ void ModelCluster::advance_routers() {
 }
 
 void ModelCluster::send_report(RouterId router, bool has_load) {
-  const Message message = make_message(Channel::kControl, routers_[router].make_report(has_load));
+  pb::RouterReport report = routers_[router].make_report(has_load);
+  if (has_load && options_.load_source != nullptr) {
+    *report.mutable_load() = options_.load_source->make_load(router);
+  }
+  const Message message = make_message(Channel::kControl, report);
   for (uint16_t index = 0; index < controllers_.size(); ++index) {
     get_node({Role::kRouter, router}).send_message({Role::kController, index}, message);
   }
@@ -126,10 +165,16 @@ void ModelCluster::send_report(RouterId router, bool has_load) {
 void ModelCluster::deliver_message(NodeId source, NodeId destination, const Message& message) {
   if (partitioned_nodes_.contains(destination)) return;
   if (destination.role == Role::kController) {
-    controllers_[destination.index]->handle_message(now_us_, source, message);
+    controllers_[destination.index]->handle_message(now_us_ + controller_offset_us_, source,
+                                                    message);
   } else if (destination.role == Role::kRouter) {
     const auto assignment = parse_proto<pb::Assignment>(message.header.view());
     if (routers_[destination.index].accept_assignment(assignment)) {
+      if (options_.load_source != nullptr) {
+        options_.load_source->set_ranges(destination.index,
+                                         routers_[destination.index].get_all_ranges(),
+                                         assignment.release_us());
+      }
       send_report(destination.index, /*has_load=*/false);
     }
   } else if (message.channel == Channel::kUpload) {
@@ -150,6 +195,7 @@ void ModelCluster::store_upload(NodeId source, NodeId collector, const Message& 
 }
 
 void ModelCluster::update_loads() {
+  if (demands_.empty()) return;
   steady_loads_ = planner_.compute_context_loads(config_.topology, demands_);
   surge_loads_.clear();
   if (surge_demands_.empty()) return;
@@ -158,16 +204,25 @@ void ModelCluster::update_loads() {
 
 void ModelCluster::set_topology(const Topology& topology) {
   config_.topology = topology;
-  pb::TopologyUpdate update;
-  update.set_incarnation(1);
-  update.set_event_count(++link_event_count_);
-  update.set_last_event_us(now_us_);
-  encode_links(topology.links, *update.mutable_links());
-  for (uint16_t index = 0; index < controllers_.size(); ++index) {
-    get_node({Role::kFeed})
-        .send_message({Role::kController, index}, make_message(Channel::kTopology, update));
-  }
+  feed_update_.set_event_count(feed_update_.event_count() + 1);
+  feed_update_.set_last_event_us(now_us_);
+  feed_update_.clear_links();
+  encode_links(topology.links, *feed_update_.mutable_links());
+  send_feed_update();
   update_loads();
+}
+
+void ModelCluster::restart_feed(uint64_t incarnation) {
+  feed_update_.Clear();
+  feed_update_.set_incarnation(incarnation);
+  encode_links(config_.topology.links, *feed_update_.mutable_links());
+}
+
+void ModelCluster::send_feed_update() {
+  const Message message = make_message(Channel::kTopology, feed_update_);
+  for (uint16_t index = 0; index < controllers_.size(); ++index) {
+    get_node({Role::kFeed}).send_message({Role::kController, index}, message);
+  }
 }
 
 void ModelCluster::set_surge(std::vector<Demand> added_demands) {

@@ -14,17 +14,44 @@
 
 namespace flowstitch::controller {
 
+// Replaces the expected flow counts of the model routers with another model of their tables.
+class LoadSource {
+ public:
+  virtual ~LoadSource() = default;
+  virtual void advance_time(int64_t now_us) = 0;
+  // `ranges` is the union of the router's unreleased versions.
+  virtual void set_ranges(RouterId router, const std::map<Context, HashRanges>& ranges,
+                          int64_t release_us) = 0;
+  virtual pb::RouterLoad make_load(RouterId router) const = 0;
+};
+
+struct ModelOptions {
+  uint64_t seed = 1;
+  uint16_t controller_count = 3;
+  // Each message from a controller to a router has a uniform delay, and passes no earlier one.
+  int64_t min_delivery_us = kSecondUs;
+  int64_t max_delivery_us = 8 * kSecondUs;
+  // If set, solves have deadlines in CPU time, and their CPU time passes in the simulation too.
+  bool uses_cpu_time = false;
+  LoadSource* load_source = nullptr;
+};
+
 class ModelCluster {
  public:
-  // Messages from controllers to routers are delayed by 1/60 to 8/60 of an epoch.
-  ModelCluster(const ControllerConfig& config, std::vector<Demand> demands, uint64_t seed = 1,
-               const DeadlineFactory& start_deadline = {});
+  // Runs one epoch without traffic, which ends at get_traffic_start_us().
+  ModelCluster(const ControllerConfig& config, std::vector<Demand> demands,
+               const ModelOptions& options = {});
   ~ModelCluster();
+
+  static int64_t get_traffic_start_us(const Timing& timing);
 
   // Calls `check_state` after every step.
   void run_epochs(double epoch_count, const std::function<void()>& check_state = {});
 
   void set_topology(const Topology& topology);
+  // The feed restarts and then reports `incarnation`.
+  void restart_feed(uint64_t incarnation);
+  void set_controller_clock_offset(int64_t offset_us) { controller_offset_us_ = offset_us; }
   void set_surge(std::vector<Demand> added_demands);
   void set_partitioned(NodeId node, bool is_partitioned);
   void restart_router(RouterId router);
@@ -48,13 +75,16 @@ class ModelCluster {
   void deliver_message(NodeId source, NodeId destination, const Message& message);
   void store_upload(NodeId source, NodeId collector, const Message& message);
   void send_report(RouterId router, bool has_load);
+  void send_feed_update();
   void advance_routers();
   void update_loads();
   Node& get_node(NodeId id);
 
   ControllerConfig config_;
+  ModelOptions options_;
   std::mt19937_64 random_;
   int64_t now_us_;
+  int64_t controller_offset_us_ = 0;
   std::multimap<int64_t, std::function<void()>> events_;
   std::set<NodeId> partitioned_nodes_;
   std::map<NodeId, std::unique_ptr<Node>> nodes_;
@@ -65,7 +95,7 @@ class ModelCluster {
   std::vector<ModelRouter> routers_;
 
   Planner planner_;
-  uint64_t link_event_count_ = 0;
+  pb::TopologyUpdate feed_update_;
   std::vector<Demand> demands_;
   std::vector<Demand> surge_demands_;
   std::vector<ContextLoad> steady_loads_;

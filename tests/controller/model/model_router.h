@@ -25,6 +25,7 @@ class ModelRouter {
   pb::RouterReport make_report(bool has_load);
 
   HashRanges get_ranges(Context context) const;
+  const std::map<Context, HashRanges>& get_all_ranges() const { return ranges_; }
   bool has_ranges() const { return !ranges_.empty(); }
   uint64_t get_incarnation() const { return report_.incarnation(); }
   uint32_t get_oldest_version() const { return report_.oldest_version(); }

@@ -1,0 +1,72 @@
+// The testbed's flows and forwarding, applied to model tables in simulated time.
+#pragma once
+
+#include <vector>
+
+#include "bench/controller/control/model_table.h"
+#include "testbed/traffic/flow_model.h"
+#include "testbed/traffic/forwarding.h"
+#include "tests/controller/model/model_cluster.h"
+
+namespace flowstitch::controller {
+
+// All are shares of the epoch's flows.
+struct EpochResult {
+  double missing_share = 0;
+  double extra_record_share = 0;
+  double ingress_only_missing_share = 0;
+};
+
+// Calls visit(cohort, flow_id) for each flow of the epoch, by ascending id.
+template <typename Visitor>
+void visit_epoch_flows(const testbed::FlowModel& model, size_t epoch_index, const Visitor& visit) {
+  for (const testbed::FlowModel::Cohort& cohort : model.get_cohorts()) {
+    if (cohort.epoch_index > epoch_index) return;
+    for (uint64_t flow_id = cohort.first_id; flow_id < cohort.end_id; ++flow_id) {
+      if (model.is_active(cohort, flow_id, epoch_index)) visit(cohort, flow_id);
+    }
+  }
+}
+
+class FlowNetwork : public LoadSource {
+ public:
+  // `scenario` must outlive this object. Its first epoch begins at `start_us`.
+  FlowNetwork(const testbed::Scenario& scenario, int64_t start_us);
+
+  void advance_time(int64_t now_us) override;
+  void set_ranges(RouterId router, const std::map<Context, HashRanges>& ranges,
+                  int64_t release_us) override {
+    tables_[router].set_ranges(ranges, release_us == 0 ? now_us_ : release_us);
+  }
+  pb::RouterLoad make_load(RouterId router) const override {
+    return tables_[router].make_load(now_us_);
+  }
+
+  const std::vector<EpochResult>& get_results() const { return results_; }
+
+ private:
+  struct Flow {
+    uint64_t id = 0;
+    testbed::RouteSelector selector;
+    std::vector<RouterId> routers;           // That have seen it in the open epoch.
+    std::vector<RouterId> previous_routers;  // The same for the preceding epoch.
+  };
+
+  void open_epoch();
+  void close_epoch();
+  void forward_packet(const ModelPacket& packet);
+
+  const testbed::Scenario& scenario_;
+  int64_t start_us_;
+  int64_t now_us_ = 0;
+  testbed::FlowModel model_;
+  testbed::RouteTimeline routes_;
+  testbed::Forwarding forwarding_;
+  std::vector<ModelTable> tables_;
+  std::vector<Flow> flows_;
+  std::vector<ModelPacket> packets_;  // The rest of the open epoch, by descending time.
+  std::vector<testbed::PacketHop> hops_;
+  std::vector<EpochResult> results_;
+};
+
+}  // namespace flowstitch::controller
