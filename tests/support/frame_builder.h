@@ -48,6 +48,18 @@ inline Frame build_ip_headers(const FlowKey& key, size_t ip_length, uint8_t tcp_
   return frame;
 }
 
+// A whole packet. `fragment_field` holds the flags and the offset of an IPv4 header.
+inline Frame build_packet(const FlowKey& key, size_t ip_size, uint16_t fragment_field = 0) {
+  Frame packet = build_ip_headers(key, ip_size);
+  packet.resize(ip_size);
+  if (key.ip_version == 6) return packet;
+  store_big_endian_16(packet, 6, fragment_field);
+  uint32_t sum = 0;
+  for (size_t offset = 0; offset < 20; offset += 2) sum += packet[offset] << 8 | packet[offset + 1];
+  store_big_endian_16(packet, 10, 0xFFFF - sum % 0xFFFF);
+  return packet;
+}
+
 inline Frame concatenate_frames(std::initializer_list<Frame> parts) {
   Frame frame;
   for (const Frame& part : parts) std::ranges::copy(part, std::back_inserter(frame));

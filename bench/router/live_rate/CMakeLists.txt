@@ -1,0 +1,3 @@
+add_executable(send_packets send_packets.cc)
+target_include_directories(send_packets PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(send_packets PRIVATE flowstitch_common_flow)

@@ -1,0 +1,165 @@
+"""Saturate kernel forwarding, and print the CPU time that each flow meter adds per packet.
+
+`kernel_ns` is the extra time of the forwarding CPUs, and `process_ns` that of the meter.
+`ratio` compares the forwarding rate with that of a path without capture.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack, chdir
+from dataclasses import dataclass
+from pathlib import Path
+
+from collectors import read_cpu_seconds
+from live_router import (
+    BUILD_DIRECTORY,
+    PACKET_BYTES,
+    Cluster,
+    create_network,
+    fetch_report,
+    fetch_total,
+    read_peak_mib,
+    sleep_until,
+    start_cluster,
+    start_process,
+    wait_until,
+)
+
+EPOCH_SECONDS = 3
+SENDING_SECONDS = 4.8  # Includes the end of an epoch.
+PAUSE_SECONDS = 0.05
+EXTERNAL_NETWORK, NEIGHBOR_NETWORK = 2, 3
+PMACCT_CONFIG = """plugins: print
+aggregate: src_host,dst_host,src_port,dst_port,proto
+print_output_file: pmacct.csv
+print_refresh_time: 60
+plugin_buffer_size: 102400
+plugin_pipe_size: 102400000
+"""
+PEER_COMMANDS = {
+    "softflowd": "softflowd -d -i input -m 200000 -v 10 -n 127.0.0.1:4739 -p pid -c none",
+    "pmacctd": "pmacctd -i input -f pmacctd.conf",
+    "nfpcapd": "nfpcapd -i input -s 128 -w .",
+}
+
+
+@dataclass(frozen=True)
+class Workload:
+    flow_count: int = 140_000
+    ip_version: int = 4
+    network: int = EXTERNAL_NETWORK  # The router owns all flows that stay outside its network.
+    slice_ms: int = 100
+    pauses_reader: bool = False
+
+
+WORKLOADS = {
+    "all-owned": Workload(),
+    "quarter-owned": Workload(network=NEIGHBOR_NETWORK),
+    "ipv6": Workload(ip_version=6),
+    "one-flow": Workload(flow_count=1),
+    "paused-reader": Workload(slice_ms=0, pauses_reader=True),
+    "one-packet-flows": Workload(flow_count=0),
+}
+
+
+def read_tree_cpu_ns(process_id: int) -> int:
+    """Return the CPU time of the threads of a process and of its children."""
+    children = subprocess.run(["pgrep", "-P", str(process_id)], capture_output=True).stdout.split()
+    own_ns = round(1e9 * read_cpu_seconds(process_id))
+    return own_ns + sum(read_tree_cpu_ns(int(child)) for child in children)
+
+
+def send_traffic(
+    meter: subprocess.Popen[bytes], workload: Workload, thread_count: int
+) -> tuple[int, str]:
+    """Return the number of packets on the captured path, and the measured figures."""
+    arguments = [thread_count, SENDING_SECONDS, workload.slice_ms]
+    arguments += [workload.flow_count, workload.ip_version, workload.network]
+    initial_cpu_ns = read_tree_cpu_ns(meter.pid)
+    command = map(str, [BUILD_DIRECTORY / "send_packets", *arguments])
+    with subprocess.Popen(list(command), stdout=subprocess.PIPE) as sender:
+        while workload.pauses_reader and sender.poll() is None:
+            time.sleep(0.7)
+            meter.send_signal(signal.SIGSTOP)
+            time.sleep(PAUSE_SECONDS)
+            meter.send_signal(signal.SIGCONT)
+        (count, sending_us), (plain_count, plain_us) = json.loads(sender.communicate()[0])
+    process_ns = (read_tree_cpu_ns(meter.pid) - initial_cpu_ns) / count
+    packet_ns = 1000 * sending_us / count
+    figures = f"mpps={1000 * thread_count / packet_ns:.2f} process_ns={process_ns:.0f}"
+    if plain_count:
+        plain_ns = 1000 * plain_us / plain_count
+        figures += f" kernel_ns={packet_ns - plain_ns:.0f} ratio={plain_ns / packet_ns:.3f}"
+    return count, figures
+
+
+def measure_router(cluster: Cluster, workload: Workload, thread_count: int) -> str:
+    first_epoch = int(time.time() - 0.8) // EPOCH_SECONDS + 1
+    sleep_until(first_epoch * EPOCH_SECONDS + 0.8)
+    sent_count, figures = send_traffic(cluster.router, workload, thread_count)
+    sleep_until((first_epoch + 2) * EPOCH_SECONDS + 0.3)
+    counted, reasons = 0, set()
+    for epoch in (first_epoch, first_epoch + 1):
+        wait_until(lambda: bool(fetch_report(epoch).get("record_count")), f"records of {epoch}")
+        gaps = [gap for gap in fetch_report(epoch)["gaps"] if gap["router"] == "a"]
+        counted += fetch_total(epoch)["packets"]
+        counted += sum(gap.get("refused_byte_count", 0) for gap in gaps) // PACKET_BYTES
+        reasons |= {gap["reason"] for gap in gaps}
+    if counted > sent_count:
+        raise SystemExit(f"the router counted {counted} of {sent_count} packets")
+    figures += f" counted={counted / sent_count:.7g} mib={read_peak_mib(cluster.router.pid):.0f}"
+    return " ".join([figures, *sorted(reasons)])
+
+
+def measure_peer(name: str, thread_count: int) -> str:
+    Path("pmacctd.conf").write_text(PMACCT_CONFIG)
+    with ExitStack() as cleanup:
+        peer = start_process(cleanup, name, *PEER_COMMANDS[name].split())
+        time.sleep(2)
+        if peer.poll() is not None:
+            raise SystemExit(Path(f"{name}.log").read_text())
+        return send_traffic(peer, Workload(), thread_count)[1]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    thread_count = max(1, len(os.sched_getaffinity(0)) * 7 // 8)
+    parser.add_argument(
+        "cases",
+        nargs="*",
+        metavar="NAME:THREADS",
+        default=[f"{name}:{thread_count}" for name in WORKLOADS]
+        + [f"{name}:1" for name in ["quarter-owned", *PEER_COMMANDS]],
+        help=f"NAME is one of {', '.join([*WORKLOADS, *PEER_COMMANDS])}",
+    )
+    cases = [case.partition(":")[::2] for case in parser.parse_args().cases]
+    for name, threads in cases:
+        if name not in [*WORKLOADS, *PEER_COMMANDS] or not threads.isdigit():
+            parser.error(f"unknown case {name}:{threads}")
+    create_network()
+    with tempfile.TemporaryDirectory() as directory, chdir(directory):
+        with ExitStack() as cleanup:
+            cluster = start_cluster(cleanup, EPOCH_SECONDS)
+            time.sleep(1.5)  # The first epoch is partial.
+            for name, threads in cases:
+                if name in WORKLOADS:
+                    print(
+                        name,
+                        threads,
+                        measure_router(cluster, WORKLOADS[name], int(threads)),
+                        flush=True,
+                    )
+        for interface in ("input", "output"):
+            subprocess.run(["tc", "qdisc", "del", "dev", interface, "clsact"], check=True)
+        for name, threads in cases:
+            if name in PEER_COMMANDS:
+                print(name, threads, measure_peer(name, int(threads)), flush=True)
+
+
+if __name__ == "__main__":
+    main()
