@@ -241,37 +241,6 @@ static __always_inline int copy_arrival(struct CaptureRecord* record, struct __s
   return copy_any_headers(record, packet, offset, is_for_other_host ? kRecordIsForOtherHost : 0);
 }
 
-static __always_inline void mix_state(__u64 v[4]) {
-  v[0] += v[1], v[1] = __builtin_rotateleft64(v[1], 13) ^ v[0],
-                v[0] = __builtin_rotateleft64(v[0], 32);
-  v[2] += v[3], v[3] = __builtin_rotateleft64(v[3], 16) ^ v[2];
-  v[0] += v[3], v[3] = __builtin_rotateleft64(v[3], 21) ^ v[0];
-  v[2] += v[1], v[1] = __builtin_rotateleft64(v[1], 17) ^ v[2],
-                v[2] = __builtin_rotateleft64(v[2], 32);
-}
-
-// Experiment: SipHash-1-3 of an IPv4 key selects a fixed quarter of the flows and an audit sample.
-// The key is constant, and there is neither a range table nor a sketch, so the cost is a lower
-// bound.
-static __always_inline int is_selected(const struct CaptureRecord* record) {
-  const __u8* header = (const __u8*)(record + 1);
-  if (record->flags != 0 || header[0] != kIpv4WithoutOptions) return 1;
-  const __u64 words[2] = {*(const __u64*)(header + 12),
-                          *(const __u32*)(header + 20) | (__u64)header[9] << 32 | 13ULL << 56};
-  __u64 v[4] = {0x736f6d6570736575, 0x646f72616e646f6d, 0x6c7967656e657261, 0x7465646279746573};
-#pragma unroll
-  for (int index = 0; index < 2; ++index) {
-    v[3] ^= words[index];
-    mix_state(v);
-    v[0] ^= words[index];
-  }
-  v[2] ^= 0xFF;
-#pragma unroll
-  for (int round = 0; round < 3; ++round) mix_state(v);
-  const __u64 hash = v[0] ^ v[1] ^ v[2] ^ v[3];
-  return hash % 4 == 0 || hash >> 56 == 0;
-}
-
 static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offset) {
   struct Ring ring;
   if (!find_ring(&ring)) return;
@@ -279,11 +248,6 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
   if (!is_captured(packet)) return;
   struct CaptureRecord* record = reserve_record(ring);
   if (!record || !copy_arrival(record, packet, offset)) return count_drop(ring, packet);
-  ring.state->unselected_address = 0;
-  if (!is_selected(record)) {
-    ring.state->unselected_address = (__u64)packet;
-    return;
-  }
   record->boot_time_us = get_arrival_time_us(ring.state);
   record->input_index = packet->ifindex;
   record->output_index = kNoOutput;
@@ -319,11 +283,6 @@ static __always_inline void capture_departure(struct __sk_buff* packet, __u64 of
   struct Ring ring;
   // A packet that this host originated, or that a tunnel interface encapsulated, has no input.
   if (packet->ingress_ifindex == 0 || !is_captured(packet) || !find_ring(&ring)) return;
-  if (ring.state->unselected_address == (__u64)packet) {
-    ring.state->unselected_counts[0] += 1;
-    ring.state->unselected_counts[1] += packet->len;
-    return;
-  }
   struct CaptureRecord* arrival = get_record(ring, ring.state->arrival_position);
   __u32 flags = kRecordIsDeparture;
   if (ring.state->arrival_address == (__u64)packet &&

@@ -55,8 +55,6 @@ struct CaptureRingState {
   __u64 boot_time_us;  // The latest reading of the clock, and the timer tick at that time.
   __u64 tick;
   __u64 remaining_time_uses;
-  __u64 unselected_address;
-  __u64 unselected_counts[2];  // Packets and bytes.
 
   // Written by the process. Processors fetch cache lines in pairs.
   __u64 read_position __attribute__((aligned(128)));
