@@ -1,5 +1,7 @@
 #include "cli/client_options.h"
+#include "client/ipfix/akvorado_config.h"
 #include "client/ipfix/export_job.h"
+#include "common/base/error.h"
 
 namespace flowstitch {
 namespace {
@@ -8,7 +10,20 @@ struct ExportCommandOptions {
   ClientOptions client;
   TimeRangeOptions period;
   client::ExportJob job;
+  std::string exporter_address;  // For --akvorado-config.
 };
+
+void run_export(ExportCommandOptions& options) {
+  if (!options.exporter_address.empty()) {
+    const Deployment deployment = load_deployment(options.client.config_path);
+    write_standard_output(
+        client::format_akvorado_config(options.exporter_address, deployment.get_router_names()));
+    return;
+  }
+  if (options.job.destination.empty()) throw InputError("--destination is required");
+  options.period.apply_to(options.job.period);
+  client::run_export_job(make_api_client(options.client), options.job);
+}
 
 void add_export_command(CLI::App& app) {
   const auto options = std::make_shared<ExportCommandOptions>();
@@ -17,10 +32,14 @@ void add_export_command(CLI::App& app) {
   add_time_range_options(command, options->period);
   client::ExportJob& job = options->job;
   command.option_defaults()->always_capture_default();
+  auto* destination = command.add_option(
+      "--destination", job.destination,
+      "udp://HOST:PORT, tcp://HOST:PORT, a file to append to, or - for standard output");
   command
-      .add_option("--destination", job.destination,
-                  "udp://HOST:PORT, tcp://HOST:PORT, a file to append to, or - for standard output")
-      ->required();
+      .add_option("--akvorado-config", options->exporter_address,
+                  "Only print the settings with which Akvorado accepts records from this address")
+      ->type_name("ADDRESS")
+      ->excludes(destination);
   auto* state = command
                     .add_option("--state-directory", job.state_directory,
                                 "Resume where the last run with this directory stopped")
@@ -36,10 +55,7 @@ void add_export_command(CLI::App& app) {
       ->check(CLI::Range(1.0, 1e9));
   command.add_option("--observation-domain", job.observation_domain_id,
                      "Id in each message header");
-  command.callback([options] {
-    options->period.apply_to(options->job.period);
-    client::run_export_job(make_api_client(options->client), options->job);
-  });
+  command.callback([options] { run_export(*options); });
 }
 
 const CommandRegistration kExportCommand("export", add_export_command);

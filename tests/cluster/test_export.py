@@ -1,10 +1,12 @@
 import json
 import os
+import re
 import select
 import signal
 import socket
 import subprocess
 import time
+import tomllib
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -61,6 +63,11 @@ def read_nfdump_flows(directory):
     )
 
 
+def read_nfdump_summary(directory):
+    summary = subprocess.check_output(["nfdump", "-R", directory, "-I"], text=True)
+    return dict(line.lower().split(": ") for line in summary.splitlines())
+
+
 def read_merged_flows(cluster):
     fields = (*KEY_FIELDS, "packets", "bytes")
     return sorted(tuple(row[field] for field in fields) for row in cluster.read_dump("flows"))
@@ -70,6 +77,15 @@ def test_nfcapd_receives_every_merged_flow(cluster, tmp_path):
     with run_nfcapd(tmp_path / "flows") as port:
         cluster.run_client("export", "--from=1h", *get_destination_options(port))
     assert read_nfdump_flows(tmp_path / "flows") == read_merged_flows(cluster)
+    # At this rate the export lasts two template intervals.
+    assert read_nfdump_summary(tmp_path / "flows")["sequence failures"] == "0"
+
+
+def test_akvorado_config_names_every_interface_index(cluster):
+    routers = tomllib.loads(Path(cluster.config_path).read_text())["router"]
+    expected = [(str(router["id"] + 1), router["name"]) for router in routers]
+    config = cluster.run_client("export", "--akvorado-config=192.0.2.7")
+    assert re.findall(r'(\d+): {name: "(.*?)"', config) == [*expected, ("65536", "external")]
 
 
 def test_continuous_export_resumes_in_the_middle_of_an_epoch(cluster, tmp_path):
@@ -167,8 +183,7 @@ def test_continuous_export_is_exact_when_collectors_fail_in_the_middle_of_an_epo
         options = ["--config", config_path, "--from=1h", "--group-by=epoch", "--format=json"]
         rows = json.loads(run_flowstitch("query", *options).stdout)["rows"]
 
-    summary = subprocess.check_output(["nfdump", "-R", tmp_path / "flows", "-I"], text=True)
-    received = dict(line.lower().split(": ") for line in summary.splitlines())
+    received = read_nfdump_summary(tmp_path / "flows")
     for field in ("flows", "packets", "bytes"):
         assert int(received[field]) == sum(row[field] for row in rows), field
     assert int(received["bytes"]) == uploaded_bytes

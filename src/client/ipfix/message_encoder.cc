@@ -13,12 +13,14 @@ constexpr size_t kSetHeaderBytes = 4;
 constexpr size_t kMaxDatagramBytes = 1452;
 constexpr size_t kMaxRecordBytes = 96;
 
+// Values of forwardingStatus (RFC 7270), without a reason.
+constexpr uint8_t kForwarded = 64;
+constexpr uint8_t kDropped = 128;
+
 enum SetId : uint16_t {
   kTemplateSet = 2,
-  kOptionsTemplateSet = 3,
   kIpv4Template = 256,
   kIpv6Template = 257,
-  kSamplingTemplate = 258,
 };
 
 // Identifiers of the IANA registry.
@@ -35,11 +37,10 @@ enum Element : uint16_t {
   kEgressInterface = 14,
   kSourceIpv6Address = 27,
   kDestinationIpv6Address = 28,
-  kObservationDomainId = 149,
+  kSamplingInterval = 34,
+  kForwardingStatus = 89,
   kFlowStartMilliseconds = 152,
   kFlowEndMilliseconds = 153,
-  kSamplingPacketInterval = 305,
-  kSamplingPacketSpace = 306,
   kOriginalObservationDomainId = 405,
 };
 
@@ -93,10 +94,13 @@ void visit_fields(const FlowRow& row, Visit visit) {
   visit(kOctetDeltaCount, row.counters.bytes);
   visit(kFlowStartMilliseconds, row.counters.first_us / kMillisecondUs);
   visit(kFlowEndMilliseconds, row.counters.last_us / kMillisecondUs);
-  // Collectors read interface 0 as unknown, so identifiers are shifted by one.
-  visit(kIngressInterface, row.context.previous + 1U);
-  visit(kEgressInterface, row.context.next + 1U);
+  visit(kIngressInterface, get_interface_index(row.context.previous));
+  visit(kEgressInterface, get_interface_index(row.context.next));
   visit(kOriginalObservationDomainId, row.context.router + 1U);
+  visit(kForwardingStatus, row.context.next == kDiscardHop ? kDropped : kForwarded);
+  // Akvorado needs a sampling rate. An options record could state it, but must advance the sequence
+  // number, which nfcapd then reports as a lost message.
+  visit(kSamplingInterval, uint8_t{1});
 }
 
 void write_template(char*& output, uint8_t ip_version) {
@@ -118,16 +122,8 @@ std::string IpfixEncoder::encode_templates(int64_t now_us) {
     write_template(output, 4);
     write_template(output, 6);
   });
-  write_set(output, kOptionsTemplateSet, [&] {
-    write_words(output,
-                {kSamplingTemplate, /*field count*/ 3, /*scope field count*/ 1,
-                 kObservationDomainId, 4, kSamplingPacketInterval, 4, kSamplingPacketSpace, 4});
-  });
-  write_set(output, kSamplingTemplate, [&] {
-    for (const uint32_t value : {observation_domain_id_, 1U, 0U}) write_value(output, value);
-  });
   message.resize(output - message.data());
-  write_header(message, now_us, 1);
+  write_header(message, now_us, 0);
   return message;
 }
 

@@ -9,13 +9,15 @@
 
 namespace flowstitch::client {
 
+// The interface index that stands for a previous or next hop. Receivers read 0 as no interface.
+inline uint32_t get_interface_index(RouterId hop) { return hop == kDiscardHop ? 0 : hop + 1U; }
+
 // Each message fits one UDP datagram at an MTU of 1,500 bytes.
 class IpfixEncoder {
  public:
   explicit IpfixEncoder(uint32_t observation_domain_id)
       : observation_domain_id_(observation_domain_id) {}
 
-  // The templates, and an options record which states that no packet is skipped.
   std::string encode_templates(int64_t now_us);
 
   // Replaces `message` by a message with a prefix of `rows`, and returns that prefix's length.
