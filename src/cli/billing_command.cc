@@ -1,5 +1,8 @@
+#include <nlohmann/json.hpp>
+
 #include "cli/client_options.h"
 #include "common/base/file.h"
+#include "common/base/log.h"
 
 namespace flowstitch {
 namespace {
@@ -12,17 +15,26 @@ struct BillingOptions {
   ApiRequest request{.path = "/v1/billing"};
 };
 
+void send_registration(BillingOptions& options) {
+  ApiRequest& request = options.request;
+  request.method = "POST";
+  request.parameters.emplace("file_name", options.table_path);
+  request.body = read_file(options.table_path, kMaxRequestBodyBytes);
+  const std::string response = make_api_client(options.client).fetch(request);
+  const auto ignored_columns = nlohmann::json::parse(response).at("ignored_columns");
+  if (!ignored_columns.empty()) {
+    log_warning("{}: ignored columns: {}", options.table_path, ignored_columns.dump());
+  }
+  write_standard_output(response);
+}
+
 void run_billing(const CLI::App& command, BillingOptions& options) {
   ApiRequest& request = options.request;
   options.period.apply_to(request);
   if (!command.get_subcommands().empty()) request.path = "/v1/customers";
   if (command.got_subcommand("withdraw")) request.parameters.emplace("withdraw", "true");
-  if (options.table_path.empty()) {
-    request.parameters.emplace("format", options.format);
-  } else {
-    request.method = "POST";
-    request.body = read_file(options.table_path, kMaxRequestBodyBytes);
-  }
+  if (!options.table_path.empty()) return send_registration(options);
+  request.parameters.emplace("format", options.format);
   make_api_client(options.client).stream(request, write_standard_output);
 }
 
@@ -50,12 +62,17 @@ void add_billing_command(CLI::App& app) {
   const auto add_action = [&](const char* name, const char* description) {
     return command.add_subcommand(name, description)->fallthrough();
   };
-  add_action("customers", "List the registered prefixes");
-  add_action("register", "Assign prefixes to customers")
-      ->add_option("file", options->table_path, "Table of customer,prefix[,from,to]")
+  add_action("customers", "List the registered prefixes")
+      ->add_flag_callback(
+          "--ports", [&parameters] { parameters.emplace("ports", "true"); },
+          "List the ports instead");
+  add_action("register", "Assign prefixes or ports to customers")
+      ->add_option("file", options->table_path,
+                   "Table of customer,prefix or customer,router,port, optionally with from,to")
       ->required();
-  add_action("withdraw", "End the assignment of prefixes")
-      ->add_option("file", options->table_path, "Table of prefix[,from,to]")
+  add_action("withdraw", "End the assignment of prefixes or ports")
+      ->add_option("file", options->table_path,
+                   "Table of prefix or router,port, optionally with from,to")
       ->required();
   command.callback([&command, options] { run_billing(command, *options); });
 }

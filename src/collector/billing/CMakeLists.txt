@@ -1,1 +1,2 @@
-add_module(MODULES collector/api collector/merge common/formats PACKAGES libxxhash absl_time)
+add_module(MODULES collector/api collector/measurement collector/merge common/formats
+           PACKAGES libxxhash absl_flat_hash_map absl_time)

@@ -1,131 +1,92 @@
 #include "collector/billing/billing_output.h"
 
+#include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "collector/billing/registry.h"
-#include "common/api/json_text.h"
-#include "common/api/time_range.h"
-#include "common/base/error.h"
-#include "common/formats/csv_field.h"
-#include "common/formats/text_table.h"
+#include "collector/api/coverage_json.h"
 
 namespace flowstitch::collector {
 namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr size_t kMaxRowCount = 1'000'000;
-
-class RowWriter {
- public:
-  RowWriter(std::vector<std::string> columns, BillingFormat format)
-      : columns_(std::move(columns)), format_(format) {
-    if (format_ != BillingFormat::kJson) add_row({columns_.begin(), columns_.end()});
-  }
-
-  void add_row(const std::vector<Json>& values) {
-    if (format_ == BillingFormat::kJson) {
-      Json row;
-      for (size_t index = 0; index < values.size(); ++index) row[columns_[index]] = values[index];
-      text_ += (text_.empty() ? "\n" : ",\n") + format_json(row);
-      return;
-    }
-    if (format_ == BillingFormat::kTable) table_rows_.emplace_back();
-    alignments_.clear();
-    for (const Json& value : values) {
-      std::string cell = value.is_string() ? value.get<std::string>() : value.dump();
-      if (value.is_null()) cell.clear();
-      if (format_ == BillingFormat::kTable) {
-        alignments_ += value.is_number() ? '>' : '<';
-        table_rows_.back().push_back(std::move(cell));
-      } else {
-        append_csv_field(text_, cell);
-        text_ += &value == &values.back() ? '\n' : ',';
-      }
-    }
-  }
-
-  std::string take_text() {
-    if (format_ == BillingFormat::kTable) return format_text_table(alignments_, table_rows_);
-    return format_ == BillingFormat::kJson ? "[" + text_ + "\n]\n" : std::move(text_);
-  }
-
- private:
-  std::vector<std::string> columns_;
-  BillingFormat format_;
-  std::string text_;
-  std::vector<TextRow> table_rows_;
-  std::string alignments_;
-};
-
 // Rounds down, so that the figure stays a lower bound.
-double truncate_coverage(double coverage) { return std::floor(coverage * 1e6 + 1e-6) / 1e6; }
+Json truncate_coverage(std::optional<double> coverage) {
+  return coverage ? Json(std::floor(*coverage * 1e6 + 1e-6) / 1e6) : Json();
+}
+
+const char* get_basis_name(Basis basis) { return basis == Basis::kPrefix ? "prefix" : "port"; }
 
 }  // namespace
 
-BillingFormat parse_billing_format(const ApiRequest& request) {
-  const std::string format = request.get_text("format").value_or("json");
-  if (format == "json") return BillingFormat::kJson;
-  if (format == "csv") return BillingFormat::kCsv;
-  if (format == "table") return BillingFormat::kTable;
-  throw InputError("format '{}' must be json, csv or table", format);
-}
-
-std::string get_content_type(BillingFormat format) {
-  if (format == BillingFormat::kJson) return "application/json";
-  return format == BillingFormat::kCsv ? "text/csv; charset=utf-8" : "text/plain; charset=utf-8";
-}
-
-std::string format_statements(const Statements& statements, BillingFormat format) {
-  RowWriter writer({"customer", "inbound_bytes", "outbound_bytes", "inbound_p95_bps",
-                    "outbound_p95_bps", "billable_bps", "interval_count", "min_coverage",
-                    "expected_coverage", "missing_epoch_count"},
-                   format);
-  for (const auto& [customer, intervals] : statements) {
-    Usage total;
-    for (const Usage& interval : intervals) total.add_usage(interval);
-    const auto inbound_bps =
-        static_cast<uint64_t>(compute_95th_percentile(intervals, &Usage::inbound_bytes));
-    const auto outbound_bps =
-        static_cast<uint64_t>(compute_95th_percentile(intervals, &Usage::outbound_bytes));
-    writer.add_row({customer, total.inbound_bytes, total.outbound_bytes, inbound_bps, outbound_bps,
-                    std::max(inbound_bps, outbound_bps), intervals.size(),
-                    truncate_coverage(total.min_coverage),
-                    truncate_coverage(total.get_expected_coverage()), total.missing_epoch_count});
+ApiResponse format_statements(std::span<const Statement> statements, TableFormat format) {
+  TableWriter writer({"customer", "inbound_bytes", "outbound_bytes", "inbound_p95_bps",
+                      "outbound_p95_bps", "billable_bps", "interval_count", "min_coverage",
+                      "expected_coverage", "missing_epoch_count", "basis", "partial_interval_count",
+                      "measured_flow_coverage", "byte_coverage", "unmeasured_epoch_count"},
+                     format);
+  for (const Statement& statement : statements) {
+    const Usage& usage = statement.usage;
+    const uint64_t inbound_bps = statement.inbound_rates.compute_95th_percentile();
+    const uint64_t outbound_bps = statement.outbound_rates.compute_95th_percentile();
+    writer.add_row({statement.account.customer, usage.bytes.inbound, usage.bytes.outbound,
+                    inbound_bps, outbound_bps, std::max(inbound_bps, outbound_bps),
+                    statement.inbound_rates.get_rate_count(), truncate_coverage(usage.min_coverage),
+                    truncate_coverage(usage.get_expected_coverage()), usage.missing_epoch_count,
+                    get_basis_name(statement.account.basis), statement.partial_interval_count,
+                    truncate_coverage(usage.flow_coverage.get_share()),
+                    truncate_coverage(usage.byte_coverage.get_share()),
+                    usage.epoch_count - usage.byte_coverage.epoch_count});
   }
-  return writer.take_text();
+  return writer.take_response();
 }
 
-std::string format_intervals(const Statements& statements, BillingFormat format) {
-  size_t row_count = 0;
-  for (const auto& [customer, intervals] : statements) row_count += intervals.size();
-  if (row_count > kMaxRowCount) {
-    throw InputError("{} intervals exceed the limit of {}; select a customer or a shorter period",
-                     row_count, kMaxRowCount);
-  }
-  RowWriter writer({"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage",
-                    "expected_coverage", "epoch_count", "missing_epoch_count"},
-                   format);
-  for (const auto& [customer, intervals] : statements) {
-    for (const Usage& usage : intervals) {
-      writer.add_row({customer, format_time(usage.start_us), usage.inbound_bytes,
-                      usage.outbound_bytes, truncate_coverage(usage.min_coverage),
+ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format) {
+  TableWriter writer(
+      {"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage", "expected_coverage",
+       "epoch_count", "missing_epoch_count", "basis", "seconds", "is_partial", "inbound_bps",
+       "outbound_bps", "measured_flow_coverage", "byte_coverage", "unmeasured_epoch_count"},
+      format);
+  for (const Statement& statement : statements) {
+    for (const BillingInterval& interval : statement.intervals) {
+      const Usage& usage = interval.usage;
+      writer.add_row({statement.account.customer, format_time(interval.start_us),
+                      usage.bytes.inbound, usage.bytes.outbound,
+                      truncate_coverage(usage.min_coverage),
                       truncate_coverage(usage.get_expected_coverage()), usage.epoch_count,
-                      usage.missing_epoch_count});
+                      usage.missing_epoch_count, get_basis_name(statement.account.basis),
+                      convert_to_seconds(interval.recorded_us), interval.is_partial,
+                      interval.compute_bits_per_second(usage.bytes.inbound),
+                      interval.compute_bits_per_second(usage.bytes.outbound),
+                      truncate_coverage(usage.flow_coverage.get_share()),
+                      truncate_coverage(usage.byte_coverage.get_share()),
+                      usage.epoch_count - usage.byte_coverage.epoch_count});
     }
   }
-  return writer.take_text();
+  return writer.take_response();
 }
 
-std::string format_assignments(std::span<const pb::PrefixAssignment> assignments,
-                               BillingFormat format) {
-  RowWriter writer({"customer", "prefix", "from", "to"}, format);
-  for (const pb::PrefixAssignment& assignment : assignments) {
-    const bool is_open = assignment.to_us() == kOpenEndUs;
-    writer.add_row({assignment.customer(), assignment.prefix(), format_time(assignment.from_us()),
-                    is_open ? Json() : Json(format_time(assignment.to_us()))});
+ApiResponse format_assignments(const Registry& registry, Basis basis, const Deployment& deployment,
+                               TableFormat format) {
+  std::vector<std::string> columns{"customer", get_basis_name(basis), "from", "to"};
+  if (basis == Basis::kPort) columns.insert(columns.begin() + 1, "router");
+  TableWriter writer(std::move(columns), format);
+  for (const Registry::Resource& resource : registry.get_resources()) {
+    if (resource.id.basis != basis) continue;
+    const auto transfers = registry.get_transfers(resource.id);  // The last one is to kNoAccount.
+    for (size_t index = 0; index + 1 < transfers.size(); ++index) {
+      if (transfers[index].owner == kNoAccount) continue;
+      const int64_t to_us = transfers[index + 1].time_us;
+      std::vector<Json> row{registry.get_accounts()[transfers[index].owner].customer, resource.text,
+                            format_time(transfers[index].time_us),
+                            to_us == kOpenEndUs ? Json() : Json(format_time(to_us))};
+      if (basis == Basis::kPort)
+        row.insert(row.begin() + 1, describe_router(deployment, resource.id.router));
+      writer.add_row(row);
+    }
   }
-  return writer.take_text();
+  return writer.take_response();
 }
 
 }  // namespace flowstitch::collector

@@ -1,21 +1,17 @@
-// Billing results as a JSON array of rows, CSV or an aligned table.
+// The columns of billing results. docs/billing.md describes them.
 #pragma once
 
+#include "collector/api/table_writer.h"
 #include "collector/billing/statement.h"
-#include "common/api/route.h"
+#include "common/config/deployment.h"
 
 namespace flowstitch::collector {
 
-enum class BillingFormat { kJson, kCsv, kTable };
+ApiResponse format_statements(std::span<const Statement> statements, TableFormat format);
+ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format);
 
-// Reads the parameter `format`. Throws InputError.
-BillingFormat parse_billing_format(const ApiRequest& request);
-std::string get_content_type(BillingFormat format);
-
-std::string format_statements(const Statements& statements, BillingFormat format);
-// Throws InputError above a million rows.
-std::string format_intervals(const Statements& statements, BillingFormat format);
-std::string format_assignments(std::span<const pb::PrefixAssignment> assignments,
-                               BillingFormat format);
+// The assignments of `basis` that remain after overrides, as a table that can be registered again.
+ApiResponse format_assignments(const Registry& registry, Basis basis, const Deployment& deployment,
+                               TableFormat format);
 
 }  // namespace flowstitch::collector

@@ -2,7 +2,11 @@
 
 #include <absl/time/time.h>
 
+#include <nlohmann/json.hpp>
+
 #include "collector/billing/billing_output.h"
+#include "collector/billing/registration_table.h"
+#include "common/api/json_text.h"
 #include "common/base/error.h"
 
 namespace flowstitch::collector {
@@ -32,79 +36,81 @@ EpochRange parse_period(ApiRequest request, const Timing& timing, int64_t now_us
   return range;
 }
 
-ApiResponse make_response(std::string body, BillingFormat format) {
-  return {std::move(body), get_content_type(format)};
-}
-
-const ApiParameter kFormatParameter{"format", "json (default), csv or table"};
-const std::vector<std::string> kOutputTypes{"application/json", "text/csv", "text/plain"};
-
 ApiRoute make_statement_route(const ApiContext& context, BillingService& service) {
   const auto handle = [&](const ApiRequest& request) {
-    const Timing& timing = context.deployment.timing;
-    const BillingFormat format = parse_billing_format(request);
-    const bool lists_intervals = request.get_flag("intervals");
-    const Statements statements = service.compute_statements(
-        parse_period(request, timing, context.get_time_us()), request.get_text("customer"));
-    return make_response(lists_intervals ? format_intervals(statements, format)
-                                         : format_statements(statements, format),
-                         format);
+    const TableFormat format = parse_table_format(request);
+    const StatementRequest selection{
+        parse_period(request, context.deployment.timing, context.get_time_us()),
+        request.get_text("customer"), request.get_flag("intervals")};
+    const std::vector<Statement> statements =
+        service.compute_statements(selection, request.cancellation);
+    return selection.lists_intervals ? format_intervals(statements, format)
+                                     : format_statements(statements, format);
   };
-  return {"GET",
-          "/v1/billing",
-          "Bytes and the 95th percentile per customer",
-          add_time_range_parameters(
-              {{"month", "A UTC calendar month as YYYY-MM. Default: the current one"},
-               {"customer", "Only this customer"},
-               {"intervals", "List the five-minute totals instead", "boolean"},
-               kFormatParameter}),
-          handle,
-          "One row per customer, or per customer and interval, each with its coverage",
-          kOutputTypes};
+  return add_table_formats(
+      {.method = "GET",
+       .path = "/v1/billing",
+       .summary = "Bytes and the 95th percentile per customer",
+       .parameters = add_time_range_parameters(
+           {{"month", "A UTC calendar month as YYYY-MM. Default: the current one"},
+            {"customer", "Only this customer"},
+            {"intervals", "List the five-minute totals instead", "boolean"}}),
+       .handle = handle,
+       .response_description = "One row per customer and basis, or per interval, with its coverage",
+       .is_bulk = true});
 }
 
-ApiRoute make_list_route(BillingService& service) {
+ApiRoute make_list_route(const ApiContext& context, BillingService& service) {
   const auto handle = [&](const ApiRequest& request) {
-    const BillingFormat format = parse_billing_format(request);
-    const Registry registry(service.read_registrations());
-    return make_response(format_assignments(registry.list_assignments(), format), format);
+    const TableFormat format = parse_table_format(request);
+    const Basis basis = request.get_flag("ports") ? Basis::kPort : Basis::kPrefix;
+    return format_assignments(*service.read_registry(), basis, context.deployment, format);
   };
-  return {"GET",
-          "/v1/customers",
-          "The registered prefixes",
-          {kFormatParameter},
-          handle,
-          "Rows of customer, prefix, from and to",
-          kOutputTypes};
+  return add_table_formats({"GET",
+                            "/v1/customers",
+                            "The registered prefixes or ports",
+                            {{"ports", "List the ports instead of the prefixes", "boolean"}},
+                            handle,
+                            "Rows of customer, prefix (or router and port), from and to"});
+}
+
+ApiResponse handle_registration(const ApiContext& context, BillingService& service,
+                                const ApiRequest& request) {
+  if (context.get_local_shard() != kRegistryShard) {
+    return {context.fetch_from_shard(kRegistryShard, request)};
+  }
+  RegistrationTable table = parse_registration_table(
+      request.body,
+      {request.get_text("file_name").value_or("registration"), request.get_flag("withdraw"),
+       context.get_time_us(), context.deployment.get_router_names()});
+  nlohmann::ordered_json result{{"prefix_count", table.registration.prefix_assignments_size()},
+                                {"port_count", table.registration.port_assignments_size()}};
+  result["changed_count"] = service.add_registration(std::move(table.registration));
+  result["ignored_columns"] = table.ignored_columns;
+  return {format_json(result) + "\n"};
 }
 
 ApiRoute make_register_route(const ApiContext& context, BillingService& service) {
-  const auto handle = [&](const ApiRequest& request) {
-    ApiResponse response;
-    if (context.get_local_shard() != kRegistryShard) {
-      context.call_shard(kRegistryShard, request, [&](auto bytes) { response.body += bytes; });
-      return response;
-    }
-    const pb::Registration registration =
-        parse_registration(request.body, request.get_flag("withdraw"), context.get_time_us());
-    service.add_registration(registration);
-    response.body = fmt::format("{{\"prefix_count\":{}}}\n", registration.assignments_size());
-    return response;
-  };
-  return {.method = "POST",
-          .path = "/v1/customers",
-          .summary = "Register or withdraw prefixes",
-          .parameters = {{"withdraw", "Assign the prefixes to no customer", "boolean"}},
-          .handle = handle,
-          .response_description = "prefix_count, once two replicas have saved all rows",
-          .body_description = "A table of customer, prefix, and optionally from and to",
-          .body_type = "text/csv"};
+  return {
+      .method = "POST",
+      .path = "/v1/customers",
+      .summary = "Register or withdraw prefixes or ports",
+      .parameters = {{"withdraw", "Assign them to no customer", "boolean"},
+                     {"file_name", "Names the table in error messages"}},
+      .handle =
+          [&](const ApiRequest& request) { return handle_registration(context, service, request); },
+      .response_description =
+          "prefix_count, port_count, changed_count and ignored_columns, once two replicas have "
+          "saved all rows",
+      .body_description =
+          "A table of customer, prefix (or router and port), and optionally from and to",
+      .body_type = "text/csv"};
 }
 
 ApiRoutes make_shard_routes(const ApiContext& context, BillingService& service) {
   const std::string type = "application/x-protobuf";
   const auto handle_registrations = [&service, type](const ApiRequest&) {
-    return ApiResponse{service.read_registrations().SerializeAsString(), type};
+    return ApiResponse{std::string(service.read_registry()->get_registrations().view()), type};
   };
   const auto handle_totals = [&context, &service, type](const ApiRequest& request) {
     const Timing& timing = context.deployment.timing;
@@ -135,9 +141,9 @@ ApiRoutes make_shard_routes(const ApiContext& context, BillingService& service) 
 
 ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service) {
   ApiRoutes routes = make_shard_routes(context, service);
-  routes.push_back(make_list_route(service));
+  routes.push_back(make_list_route(context, service));
   routes.push_back(make_register_route(context, service));
-  routes.emplace_back(make_statement_route(context, service)).is_bulk = true;
+  routes.push_back(make_statement_route(context, service));
   return routes;
 }
 

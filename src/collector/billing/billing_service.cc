@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "collector/billing/registration_checks.h"
 #include "common/base/log.h"
 #include "common/base/parallel.h"
 #include "common/base/sleep.h"
+#include "common/formats/text.h"
 #include "common/protocol/message.h"
 
 namespace flowstitch::collector {
@@ -13,33 +15,43 @@ namespace {
 constexpr int64_t kRequestUpdateTimeoutUs = 20 * kSecondUs;
 constexpr ThreadOptions kLowPriority{.nice_increment = 15};
 
-struct AddressChange {
-  std::string customer;
-  int64_t time_us = 0;
-};
+// Iterates over one shard's totals of one day, with one list in memory at a time.
+class TotalsCursor {
+ public:
+  using ListReader = std::function<pb::EpochTotalsList(const EpochRange& range)>;
 
-// The first time in [start_us, end_us) at which `after` changes a customer of `before`.
-std::optional<AddressChange> find_first_change(Registry& before, Registry& after, int64_t start_us,
-                                               int64_t end_us) {
-  for (int64_t time_us = start_us; time_us < end_us;
-       time_us = *after.get_change_times().upper_bound(time_us)) {
-    std::set<uint64_t> keys;
-    for (const auto& customer : after.get_table(time_us).get_customers()) keys.insert(customer.key);
-    for (const auto& customer : before.get_table(time_us).get_customers()) {
-      if (!keys.contains(customer.key)) return AddressChange{customer.name, time_us};
-    }
+  TotalsCursor(const EpochRange& day, ListReader read_list)
+      : last_(day.last), read_list_(std::move(read_list)) {
+    list_.set_next_epoch(day.first);
   }
-  return std::nullopt;
-}
+
+  // Call for each epoch, ascending. The result is valid until the next call, or null.
+  const pb::EpochTotals* read_totals(Epoch epoch) {
+    if (epoch == list_.next_epoch()) {
+      list_ = read_list_({epoch, last_});
+      position_ = 0;
+    }
+    const bool has_totals =
+        position_ < list_.totals_size() && list_.totals(position_).epoch() == epoch;
+    return has_totals ? &list_.totals(position_++) : nullptr;
+  }
+
+ private:
+  Epoch last_;
+  ListReader read_list_;
+  pb::EpochTotalsList list_;
+  int position_ = 0;
+};
 
 }  // namespace
 
 BillingService::BillingService(const ApiContext& context, const CoverageProvider& coverage,
-                               MergeService& merge_service)
+                               MergeService& merge_service, size_t max_list_bytes)
     : context_(context),
       coverage_(coverage),
       timing_(context.deployment.timing),
-      store_(context.store, timing_, context.collector_index),
+      max_list_bytes_(max_list_bytes),
+      store_(context.store, timing_),
       updater_(context, coverage, merge_service, store_) {}
 
 void BillingService::start_background_updates() {
@@ -49,81 +61,100 @@ void BillingService::start_background_updates() {
 }
 
 void BillingService::update_totals(Epoch last, const std::function<bool()>& should_stop) {
-  Registry registry(read_registrations());
-  const auto days = split_by_day({get_oldest_retained_epoch(), last}, timing_);
+  const auto epochs = context_.store.list_local_epochs(kFirstTimedEpoch, last);
+  if (epochs.empty()) return;
+  store_.evict_headers_before(epochs.front().epoch);
+  const auto registry = read_registry();
+  AccountTable table(*registry);
+  const auto days = split_by_day({epochs.front().epoch, epochs.back().epoch}, timing_);
   for (auto day = days.rbegin(); day != days.rend() && !should_stop(); ++day) {
-    updater_.update_totals(*day, registry, should_stop);
+    updater_.update_totals(*day, table, should_stop);
   }
 }
 
-pb::Registration BillingService::read_registrations() const {
-  if (context_.get_local_shard() == kRegistryShard) return store_.read_registrations();
-  return parse_proto<pb::Registration>(
-      context_.fetch_from_shard(kRegistryShard, {.path = kRegistrationsPath}));
+std::shared_ptr<const Registry> BillingService::read_registry() {
+  if (context_.get_local_shard() == kRegistryShard) return store_.read_registry();
+  std::string registrations =
+      context_.fetch_from_shard(kRegistryShard, {.path = kRegistrationsPath});
+  const std::scoped_lock lock(remote_registry_mutex_);
+  if (!remote_registry_ || remote_registry_->get_registrations().view() != registrations) {
+    remote_registry_ = std::make_shared<const Registry>(SharedBytes(std::move(registrations)));
+  }
+  return remote_registry_;
 }
 
-void BillingService::check_final_totals(const pb::Registration& registration) const {
-  pb::Registration registrations = store_.read_registrations();
-  Registry before(registrations);
-  registrations.MergeFrom(registration);
-  Registry after(registrations);
-  const EpochRange billed = store_.get_totals_range();
-  if (billed.get_epoch_count() == 0) return;
-  const int64_t from_us =
-      std::ranges::min(registration.assignments(), {}, &pb::PrefixAssignment::from_us).from_us();
-  const auto change = find_first_change(
-      before, after, std::max(from_us, timing_.get_start_us(billed.first)), context_.get_time_us());
-  if (!change) return;
+size_t BillingService::add_registration(pb::Registration registration) {
+  const auto before = store_.read_registry();
+  remove_unchanged_assignments(*before, registration);
+  const size_t changed_count =
+      registration.prefix_assignments_size() + registration.port_assignments_size();
+  if (changed_count == 0) return 0;
+  const Registry after(SharedBytes(std::string(before->get_registrations().view()) +
+                                   registration.SerializeAsString()));
+  check_customer_names(*before, after);
+  check_final_totals(*before, after);
+  store_.append_registration(registration);
+  return changed_count;
+}
+
+void BillingService::check_final_totals(const Registry& before, const Registry& after) {
+  const std::optional<Epoch> first_billed_epoch = store_.find_first_billed_epoch();
+  if (!first_billed_epoch) return;
+  const auto change = find_first_change(before, after, timing_.get_start_us(*first_billed_epoch));
+  if (!change || change->time_us >= context_.get_time_us()) return;
   const int64_t final_until_us = timing_.get_start_us(coverage_.find_first_retained_epoch(
-      std::max(timing_.get_epoch(change->time_us), get_oldest_retained_epoch())));
+      std::max(timing_.get_epoch(change->time_us), context_.store.get_first_served_epoch())));
   if (change->time_us >= final_until_us) return;
   throw InputError(
-      "the totals of customer '{}' before {} are final, because retention has deleted those "
-      "flows; a change of its addresses needs a later from",
-      change->customer, format_time(final_until_us));
-}
-
-void BillingService::add_registration(const pb::Registration& registration) const {
-  check_final_totals(registration);
-  store_.append_registration(registration);
+      "the totals of customer {} before {} are final, because retention has deleted those "
+      "flows; a change of its addresses or ports needs a later from",
+      quote_text(change->customer), format_time(final_until_us));
 }
 
 pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, int64_t timeout_us) {
-  Registry registry(read_registrations());
-  const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
-  const auto should_stop = [&] { return read_clock_us(CLOCK_MONOTONIC) >= deadline_us; };
+  if (timeout_us > 0 && range.last >= context_.store.get_first_served_epoch()) {
+    const auto registry = read_registry();
+    AccountTable table(*registry);
+    const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
+    const auto should_stop = [&] { return read_clock_us(CLOCK_MONOTONIC) >= deadline_us; };
+    run_tasks(1, kLowPriority,
+              [&](size_t, size_t) { updater_.update_totals(range, table, should_stop); });
+  }
   pb::EpochTotalsList list;
-  run_tasks(1, kLowPriority, [&](size_t, size_t) {
-    SavedTotals saved = updater_.update_totals(range, registry, should_stop);
-    for (auto& [epoch, totals] : saved.by_epoch) *list.add_totals() = std::move(totals);
-  });
+  size_t list_bytes = 0;
+  const SavedTotals saved = store_.read_totals(range);
+  for (const auto& [epoch, totals] : saved.by_epoch) {
+    if (list_bytes >= max_list_bytes_) {
+      list.set_next_epoch(epoch);
+      break;
+    }
+    list_bytes += totals.content.size();
+    *list.add_totals() = parse_proto<pb::EpochTotals>(totals.content.view());
+  }
   return list;
 }
 
-Statements BillingService::compute_statements(const EpochRange& range,
-                                              std::optional<std::string> customer) {
-  Registry registry(read_registrations());
-  if (customer && std::ranges::count(registry.list_assignments(), *customer,
-                                     &pb::PrefixAssignment::customer) == 0) {
-    throw InputError("no prefix is registered for customer '{}'", *customer);
-  }
-  StatementBuilder builder(std::move(customer));
-  const uint16_t shard_count = context_.deployment.get_shard_count();
+std::vector<Statement> BillingService::compute_statements(const StatementRequest& request,
+                                                          const std::stop_token& cancellation) {
+  const auto registry = read_registry();
+  StatementBuilder builder(*registry, timing_, request);
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestUpdateTimeoutUs;
-  for (const EpochRange& day : split_by_day(range, timing_)) {
-    std::vector<pb::EpochTotalsList> lists(shard_count);
-    std::vector epoch_totals(day.get_epoch_count(),
-                             std::vector<const pb::EpochTotals*>(shard_count));
-    for (uint16_t shard = 0; shard < shard_count; ++shard) {
-      const int64_t timeout_us = deadline_us - read_clock_us(CLOCK_MONOTONIC);
-      lists[shard] = fetch_totals(shard, day, std::max<int64_t>(timeout_us, 0));
-      for (const pb::EpochTotals& totals : lists[shard].totals()) {
-        epoch_totals.at(totals.epoch() - day.first)[shard] = &totals;
-      }
+  for (const EpochRange& day : split_by_day(request.range, timing_)) {
+    std::vector<TotalsCursor> cursors;
+    for (uint16_t shard = 0; shard < context_.deployment.get_shard_count(); ++shard) {
+      cursors.emplace_back(day, [this, shard, deadline_us](const EpochRange& range) {
+        const int64_t timeout_us = deadline_us - read_clock_us(CLOCK_MONOTONIC);
+        return fetch_totals(shard, range, std::max<int64_t>(timeout_us, 0));
+      });
     }
+    std::vector<const pb::EpochTotals*> shard_totals;
     for (Epoch epoch = day.first; epoch <= day.last; ++epoch) {
-      const int64_t start_us = timing_.get_start_us(epoch);
-      builder.add_epoch(start_us, registry.get_table(start_us), epoch_totals[epoch - day.first]);
+      if (cancellation.stop_requested()) throw UnavailableError("the request was cancelled");
+      shard_totals.resize(context_.deployment.get_shard_count(epoch));
+      for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
+        shard_totals[shard] = cursors[shard].read_totals(epoch);
+      }
+      builder.add_epoch(epoch, shard_totals);
     }
   }
   return builder.take_statements();
@@ -136,12 +167,6 @@ pb::EpochTotalsList BillingService::fetch_totals(uint16_t shard, const EpochRang
   request.parameters.emplace("timeout_us", std::to_string(timeout_us));
   set_epoch_range(request, range);
   return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
-}
-
-Epoch BillingService::get_oldest_retained_epoch() const {
-  const Epoch open_epoch = timing_.get_epoch(context_.get_time_us());
-  const auto epochs = context_.store.list_local_epochs(kFirstTimedEpoch, open_epoch);
-  return epochs.empty() ? open_epoch : epochs.front().epoch;
 }
 
 // Replica r runs r + 1 epochs behind, so it normally finds the totals of replica 0 and does

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <memory>
+#include <mutex>
+#include <stop_token>
 #include <thread>
 
 #include "collector/billing/statement.h"
@@ -10,38 +13,42 @@ namespace flowstitch::collector {
 // The routes between shards. Their bodies are Protocol Buffers messages.
 inline constexpr const char* kRegistrationsPath = "/v1/shard/registrations";
 inline constexpr const char* kShardTotalsPath = "/v1/shard/billing-totals";
-inline constexpr uint16_t kRegistryShard = 0;  // Stores the registrations of all shards.
 
 // Billing inside one collector. Thread-safe; calls block and may throw UnavailableError.
 class BillingService {
  public:
+  // A list of totals is truncated once it has `max_list_bytes`, which bounds a request's memory.
   BillingService(const ApiContext& context, const CoverageProvider& coverage,
-                 MergeService& merge_service);
+                 MergeService& merge_service, size_t max_list_bytes = size_t{8} << 20);
 
   // Calls update_totals on a thread of its own until destruction.
   void start_background_updates();
   // Saves totals for each retained epoch through `last` whose flows or customers have changed.
   void update_totals(Epoch last, const std::function<bool()>& should_stop);
 
-  pb::Registration read_registrations() const;
-  // Only on kRegistryShard. Throws InputError if totals that cannot be recomputed would change.
-  void add_registration(const pb::Registration& registration) const;
+  std::shared_ptr<const Registry> read_registry();
+  // Only on kRegistryShard. Saves the assignments that change anything and returns their number.
+  // Throws InputError if totals that cannot be recomputed would change.
+  size_t add_registration(pb::Registration registration);
 
   // This shard's totals for a range within one day, brought up to date for at most `timeout_us`.
   pb::EpochTotalsList read_shard_totals(const EpochRange& range, int64_t timeout_us);
-  Statements compute_statements(const EpochRange& range, std::optional<std::string> customer);
+  std::vector<Statement> compute_statements(const StatementRequest& request,
+                                            const std::stop_token& cancellation);
 
  private:
   pb::EpochTotalsList fetch_totals(uint16_t shard, const EpochRange& range, int64_t timeout_us);
-  void check_final_totals(const pb::Registration& registration) const;
-  Epoch get_oldest_retained_epoch() const;
+  void check_final_totals(const Registry& before, const Registry& after);
   void run_background_updates(const std::stop_token& stop_token);
 
   const ApiContext& context_;
   const CoverageProvider& coverage_;
   const Timing timing_;
+  const size_t max_list_bytes_;
   BillingStore store_;
   TotalsUpdater updater_;
+  std::mutex remote_registry_mutex_;
+  std::shared_ptr<const Registry> remote_registry_;  // The last answer of kRegistryShard.
   std::jthread thread_;
 };
 

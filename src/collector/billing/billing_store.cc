@@ -1,9 +1,10 @@
 #include "collector/billing/billing_store.h"
 
-#include <algorithm>
-#include <random>
+#include <xxhash.h>
 
-#include "collector/billing/registry.h"
+#include <algorithm>
+#include <numeric>
+
 #include "common/protocol/message.h"
 
 namespace flowstitch::collector {
@@ -29,6 +30,21 @@ Proto parse_object(const StoredObject& object) {
   return proto;
 }
 
+TotalsHeader make_header(const pb::EpochTotals& totals) {
+  const auto& dense_keys = totals.dense_keys();
+  return {.epoch = totals.epoch(),
+          .digest = totals.digest(),
+          .previous_digest = totals.previous_digest(),
+          .object_count = totals.object_count(),
+          .prefix_digest = dense_keys.empty()
+                               ? totals.prefix_digest()
+                               : std::accumulate(dense_keys.begin(), dense_keys.end(), uint64_t{0}),
+          .port_digest = totals.port_digest(),
+          .merge_rules_version = totals.merge_rules_version(),
+          .is_dense = !dense_keys.empty(),
+          .awaits_byte_coverage = totals.awaits_byte_coverage()};
+}
+
 }  // namespace
 
 std::vector<EpochRange> split_by_day(const EpochRange& range, const Timing& timing) {
@@ -40,41 +56,64 @@ std::vector<EpochRange> split_by_day(const EpochRange& range, const Timing& timi
   return days;
 }
 
-pb::Registration BillingStore::read_registrations() const {
-  pb::Registration combined;
-  for (const StoredObject& object : read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer)) {
-    combined.MergeFrom(parse_object<pb::Registration>(object));
+std::shared_ptr<const Registry> BillingStore::read_registry() {
+  const auto objects = read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer);
+  const std::scoped_lock lock(registry_mutex_);
+  if (registry_ && std::ranges::equal(objects, registration_ids_, {}, &StoredObject::id)) {
+    return registry_;
   }
-  return combined;
+  std::string registrations;
+  std::vector<ObjectId> ids;
+  for (const StoredObject& object : objects) {
+    parse_object<pb::Registration>(object);  // Checks the format version.
+    registrations += object.content.view();
+    ids.push_back(object.id);
+  }
+  registry_ = std::make_shared<const Registry>(SharedBytes(std::move(registrations)));
+  registration_ids_ = std::move(ids);
+  return registry_;
 }
 
-void BillingStore::append_registration(const pb::Registration& registration) const {
-  write_object(kPermanentEpoch, ObjectKind::kCustomer,
-               get_next_sequence(read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer)),
-               registration.SerializeAsString());
+void BillingStore::append_registration(const pb::Registration& registration) {
+  std::string content = registration.SerializeAsString();
+  const auto objects = read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer);
+  // A client that fails over may have sent this request to another collector too.
+  if (!objects.empty() && objects.back().content.view() == content) return;
+  write_object(kPermanentEpoch, ObjectKind::kCustomer, get_next_sequence(objects),
+               std::move(content));
 }
 
-SavedTotals BillingStore::read_totals(const EpochRange& range) const {
+SavedTotals BillingStore::read_totals(const EpochRange& range) {
   const auto objects = read_in_sequence(get_day(timing_, range.first), ObjectKind::kBillingTotals);
   SavedTotals saved{.next_sequence = get_next_sequence(objects)};
   for (const StoredObject& object : objects) {
-    auto totals = parse_object<pb::EpochTotals>(object);
-    const Epoch epoch = totals.epoch();
-    if (epoch >= range.first && epoch <= range.last) saved.by_epoch[epoch] = std::move(totals);
+    const TotalsHeader header = read_header(object);
+    if (header.epoch < range.first || header.epoch > range.last) continue;
+    saved.by_epoch[header.epoch] = {header, object.content};
   }
   return saved;
 }
 
-void BillingStore::write_totals(const pb::EpochTotals& totals, uint32_t sequence) const {
+void BillingStore::write_totals(const pb::EpochTotals& totals, uint32_t sequence) {
   write_object(get_day(timing_, totals.epoch()), ObjectKind::kBillingTotals, sequence,
                totals.SerializeAsString());
 }
 
-EpochRange BillingStore::get_totals_range() const {
-  const auto days = store_.list_local_epochs(kPermanentEpoch + 1, kFirstTimedEpoch - 1);
-  if (days.empty()) return {1, 0};
-  return {get_last_epoch_of_day(timing_, days.front().epoch - 1) + 1,
-          get_last_epoch_of_day(timing_, days.back().epoch)};
+void BillingStore::evict_headers_before(Epoch epoch) {
+  const std::scoped_lock lock(header_mutex_);
+  headers_.erase(headers_.begin(), headers_.lower_bound({get_day(timing_, epoch)}));
+}
+
+std::optional<Epoch> BillingStore::find_first_billed_epoch() {
+  const auto local_days = store_.list_local_epochs(kPermanentEpoch + 1, kFirstTimedEpoch - 1);
+  const auto days = store_.read_quorum(
+      kPermanentEpoch + 1, local_days.empty() ? kFirstTimedEpoch - 1 : local_days.front().epoch);
+  if (days.empty()) return std::nullopt;
+  const Epoch day = days.front()->epoch;
+  const EpochRange range{get_last_epoch_of_day(timing_, day - 1) + 1,
+                         get_last_epoch_of_day(timing_, day)};
+  const SavedTotals saved = read_totals(range);
+  return saved.by_epoch.empty() ? range.first : saved.by_epoch.begin()->first;
 }
 
 // Concurrent writers may use one sequence number. The object id then decides, on every replica.
@@ -88,12 +127,21 @@ std::vector<StoredObject> BillingStore::read_in_sequence(Epoch partition, Object
   return objects;
 }
 
+TotalsHeader BillingStore::read_header(const StoredObject& object) {
+  {
+    const std::scoped_lock lock(header_mutex_);
+    if (const auto entry = headers_.find(object.id); entry != headers_.end()) return entry->second;
+  }
+  const TotalsHeader header = make_header(parse_object<pb::EpochTotals>(object));
+  const std::scoped_lock lock(header_mutex_);
+  return headers_[object.id] = header;
+}
+
+// The id does not name the writer, so replicas that write the same content at once store it once.
 void BillingStore::write_object(Epoch partition, ObjectKind kind, uint32_t sequence,
-                                std::string content) const {
-  std::random_device random;
-  const uint64_t write_id = std::uniform_int_distribution<uint64_t>()(random);
-  store_.write_quorum(
-      {{partition, kind, collector_index_, write_id, sequence}, SharedBytes(std::move(content))});
+                                std::string content) {
+  const ObjectId id{partition, kind, 0, XXH3_64bits(content.data(), content.size()), sequence};
+  store_.write_quorum({id, SharedBytes(std::move(content))});
 }
 
 }  // namespace flowstitch::collector

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
 
-#include "collector/billing/billing.pb.h"
+#include "collector/billing/registry.h"
 #include "common/api/time_range.h"
 #include "common/protocol/object_store.h"
 
@@ -14,35 +17,59 @@ inline constexpr int64_t kDayUs = 86'400 * kSecondUs;
 // Splits `range` into the epochs that start on the same UTC day, ascending.
 std::vector<EpochRange> split_by_day(const EpochRange& range, const Timing& timing);
 
-struct SavedTotals {
-  std::map<Epoch, pb::EpochTotals> by_epoch;  // The newest totals of each epoch.
-  uint32_t next_sequence = 0;                 // A write with this number replaces them.
+// The fields of EpochTotals that tell whether they are outdated.
+struct TotalsHeader {
+  Epoch epoch = 0;
+  uint64_t digest = 0;
+  uint64_t previous_digest = 0;
+  uint64_t object_count = 0;
+  uint64_t prefix_digest = 0;  // For dense totals, the sum of their keys.
+  uint64_t port_digest = 0;
+  uint32_t merge_rules_version = 0;
+  bool is_dense = false;
+  bool awaits_byte_coverage = false;
 };
 
-// Thread-safe. Every call uses a quorum and may throw UnavailableError.
+struct StoredTotals {
+  TotalsHeader header;
+  SharedBytes content;  // A serialized EpochTotals.
+};
+
+struct SavedTotals {
+  std::map<Epoch, StoredTotals> by_epoch;  // The newest totals of each epoch.
+  uint32_t next_sequence = 0;              // A write with this number replaces them.
+};
+
+// Thread-safe. Every read and write uses a quorum and may throw UnavailableError.
 class BillingStore {
  public:
-  BillingStore(ObjectStore& store, const Timing& timing, uint16_t collector_index)
-      : store_(store), timing_(timing), collector_index_(collector_index) {}
+  BillingStore(ObjectStore& store, const Timing& timing) : store_(store), timing_(timing) {}
 
-  // The assignments of all registrations, in the order in which they were saved.
-  pb::Registration read_registrations() const;
-  void append_registration(const pb::Registration& registration) const;
+  // Of all registrations, in the order in which they were saved. Cheap while there is no new one.
+  std::shared_ptr<const Registry> read_registry();
+  void append_registration(const pb::Registration& registration);
 
-  // `range` must lie within one day.
-  SavedTotals read_totals(const EpochRange& range) const;
-  void write_totals(const pb::EpochTotals& totals, uint32_t sequence) const;
+  // `range` must lie within one day. Parses only objects whose headers are not cached.
+  SavedTotals read_totals(const EpochRange& range);
+  void write_totals(const pb::EpochTotals& totals, uint32_t sequence);
+  // Discards the cached headers of the days before that of `epoch`.
+  void evict_headers_before(Epoch epoch);
 
-  // The epochs of the days that have totals on this replica. Empty if there are none.
-  EpochRange get_totals_range() const;
+  // The first epoch that has totals.
+  std::optional<Epoch> find_first_billed_epoch();
 
  private:
   std::vector<StoredObject> read_in_sequence(Epoch partition, ObjectKind kind) const;
-  void write_object(Epoch partition, ObjectKind kind, uint32_t sequence, std::string content) const;
+  TotalsHeader read_header(const StoredObject& object);
+  void write_object(Epoch partition, ObjectKind kind, uint32_t sequence, std::string content);
 
   ObjectStore& store_;
-  Timing timing_;
-  uint16_t collector_index_;
+  const Timing timing_;
+  std::mutex registry_mutex_;
+  std::vector<ObjectId> registration_ids_;  // Those in registry_.
+  std::shared_ptr<const Registry> registry_;
+  std::mutex header_mutex_;
+  std::map<ObjectId, TotalsHeader> headers_;
 };
 
 }  // namespace flowstitch::collector

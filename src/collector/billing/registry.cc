@@ -1,120 +1,161 @@
 #include "collector/billing/registry.h"
 
-#include <algorithm>
+#include <xxhash.h>
 
-#include "common/api/time_range.h"
-#include "common/base/error.h"
-#include "common/formats/table_reader.h"
-#include "common/formats/text.h"
+#include <algorithm>
+#include <array>
+#include <map>
+#include <tuple>
+#include <unordered_map>
+
+#include "common/protocol/message.h"
 
 namespace flowstitch::collector {
 namespace {
 
-constexpr int kMaxAssignmentCount = 200'000;
-constexpr size_t kMaxCustomerNameBytes = 200;
-constexpr size_t kUnixSecondsDigits = 10;
-
-enum Column { kCustomerColumn, kPrefixColumn, kFromColumn, kToColumn };
-
-std::string get_customer_name(const TableRow& row) {
-  const std::string_view name = row.get_text(kCustomerColumn);
-  const auto is_control = [](unsigned char byte) { return std::iscntrl(byte) != 0; };
-  if (name.size() > kMaxCustomerNameBytes || !is_valid_utf8(name) ||
-      std::ranges::any_of(name, is_control)) {
-    throw InputError("customer {} must be at most {} bytes of UTF-8 without control characters",
-                     quote_text(name), kMaxCustomerNameBytes);
-  }
-  return std::string(name);
+// The address after `address`. Empty for the last one of its IP version.
+std::optional<NumericAddress> get_next_address(const NumericAddress& address) {
+  const NumericAddress next =
+      convert_to_address(address.ip_version, convert_to_integer(address) + 1);
+  return next > address ? std::optional(next) : std::nullopt;
 }
 
-std::optional<int64_t> get_time_us(const TableRow& row, Column column, int64_t now_us) {
-  if (!row.has_value(column)) return std::nullopt;
-  const std::string_view text = row.get_text(column);
-  // 20270101 and a spreadsheet's day number would both be read as Unix seconds in 1970.
-  if (text.size() < kUnixSecondsDigits && text.find_first_not_of("0123456789.") == text.npos) {
-    throw InputError("date {} is ambiguous; write it as YYYY-MM-DD", quote_text(text));
-  }
-  return parse_time_us(text, now_us);
+uint64_t hash_boundary(const NumericAddress& address) {
+  const std::array words{address.ip_version, address.high, address.low};
+  return XXH3_64bits(words.data(), sizeof words);
+}
+
+uint64_t compute_weight(const ResourceId& id) {
+  if (id.basis == Basis::kPort)
+    return XXH3_64bits_withSeed(id.port.data(), id.port.size(), id.router);
+  const NumericAddress end_of_version{id.range.last.ip_version + 1};
+  return hash_boundary(get_next_address(id.range.last).value_or(end_of_version)) -
+         hash_boundary(id.range.first);
 }
 
 }  // namespace
 
-Registry::Registry(const pb::Registration& registration) {
-  for (const pb::PrefixAssignment& assignment : registration.assignments()) {
-    const AddressRange range = parse_address_range(assignment.prefix());
-    PrefixHistory& history = prefixes_[{range.first, range.last}];
-    history.text = assignment.prefix();
-    auto& customers = history.customers;
-    const auto successor = std::prev(customers.upper_bound(assignment.to_us()));
-    const auto end = customers.emplace(assignment.to_us(), successor->second).first;
-    customers.erase(customers.lower_bound(assignment.from_us()), end);
-    customers[assignment.from_us()] = assignment.customer();
-    change_times_.insert({assignment.from_us(), assignment.to_us()});
-  }
+bool ResourceId::operator<(const ResourceId& other) const {
+  if (basis != other.basis) return basis < other.basis;
+  if (basis == Basis::kPort) return std::tie(router, port) < std::tie(other.router, other.port);
+  return range.first == other.range.first ? other.range.last < range.last
+                                          : range.first < other.range.first;
 }
 
-const CustomerTable& Registry::get_table(int64_t time_us) {
-  const int64_t start_us = *std::prev(change_times_.upper_bound(time_us));
-  if (table_ && table_start_us_ == start_us) return *table_;
-  std::vector<CustomerPrefix> prefixes;
-  for (const auto& [range, history] : prefixes_) {
-    const std::string& customer = std::prev(history.customers.upper_bound(time_us))->second;
-    if (!customer.empty()) prefixes.push_back({{range.first, range.second}, customer});
-  }
-  table_start_us_ = start_us;
-  return table_.emplace(std::move(prefixes));
+ResourceId make_resource_id(Basis basis, const pb::CustomerAssignment& assignment) {
+  if (basis == Basis::kPrefix) return {.range = parse_address_range(assignment.resource())};
+  return {basis, static_cast<RouterId>(assignment.router()), assignment.resource()};
 }
 
-std::vector<pb::PrefixAssignment> Registry::list_assignments() const {
-  std::vector<pb::PrefixAssignment> assignments;
-  for (const auto& [range, history] : prefixes_) {
-    std::string_view previous_customer;
-    for (const auto& [start_us, customer] : history.customers) {
-      if (customer == previous_customer) continue;
-      if (!previous_customer.empty()) assignments.back().set_to_us(start_us);
-      previous_customer = customer;
-      if (customer.empty()) continue;
-      pb::PrefixAssignment& assignment = assignments.emplace_back();
-      assignment.set_customer(customer);
-      assignment.set_prefix(history.text);
-      assignment.set_from_us(start_us);
-    }
-  }
-  return assignments;
+google::protobuf::RepeatedPtrField<pb::CustomerAssignment>& get_assignments(
+    pb::Registration& registration, Basis basis) {
+  return basis == Basis::kPrefix ? *registration.mutable_prefix_assignments()
+                                 : *registration.mutable_port_assignments();
 }
 
-pb::Registration parse_registration(std::string_view text, bool is_withdrawal, int64_t now_us) {
-  const TableSchema schema{{{"customer", {"name", "customer_name"}, !is_withdrawal},
-                            {"prefix", {"network", "cidr"}},
-                            {"from", {"start", "effective_from"}, false},
-                            {"to", {"end", "effective_to"}, false}}};
-  pb::Registration registration;
-  registration.set_format_version(kBillingFormatVersion);
-  // For each prefix, the periods of earlier rows by start time. They do not overlap.
-  std::map<std::pair<NumericAddress, NumericAddress>, std::map<int64_t, int64_t>> periods;
-  parse_table(text, "registration", schema, [&](const TableRow& row) {
-    const int64_t from_us = get_time_us(row, kFromColumn, now_us).value_or(now_us);
-    const int64_t to_us = get_time_us(row, kToColumn, now_us).value_or(kOpenEndUs);
-    if (from_us >= to_us) throw InputError("from ({}) must precede to", format_time(from_us));
-    const std::string prefix(row.get_text(kPrefixColumn));
-    const AddressRange range = parse_address_range(prefix);
-    auto& earlier_periods = periods[{range.first, range.last}];
-    const auto later_period = earlier_periods.lower_bound(to_us);
-    if (later_period != earlier_periods.begin() && std::prev(later_period)->second > from_us) {
-      throw InputError("an earlier row assigns {} for an overlapping period", prefix);
+struct Registry::Row {
+  const ResourceId* id;
+  const pb::CustomerAssignment* assignment;
+  AccountId owner;
+};
+
+Registry::Registry(SharedBytes registrations, size_t max_prefix_assignment_count)
+    : registrations_(std::move(registrations)) {
+  auto registration = parse_proto<pb::Registration>(registrations_.view());
+  auto& prefix_assignments = get_assignments(registration, Basis::kPrefix);
+  prefix_assignment_count_ =
+      std::min<size_t>(prefix_assignments.size(), max_prefix_assignment_count);
+  prefix_assignments.erase(prefix_assignments.begin() + static_cast<int>(prefix_assignment_count_),
+                           prefix_assignments.end());
+
+  std::vector<ResourceId> ids;
+  ids.reserve(prefix_assignment_count_ + registration.port_assignments_size());
+  std::vector<Row> rows;
+  for (const Basis basis : kBases) {
+    std::unordered_map<std::string_view, AccountId> account_ids{{"", kNoAccount}};
+    for (const pb::CustomerAssignment& assignment : get_assignments(registration, basis)) {
+      const auto [entry, is_new] = account_ids.emplace(assignment.customer(), accounts_.size());
+      if (is_new) accounts_.push_back({assignment.customer(), basis});
+      rows.push_back(
+          {&ids.emplace_back(make_resource_id(basis, assignment)), &assignment, entry->second});
     }
-    earlier_periods[from_us] = to_us;
-    if (registration.assignments_size() == kMaxAssignmentCount) {
-      throw InputError("a registration is limited to {} rows", kMaxAssignmentCount);
+  }
+  std::ranges::stable_sort(rows,
+                           [](const Row& left, const Row& right) { return *left.id < *right.id; });
+  for (auto begin = rows.begin(), end = begin; begin != rows.end(); begin = end) {
+    end = std::find_if(begin, rows.end(), [&](const Row& row) { return *row.id != *begin->id; });
+    add_resource({begin, end});
+  }
+  transfers_by_time_ = transfers_by_resource_;
+  std::ranges::stable_sort(transfers_by_time_, {}, &Transfer::time_us);
+  index_prefixes(4);
+  index_prefixes(6);
+}
+
+std::span<const Registry::Transfer> Registry::get_transfers(const ResourceId& id) const {
+  const auto resource = std::ranges::lower_bound(resources_, id, std::less(), &Resource::id);
+  if (resource == resources_.end() || resource->id != id) return {};
+  const auto index = static_cast<uint32_t>(resource - resources_.begin());
+  const auto get_first_transfer = [&](uint32_t resource_index) {
+    return std::ranges::lower_bound(transfers_by_resource_, resource_index, {},
+                                    &Transfer::resource);
+  };
+  return {get_first_transfer(index), get_first_transfer(index + 1)};
+}
+
+uint32_t Registry::find_prefix(const NumericAddress& address) const {
+  return boundary_prefixes_[std::ranges::upper_bound(boundaries_, address) - boundaries_.begin() -
+                            1];
+}
+
+// `rows` are all assignments of one resource, in the order of registration.
+void Registry::add_resource(std::span<const Row> rows) {
+  std::map<int64_t, AccountId> owners{{INT64_MIN, kNoAccount}};  // By start time.
+  for (const auto& [id, assignment, owner] : rows) {
+    const AccountId successor = std::prev(owners.upper_bound(assignment->to_us()))->second;
+    const auto end = owners.emplace(assignment->to_us(), successor).first;
+    owners.erase(owners.lower_bound(assignment->from_us()), end);
+    owners[assignment->from_us()] = owner;
+  }
+  AccountId previous_owner = kNoAccount;
+  for (const auto& [time_us, owner] : owners) {
+    if (owner == previous_owner) continue;
+    transfers_by_resource_.push_back(
+        {time_us, static_cast<uint32_t>(resources_.size()), previous_owner, owner});
+    previous_owner = owner;
+  }
+  const Row& last = rows.back();
+  resources_.push_back(
+      {*last.id, last.assignment->resource(), kNoResource, compute_weight(*last.id)});
+}
+
+// Sets the parents and boundaries of the prefixes of one IP version.
+void Registry::index_prefixes(uint64_t ip_version) {
+  add_boundary({ip_version}, kNoResource);
+  uint32_t open_prefix = kNoResource;
+  const auto close_prefixes_before = [&](const NumericAddress& address) {
+    while (open_prefix != kNoResource && resources_[open_prefix].id.range.last < address) {
+      const auto end = get_next_address(resources_[open_prefix].id.range.last);
+      open_prefix = resources_[open_prefix].parent;
+      if (end) add_boundary(*end, open_prefix);
     }
-    pb::PrefixAssignment& assignment = *registration.add_assignments();
-    if (!is_withdrawal) assignment.set_customer(get_customer_name(row));
-    assignment.set_prefix(prefix);
-    assignment.set_from_us(from_us);
-    assignment.set_to_us(to_us);
-  });
-  if (registration.assignments().empty()) throw InputError("the registration has no rows");
-  return registration;
+  };
+  for (uint32_t index = 0; index < resources_.size(); ++index) {
+    const ResourceId& id = resources_[index].id;
+    if (id.basis != Basis::kPrefix || id.range.first.ip_version != ip_version) continue;
+    close_prefixes_before(id.range.first);
+    resources_[index].parent = std::exchange(open_prefix, index);
+    add_boundary(id.range.first, index);
+  }
+  close_prefixes_before({ip_version + 1});
+}
+
+void Registry::add_boundary(const NumericAddress& address, uint32_t prefix) {
+  if (boundaries_.empty() || boundaries_.back() != address) {
+    boundaries_.push_back(address);
+    boundary_prefixes_.emplace_back();
+  }
+  boundary_prefixes_.back() = prefix;
 }
 
 }  // namespace flowstitch::collector

@@ -1,47 +1,112 @@
+// Which customer holds which resource (a prefix or a port) over time.
 #pragma once
 
-#include <map>
+#include <cstdint>
 #include <optional>
-#include <set>
+#include <span>
+#include <string>
+#include <vector>
 
 #include "collector/billing/billing.pb.h"
-#include "collector/billing/customer_table.h"
+#include "common/base/context.h"
+#include "common/base/shared_bytes.h"
+#include "common/batch/address_range.h"
 
 namespace flowstitch::collector {
 
 inline constexpr uint32_t kBillingFormatVersion = 1;
+inline constexpr uint16_t kRegistryShard = 0;  // Stores all registrations and port totals.
 inline constexpr int64_t kOpenEndUs = INT64_MAX;
 
-// Which customer holds which prefix over time. For one prefix, a later assignment overrides earlier
-// ones during its own period.
-class Registry {
- public:
-  // Throws InputError for an invalid prefix.
-  explicit Registry(const pb::Registration& registration);
+// What a bill is computed from: merged flows, or the counters of ports.
+enum class Basis : uint8_t { kPrefix, kPort };
+inline constexpr Basis kBases[] = {Basis::kPrefix, Basis::kPort};
 
-  // The result is valid until the next call. Calls within one period without changes are cheap.
-  const CustomerTable& get_table(int64_t time_us);
+// One bill. A customer with prefixes and ports has two accounts.
+struct Account {
+  std::string customer;
+  Basis basis = Basis::kPrefix;
 
-  // The times at which get_table may change. The last one is kOpenEndUs.
-  const std::set<int64_t>& get_change_times() const { return change_times_; }
-
-  // The assignments that remain after overrides, by prefix and time.
-  std::vector<pb::PrefixAssignment> list_assignments() const;
-
- private:
-  struct PrefixHistory {
-    std::string text;
-    std::map<int64_t, std::string> customers{{INT64_MIN, ""}};  // By start time.
-  };
-
-  std::map<std::pair<NumericAddress, NumericAddress>, PrefixHistory> prefixes_;
-  std::set<int64_t> change_times_{INT64_MIN, kOpenEndUs};
-  std::optional<CustomerTable> table_;
-  int64_t table_start_us_ = 0;
+  auto operator<=>(const Account&) const = default;
 };
 
-// Parses a table with the columns customer, prefix, and optionally from and to. For a withdrawal
-// the customer column is ignored. Throws InputError.
-pb::Registration parse_registration(std::string_view text, bool is_withdrawal, int64_t now_us);
+using AccountId = uint32_t;  // An index into Registry::get_accounts().
+inline constexpr AccountId kNoAccount = UINT32_MAX;
+inline constexpr uint32_t kNoResource = UINT32_MAX;
+
+struct ResourceId {
+  Basis basis = Basis::kPrefix;
+  RouterId router = 0;
+  std::string port;
+  AddressRange range;
+
+  bool operator==(const ResourceId&) const = default;
+  // Prefixes precede ports, and a prefix precedes those inside it.
+  bool operator<(const ResourceId& other) const;
+};
+
+// Throws InputError for an invalid prefix.
+ResourceId make_resource_id(Basis basis, const pb::CustomerAssignment& assignment);
+
+google::protobuf::RepeatedPtrField<pb::CustomerAssignment>& get_assignments(
+    pb::Registration& registration, Basis basis);
+
+// Immutable and thread-safe. For one resource, a later assignment overrides earlier ones during its
+// own period.
+class Registry {
+ public:
+  struct Resource {
+    ResourceId id;
+    std::string text;               // As it was registered.
+    uint32_t parent = kNoResource;  // The longest other prefix that contains this one.
+    // A hash. For prefixes it is additive: that of a prefix is the sum of those of its halves.
+    uint64_t weight = 0;
+  };
+
+  // From `time_us` on, `resource` belongs to `owner`.
+  struct Transfer {
+    int64_t time_us = 0;
+    uint32_t resource = 0;
+    AccountId previous_owner = kNoAccount;
+    AccountId owner = kNoAccount;
+  };
+
+  // `registrations` is a concatenation of serialized Registration messages, of whose prefix
+  // assignments the first `max_prefix_assignment_count` apply. Throws InputError.
+  explicit Registry(SharedBytes registrations, size_t max_prefix_assignment_count = SIZE_MAX);
+
+  const SharedBytes& get_registrations() const { return registrations_; }
+  size_t get_prefix_assignment_count() const { return prefix_assignment_count_; }
+
+  // Prefix accounts come first, in the order of registration. They therefore have the same ids in
+  // every registry with further registrations.
+  std::span<const Account> get_accounts() const { return accounts_; }
+  std::span<const Resource> get_resources() const { return resources_; }  // Sorted by id.
+  std::span<const Transfer> get_transfers_by_time() const { return transfers_by_time_; }
+  // Ascending by time. Empty if no account ever holds the resource.
+  std::span<const Transfer> get_transfers(const ResourceId& id) const;
+
+  // The longest prefix that contains `address`, whether in force or not, or kNoResource.
+  uint32_t find_prefix(const NumericAddress& address) const;
+  // The addresses at which the result of find_prefix may change, ascending. They include the first
+  // address of each IP version.
+  std::span<const NumericAddress> get_boundaries() const { return boundaries_; }
+
+ private:
+  struct Row;
+
+  void add_resource(std::span<const Row> rows);
+  void index_prefixes(uint64_t ip_version);
+  void add_boundary(const NumericAddress& address, uint32_t prefix);
+
+  SharedBytes registrations_;
+  size_t prefix_assignment_count_ = 0;
+  std::vector<Account> accounts_;
+  std::vector<Resource> resources_;
+  std::vector<Transfer> transfers_by_resource_;
+  std::vector<Transfer> transfers_by_time_;
+  std::vector<NumericAddress> boundaries_;
+  std::vector<uint32_t> boundary_prefixes_;  // The result of find_prefix from each boundary on.
+};
 
 }  // namespace flowstitch::collector

@@ -1,73 +1,124 @@
 #include "collector/billing/statement.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/base/error.h"
+#include "common/base/invariant.h"
+#include "common/formats/text.h"
 
 namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kMaxIntervalCount = 20'000'000;  // 2,200 customers for a month; about 1 GB.
+constexpr size_t kRatesPerDiscardedRate = 20;
+constexpr size_t kMaxIntervalCount = 200'000'000;  // 22,000 accounts for a month.
+constexpr size_t kMaxListedIntervalCount = 1'000'000;
 
-// Returns the index of `key` in `totals`, or -1. Both lists are in name order, so the search
-// starts at `cursor`, which it moves past a match.
-int find_customer_index(const pb::EpochTotals* totals, uint64_t key, int& cursor) {
-  if (totals == nullptr) return -1;
-  const auto& keys = totals->customer_keys();
-  const auto match = std::find(keys.begin() + cursor, keys.end(), key);
-  if (match == keys.end()) return -1;
-  cursor = static_cast<int>(match - keys.begin()) + 1;
-  return cursor - 1;
+// By account: the intervals of [start_us, end_us) from its first resource to its last one.
+std::vector<size_t> count_intervals(const Registry& registry, int64_t start_us, int64_t end_us) {
+  std::vector<std::pair<int64_t, int64_t>> periods(registry.get_accounts().size(), {kOpenEndUs, 0});
+  for (const auto& [time_us, resource, previous_owner, owner] : registry.get_transfers_by_time()) {
+    if (owner != kNoAccount) periods[owner].first = std::min(periods[owner].first, time_us);
+    if (previous_owner != kNoAccount) periods[previous_owner].second = time_us;
+  }
+  std::vector<size_t> counts;
+  counts.reserve(periods.size());
+  for (const auto& [from_us, to_us] : periods) {
+    const int64_t first_us = std::max(from_us, start_us);
+    const int64_t last_us = std::min(to_us, end_us) - 1;
+    counts.push_back(
+        first_us > last_us ? 0 : last_us / kBillingIntervalUs - first_us / kBillingIntervalUs + 1);
+  }
+  return counts;
 }
 
 }  // namespace
 
-void Usage::add_usage(const Usage& other) {
-  inbound_bytes += other.inbound_bytes;
-  outbound_bytes += other.outbound_bytes;
-  min_coverage = std::min(min_coverage, other.min_coverage);
-  coverage_sum += other.coverage_sum;
-  epoch_count += other.epoch_count;
-  missing_epoch_count += other.missing_epoch_count;
+void PercentileTracker::add_rate(uint64_t rate) {
+  ++rate_count_;
+  CHECK_INVARIANT(rate_count_ <= max_rate_count_, "more than {} rates", max_rate_count_);
+  if (rate > 0) largest_rates_.push(rate);
+  if (largest_rates_.size() > max_rate_count_ / kRatesPerDiscardedRate + 1) largest_rates_.pop();
 }
 
-double compute_95th_percentile(std::span<const Usage> intervals, uint64_t Usage::*direction) {
-  std::vector<uint64_t> bytes;
-  bytes.reserve(intervals.size());
-  for (const Usage& interval : intervals) bytes.push_back(interval.*direction);
-  const auto percentile = bytes.begin() + std::ssize(bytes) / 20;
-  std::ranges::nth_element(bytes, percentile, std::greater());
-  return 8 * static_cast<double>(*percentile) / convert_to_seconds(kBillingIntervalUs);
+uint64_t PercentileTracker::compute_95th_percentile() const {
+  const size_t rank = rate_count_ / kRatesPerDiscardedRate + 1;
+  if (largest_rates_.size() < rank) return 0;
+  auto rates = largest_rates_;
+  while (rates.size() > rank) rates.pop();
+  return rates.top();
 }
 
-void StatementBuilder::add_epoch(int64_t start_us, const CustomerTable& table,
+uint64_t BillingInterval::compute_bits_per_second(uint64_t bytes) const {
+  if (recorded_us == 0) return 0;
+  return static_cast<uint64_t>(__uint128_t{bytes} * 8 * kSecondUs / recorded_us);
+}
+
+StatementBuilder::StatementBuilder(const Registry& registry, const Timing& timing,
+                                   const StatementRequest& request)
+    : timing_(timing), lists_intervals_(request.lists_intervals), reader_(registry) {
+  const auto accounts = registry.get_accounts();
+  if (request.customer &&
+      std::ranges::count(accounts, *request.customer, &Account::customer) == 0) {
+    throw InputError("no prefix or port is registered for customer {}",
+                     quote_text(*request.customer));
+  }
+  const std::vector<size_t> interval_counts = count_intervals(
+      registry, timing.get_start_us(request.range.first), timing.get_end_us(request.range.last));
+  size_t total_count = 0;
+  for (AccountId id = 0; id < accounts.size(); ++id) {
+    const bool is_selected = !request.customer || accounts[id].customer == *request.customer;
+    if (!is_selected || interval_counts[id] == 0) continue;
+    total_count += interval_counts[id];
+    const PercentileTracker rates(interval_counts[id]);
+    statements_.push_back({id, {accounts[id], rates, rates}});
+  }
+  const size_t max_count = lists_intervals_ ? kMaxListedIntervalCount : kMaxIntervalCount;
+  if (total_count > max_count) {
+    throw InputError("{} intervals exceed the limit of {}; select a customer or a shorter period",
+                     total_count, max_count);
+  }
+}
+
+void StatementBuilder::add_epoch(Epoch epoch,
                                  std::span<const pb::EpochTotals* const> shard_totals) {
-  const int64_t interval_start_us = start_us - start_us % kBillingIntervalUs;
-  std::vector<int> cursors(shard_totals.size());
-  for (const CustomerTable::Customer& customer : table.get_customers()) {
-    if (customer_ && customer.name != *customer_) continue;
-    Usage usage{.epoch_count = 1};
-    for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
-      const pb::EpochTotals* totals = shard_totals[shard];
-      const int index = find_customer_index(totals, customer.key, cursors[shard]);
-      if (index < 0) {
-        usage.min_coverage = 0;
-        usage.missing_epoch_count = 1;
-        continue;
-      }
-      usage.add_usage({0, totals->inbound_bytes(index), totals->outbound_bytes(index),
-                       totals->min_coverage(),
-                       totals->expected_coverage() / static_cast<double>(shard_totals.size())});
+  const int64_t start_us = timing_.get_start_us(epoch);
+  if (start_us >= interval_start_us_ + kBillingIntervalUs) {
+    close_interval();
+    interval_start_us_ = start_us - start_us % kBillingIntervalUs;
+  }
+  reader_.set_epoch(start_us, shard_totals);
+  for (OpenStatement& open : statements_) {
+    if (const auto usage = reader_.find_usage(open.account_id)) {
+      open.interval_usage.add_usage(*usage);
     }
-    std::vector<Usage>& intervals = statements_[customer.name];
-    if (intervals.empty() || intervals.back().start_us != interval_start_us) {
-      if (++interval_count_ > kMaxIntervalCount) {
-        throw InputError("the result exceeds {} intervals; select a customer or a shorter period",
-                         kMaxIntervalCount);
-      }
-      intervals.push_back({interval_start_us});
-    }
-    intervals.back().add_usage(usage);
+  }
+}
+
+std::vector<Statement> StatementBuilder::take_statements() {
+  close_interval();
+  std::vector<Statement> statements;
+  for (OpenStatement& open : statements_) {
+    if (open.statement.usage.epoch_count > 0) statements.push_back(std::move(open.statement));
+  }
+  std::ranges::sort(statements, {}, &Statement::account);
+  return statements;
+}
+
+void StatementBuilder::close_interval() {
+  const uint64_t epoch_count = timing_.get_epoch(interval_start_us_ + kBillingIntervalUs - 1) -
+                               timing_.get_epoch(interval_start_us_ - 1);
+  for (auto& [account_id, statement, open_usage] : statements_) {
+    const Usage usage = std::exchange(open_usage, {});
+    if (usage.epoch_count == 0) continue;
+    const BillingInterval interval{interval_start_us_, usage,
+                                   usage.recorded_epoch_count * timing_.epoch_us,
+                                   usage.recorded_epoch_count < epoch_count};
+    statement.usage.add_usage(usage);
+    statement.inbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.inbound));
+    statement.outbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.outbound));
+    statement.partial_interval_count += interval.is_partial ? 1 : 0;
+    if (lists_intervals_) statement.intervals.push_back(interval);
   }
 }
 

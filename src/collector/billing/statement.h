@@ -1,55 +1,86 @@
 // Five-minute totals and the 95th percentile. docs/billing.md states the rule.
 #pragma once
 
-#include <map>
-#include <optional>
+#include <functional>
+#include <queue>
 #include <span>
+#include <vector>
 
-#include "collector/billing/billing.pb.h"
-#include "collector/billing/customer_table.h"
-#include "common/base/time.h"
+#include "collector/billing/usage.h"
+#include "common/api/time_range.h"
 
 namespace flowstitch::collector {
 
 inline constexpr int64_t kBillingIntervalUs = 300 * kSecondUs;
 
-// One customer's traffic in some epochs. An epoch without totals has no bytes and coverage 0.
-struct Usage {
-  int64_t start_us = 0;
-  uint64_t inbound_bytes = 0;
-  uint64_t outbound_bytes = 0;
-  double min_coverage = 1;
-  double coverage_sum = 0;
-  uint32_t epoch_count = 0;
-  uint32_t missing_epoch_count = 0;  // Epochs for which some shard has no totals.
+// The largest rate that remains after the largest 5%, rounded down, are discarded. It stores only
+// the rates that can still become that result.
+class PercentileTracker {
+ public:
+  explicit PercentileTracker(size_t max_rate_count) : max_rate_count_(max_rate_count) {}
 
-  void add_usage(const Usage& other);
-  double get_expected_coverage() const { return coverage_sum / epoch_count; }
+  void add_rate(uint64_t rate);
+  size_t get_rate_count() const { return rate_count_; }
+  uint64_t compute_95th_percentile() const;
+
+ private:
+  size_t max_rate_count_;
+  size_t rate_count_ = 0;
+  std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>>
+      largest_rates_;  // None is 0.
 };
 
-// The rate in bits per second of the largest interval that remains after the largest 5%, rounded
-// down, are discarded. `intervals` must not be empty.
-double compute_95th_percentile(std::span<const Usage> intervals, uint64_t Usage::*direction);
+// The epochs that start in one five-minute interval.
+struct BillingInterval {
+  int64_t start_us = 0;
+  Usage usage;
+  int64_t recorded_us = 0;  // The time that the bytes cover.
+  bool is_partial = false;  // That time lacks one of the interval's epochs.
 
-// For each customer, the five-minute intervals in which it held a prefix, ascending.
-using Statements = std::map<std::string, std::vector<Usage>>;
+  uint64_t compute_bits_per_second(uint64_t bytes) const;
+};
+
+// Covers the epochs in which the account held a resource.
+struct Statement {
+  Account account;
+  PercentileTracker inbound_rates;
+  PercentileTracker outbound_rates;
+  Usage usage;
+  size_t partial_interval_count = 0;
+  std::vector<BillingInterval> intervals;  // Ascending. Only if they were requested.
+};
+
+struct StatementRequest {
+  EpochRange range;
+  std::optional<std::string> customer;  // All customers if empty.
+  bool lists_intervals = false;
+};
 
 class StatementBuilder {
  public:
-  // With `customer`, ignores all others.
-  explicit StatementBuilder(std::optional<std::string> customer) : customer_(std::move(customer)) {}
+  // Throws InputError for an unknown customer, or if the result would exceed its size limit.
+  StatementBuilder(const Registry& registry, const Timing& timing, const StatementRequest& request);
 
-  // Call in time order. `shard_totals` has one entry per shard, null if it has no totals.
-  // Throws InputError if the result would exceed the size limit.
-  void add_epoch(int64_t start_us, const CustomerTable& table,
-                 std::span<const pb::EpochTotals* const> shard_totals);
+  // Call for each epoch of the range, ascending. See UsageReader::set_epoch.
+  void add_epoch(Epoch epoch, std::span<const pb::EpochTotals* const> shard_totals);
 
-  Statements take_statements() { return std::move(statements_); }
+  // Sorted by account.
+  std::vector<Statement> take_statements();
 
  private:
-  std::optional<std::string> customer_;
-  Statements statements_;
-  size_t interval_count_ = 0;
+  struct OpenStatement {
+    AccountId account_id;
+    Statement statement;
+    Usage interval_usage;
+  };
+
+  void close_interval();
+
+  const Timing timing_;
+  const bool lists_intervals_;
+  UsageReader reader_;
+  std::vector<OpenStatement> statements_;
+  int64_t interval_start_us_ = 0;
 };
 
 }  // namespace flowstitch::collector

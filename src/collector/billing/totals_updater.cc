@@ -1,97 +1,117 @@
 #include "collector/billing/totals_updater.h"
 
-#include <algorithm>
-
+#include "collector/billing/epoch_totals.h"
+#include "common/base/error.h"
 #include "common/protocol/format_versions.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kReportDeadlineUs = 30 * kSecondUs;
-
-// A previous digest of 0 means that retention has deleted that epoch; the saved totals stay.
-// Totals from later merge rules stay, so that replicas do not alternate during an upgrade.
-bool is_current(const pb::EpochTotals& totals, uint64_t digest, uint64_t previous_digest,
-                const CustomerTable& table) {
-  return totals.digest() == digest && totals.merge_rules_version() >= kMergeRulesVersion &&
-         (previous_digest == 0 || totals.previous_digest() == previous_digest) &&
-         std::ranges::equal(totals.customer_keys(), table.get_customers(), {}, {},
-                            &CustomerTable::Customer::key);
-}
-
-void add_customer_bytes(const MergedEpoch& flows, const CustomerTable& table,
-                        pb::EpochTotals& totals) {
-  const size_t customer_count = table.get_customers().size();
-  std::vector<uint64_t> inbound_bytes(customer_count + 1);
-  std::vector<uint64_t> outbound_bytes(customer_count + 1);
-  flows.scan_rows(RowKind::kFlows, [&](std::span<const FlowRow> rows) {
-    for (const FlowRow& row : rows) {
-      const NumericKey key = make_numeric_key(row.key);
-      inbound_bytes[table.find_customer(key.destination)] += row.counters.bytes;
-      outbound_bytes[table.find_customer(key.source)] += row.counters.bytes;
-    }
-  });
-  for (size_t index = 0; index < customer_count; ++index) {
-    totals.add_customer_keys(table.get_customers()[index].key);
-    totals.add_inbound_bytes(inbound_bytes[index]);
-    totals.add_outbound_bytes(outbound_bytes[index]);
-  }
-}
+// Dense totals of these merge rules may have been invoiced, so later rules do not replace them.
+constexpr uint32_t kDenseMergeRulesVersion = 1;
 
 }  // namespace
 
-SavedTotals TotalsUpdater::update_totals(const EpochRange& range, Registry& registry,
-                                         const std::function<bool()>& should_stop) {
-  SavedTotals saved = store_.read_totals(range);
+void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
+                                  const std::function<bool()>& should_stop) {
   const auto epochs = context_.store.list_local_epochs(range.first - 1, range.last);
+  if (epochs.empty()) return;
+  const SavedTotals saved = store_.read_totals(range);
   for (size_t index = epochs.size(); index-- > 0 && !should_stop();) {
     const auto [epoch, digest] = epochs[index];
-    const CustomerTable& table = registry.get_table(context_.deployment.timing.get_start_us(epoch));
-    if (epoch < range.first || table.get_customers().empty()) continue;
+    table.set_time(context_.deployment.timing.get_start_us(epoch));
+    if (epoch < range.first || !(table.has_accounts(Basis::kPrefix) || has_port_accounts(table))) {
+      continue;
+    }
     const bool has_previous = index > 0 && epochs[index - 1].epoch == epoch - 1;
     // The predecessor of the oldest served epoch is retained, but not listed.
     const uint64_t previous_digest =
         has_previous ? epochs[index - 1].digest : context_.store.read_local(epoch - 1)->digest;
-    const auto totals = saved.by_epoch.find(epoch);
-    if (totals == saved.by_epoch.end() ||
-        !is_current(totals->second, digest, previous_digest, table)) {
-      update_epoch(epoch, table, saved);
+    const auto entry = saved.by_epoch.find(epoch);
+    const TotalsHeader* header = entry == saved.by_epoch.end() ? nullptr : &entry->second.header;
+    if (header != nullptr && !header->awaits_byte_coverage &&
+        has_same_inputs(*header, digest, previous_digest, table)) {
+      continue;
     }
+    std::optional<pb::EpochTotals> totals;
+    try {
+      totals = compute_totals(epoch, table, header);
+    } catch (const UnavailableError&) {
+      // Statements show this epoch as missing, or with the coverage of its earlier totals.
+      store_.read_totals({epoch, epoch});  // Throws if the whole shard is unavailable.
+    }
+    if (totals) store_.write_totals(*totals, saved.next_sequence);
   }
-  return saved;
+}
+
+bool TotalsUpdater::has_port_accounts(const AccountTable& table) const {
+  return context_.get_local_shard() == kRegistryShard && table.has_accounts(Basis::kPort);
+}
+
+// A previous digest of 0 means that retention has deleted that epoch; the saved totals stay.
+// Totals from later merge rules stay, so that replicas do not alternate during an upgrade.
+bool TotalsUpdater::has_same_inputs(const TotalsHeader& saved, uint64_t digest,
+                                    uint64_t previous_digest, AccountTable& table) const {
+  const uint32_t min_rules_version = saved.is_dense ? kDenseMergeRulesVersion : kMergeRulesVersion;
+  const uint64_t prefix_digest =
+      saved.is_dense ? table.get_dense_digest() : table.get_digest(Basis::kPrefix);
+  const uint64_t port_digest = has_port_accounts(table) ? table.get_digest(Basis::kPort) : 0;
+  return saved.digest == digest &&
+         (previous_digest == 0 || saved.previous_digest == previous_digest) &&
+         saved.merge_rules_version >= min_rules_version && saved.prefix_digest == prefix_digest &&
+         (saved.is_dense ||
+          saved.port_digest == port_digest);  // Dense totals predate port counters.
 }
 
 // The order of the reads matters. Objects only accumulate, so coverage that is read before the
 // flows holds for them, and digests that are read first reveal any later change.
-void TotalsUpdater::update_epoch(Epoch epoch, const CustomerTable& table, SavedTotals& saved) {
+std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, AccountTable& table,
+                                                             const TotalsHeader* saved) {
   const auto snapshots = context_.store.read_retained(epoch - 1, epoch);
-  if (snapshots.empty() || snapshots.back()->epoch != epoch) return;
+  if (snapshots.empty() || snapshots.back()->epoch != epoch) return std::nullopt;
+  const EpochSnapshot& snapshot = *snapshots.back();
   pb::EpochTotals totals;
   totals.set_format_version(kBillingFormatVersion);
   totals.set_merge_rules_version(kMergeRulesVersion);
   totals.set_epoch(epoch);
-  totals.set_digest(snapshots.back()->digest);
+  totals.set_digest(snapshot.digest);
   totals.set_previous_digest(snapshots.size() == 2 ? snapshots.front()->digest : 0);
-  totals.set_object_count(snapshots.back()->objects.size());
-  if (const auto entry = saved.by_epoch.find(epoch); entry != saved.by_epoch.end()) {
-    // Fewer objects mean that retention deleted the epoch and a late upload recreated a part.
-    if (totals.object_count() < entry->second.object_count() ||
-        is_current(entry->second, totals.digest(), totals.previous_digest(), table)) {
-      return;
-    }
+  totals.set_object_count(snapshot.objects.size());
+  // Fewer objects mean that retention deleted the epoch and a late upload recreated a part.
+  if (saved != nullptr && totals.object_count() < saved->object_count) return std::nullopt;
+  const bool is_unchanged =
+      saved != nullptr && has_same_inputs(*saved, totals.digest(), totals.previous_digest(), table);
+  if (is_unchanged && !saved->awaits_byte_coverage) return std::nullopt;
+
+  if (table.has_accounts(Basis::kPrefix) && !add_flows_and_coverage(table, totals)) {
+    return std::nullopt;
   }
+  if (is_unchanged && totals.awaits_byte_coverage()) return std::nullopt;
+  if (has_port_accounts(table)) {
+    const Deployment& deployment = context_.deployment;
+    add_port_totals(read_router_counters(deployment.timing, snapshot, deployment.routers.size()),
+                    table, deployment.timing, totals);
+  }
+  return totals;
+}
+
+bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table, pb::EpochTotals& totals) {
+  const Epoch epoch = totals.epoch();
+  merge_service_.read_epochs(epoch, epoch);  // Only a merged epoch has a byte coverage.
   const PeriodCoverage coverage = coverage_.get_period_coverage({epoch, epoch});
-  const bool awaits_report =
-      coverage.expected_coverage == 0 &&
-      context_.get_time_us() < context_.deployment.timing.get_end_us(epoch) + kReportDeadlineUs;
-  if (awaits_report) return;
+  const int64_t age_us = context_.get_time_us() - context_.deployment.timing.get_end_us(epoch);
+  if (coverage.expected_coverage == 0 && age_us < kReportDeadlineUs) return false;
   totals.set_min_coverage(coverage.min_coverage);
   totals.set_expected_coverage(coverage.expected_coverage);
+  if (coverage.measured_flow_coverage) {
+    totals.set_measured_flow_coverage(*coverage.measured_flow_coverage);
+  }
+  if (coverage.byte_coverage) totals.set_byte_coverage(*coverage.byte_coverage);
+  totals.set_awaits_byte_coverage(!coverage.byte_coverage && age_us < kReportDeadlineUs);
   const std::vector<MergedEpochPointer> flows = merge_service_.read_epochs(epoch, epoch);
-  if (flows.empty()) return;
-  add_customer_bytes(*flows.front(), table, totals);
-  store_.write_totals(totals, saved.next_sequence);
-  saved.by_epoch[epoch] = std::move(totals);
+  if (!flows.empty()) add_prefix_totals(*flows.front(), table, totals);
+  return !flows.empty();
 }
 
 }  // namespace flowstitch::collector

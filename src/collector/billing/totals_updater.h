@@ -1,34 +1,45 @@
 #pragma once
 
+#include <functional>
+#include <optional>
+
 #include "collector/api/api_context.h"
 #include "collector/api/coverage_provider.h"
+#include "collector/billing/account_table.h"
 #include "collector/billing/billing_store.h"
-#include "collector/billing/registry.h"
 #include "collector/merge/merge_service.h"
 
 namespace flowstitch::collector {
 
-// Keeps one shard's saved totals equal to its merged flows, for as long as those are retained.
-// Thread-safe. Replicas may update concurrently: totals name their inputs, so a stale write is
-// detected and replaced by the next update.
+// Keeps one shard's saved totals equal to its merged flows and port counters, for as long as those
+// are retained. Thread-safe. Replicas may update concurrently: totals name their inputs, so a stale
+// write is detected and replaced by the next update.
 class TotalsUpdater {
  public:
   TotalsUpdater(const ApiContext& context, const CoverageProvider& coverage,
-                MergeService& merge_service, const BillingStore& store)
+                MergeService& merge_service, BillingStore& store)
       : context_(context), coverage_(coverage), merge_service_(merge_service), store_(store) {}
 
-  // Returns the totals of `range`, which must have ended and lie within one day. First recomputes
-  // the outdated ones, newest first, until `should_stop` returns true.
-  SavedTotals update_totals(const EpochRange& range, Registry& registry,
-                            const std::function<bool()>& should_stop);
+  // Recomputes the outdated totals of `range`, newest first, until `should_stop` returns true.
+  // Skips an epoch that is unavailable. `range` must have ended and lie within one day. Changes the
+  // time of `table`.
+  void update_totals(const EpochRange& range, AccountTable& table,
+                     const std::function<bool()>& should_stop);
 
  private:
-  void update_epoch(Epoch epoch, const CustomerTable& table, SavedTotals& saved);
+  bool has_port_accounts(const AccountTable& table) const;
+  bool has_same_inputs(const TotalsHeader& saved, uint64_t digest, uint64_t previous_digest,
+                       AccountTable& table) const;
+  // Empty if `saved`, which may be null, should stay.
+  std::optional<pb::EpochTotals> compute_totals(Epoch epoch, AccountTable& table,
+                                                const TotalsHeader* saved);
+  // Returns false if the epoch's report is still to come, or retention has deleted the epoch.
+  bool add_flows_and_coverage(const AccountTable& table, pb::EpochTotals& totals);
 
   const ApiContext& context_;
   const CoverageProvider& coverage_;
   MergeService& merge_service_;
-  const BillingStore& store_;
+  BillingStore& store_;
 };
 
 }  // namespace flowstitch::collector

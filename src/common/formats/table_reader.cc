@@ -29,6 +29,8 @@ struct Layout {
   size_t matched_count = 0;
   std::vector<std::string_view> missing_names;
   std::string_view repeated_name;
+
+  bool is_header() const { return matched_count > 0 && missing_names.empty(); }
 };
 
 // Interprets `line` as the header.
@@ -70,11 +72,12 @@ Layout make_headerless_layout(std::string_view text, const TableSchema& schema) 
 }
 
 // The header is the first line that has every required column under one of the separators.
-Layout find_layout(std::string_view text, std::string_view source_name, const TableSchema& schema) {
+// Without one, returns the closest match.
+Layout find_header(std::string_view text, const TableSchema& schema) {
   Layout best = match_header("", ',', schema);
-  const auto is_header = [&] { return best.matched_count > 0 && best.missing_names.empty(); };
   std::string_view remaining = text;
-  for (size_t line_number = 1; line_number <= kMaxHeaderLineNumber && !is_header(); ++line_number) {
+  for (size_t line_number = 1; line_number <= kMaxHeaderLineNumber && !best.is_header();
+       ++line_number) {
     const std::string_view line = take_line(remaining);
     if (is_ignored_line(line) || line.size() > kMaxRowBytes) continue;
     for (const char separator : kFieldSeparators) {
@@ -86,7 +89,12 @@ Layout find_layout(std::string_view text, std::string_view source_name, const Ta
       }
     }
   }
-  if (!is_header()) {
+  return best;
+}
+
+Layout find_layout(std::string_view text, std::string_view source_name, const TableSchema& schema) {
+  Layout best = find_header(text, schema);
+  if (!best.is_header()) {
     if (schema.is_header_optional) return make_headerless_layout(text, schema);
     if (text.empty()) throw InputError("{} is empty", source_name);
     throw InputError("{}: the header row lacks these columns: {}", source_name,
@@ -204,13 +212,17 @@ std::vector<std::string> parse_table(std::string_view text, std::string_view sou
       if (result != RowSplitter::Result::kComplete) throw InputError("a quote is not balanced");
       if (select_cells(splitter.get_fields(), layout, cells)) {
         ignored_columns.add_row(splitter.get_fields());
-        handle_row(TableRow(schema, cells, layout.separator));
+        handle_row(TableRow(schema, cells, layout.field_indexes, layout.separator));
       }
     } catch (const InputError& error) {
       throw InputError("{}:{}: {}", source_name, first_line_number, error.what());
     }
   }
   return ignored_columns.report_columns(source_name);
+}
+
+bool has_table_header(std::string_view text, const TableSchema& schema) {
+  return find_header(remove_byte_order_mark(text), schema).is_header();
 }
 
 void read_table(const std::string& path, const TableSchema& schema, const RowHandler& handle_row) {

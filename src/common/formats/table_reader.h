@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -30,9 +31,12 @@ struct TableSchema {
 // an empty or invalid cell.
 class TableRow {
  public:
-  TableRow(const TableSchema& schema, std::span<const std::string_view> cells, char separator)
-      : schema_(schema), cells_(cells), separator_(separator) {}
+  TableRow(const TableSchema& schema, std::span<const std::string_view> cells,
+           std::span<const std::optional<size_t>> field_indexes, char separator)
+      : schema_(schema), cells_(cells), field_indexes_(field_indexes), separator_(separator) {}
 
+  // False if the table lacks this optional column.
+  bool has_column(size_t column) const { return field_indexes_[column].has_value(); }
   // False if the cell is empty or the table lacks this optional column.
   bool has_value(size_t column) const { return !cells_[column].empty(); }
   // Without surrounding spaces. Valid only during the RowHandler call.
@@ -44,6 +48,7 @@ class TableRow {
  private:
   const TableSchema& schema_;
   std::span<const std::string_view> cells_;
+  std::span<const std::optional<size_t>> field_indexes_;
   char separator_;
 };
 
@@ -58,5 +63,8 @@ void read_table(const std::string& path, const TableSchema& schema, const RowHan
 // names of the ignored columns, which a server must pass on to its client.
 std::vector<std::string> parse_table(std::string_view text, std::string_view source_name,
                                      const TableSchema& schema, const RowHandler& handle_row);
+
+// True if `text` has a header row with the required columns of `schema`.
+bool has_table_header(std::string_view text, const TableSchema& schema);
 
 }  // namespace flowstitch

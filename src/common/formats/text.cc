@@ -13,6 +13,8 @@ constexpr std::string_view kByteOrderMark = "\uFEFF";
 constexpr std::string_view kNoBreakSpace = "\u00A0";
 constexpr size_t kMaxQuotedBytes = 80;
 
+using Decoder = std::codecvt<char32_t, char8_t, std::mbstate_t>;
+
 bool is_space(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
 bool is_line_end(char byte) { return byte == '\n' || byte == '\r'; }
 
@@ -47,13 +49,33 @@ std::string normalize_name(std::string_view name) {
   return normalized;
 }
 
+std::u32string fold_name(std::string_view name) {
+  static const std::locale locale("C.UTF-8");
+  const auto* bytes = reinterpret_cast<const char8_t*>(name.data());
+  std::u32string characters(name.size(), 0);
+  char32_t* end = nullptr;
+  std::mbstate_t state{};
+  std::use_facet<Decoder>(locale).in(state, bytes, bytes + name.size(), bytes, characters.data(),
+                                     characters.data() + characters.size(), end);
+  const auto& types = std::use_facet<std::ctype<wchar_t>>(locale);
+  std::u32string folded;
+  for (const char32_t code_point : std::u32string_view(characters.data(), end)) {
+    const auto character = static_cast<wchar_t>(code_point);
+    if (character != L'\u00A0' && !types.is(std::ctype_base::space, character)) {
+      folded += static_cast<char32_t>(types.toupper(character));
+    } else if (!folded.ends_with(U' ')) {
+      folded += U' ';
+    }
+  }
+  return folded;
+}
+
 std::string quote_text(std::string_view text) {
   return fmt::format("{:?}{}", text.substr(0, kMaxQuotedBytes),
                      text.size() > kMaxQuotedBytes ? "..." : "");
 }
 
 bool is_valid_utf8(std::string_view text) {
-  using Decoder = std::codecvt<char32_t, char8_t, std::mbstate_t>;
   const auto* bytes = reinterpret_cast<const char8_t*>(text.data());
   std::mbstate_t state{};
   const int valid_size = std::use_facet<Decoder>(std::locale::classic())

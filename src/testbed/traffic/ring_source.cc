@@ -7,9 +7,17 @@
 namespace flowstitch::testbed {
 namespace {
 
+router::PortIndex get_port_index(RouterId hop) { return hop == kNoRouter ? 1 : router::kNoPort; }
+
 router::Packet convert_to_packet(const RingEntry& entry) {
-  return {entry.get_arrival_us(), entry.get_data(), entry.size,
-          entry.link_type,        entry.previous,   entry.next};
+  return {entry.get_arrival_us(),
+          entry.get_data(),
+          entry.size,
+          entry.link_type,
+          entry.previous,
+          entry.next,
+          get_port_index(entry.previous),
+          get_port_index(entry.next)};
 }
 
 }  // namespace

@@ -1,0 +1,171 @@
+#include "collector/billing/epoch_totals.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "common/base/error.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// Returns nullptr if no manifest lists the port.
+const PortCount* find_port_count(std::span<const RouterCounters> routers, const ResourceId& id) {
+  if (id.router >= routers.size()) return nullptr;
+  const auto entry = routers[id.router].ports.find(id.port);
+  return entry == routers[id.router].ports.end() ? nullptr : &entry->second;
+}
+
+// Empty if no manifest lists any of the ports.
+std::optional<pb::PortTotals> sum_ports(std::span<const ResourceId* const> ports,
+                                        std::span<const RouterCounters> routers,
+                                        const Timing& timing) {
+  pb::PortTotals totals;
+  size_t listed_count = 0;
+  int64_t counted_us = 0;
+  bool is_complete = true;
+  for (const ResourceId* port : ports) {
+    const PortCount* count = find_port_count(routers, *port);
+    if (count == nullptr) continue;
+    ++listed_count;
+    counted_us += routers[port->router].counted_us;
+    is_complete = is_complete && routers[port->router].is_complete;
+    // What leaves the network through a port is inbound for the customer behind it.
+    totals.set_inbound_bytes(totals.inbound_bytes() + count->egress.bytes);
+    totals.set_outbound_bytes(totals.outbound_bytes() + count->ingress.bytes);
+  }
+  if (listed_count == 0) return std::nullopt;
+  totals.set_has_missing_port(listed_count < ports.size());
+  totals.set_is_incomplete(!is_complete || totals.has_missing_port());
+  totals.set_uncounted_share(1 - convert_to_seconds(counted_us) /
+                                     convert_to_seconds(std::ssize(ports) * timing.epoch_us));
+  return totals;
+}
+
+void check_column_sizes(const pb::EpochTotals& totals) {
+  if (totals.inbound_bytes_size() != totals.account_keys_size() ||
+      totals.outbound_bytes_size() != totals.account_keys_size() ||
+      totals.dense_inbound_bytes_size() != totals.dense_keys_size() ||
+      totals.dense_outbound_bytes_size() != totals.dense_keys_size()) {
+    throw Error("the billing totals of epoch {} have columns of different lengths", totals.epoch());
+  }
+}
+
+}  // namespace
+
+void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
+                       pb::EpochTotals& totals) {
+  const auto account_count = static_cast<AccountId>(table.get_registry().get_accounts().size());
+  std::vector<AccountBytes> bytes(account_count + 1);  // The last entry is for kNoAccount.
+  uint64_t byte_count = 0;
+  flows.scan_rows(RowKind::kFlows, [&](std::span<const FlowRow> rows) {
+    for (const FlowRow& row : rows) {
+      const NumericKey key = make_numeric_key(row.key);
+      bytes[std::min(table.find_account(key.destination), account_count)].inbound +=
+          row.counters.bytes;
+      bytes[std::min(table.find_account(key.source), account_count)].outbound += row.counters.bytes;
+      byte_count += row.counters.bytes;
+    }
+  });
+  for (AccountId account = 0; account < account_count; ++account) {
+    if (bytes[account].inbound == 0 && bytes[account].outbound == 0) continue;
+    totals.add_account_keys(table.get_key(account));
+    totals.add_inbound_bytes(bytes[account].inbound);
+    totals.add_outbound_bytes(bytes[account].outbound);
+  }
+  totals.set_flow_count(flows.get_flow_count());
+  totals.set_byte_count(byte_count);
+  totals.set_prefix_digest(table.get_digest(Basis::kPrefix));
+  totals.set_prefix_assignment_count(table.get_registry().get_prefix_assignment_count());
+}
+
+void add_port_totals(std::span<const RouterCounters> routers, const AccountTable& table,
+                     const Timing& timing, pb::EpochTotals& totals) {
+  std::map<AccountId, std::vector<const ResourceId*>> ports;
+  const auto resources = table.get_registry().get_resources();
+  for (uint32_t index = 0; index < resources.size(); ++index) {
+    if (resources[index].id.basis != Basis::kPort || table.get_owner(index) == kNoAccount) continue;
+    ports[table.get_owner(index)].push_back(&resources[index].id);
+  }
+  for (const auto& [account, account_ports] : ports) {
+    if (auto port_totals = sum_ports(account_ports, routers, timing)) {
+      port_totals->set_account_key(table.get_key(account));
+      *totals.add_ports() = std::move(*port_totals);
+    }
+  }
+  totals.set_port_digest(table.get_digest(Basis::kPort));
+}
+
+// The position of each key in the totals.
+struct TotalsReader::Index {
+  absl::flat_hash_map<uint64_t, int> prefix_positions;
+  absl::flat_hash_map<uint64_t, const pb::PortTotals*> ports;
+};
+
+struct TotalsReader::EarlierTable {
+  EarlierTable(const Registry& current, size_t count)
+      : prefix_assignment_count(count), registry(current.get_registrations(), count) {}
+
+  size_t prefix_assignment_count;
+  Registry registry;
+  AccountTable table{registry};
+};
+
+TotalsReader::TotalsReader(AccountTable& table)
+    : table_(table), index_(std::make_unique<Index>()) {}
+
+TotalsReader::~TotalsReader() = default;
+
+void TotalsReader::set_totals(const pb::EpochTotals* totals, int64_t start_us) {
+  totals_ = totals;
+  index_->prefix_positions.clear();
+  index_->ports.clear();
+  if (totals == nullptr) return;
+  check_column_sizes(*totals);
+  const bool is_dense = !totals->dense_keys().empty();
+  const auto& keys = is_dense ? totals->dense_keys() : totals->account_keys();
+  index_->prefix_positions.reserve(keys.size());
+  for (int position = 0; position < keys.size(); ++position) {
+    index_->prefix_positions[keys[position]] = position;
+  }
+  for (const pb::PortTotals& port : totals->ports()) index_->ports[port.account_key()] = &port;
+
+  if (is_dense || totals->prefix_digest() == table_.get_digest(Basis::kPrefix)) return;
+  if (!earlier_ || earlier_->prefix_assignment_count != totals->prefix_assignment_count()) {
+    earlier_ =
+        std::make_unique<EarlierTable>(table_.get_registry(), totals->prefix_assignment_count());
+  }
+  earlier_->table.set_time(start_us);
+}
+
+std::optional<AccountBytes> TotalsReader::find_prefix_bytes(AccountId account) const {
+  if (totals_ == nullptr) return std::nullopt;
+  const auto& positions = index_->prefix_positions;
+  if (!totals_->dense_keys().empty()) {
+    const auto entry = positions.find(table_.get_dense_keys()[account]);
+    if (entry == positions.end()) return std::nullopt;
+    return AccountBytes{totals_->dense_inbound_bytes(entry->second),
+                        totals_->dense_outbound_bytes(entry->second)};
+  }
+  if (const auto entry = positions.find(table_.get_key(account)); entry != positions.end()) {
+    return AccountBytes{totals_->inbound_bytes(entry->second),
+                        totals_->outbound_bytes(entry->second)};
+  }
+  return was_account_known(account) ? std::optional(AccountBytes{}) : std::nullopt;
+}
+
+const pb::PortTotals* TotalsReader::find_port_totals(AccountId account) const {
+  const auto entry = index_->ports.find(table_.get_key(account));
+  return entry == index_->ports.end() ? nullptr : entry->second;
+}
+
+// True if the writer of the sparse totals knew the account with its present key.
+bool TotalsReader::was_account_known(AccountId account) const {
+  if (totals_->prefix_digest() == table_.get_digest(Basis::kPrefix)) return true;
+  const auto accounts = earlier_->registry.get_accounts();
+  return earlier_->table.get_digest(Basis::kPrefix) == totals_->prefix_digest() &&
+         account < accounts.size() && earlier_->table.has_resources(account) &&
+         earlier_->table.get_key(account) == table_.get_key(account);
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,51 @@
+// Writes the bytes per account into an EpochTotals message, and reads them back.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "collector/billing/account_table.h"
+#include "collector/measurement/router_counters.h"
+#include "collector/merge/merged_epoch.h"
+
+namespace flowstitch::collector {
+
+// In all functions, `table` is set to the start of the epoch.
+void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
+                       pb::EpochTotals& totals);
+void add_port_totals(std::span<const RouterCounters> routers, const AccountTable& table,
+                     const Timing& timing, pb::EpochTotals& totals);
+
+struct AccountBytes {
+  uint64_t inbound = 0;
+  uint64_t outbound = 0;
+};
+
+// Looks up accounts in one shard's totals, one epoch after another. Not thread-safe.
+class TotalsReader {
+ public:
+  explicit TotalsReader(AccountTable& table);
+  ~TotalsReader();
+
+  // `totals` must stay valid until the next call. Null if the shard has none for this epoch.
+  void set_totals(const pb::EpochTotals* totals, int64_t start_us);
+  const pb::EpochTotals* get_totals() const { return totals_; }
+
+  // Both results are empty unless the totals were computed for the account's present resources.
+  std::optional<AccountBytes> find_prefix_bytes(AccountId account) const;
+  const pb::PortTotals* find_port_totals(AccountId account) const;
+
+ private:
+  struct Index;
+  struct EarlierTable;
+
+  bool was_account_known(AccountId account) const;
+
+  AccountTable& table_;
+  const pb::EpochTotals* totals_ = nullptr;
+  std::unique_ptr<Index> index_;
+  std::unique_ptr<EarlierTable> earlier_;  // The table of totals_, if it differs from table_.
+};
+
+}  // namespace flowstitch::collector

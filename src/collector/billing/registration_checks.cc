@@ -1,0 +1,100 @@
+#include "collector/billing/registration_checks.h"
+
+#include <algorithm>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "collector/billing/account_table.h"
+#include "common/base/error.h"
+#include "common/formats/text.h"
+
+namespace flowstitch::collector {
+namespace {
+
+bool has_assignment(const Registry& registry, Basis basis,
+                    const pb::CustomerAssignment& assignment) {
+  const auto transfers = registry.get_transfers(make_resource_id(basis, assignment));
+  const auto next =
+      std::ranges::upper_bound(transfers, assignment.from_us(), {}, &Registry::Transfer::time_us);
+  if (next != transfers.end() && next->time_us < assignment.to_us()) return false;
+  const AccountId owner = next == transfers.end() ? kNoAccount : next->previous_owner;
+  return owner == kNoAccount ? assignment.customer().empty()
+                             : registry.get_accounts()[owner].customer == assignment.customer();
+}
+
+// The customers that hold a resource at some time.
+std::unordered_set<std::string_view> list_customers(const Registry& registry) {
+  std::unordered_set<std::string_view> customers;
+  for (const Registry::Transfer& transfer : registry.get_transfers_by_time()) {
+    if (transfer.owner == kNoAccount) continue;
+    customers.insert(registry.get_accounts()[transfer.owner].customer);
+  }
+  return customers;
+}
+
+AccountId count_prefix_accounts(const Registry& registry) {
+  return static_cast<AccountId>(
+      std::ranges::count(registry.get_accounts(), Basis::kPrefix, &Account::basis));
+}
+
+// The time of the first transfer after `time_us`, or kOpenEndUs.
+int64_t find_next_transfer_us(const Registry& registry, int64_t time_us) {
+  const auto transfers = registry.get_transfers_by_time();
+  const auto next = std::ranges::upper_bound(transfers, time_us, {}, &Registry::Transfer::time_us);
+  return next == transfers.end() ? kOpenEndUs : next->time_us;
+}
+
+}  // namespace
+
+void remove_unchanged_assignments(const Registry& registry, pb::Registration& registration) {
+  for (const Basis basis : kBases) {
+    auto& assignments = get_assignments(registration, basis);
+    const auto is_unchanged = [&](const auto& row) { return has_assignment(registry, basis, row); };
+    assignments.erase(std::remove_if(assignments.begin(), assignments.end(), is_unchanged),
+                      assignments.end());
+  }
+}
+
+void check_customer_names(const Registry& before, const Registry& after) {
+  const auto known_customers = list_customers(before);
+  std::unordered_map<std::u32string, std::string_view> spellings;
+  for (const std::string_view customer : list_customers(after)) {
+    const std::string_view other = spellings.emplace(fold_name(customer), customer).first->second;
+    if (other != customer &&
+        !(known_customers.contains(customer) && known_customers.contains(other))) {
+      throw InputError(
+          "customers {} and {} differ only by letter case or spacing; use one spelling",
+          quote_text(std::min(customer, other)), quote_text(std::max(customer, other)));
+    }
+  }
+}
+
+std::optional<AccountChange> find_first_change(const Registry& before, const Registry& after,
+                                               int64_t start_us) {
+  // New prefix accounts shift the ids of the port accounts.
+  const AccountId prefix_count = count_prefix_accounts(before);
+  const AccountId shift = count_prefix_accounts(after) - prefix_count;
+  AccountTable old_table(before);
+  AccountTable new_table(after);
+  for (int64_t time_us = start_us; time_us != kOpenEndUs;
+       time_us = std::min(find_next_transfer_us(before, time_us),
+                          find_next_transfer_us(after, time_us))) {
+    const auto old_changes = old_table.set_time(time_us);
+    std::vector<AccountId> old_ids(old_changes.begin(), old_changes.end());
+    for (const AccountId new_id : new_table.set_time(time_us)) {
+      if (new_id < prefix_count) old_ids.push_back(new_id);
+      if (new_id >= prefix_count + shift) old_ids.push_back(new_id - shift);
+    }
+    for (const AccountId old_id : old_ids) {
+      if (old_id >= before.get_accounts().size() || !old_table.has_resources(old_id)) continue;
+      const AccountId new_id = old_id < prefix_count ? old_id : old_id + shift;
+      if (!new_table.has_resources(new_id) ||
+          new_table.get_key(new_id) != old_table.get_key(old_id)) {
+        return AccountChange{before.get_accounts()[old_id].customer, time_us};
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace flowstitch::collector

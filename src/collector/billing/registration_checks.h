@@ -1,0 +1,28 @@
+// Compares a new registration with the saved ones.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "collector/billing/registry.h"
+
+namespace flowstitch::collector {
+
+// Removes the assignments that `registry` already has, so that a repeated request stores nothing.
+void remove_unchanged_assignments(const Registry& registry, pb::Registration& registration);
+
+// Throws InputError if a customer that is new in `after` differs from another one only by letter
+// case or spacing.
+void check_customer_names(const Registry& before, const Registry& after);
+
+struct AccountChange {
+  std::string customer;
+  int64_t time_us = 0;
+};
+
+// The first time from `start_us` on at which an account has resources in `before`, and other
+// addresses or ports in `after`. `after` is `before` with further registrations.
+std::optional<AccountChange> find_first_change(const Registry& before, const Registry& after,
+                                               int64_t start_us);
+
+}  // namespace flowstitch::collector

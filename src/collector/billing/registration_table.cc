@@ -1,0 +1,188 @@
+#include "collector/billing/registration_table.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <map>
+#include <optional>
+
+#include "collector/billing/registry.h"
+#include "common/api/time_range.h"
+#include "common/base/error.h"
+#include "common/flow/address.h"
+#include "common/formats/router_index.h"
+#include "common/formats/table_reader.h"
+#include "common/formats/text.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kMaxRegistrationRowCount = 200'000;
+constexpr size_t kMaxNameBytes = 200;
+
+enum Column : size_t { kCustomerColumn, kResourceColumn, kFromColumn, kToColumn, kRouterColumn };
+
+TableSchema make_schema(Basis basis, bool is_withdrawal) {
+  TableSchema schema{{{"customer", {"name", "customer_name"}, !is_withdrawal},
+                      {"prefix", {"network", "cidr", "subnet", "ip_prefix"}},
+                      {"from",
+                       {"start", "start_date", "start_time", "from_date", "date_from",
+                        "effective_from", "valid_from", "since"},
+                       false},
+                      {"to",
+                       {"end", "end_date", "end_time", "to_date", "date_to", "effective_to",
+                        "valid_to", "valid_until", "until"},
+                       false}}};
+  if (basis == Basis::kPort) {
+    schema.columns[kResourceColumn] = {"port", {"port_name"}};
+    schema.columns.push_back({"router", {"router_name"}});
+  }
+  return schema;
+}
+
+bool has_word(std::string_view column_name, std::initializer_list<std::string_view> words) {
+  const std::vector<std::string> name_words = absl::StrSplit(normalize_name(column_name), '_');
+  return std::ranges::find_first_of(name_words, words) != name_words.end();
+}
+
+// Also true for an ambiguous date, such as 01/02/28. False for a plain number.
+bool resembles_date(std::string_view value) {
+  constexpr size_t kMinDateLength = sizeof("3 May 2028") - 1;
+  int length = 0;
+  const int status = std::sscanf(std::string(value).c_str(),
+                                 "%*4[0-9]%*1[-/.]%*2[0-9]%*1[-/.]%*4[0-9]%n", &length);
+  if (status == 0 && static_cast<size_t>(length) == value.substr(0, value.find(' ')).size()) {
+    return true;
+  }
+  if (value.size() < kMinDateLength || value.find("20") == value.npos ||
+      value.find_first_not_of("0123456789.") == value.npos) {
+    return false;
+  }
+  try {
+    parse_time_us(value, 0);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+std::string get_name(const TableRow& row, Column column) {
+  const std::string_view name = row.get_text(column);
+  if (!is_valid_name(name, kMaxNameBytes)) {
+    throw InputError("name {} must be at most {} bytes of UTF-8 without control characters",
+                     quote_text(name), kMaxNameBytes);
+  }
+  return std::string(name);
+}
+
+std::string get_prefix(const TableRow& row) {
+  const std::string_view prefix = row.get_text(kResourceColumn);
+  const AddressRange range = parse_address_range(prefix);
+  if (range.first != parse_address_range(prefix.substr(0, prefix.find('/'))).first) {
+    throw InputError("prefix {} has host bits set; correct its address or its length", prefix);
+  }
+  return std::string(prefix);
+}
+
+class RegistrationParser {
+ public:
+  RegistrationParser(const RegistrationOptions& options, Basis basis)
+      : options_(options), basis_(basis), routers_(options.router_names) {}
+
+  // Refuses a cell of an unknown column if the row would mean something else without it.
+  void check_ignored_cell(std::string_view column_name, std::string_view value) {
+    const bool is_length = has_word(column_name, {"mask", "netmask", "prefixlen"}) ||
+                           std::ranges::count(kLengthNames, normalize_name(column_name)) > 0;
+    const size_t slash = value.find('/');
+    const bool is_prefix = slash != value.npos && parse_ip_address(value.substr(0, slash));
+    if (basis_ == Basis::kPrefix && (is_length || is_prefix)) {
+      throw InputError(
+          "column {} is unknown; write each prefix as ADDRESS/LENGTH in the column prefix, and "
+          "remove this one",
+          quote_text(column_name));
+    }
+    if (has_word(column_name, {"date", "start", "end", "expiry", "expires", "expiration"}) ||
+        resembles_date(value)) {
+      ignored_date_column_ = column_name;
+    }
+  }
+
+  void add_row(const TableRow& row) {
+    if (ignored_date_column_ && !(row.has_column(kFromColumn) && row.has_column(kToColumn))) {
+      throw InputError(
+          "column {} is unknown but seems to hold dates; name it from or to, or remove it",
+          quote_text(*ignored_date_column_));
+    }
+    if (++row_count_ > kMaxRegistrationRowCount) {
+      throw InputError("a registration is limited to {} rows", kMaxRegistrationRowCount);
+    }
+    pb::CustomerAssignment& assignment = *get_assignments(registration_, basis_).Add();
+    if (!options_.is_withdrawal) assignment.set_customer(get_name(row, kCustomerColumn));
+    if (basis_ == Basis::kPrefix) {
+      assignment.set_resource(get_prefix(row));
+    } else {
+      assignment.set_resource(get_name(row, kResourceColumn));
+      assignment.set_router(routers_.get_router_id(row.get_text(kRouterColumn)));
+    }
+    assignment.set_from_us(get_time_us(row, kFromColumn).value_or(options_.now_us));
+    assignment.set_to_us(get_time_us(row, kToColumn).value_or(kOpenEndUs));
+    add_period(assignment);
+  }
+
+  pb::Registration take_registration() {
+    if (row_count_ == 0) throw InputError("{} has no rows", options_.file_name);
+    registration_.set_format_version(kBillingFormatVersion);
+    return std::move(registration_);
+  }
+
+ private:
+  static constexpr std::string_view kLengthNames[] = {"length",     "len",  "prefix_length",
+                                                      "prefix_len", "bits", "cidr"};
+
+  std::optional<int64_t> get_time_us(const TableRow& row, Column column) const {
+    if (!row.has_value(column)) return std::nullopt;
+    return parse_time_us(row.get_text(column), options_.now_us);
+  }
+
+  void add_period(const pb::CustomerAssignment& assignment) {
+    if (assignment.from_us() >= assignment.to_us()) {
+      throw InputError("from ({}) must precede to ({})", format_time(assignment.from_us()),
+                       format_time(assignment.to_us()));
+    }
+    auto& periods = periods_[make_resource_id(basis_, assignment)];
+    const auto later_period = periods.lower_bound(assignment.to_us());
+    if (later_period != periods.begin() && std::prev(later_period)->second > assignment.from_us()) {
+      throw InputError("an earlier row assigns {} for an overlapping period",
+                       assignment.resource());
+    }
+    periods[assignment.from_us()] = assignment.to_us();
+  }
+
+  const RegistrationOptions& options_;
+  const Basis basis_;
+  const RouterIndex routers_;
+  pb::Registration registration_;
+  size_t row_count_ = 0;
+  std::optional<std::string> ignored_date_column_;
+  std::map<ResourceId, std::map<int64_t, int64_t>> periods_;  // Ends by start; they do not overlap.
+};
+
+}  // namespace
+
+RegistrationTable parse_registration_table(std::string_view text,
+                                           const RegistrationOptions& options) {
+  const auto has_header = [&](Basis basis) {
+    return has_table_header(text, make_schema(basis, options.is_withdrawal));
+  };
+  const Basis basis =
+      !has_header(Basis::kPrefix) && has_header(Basis::kPort) ? Basis::kPort : Basis::kPrefix;
+  RegistrationParser parser(options, basis);
+  TableSchema schema = make_schema(basis, options.is_withdrawal);
+  schema.check_ignored_cell = std::bind_front(&RegistrationParser::check_ignored_cell, &parser);
+  std::vector<std::string> ignored_columns = parse_table(
+      text, options.file_name, schema, std::bind_front(&RegistrationParser::add_row, &parser));
+  return {parser.take_registration(), std::move(ignored_columns)};
+}
+
+}  // namespace flowstitch::collector

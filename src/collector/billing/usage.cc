@@ -1,0 +1,103 @@
+#include "collector/billing/usage.h"
+
+#include <algorithm>
+
+namespace flowstitch::collector {
+namespace {
+
+// A coverage of 0 does not tell how much was missed, so it counts as not measured.
+MeasuredShare make_epoch_share(uint64_t held_count, double coverage) {
+  const auto count = static_cast<double>(held_count);
+  return coverage > 0 ? MeasuredShare{count, count / coverage, 1} : MeasuredShare{};
+}
+
+}  // namespace
+
+void MeasuredShare::add_share(const MeasuredShare& other) {
+  held_count += other.held_count;
+  total_count += other.total_count;
+  epoch_count += other.epoch_count;
+}
+
+std::optional<double> MeasuredShare::get_share() const {
+  if (epoch_count == 0) return std::nullopt;
+  return total_count > 0 ? held_count / total_count : 1;
+}
+
+void Usage::add_usage(const Usage& other) {
+  bytes.inbound += other.bytes.inbound;
+  bytes.outbound += other.bytes.outbound;
+  min_coverage = std::min(min_coverage, other.min_coverage);
+  coverage_sum += other.coverage_sum;
+  flow_coverage.add_share(other.flow_coverage);
+  byte_coverage.add_share(other.byte_coverage);
+  epoch_count += other.epoch_count;
+  missing_epoch_count += other.missing_epoch_count;
+  recorded_epoch_count += other.recorded_epoch_count;
+}
+
+void UsageReader::set_epoch(int64_t start_us,
+                            std::span<const pb::EpochTotals* const> shard_totals) {
+  table_.set_time(start_us);
+  // Shards are added, but never removed.
+  while (shard_readers_.size() < shard_totals.size()) shard_readers_.emplace_back(table_);
+  // Each shard saved the figures of the whole network at another moment, so the least one applies.
+  double flow_coverage = 1;
+  double byte_coverage = 1;
+  uint64_t flow_count = 0;
+  uint64_t byte_count = 0;
+  for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
+    shard_readers_[shard].set_totals(shard_totals[shard], start_us);
+    const pb::EpochTotals& totals =
+        shard_totals[shard] != nullptr ? *shard_totals[shard] : pb::EpochTotals::default_instance();
+    flow_coverage = std::min(flow_coverage, totals.measured_flow_coverage());
+    byte_coverage = std::min(byte_coverage, totals.byte_coverage());
+    flow_count += totals.flow_count();
+    byte_count += totals.byte_count();
+  }
+  flow_coverage_ = make_epoch_share(flow_count, flow_coverage);
+  byte_coverage_ = make_epoch_share(byte_count, byte_coverage);
+}
+
+std::optional<Usage> UsageReader::find_usage(AccountId account) const {
+  if (!table_.has_resources(account)) return std::nullopt;
+  const Basis basis = table_.get_registry().get_accounts()[account].basis;
+  return basis == Basis::kPrefix ? get_prefix_usage(account) : get_port_usage(account);
+}
+
+Usage UsageReader::get_prefix_usage(AccountId account) const {
+  Usage usage{.epoch_count = 1};
+  for (const TotalsReader& reader : shard_readers_) {
+    if (const auto bytes = reader.find_prefix_bytes(account)) {
+      const pb::EpochTotals& totals = *reader.get_totals();
+      usage.add_usage({*bytes, totals.min_coverage(),
+                       totals.expected_coverage() / static_cast<double>(shard_readers_.size())});
+    } else {
+      usage.min_coverage = 0;
+      usage.missing_epoch_count = 1;
+    }
+  }
+  if (usage.missing_epoch_count == 0) {
+    usage.flow_coverage = flow_coverage_;
+    usage.byte_coverage = byte_coverage_;
+  }
+  const bool is_recorded = usage.coverage_sum > 0 || usage.bytes.inbound + usage.bytes.outbound > 0;
+  usage.recorded_epoch_count = is_recorded ? 1 : 0;
+  return usage;
+}
+
+Usage UsageReader::get_port_usage(AccountId account) const {
+  const pb::PortTotals* totals = shard_readers_[kRegistryShard].find_port_totals(account);
+  if (totals == nullptr) return {.min_coverage = 0, .epoch_count = 1, .missing_epoch_count = 1};
+  const double coverage = totals->is_incomplete() ? 0 : 1;
+  return {.bytes = {totals->inbound_bytes(), totals->outbound_bytes()},
+          .min_coverage = coverage,
+          .coverage_sum = 1 - totals->uncounted_share(),
+          .byte_coverage =
+              make_epoch_share(totals->inbound_bytes() + totals->outbound_bytes(), coverage),
+          .epoch_count = 1,
+          .missing_epoch_count = totals->has_missing_port() ? 1U : 0U,
+          .recorded_epoch_count = 1};
+}
+
+}  // namespace flowstitch::collector

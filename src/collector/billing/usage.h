@@ -1,0 +1,59 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+#include <span>
+
+#include "collector/billing/epoch_totals.h"
+
+namespace flowstitch::collector {
+
+// The share of the network's flows or bytes that is held, over the epochs in which it was measured.
+struct MeasuredShare {
+  double held_count = 0;
+  double total_count = 0;
+  uint32_t epoch_count = 0;
+
+  void add_share(const MeasuredShare& other);
+  std::optional<double> get_share() const;
+};
+
+// One account's traffic in some epochs. An epoch without totals has no bytes and coverage 0.
+struct Usage {
+  AccountBytes bytes;
+  double min_coverage = 1;
+  double coverage_sum = 0;
+  MeasuredShare flow_coverage;
+  MeasuredShare byte_coverage;
+  uint32_t epoch_count = 0;
+  uint32_t missing_epoch_count = 0;   // Epochs for which a shard or a port has no totals.
+  uint32_t recorded_epoch_count = 0;  // Epochs in which anything was recording for this account.
+
+  void add_usage(const Usage& other);
+  double get_expected_coverage() const { return coverage_sum / epoch_count; }
+};
+
+// Combines the totals of all shards, one epoch after another. Not thread-safe.
+class UsageReader {
+ public:
+  explicit UsageReader(const Registry& registry) : table_(registry) {}
+
+  // `shard_totals` has one entry per shard, null if it has no totals. The entries must stay valid
+  // until the next call.
+  void set_epoch(int64_t start_us, std::span<const pb::EpochTotals* const> shard_totals);
+
+  // Empty if the account has no resource in this epoch.
+  std::optional<Usage> find_usage(AccountId account) const;
+
+ private:
+  Usage get_prefix_usage(AccountId account) const;
+  Usage get_port_usage(AccountId account) const;
+
+  AccountTable table_;
+  std::deque<TotalsReader> shard_readers_;
+  MeasuredShare flow_coverage_;
+  MeasuredShare byte_coverage_;
+};
+
+}  // namespace flowstitch::collector
