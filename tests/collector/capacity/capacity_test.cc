@@ -1,0 +1,54 @@
+// tests/cluster/test_capacity.py compares the routes with the true traffic.
+#include <gtest/gtest.h>
+
+#include "collector/capacity/traffic_loads.h"
+#include "collector/capacity/traffic_matrix.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kEpochUs = Timing().epoch_us;
+
+TEST(LinkLoadsTest, CountsEachLinkOnceAtTheRouterThatCountedLonger) {
+  const RouterCounters source{
+      kEpochUs, true, {{{kNoRouter, 0, 1}, {{10, 1000}}}, {{1, 0, kDiscardHop}, {{1, 40}}}}};
+  const RouterCounters target{kEpochUs, true, {{{0, 1, kNoRouter}, {{9, 900}}}}};
+  const RouterCounters idle{kEpochUs, true};
+  const RouterCounters restarted{kEpochUs / 2, false, {{{kNoRouter, 0, 1}, {{5, 500}}}}};
+  LinkLoads loads;
+  loads.add_epoch(1, std::vector{restarted, target});
+  loads.add_epoch(2, std::vector{source, target});
+  loads.add_epoch(3, std::vector{idle, idle});
+  loads.add_epoch(4, std::vector{restarted, RouterCounters{}});
+  const auto links = loads.list_loads();
+  ASSERT_EQ(links.size(), 1);
+  const TrafficLoad& load = links.at({0, 1});
+  EXPECT_EQ(load.traffic, (TrafficCount{24, 2400}));
+  EXPECT_EQ(load.complete_bytes, 1900);
+  EXPECT_EQ(load.complete_epoch_count, 3);
+  EXPECT_EQ(load.peak_bytes, 1000);
+  EXPECT_EQ(load.peak_epoch, 2);
+}
+
+TEST(TrafficMatrixTest, AveragesWeightsOverCountedTimeAndListsIdleEdgeRouters) {
+  const Deployment deployment{.routers = {{"a"},
+                                          {"b"},
+                                          {"idle"},
+                                          {.name = "core", .is_edge = false},
+                                          {.name = "retired", .retired_epoch = 1}}};
+  const std::vector<AuditFlow> flows{{.weight = 256, .ingress = 0, .egress = 1},
+                                     {.weight = 512, .ingress = 0, .egress = 1},
+                                     {.ingress = 3, .egress = 1, .is_from_router = true}};
+  TrafficMatrix matrix(deployment);
+  matrix.add_epoch(1, flows, std::vector(5, RouterCounters{kEpochUs}));
+  matrix.add_epoch(2, {}, std::vector(5, RouterCounters{kEpochUs / 2}));
+  const std::vector<MatrixEntry> entries = matrix.list_entries();
+  ASSERT_EQ(entries.size(), 2);
+  EXPECT_EQ(entries[0].demand.flow_count, 512);
+  EXPECT_EQ(entries[0].sample_count, 2);
+  EXPECT_EQ(entries[1].demand.source, 2);
+  EXPECT_EQ(entries[1].demand.flow_count, 0);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
