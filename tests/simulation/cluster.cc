@@ -7,13 +7,14 @@ namespace {
 
 constexpr int64_t kEpochUs = 4 * kSecondUs;
 
-void deliver_hop(Cluster& cluster, const Context& context, FlowId flow, uint16_t size) {
+void deliver_hop(Cluster& cluster, const PacketArrival& arrival) {
+  const Context& context = arrival.context;
   const Host& host = cluster.network.hosts.at({Role::kRouter, context.router});
   if (!host.process || host.pause_count > 0) cluster.checker.observe_lost_packet(context.router);
   if (!host.process) return;
   CaptureQueue& queue = *cluster.capture_queues.at(context.router);
   if (host.pause_count > 0) return queue.add_drop(host.process->get_time_us());
-  queue.add_packet(host.process->get_time_us(), context, flow, size);
+  queue.add_packet(host.process->get_time_us(), arrival);
 }
 
 void intercept_message(Cluster& cluster, NodeId destination, Message& message) {

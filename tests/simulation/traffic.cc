@@ -9,6 +9,7 @@ namespace {
 // within a guard interval of every cutover, route change and epoch boundary.
 constexpr FlowId kLargeFlowCount = 6;
 constexpr int64_t kLargeFlowPacketCount = 80;
+constexpr uint8_t kInitialTtl = 32;
 
 // A ring with random chords.
 Topology generate_topology(Scheduler& scheduler) {
@@ -38,12 +39,15 @@ FlowId get_flow_id(const FlowKey& key) {
   return flow;
 }
 
-void CaptureQueue::add_packet(int64_t time_us, const Context& context, FlowId flow, uint16_t size) {
+void CaptureQueue::add_packet(int64_t time_us, const PacketArrival& arrival) {
+  const auto& [context, flow, size, ttl] = arrival;
+  constexpr size_t kTtlOffset = 8;
   constexpr size_t kProtocolOffset = 9;
   constexpr size_t kSourceOffset = 12;
   QueuedPacket entry{{time_us, nullptr, sizeof entry.header, router::kLinkTypeRawIp,
                       context.previous, context.next},
                      {0x45, 0, static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size)}};
+  entry.header[kTtlOffset] = ttl;
   entry.header[kProtocolOffset] = 17;
   std::memcpy(&entry.header[kSourceOffset], &flow, sizeof flow);
   queue_.push_back(entry);
@@ -68,6 +72,7 @@ Traffic::Traffic(Scheduler& scheduler, const Timing& timing, HopHandler handle_h
     : scheduler_(scheduler), timing_(timing), handle_hop_(std::move(handle_hop)) {
   const Topology topology = generate_topology(scheduler_);
   states_.push_back({0, {}, topology, Routing(topology)});
+  adopted_state_indexes_.resize(topology.get_router_count());
   for (RouterId source = 0; source < topology.get_router_count(); ++source) {
     for (RouterId target = 0; target < topology.get_router_count(); ++target) {
       const int64_t flow_count = scheduler_.draw_integer(1, scheduler_.draw_boolean(0.1) ? 60 : 6);
@@ -103,10 +108,21 @@ void Traffic::change_link(Link link) {
   Topology topology = states_.back().topology;
   for (const Link& direction : links) topology.set_link(direction);
   states_.push_back({scheduler_.get_time_us(), links, topology, Routing(topology)});
+  for (size_t& adopted_index : adopted_state_indexes_) {
+    scheduler_.schedule_event(scheduler_.draw_integer(0, max_convergence_us_),
+                              [&adopted_index, index = states_.size() - 1] {
+                                adopted_index = std::max(adopted_index, index);
+                              });
+  }
 }
 
 FlowId Traffic::add_flow(const Demand& demand) {
-  flows_.push_back({demand.source, demand.target});
+  const auto draw_router = [&] {
+    return scheduler_.draw_boolean(policy_share_)
+               ? static_cast<RouterId>(scheduler_.draw_index(adopted_state_indexes_.size()))
+               : kNoRouter;
+  };
+  flows_.push_back({demand.source, demand.target, {draw_router(), draw_router(), draw_router()}});
   return static_cast<FlowId>(flows_.size() - 1);
 }
 
@@ -118,24 +134,51 @@ void Traffic::schedule_packets(FlowId flow, int64_t duration_us, int64_t count) 
 }
 
 void Traffic::send_packet(FlowId flow) {
-  const Routing& routing = states_.back().routing;
-  auto& [source, target, packets] = flows_[flow];
-  if (!routing.is_reachable(source, target)) return;
-  Path path{source};
-  for (uint32_t ecmp_hash = flow * 2654435761U >> 8; path.back() != target;) {
-    const auto next_hops = routing.get_next_hops(path.back(), target);
-    path.push_back(next_hops[ecmp_hash % next_hops.size()]);
-    ecmp_hash /= next_hops.size();
-  }
+  auto& [source, target, policy, packets] = flows_[flow];
   const auto size = static_cast<uint16_t>(scheduler_.draw_integer(28, 1500));
-  packets.push_back({scheduler_.get_time_us(), size, &*paths_.insert(path).first});
-  const int64_t hop_delay_us = timing_.path_delay_us / std::max<int64_t>(std::ssize(path) - 1, 1);
-  for (size_t index = 0; index < path.size(); ++index) {
-    const Context context{index > 0 ? path[index - 1] : kNoRouter, path[index],
-                          index + 1 < path.size() ? path[index + 1] : kNoRouter};
-    scheduler_.schedule_event(hop_delay_us * static_cast<int64_t>(index),
-                              [this, context, flow, size] { handle_hop_(context, flow, size); });
+  packets.push_back({scheduler_.get_time_us(), size});
+  forward_packet({{{kNoRouter, source}, flow, size, kInitialTtl}, packets.size() - 1, policy});
+}
+
+RouterId Traffic::select_next_hop(FlowId flow, RouterId router, RouterId destination) const {
+  const auto next_hops =
+      states_[adopted_state_indexes_[router]].routing.get_next_hops(router, destination);
+  if (next_hops.empty()) return router == destination ? kNoRouter : kDiscardHop;
+  const uint32_t ecmp_hash = (flow * 2654435761U >> 8) * (2 * router + 2654435761U) >> 16;
+  const RouterId next = next_hops[ecmp_hash % next_hops.size()];
+  return states_.back().topology.find_link(router, next)->is_up ? next : kDiscardHop;
+}
+
+void Traffic::forward_packet(PacketInFlight packet) {
+  PacketArrival& arrival = packet.arrival;
+  FlowPolicy& policy = packet.policy;
+  const RouterId router = arrival.context.router;
+  if (policy.waypoint == router) policy.waypoint = kNoRouter;
+  const RouterId destination =
+      policy.waypoint == kNoRouter ? flows_[arrival.flow].target : policy.waypoint;
+  const bool reenters = policy.reentry_router == router;
+  RouterId next = reenters ? kNoRouter : select_next_hop(arrival.flow, router, destination);
+  if (arrival.ttl == 1 || policy.discarding_router == router) next = kDiscardHop;
+  arrival.context.next = next;
+  handle_hop_(arrival);
+
+  TruePacket& truth = flows_[arrival.flow].packets[packet.packet_index];
+  packet.path.push_back(router);
+  if (next == kDiscardHop || reenters) packet.path.push_back(next);
+  if (next == kDiscardHop || (next == kNoRouter && !reenters)) {
+    truth.path = &*paths_.insert(std::move(packet.path)).first;
+    truth.exit_us = scheduler_.get_time_us();
+    return;
   }
+  if (reenters) policy.reentry_router = kNoRouter;
+  arrival.context = reenters ? Context{kNoRouter, router} : Context{router, next};
+  --arrival.ttl;
+  // Each hop takes half of what is left of the path delay. Only a packet in a loop, which passes a
+  // router more often than a detour and a re-entry explain, outlasts it.
+  const bool is_looping = std::ranges::count(packet.path, router) > 3;
+  const int64_t elapsed_us = is_looping ? 0 : scheduler_.get_time_us() - truth.time_us;
+  scheduler_.schedule_event(std::max<int64_t>(timing_.path_delay_us - elapsed_us, 0) / 2,
+                            [this, packet = std::move(packet)] { forward_packet(packet); });
 }
 
 }  // namespace flowstitch::simulation

@@ -13,6 +13,7 @@
 namespace flowstitch::simulation {
 
 using FlowId = uint32_t;  // Also the flow's IPv4 source address.
+// kNoRouter marks a re-entry, and kDiscardHop ends the path of a discarded packet.
 using Path = std::vector<RouterId>;
 
 FlowId get_flow_id(const FlowKey& key);
@@ -20,12 +21,29 @@ FlowId get_flow_id(const FlowKey& key);
 struct TruePacket {
   int64_t time_us = 0;  // At the ingress.
   uint16_t size = 0;
-  const Path* path = nullptr;
+  const Path* path = nullptr;  // Null while the packet is in the network.
+  int64_t exit_us = 0;         // At its last router.
+};
+
+// One arrival of a packet at a router.
+struct PacketArrival {
+  Context context;
+  FlowId flow = 0;
+  uint16_t size = 0;
+  uint8_t ttl = 0;
+};
+
+// Where a flow leaves the shortest paths. Each member is kNoRouter if the flow has no such router.
+struct FlowPolicy {
+  RouterId waypoint = kNoRouter;
+  RouterId discarding_router = kNoRouter;
+  RouterId reentry_router = kNoRouter;
 };
 
 struct TrueFlow {
   RouterId source = 0;
   RouterId target = 0;
+  FlowPolicy policy;
   std::vector<TruePacket> packets;
 };
 
@@ -33,7 +51,7 @@ struct TrueFlow {
 class CaptureQueue final : public router::PacketSource {
  public:
   // `time_us` is by the router's clock.
-  void add_packet(int64_t time_us, const Context& context, FlowId flow, uint16_t size);
+  void add_packet(int64_t time_us, const PacketArrival& arrival);
   void add_drop(int64_t time_us) { drops_.push_back({time_us, time_us + 1, 1}); }
 
   size_t read_packets(std::span<router::Packet> packets, int64_t limit_us) override;
@@ -55,7 +73,7 @@ class CaptureQueue final : public router::PacketSource {
 // A random network, its routes over time and every packet that crosses it.
 class Traffic {
  public:
-  using HopHandler = std::function<void(const Context& context, FlowId flow, uint16_t size)>;
+  using HopHandler = std::function<void(const PacketArrival&)>;
 
   Traffic(Scheduler& scheduler, const Timing& timing, HopHandler handle_hop);
 
@@ -66,6 +84,8 @@ class Traffic {
   void change_link(Link link);
 
   const std::vector<Demand>& get_demands() const { return demands_; }
+  // Each router adopts a link change after a random delay of at most this.
+  int64_t get_max_convergence_us() const { return max_convergence_us_; }
   size_t get_flows_per_epoch() const { return flows_per_epoch_; }
   const std::vector<TrueFlow>& get_flows() const { return flows_; }
 
@@ -79,14 +99,26 @@ class Traffic {
   const std::vector<RoutingState>& get_states() const { return states_; }
 
  private:
+  struct PacketInFlight {
+    PacketArrival arrival;    // At its next router.
+    size_t packet_index = 0;  // Into TrueFlow::packets.
+    FlowPolicy policy;        // What is still ahead of it.
+    Path path;
+  };
+
   FlowId add_flow(const Demand& demand);
   void schedule_packets(FlowId flow, int64_t duration_us, int64_t count);
   void send_packet(FlowId flow);
+  RouterId select_next_hop(FlowId flow, RouterId router, RouterId destination) const;
+  void forward_packet(PacketInFlight packet);
 
   Scheduler& scheduler_;
   Timing timing_;
   HopHandler handle_hop_;
   std::vector<RoutingState> states_;
+  std::vector<size_t> adopted_state_indexes_;  // Indexed by RouterId.
+  double policy_share_ = 0;                    // Of the flows, for each member of FlowPolicy.
+  int64_t max_convergence_us_ = 0;
   std::vector<Demand> demands_;
   size_t flows_per_epoch_ = 0;
   std::vector<TrueFlow> flows_;
