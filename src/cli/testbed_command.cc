@@ -32,7 +32,7 @@ void add_testbed_command(CLI::App& app) {
   command.add_flag("--no-check", options->skips_check, "Measure delays, but read no flows back")
       ->excludes("--dump");
   command.add_flag("--offline-coverage", options->computes_offline_coverage,
-                   "Add the coverage of a plan for each epoch's true traffic to the summary");
+                   "Add each epoch's offline plan and table space bound to the summary");
   command.add_option("--check-sample", options->sample_divisor, "Check one in this many flows")
       ->check(CLI::Range(1, 1'000'000))
       ->excludes("--dump", "--no-check");
@@ -65,20 +65,25 @@ void add_generate_command(CLI::App& app) {
         command.add_option(name, value, description)->check(CLI::Range(minimum, maximum));
     return value == 0 ? option : option->capture_default_str();
   };
-  add_number("--routers", options->router_count, 1, 4000, "Router count")->required();
+  CLI::Option* routers = add_number("--routers", options->router_count, 1, 4000, "Router count");
   add_number("--flows", options->flow_count, 1, 1'000'000'000, "Flows per epoch")->required();
   command.add_option("--seed", options->seed, "Random seed")->capture_default_str();
   command.add_option("--output", options->output_directory, "Output directory")->required();
   static const std::map<std::string, testbed::TopologyFamily> kFamilies = {
       {"hierarchy", testbed::TopologyFamily::kHierarchy},
       {"mesh", testbed::TopologyFamily::kMesh},
-      {"rings", testbed::TopologyFamily::kRings}};
+      {"rings", testbed::TopologyFamily::kRings},
+      {"dense", testbed::TopologyFamily::kDense}};
   const auto set_family = [options](const std::string& name) {
     options->family = kFamilies.at(name);
   };
   command.add_option_function<std::string>("--family", set_family, "Topology family")
       ->check(CLI::IsMember(kFamilies))
       ->default_str("hierarchy");
+  command.add_option("--topology", options->topology_path, "Use this topology file")
+      ->excludes("--routers", "--family");
+  add_number("--local-share", options->local_share, 0.0, 1.0,
+             "Share of flows that stay within two links of their ingress");
   add_number("--skew", options->demand_skew, 0.0, 10.0, "Lognormal sigma of router sizes");
   add_number("--epoch-seconds", options->epoch_seconds, 1.0, 3600.0,
              "Default: 4, or up to 60 for a large network");
@@ -89,8 +94,18 @@ void add_generate_command(CLI::App& app) {
   add_number("--link-changes", options->link_change_count, 0, 10'000, "Failures and new weights");
   add_number("--surges", options->surge_count, 0, 10'000, "Surges from or to one router");
   add_number("--surge-factor", options->surge_factor, 1.0, 10'000.0, "Factor of each surge");
+  add_number("--max-surge-factor", options->max_surge_factor, 1.0, 10'000.0,
+             "Draw each factor between --surge-factor and this");
   add_number("--faults", options->fault_count, 0, 10'000, "Random node faults");
-  command.callback([options] {
+  command
+      .add_option("--assignment-delay-seconds", options->assignment_delay_seconds,
+                  "Least and greatest delay of a version")
+      ->check(CLI::Range(0.0, 3600.0));
+  command.add_flag("--realistic,!--ideal", options->is_realistic,
+                   "With or without link delays, convergence, detours, discards and re-entry");
+  command.callback([options, routers] {
+    if (routers->empty() && options->topology_path.empty())
+      throw CLI::RequiredError("--routers or --topology");
     testbed::generate_scenario(*options);
     printf("Wrote %s/scenario.toml\n", options->output_directory.c_str());
   });

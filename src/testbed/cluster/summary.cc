@@ -86,6 +86,34 @@ OrderedJson describe_figures(const ObservedEpoch& epoch) {
       {"byte_coverage", convert_to_json(figures.byte_coverage)}};
 }
 
+// Those of the last report.
+OrderedJson describe_gaps(const Scenario& scenario, const ObservedEpoch& epoch,
+                          const EpochVerdict& verdict) {
+  if (epoch.reports.empty()) return OrderedJson::object();
+  std::set<std::string> reasons;
+  double peak_load = verdict.peak_table_utilization;
+  for (const ObservedReport::Gap& gap : epoch.reports.back().gaps) {
+    reasons.insert(gap.reason);
+    if (gap.router == kNoRouter) continue;
+    peak_load = std::max(peak_load,
+                         compute_share(verdict.record_counts[gap.router] + gap.refused_flow_count,
+                                       scenario.record_budgets[gap.router]));
+  }
+  return {{"gap_reasons", reasons}, {"peak_offered_load", peak_load}};
+}
+
+OrderedJson describe_references(const OfflineResult& offline, const EpochVerdict& verdict) {
+  // The offline plans do not count the slots of detoured and discarded flows.
+  const double coverage = std::min(offline.coverage, verdict.table_space_coverage.value_or(1));
+  const double early_shed_share = compute_share(offline.early_shed_flow_count,
+                                                verdict.true_flow_count * verdict.sample_divisor);
+  return {{"offline_coverage", coverage},
+          {"offline_planned_coverage", offline.planned_coverage},
+          {"is_offline_plan_converged", offline.is_converged},
+          {"table_space_coverage", convert_to_json(verdict.table_space_coverage)},
+          {"unavoidable_regret", std::max(0.0, early_shed_share - (1 - coverage))}};
+}
+
 OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
   const int64_t start_us = summary.start_us + scenario.get_epoch_span(index).begin_us;
   const EpochDelays delays = compute_delays(scenario, summary.observations, index);
@@ -102,12 +130,15 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
   if (!summary.verdict.epochs.empty()) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
     const EpochVerdict& verdict = summary.verdict.epochs[index];
+    epoch.update(describe_gaps(scenario, summary.observations.epochs[index], verdict));
     epoch["down_router_flow_share"] =
         compute_share(verdict.down_router_flow_count, verdict.true_flow_count);
     epoch["down_router_record_share"] = compute_record_share(down_routers, verdict);
   }
-  if (!summary.offline_coverages.empty()) {
-    epoch["offline_coverage"] = summary.offline_coverages[index];
+  if (!summary.offline_results.empty()) {
+    const bool is_checked = !summary.verdict.epochs.empty();
+    epoch.update(describe_references(summary.offline_results[index],
+                                     is_checked ? summary.verdict.epochs[index] : EpochVerdict()));
   }
   return epoch;
 }
@@ -199,7 +230,7 @@ std::string format_summary_json(const Scenario& scenario, const RunSummary& summ
     document["worst_missing_flow_share"] = summary.verdict.worst_missing_flow_share;
     document["missing_byte_share"] = summary.verdict.missing_byte_share;
     document["merge_loss_byte_share"] = summary.verdict.merge_loss_byte_share;
-    document["sample_divisor"] = summary.verdict.sample_divisor;
+    document["sample_divisor"] = summary.verdict.epochs[0].sample_divisor;
   }
   document["max_replay_lag_seconds"] = convert_to_seconds(summary.max_replay_lag_us);
   document["max_fault_lag_seconds"] = convert_to_seconds(summary.max_fault_lag_us);

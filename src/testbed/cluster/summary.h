@@ -2,6 +2,7 @@
 #pragma once
 
 #include "testbed/cluster/resource_monitor.h"
+#include "testbed/oracle/offline_plan.h"
 #include "testbed/oracle/oracle.h"
 
 namespace flowstitch::testbed {
@@ -9,8 +10,8 @@ namespace flowstitch::testbed {
 struct RunSummary {
   int64_t start_us = 0;  // Unix time of the first epoch.
   Observations observations;
-  RunVerdict verdict;                     // Has no epochs if the check was skipped.
-  std::vector<double> offline_coverages;  // By epoch index; may be empty.
+  RunVerdict verdict;                          // Has no epochs if the check was skipped.
+  std::vector<OfflineResult> offline_results;  // By epoch index; may be empty.
   std::vector<ResourceSample> resource_samples;
   uint64_t packet_count = 0;
   int64_t max_replay_lag_us = 0;

@@ -7,6 +7,7 @@
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
+#include "common/base/parallel.h"
 #include "testbed/cluster/fault_injector.h"
 #include "testbed/cluster/run_directory.h"
 #include "testbed/cluster/summary.h"
@@ -26,6 +27,7 @@ constexpr int64_t kReadRetryIntervalUs = 500 * kMillisecondUs;
 constexpr int64_t kRecoveryUs = 2 * kSecondUs;  // For a node to upload its spool after a fault.
 constexpr int64_t kMaxProgressIntervalUs = 10 * kSecondUs;
 constexpr int64_t kSamplesPerEpoch = 12;
+constexpr int kOfflineNiceIncrement = 15;  // Other runs on this host may still be replaying.
 constexpr int kMaxCheckAttemptCount = 3;
 
 // The phases of one run, which are called in the order of their declaration.
@@ -110,11 +112,7 @@ class TestbedRun {
   void check_results() {
     supervise_task([&] {
       if (!options_.skips_check) check_stable_rows();
-      for (size_t index = 0; options_.computes_offline_coverage && index < scenario_.epoch_count;
-           ++index) {
-        log_info("epoch {}/{}: computing the offline plan", index + 1, scenario_.epoch_count);
-        summary_.offline_coverages.push_back(compute_offline_coverage(truth_, index));
-      }
+      if (options_.computes_offline_coverage) compute_offline_results();
     });
     std::ranges::copy(failures_, std::back_inserter(summary_.verdict.violations));
     std::ranges::copy(monitor_->get_failures(), std::back_inserter(summary_.verdict.violations));
@@ -219,6 +217,7 @@ class TestbedRun {
         options_.node_arguments[static_cast<size_t>(ProcessRole::kController)];
     const OracleOptions oracle_options = {
         .allows_overlap = std::ranges::count(controller_arguments, "--allow-overlap") > 0,
+        .computes_table_space = options_.computes_offline_coverage,
         .sample_divisor = options_.sample_divisor};
     Observations& observations = summary_.observations;
     for (int attempt = 0; attempt < kMaxCheckAttemptCount; ++attempt) {
@@ -233,6 +232,16 @@ class TestbedRun {
       log_warning("the stored rows changed during the check; checking again");
     }
     throw Error("the stored rows changed during each of {} checks", kMaxCheckAttemptCount);
+  }
+
+  void compute_offline_results() {
+    log_info("computing the offline plans");
+    summary_.offline_results.resize(scenario_.epoch_count);
+    run_tasks(scenario_.epoch_count,
+              {get_usable_core_count(scenario_.epoch_count), kOfflineNiceIncrement},
+              [&](size_t index, size_t /*thread_index*/) {
+                summary_.offline_results[index] = compute_offline_result(truth_, index);
+              });
   }
 
   void write_cluster_file() const {

@@ -4,13 +4,13 @@
 
 #include <cmath>
 #include <map>
-#include <numbers>
-#include <numeric>
-#include <utility>
+#include <nlohmann/json.hpp>
 
+#include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/node_id.h"
 #include "common/formats/network_files.h"
+#include "testbed/generator/demand_generator.h"
 #include "testbed/oracle/offline_plan.h"
 
 namespace flowstitch::testbed {
@@ -28,6 +28,10 @@ constexpr double kMinRecordBudget = 100;
 // Times as shares of an epoch.
 constexpr double kMinAssignmentDelay = 0.02;
 constexpr double kMaxAssignmentDelay = 0.14;
+constexpr double kPathDelay = 0.15 / 60;
+constexpr double kMinConvergenceDelay = 0.05 / 60;
+constexpr double kMaxConvergenceDelay = 1.5 / 60;
+constexpr double kFeedTimeError = 6.0 / 60;
 constexpr double kEventMargin = 0.25;  // Between the ends of the run and any event.
 constexpr double kMinEventDuration = 0.05;
 constexpr double kMaxEventDuration = 1.4;
@@ -36,33 +40,8 @@ constexpr double kRecoveryDuration = 0.6;  // Between two faults of one replicat
 constexpr double kWeightChangeShare = 0.2;
 constexpr size_t kMaxAttemptsPerFault = 100;
 
-// A gravity model with lognormal router sizes. The counts are integers that sum to `flow_count`.
-std::vector<Demand> draw_demands(const std::vector<RouterId>& routers,
-                                 const GenerateOptions& options, RandomSequence& random) {
-  std::vector<double> sizes(routers.size());
-  for (double& size : sizes) {
-    const double radius = std::sqrt(-2 * std::log(1 - random.draw_number()));  // Box-Muller.
-    size =
-        std::exp(options.demand_skew * radius * std::cos(random.draw_number(0, std::numbers::pi)));
-  }
-  std::vector<Demand> demands;
-  double total_weight = 0;
-  for (size_t source = 0; source < routers.size(); ++source) {
-    for (size_t target = 0; target < routers.size(); ++target) {
-      if (source == target && routers.size() > 1) continue;
-      total_weight += sizes[source] * sizes[target];
-      demands.push_back({routers[source], routers[target], total_weight});
-    }
-  }
-  double assigned_count = 0;
-  for (Demand& demand : demands) {
-    const double cumulative_count =
-        std::round(demand.flow_count / total_weight * static_cast<double>(options.flow_count));
-    demand.flow_count = cumulative_count - std::exchange(assigned_count, cumulative_count);
-  }
-  std::erase_if(demands, [](const Demand& demand) { return demand.flow_count == 0; });
-  return demands;
-}
+// TOML reads a JSON string as the same text.
+std::string quote_string(const std::string& text) { return nlohmann::json(text).dump(); }
 
 // Draws [[event]] tables.
 class EventGenerator {
@@ -91,8 +70,10 @@ class EventGenerator {
         demands, [&](const Demand& candidate) { return (position -= candidate.flow_count) < 0; });
     const std::string pair = random_.draw_index(2) == 0 ? format_pair(demand.source, kNoRouter)
                                                         : format_pair(kNoRouter, demand.target);
-    add_timed_event(draw_span(), "surge",
-                    fmt::format("{}factor = {}\n", pair, options_.surge_factor));
+    double factor = options_.surge_factor;
+    if (options_.max_surge_factor > factor)
+      factor = draw_log_uniform(factor, options_.max_surge_factor);
+    add_timed_event(draw_span(), "surge", fmt::format("{}factor = {:g}\n", pair, factor));
   }
 
   // At most one member of a replicated service is faulty at a time, so every promise applies.
@@ -108,7 +89,8 @@ class EventGenerator {
       const std::string node = fmt::format("{}:{}", get_role_name(role), draw_member(role));
       const TimeSpan span = draw_span();
       if (try_reserve_span(role == ProcessRole::kRouter ? node : get_role_name(role), span)) {
-        return add_timed_event(span, get_kind_name(kind), fmt::format("node = \"{}\"\n", node));
+        return add_timed_event(span, get_kind_name(kind),
+                               fmt::format("node = {}\n", quote_string(node)));
       }
     }
   }
@@ -124,11 +106,14 @@ class EventGenerator {
     return convert_to_us(epochs * options_.epoch_seconds) / kMillisecondUs * kMillisecondUs;
   }
 
+  double draw_log_uniform(double minimum, double maximum) {
+    return std::exp(random_.draw_number(std::log(minimum), std::log(maximum)));
+  }
+
   TimeSpan draw_span() {
     const double last_end = static_cast<double>(options_.epoch_count) - kEventMargin;
     const double longest = std::min(kMaxEventDuration, last_end - kEventMargin);
-    const double duration =
-        std::exp(random_.draw_number(std::log(kMinEventDuration), std::log(longest)));
+    const double duration = draw_log_uniform(kMinEventDuration, longest);
     const double begin = random_.draw_number(kEventMargin, last_end - duration);
     return {convert_epochs_to_us(begin), convert_epochs_to_us(begin + duration)};
   }
@@ -150,9 +135,9 @@ class EventGenerator {
   }
 
   std::string format_pair(RouterId source, RouterId target) const {
-    return fmt::format("source = \"{}\"\ntarget = \"{}\"\n",
-                       source == kNoRouter ? "*" : topology_.router_names[source],
-                       target == kNoRouter ? "*" : topology_.router_names[target]);
+    return fmt::format("source = {}\ntarget = {}\n",
+                       quote_string(source == kNoRouter ? "*" : topology_.router_names[source]),
+                       quote_string(target == kNoRouter ? "*" : topology_.router_names[target]));
   }
 
   void add_event(int64_t time_us, std::string_view kind, const std::string& keys) {
@@ -172,6 +157,34 @@ class EventGenerator {
   std::map<std::string, std::vector<TimeSpan>> fault_spans_;
 };
 
+std::string format_traffic_table(const GenerateOptions& options) {
+  return fmt::format(
+      "\n[traffic]\nipv6_share = 0.2\nlong_lived_share = 0.3\nmean_packets_per_flow = {}\n{}",
+      options.mean_packets_per_flow,
+      options.is_realistic ? "detour_share = 0.02\ndiscard_share = 0.02\nreentry_share = 0.005\n"
+                           : "");
+}
+
+std::string format_network_table(const GenerateOptions& options) {
+  const auto [min_delay, max_delay] = options.assignment_delay_seconds.value_or(std::pair(
+      options.epoch_seconds * kMinAssignmentDelay, options.epoch_seconds * kMaxAssignmentDelay));
+  if (min_delay > max_delay) {
+    throw InputError("--assignment-delay-seconds has a minimum of {} above its maximum of {}",
+                     min_delay, max_delay);
+  }
+  std::string text =
+      fmt::format("\n[network]\nassignment_delay_seconds = [{:g}, {:g}]\nclock_skew_ms = 10\n",
+                  min_delay, max_delay);
+  if (!options.is_realistic) return text;
+  // A short epoch compresses time, but a long one does not slow the network down.
+  const double seconds = std::min(options.epoch_seconds, kMaxDefaultEpochSeconds);
+  return text + fmt::format(
+                    "path_delay_ms = {:g}\nconvergence_seconds = [{:.3f}, "
+                    "{:.3f}]\nfeed_time_error_seconds = {:g}\n",
+                    seconds * kPathDelay * 1000, seconds * kMinConvergenceDelay,
+                    seconds * kMaxConvergenceDelay, seconds * kFeedTimeError);
+}
+
 std::string format_settings(const GenerateOptions& options) {
   return fmt::format(R"(seed = {}
 epoch_seconds = {}
@@ -179,20 +192,10 @@ epoch_count = {}
 record_budget = {}
 topology = "links.csv"
 demands = "demands.csv"
-
-[traffic]
-ipv6_share = 0.2
-long_lived_share = 0.3
-mean_packets_per_flow = {}
-
-[network]
-assignment_delay_seconds = [{:.2f}, {:.2f}]
-clock_skew_ms = 10
-)",
+{}{})",
                      static_cast<int64_t>(options.seed), options.epoch_seconds, options.epoch_count,
-                     options.record_budget, options.mean_packets_per_flow,
-                     options.epoch_seconds * kMinAssignmentDelay,
-                     options.epoch_seconds * kMaxAssignmentDelay);
+                     options.record_budget, format_traffic_table(options),
+                     format_network_table(options));
 }
 
 GenerateOptions resolve_defaults(GenerateOptions options, const Topology& topology,
@@ -200,7 +203,7 @@ GenerateOptions resolve_defaults(GenerateOptions options, const Topology& topolo
   if (options.epoch_seconds == 0) {
     const double seconds =
         std::max(static_cast<double>(options.flow_count) / kMaxFlowsPerSecond,
-                 static_cast<double>(options.router_count) / kMaxRoutersPerSecond);
+                 static_cast<double>(topology.get_router_count()) / kMaxRoutersPerSecond);
     options.epoch_seconds =
         std::clamp(std::ceil(seconds), kMinEpochSeconds, kMaxDefaultEpochSeconds);
     while (std::fmod(kMaxDefaultEpochSeconds, options.epoch_seconds) != 0) ++options.epoch_seconds;
@@ -216,8 +219,10 @@ GenerateOptions resolve_defaults(GenerateOptions options, const Topology& topolo
 
 void generate_scenario(const GenerateOptions& options) {
   RandomSequence random(options.seed);
-  const GeneratedNetwork network = generate_network(options.family, options.router_count, random);
-  const std::vector<Demand> demands = draw_demands(network.edge_routers, options, random);
+  const GeneratedNetwork network =
+      options.topology_path.empty() ? generate_network(options.family, options.router_count, random)
+                                    : load_network(options.topology_path);
+  const std::vector<Demand> demands = draw_demands(network, options, random);
   const GenerateOptions resolved = resolve_defaults(options, network.topology, demands);
 
   EventGenerator events(resolved, network.topology, random);

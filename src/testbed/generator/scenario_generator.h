@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
+#include <utility>
 
 #include "testbed/generator/topology_generator.h"
 
@@ -13,6 +15,9 @@ struct GenerateOptions {
   uint64_t seed = 1;
   std::string output_directory;
   TopologyFamily family = TopologyFamily::kHierarchy;
+  std::string topology_path;  // If set, replaces router_count and family.
+  double local_share =
+      0;  // Of the flows, those that are confined to pairs at most two links apart.
   double demand_skew = 1.2;  // Standard deviation of the logarithm of a router's size.
   double epoch_seconds = 0;  // 0 selects 4 s, or more for a large network.
   size_t epoch_count = 3;
@@ -21,7 +26,11 @@ struct GenerateOptions {
   size_t link_change_count = 0;  // A failure and its repair count as one.
   size_t surge_count = 0;
   double surge_factor = 3;
+  double max_surge_factor = 0;  // If above surge_factor, factors are log-uniform between the two.
   size_t fault_count = 0;
+  // Adds link delays, convergence, an imprecise feed, detours, discards and re-entry.
+  bool is_realistic = false;
+  std::optional<std::pair<double, double>> assignment_delay_seconds;  // Default: by epoch length.
 };
 
 // Writes links.csv, demands.csv and scenario.toml. Equal options give equal files. Throws Error.

@@ -4,11 +4,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+
+#include "common/base/error.h"
+#include "common/formats/network_files.h"
+#include "common/topology/statistics.h"
 
 namespace flowstitch::testbed {
 namespace {
 
 constexpr size_t kNeighbourCount = 2;  // Per added node, so the mean degree is twice this.
+constexpr size_t kDenseNeighbourCount = 4;
 constexpr double kDistanceWeight = 100;
 constexpr uint32_t kAccessWeight = 10;
 constexpr uint32_t kInterPlaneWeight = 3;
@@ -87,7 +93,26 @@ void add_rings(Topology& topology, RandomSequence& random) {
   }
 }
 
+void add_dense_links(Topology& topology, RandomSequence& random) {
+  for (size_t router = 1; router < topology.get_router_count(); ++router) {
+    for (size_t index = 0; index < kDenseNeighbourCount; ++index) {
+      add_link(topology, router, random.draw_index(router), kAccessWeight);
+    }
+  }
+}
+
 }  // namespace
+
+GeneratedNetwork load_network(const std::string& path) {
+  GeneratedNetwork network{read_topology(path)};
+  if (const size_t component_count = count_components(network.topology); component_count > 1) {
+    throw InputError("{} has {} components; a scenario needs a connected topology", path,
+                     component_count);
+  }
+  network.edge_routers.resize(network.topology.get_router_count());
+  std::iota(network.edge_routers.begin(), network.edge_routers.end(), 0);
+  return network;
+}
 
 GeneratedNetwork generate_network(TopologyFamily family, size_t router_count,
                                   RandomSequence& random) {
@@ -98,6 +123,10 @@ GeneratedNetwork generate_network(TopologyFamily family, size_t router_count,
   for (RouterId router = 0; router < router_count; ++router) {
     network.topology.router_names.push_back(fmt::format("r{}", router));
     network.edge_routers.push_back(router);
+  }
+  if (family == TopologyFamily::kDense) {
+    add_dense_links(network.topology, random);
+    return network;
   }
   if (family == TopologyFamily::kRings) {
     add_rings(network.topology, random);

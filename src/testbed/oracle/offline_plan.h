@@ -10,8 +10,17 @@ namespace flowstitch::testbed {
 // The records per epoch at the busiest router when all of `demands` are covered.
 double estimate_needed_budget(const Topology& topology, std::span<const Demand> demands);
 
-// The share of flows that a plan for the epoch's true flow counts would record: the mean over the
-// epoch's routes, weighted by time.
-double compute_offline_coverage(const GroundTruth& truth, size_t epoch_index);
+// The reference for one epoch: a plan for its true flow counts under each of its link states.
+struct OfflineResult {
+  // The share of flows that these plans own on the true paths, if each applies from the instant of
+  // its link change and no table overflows.
+  double coverage = 0;
+  double planned_coverage = 0;  // The same if every flow followed a shortest path to its egress.
+  bool is_converged = true;     // No solve reached its time limit.
+  // The flows that a plan for the demands alone sheds before a version can answer a surge.
+  double early_shed_flow_count = 0;
+};
+
+OfflineResult compute_offline_result(const GroundTruth& truth, size_t epoch_index);
 
 }  // namespace flowstitch::testbed

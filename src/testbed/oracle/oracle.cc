@@ -7,6 +7,7 @@
 #include "common/base/parallel.h"
 #include "testbed/oracle/report_checker.h"
 #include "testbed/oracle/row_checker.h"
+#include "testbed/oracle/table_space.h"
 
 namespace flowstitch::testbed {
 namespace {
@@ -19,12 +20,34 @@ struct EpochResult {
   std::vector<CounterExcess> excesses;
 };
 
+std::vector<uint32_t> list_sample_budgets(const Scenario& scenario, const OracleOptions& options) {
+  std::vector<uint32_t> budgets = scenario.record_budgets;
+  for (uint32_t& budget : budgets) budget /= options.sample_divisor;
+  return budgets;
+}
+
+FlowCountsByRouters group_flows_by_routers(const GroundTruth& truth, size_t epoch_index,
+                                           std::span<const PathTally> tallies) {
+  FlowCountsByRouters flow_counts;
+  std::vector<RouterId> routers;
+  for (const PathTally& tally : tallies) {
+    routers.clear();
+    const TrafficFlow flow = truth.get_traffic().get_flow(tally.example_flow_id);
+    for (const RouterPath& path : truth.list_paths(flow, epoch_index, epoch_index)) {
+      std::ranges::copy_if(path, std::back_inserter(routers), is_router);
+    }
+    std::ranges::sort(routers);
+    routers.erase(std::unique(routers.begin(), routers.end()), routers.end());
+    flow_counts[routers] += tally.flow_count;
+  }
+  return flow_counts;
+}
+
 // Compares the epoch's true flows with the merged rows that `rows` has seen.
 std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_index,
                                         const OracleOptions& options, RowChecker& rows,
                                         EpochVerdict& verdict) {
-  std::vector<uint32_t> unused_budgets = truth.get_scenario().record_budgets;
-  for (uint32_t& budget : unused_budgets) budget /= options.sample_divisor;
+  std::vector<uint32_t> unused_budgets = list_sample_budgets(truth.get_scenario(), options);
   absl::flat_hash_map<uint64_t, PathTally> tallies_by_hash;
   truth.get_traffic().visit_flows(epoch_index, [&](uint64_t flow_id) {
     if (!options.is_sampled(flow_id)) return;
@@ -71,7 +94,7 @@ void check_removed_flows(const GroundTruth& truth, const EpochRowReader& read_ro
 EpochResult check_epoch(const GroundTruth& truth, const Observations& observations,
                         const EpochRowReader& read_rows, const OracleOptions& options,
                         size_t epoch_index) {
-  EpochVerdict verdict{.has_all_flows = options.sample_divisor == 1};
+  EpochVerdict verdict{.sample_divisor = options.sample_divisor};
   Violations violations(fmt::format("epoch {}: ", epoch_index + 1));
   RowChecker rows(truth, observations, options, epoch_index, verdict, violations);
   read_rows(epoch_index, RowKind::kFlows, std::bind_front(&RowChecker::add_flows, &rows));
@@ -82,6 +105,13 @@ EpochResult check_epoch(const GroundTruth& truth, const Observations& observatio
       tally_true_flows(truth, epoch_index, options, rows, verdict);
   check_reports(truth, epoch_index, observations.epochs[epoch_index].reports, tallies, verdict,
                 violations);
+  if (options.computes_table_space) {
+    const uint64_t recordable_count =
+        count_recordable_flows(group_flows_by_routers(truth, epoch_index, tallies),
+                               list_sample_budgets(truth.get_scenario(), options));
+    verdict.table_space_coverage =
+        1 - compute_share(verdict.true_flow_count - recordable_count, verdict.true_flow_count);
+  }
   return {verdict, violations.get_messages(), rows.take_excesses()};
 }
 
@@ -155,7 +185,6 @@ RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
   }
   run.missing_byte_share = compute_share(missing_byte_count, true_byte_count);
   run.merge_loss_byte_share = compute_share(count_merge_loss_bytes(results), true_byte_count);
-  run.sample_divisor = options.sample_divisor;
   if (true_byte_count > 0 && observations.saved_record_counts.empty()) {
     run.violations.emplace_back("no batch was acknowledged");
   }

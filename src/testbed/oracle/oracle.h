@@ -14,6 +14,7 @@ using EpochRowReader = std::function<void(size_t epoch_index, RowKind, const Flo
 
 struct OracleOptions {
   bool allows_overlap = false;  // A plan may give one flow to several routers of a path.
+  bool computes_table_space = false;
   // Only one in this many flows is compared with the truth, and the verdict's flow and byte counts
   // are those of this sample. The checks of budgets and acknowledgements still count every record.
   uint32_t sample_divisor = 1;
@@ -24,10 +25,11 @@ struct OracleOptions {
 };
 
 struct EpochVerdict {
-  bool has_all_flows = true;     // False for a sample.
+  uint32_t sample_divisor = 1;   // As in OracleOptions.
   uint64_t true_flow_count = 0;  // Counted flows only; see GroundTruth::is_counted.
   uint64_t missing_flow_count = 0;
   uint64_t ingress_only_flow_count = 0;  // What the ingress routers' budgets alone could hold.
+  std::optional<double> table_space_coverage;  // See count_recordable_flows.
   uint64_t merged_flow_count = 0;
   uint64_t record_count = 0;
   uint64_t true_byte_count = 0;
@@ -46,7 +48,6 @@ struct RunVerdict {
   double missing_byte_share = 0;
   // An upper bound on the bytes that some record held and no merged row counts, as a share of all.
   double merge_loss_byte_share = 0;
-  uint32_t sample_divisor = 1;
   std::vector<std::string> violations;
 };
 

@@ -190,7 +190,7 @@ class ReportChecker {
                                 min_coverage, missing_count, verdict_.true_flow_count);
     }
     // A few flows carry most bytes, so a sample says little about the share of bytes.
-    if (!verdict_.has_all_flows || verdict_.true_byte_count == 0) return;
+    if (verdict_.sample_divisor > 1 || verdict_.true_byte_count == 0) return;
     const double byte_coverage =
         compute_share(verdict_.merged_byte_count, verdict_.true_byte_count);
     if (figures.byte_coverage > byte_coverage + kRoundingTolerance) {

@@ -137,6 +137,12 @@ struct Scenario {
   std::string format_process(ProcessId process) const;
 };
 
+// kNoRouter matches every router.
+inline bool matches_pair(const Demand& demand, RouterId source, RouterId target) {
+  return (source == kNoRouter || source == demand.source) &&
+         (target == kNoRouter || target == demand.target);
+}
+
 // Throws InputError.
 Scenario load_scenario(const std::string& path);
 

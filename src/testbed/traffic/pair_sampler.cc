@@ -5,8 +5,7 @@ namespace flowstitch::testbed {
 PairSampler::PairSampler(std::span<const Demand> demands, RouterId source, RouterId target) {
   std::vector<double> weights;
   for (const Demand& demand : demands) {
-    if (demand.flow_count > 0 && (source == kNoRouter || source == demand.source) &&
-        (target == kNoRouter || target == demand.target)) {
+    if (demand.flow_count > 0 && matches_pair(demand, source, target)) {
       flow_count_ += demand.flow_count;
       weights.push_back(demand.flow_count);
       columns_.emplace_back().pairs.fill({demand.source, demand.target});

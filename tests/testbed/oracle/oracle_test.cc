@@ -25,7 +25,7 @@ Scenario make_scenario() {
 // The tests corrupt the second epoch.
 class OracleTest : public testing::Test {
  protected:
-  OracleTest() {
+  explicit OracleTest(Scenario scenario = make_scenario()) : truth_(std::move(scenario)) {
     observations_.versions = {{1, {}}, {2, {}}};
     for (size_t index = 0; index < truth_.get_scenario().epoch_count; ++index) add_epoch(index);
     records_ = flows_;
@@ -47,6 +47,7 @@ class OracleTest : public testing::Test {
     });
     ObservedReport report{.received_us = truth_.get_scenario().get_epoch_span(index).end_us,
                           .listing = ObservedReport::Listing::kAllPaths};
+    report.figures.unlisted_path_coverage = 1;
     for (const uint64_t hash : all_hashes) report.claims.push_back({hash, 1});
     observations_.epochs.push_back({{report}});
   }
@@ -91,9 +92,12 @@ class OracleTest : public testing::Test {
   }
 
   RunVerdict run_oracle() const {
-    return check_run(truth_, observations_, [&](size_t index, RowKind kind, const auto& handle) {
-      handle(kind == RowKind::kFlows ? flows_[index] : records_[index]);
-    });
+    return check_run(
+        truth_, observations_,
+        [&](size_t index, RowKind kind, const auto& handle) {
+          handle(kind == RowKind::kFlows ? flows_[index] : records_[index]);
+        },
+        options_);
   }
 
   std::string join_violations() const {
@@ -106,7 +110,8 @@ class OracleTest : public testing::Test {
     EXPECT_PRED_FORMAT2(testing::IsSubstring, expected_text, join_violations());
   }
 
-  const GroundTruth truth_{make_scenario()};
+  const GroundTruth truth_;
+  OracleOptions options_;
   Observations observations_;
   std::vector<std::vector<FlowRow>> flows_;
   std::vector<std::vector<FlowRow>> records_;
@@ -225,6 +230,94 @@ TEST_F(OracleTest, CatchesUnlistedRouterFault) {
   observations_.epochs[2].reports[0].gaps.clear();
   expect_violation("no gap for the kill of router:c");
 }
+
+TEST_F(OracleTest, AcceptsPlannedDuplicatesOnlyWithOverlap) {
+  add_removed_duplicate(/*version=*/1);
+  options_.allows_overlap = true;
+  EXPECT_EQ(join_violations(), "");
+}
+
+TEST_F(OracleTest, SampleEstimatesTheLossAndCatchesAnOverstatedReport) {
+  options_.sample_divisor = 4;
+  EXPECT_EQ(join_violations(), "");
+  lose_half_of_the_flows(0.9, {kNoRouter, "unassigned"});
+  const RunVerdict verdict = run_oracle();
+  EXPECT_NEAR(verdict.epochs[1].true_flow_count, 1000, 100);
+  EXPECT_NEAR(verdict.worst_missing_flow_share, 0.5, 0.05);
+  expect_violation("a report claims coverage 0.9 for");
+}
+
+TEST_F(OracleTest, CatchesOverstatedMinimumCoverage) {
+  lose_half_of_the_flows(0.4, {kNoRouter, "unassigned"});
+  get_report().figures.min_coverage = 0.7;
+  expect_violation("a report has min_coverage 0.7");
+}
+
+TEST_F(OracleTest, MeasuresBytesThatMergeGaveUpAndCatchesAHigherByteCoverage) {
+  get_report().figures.byte_coverage = 1;
+  add_removed_duplicate(/*version=*/2);
+  EXPECT_EQ(join_violations(), "");
+  EXPECT_EQ(run_oracle().merge_loss_byte_share, 0);
+  records_[1][0].merged_bytes = flows_[1][0].counters.bytes -= 20;
+  const RunVerdict verdict = run_oracle();
+  EXPECT_GT(verdict.merge_loss_byte_share, 0);
+  EXPECT_EQ(verdict.merge_loss_byte_share, verdict.missing_byte_share);
+  expect_violation("a report has byte_coverage 1");
+}
+
+// The parameter is the share of flows that leave the shortest paths in one way.
+class UnlistedPathTest : public OracleTest, public testing::WithParamInterface<double Scenario::*> {
+ protected:
+  UnlistedPathTest() : OracleTest(make_policy_scenario()) {}
+
+  static Scenario make_policy_scenario() {
+    Scenario scenario = make_square_scenario(1000);
+    scenario.demands = {{0, 1, 500}};
+    scenario.*GetParam() = 0.1;
+    return scenario;
+  }
+
+  size_t find_unlisted_row() const {
+    const auto is_unlisted = [&](const FlowRow& row) {
+      const Traffic& traffic = truth_.get_traffic();
+      const TrafficFlow flow = traffic.get_flow(*traffic.find_flow_id(row.key));
+      return truth_.is_counted(row.counters, 1) &&
+             !truth_.get_routes().is_routed(0, truth_.list_paths(flow, 1, 1)[0]);
+    };
+    return std::ranges::find_if(flows_[1], is_unlisted) - flows_[1].begin();
+  }
+};
+
+TEST_P(UnlistedPathTest, CatchesPacketsThatWereCountedAtTwoContexts) {
+  const size_t index = find_unlisted_row();
+  records_[1].at(index).status = RecordStatus::kJoined;
+  records_[1].push_back(records_[1][index]);
+  records_[1].back().context.router = 1;
+  append_counters(flows_[1][index].counters, records_[1][index].counters);
+  expect_violation("has an excess of");
+}
+
+TEST_P(UnlistedPathTest, CatchesAMissingFlowUnlessTheBoundAdmitsIt) {
+  EXPECT_EQ(join_violations(), "");
+  flows_[1].erase(flows_[1].begin() + static_cast<ptrdiff_t>(find_unlisted_row()));
+  records_[1] = flows_[1];
+  --observations_.saved_record_counts[{1, 0, "1-0"}];
+  expect_violation("a report claims coverage 1 for a");
+  get_report().figures.unlisted_path_coverage = 0.5;
+  get_report().gaps = {{kNoRouter, "unassigned"}};
+  EXPECT_EQ(join_violations(), "");
+  get_report().figures.min_coverage = 1;
+  expect_violation("a report has min_coverage 1");
+}
+
+TEST_P(UnlistedPathTest, CatchesAReportWithoutABound) {
+  get_report().figures.unlisted_path_coverage.reset();
+  expect_violation("a path that carried flows had no report");
+}
+
+INSTANTIATE_TEST_SUITE_P(Policies, UnlistedPathTest,
+                         testing::Values(&Scenario::detour_share, &Scenario::discard_share,
+                                         &Scenario::reentry_share));
 
 }  // namespace
 }  // namespace flowstitch::testbed

@@ -1,0 +1,143 @@
+"""The scenarios of the benchmark suite, as options of `flowstitch generate`."""
+
+import json
+import subprocess
+import zlib
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+EPOCH_SECONDS = 60
+EVENTS_PER_LINK_CHANGE = 1.8  # Four of five changes are a failure and its repair.
+SUITE_ROUTER_COUNT = 400
+MIN_REAL_ROUTER_COUNT = 100
+AMPLE, USUAL, SHORT = 400_000, 150_000, 75_000  # Records per router and epoch.
+
+
+@dataclass(frozen=True)
+class Scenario:
+    name: str
+    family: str
+    record_budget: int
+    skew: float
+    local_share: float
+    link_events_per_hour: int
+    surge_factors: tuple[int, int]
+    delivery_seconds: tuple[int, int]
+    surges_per_epoch: float = 1
+    fault_count: int = 0
+    router_count: int = SUITE_ROUTER_COUNT
+    flow_count: int = 12_000_000
+    topology_path: Path | None = None  # Replaces family and router_count.
+    kills_collector: bool = False
+
+
+@dataclass(frozen=True)
+class Scale:
+    flows: float  # Multiplies flows and budgets.
+    time: float  # Multiplies the epoch and every delay. Events per epoch stay the same.
+    epoch_count: int
+
+
+# Columns: name, family, budget, skew, local share, link events per hour, surge factors, delivery.
+DEVELOPMENT = [
+    Scenario("hierarchy-ample", "hierarchy", AMPLE, 1.2, 0.0, 300, (3, 10), (1, 8)),
+    Scenario("hierarchy-usual", "hierarchy", USUAL, 1.0, 0.2, 600, (3, 5), (1, 8)),
+    Scenario("hierarchy-short", "hierarchy", SHORT, 1.5, 0.4, 1000, (5, 20), (5, 20)),
+    Scenario("mesh-ample", "mesh", AMPLE, 1.0, 0.2, 1000, (5, 20), (1, 3)),
+    Scenario("mesh-usual", "mesh", USUAL, 1.8, 0.0, 300, (3, 10), (1, 20), fault_count=3),
+    Scenario("mesh-short", "mesh", SHORT, 1.2, 0.4, 600, (3, 5), (1, 8)),
+    Scenario("rings-ample", "rings", AMPLE, 1.2, 0.4, 600, (3, 10), (5, 20)),
+    Scenario("rings-usual", "rings", USUAL, 1.5, 0.0, 1000, (3, 5), (1, 8)),
+    Scenario("rings-short", "rings", SHORT, 1.0, 0.2, 300, (5, 20), (1, 3)),
+    Scenario("dense-ample", "dense", AMPLE, 1.5, 0.0, 300, (3, 5), (1, 20), fault_count=3),
+    Scenario("dense-usual", "dense", USUAL, 1.2, 0.2, 600, (5, 20), (1, 8), surges_per_epoch=3),
+    Scenario("dense-short", "dense", SHORT, 1.0, 0.0, 1000, (3, 10), (1, 3)),
+]
+REPORTING = [
+    Scenario("hierarchy-ample", "hierarchy", AMPLE, 1.0, 0.3, 1000, (5, 20), (1, 20)),
+    Scenario("hierarchy-usual", "hierarchy", USUAL, 1.2, 0.0, 300, (3, 5), (1, 8)),
+    Scenario("hierarchy-short", "hierarchy", SHORT, 1.8, 0.2, 600, (3, 10), (1, 3), fault_count=3),
+    Scenario("mesh-ample", "mesh", AMPLE, 1.2, 0.0, 600, (3, 5), (5, 20)),
+    Scenario("mesh-usual", "mesh", USUAL, 1.0, 0.4, 1000, (3, 10), (1, 8), surges_per_epoch=3),
+    Scenario("mesh-short", "mesh", SHORT, 1.5, 0.2, 300, (5, 20), (1, 3)),
+    Scenario("rings-ample", "rings", AMPLE, 1.0, 0.0, 300, (5, 20), (1, 8), fault_count=3),
+    Scenario("rings-usual", "rings", USUAL, 1.2, 0.2, 600, (3, 10), (1, 3)),
+    Scenario("rings-short", "rings", SHORT, 1.5, 0.4, 1000, (3, 5), (1, 20)),
+    Scenario("dense-ample", "dense", AMPLE, 1.2, 0.2, 1000, (3, 10), (1, 8)),
+    Scenario("dense-usual", "dense", USUAL, 1.5, 0.0, 300, (3, 5), (1, 3), surges_per_epoch=3),
+    Scenario("dense-short", "dense", SHORT, 1.0, 0.4, 600, (5, 20), (5, 20)),
+]
+DESIGN_TARGET = [
+    replace(
+        Scenario("hierarchy-1000", "hierarchy", USUAL, 1.0, 0.0, 1000, (3, 5), (1, 8)),
+        router_count=1000,
+        flow_count=165_000_000,
+        kills_collector=True,
+    )
+]
+SCENARIO_SETS = {"development": DEVELOPMENT, "reporting": REPORTING, "design-target": DESIGN_TARGET}
+
+# For the real topologies of one set, in order.
+REAL_TOPOLOGY_SCENARIOS = [
+    Scenario("", "", USUAL, 1.2, 0.2, 600, (3, 10), (1, 8)),
+    Scenario("", "", AMPLE, 1.5, 0.0, 300, (3, 20), (1, 20)),
+]
+
+
+def list_real_topologies(program: Path, directory: Path) -> list[Path]:
+    """Returns the large connected topologies in `directory`, nearest to the suite's size first."""
+    router_counts = {}
+    for path in sorted(directory.iterdir()):
+        result = subprocess.run([program, "topology", path, "--format=json"], capture_output=True)
+        if result.returncode != 0:
+            continue
+        graph = json.loads(result.stdout)
+        if graph["component_count"] == 1 and graph["router_count"] >= MIN_REAL_ROUTER_COUNT:
+            router_counts[path] = graph["router_count"]
+    return sorted(router_counts, key=lambda path: abs(router_counts[path] - SUITE_ROUTER_COUNT))
+
+
+def list_scenarios(set_name: str, topology_paths: list[Path]) -> list[Scenario]:
+    """The two halves take turns in `topology_paths`, so they share no topology."""
+    paths = {"development": topology_paths[0::2], "reporting": topology_paths[1::2]}
+    return SCENARIO_SETS[set_name] + [
+        replace(scenario, name=path.stem, topology_path=path)
+        for scenario, path in zip(REAL_TOPOLOGY_SCENARIOS, paths.get(set_name, []))
+    ]
+
+
+def list_generate_options(scenario: Scenario, scale: Scale) -> list[str]:
+    event_count = scenario.link_events_per_hour * scale.epoch_count * EPOCH_SECONDS / 3600
+    network = [f"--family={scenario.family}", f"--routers={scenario.router_count}"]
+    return [
+        *([f"--topology={scenario.topology_path}"] if scenario.topology_path else network),
+        "--realistic",
+        f"--flows={round(scenario.flow_count * scale.flows)}",
+        f"--budget={round(scenario.record_budget * scale.flows)}",
+        f"--epochs={scale.epoch_count}",
+        f"--epoch-seconds={EPOCH_SECONDS * scale.time:g}",
+        f"--skew={scenario.skew}",
+        f"--local-share={scenario.local_share}",
+        f"--link-changes={round(event_count / EVENTS_PER_LINK_CHANGE)}",
+        f"--surges={round(scenario.surges_per_epoch * scale.epoch_count)}",
+        f"--surge-factor={scenario.surge_factors[0]}",
+        f"--max-surge-factor={scenario.surge_factors[1]}",
+        f"--faults={scenario.fault_count}",
+        "--assignment-delay-seconds",
+        *(f"{seconds * scale.time:g}" for seconds in scenario.delivery_seconds),
+    ]
+
+
+def write_scenario(
+    program: Path, scenario: Scenario, scale: Scale, seed_text: str, directory: Path
+) -> None:
+    seed = zlib.crc32(f"{seed_text}/{scenario.name}".encode())
+    options = [f"--seed={seed}", f"--output={directory}", *list_generate_options(scenario, scale)]
+    subprocess.run([program, "generate", *options], check=True, stdout=subprocess.DEVNULL)
+    if scenario.kills_collector:
+        epoch_seconds = EPOCH_SECONDS * scale.time
+        with (directory / "scenario.toml").open("a") as stream:
+            stream.write(
+                f'\n[[event]]\nat = {1.9 * epoch_seconds:g}\nkind = "kill"\n'
+                f'node = "collector:0"\nduration = {0.5 * epoch_seconds:g}\n'
+            )
