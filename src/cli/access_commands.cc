@@ -1,4 +1,6 @@
 // `token` and `revoke` edit access.toml.
+#include <fmt/core.h>
+
 #include "cli/command.h"
 #include "common/config/access_list.h"
 #include "common/config/secrets.h"
