@@ -104,6 +104,10 @@ void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport
   }
   if (report.has_load()) validate_load(report.load());
   if (!routers_.add_report(now_us, router, report, election_.get_started_check())) return;
+  const std::optional<pb::Assignment> endpoints = endpoints_.handle_report(now_us, router, report);
+  if (leader_ && endpoints) {
+    transport_.send_message({Role::kRouter, router}, make_message(Channel::kControl, *endpoints));
+  }
   if (leader_) leader_->handle_report(now_us, router);
   if (report.has_load() && samples_.size() < kMaxSamplesPerRouter * config_.get_router_count()) {
     samples_.push_back({router, report.incarnation(), std::move(*report.mutable_load())});

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/node/endpoint_directory.h"
 #include "controller/node/leader.h"
 
 namespace flowstitch::controller {
@@ -45,6 +46,7 @@ class Controller : public StateMachine {
   ObjectSaver saver_;
   TaskExecutor& planner_executor_;
   RouterTracker routers_;
+  EndpointDirectory endpoints_;
   Election election_;
   Replanner replanner_;  // For the tasks of planner_executor_ only.
   std::unique_ptr<Leader> leader_;

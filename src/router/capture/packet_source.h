@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -60,7 +61,8 @@ class PacketSource {
   virtual std::vector<std::string> get_port_names() const { return {""}; }
 
   // The addresses from which this router may send encapsulated packets, as 4 or 16 bytes each.
-  virtual std::vector<std::string> get_local_tunnel_endpoints() const { return {}; }
+  // Nothing if this kind of source knows no tunnels.
+  virtual std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const { return {}; }
   // Takes those of all routers, so that the source can leave out their outer headers.
   virtual void set_tunnel_endpoints(const std::vector<std::string>& /*addresses*/) {}
 };

@@ -48,7 +48,7 @@ class LiveSource : public PacketSource {
 
   std::vector<std::string> get_port_names() const override { return monitor_.get_map().port_names; }
 
-  std::vector<std::string> get_local_tunnel_endpoints() const override {
+  std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const override {
     return monitor_.get_tunnel_endpoints();
   }
 

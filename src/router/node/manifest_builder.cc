@@ -52,7 +52,8 @@ void ManifestBuilder::add_drop(const CaptureDrop& drop) {
   }
   CaptureDrop& last = drops_.back();
   last = {std::min(last.begin_us, drop.begin_us), std::max(last.end_us, drop.end_us),
-          last.packet_count + drop.packet_count};
+          last.packet_count + drop.packet_count,
+          last.is_address_rewrite && drop.is_address_rewrite};
 }
 
 void ManifestBuilder::add_clock_error(Epoch last_epoch, int64_t error_us) {
@@ -82,6 +83,7 @@ void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) {
     pb::DropPeriod& message = *manifest.add_drops();
     message.set_begin_us(std::max(drop.begin_us, epoch_start_us));
     message.set_end_us(std::min(drop.end_us, epoch_end_us));
+    message.set_is_address_rewrite(drop.is_address_rewrite);
     // The first epoch of a drop takes all of its packets.
     message.set_packet_count(std::exchange(drop.packet_count, 0));
   }

@@ -53,6 +53,9 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   }
   const auto received = parse_proto<pb::Assignment>(message.header.view());
   if (received.router_incarnation() != options_.incarnation) return;
+  if (received.has_tunnel_endpoints()) {
+    return endpoints_.apply_list(received.tunnel_endpoints(), environment_.source);
+  }
 
   check_clock(now_us);
   if (options_.timing.get_epoch(latest_us_) < first_epoch_) return;
@@ -175,6 +178,7 @@ void Router::send_report(bool includes_load) {
   report.set_newest_version(assignment_.get_newest_version());
   for (const auto& entry : hash_keys_) report.add_hash_key_ids(entry.first);
   if (includes_load) *report.mutable_load() = measure_load(recorder_);
+  endpoints_.add_to_report(environment_.source, report);
   const Message message = make_message(Channel::kControl, report);
   for (uint16_t index = 0; index < options_.controller_count; ++index) {
     send_unless_congested({Role::kController, index}, message);

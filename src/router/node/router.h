@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/protocol/state_machine.h"
+#include "router/node/endpoint_exchange.h"
 #include "router/node/epoch_encoder.h"
 #include "router/node/recorder.h"
 #include "router/node/router_metrics.h"
@@ -73,6 +74,7 @@ class Router final : public StateMachine {
   RouterEnvironment environment_;
   std::map<uint32_t, HashKey> hash_keys_;
   Recorder recorder_;
+  EndpointExchange endpoints_;
   RouterAssignment assignment_;
   std::optional<DeferredAssignment> deferred_;
   ClosedEpochTotals totals_;

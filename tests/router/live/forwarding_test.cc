@@ -112,10 +112,10 @@ TEST_F(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {
   expect_working_capture();
   run_ip("link set in0 down");  // A TAP interface may belong to a tunnel too.
   open_source();
-  EXPECT_EQ(source_->get_local_tunnel_endpoints().size(), 1);
+  EXPECT_EQ(source_->get_local_tunnel_endpoints()->size(), 1);
   run_ip("link set out1 down");
   open_source();
-  EXPECT_TRUE(source_->get_local_tunnel_endpoints().empty());
+  EXPECT_TRUE(source_->get_local_tunnel_endpoints()->empty());
 }
 
 TEST_F(LiveSource, NatIsAGapExceptAtTheIngress) {
@@ -165,7 +165,7 @@ TEST_F(LiveSource, Srv6EncapsulationIsAGapUntilItsSourceIsAnEndpoint) {
   open_source();
   send_packet(100);
   EXPECT_EQ(read_totals(), (Totals{1, 100, 0, 1, true}));
-  source_->set_tunnel_endpoints(source_->get_local_tunnel_endpoints());
+  source_->set_tunnel_endpoints(source_->get_local_tunnel_endpoints().value());
   expect_working_capture();
 }
 
