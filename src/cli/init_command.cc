@@ -12,13 +12,15 @@ struct InitOptions {
   std::string directory;
   NetworkInputs inputs;
   ServerLayout layout;
+  ShardAddition shards;
   Timing timing;
   bool is_update = false;
   bool is_renewal = false;
 };
 
 Deployment run_update(const InitOptions& options) {
-  DeploymentUpdate update = update_deployment(options.directory, options.inputs, read_clock_us());
+  DeploymentUpdate update =
+      update_deployment(options.directory, options.inputs, read_clock_us(), options.shards);
   for (const std::string& change : update.changes) fmt::print("{}\n", change);
   if (update.changes.empty()) fmt::print("The configuration is unchanged\n");
   return std::move(update.deployment);
@@ -76,6 +78,16 @@ void add_init_command(CLI::App& app) {
       ->type_name("OLD NEW")
       ->default_str("")
       ->needs(update);
+  auto* add_shard = command
+                        .add_option("--add-shard", options->shards.collector_hosts,
+                                    "Three collector hosts per new shard")
+                        ->delimiter(',')
+                        ->default_str("")
+                        ->needs(update);
+  add_duration_option(command, "--shard-delay-seconds", options->shards.delay_us, kSecondUs,
+                      "Time until a new shard stores flows. Every node must restart within it")
+      ->check(CLI::Range(0.0, 1e9))
+      ->needs(add_shard);
   command.add_flag("--renew-certificates", options->is_renewal, "Issue every certificate again")
       ->excludes(topology, update);
 

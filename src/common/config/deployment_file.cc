@@ -58,6 +58,23 @@ std::vector<RouterConfig> parse_routers(const toml::table& root) {
   return routers;
 }
 
+void check_shards(const std::vector<CollectorConfig>& collectors) {
+  if (collectors.empty() || collectors.size() % kReplicaCount != 0) {
+    throw InputError("there are {} collectors, but each shard needs exactly {}", collectors.size(),
+                     kReplicaCount);
+  }
+  Epoch previous_epoch = 0;
+  for (size_t index = 0; index < collectors.size(); ++index) {
+    const Epoch epoch = collectors[index].first_epoch;
+    const bool begins_later_shard = index > 0 && index % kReplicaCount == 0;
+    if (begins_later_shard ? epoch < previous_epoch : epoch != previous_epoch) {
+      throw InputError("first_epoch of collector {} is {}, but must be {}{}", index, epoch,
+                       begins_later_shard ? "at least " : "", previous_epoch);
+    }
+    previous_epoch = epoch;
+  }
+}
+
 Deployment parse_deployment(const toml::table& root) {
   check_keys(root,
              {"format_version", "epoch_seconds", "clock_error_ms", "path_delay_ms", "shard_seed",
@@ -76,14 +93,16 @@ Deployment parse_deployment(const toml::table& root) {
     deployment.default_record_budget =
         get_number<uint32_t>(budget, "default_record_budget", 1, kMaxRecordBudget);
   }
-  for (const auto* table : get_tables(root, "collector", {"address", "api_address"})) {
+  for (const auto* table :
+       get_tables(root, "collector", {"address", "api_address", "first_epoch"})) {
     deployment.collectors.push_back(
         {get_address(table, "address"), get_address(table, "api_address")});
+    if (const auto epoch = (*table)["first_epoch"]) {
+      deployment.collectors.back().first_epoch =
+          get_number<int64_t>(epoch, "first_epoch of a collector", 0, INT64_MAX);
+    }
   }
-  if (deployment.collectors.empty() || deployment.collectors.size() % kReplicaCount != 0) {
-    throw InputError("there are {} collectors, but each shard needs exactly {}",
-                     deployment.collectors.size(), kReplicaCount);
-  }
+  check_shards(deployment.collectors);
   for (const auto* table : get_tables(root, "controller", {"address"})) {
     deployment.controllers.push_back(get_address(table, "address"));
   }
@@ -134,6 +153,8 @@ void save_deployment(const Deployment& deployment) {
   for (const CollectorConfig& collector : deployment.collectors) {
     text += fmt::format("\n[[collector]]\naddress = {}\napi_address = {}\n",
                         quote_address(collector.address), quote_address(collector.api_address));
+    if (collector.first_epoch != 0)
+      text += fmt::format("first_epoch = {}\n", collector.first_epoch);
   }
   for (const Address& address : deployment.controllers) {
     text += fmt::format("\n[[controller]]\naddress = {}\n", quote_address(address));

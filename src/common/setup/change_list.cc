@@ -1,6 +1,6 @@
 #include "common/setup/change_list.h"
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 
 #include <algorithm>
 #include <tuple>
@@ -73,6 +73,15 @@ Changes list_changes(const DeploymentFiles& before, const DeploymentFiles& after
                                     router.is_edge ? "edge" : "core", router.name,
                                     router.record_budget));
     }
+  }
+  for (size_t index = before.deployment.collectors.size();
+       index < after.deployment.collectors.size(); ++index) {
+    const CollectorConfig& collector = after.deployment.collectors[index];
+    const time_t start_seconds =
+        after.deployment.timing.get_start_us(collector.first_epoch) / kSecondUs;
+    changes.push_back(fmt::format(
+        "Added collector {} at {}, which stores flows from epoch {} ({:%FT%TZ})", index,
+        format_address(collector.address), collector.first_epoch, fmt::gmtime(start_seconds)));
   }
   add_link_changes(before.topology, after.topology, changes);
   const auto get_values = [](const Demand& demand) {

@@ -106,6 +106,37 @@ void apply_inputs(DeploymentFiles& files, const NetworkInputs& inputs, Epoch fir
   });
 }
 
+uint16_t find_last_port(const Deployment& deployment) {
+  uint16_t port = 0;
+  for (const CollectorConfig& collector : deployment.collectors) {
+    port = std::max({port, collector.address.port, collector.api_address.port});
+  }
+  for (const Address& address : deployment.controllers) port = std::max(port, address.port);
+  for (const EtcdMemberConfig& member : deployment.etcd_members) {
+    port = std::max({port, member.client_address.port, member.peer_address.port});
+  }
+  return port;
+}
+
+Address allocate_address(const std::string& host, uint32_t& next_port) {
+  return parse_address(fmt::format("{}:{}", host, next_port++));
+}
+
+void add_collectors(Deployment& deployment, const std::vector<std::string>& hosts,
+                    Epoch first_epoch, uint32_t& next_port) {
+  for (const std::string& host : hosts) {
+    deployment.collectors.push_back(
+        {allocate_address(host, next_port), allocate_address(host, next_port), first_epoch});
+  }
+}
+
+void add_shards(Deployment& deployment, const ShardAddition& shards, int64_t now_us) {
+  // Routers send the epoch before the first one to the new shards too, at the latest when it ends.
+  const Epoch first_epoch = deployment.timing.get_epoch(now_us + shards.delay_us) + 2;
+  uint32_t port = find_last_port(deployment) + 1;
+  add_collectors(deployment, shards.collector_hosts, first_epoch, port);
+}
+
 // Certificates name routers by id, so a renamed router keeps its secrets.
 void move_router_directories(Deployment deployment, const NetworkInputs& inputs) {
   for (const auto& [old_name, new_name] : inputs.renames) {
@@ -132,15 +163,10 @@ Deployment create_deployment(const std::string& directory, const NetworkInputs& 
   std::random_device random;
   deployment.shard_seed = std::uniform_int_distribution<uint64_t>()(random);
   uint32_t port = layout.first_port;
-  const auto allocate_address = [&](const std::string& host) {
-    return parse_address(fmt::format("{}:{}", host, port++));
-  };
-  for (const std::string& host : layout.collector_hosts) {
-    deployment.collectors.push_back({allocate_address(host), allocate_address(host)});
-  }
+  add_collectors(deployment, layout.collector_hosts, /*first_epoch=*/0, port);
   for (const std::string& host : layout.controller_hosts) {
-    deployment.controllers.push_back(allocate_address(host));
-    deployment.etcd_members.push_back({allocate_address(host), allocate_address(host)});
+    deployment.controllers.push_back(allocate_address(host, port));
+    deployment.etcd_members.push_back({allocate_address(host, port), allocate_address(host, port)});
   }
   apply_inputs(files, inputs, /*first_epoch=*/0);
   save_files(files);
@@ -148,12 +174,13 @@ Deployment create_deployment(const std::string& directory, const NetworkInputs& 
 }
 
 DeploymentUpdate update_deployment(const std::string& directory, const NetworkInputs& inputs,
-                                   int64_t now_us) {
+                                   int64_t now_us, const ShardAddition& shards) {
   const DeploymentFiles before =
       load_files(directory, /*keeps_demands=*/inputs.demands_path.empty());
   DeploymentFiles after = before;
   for (const auto& [old_name, new_name] : inputs.renames) rename_router(after, old_name, new_name);
   apply_inputs(after, inputs, after.deployment.timing.get_epoch(now_us));
+  add_shards(after.deployment, shards, now_us);
   save_deployment(after.deployment);  // Refuses invalid values before a directory moves.
   move_router_directories(before.deployment, inputs);
   save_files(after);

@@ -28,6 +28,11 @@ struct ServerLayout {
 Deployment create_deployment(const std::string& directory, const NetworkInputs& inputs,
                              const ServerLayout& layout, const Timing& timing);
 
+struct ShardAddition {
+  std::vector<std::string> collector_hosts;  // Three per shard. Empty adds none.
+  int64_t delay_us = 86'400 * kSecondUs;     // Every node must restart within this time.
+};
+
 struct DeploymentUpdate {
   Deployment deployment;
   std::vector<std::string> changes;  // One sentence each.
@@ -37,6 +42,6 @@ struct DeploymentUpdate {
 // initial links. Known routers keep their ids and secrets, and their budgets unless `inputs` lists
 // them. Throws InputError before it changes a file.
 DeploymentUpdate update_deployment(const std::string& directory, const NetworkInputs& inputs,
-                                   int64_t now_us);
+                                   int64_t now_us, const ShardAddition& shards = {});
 
 }  // namespace flowstitch
