@@ -17,18 +17,11 @@ bool exceeds_sampling_error(double actual, double expected) {
   return actual > expected + 6 * std::sqrt(expected) + 6;
 }
 
-size_t hash_content(const StoredObject& object) {
-  return std::hash<std::string_view>()(object.content.view());
-}
-
 }  // namespace
 
-void Checker::observe_sync(uint16_t collector_index, const StoredObject& object) {
-  auto& replicas = synced_replicas_[object.id];
-  if (replicas.test(collector_index)) return;
-  content_hashes_.try_emplace(object.id, hash_content(object));
+void Checker::observe_sync(const StoredObject& object, size_t replica_count) {
   if (object.id.kind == ObjectKind::kVersion) add_version(object);
-  if (replicas.set(collector_index).count() != kQuorumSize) return;
+  if (replica_count < kQuorumSize || !saved_ids_.insert(object.id).second) return;
   if (object.id.kind == ObjectKind::kBatch) add_saved_batch(object);
   if (object.id.kind == ObjectKind::kVersion) saved_versions_.insert(object.id.sequence);
   if (object.id.kind == ObjectKind::kManifest)
@@ -49,34 +42,6 @@ void Checker::check_assignment(const pb::Assignment& assignment) {
   }
 }
 
-void Checker::check_read(int64_t start_us, Epoch first, Epoch last,
-                         std::span<const EpochSnapshotPointer> snapshots) {
-  increment_counter("quorum_read");
-  std::vector<ObjectId> ids;
-  for (const EpochSnapshotPointer& snapshot : snapshots) {
-    for (const StoredObject& object : snapshot->objects) {
-      ids.push_back(object.id);
-      if (synced_replicas_[object.id].count() < kQuorumSize) {
-        add_violation(Property::kDurable,
-                      "an answer uses the unsaved " + format_object_id(object.id));
-      }
-      // Merge verifies a batch when it reads it.
-      if (object.id.kind != ObjectKind::kBatch &&
-          hash_content(object) != content_hashes_[object.id]) {
-        add_violation(Property::kDurable,
-                      "an answer uses the corrupt " + format_object_id(object.id));
-      }
-    }
-  }
-  for (auto entry = acknowledged_us_.lower_bound({first});
-       entry != acknowledged_us_.end() && entry->first.epoch <= last; ++entry) {
-    if (entry->second < start_us && !std::ranges::binary_search(ids, entry->first)) {
-      add_violation(Property::kDurable,
-                    "a read lacks the acknowledged " + format_object_id(entry->first));
-    }
-  }
-}
-
 void Checker::check_report(const collector::EpochReport& report) {
   increment_counter("report");
   first_report_us_.try_emplace(report.get_summary().epoch(), scheduler_.get_time_us());
@@ -92,21 +57,25 @@ void Checker::check_report_deadline(Epoch epoch) {
   }
 }
 
-void Checker::check_merged_flows(std::span<const collector::MergedEpoch> epochs) {
-  std::vector<Counters> totals(traffic_.get_flows().size());
+void Checker::check_merged_flows(uint16_t shard, std::span<const collector::MergedEpoch> epochs) {
+  merged_rows_[shard].clear();
   for (const collector::MergedEpoch& epoch : epochs) {
-    std::vector<bool> has_row(totals.size());
     epoch.scan_rows(RowKind::kFlows, [&](std::span<const FlowRow> rows) {
       for (const FlowRow& row : rows) {
-        const FlowId flow = get_flow_id(row.key);
-        if (has_row.at(flow)) {
-          add_violation(Property::kRecordedOnce, fmt::format("flow {} has two merged rows", flow));
-        }
-        has_row[flow] = true;
-        totals[flow].packets += row.counters.packets;
-        totals[flow].bytes += row.counters.bytes;
+        merged_rows_[shard].emplace_back(row.epoch, get_flow_id(row.key), row.counters);
       }
     });
+  }
+  std::vector<Counters> totals(traffic_.get_flows().size());
+  std::set<std::pair<Epoch, FlowId>> row_keys;
+  for (const auto& [index, rows] : merged_rows_) {
+    for (const auto& [epoch, flow, counters] : rows) {
+      if (!row_keys.emplace(epoch, flow).second) {
+        add_violation(Property::kRecordedOnce, fmt::format("flow {} has two merged rows", flow));
+      }
+      totals.at(flow).packets += counters.packets;
+      totals[flow].bytes += counters.bytes;
+    }
   }
   for (FlowId flow = 0; flow < totals.size(); ++flow) {
     const std::vector<TruePacket>& packets = traffic_.get_flows()[flow].packets;
@@ -129,6 +98,8 @@ void Checker::check_saved_records() {
 }
 
 void Checker::add_violation(Property property, const std::string& description) {
+  if (has_clock_stepped_ && property <= Property::kExplicitGaps && property != Property::kDurable)
+    return;
   result_.violations.try_emplace(
       property,
       fmt::format("at {:.3f}: {}", convert_to_seconds(scheduler_.get_time_us()), description));

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <bitset>
-
 #include "collector/coverage/epoch_report.h"
 #include "collector/merge/merged_epoch.h"
 #include "common/base/node_id.h"
@@ -19,21 +17,18 @@ class Checker {
           uint32_t record_budget)
       : scheduler_(scheduler), timing_(timing), traffic_(traffic), record_budget_(record_budget) {}
 
-  void observe_sync(uint16_t collector_index, const StoredObject& object);
-  void observe_acknowledgement(const ObjectId& id) {
-    acknowledged_us_.try_emplace(id, scheduler_.get_time_us());
-  }
+  // `replica_count` replicas of one shard have now synced `object`.
+  void observe_sync(const StoredObject& object, size_t replica_count);
+  // A clock has left its bound unnoticed, so the promises that assume the bound no longer apply.
+  void observe_clock_step() { has_clock_stepped_ = true; }
   // A packet passes `router` now without reaching its sampler.
   void observe_lost_packet(RouterId router);
 
   void check_assignment(const pb::Assignment& assignment);
-  // For a quorum read of [first, last] that began at `start_us`.
-  void check_read(int64_t start_us, Epoch first, Epoch last,
-                  std::span<const EpochSnapshotPointer> snapshots);
   void check_report(const collector::EpochReport& report);
   void check_report_deadline(Epoch epoch);
-  // `epochs` come from one read of the whole run.
-  void check_merged_flows(std::span<const collector::MergedEpoch> epochs);
+  // `epochs` come from one read of the whole run. They add to the other shards' last ones.
+  void check_merged_flows(uint16_t shard, std::span<const collector::MergedEpoch> epochs);
   void check_saved_records();
 
   bool has_report(Epoch epoch) const { return first_report_us_.contains(epoch); }
@@ -61,9 +56,9 @@ class Checker {
   Timing timing_;
   const Traffic& traffic_;
   uint32_t record_budget_;
-  std::map<ObjectId, std::bitset<kReplicaCount>> synced_replicas_;
-  std::map<ObjectId, size_t> content_hashes_;
-  std::map<ObjectId, int64_t> acknowledged_us_;
+  bool has_clock_stepped_ = false;
+  std::set<ObjectId> saved_ids_;
+  std::map<uint16_t, std::vector<std::tuple<Epoch, FlowId, Counters>>> merged_rows_;  // By shard.
   std::map<Epoch, SavedEpoch> saved_epochs_;
   std::map<uint32_t, pb::VersionInfo> versions_;
   std::set<uint32_t> saved_versions_;

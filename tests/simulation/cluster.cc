@@ -22,6 +22,13 @@ void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
       !message.payload.empty()) {
     message.channel = Channel::kTopology;  // Which collectors ignore.
   }
+  if (cluster.bug == InjectedBug::kSingleRetentionVote &&
+      message.channel == Channel::kReplication && cluster.network.hosts.at(destination).process) {
+    auto header = parse_proto<pb::Replication>(message.header.view());
+    header.mutable_state()->set_first_unexpired_epoch(
+        cluster.local_stores.at(destination.index)->get_first_retained_epoch());
+    message = make_message(message.channel, header, message.payload);
+  }
   if (destination.role != Role::kRouter || message.channel == Channel::kUpload) return;
   auto assignment = parse_proto<pb::Assignment>(message.header.view());
   cluster.checker.check_assignment(assignment);
@@ -42,8 +49,9 @@ uint32_t draw_record_budget(Scheduler& scheduler, size_t flows_per_epoch) {
 
 }  // namespace
 
-Cluster::Cluster(uint64_t seed, InjectedBug bug)
+Cluster::Cluster(uint64_t seed, InjectedBug bug, Profile profile)
     : bug(bug),
+      profile(profile),
       scheduler(seed, kFirstSimulatedEpoch * kEpochUs),
       timing{kEpochUs, scheduler.draw_integer(0, 4) * 10 * kMillisecondUs,
              scheduler.draw_integer(0, 2) * 30 * kMillisecondUs},
@@ -52,6 +60,8 @@ Cluster::Cluster(uint64_t seed, InjectedBug bug)
       max_spool_bytes(scheduler.draw_boolean(0.3) ? 4000 : 1'000'000),
       hash_key_byte(static_cast<uint8_t>(scheduler.draw_index(256))),
       checker(scheduler, timing, traffic, record_budget),
+      storage(draw_storage_setup(scheduler, timing, profile)),
+      storage_checker(scheduler, timing, storage, checker),
       etcd([this] { return scheduler.get_time_us(); }),
       network{scheduler, 0.02 * static_cast<double>(scheduler.draw_index(4)),
               scheduler.draw_integer(1, 80) * kMillisecondUs,
@@ -59,7 +69,7 @@ Cluster::Cluster(uint64_t seed, InjectedBug bug)
               std::bind_front(intercept_message, std::ref(*this))} {
   for (const auto& [role, count] : {std::pair{Role::kRouter, get_router_count()},
                                     {Role::kController, kControllerCount},
-                                    {Role::kCollector, kReplicaCount},
+                                    {Role::kCollector, storage.get_collector_count()},
                                     {Role::kFeed, 1}}) {
     for (NodeId id{role, 0}; id.index < count; ++id.index) {
       Host& host = network.hosts[id];

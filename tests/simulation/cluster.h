@@ -2,8 +2,8 @@
 
 #include "collector/replication/replica.h"
 #include "controller/node/controller.h"
-#include "tests/simulation/checker.h"
 #include "tests/simulation/process.h"
+#include "tests/simulation/storage_checker.h"
 #include "tests/support/memory_etcd.h"
 
 namespace flowstitch::simulation {
@@ -13,13 +13,14 @@ inline constexpr uint16_t kControllerCount = 3;
 
 // One simulated deployment. All of its parameters derive from the seed.
 struct Cluster {
-  Cluster(uint64_t seed, InjectedBug bug);
+  Cluster(uint64_t seed, InjectedBug bug, Profile profile);
 
   // Starts the host's process from what its disk holds.
   void start_process(Host& host);
   RouterId get_router_count() const;
 
   InjectedBug bug;
+  Profile profile;
   Scheduler scheduler;
   Timing timing;
   Traffic traffic;
@@ -27,6 +28,8 @@ struct Cluster {
   uint64_t max_spool_bytes;
   uint8_t hash_key_byte;
   Checker checker;
+  StorageSetup storage;
+  StorageChecker storage_checker;
   MemoryEtcd etcd;
   int etcd_outage_count = 0;
 

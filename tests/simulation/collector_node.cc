@@ -7,7 +7,7 @@
 namespace flowstitch::simulation {
 namespace {
 
-// Tells the checker of each object that a sync makes durable.
+// Tells the checker of each object that a sync makes durable, and of each deleted epoch.
 class ObservedDisk final : public Disk {
  public:
   ObservedDisk(Cluster& cluster, Host& host) : cluster_(cluster), host_(host) {}
@@ -19,7 +19,13 @@ class ObservedDisk final : public Disk {
     return host_.disk.get_used_bytes(path);
   }
   SharedBytes map_file(const std::string& path) override { return host_.disk.map_file(path); }
-  void remove_path(const std::string& path) override { host_.disk.remove_path(path); }
+  void remove_path(const std::string& path) override {
+    const Epoch epoch = std::strtoull(path.substr(path.rfind('/') + 1).c_str(), nullptr, 10);
+    if (path == collector::get_epoch_directory(epoch)) {
+      cluster_.storage_checker.check_deletion(host_.id.index, epoch, get_used_bytes("epochs"));
+    }
+    host_.disk.remove_path(path);
+  }
   void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
     host_.disk.append_to_file(path, parts);
   }
@@ -32,7 +38,8 @@ class ObservedDisk final : public Disk {
     for (const auto& [info, offset] : scan_object_file(tail.view()).objects) {
       const SharedBytes content = tail.substr(offset, info.size);
       if (compute_checksum(content.view()) != info.checksum) continue;
-      cluster_.checker.observe_sync(host_.id.index, {info.id, content});
+      cluster_.storage_checker.observe_sync(host_.id.index, {info.id, content},
+                                            host_.clock_step_us);
     }
   }
 
@@ -55,10 +62,7 @@ class FiberStore final : public ObjectStore {
   Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
 
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
-    std::vector<EpochDigest> digests;
-    for (const auto& epoch : store_.select_epochs(first, last))
-      digests.push_back({epoch.epoch, epoch.digest});
-    return digests;
+    return store_.list_served_epochs(first, last);
   }
 
   EpochSnapshotPointer read_local(Epoch epoch) override {
@@ -70,7 +74,10 @@ class FiberStore final : public ObjectStore {
     replica_.read_quorum(process_.get_time_us(), first, last, make_result_handler());
     executor_.suspend();
     auto snapshots = collector::make_snapshots(store_, result_);
-    cluster_.checker.check_read(start_us, first, last, snapshots);
+    const Host& host = process_.get_host();
+    cluster_.storage_checker.check_read(
+        {host.id.index, start_us, first, last, get_first_served_epoch(), host.clock_step_us},
+        snapshots);
     return snapshots;
   }
 
@@ -78,7 +85,8 @@ class FiberStore final : public ObjectStore {
     replica_.write_quorum(process_.get_time_us(), object, make_result_handler());
     executor_.suspend();
     collector::make_snapshots(store_, result_);
-    cluster_.checker.observe_acknowledgement(object.id);
+    cluster_.storage_checker.observe_acknowledgement(object.id,
+                                                     process_.get_host().id.index / kReplicaCount);
   }
 
   void report_corruption(const ObjectId& id) override { store_.read_verified_object(id); }
@@ -106,11 +114,12 @@ class Client {
   Client(Cluster& cluster, Process& process)
       : cluster_(cluster),
         index_(process.get_host().id.index),
+        shard_(index_ / kReplicaCount),
         executor_(process.add_executor(cluster.timing.epoch_us / 4)),
         store_(cluster, process, executor_),
         histories_(cluster.timing, cluster.traffic.get_states()[0].topology,
                    std::vector<bool>(cluster.get_router_count(), true)),
-        reports_({cluster.timing, cluster.get_router_count()}, store_, histories_,
+        reports_({cluster.timing, cluster.get_router_count(), shard_}, store_, histories_,
                  [&process] { return process.get_time_us(); }) {
     submit_poll();
   }
@@ -132,7 +141,9 @@ class Client {
 
   void poll_reports() {
     const Epoch open_epoch = cluster_.timing.get_epoch(cluster_.scheduler.get_time_us());
-    for (Epoch epoch = open_epoch - 1; epoch >= kFirstSimulatedEpoch; --epoch) {
+    const Epoch first =
+        std::max(kFirstSimulatedEpoch, cluster_.storage.shards.first_epochs[shard_]);
+    for (Epoch epoch = open_epoch - 1; epoch >= first; --epoch) {
       if (epoch + 1 < open_epoch && cluster_.checker.has_report(epoch) &&
           !cluster_.scheduler.draw_boolean(0.03)) {
         continue;
@@ -145,10 +156,22 @@ class Client {
     }
   }
 
+  // A replica that has a size limit may refer its clients to the other two.
+  Epoch find_first_readable_epoch() const {
+    const bool has_size_limit = cluster_.storage.limits[index_].retention_bytes != UINT64_MAX;
+    return has_size_limit ? cluster_.local_stores.at(index_)->get_first_retained_epoch()
+                          : kFirstTimedEpoch;
+  }
+
   void check_all_flows() {
     std::vector<collector::MergedEpoch> epochs;
     EpochSnapshotPointer previous;
-    for (const auto& snapshot : store_.read_quorum(kFirstTimedEpoch, 2 * kFirstSimulatedEpoch)) {
+    const Epoch first = find_first_readable_epoch();
+    for (const auto& snapshot : store_.read_retained(first, 2 * kFirstSimulatedEpoch)) {
+      if (snapshot->epoch < std::max(store_.get_first_served_epoch(), first + 1)) {
+        previous = snapshot;
+        continue;
+      }
       const bool is_adjacent = previous && previous->epoch + 1 == snapshot->epoch;
       const collector::MergeInput input{snapshot, is_adjacent ? previous : nullptr};
       const collector::EpochHistoryPointer history = histories_.build_history(*snapshot);
@@ -160,12 +183,13 @@ class Client {
           input, SharedBytes(collector::merge_epoch(input, cluster_.timing, may_share_path)));
       previous = snapshot;
     }
-    cluster_.checker.check_merged_flows(epochs);
+    cluster_.checker.check_merged_flows(shard_, epochs);
     cluster_.pending_full_reads.erase(index_);
   }
 
   Cluster& cluster_;
   uint16_t index_;
+  uint16_t shard_;
   FiberExecutor& executor_;
   FiberStore store_;
   collector::HistoryBuilder histories_;
@@ -177,13 +201,16 @@ class Client {
 
 void start_collector(Cluster& cluster, Process& process) {
   Host& host = process.get_host();
+  const auto read_monotonic_us = [&] {
+    return cluster.bug == InjectedBug::kWallClockAges ? process.get_time_us()
+                                                      : cluster.scheduler.get_time_us();
+  };
   auto& store = process.add_component<collector::LocalStore>(
       process.add_component<ObservedDisk>(cluster, host),
-      collector::StoreOptions{1, cluster.timing,
-                              [&cluster] { return cluster.scheduler.get_time_us(); }});
+      collector::StoreOptions{1, cluster.timing, read_monotonic_us});
   cluster.local_stores[host.id.index] = &store;
-  collector::ReplicaOptions options{host.id.index, cluster.timing};
-  options.maintenance.scrub_interval_us = 2 * cluster.timing.epoch_us;
+  const collector::ReplicaOptions options{
+      host.id.index, cluster.timing, cluster.storage.limits[host.id.index], cluster.storage.shards};
   const collector::ReplicaEnvironment environment{process, store, process.add_disk_executor(),
                                                   process.add_disk_executor()};
   cluster.replicas[host.id.index] =

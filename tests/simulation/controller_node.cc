@@ -83,7 +83,7 @@ void start_controller(Cluster& cluster, Process& process) {
   controller::ControllerConfig config{.index = host.id.index,
                                       .incarnation = static_cast<uint64_t>(process.get_time_us()),
                                       .timing = cluster.timing,
-
+                                      .shards = cluster.storage.shards,
                                       .topology = cluster.traffic.get_states()[0].topology};
   for (RouterId router = 0; router < cluster.get_router_count(); ++router) {
     config.record_budgets.push_back(cluster.record_budget);

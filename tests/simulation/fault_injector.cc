@@ -30,7 +30,7 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
 
 void FaultInjector::start_fault(int64_t duration_us) {
   const Repair no_repair = [] {};
-  const std::vector<std::pair<std::string, std::function<Repair()>>> faults{
+  std::vector<std::pair<std::string, std::function<Repair()>>> faults{
       {"kill", [&] { return stop_process(draw_host()); }},
       {"power_loss", [&] { return crash_host(draw_host()); }},
       {"collector_outage", [&] { return crash_all_collectors(); }},
@@ -66,6 +66,16 @@ void FaultInjector::start_fault(int64_t duration_us) {
                                          scheduler_.draw_integer(3, 40));
          return no_repair;
        }}};
+  // Each of these is as likely as three of the others.
+  if (cluster_.profile >= Profile::kStorage) {
+    faults.insert(faults.end(), 3,
+                  {"orderly_stop", [&] { return stop_in_order(draw_host(Role::kCollector)); }});
+    faults.insert(faults.end(), 3,
+                  {"dead_replica", [&] { return restart_beside_dead_replica(duration_us); }});
+  }
+  if (cluster_.profile >= Profile::kClockSteps) {
+    faults.insert(faults.end(), 3, {"clock_step", [&] { return step_clocks(); }});
+  }
   const auto& [name, start] = faults[scheduler_.draw_index(faults.size())];
   log_info("at {:.3f}: fault {} for {} us", convert_to_seconds(scheduler_.get_time_us()), name,
            duration_us);
@@ -81,8 +91,10 @@ Host& FaultInjector::draw_host(std::optional<Role> role) {
                               kCollector, kController, kController, kFeed};
   NodeId id{role ? *role : kRoles[scheduler_.draw_index(kRoles.size())]};
   if (id.role != kFeed) {
+    const uint16_t server_count =
+        id.role == kCollector ? cluster_.storage.get_collector_count() : kControllerCount;
     id.index =
-        scheduler_.draw_index(id.role == kRouter ? cluster_.get_router_count() : kReplicaCount);
+        scheduler_.draw_index(id.role == kRouter ? cluster_.get_router_count() : server_count);
   }
   for (uint16_t index = 0; id.role == kController && index < kControllerCount; ++index) {
     const bool is_running = cluster_.network.hosts.at({kController, index}).process != nullptr;
@@ -114,6 +126,39 @@ FaultInjector::Repair FaultInjector::stop_process(Host& host) {
   };
 }
 
+// The collector hands over, stops, and may then lose its disk.
+FaultInjector::Repair FaultInjector::stop_in_order(Host& host) {
+  if (!host.process) return nullptr;
+  const auto restart = std::make_shared<Repair>();
+  const auto stop_once = [this, &host, restart] {
+    if (!*restart && scheduler_.draw_boolean(0.5)) {
+      *restart =
+          replace_disk(host, scheduler_.draw_boolean(0.5) ? MemoryDisk() : backups_[host.id]);
+    }
+    if (!*restart) *restart = stop_process(host);
+  };
+  cluster_.replicas.at(host.id.index)->start_handover([this, stop_once] {
+    scheduler_.schedule_event(0, stop_once);
+  });
+  return [stop_once, restart] {
+    stop_once();
+    (*restart)();
+  };
+}
+
+FaultInjector::Repair FaultInjector::restart_beside_dead_replica(int64_t duration_us) {
+  Host& dead_host = draw_host(Role::kCollector);
+  const int index = dead_host.id.index;
+  const NodeId peer{Role::kCollector, static_cast<uint16_t>(index - index % kReplicaCount +
+                                                            (index + 1) % kReplicaCount)};
+  scheduler_.schedule_event(scheduler_.draw_integer(0, duration_us / 3), [this, peer, duration_us] {
+    if (Repair repair = stop_in_order(cluster_.network.hosts.at(peer))) {
+      scheduler_.schedule_event(scheduler_.draw_integer(0, duration_us / 2), std::move(repair));
+    }
+  });
+  return stop_process(dead_host);
+}
+
 FaultInjector::Repair FaultInjector::crash_host(Host& host) {
   host.disk.lose_unsynced_data([&](size_t size) { return scheduler_.draw_index(size + 1); });
   return stop_process(host);
@@ -121,7 +166,8 @@ FaultInjector::Repair FaultInjector::crash_host(Host& host) {
 
 FaultInjector::Repair FaultInjector::crash_all_collectors() {
   std::vector<Repair> repairs;
-  for (NodeId id{Role::kCollector, 0}; id.index < kReplicaCount; ++id.index) {
+  for (NodeId id{Role::kCollector, 0}; id.index < cluster_.storage.get_collector_count();
+       ++id.index) {
     repairs.push_back(crash_host(cluster_.network.hosts.at(id)));
   }
   return [repairs] {
@@ -183,6 +229,32 @@ FaultInjector::Repair FaultInjector::offset_clock(Host& host) {
   };
   restart_with_offset(scheduler_.draw_integer(-kSecondUs, kSecondUs));
   return std::bind_front(restart_with_offset, 0);
+}
+
+FaultInjector::Repair FaultInjector::step_clocks() {
+  const std::array sizes_us{3 * cluster_.timing.epoch_us, 7200 * kSecondUs,
+                            20 * 86'400 * kSecondUs};
+  const int sign = scheduler_.draw_boolean(0.6) ? 1 : -1;
+  const int64_t step_us = sign * sizes_us[scheduler_.draw_index(sizes_us.size())];
+  const double share = std::array{0.2, 0.6, 1.0}[scheduler_.draw_index(3)];
+  std::vector<Host*> hosts;
+  for (auto& [id, host] : cluster_.network.hosts) {
+    if (scheduler_.draw_boolean(share)) hosts.push_back(&host);
+  }
+  cluster_.checker.observe_clock_step();
+  const auto apply_step = [this, hosts](int64_t offset_us) {
+    for (Host* host : hosts) {
+      log_info("at {:.3f}: the clock of role {} and index {} steps by {} us",
+               convert_to_seconds(scheduler_.get_time_us()), static_cast<int>(host->id.role),
+               host->id.index, offset_us);
+      host->clock_step_us += offset_us;
+      // A router exits after a backward step, and its service manager starts it again.
+      if ((host->id.role == Role::kRouter && offset_us < 0) || scheduler_.draw_boolean(0.3))
+        stop_process (*host)();
+    }
+  };
+  apply_step(step_us);
+  return std::bind_front(apply_step, -step_us);
 }
 
 FaultInjector::Repair FaultInjector::change_link() {

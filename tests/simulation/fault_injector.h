@@ -20,6 +20,8 @@ class FaultInjector {
 
   // Each starts a fault and returns what ends it, or nothing if the fault does not apply.
   Repair stop_process(Host& host);
+  Repair stop_in_order(Host& host);
+  Repair restart_beside_dead_replica(int64_t duration_us);
   Repair crash_host(Host& host);
   Repair crash_all_collectors();
   Repair pause_process(Host& host);
@@ -28,6 +30,7 @@ class FaultInjector {
   Repair flip_bit(Host& host);
   Repair fail_writes(Host& host);
   Repair offset_clock(Host& host);
+  Repair step_clocks();
   Repair change_link();
   Repair drain_router(RouterId router);
 

@@ -20,6 +20,7 @@ struct Host {
   NodeId id;
   MemoryDisk disk;
   int64_t clock_offset_us = 0;
+  int64_t clock_step_us = 0;  // A further offset, which the node does not know.
   int stop_count = 0;
   int pause_count = 0;
   int inbound_block_count = 0;
@@ -80,7 +81,9 @@ class Process final : public Transport, public std::enable_shared_from_this<Proc
   void start_ticks(int64_t interval_us);
   void run_deferred_events();
 
-  int64_t get_time_us() const { return network_.scheduler.get_time_us() + host_.clock_offset_us; }
+  int64_t get_time_us() const {
+    return network_.scheduler.get_time_us() + host_.clock_offset_us + host_.clock_step_us;
+  }
   Host& get_host() const { return host_; }
 
   void send_message(NodeId destination, Message message) override;

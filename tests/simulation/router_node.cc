@@ -21,12 +21,12 @@ void inject_manifest_bug(InjectedBug bug, StoredObject& object) {
 void start_router(Cluster& cluster, Process& process) {
   Host& host = process.get_host();
   const auto handle_result = [&](int64_t, const UploadResult& result) {
-    if (result.is_saved) return cluster.checker.observe_acknowledgement(result.id);
+    if (result.is_saved) return cluster.storage_checker.observe_acknowledgement(result.id);
     cluster.checker.increment_counter("failed_upload");
   };
   auto& uploader = process.add_component<Uploader>(
-      UploaderOptions{cluster.timing, 1, cluster.max_spool_bytes}, process, handle_result,
-      &host.disk, &process.add_disk_executor());
+      UploaderOptions{cluster.timing, cluster.storage.shards, cluster.max_spool_bytes}, process,
+      handle_result, &host.disk, &process.add_disk_executor());
   auto& queue = process.add_component<CaptureQueue>();
   cluster.capture_queues[host.id.index] = &queue;
 
@@ -51,6 +51,8 @@ void start_router(Cluster& cluster, Process& process) {
       .sampler = {host.id.index, budget, static_cast<router::ContextIndex>(hop_count * hop_count)},
       .timing = cluster.timing,
       .incarnation = static_cast<uint64_t>(process.get_time_us()),
+      .shard_seed = cluster.bug == InjectedBug::kWrongShardSeed ? host.id.index : 0U,
+      .shards = cluster.storage.shards,
       .controller_count = kControllerCount};
   process.add_component<router::Router>(options, std::move(environment), process.get_time_us());
   process.start_ticks(100 * kMillisecondUs);

@@ -1,10 +1,15 @@
-// Usage: simulate FIRST_SEED SEED_COUNT. A single seed also prints the nodes' logs.
+// Usage: simulate FIRST_SEED SEED_COUNT [PROFILE]. A single seed also prints the nodes' logs.
 #include "common/base/log.h"
 #include "tests/simulation/simulation.h"
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 3) {
-    fmt::print(stderr, "usage: simulate FIRST_SEED SEED_COUNT\n");
+  using flowstitch::simulation::Profile;
+  const std::map<std::string, Profile> profiles{{"basic", Profile::kBasic},
+                                                {"storage", Profile::kStorage},
+                                                {"clock-steps", Profile::kClockSteps}};
+  const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");
+  if (argument_count < 3 || argument_count > 4 || profile == profiles.end()) {
+    fmt::print(stderr, "usage: simulate FIRST_SEED SEED_COUNT [basic|storage|clock-steps]\n");
     return 2;
   }
   const uint64_t first_seed = std::stoull(arguments[1]);
@@ -13,7 +18,7 @@ int main(int argument_count, char** arguments) {
   std::map<std::string, uint64_t> totals;
   uint64_t failure_count = 0;
   for (uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
-    const auto result = flowstitch::simulation::run_simulation(seed);
+    const auto result = flowstitch::simulation::run_simulation(seed, {}, profile->second);
     for (const auto& [property, description] : result.violations) {
       fmt::print("seed {}: property {} {}\n", seed, static_cast<int>(property), description);
     }

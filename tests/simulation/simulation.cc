@@ -8,6 +8,23 @@ namespace {
 constexpr Epoch kFaultEpochCount = 6;
 constexpr Epoch kMaxRecoveryEpochCount = 12;
 
+// Compares the epochs up to `last` that no replica of `shard` has deleted.
+bool have_equal_replicas(Cluster& cluster, uint16_t shard, Epoch last) {
+  std::vector<collector::LocalStore*> stores;
+  Epoch first = 0;
+  for (int replica = 0; replica < kReplicaCount; ++replica) {
+    stores.push_back(cluster.local_stores.at(shard * kReplicaCount + replica));
+    first = std::max(first, stores.back()->get_first_retained_epoch());
+  }
+  std::set<uint64_t> digests;
+  for (collector::LocalStore* store : stores) {
+    uint64_t digest = 0;
+    for (const auto& selection : store->select_epochs(first, last)) digest += selection.digest;
+    digests.insert(digest);
+  }
+  return first < last && digests.size() == 1;
+}
+
 // Returns why the cluster has not converged by `epoch`, which has ended, or an empty string.
 std::string find_divergence(Cluster& cluster, Epoch epoch) {
   int leader_count = 0;
@@ -15,15 +32,12 @@ std::string find_divergence(Cluster& cluster, Epoch epoch) {
     leader_count += controller->is_leader();
   if (leader_count != 1) return fmt::format("{} controllers lead", leader_count);
 
-  std::set<uint64_t> digests;
-  for (const auto& [index, store] : cluster.local_stores) {
-    if (!cluster.replicas[index]->get_health().is_caught_up) return "a replica has not caught up";
-    uint64_t digest = 0;
-    for (const collector::EpochSelection& selection : store->select_epochs(0, epoch))
-      digest += selection.digest;
-    digests.insert(digest);
+  for (const auto& [index, replica] : cluster.replicas) {
+    if (!replica->get_health().is_caught_up) return "a replica has not caught up";
   }
-  if (digests.size() > 1) return "the replicas hold different objects";
+  for (uint16_t shard = 0; shard < cluster.storage.shards.get_shard_count(); ++shard) {
+    if (!have_equal_replicas(cluster, shard, epoch)) return "the replicas hold different objects";
+  }
 
   const pb::CoverageSummary& summary = cluster.latest_summaries[epoch];
   if (!summary.is_final()) return "the report is not final";
@@ -61,7 +75,7 @@ void run_scenario(Cluster& cluster) {
   } while (!divergence.empty() && open_epoch < end_epoch);
   if (!divergence.empty()) cluster.checker.add_violation(Property::kConvergence, divergence);
 
-  cluster.pending_full_reads = {0, 1, 2};
+  for (const auto& [index, replica] : cluster.replicas) cluster.pending_full_reads.insert(index);
   const int64_t deadline_us = cluster.timing.get_end_us(open_epoch + kMaxRecoveryEpochCount);
   while (!cluster.pending_full_reads.empty() && scheduler.get_time_us() < deadline_us) {
     scheduler.run_until(scheduler.get_time_us() + kSecondUs);
@@ -77,8 +91,8 @@ void run_scenario(Cluster& cluster) {
 
 }  // namespace
 
-SimulationResult run_simulation(uint64_t seed, InjectedBug bug) {
-  Cluster cluster(seed, bug);
+SimulationResult run_simulation(uint64_t seed, InjectedBug bug, Profile profile) {
+  Cluster cluster(seed, bug, profile);
   try {
     run_scenario(cluster);
   } catch (const std::exception& error) {

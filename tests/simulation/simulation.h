@@ -7,7 +7,7 @@
 
 namespace flowstitch::simulation {
 
-// The five promises, and the two further properties that are checked.
+// The five promises, and the further properties that are checked.
 enum class Property {
   kRecordedOnce = 1,
   kDurable,
@@ -16,6 +16,7 @@ enum class Property {
   kExplicitGaps,
   kSingleLeader,
   kConvergence,
+  kRetention,
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -29,6 +30,16 @@ enum class InjectedBug {
   kHiddenCaptureDrops,   // Manifests omit the packets that a paused router lost.
   kUnguardedCommit,      // etcd ignores the leadership condition.
   kNoReplicaCopies,      // Copies between replicas are lost.
+  kWallClockAges,        // Retention measures the age of data with the wall clock.
+  kSingleRetentionVote,  // One replica's size limit withdraws an epoch from the whole shard.
+  kWrongShardSeed,       // Routers divide flows among the shards differently.
+};
+
+// Each profile adds to the one before it.
+enum class Profile {
+  kBasic,       // One shard that deletes nothing.
+  kStorage,     // Several shards, an added shard, retention limits and orderly restarts.
+  kClockSteps,  // Steps of up to 20 days on any set of nodes.
 };
 
 struct SimulationResult {
@@ -37,6 +48,7 @@ struct SimulationResult {
   std::map<std::string, uint64_t> counters;
 };
 
-SimulationResult run_simulation(uint64_t seed, InjectedBug bug = InjectedBug::kNone);
+SimulationResult run_simulation(uint64_t seed, InjectedBug bug = InjectedBug::kNone,
+                                Profile profile = Profile::kBasic);
 
 }  // namespace flowstitch::simulation

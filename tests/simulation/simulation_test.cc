@@ -8,32 +8,49 @@ namespace flowstitch::simulation {
 namespace {
 
 constexpr uint64_t kSeedCount = 150;
+constexpr uint64_t kStorageSeedCount = 20;
 
 class SimulationTest : public testing::Test {
  protected:
   SimulationTest() { set_log_level(LogLevel::kOff); }
 
-  static bool is_detected(InjectedBug bug, Property property) {
+  static bool is_detected(InjectedBug bug, Property property, Profile profile = Profile::kBasic) {
     for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
-      if (run_simulation(seed, bug).violations.contains(property)) return true;
+      if (run_simulation(seed, bug, profile).violations.contains(property)) return true;
     }
     return false;
+  }
+
+  // `counter_names` must each occur in some seed.
+  static void run_seeds(uint64_t seed_count, Profile profile,
+                        const std::vector<std::string>& counter_names) {
+    std::map<std::string, uint64_t> totals;
+    for (uint64_t seed = 0; seed < seed_count; ++seed) {
+      const SimulationResult result = run_simulation(seed, InjectedBug::kNone, profile);
+      for (const auto& [property, description] : result.violations) {
+        ADD_FAILURE() << "seed " << seed << " " << description;
+      }
+      for (const auto& [name, count] : result.counters) totals[name] += count;
+    }
+    for (const std::string& name : counter_names) {
+      EXPECT_GT(totals[name], 0) << "no seed exercises " << name;
+    }
   }
 };
 
 TEST_F(SimulationTest, KeepsEveryPromiseUnderRandomFaults) {
-  std::map<std::string, uint64_t> totals;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
-    const SimulationResult result = run_simulation(seed);
-    for (const auto& [property, description] : result.violations) {
-      ADD_FAILURE() << "seed " << seed << " " << description;
-    }
-    for (const auto& [name, count] : result.counters) totals[name] += count;
-  }
-  for (const char* name : {"gap_FENCED", "gap_OVERFLOW", "gap_CLOCK_ERROR", "failed_upload",
-                           "duplicate_record", "version_key_rotation", "unavailable_answer"}) {
-    EXPECT_GT(totals[name], 0) << "no seed exercises " << name;
-  }
+  run_seeds(kSeedCount, Profile::kBasic,
+            {"gap_FENCED", "gap_OVERFLOW", "gap_CLOCK_ERROR", "failed_upload", "duplicate_record",
+             "version_key_rotation", "unavailable_answer"});
+}
+
+TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {
+  run_seeds(kStorageSeedCount, Profile::kStorage,
+            {"deletion_by_age", "deletion_by_size", "fault_dead_replica"});
+}
+
+TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
+  run_seeds(kStorageSeedCount, Profile::kClockSteps, {"deletion_by_age", "fault_clock_step"});
 }
 
 // journal/simulation.md describes the bugs that these seeds exposed.
@@ -59,6 +76,14 @@ TEST_F(SimulationTest, EachCheckerDetectsAnInjectedBug) {
   EXPECT_TRUE(is_detected(InjectedBug::kHiddenCaptureDrops, Property::kExplicitGaps));
   EXPECT_TRUE(is_detected(InjectedBug::kUnguardedCommit, Property::kSingleLeader));
   EXPECT_TRUE(is_detected(InjectedBug::kNoReplicaCopies, Property::kConvergence));
+}
+
+TEST_F(SimulationTest, EachStorageCheckerDetectsAnInjectedBug) {
+  EXPECT_TRUE(is_detected(InjectedBug::kWallClockAges, Property::kRetention, Profile::kClockSteps));
+  EXPECT_TRUE(
+      is_detected(InjectedBug::kSingleRetentionVote, Property::kRetention, Profile::kStorage));
+  EXPECT_TRUE(
+      is_detected(InjectedBug::kWrongShardSeed, Property::kRecordedOnce, Profile::kStorage));
 }
 
 }  // namespace

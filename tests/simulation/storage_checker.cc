@@ -1,0 +1,161 @@
+#include "tests/simulation/storage_checker.h"
+
+#include <algorithm>
+
+#include "common/protocol/object_ids.h"
+
+namespace flowstitch::simulation {
+namespace {
+
+size_t hash_content(const StoredObject& object) {
+  return std::hash<std::string_view>()(object.content.view());
+}
+
+// The entries of `objects` in the epochs [first, end).
+template <typename Objects>
+auto select_objects(Objects& objects, Epoch first, Epoch end) {
+  return std::pair(objects.lower_bound({first}), objects.lower_bound({std::max(first, end)}));
+}
+
+}  // namespace
+
+StorageSetup draw_storage_setup(Scheduler& scheduler, const Timing& timing, Profile profile) {
+  collector::MaintenanceOptions limits{.scrub_interval_us = 2 * timing.epoch_us};
+  StorageSetup setup;
+  if (profile != Profile::kBasic) {
+    setup.shards = ShardLayout(scheduler.draw_boolean(0.25) ? 2 : 1);
+    if (scheduler.draw_boolean(0.3)) {
+      setup.shards.first_epochs.push_back(timing.get_epoch(scheduler.get_time_us()) +
+                                          scheduler.draw_integer(1, 6));
+    }
+    if (scheduler.draw_boolean(0.6))
+      limits.retention_us = scheduler.draw_integer(0, 4 * timing.epoch_us);
+  }
+  setup.limits.resize(size_t{setup.shards.get_shard_count()} * kReplicaCount, limits);
+  for (collector::MaintenanceOptions& replica_limits : setup.limits) {
+    if (profile != Profile::kBasic && scheduler.draw_boolean(0.25)) {
+      replica_limits.retention_bytes = scheduler.draw_integer(1, 80'000);
+    }
+  }
+  return setup;
+}
+
+void StorageChecker::observe_sync(uint16_t collector_index, const StoredObject& object,
+                                  int64_t clock_step_us) {
+  const ObservedObject first_copy{hash_content(object), scheduler_.get_time_us(), clock_step_us};
+  ObservedObject& observed =
+      shards_[collector_index / kReplicaCount].try_emplace(object.id, first_copy).first->second;
+  observed.max_clock_step_us = std::max(observed.max_clock_step_us, clock_step_us);
+  if (observed.synced_replicas.test(collector_index % kReplicaCount)) return;
+  checker_.observe_sync(object,
+                        observed.synced_replicas.set(collector_index % kReplicaCount).count());
+}
+
+void StorageChecker::observe_acknowledgement(const ObjectId& id, std::optional<uint16_t> shard) {
+  bool is_synced = false;
+  for (size_t index = 0; index < shards_.size(); ++index) {
+    const auto entry = shards_[index].find(id);
+    if (shard.value_or(index) != index || entry == shards_[index].end()) continue;
+    entry->second.acknowledged_us =
+        std::min(entry->second.acknowledged_us, scheduler_.get_time_us());
+    is_synced |= entry->second.synced_replicas.count() >= kQuorumSize;
+  }
+  if (!is_synced) {
+    checker_.add_violation(Property::kDurable,
+                           "no two disks have the acknowledged " + format_object_id(id));
+  }
+}
+
+void StorageChecker::check_deletion(uint16_t collector_index, Epoch epoch, uint64_t used_bytes) {
+  const collector::MaintenanceOptions& limits = setup_.limits[collector_index];
+  const bool is_full = used_bytes > limits.retention_bytes;
+  checker_.increment_counter(is_full ? "deletion_by_size" : "deletion_by_age");
+  for (auto [entry, end] =
+           select_objects(shards_[collector_index / kReplicaCount], epoch, epoch + 1);
+       entry != end; ++entry) {
+    ObservedObject& object = entry->second;
+    if (!object.synced_replicas.test(collector_index % kReplicaCount)) continue;
+    object.deleting_replicas.set(collector_index % kReplicaCount);
+  }
+  const int64_t age_us =
+      scheduler_.get_time_us() - find_origin_us(collector_index / kReplicaCount, epoch);
+  if (!is_full && age_us < limits.retention_us) {
+    checker_.add_violation(Property::kRetention,
+                           fmt::format("collector {} deletes epoch {} at the age of {} us",
+                                       collector_index, epoch, age_us));
+  }
+}
+
+void StorageChecker::check_read(const ObservedRead& read,
+                                std::span<const EpochSnapshotPointer> snapshots) {
+  checker_.increment_counter("quorum_read");
+  const uint16_t shard = read.collector_index / kReplicaCount;
+  check_withdrawn_epochs(shard, read.first_served_epoch);
+  const auto add_violation = [&](const char* text, const ObjectId& id) {
+    checker_.add_violation(Property::kDurable,
+                           fmt::format("a read of collector {} {} {}", read.collector_index, text,
+                                       format_object_id(id)));
+  };
+  Objects& objects = shards_[shard];
+  std::vector<ObjectId> ids;
+  for (const EpochSnapshotPointer& snapshot : snapshots) {
+    for (const StoredObject& object : snapshot->objects) {
+      ids.push_back(object.id);
+      const ObservedObject& observed = objects[object.id];
+      if (observed.synced_replicas.count() < kQuorumSize)
+        add_violation("uses the unsaved", object.id);
+      // Merge verifies a batch when it reads it.
+      if (object.id.kind != ObjectKind::kBatch && hash_content(object) != observed.content_hash) {
+        add_violation("uses the corrupt", object.id);
+      }
+    }
+  }
+  const Epoch first = std::max(read.first, read.first_served_epoch - 1);
+  for (auto [entry, end] = select_objects(objects, first, read.last + 1); entry != end; ++entry) {
+    if (is_required(read, entry->second) && !std::ranges::binary_search(ids, entry->first)) {
+      add_violation("lacks the acknowledged", entry->first);
+    }
+  }
+}
+
+// A replica whose clock was set back after it lost its disk cannot know that the epoch had begun.
+bool StorageChecker::is_required(const ObservedRead& read, const ObservedObject& object) {
+  return object.acknowledged_us < read.start_us && read.clock_step_us >= object.max_clock_step_us &&
+         (object.synced_replicas & ~object.deleting_replicas).count() >= kQuorumSize;
+}
+
+// An epoch's real age counts from its end, or from its first object if a wrong clock dated that.
+int64_t StorageChecker::find_origin_us(uint16_t shard, Epoch epoch) const {
+  int64_t first_sync_us = INT64_MAX;
+  bool is_misdated = false;
+  for (auto [entry, end] = select_objects(shards_[shard], epoch, epoch + 1); entry != end;
+       ++entry) {
+    first_sync_us = std::min(first_sync_us, entry->second.first_sync_us);
+    is_misdated |= entry->second.max_clock_step_us != 0;
+  }
+  return is_misdated ? first_sync_us : timing_.get_end_us(epoch);
+}
+
+void StorageChecker::check_withdrawn_epochs(uint16_t shard, Epoch first_served_epoch) {
+  const auto limits =
+      std::span(setup_.limits).subspan(size_t{shard} * kReplicaCount, kReplicaCount);
+  const int64_t now_us = scheduler_.get_time_us();
+  // Clocks that ran ahead for longer than the retention leave a boundary in the future. The check
+  // of convergence requires that the replicas remove it.
+  if (std::ranges::count(limits, UINT64_MAX, &collector::MaintenanceOptions::retention_bytes) <
+          kQuorumSize ||
+      first_served_epoch >= timing_.get_epoch(now_us)) {
+    return;
+  }
+  const auto [begin, end] =
+      select_objects(shards_[shard], setup_.shards.first_epochs[shard], first_served_epoch);
+  if (begin == end) return;
+  const Epoch epoch = std::prev(end)->first.epoch;
+  if (now_us - find_origin_us(shard, epoch) < limits[0].retention_us) {
+    checker_.add_violation(
+        Property::kRetention,
+        fmt::format("shard {} hides epoch {} before its retention age", shard, epoch));
+  }
+}
+
+}  // namespace flowstitch::simulation
