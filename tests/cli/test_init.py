@@ -70,3 +70,11 @@ def test_update_renames_and_retires_routers_and_prints_each_change(tmp_path):
     assert read_routers(tmp_path) == routers
     run_init(tmp_path, "z,b,4 b,c,1 b,d,2", "--update")
     assert "retired_epoch" not in read_routers(tmp_path)["c"]
+
+
+def test_added_shard_needs_three_hosts(tmp_path):
+    run_init(tmp_path, "a,b,1")
+    result = run_init(tmp_path, None, "--update", "--add-shard=c3,c4", expected_status=2)
+    assert "each shard needs exactly 3" in result.stderr
+    result = run_init(tmp_path, None, "--update", "--add-shard=c3,c4,c5")
+    assert "Added collector 3 at c3:7415" in result.stdout

@@ -159,8 +159,9 @@ def test_saved_batches_survive_a_wipe_of_each_replica_in_turn(shard):
 
 
 def test_retention_deletes_the_oldest_epoch_and_peers_do_not_restore_it(shard):
+    old_batches = {}
     for epoch in (shard.epoch - 2, shard.epoch - 1):
-        shard.upload_batches(epoch)
+        old_batches[epoch] = shard.upload_batches(epoch)
         shard.wait_for_three_copies(epoch)
     shard.kill_replica(0)
     shard.start_replica(0, "--retention-bytes", "14MB")
@@ -169,8 +170,8 @@ def test_retention_deletes_the_oldest_epoch_and_peers_do_not_restore_it(shard):
     shard.kill_replica(0)
     shard.start_replica(0)
     assert shard.wait_for_answer(0, shard.epoch) == saved
-    assert shard.read_replica(0, shard.epoch - 2) == set()
-    assert not shard.list_segments(0, shard.epoch - 2) and shard.list_segments(1, shard.epoch - 2)
-    # The next epoch is retained for its successor's merge, but not served.
+    assert not shard.list_segments(0, shard.epoch - 2)
+    assert shard.wait_for_answer(1, shard.epoch - 2) == old_batches[shard.epoch - 2]
+    # The next epoch is retained for its successor's merge, but only the peers can serve it.
     assert shard.list_segments(0, shard.epoch - 1)
-    assert shard.read_replica(0, shard.epoch - 1) == set()
+    assert [shard.read_replica(0, epoch) for epoch in old_batches] == [None, None]

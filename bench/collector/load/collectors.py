@@ -105,12 +105,19 @@ class Collectors:
         return self.directory / f"collector-{index}"
 
     def run_replica(
-        self, index: int, *options: object, launcher: Sequence[object] = ()
+        self,
+        index: int,
+        *options: object,
+        launcher: Sequence[object] = (),
+        clock_offset_us: int = 0,
     ) -> AbstractContextManager[int]:
         """See run_process. `launcher` is a command prefix, such as taskset with its options."""
         directory = self.get_data_directory(index)
         paths = ["--config", self.get_config_path(), "--data-directory", directory]
-        command = [*launcher, PROGRAM, "collector", "--index", index, *paths, *options]
+        role = ["collector"]
+        if clock_offset_us:
+            role = ["testbed-node", "collector", f"--clock-offset-us={clock_offset_us}"]
+        command = [*launcher, PROGRAM, *role, "--index", index, *paths, *options]
         return run_process(command, directory.with_suffix(".log"))
 
     def get_stored_bytes(self) -> int:

@@ -1,0 +1,80 @@
+"""Adds a shard while the testbed replays traffic, and lets its oracle check every epoch."""
+
+import json
+import time
+import tomllib
+from contextlib import ExitStack
+from pathlib import Path
+
+from cluster_support import PROGRAM, append_table, generate_scenario, run_flowstitch, start_cluster
+from collectors import find_free_ports, run_process
+
+EPOCH_COUNT = 5
+
+
+def write_scenario(directory):
+    """The collectors and routers restart in the first epoch, and so read the new configuration."""
+    path = generate_scenario(directory, f"--epochs={EPOCH_COUNT}", routers=4, flows=1000)
+    rows = [line.split(",") for line in (directory / "links.csv").read_text().splitlines()[1:]]
+    for index in range(3):
+        append_table(
+            path, "event", at=1 + index, kind="kill", node=f"collector:{index}", duration=0.1
+        )
+    for name in sorted({name for row in rows for name in row[:2]}):
+        append_table(path, "event", at=3.5, kind="kill", node=f"router:{name}", duration=0.1)
+    return path
+
+
+def add_shard(cluster):
+    """Returns the new shard's first epoch, which is the fourth of the run."""
+    config_path = Path(cluster.config_path)
+    epoch_seconds = cluster.description["epoch_us"] / 1e6
+    delay_seconds = (cluster.first_epoch + 1.5) * epoch_seconds - time.time()
+    options = ["--add-shard", *["127.0.0.1"] * 3, f"--shard-delay-seconds={delay_seconds}"]
+    output = run_flowstitch("init", "--update", *options, "--output", config_path.parent).stdout
+    assert f"which stores flows from epoch {cluster.first_epoch + 3}" in output
+
+    # The ports after the testbed's may be in use.
+    text = config_path.read_text()
+    collectors = tomllib.loads(text)["collector"][3:]
+    addresses = [collector[key] for collector in collectors for key in ("address", "api_address")]
+    for port, address in enumerate(addresses, find_free_ports()):
+        text = text.replace(address, f"127.0.0.1:{port}")
+    config_path.write_text(text)
+    return cluster.first_epoch + 3
+
+
+def test_added_shard_takes_half_of_the_later_flows_and_no_answer_changes(tmp_path):
+    scenario_path = write_scenario(tmp_path)
+    with start_cluster(
+        scenario_path, tmp_path / "run", "--demands"
+    ) as cluster, ExitStack() as stack:
+        shard_epoch = add_shard(cluster)
+        for index in range(3, 6):
+            options = ["--config", cluster.config_path, "--data-directory", tmp_path / str(index)]
+            command = [PROGRAM, "collector", f"--index={index}", *options]
+            stack.enter_context(run_process(command, tmp_path / f"{index}.log"))
+        summary = cluster.wait_for_summary()
+        assert summary["violations"] == []
+        for epoch in summary["epochs"][2:]:
+            assert epoch["missing_flow_count"] == 0
+
+        def count_records(epoch, **parameters):
+            [row] = cluster.get_json("/v1/epochs", epoch=epoch, **parameters)["epochs"]
+            return row["record_count"]
+
+        shares = [
+            count_records(epoch, local_shard="true") / count_records(epoch)
+            for epoch in (shard_epoch - 1, shard_epoch)
+        ]
+        assert shares[0] == 1 and 0.4 < shares[1] < 0.6
+
+        options = ["query", f"--epoch={shard_epoch - 1}", "--format=json"]
+        assert json.loads(cluster.run_client(*options))["summary"]["coverage"]["min_coverage"] == 1
+        new_collector = tomllib.loads(Path(cluster.config_path).read_text())["collector"][3]
+        options += [
+            "--config",
+            cluster.config_path,
+            f"--url=https://{new_collector['api_address']}",
+        ]
+        assert "ask a collector of shard 0" in run_flowstitch(*options, expected_status=1).stderr
