@@ -1,0 +1,244 @@
+#include "common/address_list/address_list.h"
+
+#include <algorithm>
+#include <cctype>
+#include <map>
+#include <string>
+
+#include "common/address_list/address_notation.h"
+#include "common/base/error.h"
+#include "common/formats/text.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr size_t kSampledRowCount = 1000;
+// Lesser numbers beside an address with host bits are usually scores.
+constexpr uint32_t kMinLikelyPrefixLength = 16;
+constexpr uint32_t kAddressCountUnit = 256;
+constexpr std::string_view kColumnHint = "or select one column with --prefix-column";
+
+using CellPointers = std::vector<const ListCell*>;
+
+bool is_single_address(const ListCell& cell) {
+  return cell.range && cell.range->first == cell.range->last &&
+         cell.text.find('/') == std::string::npos;
+}
+
+// 255.255.255.0 and 0.0.0.255 are masks if they follow an address.
+bool is_dotted_mask(const ListCell& cell) {
+  return (cell.text.starts_with("255.") || cell.text.starts_with("0.")) &&
+         try_parse_prefix_length(cell.text, 4);
+}
+
+bool is_explicit_length(const ListCell& cell) {
+  if (cell.text.empty() || cell.text.find_first_not_of("0123456789./") != std::string::npos) {
+    return false;
+  }
+  return cell.text.starts_with('/') || is_dotted_mask(cell) ||
+         cell.has_name_word({"mask", "netmask", "wildcard"}) ||
+         (!cell.range && cell.has_name_word({"length", "len", "prefixlen", "masklen", "prefix",
+                                             "cidr", "bits", "netblock", "subnet"}));
+}
+
+CellPointers find_address_cells(ListRow row) {
+  CellPointers cells;
+  for (const ListCell& cell : row) {
+    if (cell.range) cells.push_back(&cell);
+  }
+  const auto is_mask = [](const ListCell* cell) { return is_explicit_length(*cell); };
+  if (cells.size() == 2 && is_mask(cells[0]) != is_mask(cells[1])) std::erase_if(cells, is_mask);
+  return cells;
+}
+
+// The block that starts at `first`, if `text` is its prefix length or, as in the delegation files
+// of the registries, its number of addresses.
+std::optional<AddressRange> find_aligned_block(const NumericAddress& first, std::string_view text) {
+  if (const auto length = try_parse_prefix_length(text, first.ip_version)) {
+    const AddressRange prefix = make_prefix_range(first, *length);
+    return prefix.first == first ? std::optional(prefix) : std::nullopt;
+  }
+  const uint32_t count = try_parse_decimal(text).value_or(0);
+  const __uint128_t start = convert_to_integer(first);
+  if (first.ip_version != 4 || count == 0 || (start | count) % kAddressCountUnit != 0 ||
+      start + count - 1 > UINT32_MAX) {
+    return std::nullopt;
+  }
+  return AddressRange{first, convert_to_address(4, start + count - 1)};
+}
+
+bool is_likely_block_size(const NumericAddress& first, const ListCell& cell) {
+  if (find_aligned_block(first, cell.text)) return !cell.has_name_word({"port"});
+  return !cell.is_named() && first.ip_version == 4 &&
+         try_parse_prefix_length(cell.text, 4) >= kMinLikelyPrefixLength;
+}
+
+std::optional<AddressRange> find_two_column_range(const ListCell* first, const ListCell* last) {
+  if (!is_single_address(*first) || !is_single_address(*last)) return std::nullopt;
+  const auto is_end = [](const ListCell* cell) {
+    return cell->has_name_word({"end", "endip", "last", "to", "stop", "broadcast", "high", "max"});
+  };
+  if (is_end(first)) std::swap(first, last);
+  if (is_end(last)) return parse_range_notation(first->text + '-' + last->text);
+  const AddressRange range{first->range->first, last->range->first};
+  const bool has_common_first_byte = range.first.high >> 56 == range.last.high >> 56;
+  const bool has_block_bounds = convert_to_integer(range.first) % kAddressCountUnit == 0 &&
+                                (convert_to_integer(range.last) + 1) % kAddressCountUnit == 0;
+  const bool is_range = !last->is_named() && last == first + 1 && range.first <= range.last &&
+                        range.first.ip_version == range.last.ip_version &&
+                        (has_common_first_byte || has_block_bounds);
+  return is_range ? std::optional(range) : std::nullopt;
+}
+
+// Whether the first word of `text` is a mistyped IPv4 address, prefix or range.
+bool resembles_ipv4_address(std::string_view text) {
+  const std::string_view word = text.substr(0, text.find(' '));
+  return std::ranges::count(word, '.') >= 3 &&
+         word.find_first_not_of("0123456789./-*") == std::string_view::npos;
+}
+
+void check_not_hosts_file(ListRow row) {
+  if (row.size() >= 2 && (row[0].text == "0.0.0.0" || row[0].text == "127.0.0.1") &&
+      row[1].text.find('.') != std::string::npos &&
+      std::isalpha(static_cast<unsigned char>(row[1].text.back())) != 0) {
+    throw InputError("this is a hosts file; flows have no host names such as {}",
+                     quote_text(row[1].text));
+  }
+}
+
+void visit_rows(const AddressListSource& source, const ListRowHandler& handle_row) {
+  const std::string_view text = remove_byte_order_mark(source.text);
+  (is_json_list(text) ? visit_json_rows : visit_text_rows)(text, source.name, handle_row);
+}
+
+// The column that holds a block size in most of the first rows, whatever its name. Empty if none.
+std::string find_block_size_column(const AddressListSource& source) {
+  std::map<std::string, size_t> match_counts;
+  size_t row_count = 0;
+  size_t address_count = 0;
+  visit_rows(source, [&](ListRow row) {
+    const CellPointers addresses = find_address_cells(row);
+    if (addresses.size() == 1 && is_single_address(*addresses[0])) {
+      bool has_number = false;
+      for (const ListCell& cell : row) {
+        if (!try_parse_decimal(cell.text)) continue;
+        has_number = true;
+        match_counts[cell.column] += is_likely_block_size(addresses[0]->range->first, cell);
+      }
+      address_count += has_number;
+    }
+    return ++row_count < kSampledRowCount;
+  });
+  for (const auto& [column, count] : match_counts) {
+    if (2 * count > address_count) return column;
+  }
+  return {};
+}
+
+// Turns rows into entries.
+class EntryReader {
+ public:
+  EntryReader(std::string block_size_column, const ListEntryHandler& handle_entry)
+      : block_size_column_(std::move(block_size_column)), handle_entry_(handle_entry) {}
+
+  void read_row(ListRow row) {
+    check_cells(row);
+    const CellPointers addresses = find_address_cells(row);
+    if (addresses.empty()) return;
+    address_column_ = addresses[0]->column;
+    if (addresses.size() == 1) return read_address(row, *addresses[0]);
+    const bool is_enumeration = addresses.size() == row.size() && !row.back().is_named();
+    if (addresses.size() == 2) {
+      if (const auto range = find_two_column_range(addresses[0], addresses[1])) {
+        return add_entry(*range, row, addresses);
+      }
+    }
+    if (!is_enumeration) {
+      throw InputError("columns {} and {} both hold addresses; name them start and end, {}",
+                       addresses[0]->column, addresses[1]->column, kColumnHint);
+    }
+    for (const ListCell* cell : addresses) handle_entry_(*cell->range, {});
+  }
+
+  bool has_entry() const { return address_column_.has_value(); }
+
+ private:
+  void check_cells(ListRow row) const {
+    check_not_hosts_file(row);
+    for (const ListCell& cell : row) {
+      if (cell.range || cell.text.empty()) continue;
+      if (cell.column == address_column_ || resembles_ipv4_address(cell.text)) {
+        parse_range_notation(cell.text);
+      }
+    }
+  }
+
+  void read_address(ListRow row, const ListCell& address) const {
+    const auto size_cell = std::ranges::find_if(row, [&](const ListCell& cell) {
+      return &cell != &address && !cell.text.empty() &&
+             (is_explicit_length(cell) || cell.column == block_size_column_);
+    });
+    if (size_cell == row.end() || !is_single_address(address)) {
+      return add_entry(*address.range, row, {&address});
+    }
+    const std::string_view size = size_cell->text;
+    const std::optional<AddressRange> block =
+        is_explicit_length(*size_cell)
+            ? parse_range_notation(
+                  fmt::format("{}/{}", address.text, size.substr(size.starts_with('/'))))
+            : find_aligned_block(address.range->first, size);
+    if (!block) {
+      throw InputError(
+          "column {} resembles a prefix length, but {}/{:.20} is not a network; name it mask, {}",
+          size_cell->column, address.text, size, kColumnHint);
+    }
+    add_entry(*block, row, {&address, &*size_cell});
+  }
+
+  void add_entry(const AddressRange& range, ListRow row, const CellPointers& used_cells) const {
+    CellPointers other_cells;
+    for (const ListCell& cell : row) {
+      if (std::ranges::count(used_cells, &cell) == 0) other_cells.push_back(&cell);
+    }
+    handle_entry_(range, other_cells);
+  }
+
+  std::string block_size_column_;
+  const ListEntryHandler& handle_entry_;
+  std::optional<std::string> address_column_;  // That of the last entry.
+};
+
+}  // namespace
+
+void visit_address_list(const AddressListSource& source, const ListEntryHandler& handle_entry) {
+  if (source.text.find('\0') != std::string_view::npos) {
+    throw InputError("{} contains NUL bytes; save it as CSV in UTF-8", source.name);
+  }
+  const std::string column = normalize_name(source.column);
+  EntryReader reader(column.empty() ? find_block_size_column(source) : "", handle_entry);
+  visit_rows(source, [&](ListRow row) {
+    if (!column.empty()) {
+      const auto cell = std::ranges::find(row, column, &ListCell::column);
+      row = {cell, cell == row.end() ? cell : cell + 1};
+    }
+    reader.read_row(row);
+    return true;
+  });
+  if (!reader.has_entry()) {
+    throw InputError("{} has no IP address{}", source.name,
+                     column.empty() ? "" : " in column " + column);
+  }
+}
+
+std::vector<AddressRange> parse_address_list(const AddressListSource& source) {
+  std::vector<AddressRange> ranges;
+  visit_address_list(source, [&](const AddressRange& range, const CellPointers& /*other_cells*/) {
+    if (ranges.size() == kMaxAddressListSize) {
+      throw InputError("the list exceeds the limit of {} entries", kMaxAddressListSize);
+    }
+    ranges.push_back(range);
+  });
+  return ranges;
+}
+
+}  // namespace flowstitch

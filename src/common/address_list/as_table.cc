@@ -1,0 +1,122 @@
+#include "common/address_list/as_table.h"
+
+#include <algorithm>
+
+#include "common/address_list/address_list.h"
+#include "common/address_list/address_notation.h"
+#include "common/address_list/maxmind_reader.h"
+#include "common/base/file.h"
+#include "common/batch/byte_io.h"
+#include "common/formats/text.h"
+
+namespace flowstitch {
+namespace {
+
+// The magic and the format version. Each boundary follows as its IP version (1 byte), address (4 or
+// 16 bytes) and AS number (4 bytes).
+constexpr std::string_view kEncodedTableHeader("FSAS\1\0\0\0", 8);
+
+uint32_t find_as_cell(const std::vector<const ListCell*>& cells) {
+  for (const ListCell* cell : cells) {
+    if (cell->is_named() && !cell->has_name_word({"as", "asn", "autonomous", "origin"})) continue;
+    if (const auto as_number = try_parse_as_number(cell->text)) return *as_number;
+  }
+  throw InputError("the row has no AS number in a column named asn, or in one without a name");
+}
+
+}  // namespace
+
+std::optional<uint32_t> try_parse_as_number(std::string_view text) {
+  if (text.starts_with("AS") || text.starts_with("as")) text = trim_spaces(text.substr(2));
+  const size_t end = text.find_first_of("_,");
+  const bool has_thousands_separator = end <= 3 && text[end] == ',' && text.size() == end + 4;
+  return has_thousands_separator ? std::nullopt : try_parse_decimal(text.substr(0, end));
+}
+
+AsTable::AsTable(std::vector<AsEntry> entries) {
+  entries.insert(entries.begin(), {{make_prefix_range({4}, 0)}, {make_prefix_range({6}, 0)}});
+  std::ranges::stable_sort(entries, [](const AsEntry& left, const AsEntry& right) {
+    return left.range.first != right.range.first ? left.range.first < right.range.first
+                                                 : left.range.last > right.range.last;
+  });
+  std::vector<AsEntry> open_entries;  // Those that contain the current address, innermost last.
+  const auto close_innermost_entry = [&] {
+    const NumericAddress last = open_entries.back().range.last;
+    while (!open_entries.empty() && open_entries.back().range.last <= last) open_entries.pop_back();
+    if (open_entries.empty()) return;
+    add_boundary(convert_to_address(last.ip_version, convert_to_integer(last) + 1),
+                 open_entries.back().as_number);
+  };
+  for (const AsEntry& entry : entries) {
+    while (!open_entries.empty() && open_entries.back().range.last < entry.range.first) {
+      close_innermost_entry();
+    }
+    add_boundary(entry.range.first, entry.as_number);
+    open_entries.push_back(entry);
+  }
+  while (!open_entries.empty()) close_innermost_entry();
+}
+
+void AsTable::add_boundary(const NumericAddress& first, uint32_t as_number) {
+  if (!boundaries_.empty() && boundaries_.back().first == first) boundaries_.pop_back();
+  if (boundaries_.empty() || boundaries_.back().as_number != as_number) {
+    boundaries_.push_back({first, as_number});
+  }
+}
+
+uint32_t AsTable::find_as_number(const NumericAddress& address) const {
+  const auto next = std::ranges::upper_bound(boundaries_, address, {}, &Boundary::first);
+  return next == boundaries_.begin() ? 0 : std::prev(next)->as_number;
+}
+
+std::string AsTable::encode_table() const {
+  std::string bytes(kEncodedTableHeader);
+  for (const auto& [first, as_number] : boundaries_) {
+    const IpAddress address = first.get_bytes();
+    append_value(static_cast<uint8_t>(first.ip_version), bytes);
+    bytes.append(address.begin(), address.begin() + get_address_bit_count(first.ip_version) / 8);
+    append_value(as_number, bytes);
+  }
+  return bytes;
+}
+
+AsTable AsTable::decode_table(std::string_view bytes) {
+  AsTable table;
+  for (ByteCursor cursor(bytes); cursor.get_remaining_size() > 0;) {
+    const auto ip_version = cursor.read_value<uint8_t>();
+    const size_t size = get_address_bit_count(ip_version) / 8;
+    if (cursor.get_remaining_size() < size + sizeof(uint32_t)) {
+      throw InputError("the encoded AS table is truncated");
+    }
+    IpAddress address{};
+    std::copy_n(cursor.read_bytes(size), size, address.begin());
+    const NumericAddress first = make_numeric_address(address, ip_version);
+    if (!table.boundaries_.empty() && first <= table.boundaries_.back().first) {
+      throw InputError("the encoded AS table is not sorted");
+    }
+    table.boundaries_.push_back({first, cursor.read_value<uint32_t>()});
+  }
+  return table;
+}
+
+AsTable AsTable::parse_table(std::string_view bytes, std::string_view source_name) {
+  if (bytes.starts_with(kEncodedTableHeader)) {
+    return decode_table(bytes.substr(kEncodedTableHeader.size()));
+  }
+  std::vector<AsEntry> entries;
+  visit_address_list({bytes, source_name}, [&](const AddressRange& range, const auto& cells) {
+    if (entries.size() == kMaxAsEntryCount) {
+      throw InputError("the AS table exceeds the limit of {} entries", kMaxAsEntryCount);
+    }
+    entries.push_back({range, find_as_cell(cells)});
+  });
+  return AsTable(std::move(entries));
+}
+
+AsTable AsTable::read_table(const std::string& path) {
+  const std::string bytes = read_file(path, kMaxInputFileBytes);
+  return is_maxmind_database(bytes) ? AsTable(read_maxmind_entries(path))
+                                    : parse_table(bytes, path);
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,171 @@
+#include "common/address_list/list_rows.h"
+
+#include <absl/strings/str_split.h>
+
+#include <algorithm>
+#include <vector>
+
+#include "common/address_list/address_notation.h"
+#include "common/base/error.h"
+#include "common/formats/row_splitter.h"
+#include "common/formats/text.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr size_t kMaxPreambleLineCount = 100;
+constexpr size_t kMaxListColumnCount = 1000;
+constexpr size_t kMaxLinesPerRow = 50;
+
+using ListCells = std::vector<ListCell>;
+
+bool has_address(const ListCell& cell) { return cell.range.has_value(); }
+
+bool is_list_comment(std::string_view line) {
+  return is_ignored_line(line) || line.starts_with("; ") || trim_spaces(line).starts_with("//");
+}
+
+// Removes one row from `text`. A line with unbalanced quotes is split at every separator, because
+// block lists do not quote their free text.
+std::vector<std::string> take_fields(std::string_view& text, char separator) {
+  const std::string line(take_line(text));
+  if (line.size() > kMaxRowBytes) throw InputError("the row exceeds {} bytes", kMaxRowBytes);
+  if (separator == ' ') return absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+  if (line.find('"') != std::string::npos) {
+    RowSplitter splitter(separator);
+    std::string_view remaining = text;
+    RowSplitter::Result result = splitter.add_line(line);
+    for (size_t count = 1; count < kMaxLinesPerRow; ++count) {
+      if (result != RowSplitter::Result::kInsideQuotes) break;
+      result = splitter.add_line(take_line(remaining));
+    }
+    if (result == RowSplitter::Result::kComplete) {
+      text = remaining;
+      return splitter.get_fields();
+    }
+  }
+  return absl::StrSplit(line, separator);
+}
+
+class TextRowReader {
+ public:
+  // Removes one row from `text`. Returns no cells for the rows before the first address.
+  ListCells take_row(std::string_view& text) {
+    const std::string_view row_start = text;
+    ListCells cells = take_cells(text);
+    if (has_entry_) return cells;
+    const auto address = std::ranges::find_if(cells, has_address);
+    if (address == cells.end()) {
+      if (preamble_.size() == kMaxPreambleLineCount) {
+        throw InputError("the first {} rows have no IP address", kMaxPreambleLineCount);
+      }
+      preamble_.push_back(row_start);
+      return {};
+    }
+    has_entry_ = true;
+    read_header(address - cells.begin());
+    text = row_start;
+    return make_cells(take_fields(text, separator_));
+  }
+
+ private:
+  // A comment that follows an address ends the row.
+  ListCells make_cells(const std::vector<std::string>& fields) const {
+    if (fields.size() > kMaxListColumnCount) {
+      throw InputError("the row has more than {} fields", kMaxListColumnCount);
+    }
+    ListCells cells;
+    bool follows_address = false;
+    for (const std::string_view field : fields) {
+      const size_t index = cells.size();
+      const bool is_named = index < names_.size() && !names_[index].empty();
+      const size_t comment = std::min(field.find('#'), field.find(" //"));
+      cells.emplace_back(is_named ? names_[index] : std::to_string(index + 1),
+                         field.substr(0, comment));
+      follows_address |= has_address(cells.back());
+      if (follows_address && comment != std::string_view::npos && !has_columns()) break;
+    }
+    return cells;
+  }
+
+  // Without a header of several columns, each row may have its own separator.
+  ListCells take_cells(std::string_view& text) {
+    std::string separators(1, separator_);
+    if (!has_columns()) separators.append(kFieldSeparators).push_back(' ');
+    for (const char separator : separators) {
+      std::string_view remaining = text;
+      ListCells cells = make_cells(take_fields(remaining, separator));
+      // Spaces also separate the words of a title, which may mention an address.
+      const auto address = std::ranges::find_if(cells, has_address);
+      if (address == cells.end() || (separator == ' ' && address != cells.begin())) continue;
+      if (separator != ' ' || !has_entry_) separator_ = separator;
+      text = remaining;
+      return cells;
+    }
+    return make_cells(take_fields(text, text.starts_with(';') ? ';' : separator_));
+  }
+
+  // The header is the last row before the first entry that has text in the address column.
+  void read_header(size_t address_index) {
+    for (; !preamble_.empty(); preamble_.pop_back()) {
+      const std::vector<std::string> fields = take_fields(preamble_.back(), separator_);
+      if (address_index >= fields.size()) continue;
+      const std::string_view text = trim_spaces(fields[address_index]);
+      if (text.find_first_not_of("-:=") == std::string_view::npos) continue;
+      const bool is_address_name = ListCell(normalize_name(text), "")
+                                       .has_name_word({"ip", "addr", "address", "cidr", "prefix",
+                                                       "network", "subnet", "start", "first"});
+      // A host name or a mistyped address is an invalid entry, not a title.
+      if (!is_address_name && text.find(' ') == std::string_view::npos &&
+          text.find_first_of(".:") < text.size() - 1) {
+        parse_range_notation(text);
+      }
+      if (names_.empty() && (is_address_name || separator_ != ' ')) {
+        std::ranges::transform(fields, std::back_inserter(names_), normalize_name);
+      }
+      if (is_address_name) return;
+    }
+  }
+
+  bool has_columns() const { return names_.size() > 1; }
+
+  std::vector<std::string_view> preamble_;  // The text from each row before the first entry.
+  std::vector<std::string> names_;
+  char separator_ = ',';
+  bool has_entry_ = false;
+};
+
+}  // namespace
+
+ListCell::ListCell(std::string column_name, std::string_view cell_text)
+    : column(std::move(column_name)),
+      text(trim_spaces(cell_text)),
+      range(try_parse_range_notation(remove_port_suffix(text))) {}
+
+bool ListCell::is_named() const { return !try_parse_decimal(column); }
+
+bool ListCell::has_name_word(std::initializer_list<std::string_view> words) const {
+  for (const absl::string_view word : absl::StrSplit(column, absl::ByAnyChar("_."))) {
+    if (std::ranges::count(words, std::string_view(word.data(), word.size())) > 0) return true;
+  }
+  return false;
+}
+
+void visit_text_rows(std::string_view text, std::string_view source_name,
+                     const ListRowHandler& handle_row) {
+  TextRowReader reader;
+  for (size_t line_number = 1; !text.empty();) {
+    std::string_view remaining = text;
+    try {
+      if (!is_list_comment(take_line(remaining))) {
+        remaining = text;
+        if (!handle_row(reader.take_row(remaining))) return;
+      }
+    } catch (const InputError& error) {
+      throw InputError("{}:{}: {}", source_name, line_number, error.what());
+    }
+    for (; text.size() > remaining.size(); ++line_number) take_line(text);
+  }
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,109 @@
+#include "common/address_list/address_list.h"
+
+#include <gtest/gtest.h>
+
+#include "common/base/error.h"
+
+namespace flowstitch {
+namespace {
+
+// The entries separated by spaces, or the error message.
+std::string read_list(std::string_view text, std::string_view column = "") {
+  std::string entries;
+  try {
+    for (const AddressRange& range : parse_address_list({text, "list", column})) {
+      entries += ' ' + format_address_range(range);
+    }
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  return entries.substr(1);
+}
+
+TEST(AddressListTest, ReadsEveryNotationOfOneNetwork) {
+  for (const char* text : {
+           "203.0.113.0/24",
+           "network,mask\n203.0.113.0,24\n",
+           "Netmask;Network\r\n255.255.255.0;203.0.113.10\r\n",
+           "Netz,Maske\n203.0.113.0,24\n",
+           "203.0.113.0,24\n",
+           "203.0.113.0 /24\n",
+           "203.0.113.0 255.255.255.0\n",
+           "203.0.113.0 0.0.0.255\n",
+           "203.0.113.0/255.255.255.0\n",
+           "203.0.113.0,203.0.113.255,US\n",
+           "Threat feed\n\"203.0.113.0\",\"203.0.113.255\",\"3405803776\"\n",
+           "203.0.113.0-203.0.113.255\n",
+           "203.0.113.0 - 255 # scanners, such as 192.0.2.1\n",
+           "::ffff:203.0.113.0/120\n",
+           "# Top\nStart\tEnd\tNetblock\tName\n203.000.113.000\t203.000.113.255\t24\ta \"b\", c\n",
+           "Start End\n203.0.113.0 203.0.113.255\n",
+           "; Updated daily\n;\n203.0.113.0/24 ; SBL1\n; 192.0.2.0/24 ; SBL2\n;end\n",
+           "registry|ZZ|ipv4|203.0.113.0|256|20270108|assigned\n",
+           "| Note | CIDR |\n|---|---|\n| bot #1 | 203.0.113.0/24 |\n",
+           "note,prefix\n\"two\nlines\",203.0.113.0/24\nwithdrawn,\n",
+           "{\"cidr\":\"203.0.113.0/"
+           "24\",\"sblid\":\"SBL1\"}\n{\"type\":\"metadata\",\"size\":24}\n",
+           R"([{"start": "203.0.113.0", "end": "203.0.113.255"}])",
+           "\uFEFF{\n\"prefixes\": [\"203.0.113.0/24\"]\n}",
+       }) {
+    EXPECT_EQ(read_list(text), "203.0.113.0/24") << text;
+  }
+}
+
+TEST(AddressListTest, ReadsEveryNotationOfOneAddress) {
+  for (const char* text : {"::ffff:203.0.113.10", "::FFFF:cb00:710a", "203[.]0[.]113[.]10",
+                           "203.0.113.10:443", "203.0.113.10\t5\n", "203.0.113.10 command server\n",
+                           "203.0.113.10#seen\n", "source.ip,port\n203.0.113.10,31\n",
+                           "####\n\"first_seen_utc\",\"dst_ip\",\"dst_port\"\n\"2027-01-08 "
+                           "12:56:10\",\"203.0.113.10\",\"22\"\n"}) {
+    EXPECT_EQ(read_list(text), "203.0.113.10") << text;
+  }
+}
+
+TEST(AddressListTest, OmitsNoAddressOfARow) {
+  EXPECT_EQ(read_list("192.0.2.1, 198.51.100.7\n10.0.0.1 10.0.0.2 10.0.0.0/30\n"),
+            "192.0.2.1 198.51.100.7 10.0.0.1 10.0.0.2 10.0.0.0/30");
+  EXPECT_EQ(read_list("ipv4,ipv6\n192.0.2.1,\n,2001:db8::1\n"), "192.0.2.1 2001:db8::1");
+  EXPECT_EQ(read_list("[2001:db8::1]:443\n2001:db8::,48\n192.0.2.3-192.0.2.9\n"),
+            "2001:db8::1 2001:db8::/48 192.0.2.3-192.0.2.9");
+}
+
+TEST(AddressListTest, ReadsOnlyTheSelectedColumn) {
+  EXPECT_EQ(read_list("Src IP,Dst IP\n10.0.0.1,10.0.0.2\n", "dst ip"), "10.0.0.2");
+  EXPECT_EQ(read_list("203.0.113.10,22\n", "1"), "203.0.113.10");
+  EXPECT_EQ(read_list("ip\n10.0.0.1\n", "host"), "list has no IP address in column host");
+}
+
+TEST(AddressListTest, RefusesInvalidAndAmbiguousRows) {
+  for (const auto& [text, message] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"", "list has no IP address"},
+           {"prefix\n# none\n", "list has no IP address"},
+           {"192.0.2.1\n\n192.0.2.300\n", "list:3: '192.0.2.300' is not an IP address"},
+           {"192.0.2.300\n192.0.2.1\n", "'192.0.2.300' is not"},
+           {"name,ip\nbot,example.org\nbot,192.0.2.1\n", "'example.org' is not"},
+           {"192.0.2.1\n2001:db8:::1\n", "list:2: '2001:db8:::1' is not"},
+           {"192.0.2.9-192.0.2.1\n10.0.0.1\n", "ascending range"},
+           {"start,end\n192.0.2.9,192.0.2.1\n", "ascending range"},
+           {"192.0.2.0,192.0.2.256\n", "'192.0.2.256' is not"},
+           {"network,mask\n192.0.2.0,33\n", "'192.0.2.0/33' is not"},
+           {"network,mask\n192.0.2.0,255.0.255.0\n", "is not"},
+           {"src_ip,dst_ip\n10.0.0.1,10.0.0.2\n", "columns src_ip and dst_ip both hold"},
+           {"203.0.113.10,24\n", "column 2 resembles a prefix length"},
+           {"0.0.0.0 malware.example\n", "hosts file"},
+           {"{\"ip\":\"192.0.2.1\"}\n{\"ip\":\"example.org\"}\n", "list:2: 'example.org' is not"},
+           {"{\"ip\":\"192.0.2.1\"}\n{\"ip\":\"192.0", "list:2: invalid JSON"},
+       }) {
+    EXPECT_NE(read_list(text).find(message), std::string::npos) << text << read_list(text);
+  }
+}
+
+TEST(AddressListTest, RefusesMoreEntriesThanTheLimit) {
+  std::string text;
+  for (size_t index = 0; index <= kMaxAddressListSize; ++index)
+    text += index % 500 ? ",::1" : "\n::1";
+  EXPECT_NE(read_list(text, "").find("exceeds the limit of 300000"), std::string::npos);
+}
+
+}  // namespace
+}  // namespace flowstitch

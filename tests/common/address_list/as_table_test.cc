@@ -1,0 +1,103 @@
+#include "common/address_list/as_table.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+#include <random>
+
+#include "common/base/error.h"
+#include "common/base/file.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch {
+namespace {
+
+using namespace std::string_literals;
+
+uint32_t find_as(const AsTable& table, const char* address) {
+  return table.find_as_number(parse_address_range(address).first);
+}
+
+// An IPv6 database with 24-bit records: 0.0.0.0/1 is AS 64500, and 8000::/1 is AS 64501.
+// 4000::/2 is an alias of the IPv4 subtree.
+std::string make_maxmind_database() {
+  const auto encode_text = [](const std::string& text) {
+    return static_cast<char>(0x40 | text.size()) + text;
+  };
+  const std::string ipv4_data = "\xE1" + encode_text("autonomous_system_number") + "\xC2\xFB\xF4";
+  const std::string ipv6_data = "\xE1" + encode_text("asn") + encode_text("AS64501");
+  constexpr size_t kNodeCount = 97;
+  constexpr size_t kDataOffset = kNodeCount + 16;
+  std::vector<std::array<size_t, 2>> nodes;
+  for (size_t node = 0; node < kNodeCount; ++node) nodes.push_back({node + 1, kNodeCount});
+  nodes[0][1] = kDataOffset + ipv4_data.size();
+  nodes[1][1] = kNodeCount - 1;
+  nodes.back()[0] = kDataOffset;
+  std::string bytes;
+  for (const auto& records : nodes) {
+    for (const size_t record : records) bytes += "\0\0"s + static_cast<char>(record);
+  }
+  bytes += std::string(16, '\0') + ipv4_data + ipv6_data + "\xAB\xCD\xEFMaxMind.com\xE9";
+  for (const auto& [key, value] : std::initializer_list<std::pair<std::string, std::string>>{
+           {"node_count", "\xC1\x61"},
+           {"record_size", "\xA1\x18"},
+           {"ip_version", "\xA1\x06"},
+           {"database_type", encode_text("Test")},
+           {"languages", "\0\4"s},
+           {"binary_format_major_version", "\xA1\x02"},
+           {"binary_format_minor_version", "\xA0"},
+           {"build_epoch", "\1\2\1"},
+           {"description", "\xE1" + encode_text("en") + encode_text("Test")}}) {
+    bytes += encode_text(key) + value;
+  }
+  return bytes;
+}
+
+TEST(AsTableTest, ReadsAMaxMindDatabase) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/asn.mmdb";
+  write_file(path, make_maxmind_database());
+  const AsTable table = AsTable::read_table(path);
+  EXPECT_EQ(find_as(table, "127.255.255.255"), 64500);
+  EXPECT_EQ(find_as(table, "128.0.0.0"), 0);
+  EXPECT_EQ(find_as(table, "4000::1"), 0);
+  EXPECT_EQ(find_as(table, "fd00::1"), 64501);
+  write_file(path, make_maxmind_database().substr(300));
+  EXPECT_THROW(AsTable::read_table(path), InputError);
+}
+
+TEST(AsTableTest, ReadsPrefixTables) {
+  for (const char* text : {"prefix,asn\n192.0.2.0/24,AS64500\n", "192.0.2.0\t24\t64500_64501\n",
+                           "id,network,autonomous_system_number\n7,192.0.2.0/24,64500\n",
+                           "192.0.2.0\t192.0.2.255\t64500\tZZ\tExample, Inc.\n",
+                           "64500,192.0.2.0/24\n", "; Routes\n192.0.2.0/24 64500\n"}) {
+    const AsTable table = AsTable::parse_table(text, "table");
+    EXPECT_EQ(find_as(table, "192.0.2.255"), 64500) << text;
+    EXPECT_EQ(find_as(table, "192.0.3.0"), 0) << text;
+  }
+  EXPECT_THROW(AsTable::parse_table("prefix,score\n192.0.2.0/24,7\n", "table"), InputError);
+}
+
+TEST(AsTableTest, TheLongestPrefixDecidesAfterEncoding) {
+  std::mt19937 random(1);
+  std::vector<AsEntry> entries;  // By ascending length.
+  for (uint32_t index = 0; index < 60; ++index) {
+    entries.push_back(
+        {make_prefix_range(convert_to_address(4, random()), 3 + index / 10), index % 7});
+  }
+  const std::string encoded = AsTable(entries).encode_table();
+  const AsTable table = AsTable::parse_table(encoded, "table");
+  for (uint32_t index = 0; index < 512; ++index) {
+    const NumericAddress address = convert_to_address(4, index / 2 << 24 | index % 2 * 0xFFFFFF);
+    uint32_t expected = 0;
+    for (const auto& [range, as_number] : entries) {
+      if (range.first <= address && address <= range.last) expected = as_number;
+    }
+    EXPECT_EQ(table.find_as_number(address), expected) << index;
+  }
+  EXPECT_EQ(find_as(table, "::1"), 0);
+  EXPECT_THROW(AsTable::parse_table(encoded.substr(0, encoded.size() - 1), "table"), InputError);
+}
+
+}  // namespace
+}  // namespace flowstitch
