@@ -17,10 +17,9 @@ void run_meter(const MeterCommandOptions& options) {
     meter_options.reorder_window_us = convert_to_us(*options.reorder_seconds);
   }
   setvbuf(stdout, nullptr, _IONBF, 0);  // A second buffer would divide each write in two.
-  router::meter_capture(
-      options.capture_path, meter_options,
-      options.format == "csv" ? router::MeterFormat::kCsv : router::MeterFormat::kJsonLines,
-      stdout);
+  router::meter_capture(options.capture_path, meter_options,
+                        options.format == "csv" ? ResultFormat::kCsv : ResultFormat::kJsonLines,
+                        stdout);
 }
 
 void add_meter_command(CLI::App& app) {

@@ -4,8 +4,12 @@
 
 #include "cli/client_options.h"
 #include "client/api/query_client.h"
-#include "client/console/coverage_text.h"
-#include "collector/query/query_parser.h"
+#include "client/console/query_text.h"
+#include "collector/query/request/query_parser.h"
+#include "collector/query/request/request_body.h"
+#include "common/address_list/address_list.h"
+#include "common/base/file.h"
+#include "common/formats/text.h"
 
 namespace flowstitch {
 namespace {
@@ -15,8 +19,28 @@ struct QueryOptions {
   TimeRangeOptions time_range;
   std::map<std::string, std::vector<std::string>> parameters;
   std::optional<std::string> prefix_path;
+  std::optional<std::string> as_table_path;
   bool has_records = false;
+  bool is_quiet = false;
 };
+
+// Both files are parsed here, so that an error names the file and the request is small.
+void add_input_files(const QueryOptions& options, ApiRequest& request) {
+  if (options.prefix_path) {
+    const std::string column = request.get_text("prefix_column").value_or("");
+    request.parameters.erase("prefix_column");
+    request.method = "POST";
+    const std::string text = read_file(*options.prefix_path, kMaxInputFileBytes);
+    for (const AddressRange& range : parse_address_list({text, *options.prefix_path, column})) {
+      request.body += format_address_range(range) + '\n';
+    }
+  }
+  if (options.as_table_path) {
+    collector::append_body_part(collector::kAsTableSizeParameter,
+                                AsTable::read_table(*options.as_table_path).encode_table(),
+                                request);
+  }
+}
 
 void run_query(const QueryOptions& options) {
   ApiRequest request{.path = options.has_records ? "/v1/records" : "/v1/flows"};
@@ -25,14 +49,11 @@ void run_query(const QueryOptions& options) {
     for (const std::string& value : values) request.parameters.emplace(name, value);
   }
   if (!request.parameters.contains("format")) request.parameters.emplace("format", "table");
-  if (options.prefix_path) {
-    request.method = "POST";
-    request.body = collector::read_prefix_file(*options.prefix_path);
-  }
+  add_input_files(options, request);
   const std::string summary =
       client::stream_query(make_api_client(options.client), request, write_standard_output);
   fflush(stdout);
-  fputs(client::format_query_summary(summary).c_str(), stderr);
+  fputs(client::format_query_notes(summary, options.is_quiet).c_str(), stderr);
 }
 
 void add_query_command(CLI::App& app) {
@@ -42,6 +63,8 @@ void add_query_command(CLI::App& app) {
   add_time_range_options(command, options->time_range);
   command.add_option("--prefix-file", options->prefix_path,
                      "A list or table of addresses and prefixes to match");
+  command.add_option("--as-table", options->as_table_path,
+                     "A MaxMind DB, or a table of prefixes and AS numbers, for src_as and dst_as");
   for (const ApiParameter& parameter : collector::get_query_parameters()) {
     std::string name = "--" + parameter.name;
     std::ranges::replace(name, '_', '-');
@@ -55,6 +78,7 @@ void add_query_command(CLI::App& app) {
   }
   command.add_flag("--records", options->has_records,
                    "Search the saved records, duplicates included");
+  command.add_flag("-q,--quiet", options->is_quiet, "Do not print the coverage of the period");
   add_client_options(command, options->client);
   command.callback([options] { run_query(*options); });
 }

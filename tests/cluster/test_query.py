@@ -8,6 +8,7 @@ from collections import Counter, defaultdict
 
 import pytest
 from cluster_support import REPOSITORY, parse_json_lines, run_flowstitch
+from test_export import get_destination_options, run_nfcapd
 
 KEY_FIELDS = ("src_addr", "dst_addr", "src_port", "dst_port", "protocol")
 DUCKDB_COMMAND = ["node", REPOSITORY / "build/duckdb/run_statement.js"]  # scripts/install-duckdb
@@ -60,6 +61,68 @@ def test_prefix_file_with_100000_entries(cluster, tmp_path, header, line, encodi
     assert sum_bytes(rows, *KEY_FIELDS) == sum_bytes(expected, *KEY_FIELDS)
 
 
+NFDUMP_FILTERS = """
+proto tcp and not (dst port 443 or src net 10.0.0.0/8) and bytes > 1000
+proto udp or proto 6 and packets < 2
+! inet6 && (port in [53, 80 123] || src and dst port > 1k)
+host {ipv4} or dst ip {ipv6}
+not ip in [{ipv4} {ipv6}] and ipv6
+dst net {ipv4} 255.255.0.0 or src or dst net {ipv6}/48
+flags S and not flags AFRPU
+not flags A
+duration > 100 and bytes >= 2k
+pps > 20 and bps lt 1M
+bpp <= 100
+"""
+
+
+def test_filters_select_the_same_flows_as_nfdump(cluster, tmp_path):
+    with run_nfcapd(tmp_path / "flows") as port:
+        cluster.run_client("export", "--from=1h", *get_destination_options(port))
+    flows = cluster.read_dump("flows")
+    addresses = {
+        f"ipv{ipaddress.ip_address(row['dst_addr']).version}": row["dst_addr"] for row in flows
+    }
+    for expression in NFDUMP_FILTERS.format(**addresses).strip().splitlines():
+        output_options = ["-q", "-N", "-6", "-o", "fmt:%sa %da %pkt %byt"]
+        command = ["nfdump", "-R", tmp_path / "flows", *output_options, expression]
+        expected = sorted(map(str.split, subprocess.check_output(command, text=True).splitlines()))
+        fields = ["--fields", "src_addr,dst_addr,packets,bytes"]
+        rows = query_rows(cluster, "--filter", expression, *fields)
+        assert 0 < len(rows) < len(flows), expression
+        assert sorted(list(map(str, row.values())) for row in rows) == expected, expression
+
+
+def test_block_list_range_and_as_table(cluster, tmp_path):
+    flows = [row for row in cluster.read_dump("flows") if "." in row["dst_addr"]]
+    network = ipaddress.ip_network(flows[0]["dst_addr"]).supernet(new_prefix=24)
+    (tmp_path / "list").write_text(f"Start\tEnd\tNetblock\n{network[0]}\t{network[-1]}\t24\n")
+    (tmp_path / "routes").write_text(f"prefix,asn\n0.0.0.0/0,1\n{network},AS64500\n")
+    files = ["--prefix-file", tmp_path / "list", "--as-table", tmp_path / "routes"]
+    (row,) = query_rows(
+        cluster, *files, "--prefix-list", "dst_addr", "--group-by", "dst_as,dst_addr/24"
+    )
+    assert (row["dst_as"], row["dst_addr"]) == (64500, str(network))
+    assert row["flows"] == sum(ipaddress.ip_address(flow["dst_addr"]) in network for flow in flows)
+
+
+def test_ingress_shares_match_the_true_flows(cluster):
+    truth = [row for row in cluster.read_dump("truth") if row["protocol"] == 6]
+    counts = Counter(row["paths"][0][0] for row in truth)
+    rows = query_rows(cluster, "--ingress", "--filter", "proto tcp")
+    assert sum(row["share"] for row in rows) == pytest.approx(1)
+    shares = [(row, counts[row["ingress_router"]] / len(truth)) for row in rows]
+    assert all(share > 0 for _, share in shares)
+    # Each interval has a confidence of 99%, and the hash key is random.
+    assert (
+        sum(
+            not row["share_low"] - 1e-9 <= share <= row["share_high"] + 1e-9
+            for row, share in shares
+        )
+        <= 2
+    )
+
+
 def test_distinct_peers_match_the_true_flows(cluster):
     peers = defaultdict(set)
     for row in cluster.read_dump("truth"):
@@ -92,6 +155,12 @@ def test_every_answer_states_its_coverage(cluster, output_format):
     assert "Gap: " in unrecorded.stderr
     if output_format == "json":
         assert json.loads(covered.stdout)["summary"]["coverage"]["min_coverage"] == 1
+
+
+def test_quiet_mentions_only_a_period_without_reports(cluster):
+    options = ["query", "--config", cluster.config_path, "--quiet", "--total", "--epoch"]
+    assert run_flowstitch(*options, cluster.first_epoch + 1).stderr == ""
+    assert "No epoch" in run_flowstitch(*options, cluster.first_epoch - 1000).stderr
 
 
 def test_invalid_input_names_the_cause(cluster, tmp_path):

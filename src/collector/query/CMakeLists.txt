@@ -1,1 +1,2 @@
-add_module(MODULES collector/api collector/merge common/formats PACKAGES absl_strings)
+add_module(MODULES collector/api collector/measurement collector/query/request
+           TEST_MODULES router/measurement)

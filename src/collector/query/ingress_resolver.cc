@@ -26,7 +26,9 @@ EpochHistoryPointer IngressResolver::get_history(Epoch epoch) {
 }
 
 std::vector<RouterId> IngressResolver::find_ingress_routers(Epoch epoch, const Context& context) {
-  return get_history(epoch)->find_ingress_routers(context);
+  // A discarded packet arrived on the same paths as one that leaves the network at its router.
+  const RouterId next = context.next == kDiscardHop ? kNoRouter : context.next;
+  return get_history(epoch)->find_ingress_routers({context.previous, context.router, next});
 }
 
 }  // namespace flowstitch::collector

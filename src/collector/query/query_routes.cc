@@ -2,60 +2,82 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "collector/api/shard_retention.h"
+#include "collector/query/aggregator.h"
 #include "collector/query/epoch_route.h"
 #include "collector/query/ingress_resolver.h"
-#include "collector/query/query_executor.h"
-#include "collector/query/query_parser.h"
+#include "collector/query/ingress_shares.h"
+#include "collector/query/ordered_result.h"
+#include "collector/query/request/query_parser.h"
+#include "collector/query/request/request_body.h"
 #include "collector/query/result_writer.h"
+#include "collector/query/row_search.h"
+#include "collector/query/shard_response.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kMaxQueryThreadCount = 8;
 constexpr int kQueryNiceIncrement = 10;
-constexpr size_t kEntriesPerFrame = 1024;
 
 // By ResultFormat.
 constexpr std::array kContentTypes = {"application/x-ndjson", "application/json",
                                       "text/csv; charset=utf-8", "text/plain; charset=utf-8",
                                       "application/octet-stream"};
 
-using ExecutorPointer = std::shared_ptr<const QueryExecutor>;
+// The part of a result that is computed before the response starts, so that a failure gives a
+// status and a message.
+struct ComputedResult {
+  OrderedResult ordered;
+  std::optional<IngressCounts> ingress_counts;
+};
 
-void write_group_frames(const GroupTable& table, const ByteSink& sink) {
-  for (size_t stripe = 0; stripe < GroupTable::kStripeCount; ++stripe) {
-    for (std::span<const uint64_t> words = table.get_entries(stripe); !words.empty();) {
-      const auto payload =
-          words.first(std::min(words.size(), kEntriesPerFrame * table.get_entry_size()));
-      std::string frame;
-      append_frame(FrameType::kGroups,
-                   {reinterpret_cast<const char*>(payload.data()), payload.size_bytes()}, frame);
-      sink(frame);
-      words = words.subspan(payload.size());
-    }
+bool is_streamed(const Query& query) {
+  return !query.order && query.kind != ResultKind::kIngressShares;
+}
+
+ComputedResult compute_result(const ClusterScanner& scanner) {
+  if (is_streamed(scanner.get_query())) return {};
+  if (scanner.get_query().order) return {compute_ordered_result(scanner)};
+  return {.ingress_counts = count_ingress_flows(scanner)};
+}
+
+void write_result(const ClusterScanner& scanner, const ComputedResult& result,
+                  ResultWriter& writer) {
+  const Query& query = scanner.get_query();
+  if (result.ingress_counts) {
+    writer.write_text(format_ingress_shares(*result.ingress_counts, query.format,
+                                            scanner.get_deployment().get_router_names()));
+  } else if (query.order) {
+    for (const ResultRow& row : result.ordered.rows) writer.write_result(row, 0);
+  } else if (query.has_groups()) {
+    Aggregator(scanner).stream_groups(std::bind_front(&ResultWriter::write_result, &writer));
+  } else {
+    stream_rows(scanner, std::bind_front(&ResultWriter::write_rows, &writer));
   }
 }
 
-ApiResponse make_group_response(const ApiRequest& request, const ExecutorPointer& executor) {
-  const uint64_t hash_seed = request.get_integer("hash_seed", 0, INT64_MAX).value_or(0);
-  GroupPartition partition;
-  partition.count = request.get_integer("partition_count", 1, kMaxGroupPartitionCount).value_or(1);
-  partition.index = request.get_integer("partition_index", 0, partition.count - 1).value_or(0);
-  if (!std::has_single_bit(partition.count)) {
-    throw InputError("partition_count {} is not a power of two", partition.count);
-  }
-  return {.content_type = kContentTypes[static_cast<size_t>(ResultFormat::kBinary)],
-          .write_body = [=](const ByteSink& sink) {
-            executor->aggregate_partition(hash_seed, partition, [&](const GroupTable& table) {
-              write_group_frames(table, sink);
-            });
-            std::string end_frame;
-            append_frame(FrameType::kEnd, {}, end_frame);
-            sink(end_frame);
-          }};
+std::map<std::string, std::string> make_result_headers(const PeriodCoverage& coverage,
+                                                       std::optional<uint64_t> row_count) {
+  std::map<std::string, std::string> headers = {
+      {"Flowstitch-Min-Coverage", fmt::to_string(coverage.min_coverage)},
+      {"Flowstitch-Expected-Coverage", fmt::to_string(coverage.expected_coverage)}};
+  const auto add_header = [&](const char* name, const auto& value) {
+    if (value) headers[name] = fmt::to_string(*value);
+  };
+  add_header("Flowstitch-Measured-Flow-Coverage", coverage.measured_flow_coverage);
+  add_header("Flowstitch-Byte-Coverage", coverage.byte_coverage);
+  add_header("Flowstitch-Row-Count", row_count);
+  return headers;
+}
+
+std::string format_result_summary(const PeriodCoverage& coverage,
+                                  std::optional<uint64_t> row_count) {
+  return fmt::format(R"({{"coverage":{}{}}})", coverage.json,
+                     row_count ? fmt::format(R"(,"row_count":{})", *row_count) : "");
 }
 
 // The handlers for one kind of row.
@@ -67,67 +89,52 @@ struct QueryEndpoint {
   QueryLimits shard_limits;
   RowKind kind;
 
-  // An ordered result is computed here, so that a failure gives a status and a message.
-  ApiResponse make_response(const ExecutorPointer& executor, const std::string& summary_json,
-                            std::optional<Epoch> first_reported_epoch) const {
-    // The summary precedes the scan, and overstates coverage if an epoch is deleted between them.
-    const auto check_summary = [&context = context, &provider = coverage_provider,
-                                first_reported_epoch] {
-      if (first_reported_epoch) check_epoch_retained(context, provider, *first_reported_epoch);
-    };
-    const auto top_rows = std::make_shared<std::vector<ResultRow>>();
-    if (executor->get_query().order_by) {
-      *top_rows = executor->find_top_rows();
-      check_summary();
-    }
-    const auto write_body = [&context = context, executor, top_rows, summary_json,
-                             check_summary](const ByteSink& sink) {
-      const Query& query = executor->get_query();
-      IngressResolver resolver(context.store, context.history_builder);
-      const RowFormatter formatter(
-          query.format, query.fields, context.deployment.get_router_names(),
-          std::bind_front(&IngressResolver::find_ingress_routers, &resolver));
-      ResultWriter writer(query, formatter, executor->get_thread_count(), sink);
-      writer.write_start(summary_json);
-      if (query.order_by) {
-        for (const ResultRow& row : *top_rows) writer.write_result(row, 0);
-      } else if (query.is_aggregate) {
-        executor->stream_groups(std::bind_front(&ResultWriter::write_result, &writer));
-      } else {
-        executor->stream_rows(std::bind_front(&ResultWriter::write_rows, &writer));
-      }
-      if (!query.order_by) check_summary();
-      writer.write_end();
-    };
-    return {.content_type = kContentTypes[static_cast<size_t>(executor->get_query().format)],
-            .write_body = write_body};
+  // The coverage precedes the scan, and is overstated if an epoch is deleted between them.
+  void check_coverage_current(const PeriodCoverage& coverage) const {
+    if (!coverage.first_reported_epoch) return;
+    check_epoch_retained(context, coverage_provider, *coverage.first_reported_epoch);
+  }
+
+  void write_body(const std::shared_ptr<const ClusterScanner>& scanner,
+                  const PeriodCoverage& coverage,
+                  const std::shared_ptr<const ComputedResult>& result, const ByteSink& sink) const {
+    IngressResolver resolver(context.store, context.history_builder);
+    ResultWriter writer(scanner->get_query(),
+                        {.router_names = context.deployment.get_router_names(),
+                         .find_ingress_routers =
+                             std::bind_front(&IngressResolver::find_ingress_routers, &resolver)},
+                        scanner->get_thread_count(), sink);
+    writer.write_start(format_result_summary(coverage, result->ordered.row_count));
+    write_result(*scanner, *result, writer);
+    if (is_streamed(scanner->get_query())) check_coverage_current(coverage);
+    writer.write_end();
   }
 
   ApiResponse handle_query(const ApiRequest& request) const {
     Query query = parse_query(request, kind, context.deployment, context.get_time_us());
-    const PeriodCoverage coverage = coverage_provider.get_period_coverage(query.range);
+    const PeriodCoverage coverage = coverage_provider.get_period_coverage(query.source.range);
     std::vector<uint16_t> remote_shards;
     for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
       if (shard != context.get_local_shard()) remote_shards.push_back(shard);
     }
-    const auto executor = std::make_shared<const QueryExecutor>(
+    const auto scanner = std::make_shared<const ClusterScanner>(
         context, merge_service, limits, request, std::move(query), remote_shards);
-    ApiResponse response = make_response(executor, R"({"coverage":)" + coverage.json + '}',
-                                         coverage.first_reported_epoch);
-    response.headers = {
-        {"Flowstitch-Min-Coverage", fmt::to_string(coverage.min_coverage)},
-        {"Flowstitch-Expected-Coverage", fmt::to_string(coverage.expected_coverage)}};
-    return response;
+    const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner));
+    if (!is_streamed(scanner->get_query())) check_coverage_current(coverage);
+    return {
+        .content_type = kContentTypes[static_cast<size_t>(scanner->get_query().format)],
+        .write_body = std::bind_front(&QueryEndpoint::write_body, *this, scanner, coverage, result),
+        .headers = make_result_headers(coverage, result->ordered.row_count)};
   }
 
   ApiResponse handle_shard_query(const ApiRequest& request) const {
     Query query = parse_query(request, kind, context.deployment, context.get_time_us());
     query.format = ResultFormat::kBinary;
-    query.has_summary = false;
-    const auto executor = std::make_shared<const QueryExecutor>(
+    query.has_summary = query.has_row_count;
+    const auto scanner = std::make_shared<const ClusterScanner>(
         context, merge_service, shard_limits, request, std::move(query), std::vector<uint16_t>());
-    return executor->get_query().is_aggregate ? make_group_response(request, executor)
-                                              : make_response(executor, {}, std::nullopt);
+    return {.content_type = kContentTypes[static_cast<size_t>(ResultFormat::kBinary)],
+            .write_body = make_shard_body_writer(request, scanner)};
   }
 };
 
@@ -137,7 +144,8 @@ void add_route_methods(ApiRoute route, ApiRoutes& routes) {
   route.is_read_only = true;
   routes.push_back(route);
   route.method = "POST";
-  route.body_description = "One address or prefix per line, or a table with a `prefix` column";
+  route.body_description =
+      "A list or table of addresses and prefixes, then an AS table. Each is optional.";
   route.body_type = "text/plain";
   routes.push_back(std::move(route));
 }
@@ -156,14 +164,13 @@ void add_endpoint_routes(const QueryEndpoint& endpoint, const std::string& path,
   route.parameters.push_back(
       {"summary", "Start the body with the period's coverage and gaps, as one line of JSON",
        "boolean"});
+  route.parameters.push_back(
+      {kAsTableSizeParameter, "Size of the AS table at the end of the body", "integer"});
   add_route_methods(route, routes);
 
   route.path += kShardPathSuffix;
   route.summary = "One shard's share of " + path + ", for other collectors";
-  route.parameters.insert(route.parameters.end(),
-                          {{"hash_seed", "Seed of the group hash", "integer"},
-                           {"partition_index", "The partition of the groups to return", "integer"},
-                           {"partition_count", "The number of partitions", "integer"}});
+  std::ranges::copy(get_shard_parameters(), std::back_inserter(route.parameters));
   route.handle = std::bind_front(&QueryEndpoint::handle_shard_query, endpoint);
   route.response_description = "A binary row stream";
   route.response_types = {kContentTypes[static_cast<size_t>(ResultFormat::kBinary)]};

@@ -13,9 +13,30 @@ constexpr int64_t kFlushIntervalUs = 100 * kMillisecondUs;
 
 }  // namespace
 
-ResultWriter::ResultWriter(const Query& query, const RowFormatter& formatter, size_t thread_count,
+ResultWriter::ResultWriter(const Query& query, RowFormatOptions format_options, size_t thread_count,
                            const ByteSink& sink)
-    : query_(query), sink_(sink), threads_(thread_count, {formatter}) {}
+    : query_(query), sink_(sink) {
+  format_options.format = query.format;
+  format_options.fields = query.fields;
+  for (const KeyField& key : query.grouping.keys) {
+    if (key.field == Field::kSrcAddr) format_options.source_lengths = key.prefix_lengths;
+    if (key.field == Field::kDstAddr) format_options.destination_lengths = key.prefix_lengths;
+  }
+  const RowFormatter formatter(std::move(format_options));
+  threads_.assign(thread_count, {formatter, std::string(formatter.get_max_row_size(), ' ')});
+}
+
+void ResultWriter::append_line(const FlowRow& row, DerivedValues derived,
+                               ThreadState& thread) const {
+  if (const AsTable* table = query_.source.as_table.get(); table && !query_.has_groups()) {
+    derived.src_as =
+        table->find_as_number(make_numeric_address(row.key.src_addr, row.key.ip_version));
+    derived.dst_as =
+        table->find_as_number(make_numeric_address(row.key.dst_addr, row.key.ip_version));
+  }
+  const char* end = thread.formatter.write_row(row, derived, thread.line.data());
+  thread.buffer.append(thread.line.data(), end - thread.line.data());
+}
 
 void ResultWriter::write_start(const std::string& summary_json) {
   std::string start;
@@ -32,9 +53,9 @@ void ResultWriter::write_start(const std::string& summary_json) {
 void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index) {
   ThreadState& thread = threads_[thread_index];
   if (query_.format == ResultFormat::kBinary) {
-    append_row_frames(rows, query_.kind, thread.buffer);
+    append_row_frames(rows, query_.source.kind, thread.buffer);
   } else {
-    for (const FlowRow& row : rows) thread.formatter.append_row(row, {}, thread.buffer);
+    for (const FlowRow& row : rows) append_line(row, {}, thread);
   }
   const int64_t now_us = read_clock_us(CLOCK_MONOTONIC_COARSE);
   if (thread.buffer.size() >= kFlushSizeBytes || now_us >= thread.flush_time_us) {
@@ -46,7 +67,7 @@ void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index
 void ResultWriter::write_result(const ResultRow& result, size_t thread_index) {
   if (query_.format == ResultFormat::kBinary) return write_rows({&result.row, 1}, thread_index);
   ThreadState& thread = threads_[thread_index];
-  thread.formatter.append_row(result.row, result.counts, thread.buffer);
+  append_line(result.row, result.derived, thread);
   if (thread.buffer.size() >= kFlushSizeBytes) flush_buffer(thread.buffer);
 }
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "collector/query/row_formatter.h"
+#include "collector/query/request/query.h"
 #include "common/api/route.h"
 
 namespace flowstitch::collector {
@@ -13,8 +13,9 @@ namespace flowstitch::collector {
 // Streams the body of a response. Each thread formats rows into a buffer of its own.
 class ResultWriter {
  public:
-  // `query` and `sink` must outlive the writer.
-  ResultWriter(const Query& query, const RowFormatter& formatter, size_t thread_count,
+  // `query` and `sink` must outlive the writer. The query supplies all `format_options` except
+  // those for routers.
+  ResultWriter(const Query& query, RowFormatOptions format_options, size_t thread_count,
                const ByteSink& sink);
 
   // Sent with the first rows. Until then, a failure lets the client try another replica.
@@ -22,15 +23,19 @@ class ResultWriter {
   // Threads with different indexes may call these at once.
   void write_rows(std::span<const FlowRow> rows, size_t thread_index);
   void write_result(const ResultRow& result, size_t thread_index);
+  // Takes rows that are formatted already.
+  void write_text(std::string text) { flush_buffer(text); }
   void write_end();
 
  private:
   struct ThreadState {
     RowFormatter formatter;
+    std::string line;  // Has room for any row.
     std::string buffer;
     int64_t flush_time_us = 0;
   };
 
+  void append_line(const FlowRow& row, DerivedValues derived, ThreadState& thread) const;
   void flush_buffer(std::string& buffer);
 
   const Query& query_;

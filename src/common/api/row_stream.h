@@ -13,7 +13,15 @@
 namespace flowstitch {
 
 // The values are sent on the wire.
-enum class FrameType : uint16_t { kSummary = 1, kRows = 2, kGroups = 3, kEnd = 4 };
+enum class FrameType : uint16_t {
+  kSummary = 1,
+  kRows = 2,
+  kGroups = 3,
+  kEnd = 4,
+  kNarrowValues = 5,
+  kWideValues = 6,
+  kScanSummary = 7,
+};
 
 void append_frame(FrameType type, std::string_view payload, std::string& output);
 void append_row_frames(std::span<const FlowRow> rows, RowKind kind, std::string& output);
@@ -23,7 +31,7 @@ class RowStreamDecoder {
  public:
   using FrameHandler = std::function<void(FrameType type, std::string_view payload)>;
 
-  // `handle_frame`, if set, receives the summary and group frames.
+  // `handle_frame`, if set, receives all frames except those of rows and the last one.
   explicit RowStreamDecoder(FlowRowHandler handle_rows, FrameHandler handle_frame = {});
 
   // Throws Error for a malformed stream.

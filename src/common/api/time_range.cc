@@ -15,29 +15,35 @@ namespace {
 // In 2001. A lesser number is more likely a date, an hour or an age without its unit.
 constexpr int64_t kMinUnixSeconds = 1'000'000'000;
 
-std::optional<int64_t> parse_numeric_time_us(std::string_view text, int64_t now_us) {
-  const bool has_sign = text.starts_with('-');
-  if (has_sign) text.remove_prefix(1);
+std::optional<double> try_parse_seconds(std::string_view text, double unit_seconds) {
   double value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc() || !(value >= 0 && value <= kMaxUnixSeconds)) return std::nullopt;
-  const std::string_view suffix(end, text.end());
-  if (suffix.empty() && !has_sign && (value == 0 || value >= kMinUnixSeconds)) {
-    return convert_to_us(value);
+  value *= unit_seconds;
+  if (error != std::errc() || end != text.end() || !(value >= 0 && value <= kMaxUnixSeconds)) {
+    return std::nullopt;
   }
-  for (const auto& [unit, seconds] : {std::pair{"s", 1}, {"m", 60}, {"h", 3600}, {"d", 86400}}) {
-    if (suffix == unit && value * seconds <= kMaxUnixSeconds) {
-      return std::max<int64_t>(now_us - convert_to_us(value * seconds), 0);
-    }
-  }
-  return std::nullopt;
+  return value;
 }
 
 }  // namespace
 
+std::optional<int64_t> try_parse_duration_us(std::string_view text) {
+  for (const auto& [unit, unit_seconds] :
+       {std::pair{'s', 1}, {'m', 60}, {'h', 3600}, {'d', 86400}}) {
+    if (!text.ends_with(unit)) continue;
+    const auto seconds = try_parse_seconds(text.substr(0, text.size() - 1), unit_seconds);
+    if (seconds) return convert_to_us(*seconds);
+  }
+  return std::nullopt;
+}
+
 int64_t parse_time_us(std::string_view text, int64_t now_us) {
   if (text == "now") return now_us;
-  if (const auto time_us = parse_numeric_time_us(text, now_us)) return *time_us;
+  if (const auto age_us = try_parse_duration_us(text.substr(text.starts_with('-')))) {
+    return std::max<int64_t>(now_us - *age_us, 0);
+  }
+  const std::optional<double> seconds = try_parse_seconds(text, 1);
+  if (seconds == 0 || seconds >= kMinUnixSeconds) return convert_to_us(*seconds);
   if (const auto time_us = parse_calendar_time_us(text)) return *time_us;
   throw InputError(
       "cannot parse time '{:.80}': expected 2027-01-08T14:30:00Z, 2027-01-08, Unix seconds with "

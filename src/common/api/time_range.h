@@ -1,6 +1,7 @@
 // The parameters `from`, `to` and `epoch`, which select the period of a request.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,6 +19,9 @@ struct EpochRange {
   bool operator==(const EpochRange&) const = default;
   uint64_t get_epoch_count() const { return first > last ? 0 : last - first + 1; }
 };
+
+// Accepts 90s, 15m, 2h and 7d.
+std::optional<int64_t> try_parse_duration_us(std::string_view text);
 
 // Accepts the notations of parse_calendar_time_us, Unix seconds from 2001 on, 0, "now", and an age
 // such as 90s, 15m, 2h or 7d. Throws InputError.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <stop_token>
 
 namespace flowstitch {
 
@@ -10,10 +11,14 @@ class ConcurrencyLimiter {
  public:
   explicit ConcurrencyLimiter(int max_holder_count) : free_count_(max_holder_count) {}
 
-  void lock() {
+  void lock() { lock_unless_stopped({}); }
+
+  // Returns false, without a lock, if `stop` is requested while the caller waits.
+  bool lock_unless_stopped(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    released_.wait(lock, [&] { return free_count_ > 0; });
+    if (!released_.wait(lock, stop, [&] { return free_count_ > 0; })) return false;
     --free_count_;
+    return true;
   }
 
   void unlock() {
@@ -24,7 +29,7 @@ class ConcurrencyLimiter {
 
  private:
   std::mutex mutex_;
-  std::condition_variable released_;
+  std::condition_variable_any released_;
   int free_count_;
 };
 

@@ -1,1 +1,1 @@
-add_module(MODULES router/sampling)
+add_module(MODULES common/rows router/sampling)

@@ -1,13 +1,11 @@
 #include "router/meter/meter_output.h"
 
-#include <fmt/compile.h>
-
+#include <cstring>
 #include <numeric>
 #include <random>
 
 #include "common/base/error.h"
 #include "common/base/log.h"
-#include "common/flow/address.h"
 #include "router/capture/capture_file.h"
 
 namespace flowstitch::router {
@@ -15,20 +13,24 @@ namespace {
 
 constexpr size_t kFileReadPacketCount = 256;
 constexpr size_t kWriteBufferSize = size_t{256} << 10;
-constexpr size_t kMaxRowSize = 512;
-constexpr std::string_view kCsvHeader =
-    "epoch,src_addr,dst_addr,src_port,dst_port,protocol,packets,bytes,first_us,last_us,tcp_flags\n";
 
 class RowWriter {
  public:
-  RowWriter(MeterFormat format, FILE* output)
-      : format_(format), output_(output), buffer_(kWriteBufferSize + kMaxRowSize) {
-    if (format == MeterFormat::kCsv) size_ = kCsvHeader.copy(buffer_.data(), buffer_.size());
-  }
+  RowWriter(ResultFormat format, FILE* output)
+      : formatter_({format,
+                    {Field::kEpoch, Field::kSrcAddr, Field::kDstAddr, Field::kSrcPort,
+                     Field::kDstPort, Field::kProtocol, Field::kPackets, Field::kBytes,
+                     Field::kFirstUs, Field::kLastUs, Field::kTcpFlags}}),
+        output_(output),
+        buffer_(kWriteBufferSize + formatter_.get_max_row_size()),
+        size_(formatter_.get_header().copy(buffer_.data(), buffer_.size())) {}
 
   void write_row(Epoch epoch, const FlowRecord& record) {
-    format_ == MeterFormat::kCsv ? append_row<MeterFormat::kCsv>(epoch, record)
-                                 : append_row<MeterFormat::kJsonLines>(epoch, record);
+    const FlowRow row{.key = record.key,
+                      .counters = record.parts[0],
+                      .epoch = epoch,
+                      .tcp_flags = record.tcp_flags};
+    size_ = formatter_.write_row(row, {}, buffer_.data() + size_) - buffer_.data();
     ++row_count_;
     ip_byte_count_ += record.parts[0].bytes;
     // Writes of whole, aligned blocks let the kernel allocate its page cache in larger units.
@@ -51,40 +53,7 @@ class RowWriter {
     memmove(buffer_.data(), buffer_.data() + byte_count, size_);
   }
 
-  // A compiled fmt format calls a function for each literal and copies each address twice.
-  template <MeterFormat kFormat>
-  [[gnu::flatten]] void append_row(Epoch epoch, const FlowRecord& record) {
-    const FlowKey& key = record.key;
-    const Counters& counters = record.parts[0];
-    char* end = buffer_.data() + size_;
-    const auto append_separator = [&](std::string_view json, std::string_view csv = ",") {
-      end += (kFormat == MeterFormat::kCsv ? csv : json).copy(end, kMaxRowSize);
-    };
-    const auto append_address = [&](std::string_view json_prefix, const IpAddress& address) {
-      append_separator(json_prefix);
-      end = write_ip_address(end, address, key.ip_version);
-    };
-    const auto append_number = [&](std::string_view json_prefix, auto value,
-                                   std::string_view csv_prefix = ",") {
-      append_separator(json_prefix, csv_prefix);
-      end = fmt::format_to(end, FMT_COMPILE("{}"), value);
-    };
-    append_number(R"({"epoch":)", epoch, "");
-    append_address(R"(,"src_addr":")", key.src_addr);
-    append_address(R"(","dst_addr":")", key.dst_addr);
-    append_number(R"(","src_port":)", key.src_port);
-    append_number(R"(,"dst_port":)", key.dst_port);
-    append_number(R"(,"protocol":)", unsigned{key.protocol});
-    append_number(R"(,"packets":)", counters.packets);
-    append_number(R"(,"bytes":)", counters.bytes);
-    append_number(R"(,"first_us":)", counters.first_us);
-    append_number(R"(,"last_us":)", counters.last_us);
-    append_number(R"(,"tcp_flags":)", unsigned{record.tcp_flags});
-    append_separator("}\n", "\n");
-    size_ = end - buffer_.data();
-  }
-
-  MeterFormat format_;
+  RowFormatter formatter_;
   FILE* output_;
   std::vector<char> buffer_;
   size_t size_ = 0;
@@ -111,7 +80,7 @@ void log_totals(const ParseStatusCounts& counts, const RowWriter& writer) {
 
 }  // namespace
 
-void meter_capture(const std::string& path, const MeterOptions& options, MeterFormat format,
+void meter_capture(const std::string& path, const MeterOptions& options, ResultFormat format,
                    FILE* output) {
   CaptureFile file(path);
   RowWriter writer(format, output);

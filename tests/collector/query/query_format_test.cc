@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <thread>
+
 #include "tests/collector/query/sharded_api.h"
 #include "tests/support/epoch_inputs.h"
 
@@ -12,8 +14,9 @@ class QueryFormatTest : public testing::Test {
     const int64_t time_us = Timing().get_start_us(ShardedApi::kFirstEpoch);
     api_.save_records(
         ShardedApi::kFirstEpoch,
-        {{make_flow_key(1), {1, 2, kNoRouter}, 0x12, 1, 7, {{{2, 300, time_us, time_us + 5}}}},
-         {make_flow_key(4), {kNoRouter, 1, 0}, 0, 1, 7, {{{1, 40, time_us, time_us}}}}});
+        {make_single_part_record(make_flow_key(1), {1, 2, kNoRouter},
+                                 {2, 300, time_us, time_us + 5}, 0x12),
+         make_single_part_record(make_flow_key(4), {kNoRouter, 1, 0}, {1, 40, time_us, time_us})});
   }
 
   ShardedApi api_{2};
@@ -92,6 +95,93 @@ TEST_F(QueryFormatTest, IngressRoutersFollowTheLastSavedRoutesInAnEpochWithoutHi
             "{\"ingress_routers\":[\"=1+1\"]}\n");
 }
 
+TEST_F(QueryFormatTest, SelectsAndNamesDiscardedFlows) {
+  api_.save_records(
+      ShardedApi::kFirstEpoch + 1,
+      {make_single_part_record(make_flow_key(2), {1, 2, kDiscardHop}, {1, 60, 0, 0})});
+  for (const auto& filter : ShardedApi::Parameters{{"discarded", "true"},
+                                                   {"filter", "discarded"},
+                                                   {"filter", "fwdstat drop"},
+                                                   {"filter", "next '(discarded)'"}}) {
+    EXPECT_EQ(api_.fetch("/v1/flows", {filter, {"fields", "next,ingress_routers"}}),
+              "{\"next\":\"(discarded)\",\"ingress_routers\":[\"a\",\"=1+1\"]}\n");
+  }
+  EXPECT_EQ(api_.fetch("/v1/flows", {{"group_by", "next"}, {"top", "9"}, {"format", "csv"}}),
+            "next,flows,packets,bytes\n,1,2,300\n(discarded),1,1,60\na,1,1,40\n");
+}
+
+TEST_F(QueryFormatTest, TimeSeriesHasEmptyAndPartialIntervals) {
+  api_.save_records(ShardedApi::kFirstEpoch + 4,
+                    {make_single_part_record(make_flow_key(2), {0, 1, 2}, {1, 900, 0, 0})});
+  EXPECT_EQ(
+      api_.fetch(
+          "/v1/flows",
+          {{"interval", "2m"}, {"epoch", "30000000"}, {"epoch_count", "5"}, {"format", "csv"}}),
+      "start_us,duration_us,flows,packets,bytes\n"
+      "1800000000000000,120000000,2,3,340\n"
+      "1800000120000000,120000000,0,0,0\n"
+      "1800000240000000,60000000,1,1,900\n");
+  EXPECT_EQ(api_.fetch("/v1/flows", {{"interval", "2m"},
+                                     {"epoch", "30000000"},
+                                     {"epoch_count", "5"},
+                                     {"format", "table"},
+                                     {"group_by", "src_addr/8"},
+                                     {"top", "1"},
+                                     {"fields", "start_us,src_addr"}}),
+            "start_us              src_addr\n"
+            "2027-01-15T08:00:00Z  10.0.0.0/8\n"
+            "2027-01-15T08:04:00Z  10.0.0.0/8\n");
+}
+
+TEST_F(QueryFormatTest, FilterErrorsNameTheCause) {
+  for (const auto& [filter, message] : ShardedApi::Parameters{
+           {"", "at its end"},
+           {"port 80 port 90", R"(expected "and" or "or" at position 9, but found "port")"},
+           {"(proto tcp", R"x(expected ")" at its end)x"},
+           {"host example.org", "expected an IP address"},
+           {"net 10.0.0.0 255.0.255.0", "expected a network mask"},
+           {"port 65536", "an integer up to 65535"},
+           {"bytes > 99999999t", "expected an integer"},
+           {"port in []", "at position 10"},
+           {"flags syn", "letters of FSRPAUEC"},
+           {"src proto tcp", "expected host, ip, net, port or as"},
+           {"router 'a", "not closed"},
+           {"router z", "no router named 'z'"},
+           {std::string(33, '(') + "any" + std::string(33, ')'), "more than 32 levels"},
+           {std::string(4000, '!') + "any", "more than 32 levels"},
+           {std::string(4094, ' ') + "any", "the limit is 4096"}}) {
+    try {
+      api_.fetch("/v1/flows", {{"filter", filter}});
+      ADD_FAILURE() << filter;
+    } catch (const InputError& error) {
+      EXPECT_NE(std::string(error.what()).find(message), std::string::npos) << error.what();
+    }
+  }
+}
+
+TEST(QueryCancellationTest, ReachesTheOtherShards) {
+  ShardedApi api(2);
+  api.save_records(ShardedApi::kFirstEpoch,
+                   {make_single_part_record(make_flow_key(2), {0, 1, 2}, {1, 60, 0, 0})});
+  bool is_shard_cancelled = false;
+  api.observe_request = [&](uint16_t shard, const ApiRequest& request) {
+    if (shard == 0) return;
+    api.cancellation.request_stop();
+    is_shard_cancelled = request.cancellation.stop_requested();
+  };
+  EXPECT_THROW(api.fetch("/v1/flows", {}), UnavailableError);
+  EXPECT_TRUE(is_shard_cancelled);
+}
+
+TEST(QueryCancellationTest, EndsTheWaitForOtherAggregations) {
+  ShardedApi api(1, {.aggregation_limiter = std::make_shared<ConcurrencyLimiter>(0)});
+  const std::jthread client([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    api.cancellation.request_stop();
+  });
+  EXPECT_THROW(api.fetch("/v1/flows", {{"total", "true"}}), UnavailableError);
+}
+
 TEST_F(QueryFormatTest, RefusesInvalidParameters) {
   const ShardedApi::Parameters invalid_parameters = {{"address", ""},
                                                      {"address", "10.0.0.1/33"},
@@ -110,7 +200,21 @@ TEST_F(QueryFormatTest, RefusesInvalidParameters) {
                                                      {"order_by", "flows"},
                                                      {"fields", "merged_bytes"},
                                                      {"format", "xml"},
-                                                     {"prefix_list", "both"}};
+                                                     {"prefix_list", "both"},
+                                                     {"tcp_flags", "syn,!syn"},
+                                                     {"from", "2099-01-01"},
+                                                     {"from", "now"},
+                                                     {"group_by", "dst_port/8"},
+                                                     {"group_by", "src_addr/33"},
+                                                     {"group_by", "src_addr/24/48/64"},
+                                                     {"group_by", "src_as"},
+                                                     {"filter", "not as 1"},
+                                                     {"interval", "90s"},
+                                                     {"interval", "5"},
+                                                     {"min_distinct", "2"},
+                                                     {"order", "up"},
+                                                     {"offset", "100000"},
+                                                     {"as_table_bytes", "1"}};
   for (const auto& parameter : invalid_parameters) {
     EXPECT_THROW(api_.fetch("/v1/flows", {parameter}), InputError)
         << parameter.first << "=" << parameter.second;

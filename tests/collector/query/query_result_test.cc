@@ -45,10 +45,12 @@ class QueryResultTest : public testing::TestWithParam<uint16_t> {
                                  static_cast<RouterId>(random() % 2)},
                      .tcp_flags = static_cast<uint8_t>(random())};
         records.push_back(
-            {flow.key, flow.context, flow.tcp_flags, 1, flow.version, {flow.counters}});
+            make_single_part_record(flow.key, flow.context, flow.counters, flow.tcp_flags));
+        records.back().version = flow.version;
         const int64_t second_us = time_us + (index % 8 == 0 ? kSecondUs : 0);
         if (index % 4 == 0)
-          records.push_back({flow.key, {.router = 2}, 0, 1, 3, {{{1, 40, second_us, second_us}}}});
+          records.push_back(
+              make_single_part_record(flow.key, {.router = 2}, {1, 40, second_us, second_us}));
         if (index % 8 == 0) {
           flow.counters = {flow.counters.packets + 1, flow.counters.bytes + 40, time_us, second_us};
           flow.status = RecordStatus::kJoined;
@@ -73,9 +75,9 @@ class QueryResultTest : public testing::TestWithParam<uint16_t> {
     return rows;
   }
 
-  Lines fetch_lines(Parameters parameters) {
+  Lines fetch_lines(Parameters parameters, const std::optional<std::string>& body = {}) {
     parameters.emplace("format", "csv");
-    std::istringstream stream(api_.fetch("/v1/flows", parameters));
+    std::istringstream stream(api_.fetch("/v1/flows", parameters, body));
     Lines lines;
     for (std::string line; std::getline(stream, line);) lines.push_back(line);
     return {lines.begin() + 1, lines.end()};
@@ -93,7 +95,8 @@ class QueryResultTest : public testing::TestWithParam<uint16_t> {
   }
 
   void check_groups(Parameters parameters, const RowProjection& get_group,
-                    const RowProjection& get_distinct = {}) {
+                    const RowProjection& get_distinct = {},
+                    const std::optional<std::string>& body = {}) {
     SCOPED_TRACE(testing::PrintToString(parameters));
     std::map<std::string, std::vector<FlowRow>> groups;
     for (const FlowRow& flow : flows_) groups[get_group(flow)].push_back(flow);
@@ -112,16 +115,16 @@ class QueryResultTest : public testing::TestWithParam<uint16_t> {
     }
     Lines expected;
     for (const auto& [bytes, line] : lines_by_bytes) expected.push_back(line);
-    Lines lines = fetch_lines(parameters);
+    Lines lines = fetch_lines(parameters, body);
     parameters.insert({{"top", "2"}, {"order_by", "bytes"}});
-    EXPECT_EQ(fetch_lines(parameters), Lines({expected.at(0), expected.at(1)}));
+    EXPECT_EQ(fetch_lines(parameters, body), Lines({expected.at(0), expected.at(1)}));
     std::ranges::sort(expected);
     std::ranges::sort(lines);
     EXPECT_TRUE(lines == expected);
   }
 
   // The memory limit makes the larger aggregations take several passes.
-  ShardedApi api_{GetParam(), {.threads = {2}, .group_memory_bytes = 512 << 10}};
+  ShardedApi api_{GetParam(), {.threads = {2}, .group_memory_bytes = 192 << 10}};
   std::vector<FlowRow> flows_;
 };
 
@@ -166,6 +169,104 @@ TEST_P(QueryResultTest, FiltersByOtherFields) {
   check_filter({{"recording_router", "a"}}, [](auto& row) { return row.context.router == 0; });
 }
 
+TEST_P(QueryResultTest, FiltersByRandomExpressions) {
+  using Expression = std::pair<std::string, std::function<bool(const FlowRow&)>>;
+  const IpAddress host = make_flow_key(7).src_addr;
+  const std::vector<Expression> tests = {
+      {"host 10.0.0.7",
+       [&](auto& row) { return row.key.src_addr == host || row.key.dst_addr == host; }},
+      {"src and dst ip in [10.0.0.7, ::1]",
+       [&](auto& row) { return row.key.src_addr == host && row.key.dst_addr == host; }},
+      {"host 192.0.2.1", [](auto&) { return false; }},
+      {"dst net 10.0.2/24",
+       [](auto& row) { return row.key.ip_version == 4 && row.key.dst_addr[2] == 2; }},
+      {"INET6", [](auto& row) { return row.key.ip_version == 6; }},
+      {"proto udp", [](auto& row) { return row.key.protocol == 17; }},
+      {"port in [1 3]",
+       [](auto& row) { return (row.key.src_port | 2) == 3 || (row.key.dst_port | 2) == 3; }},
+      {"flags SA",
+       [](auto& row) { return row.key.protocol == 6 && (row.tcp_flags & 0x12) == 0x12; }},
+      {"bytes>2m", [](auto& row) { return row.counters.bytes > 2'000'000; }},
+      {"packets le 25", [](auto& row) { return row.counters.packets <= 25; }},
+      {"duration = 1000", [](auto& row) { return row.status == RecordStatus::kJoined; }},
+      {"router '=1+1'", [](auto& row) { return row.context.router == 1; }},
+      {"next a", [](auto& row) { return row.context.next == 0; }}};
+  std::mt19937 random(GetParam());
+  const std::function<Expression(int)> make_expression = [&](int depth) -> Expression {
+    if (depth == 0) return tests[random() % tests.size()];
+    const Expression first = make_expression(depth - 1);
+    const Expression second = make_expression(0);
+    const Expression third = make_expression(static_cast<int>(random() % depth));
+    return {
+        fmt::format("({} or not {} && {})", second.first, first.first, third.first),
+        [=](auto& row) { return second.second(row) || (!first.second(row) && third.second(row)); }};
+  };
+  std::vector<Expression> expressions = tests;
+  expressions.emplace_back("host 192.0.2.1 or host 10.0.0.7", tests[0].second);
+  for (int index = 0; index < 30; ++index) expressions.push_back(make_expression(1 + index % 3));
+  for (const auto& [text, is_match] : expressions) {
+    EXPECT_EQ(fetch_lines({{"filter", text}, {"total", "true"}, {"fields", "flows"}}),
+              Lines{std::to_string(std::ranges::count_if(flows_, is_match))})
+        << text;
+  }
+}
+
+TEST_P(QueryResultTest, OrdersByTimeAndReturnsPagesWithTheTotalCount) {
+  std::ranges::stable_sort(flows_, {}, [](auto& row) { return row.counters.first_us; });
+  EXPECT_TRUE(fetch_rows({{"order_by", "time"}, {"offset", "70"}, {"limit", "30"}}) ==
+              std::vector(&flows_[70], &flows_[100]));
+  EXPECT_TRUE(fetch_rows({{"order_by", "time"}, {"order", "desc"}, {"top", "1"}}) ==
+              std::vector{flows_.back()});
+  const auto has_count = [&](Parameters parameters, size_t row_count) {
+    parameters.insert({{"count", "true"}, {"limit", "3"}, {"format", "json"}});
+    return api_.fetch("/v1/flows", parameters)
+               .find(fmt::format(R"("row_count":{}}})", row_count)) != std::string::npos;
+  };
+  EXPECT_TRUE(has_count({}, flows_.size()));
+  EXPECT_TRUE(has_count({{"group_by", "src_port"}}, kFlowsPerEpoch));
+  const Lines groups = fetch_lines({{"group_by", "dst_addr"}, {"order_by", "bytes"}});
+  EXPECT_EQ(fetch_lines({{"group_by", "dst_addr"}, {"offset", "5"}, {"limit", "2"}}),
+            Lines({groups[5], groups[6]}));
+}
+
+TEST_P(QueryResultTest, GroupsByPrefixAndByAs) {
+  const auto format_network = [](const FlowRow& row) {
+    if (row.key.ip_version == 4) return fmt::format("10.0.{}.0/24", row.key.dst_addr[2]);
+    return std::string(row.key.dst_addr[14] < 2 ? "2001:db8::/119" : "2001:db8::200/119");
+  };
+  check_groups({{"group_by", "dst_addr/24/119"}, {"distinct", "dst_addr"}}, format_network,
+               format_destination);
+  const std::string table = "10.0.0.0/8,64500\n10.0.2.0/24,4200000000\n";
+  const auto format_as = [](const FlowRow& row) -> std::string {
+    return row.key.ip_version == 6 ? "0" : row.key.dst_addr[2] == 2 ? "4200000000" : "64500";
+  };
+  const Parameters::value_type size = {"as_table_bytes", std::to_string(table.size())};
+  check_groups({{"group_by", "dst_as"}, size}, format_as, {}, table);
+  check_filter(
+      {{"filter", "not dst as 64500"}, size},
+      [](auto& row) { return format_destination(row).starts_with("10.0.2."); },
+      "10.0.0.0/8\n" + table);
+  EXPECT_EQ(
+      fetch_lines({{"dst_addr", "10.0.2.1"}, {"limit", "1"}, {"fields", "src_as,dst_as"}, size},
+                  table),
+      Lines{"64500,4200000000"});
+}
+
+TEST_P(QueryResultTest, OmitsGroupsWithTooFewDistinctValues) {
+  const Parameters parameters = {{"group_by", "dst_addr"},
+                                 {"distinct", "src_port"},
+                                 {"order_by", "bytes"},
+                                 {"fields", "distinct,dst_addr"}};
+  Lines expected = fetch_lines(parameters);
+  EXPECT_GT(std::erase_if(expected, [](const std::string& line) { return std::stoi(line) < 16; }),
+            0);
+  Parameters restricted = parameters;
+  restricted.emplace("min_distinct", "16");
+  EXPECT_EQ(fetch_lines(restricted), expected);
+  restricted.emplace("top", "20");
+  EXPECT_EQ(fetch_lines(restricted), Lines(expected.begin(), expected.begin() + 20));
+}
+
 TEST_P(QueryResultTest, LimitsAndOrdersRows) {
   EXPECT_EQ(fetch_rows({{"limit", "1500"}}).size(), 1500);
   std::ranges::stable_sort(flows_, std::greater<>(), &FlowRow::merged_packets);
@@ -188,13 +289,16 @@ TEST_P(QueryResultTest, AggregatesExactlyWithinTheMemoryLimit) {
   });
 }
 
-// Equal flow counts give ties that address buckets cannot decide, and skewed bytes give none.
+// Equal flow counts give ties that the largest buckets cannot decide, and skewed bytes give none.
 TEST_P(QueryResultTest, TopGroupsAreThePrefixOfTheFullOrder) {
-  for (const char* key : {"src_addr", "dst_addr", "dst_port,src_addr"}) {
-    for (const char* counter : {"flows", "packets", "bytes"}) {
-      Lines expected = fetch_lines({{"group_by", key}, {"order_by", counter}});
+  for (const char* key : {"src_addr", "src_addr,dst_addr", "dst_port,dst_addr/30/126"}) {
+    for (const std::string counter : {"flows", "packets", "bytes", "distinct"}) {
+      Parameters parameters = {{"group_by", key}, {"order_by", counter}};
+      if (counter == "distinct") parameters.emplace("distinct", "tcp_flags");
+      Lines expected = fetch_lines(parameters);
       expected.resize(7);
-      EXPECT_EQ(fetch_lines({{"group_by", key}, {"order_by", counter}, {"top", "7"}}), expected);
+      parameters.emplace("top", "7");
+      EXPECT_EQ(fetch_lines(parameters), expected) << key << " by " << counter;
     }
   }
 }
@@ -212,6 +316,35 @@ TEST_P(QueryResultTest, CountsFlowsAndRecords) {
   EXPECT_NE(epochs.find(R"("flow_count":20000,"is_merged":true,"record_count":25000)"),
             std::string::npos)
       << epochs;
+}
+
+class ShardedTopGroupsTest : public QueryResultTest {
+ protected:
+  const Parameters top_pair_ = {{"group_by", "src_addr,dst_addr"}, {"top", "1"}};
+};
+
+INSTANTIATE_TEST_SUITE_P(ShardCounts, ShardedTopGroupsTest, testing::Values(2));
+
+TEST_P(ShardedTopGroupsTest, IncludeABatchThatArrivesBetweenTheScans) {
+  api_.observe_request = [&](uint16_t shard, const ApiRequest& request) {
+    if (!request.parameters.contains("bucket_set_bytes")) return;
+    const FlowRecord record =
+        make_single_part_record({.protocol = 1}, {0, 1, 2}, {1, uint64_t{1} << 50, 0, 0});
+    save_batches(api_.get_store(shard), {.epoch = ShardedApi::kFirstEpoch, .sequence = 1},
+                 {record});
+  };
+  EXPECT_EQ(fetch_lines(top_pair_), Lines{"0.0.0.0,0.0.0.0,1,1,1125899906842624"});
+}
+
+TEST_P(ShardedTopGroupsTest, NeedAtMostThreeScansUnlessAShardRefusesBounds) {
+  int scan_count = 0;
+  api_.observe_request = [&](uint16_t shard, const ApiRequest&) { scan_count += shard; };
+  const Lines expected = fetch_lines(top_pair_);
+  EXPECT_LE(scan_count, 3);
+  api_.observe_request = [](uint16_t, const ApiRequest& request) {
+    if (request.parameters.contains("bounds")) throw InputError("unknown parameter bounds");
+  };
+  EXPECT_EQ(fetch_lines(top_pair_), expected);
 }
 
 }  // namespace

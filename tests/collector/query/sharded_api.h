@@ -3,13 +3,21 @@
 #include <algorithm>
 #include <deque>
 
-#include "collector/query/query_executor.h"
+#include "collector/query/query_limits.h"
 #include "collector/query/query_routes.h"
+#include "common/api/row_stream.h"
 #include "common/batch/shard.h"
 #include "tests/support/memory_object_store.h"
 #include "tests/support/record_builder.h"
 
 namespace flowstitch::collector {
+
+inline FlowRecord make_single_part_record(const FlowKey& key, const Context& context,
+                                          const Counters& counters, uint8_t tcp_flags = 0) {
+  FlowRecord record{.key = key, .context = context, .tcp_flags = tcp_flags, .version = 7};
+  record.parts[0] = {counters};
+  return record;
+}
 
 // The query routes of several shards, which call each other directly. The routers form a line.
 class ShardedApi {
@@ -40,13 +48,20 @@ class ShardedApi {
   std::string fetch(const std::string& path, const Parameters& parameters,
                     const std::optional<std::string>& body = {}) {
     std::string response;
-    call_shard(0, {body ? "POST" : "GET", path, parameters, body.value_or("")},
+    call_shard(0,
+               {.method = body ? "POST" : "GET",
+                .path = path,
+                .parameters = parameters,
+                .body = body.value_or(""),
+                .cancellation = cancellation.get_token()},
                [&](std::string_view bytes) { response += bytes; });
     return response;
   }
 
   MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
 
+  std::stop_source cancellation;
+  std::function<void(uint16_t shard, const ApiRequest& request)> observe_request;
   std::optional<uint16_t> unavailable_shard;
   std::optional<uint16_t> expiring_shard;  // Deletes kFirstEpoch once its coverage has been read.
 
@@ -86,6 +101,7 @@ class ShardedApi {
 
   void call_shard(uint16_t shard, const ApiRequest& request, const ByteSink& sink) {
     if (shard == unavailable_shard) throw UnavailableError("shard {} is unavailable", shard);
+    if (observe_request) observe_request(shard, request);
     const ApiRoute& route =
         *std::ranges::find_if(shards_[shard].routes, [&](const ApiRoute& candidate) {
           return candidate.method == request.method && candidate.path == request.path;

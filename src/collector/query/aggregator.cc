@@ -1,0 +1,219 @@
+#include "collector/query/aggregator.h"
+
+#include <algorithm>
+#include <atomic>
+
+#include "collector/query/groups/group_writer.h"
+#include "collector/query/request/request_body.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kPartitionSplitFactor = 4;
+// A query that needs more partitions, each with a scan of its own, is refused.
+constexpr size_t kMaxPartitionCount = 256;
+// The scan for bounds also computes groups until they exceed this size, which wastes little time.
+constexpr size_t kSmallTableBytes = size_t{16} << 20;
+constexpr size_t kCandidateBucketsPerGroup = 4;
+
+struct TableOverflow : std::exception {};
+
+// Whether the bounds of buckets can save work for the first groups of `order`.
+bool can_use_bounds(const Grouping& grouping, const RowOrder& order) {
+  const auto has_many_values = [](const KeyField& key) { return is_address_field(key.field); };
+  const bool is_costly = grouping.keys.size() > 1 || grouping.distinct ||
+                         std::ranges::any_of(grouping.keys, has_many_values);
+  return is_costly && !grouping.keys.empty() && !order.is_ascending &&
+         BucketBounds::is_supported(order.field);
+}
+
+Aggregator::GroupHandler make_row_adder(TopRows& top_rows) {
+  return [&](const ResultRow& group, size_t /*thread_index*/) { top_rows.add_row(group); };
+}
+
+}  // namespace
+
+Aggregator::Aggregator(const ClusterScanner& scanner, uint64_t hash_seed)
+    : scanner_(scanner),
+      layout_(scanner.get_query().grouping, hash_seed),
+      shard_request_(scanner.get_shard_request()) {
+  shard_request_.parameters.emplace("hash_seed", std::to_string(hash_seed));
+  if (layout_.get_grouping().distinct) {
+    shard_request_.parameters.emplace("distinct_format", std::to_string(kDistinctFormatVersion));
+  }
+  ConcurrencyLimiter& limiter = *scanner.get_limits().aggregation_limiter;
+  if (limiter.lock_unless_stopped(scanner.get_cancellation()))
+    admission_ = {limiter, std::adopt_lock};
+  check_not_cancelled(scanner.get_cancellation());
+}
+
+template <typename RowSelector>
+ScanSummary Aggregator::scan_groups(const ApiRequest& request, bool stops_at_overflow,
+                                    RowSelector select_rows, GroupTable& table) const {
+  std::vector writers(scanner_.get_limits().threads.thread_count, GroupWriter(table));
+  std::vector frame_readers(scanner_.get_thread_count(), GroupFrameReader(table));
+  const auto check_overflow = [&] {
+    if (stops_at_overflow && table.has_overflowed()) throw TableOverflow();
+  };
+  const auto add_rows = [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
+    rows = select_rows(reader, rows, thread_index);
+    if (!rows.empty() && !table.has_overflowed()) writers[thread_index].add_rows(reader, rows);
+    check_overflow();
+    return true;
+  };
+  const auto make_decoder = [&](size_t thread_index) {
+    return RowStreamDecoder([](auto /*rows*/) { throw Error("a shard sent rows, not groups"); },
+                            [&, thread_index](FrameType type, std::string_view payload) {
+                              frame_readers[thread_index].read_frame(type, payload);
+                              check_overflow();
+                            });
+  };
+  ScanSummary summary{scanner_.scan_shards(request, add_rows, make_decoder)};
+  run_tasks(writers.size(), scanner_.get_limits().threads,
+            [&](size_t index, size_t /*thread_index*/) { writers[index].flush_buffers(); });
+  check_overflow();
+  summary.has_all_groups = !table.has_overflowed();
+  for (const GroupFrameReader& reader : frame_readers) summary.add_summary(reader.get_summary());
+  return summary;
+}
+
+ScanSummary Aggregator::compute_bounds(Field counter, const TableHandler& handle_table) const {
+  const QueryLimits& limits = scanner_.get_limits();
+  ApiRequest request = shard_request_;
+  request.parameters.emplace("bounds", "true");
+  std::vector<BucketBounds> thread_bounds(limits.threads.thread_count);
+  const auto add_to_bounds = [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
+    ValueBlock buckets;
+    read_buckets(reader, layout_.get_grouping().keys, layout_.get_hash_seed(), rows, buckets);
+    thread_bounds[thread_index].add_rows(reader, counter, rows, buckets);
+    return rows;
+  };
+  GroupTable table(layout_, std::min(kSmallTableBytes, limits.group_memory_bytes));
+  ScanSummary summary = scan_groups(request, /*stops_at_overflow=*/false, add_to_bounds, table);
+  for (BucketBounds& bounds : thread_bounds) summary.add_summary({.bounds = std::move(bounds)});
+  if (summary.has_all_groups) handle_table(table);
+  return summary;
+}
+
+std::optional<uint64_t> Aggregator::try_fill_table(const BucketSet& buckets,
+                                                   GroupTable& table) const {
+  const bool has_all_buckets = buckets.count_buckets() == kBucketCount;
+  ApiRequest request = shard_request_;
+  if (!has_all_buckets) append_body_part(kBucketSetSizeParameter, buckets.get_bytes(), request);
+  std::vector<std::array<uint32_t, kBlockSize>> selections(scanner_.get_thread_count());
+  const auto select_rows = [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
+    if (has_all_buckets) return rows;
+    ValueBlock row_buckets;
+    read_buckets(reader, layout_.get_grouping().keys, layout_.get_hash_seed(), rows, row_buckets);
+    uint32_t* selection = selections[thread_index].data();
+    size_t selected_count = 0;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      selection[selected_count] = rows[index];
+      selected_count += buckets.contains(row_buckets[index]);
+    }
+    return RowSelection(selection, selected_count);
+  };
+  try {
+    return scan_groups(request, /*stops_at_overflow=*/true, select_rows, table).revision;
+  } catch (const TableOverflow&) {
+    return std::nullopt;
+  }
+}
+
+std::optional<uint64_t> Aggregator::aggregate_buckets(const BucketSet& buckets,
+                                                      const TableHandler& handle_table) const {
+  const size_t memory_bytes = scanner_.get_limits().group_memory_bytes;
+  const size_t bucket_count = buckets.count_buckets();
+  std::optional<uint64_t> revision;
+  // A partition has the next `partition_size` buckets. All partitions are about equally large, so
+  // after an overflow the later ones keep the reduced size.
+  for (size_t begin = 0, partition_size = bucket_count; begin < bucket_count;) {
+    size_t index = 0;
+    const BucketSet partition =
+        buckets.select_buckets([&](size_t /*bucket*/) { return index++ - begin < partition_size; });
+    GroupTable table(layout_, memory_bytes);
+    revision = try_fill_table(partition, table);
+    if (revision) {
+      handle_table(table);
+      begin += partition_size;
+      continue;
+    }
+    if (partition_size == 1 || partition_size * kMaxPartitionCount < 2 * bucket_count ||
+        layout_.get_grouping().keys.empty()) {
+      throw InputError(
+          "the groups exceed the memory limit of {} MiB; narrow the period or the filter",
+          memory_bytes >> 20);
+    }
+    partition_size = (partition_size + kPartitionSplitFactor - 1) / kPartitionSplitFactor;
+  }
+  return revision;
+}
+
+uint64_t Aggregator::visit_groups(const GroupTable& table, const TopRows* top_rows,
+                                  const GroupHandler& handle_group) const {
+  std::atomic<uint64_t> group_count = 0;
+  run_tasks(GroupTable::kStripeCount, scanner_.get_limits().threads,
+            [&](size_t stripe, size_t thread_index) {
+              check_not_cancelled(scanner_.get_cancellation());
+              group_count += table.visit_groups(stripe, top_rows, [&](const ResultRow& group) {
+                handle_group(group, thread_index);
+              });
+            });
+  return group_count;
+}
+
+uint64_t Aggregator::stream_groups(const GroupHandler& handle_group,
+                                   const TopRows* top_rows) const {
+  uint64_t group_count = 0;
+  aggregate_buckets(BucketSet(), [&](const GroupTable& table) {
+    group_count += visit_groups(table, top_rows, handle_group);
+  });
+  const Grouping& grouping = layout_.get_grouping();
+  if (group_count > 0 || !grouping.keys.empty() || grouping.min_distinct_count > 0)
+    return group_count;
+  handle_group({}, 0);  // The totals of no rows.
+  return 1;
+}
+
+uint64_t Aggregator::add_all_groups(TopRows& top_rows) const {
+  return stream_groups(make_row_adder(top_rows), &top_rows);
+}
+
+std::optional<std::vector<ResultRow>> Aggregator::find_top_groups_by_bounds(const RowOrder& order,
+                                                                            uint64_t limit) const {
+  TopRows top_rows(order, limit);
+  const auto add_groups = [&](const GroupTable& table) {
+    visit_groups(table, &top_rows, make_row_adder(top_rows));
+  };
+  ScanSummary summary;
+  try {
+    summary = compute_bounds(order.field, add_groups);
+  } catch (const InputError&) {
+    return std::nullopt;  // A shard of release 0.3.0 refuses the parameter `bounds`.
+  }
+  if (summary.has_all_groups) return top_rows.take_rows();
+
+  const auto try_add_buckets = [&](uint64_t min_bound, uint64_t max_bound) {
+    const BucketSet buckets = summary.bounds->find_buckets(min_bound, max_bound);
+    return aggregate_buckets(buckets, add_groups).value_or(summary.revision) == summary.revision;
+  };
+  // The largest buckets set a minimum for the result. Usually no other bucket reaches it.
+  const uint64_t cutoff = summary.bounds->find_cutoff(kCandidateBucketsPerGroup * limit);
+  if (!try_add_buckets(cutoff + 1, UINT64_MAX) ||
+      !try_add_buckets(std::max<uint64_t>(top_rows.get_min_rank(), 1), cutoff)) {
+    return std::nullopt;
+  }
+  return top_rows.take_rows();
+}
+
+std::vector<ResultRow> Aggregator::find_top_groups(const RowOrder& order, uint64_t limit) const {
+  if (limit < kBucketCount / kCandidateBucketsPerGroup &&
+      can_use_bounds(layout_.get_grouping(), order)) {
+    if (auto groups = find_top_groups_by_bounds(order, limit)) return std::move(*groups);
+  }
+  TopRows top_rows(order, limit);
+  add_all_groups(top_rows);
+  return top_rows.take_rows();
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+
+#include "collector/query/cluster_scanner.h"
+#include "collector/query/groups/group_frames.h"
+
+namespace flowstitch::collector {
+
+// Computes the groups of one query. Functions throw UnavailableError, or InputError if the groups
+// exceed a limit.
+class Aggregator {
+ public:
+  using GroupHandler = std::function<void(const ResultRow& group, size_t thread_index)>;
+  using TableHandler = std::function<void(const GroupTable& table)>;
+
+  // The version of the frames for distinct values, which a request to a shard states.
+  static constexpr int64_t kDistinctFormatVersion = 2;
+
+  // Waits until the aggregation limiter admits it. All shards must use one `hash_seed`.
+  explicit Aggregator(const ClusterScanner& scanner,
+                      uint64_t hash_seed = generate_hash_seed() & INT64_MAX);
+
+  // Passes the groups to `handle_group` on several threads, and returns their count. With
+  // `top_rows`, it may omit the groups that those would not keep.
+  uint64_t stream_groups(const GroupHandler& handle_group, const TopRows* top_rows = nullptr) const;
+
+  // Computes every group for `top_rows`, and returns their count.
+  uint64_t add_all_groups(TopRows& top_rows) const;
+
+  // The first `limit` groups of `order`. It usually needs to compute only few of all groups.
+  std::vector<ResultRow> find_top_groups(const RowOrder& order, uint64_t limit) const;
+
+  // Computes the bounds on `counter` in one scan. If the groups are few, it computes them too, and
+  // passes them to `handle_table`.
+  ScanSummary compute_bounds(Field counter, const TableHandler& handle_table) const;
+
+  // Passes tables that together hold the groups of `buckets` to `handle_table`, one at a time.
+  // Returns the revision of the last scan, or nothing if `buckets` is empty.
+  std::optional<uint64_t> aggregate_buckets(const BucketSet& buckets,
+                                            const TableHandler& handle_table) const;
+
+ private:
+  // Returns nothing if the rows changed between the scans, or if a shard cannot compute bounds.
+  std::optional<std::vector<ResultRow>> find_top_groups_by_bounds(const RowOrder& order,
+                                                                  uint64_t limit) const;
+  // Fills `table` from all shards. `select_rows` receives each selection of local rows, and returns
+  // those to add. An overflow ends the scan with an exception if `stops_at_overflow`.
+  template <typename RowSelector>
+  ScanSummary scan_groups(const ApiRequest& request, bool stops_at_overflow,
+                          RowSelector select_rows, GroupTable& table) const;
+  // Returns the revision, or nothing if `table` has overflowed.
+  std::optional<uint64_t> try_fill_table(const BucketSet& buckets, GroupTable& table) const;
+  uint64_t visit_groups(const GroupTable& table, const TopRows* top_rows,
+                        const GroupHandler& handle_group) const;
+
+  const ClusterScanner& scanner_;
+  const GroupLayout layout_;
+  ApiRequest shard_request_;
+  std::unique_lock<ConcurrencyLimiter> admission_;
+};
+
+}  // namespace flowstitch::collector

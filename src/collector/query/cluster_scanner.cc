@@ -1,0 +1,55 @@
+#include "collector/query/cluster_scanner.h"
+
+#include <exception>
+#include <mutex>
+
+namespace flowstitch::collector {
+
+ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_service,
+                               QueryLimits limits, ApiRequest request, Query query,
+                               std::vector<uint16_t> remote_shards)
+    : context_(context),
+      limits_(std::move(limits)),
+      local_scanner_{context.store, merge_service, limits_.threads},
+      shard_request_(std::move(request)),
+      query_(std::move(query)),
+      remote_shards_(std::move(remote_shards)) {
+  shard_request_.path += kShardPathSuffix;
+  set_epoch_range(shard_request_, query_.source.range);
+}
+
+uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
+                                     const DecoderFactory& make_decoder) const {
+  std::stop_source stop_source;
+  const std::stop_callback forward_cancellation(get_cancellation(),
+                                                [&] { stop_source.request_stop(); });
+  request.cancellation = stop_source.get_token();
+  uint64_t revision = 0;
+  const auto scan_shard = [&](size_t index) {
+    if (index == remote_shards_.size()) {
+      revision = local_scanner_.scan_rows(query_.source, request.cancellation, handle_local_rows);
+      return;
+    }
+    lower_thread_priority(limits_.threads.nice_increment);
+    RowStreamDecoder decoder = make_decoder(limits_.threads.thread_count + index);
+    context_.call_shard(remote_shards_[index], request,
+                        [&](std::string_view bytes) { decoder.add_bytes(bytes); });
+    decoder.check_end();
+  };
+
+  std::exception_ptr first_error;
+  std::once_flag error_flag;
+  const size_t shard_count = remote_shards_.size() + 1;
+  run_tasks(shard_count, {shard_count}, [&](size_t index, size_t /*thread_index*/) {
+    try {
+      scan_shard(index);
+    } catch (const std::exception&) {
+      std::call_once(error_flag, [&] { first_error = std::current_exception(); });
+      stop_source.request_stop();
+    }
+  });
+  if (first_error) std::rethrow_exception(first_error);
+  return revision;
+}
+
+}  // namespace flowstitch::collector

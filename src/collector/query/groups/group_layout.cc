@@ -1,0 +1,168 @@
+#include "collector/query/groups/group_layout.h"
+
+#include <numeric>
+
+namespace flowstitch::collector {
+namespace {
+
+void set_field_value(Field field, uint64_t value, ResultRow& result) {
+  FlowRow& row = result.row;
+  const auto assign_to = [&]<typename Value>(Value& target) { target = static_cast<Value>(value); };
+  switch (field) {
+    case Field::kEpoch:
+      return assign_to(row.epoch);
+    case Field::kSrcPort:
+      return assign_to(row.key.src_port);
+    case Field::kDstPort:
+      return assign_to(row.key.dst_port);
+    case Field::kProtocol:
+      return assign_to(row.key.protocol);
+    case Field::kTcpFlags:
+      return assign_to(row.tcp_flags);
+    case Field::kPrevious:
+      return assign_to(row.context.previous);
+    case Field::kRouter:
+      return assign_to(row.context.router);
+    case Field::kNext:
+      return assign_to(row.context.next);
+    case Field::kVersion:
+      return assign_to(row.version);
+    case Field::kSrcAs:
+      return assign_to(result.derived.src_as);
+    case Field::kDstAs:
+      return assign_to(result.derived.dst_as);
+    default:
+      return assign_to(row.key.ip_version);
+  }
+}
+
+}  // namespace
+
+unsigned get_key_width(Field field) {
+  if (field == Field::kEpoch) return 64;
+  return field == Field::kVersion || is_as_field(field) ? 32 : 16;
+}
+
+GroupLayout::GroupLayout(Grouping grouping, uint64_t hash_seed)
+    : grouping_(std::move(grouping)), hash_seed_(hash_seed) {
+  size_t word = 0;
+  unsigned used_width = 64;
+  for (const KeyField& key : grouping_.keys) {
+    const unsigned width = get_key_width(key.field);
+    if (used_width + width > 64) {
+      word = entry_size_++;
+      used_width = 0;
+    }
+    positions_.push_back({key, word, used_width, width, entry_size_});
+    used_width += width;
+    if (is_address_field(key.field)) entry_size_ += 2;
+  }
+}
+
+void GroupLayout::write_key(const KeyPosition& position, FieldReader& reader, RowSelection rows,
+                            uint64_t* entries) const {
+  // Copies, because a store to an entry could alias the members.
+  const auto [key, word, shift, width, address_word] = position;
+  const size_t entry_size = entry_size_;
+  if (is_address_field(key.field)) {
+    AddressBlock addresses;
+    reader.read_key_addresses(key, rows, addresses);
+    for (size_t index = 0; index < rows.size(); ++index, entries += entry_size) {
+      entries[word] |= addresses[index].ip_version << shift;
+      entries[address_word] = addresses[index].high;
+      entries[address_word + 1] = addresses[index].low;
+    }
+    return;
+  }
+  ValueBlock values;
+  reader.read_key_values(key, rows, values);
+  for (size_t index = 0; index < rows.size(); ++index, entries += entry_size) {
+    entries[word] |= values[index] << shift;
+  }
+}
+
+void GroupLayout::complete_entry(const GroupTotals& totals, uint64_t* entry) const {
+  uint64_t hash = hash_seed_;
+  for (size_t word = kFirstKeyWord; word < entry_size_; ++word) hash = mix_hash(hash, entry[word]);
+  entry[kHashWord] = hash;
+  entry[kFlowCountWord] = totals.flow_count;
+  entry[kPacketsWord] = totals.packets;
+  entry[kBytesWord] = totals.bytes;
+}
+
+size_t GroupLayout::find_runs(FieldReader& reader, RowSelection rows, uint32_t* first_rows,
+                              GroupTotals* totals_before) const {
+  std::array<bool, kBlockSize> is_run_start{true};
+  bool is_key_constant = true;
+  for (const KeyField& key : grouping_.keys) {
+    if (is_constant_in_batch(key.field)) continue;
+    is_key_constant = false;
+    ValueBlock values;
+    reader.read_values(key.field, rows, values);
+    for (size_t index = 1; index < rows.size(); ++index) {
+      is_run_start[index] |= values[index] != values[index - 1];
+    }
+  }
+  ValueBlock packets;
+  ValueBlock bytes;
+  reader.read_values(Field::kPackets, rows, packets);
+  reader.read_values(Field::kBytes, rows, bytes);
+  if (is_key_constant) {
+    first_rows[0] = rows[0];
+    totals_before[0] = {};
+    totals_before[1] = {rows.size(), std::reduce(packets.data(), packets.data() + rows.size()),
+                        std::reduce(bytes.data(), bytes.data() + rows.size())};
+    return 1;
+  }
+
+  // Run lengths are unpredictable, so this loop keeps running totals instead of branching.
+  GroupTotals totals{};
+  size_t run_count = 0;
+  for (size_t index = 0; index < rows.size(); ++index) {
+    first_rows[run_count] = rows[index];
+    totals_before[run_count] = totals;
+    run_count += is_run_start[index];
+    totals = {index + 1, totals.packets + packets[index], totals.bytes + bytes[index]};
+  }
+  totals_before[run_count] = totals;
+  return run_count;
+}
+
+void GroupLayout::make_entries(FieldReader& reader, RowSelection rows,
+                               std::vector<uint64_t>& entries) const {
+  std::array<uint32_t, kBlockSize> first_rows;
+  std::array<GroupTotals, kBlockSize + 1> totals_before;
+  const size_t run_count = find_runs(reader, rows, first_rows.data(), totals_before.data());
+  entries.assign(run_count * entry_size_, 0);
+  for (const KeyPosition& position : positions_) {
+    write_key(position, reader, {first_rows.data(), run_count}, entries.data());
+  }
+  for (size_t run = 0; run < run_count; ++run) {
+    const GroupTotals& before = totals_before[run];
+    const GroupTotals& after = totals_before[run + 1];
+    complete_entry({after.flow_count - before.flow_count, after.packets - before.packets,
+                    after.bytes - before.bytes},
+                   &entries[run * entry_size_]);
+  }
+}
+
+void GroupLayout::append_entry(uint64_t key_value, const GroupTotals& totals,
+                               std::vector<uint64_t>& entries) const {
+  entries.resize(entries.size() + entry_size_);
+  entries.back() = key_value;
+  complete_entry(totals, &entries[entries.size() - entry_size_]);
+}
+
+ResultRow GroupLayout::make_result_row(const uint64_t* entry) const {
+  ResultRow result{{.counters = {entry[kPacketsWord], entry[kBytesWord]}}, {entry[kFlowCountWord]}};
+  for (const auto& [key, word, shift, width, address_word] : positions_) {
+    set_field_value(key.field, entry[word] >> shift & get_width_mask(width), result);
+    if (!is_address_field(key.field)) continue;
+    const NumericAddress address{.high = entry[address_word], .low = entry[address_word + 1]};
+    (key.field == Field::kSrcAddr ? result.row.key.src_addr : result.row.key.dst_addr) =
+        address.get_bytes();
+  }
+  return result;
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,105 @@
+#include "collector/query/groups/group_writer.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kBufferedWordCount = 1000;
+constexpr unsigned kMaxDenseKeyWidth = 16;
+
+bool is_dense_grouping(const Grouping& grouping) {
+  if (grouping.keys.size() != 1 || grouping.distinct) return false;
+  const Field field = grouping.keys[0].field;
+  return get_key_width(field) <= kMaxDenseKeyWidth && !is_address_field(field) &&
+         !is_constant_in_batch(field);
+}
+
+constexpr auto kAddNoValues = [](size_t, size_t, uint64_t, GroupedValues&) {};
+
+}  // namespace
+
+GroupWriter::GroupWriter(GroupTable& table)
+    : table_(table),
+      layout_(table.get_layout()),
+      has_dense_key_(is_dense_grouping(layout_.get_grouping())) {}
+
+template <typename ValueAdder>
+void GroupWriter::buffer_entries(ValueAdder add_values) {
+  const size_t entry_size = layout_.get_entry_size();
+  size_t run_begin = 0;
+  for (size_t offset = 0; offset < entries_.size(); offset += entry_size) {
+    const uint64_t* entry = &entries_[offset];
+    const size_t stripe = GroupTable::get_stripe(entry);
+    StripeBuffer& buffer = buffers_[stripe];
+    buffer.entries.insert(buffer.entries.end(), entry, entry + entry_size);
+    add_values(run_begin, run_begin + entry[kFlowCountWord], buffer.entry_count++, buffer.values);
+    run_begin += entry[kFlowCountWord];
+    const size_t value_count = buffer.values.narrow.size() + buffer.values.wide.size();
+    if (buffer.entries.size() + value_count >= kBufferedWordCount) flush_stripe(stripe);
+  }
+  entries_.clear();
+}
+
+void GroupWriter::add_rows(FieldReader& reader, RowSelection rows) {
+  if (has_dense_key_) return add_to_dense_totals(reader, rows);
+  layout_.make_entries(reader, rows, entries_);
+  const std::optional<KeyField>& distinct = layout_.get_grouping().distinct;
+  if (!distinct) return buffer_entries(kAddNoValues);
+  if (!is_address_field(distinct->field)) {
+    ValueBlock numbers;
+    reader.read_key_values(*distinct, rows, numbers);
+    // The lower half of an epoch number is unique within any retention period.
+    return buffer_entries([&](size_t begin, size_t end, uint64_t index, GroupedValues& values) {
+      for (; begin < end; ++begin)
+        values.narrow.push_back(index << 32 | (numbers[begin] & UINT32_MAX));
+    });
+  }
+  AddressBlock addresses;
+  reader.read_key_addresses(*distinct, rows, addresses);
+  buffer_entries([&](size_t begin, size_t end, uint64_t index, GroupedValues& values) {
+    for (const NumericAddress& address : std::span(addresses).subspan(begin, end - begin)) {
+      if (address.ip_version == 4) {
+        values.narrow.push_back(index << 32 | address.high >> 32);
+      } else {
+        values.wide.push_back({index, address.high, address.low});
+      }
+    }
+  });
+}
+
+void GroupWriter::add_to_dense_totals(FieldReader& reader, RowSelection rows) {
+  dense_totals_.resize(size_t{1} << kMaxDenseKeyWidth);
+  ValueBlock keys;
+  ValueBlock packets;
+  ValueBlock bytes;
+  reader.read_values(layout_.get_grouping().keys[0].field, rows, keys);
+  reader.read_values(Field::kPackets, rows, packets);
+  reader.read_values(Field::kBytes, rows, bytes);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    GroupTotals& totals = dense_totals_[static_cast<uint16_t>(keys[index])];
+    ++totals.flow_count;
+    totals.packets += packets[index];
+    totals.bytes += bytes[index];
+  }
+}
+
+void GroupWriter::flush_stripe(size_t stripe) {
+  StripeBuffer& buffer = buffers_[stripe];
+  if (buffer.entry_count == 0) return;
+  group_indexes_.clear();
+  table_.add_entries(stripe, buffer.entries, group_indexes_);
+  table_.add_values(stripe, buffer.values, group_indexes_);
+  buffer.entries.clear();
+  buffer.entry_count = 0;
+}
+
+void GroupWriter::flush_buffers() {
+  for (size_t key = 0; key < dense_totals_.size(); ++key) {
+    if (dense_totals_[key].flow_count == 0) continue;
+    layout_.append_entry(key, dense_totals_[key], entries_);
+    buffer_entries(kAddNoValues);
+  }
+  dense_totals_.clear();
+  for (size_t stripe = 0; stripe < buffers_.size(); ++stripe) flush_stripe(stripe);
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,148 @@
+#include "collector/query/ingress_shares.h"
+
+#include <mutex>
+#include <nlohmann/json.hpp>
+#include <unordered_map>
+
+#include "collector/measurement/audit_sample.h"
+#include "common/api/json_text.h"
+#include "common/batch/flow_fingerprint.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kMaxCachedSampleCount = 16;
+constexpr size_t kMaxTrackedFlowCount = 1'000'000;
+
+void read_fingerprints(FieldReader& reader, RowSelection rows, ValueBlock& fingerprints) {
+  std::array<ValueBlock, 5> columns;
+  auto& [sources, destinations, src_ports, dst_ports, protocols] = columns;
+  reader.read_address_hashes({Field::kSrcAddr}, rows, sources);
+  reader.read_address_hashes({Field::kDstAddr}, rows, destinations);
+  reader.read_values(Field::kSrcPort, rows, src_ports);
+  reader.read_values(Field::kDstPort, rows, dst_ports);
+  reader.read_values(Field::kProtocol, rows, protocols);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    fingerprints[index] = compute_flow_fingerprint(
+        sources[index], destinations[index], src_ports[index], dst_ports[index], protocols[index]);
+  }
+}
+
+// Builds the samples of the epochs that are being scanned, each once. Thread-safe.
+class SampleCache {
+ public:
+  explicit SampleCache(const Deployment& deployment) : deployment_(deployment) {}
+
+  std::shared_ptr<const AuditSample> get_sample(const EpochSnapshot& snapshot) {
+    const std::shared_ptr<Entry> entry = get_entry(snapshot.epoch);
+    std::call_once(entry->once, [&] {
+      entry->sample.emplace(deployment_.timing, snapshot, deployment_.routers.size());
+    });
+    return {entry, &*entry->sample};
+  }
+
+ private:
+  struct Entry {
+    std::once_flag once;
+    std::optional<AuditSample> sample;
+  };
+
+  std::shared_ptr<Entry> get_entry(Epoch epoch) {
+    const std::lock_guard lock(mutex_);
+    if (entries_.contains(epoch)) return entries_.at(epoch);
+    if (entries_.size() == kMaxCachedSampleCount) entries_.erase(entries_.begin());
+    return entries_[epoch] = std::make_shared<Entry>();
+  }
+
+  const Deployment& deployment_;
+  std::mutex mutex_;
+  std::map<Epoch, std::shared_ptr<Entry>> entries_;
+};
+
+// Thread-safe.
+class IngressCounter {
+ public:
+  explicit IngressCounter(const Deployment& deployment) : samples_(deployment) {}
+
+  void add_rows(FieldReader& reader, RowSelection rows) {
+    const std::shared_ptr<const AuditSample> sample = samples_.get_sample(reader.get_snapshot());
+    ValueBlock fingerprints;
+    read_fingerprints(reader, rows, fingerprints);
+    std::vector<const AuditFlow*> flows;
+    for (const uint64_t fingerprint : std::span(fingerprints).first(rows.size())) {
+      if (const AuditFlow* flow = sample->find_flow(fingerprint)) flows.push_back(flow);
+    }
+    const std::lock_guard lock(mutex_);
+    counts_.matching_flow_count += rows.size();
+    for (const AuditFlow* flow : flows) {
+      counts_.estimates[{flow->ingress, sample->get_port_name(flow->ingress_port)}].add_estimate(
+          {1, flow->weight, compute_added_variance(*flow)});
+    }
+  }
+
+  void add_encoded_counts(std::string_view json) {
+    const std::lock_guard lock(mutex_);
+    counts_.add_encoded_counts(json);
+  }
+
+  IngressCounts take_counts() { return std::move(counts_); }
+
+ private:
+  // A flow that lasts n epochs is sampled in all of them or in none, so it has n^2 times the
+  // variance of one row. Flows beyond the tracking limit count as independent rows.
+  double compute_added_variance(const AuditFlow& flow) {
+    const bool is_tracked =
+        row_counts_.size() < kMaxTrackedFlowCount || row_counts_.contains(flow.fingerprint);
+    const double earlier_row_count = is_tracked ? row_counts_[flow.fingerprint]++ : 0;
+    return (2 * earlier_row_count + 1) * flow.weight * (flow.weight - 1);
+  }
+
+  SampleCache samples_;
+  std::mutex mutex_;
+  IngressCounts counts_;
+  std::unordered_map<uint64_t, uint32_t> row_counts_;  // By fingerprint.
+};
+
+}  // namespace
+
+void IngressEstimate::add_estimate(const IngressEstimate& other) {
+  sampled_count += other.sampled_count;
+  flow_count += other.flow_count;
+  variance += other.variance;
+}
+
+std::string IngressCounts::encode_counts() const {
+  auto rows = nlohmann::ordered_json::array();
+  for (const auto& [point, estimate] : estimates) {
+    rows.push_back({point.first, point.second, estimate.sampled_count, estimate.flow_count,
+                    estimate.variance});
+  }
+  return format_json({{"flows", matching_flow_count}, {"estimates", std::move(rows)}});
+}
+
+void IngressCounts::add_encoded_counts(std::string_view json) {
+  const auto counts = nlohmann::ordered_json::parse(json);
+  matching_flow_count += counts.at("flows").get<uint64_t>();
+  for (const nlohmann::ordered_json& row : counts.at("estimates")) {
+    estimates[{row.at(0).get<RouterId>(), row.at(1).get<std::string>()}].add_estimate(
+        {row.at(2), row.at(3), row.at(4)});
+  }
+}
+
+IngressCounts count_ingress_flows(const ClusterScanner& scanner) {
+  IngressCounter counter(scanner.get_deployment());
+  scanner.scan_shards(
+      scanner.get_shard_request(),
+      [&](FieldReader& reader, RowSelection rows, size_t /*thread_index*/) {
+        counter.add_rows(reader, rows);
+        return true;
+      },
+      [&](size_t /*thread_index*/) {
+        return RowStreamDecoder(
+            [](auto /*rows*/) { throw Error("a shard sent rows, not ingress counts"); },
+            [&](FrameType /*type*/, std::string_view json) { counter.add_encoded_counts(json); });
+      });
+  return counter.take_counts();
+}
+
+}  // namespace flowstitch::collector

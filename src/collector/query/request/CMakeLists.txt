@@ -1,0 +1,1 @@
+add_module(MODULES collector/query/groups PACKAGES absl_strings)

@@ -1,0 +1,75 @@
+#include "collector/query/row_search.h"
+
+#include <algorithm>
+#include <atomic>
+#include <nlohmann/json.hpp>
+
+namespace flowstitch::collector {
+namespace {
+
+// Of the large columns, those that the result does not show.
+std::vector<BatchColumn> list_unused_columns(const Query& query) {
+  const auto omits_fields = [&](std::initializer_list<Field> fields) {
+    return query.format != ResultFormat::kBinary &&
+           std::ranges::find_first_of(query.fields, fields) == query.fields.end();
+  };
+  std::vector<BatchColumn> columns;
+  if (omits_fields({Field::kFirstUs, Field::kLastUs})) {
+    columns = {BatchColumn::kFirstUs, BatchColumn::kDurationUs};
+  }
+  if (omits_fields({Field::kPrevious, Field::kNext, Field::kIngressRouters})) {
+    columns.push_back(BatchColumn::kHops);
+  }
+  return columns;
+}
+
+}  // namespace
+
+void stream_rows(const ClusterScanner& scanner, const ThreadRowHandler& handle_rows) {
+  const Query& query = scanner.get_query();
+  const std::vector<BatchColumn> unused_columns = list_unused_columns(query);
+  std::atomic<uint64_t> row_count = 0;
+  const auto pass_rows = [&](std::span<const FlowRow> rows, size_t thread_index) {
+    const uint64_t remaining_count =
+        query.limit - std::min(query.limit, row_count.fetch_add(rows.size()));
+    handle_rows(rows.first(std::min(rows.size(), remaining_count)), thread_index);
+    return rows.size() < remaining_count;
+  };
+  scanner.scan_shards(
+      scanner.get_shard_request(),
+      [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
+        return pass_rows(reader.get_batch().read_rows(rows, unused_columns), thread_index);
+      },
+      [&](size_t thread_index) {
+        return RowStreamDecoder([&, thread_index](auto rows) { pass_rows(rows, thread_index); });
+      });
+}
+
+uint64_t find_top_rows(const ClusterScanner& scanner, TopRows& top_rows) {
+  std::atomic<uint64_t> row_count = 0;
+  const RowOrder order = top_rows.get_order();
+  const auto add_rows = [&](std::span<const FlowRow> rows) {
+    for (const FlowRow& row : rows) top_rows.add_row({row});
+  };
+  const auto add_candidates = [&](FieldReader& reader, RowSelection rows, size_t /*thread_index*/) {
+    row_count += rows.size();
+    ValueBlock values;
+    reader.read_values(order.field, rows, values);
+    const uint64_t min_rank = top_rows.get_min_rank();
+    std::vector<uint32_t> candidates;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (order.get_rank(values[index]) >= min_rank) candidates.push_back(rows[index]);
+    }
+    if (!candidates.empty()) add_rows(reader.get_batch().read_rows(candidates));
+    return true;
+  };
+  const auto add_summary = [&](FrameType /*type*/, std::string_view summary) {
+    row_count += nlohmann::json::parse(summary).at("row_count").get<uint64_t>();
+  };
+  scanner.scan_shards(scanner.get_shard_request(), add_candidates, [&](size_t /*thread_index*/) {
+    return RowStreamDecoder(add_rows, add_summary);
+  });
+  return row_count;
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,67 @@
+// A filter as a tree of tests. A disjunction is stored as the negated conjunction of its negated
+// operands, so evaluation has only one kind of inner node.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <variant>
+#include <vector>
+
+#include "collector/query/scan/prefix_set.h"
+#include "common/rows/field.h"
+
+namespace flowstitch::collector {
+
+// The values in [first, last].
+struct ValueRange {
+  uint64_t first = 0;
+  uint64_t last = 0;
+};
+
+class ValueSet {
+ public:
+  explicit ValueSet(std::vector<ValueRange> ranges);
+
+  bool contains(uint64_t value) const;
+  // Writes the result of `contains` for each of `values`.
+  void match_values(std::span<const uint64_t> values, bool* is_match) const;
+
+ private:
+  std::vector<ValueRange> ranges_;  // Ascending and disjoint.
+  std::vector<bool> is_member_;     // By value. Only for several ranges of 16-bit values.
+};
+
+// Holds if one of the selected addresses is in `prefixes`.
+struct AddressTest {
+  PrefixSet prefixes;
+  bool matches_source = true;
+  bool matches_destination = true;
+};
+
+struct ValueTest {
+  Field field = Field::kEpoch;
+  ValueSet values;
+};
+
+struct Condition;
+using Conjunction = std::vector<Condition>;
+
+// The default value holds for every row.
+struct Condition {
+  std::variant<Conjunction, AddressTest, ValueTest> test;
+  bool is_negated = false;
+};
+
+Condition make_value_condition(Field field, std::vector<ValueRange> ranges);
+Condition make_equality_condition(Field field, uint64_t value);
+Condition negate_condition(Condition condition);
+Condition make_conjunction(std::vector<Condition> operands);
+Condition make_disjunction(std::vector<Condition> operands);
+
+bool has_as_test(const Condition& condition);
+
+// Every matching row has one of the returned addresses. Empty unless they are few enough for the
+// address indexes.
+std::vector<NumericAddress> list_required_addresses(const Condition& condition);
+
+}  // namespace flowstitch::collector

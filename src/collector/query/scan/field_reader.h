@@ -1,0 +1,63 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "collector/merge/merged_batch.h"
+#include "common/address_list/as_table.h"
+#include "common/protocol/object_store.h"
+#include "common/rows/field.h"
+#include "common/rows/prefix_lengths.h"
+
+namespace flowstitch::collector {
+
+// A field that identifies groups, possibly at a lower resolution than it is stored.
+struct KeyField {
+  Field field = Field::kEpoch;
+  PrefixLengths prefix_lengths;  // For an address.
+  uint64_t epoch_step = 1;       // An epoch is rounded down to a multiple of this.
+
+  bool operator==(const KeyField&) const = default;
+};
+
+using AddressBlock = std::array<NumericAddress, kBlockSize>;
+
+// Decodes the stored and the derived fields of one batch. Not thread-safe. Each function writes one
+// element per selected row, and may throw CorruptDataError.
+class FieldReader {
+ public:
+  // `as_table` may be null unless an AS field is read.
+  FieldReader(MergedBatch& batch, const EpochSnapshot& snapshot, const AsTable* as_table)
+      : batch_(batch), snapshot_(snapshot), as_table_(as_table) {}
+
+  MergedBatch& get_batch() const { return batch_; }
+  // All objects of the batch's epoch.
+  const EpochSnapshot& get_snapshot() const { return snapshot_; }
+
+  // For an address, the values are indexes into its dictionary.
+  void read_values(Field field, RowSelection rows, ValueBlock& values);
+  void read_key_values(const KeyField& key, RowSelection rows, ValueBlock& values);
+  void read_key_addresses(const KeyField& key, RowSelection rows, AddressBlock& addresses);
+  // hash_address of each result of read_key_addresses, with seed 0. All calls for one field must
+  // have the same prefix lengths.
+  void read_address_hashes(const KeyField& key, RowSelection rows, ValueBlock& hashes);
+
+ private:
+  // Calls `convert(addresses, output)` once per dictionary entry, unless few rows are selected.
+  template <typename Converter>
+  void convert_addresses(Endpoint endpoint, RowSelection rows, Converter convert,
+                         std::vector<uint64_t>& cache, ValueBlock& values);
+  void read_duration_ms(RowSelection rows, ValueBlock& values);
+  // dividend * factor / divisor, or 0 if the divisor is 0.
+  void read_ratio(Field dividend, uint64_t factor, Field divisor, RowSelection rows,
+                  ValueBlock& values);
+
+  MergedBatch& batch_;
+  const EpochSnapshot& snapshot_;
+  const AsTable* as_table_;
+  // By Endpoint and dictionary index.
+  std::array<std::vector<uint64_t>, 2> address_hashes_;
+  std::array<std::vector<uint64_t>, 2> as_numbers_;
+};
+
+}  // namespace flowstitch::collector

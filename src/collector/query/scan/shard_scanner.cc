@@ -1,0 +1,101 @@
+#include "collector/query/scan/shard_scanner.h"
+
+#include <algorithm>
+#include <atomic>
+#include <numeric>
+
+#include "collector/query/scan/batch_filter.h"
+#include "collector/query/scan/epoch_filter.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// For a shorter period, the epoch filters save less than their additional quorum read costs.
+constexpr uint64_t kMinFilteredEpochCount = 8;
+// Candidates at most this far apart share a quorum read.
+constexpr Epoch kMaxCandidateDistance = 3;
+
+using PeriodParts = std::vector<std::pair<Epoch, Epoch>>;
+
+// The parts of `range` to read, without most of the epochs that have none of `addresses`.
+PeriodParts find_candidate_parts(const ShardScanner& scanner, const EpochRange& range,
+                                 std::span<const NumericAddress> addresses,
+                                 const std::stop_token& cancellation) {
+  if (addresses.empty() || range.get_epoch_count() < kMinFilteredEpochCount) {
+    return scanner.merge_service.split_period(range.first, range.last);
+  }
+  const std::vector<EpochDigest> epochs =
+      scanner.store.read_quorum_digests(range.first, range.last);
+  std::vector<EpochFilterResult> results(epochs.size());
+  run_tasks(epochs.size(), scanner.threads, [&](size_t index, size_t /*thread_index*/) {
+    check_not_cancelled(cancellation);
+    results[index] = search_epoch_filter(scanner.store, epochs[index], addresses);
+  });
+  PeriodParts runs;
+  for (size_t index = 0; index < epochs.size(); ++index) {
+    if (results[index] == EpochFilterResult::kAbsent) continue;
+    const Epoch epoch = epochs[index].epoch;
+    if (runs.empty() || runs.back().second + kMaxCandidateDistance < epoch)
+      runs.emplace_back(epoch, epoch);
+    runs.back().second = epoch;
+  }
+  PeriodParts parts;
+  for (const auto& [first, last] : runs) {
+    std::ranges::copy(scanner.merge_service.split_period(first, last), std::back_inserter(parts));
+  }
+  return parts;
+}
+
+struct BatchReference {
+  const MergedEpoch* epoch;
+  size_t batch_index;
+};
+
+// All batches if `addresses` is empty.
+std::vector<BatchReference> find_candidate_batches(std::span<const MergedEpochPointer> epochs,
+                                                   std::span<const NumericAddress> addresses) {
+  std::vector<BatchReference> batches;
+  for (const MergedEpochPointer& epoch : epochs) {
+    std::vector<size_t> indexes(epoch->get_batch_count());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    if (!addresses.empty()) indexes = epoch->find_batches(addresses);
+    for (const size_t index : indexes) batches.push_back({epoch.get(), index});
+  }
+  return batches;
+}
+
+}  // namespace
+
+void check_not_cancelled(const std::stop_token& cancellation) {
+  if (cancellation.stop_requested()) throw UnavailableError("the request was cancelled");
+}
+
+uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token& cancellation,
+                                 const SelectionHandler& handle_rows) const {
+  const std::vector<NumericAddress> addresses = list_required_addresses(source.filter);
+  uint64_t revision = 0;
+  std::atomic<bool> is_finished = false;
+  const auto scan_batch = [&](const BatchReference& reference, size_t thread_index) {
+    reference.epoch->visit_batch(reference.batch_index, source.kind, [&](MergedBatch& batch) {
+      FieldReader reader(batch, reference.epoch->get_snapshot(), source.as_table.get());
+      filter_batch(reader, source.filter, [&](RowSelection rows) {
+        if (!is_finished && !handle_rows(reader, rows, thread_index)) is_finished = true;
+      });
+    });
+  };
+  for (const auto& [first, last] :
+       find_candidate_parts(*this, source.range, addresses, cancellation)) {
+    if (is_finished) break;
+    check_not_cancelled(cancellation);
+    const std::vector<MergedEpochPointer> epochs = merge_service.read_epochs(first, last);
+    for (const auto& epoch : epochs) revision = mix_hash(revision, epoch->get_revision());
+    const std::vector<BatchReference> batches = find_candidate_batches(epochs, addresses);
+    run_tasks(batches.size(), threads, [&](size_t task_index, size_t thread_index) {
+      check_not_cancelled(cancellation);
+      if (!is_finished) scan_batch(batches[task_index], thread_index);
+    });
+  }
+  return revision;
+}
+
+}  // namespace flowstitch::collector
