@@ -6,3 +6,6 @@ foreach(target load_records load_routers)
                         PRIVATE flowstitch_common_batch flowstitch_common_net
                       flowstitch_common_upload)
 endforeach()
+
+add_executable(write_epochs write_epochs.cc)
+target_link_libraries(write_epochs PRIVATE flowstitch_collector_replication flowstitch_common_batch)

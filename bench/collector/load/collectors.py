@@ -17,6 +17,7 @@ PROGRAM = BUILD_DIRECTORY / "flowstitch"
 LOADER = BUILD_DIRECTORY / "load_records"
 EPOCH_SECONDS = 60
 REPLICA_COUNT = 3
+START_TIMEOUT_SECONDS = 120
 PORT_COUNT = 40
 FIRST_PORTS = range(21000, 30000, PORT_COUNT)  # Below the ephemeral ports.
 
@@ -134,6 +135,14 @@ class Collectors:
                 yield json.loads(line)
                 print(file=loader.stdin, flush=True)
         raise SystemExit(f"{command} exited with status {loader.returncode}")
+
+    def wait_until_ready(self) -> None:
+        command = [str(PROGRAM), "query", f"--config={self.get_config_path()}", "--limit=1"]
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while (result := subprocess.run(command, capture_output=True, text=True)).returncode != 0:
+            if time.monotonic() > deadline:
+                raise SystemExit(f"the collectors do not answer: {result.stderr}")
+            time.sleep(0.2)
 
     def measure_query(self, options: Sequence[object], keeps_output: bool = True) -> Measurement:
         """Its CPU time is that of the client process plus that of the collector."""

@@ -1,0 +1,78 @@
+"""Search a whole retention period for an address that no flow has."""
+
+import argparse
+import os
+import shutil
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from collectors import (
+    BUILD_DIRECTORY,
+    EPOCH_SECONDS,
+    REPLICA_COUNT,
+    Collectors,
+    measure_command,
+    run_collectors,
+)
+from measure_collector import print_figure
+
+EPOCHS_PER_WRITER = 200
+SEARCH_COUNT = 5
+
+
+def write_epochs(collectors: Collectors, epochs: range) -> None:
+    """All replicas get hard links to the same files."""
+    with tempfile.TemporaryDirectory(dir=collectors.directory) as directory:
+        sizes = [epochs.start, len(epochs), collectors.router_count]
+        measure_command([BUILD_DIRECTORY / "write_epochs", directory, *sizes])
+        for index in range(REPLICA_COUNT):
+            target = collectors.get_data_directory(index) / "epochs"
+            shutil.copytree(
+                Path(directory, "epochs"), target, copy_function=os.link, dirs_exist_ok=True
+            )
+
+
+def wait_for_filters(collectors: Collectors) -> None:
+    for directory in (collectors.get_data_directory(0) / "epochs").iterdir():
+        while not (directory / "cache/address.filter").exists():
+            time.sleep(1)
+
+
+def measure_search_seconds(collectors: Collectors, host_number: int) -> float:
+    options = ["--from=15d", f"--address=192.0.2.{host_number}", "--format=jsonl"]
+    measurement = collectors.measure_query(options)
+    if measurement.output:
+        raise SystemExit(f"the search returned {measurement.output}")
+    return measurement.wall_seconds
+
+
+def measure_searches(arguments: argparse.Namespace, directory: Path) -> None:
+    collectors = Collectors(directory, arguments.routers)
+    if not collectors.get_data_directory(0).exists():
+        end = int(time.time()) // EPOCH_SECONDS
+        starts = range(end - arguments.epochs, end, EPOCHS_PER_WRITER)
+        parts = [range(start, min(start + EPOCHS_PER_WRITER, end)) for start in starts]
+        with ThreadPoolExecutor(os.cpu_count()) as executor:
+            list(executor.map(lambda epochs: write_epochs(collectors, epochs), parts))
+    with run_collectors(directory, arguments.routers) as collectors:
+        collectors.wait_until_ready()
+        print_figure("first search", [measure_search_seconds(collectors, 0)], "wall s")
+        wait_for_filters(collectors)
+        seconds = [measure_search_seconds(collectors, 1 + index) for index in range(SEARCH_COUNT)]
+        print_figure("search with all epoch filters", seconds, "wall s")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, help="keep the data here for later runs")
+    parser.add_argument("--routers", type=int, default=400)
+    parser.add_argument("--epochs", type=int, default=21_600)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        measure_searches(arguments, arguments.directory or Path(directory))
+
+
+if __name__ == "__main__":
+    main()
