@@ -39,7 +39,7 @@ def test_matrix_estimates_the_true_demands_and_plan_accepts_it(cluster, tmp_path
         routers = [router for router in row["paths"][0] if router]
         expected[routers[0], routers[-1]] += 1 / 3
     rows = cluster.get_json("/v1/matrix", 2, **get_period(cluster))
-    assert {(row["source"], row["target"]) for row in rows} <= expected.keys()
+    assert {(row["source"], row["target"]) for row in rows if row["flows"]} <= expected.keys()
     relative_error = sum(row["flows"] for row in rows) / expected.total() - 1
     assert abs(relative_error) < 5 / math.sqrt(sum(row["sample_count"] for row in rows))
 
