@@ -4,6 +4,8 @@ import json
 import struct
 import subprocess
 
+import generated_captures as captures
+import pytest
 from cluster_support import PROGRAM, SHARED, requires_shared
 
 CAPTURE_DIRECTORY = SHARED / "data" / "captures"
@@ -24,19 +26,36 @@ def parse_rows(result):
     return [json.loads(line) for line in result.stdout.splitlines()]
 
 
+def assert_capture_totals(path, frame_count, packet_count, byte_count):
+    result = run_meter(path, "--format", "jsonl")
+    assert result.returncode == 0, result.stderr
+    rows = parse_rows(result)
+    assert sum(row["packets"] for row in rows) == packet_count, path
+    assert sum(row["bytes"] for row in rows) == byte_count, path
+    assert f"frames={frame_count} " in result.stderr.decode()
+    assert run_meter("-", capture=path.read_bytes()).stdout == result.stdout
+
+
+@pytest.mark.parametrize("byte_order", "<>")
+@pytest.mark.parametrize("encode", [captures.encode_pcap, captures.encode_pcapng])
+@pytest.mark.parametrize(
+    "link_type",
+    [captures.ETHERNET, captures.RAW_IP, captures.LINUX_COOKED, captures.LINUX_COOKED_V2],
+)
+def test_generated_capture_has_the_expected_totals(link_type, encode, byte_order, tmp_path):
+    capture = captures.generate_capture(link_type, encode, byte_order)
+    path = tmp_path / "capture"
+    path.write_bytes(capture.data)
+    assert_capture_totals(path, capture.frame_count, capture.packet_count, capture.byte_count)
+
+
 @requires_shared
 def test_public_captures_have_the_expected_totals():
     expectations = list(csv.DictReader((CAPTURE_DIRECTORY / "expected.csv").read_text().split()))
     assert expectations
     for expected in expectations:
-        path = CAPTURE_DIRECTORY / expected["file"]
-        result = run_meter(path, "--format", "jsonl")
-        assert result.returncode == 0, result.stderr
-        rows = parse_rows(result)
-        assert sum(row["packets"] for row in rows) == int(expected["ip_packets"]), path
-        assert sum(row["bytes"] for row in rows) == int(expected["ip_bytes"]), path
-        assert f"frames={expected['total_packets']} " in result.stderr.decode()
-        assert run_meter("-", capture=path.read_bytes()).stdout == result.stdout
+        totals = [int(expected[name]) for name in ("total_packets", "ip_packets", "ip_bytes")]
+        assert_capture_totals(CAPTURE_DIRECTORY / expected["file"], *totals)
 
 
 def test_unordered_packets_give_one_row_per_flow_and_epoch():

@@ -5,7 +5,9 @@ import subprocess
 import sys
 
 import pytest
-from cluster_support import PROGRAM, SHARED, requires_shared
+from cluster_support import PROGRAM, SHARED, generate_scenario, requires_shared
+from graph_files import GRAPH_FORMATTERS, write_graph
+from plan_checker import assert_plan_is_valid
 
 FULL_COVERAGE_INSTANCES = ["small", "four-plane", "three-tier"]
 LIMITED_INSTANCES = ["dual-core", "rocketfuel-1239", "flat-mesh", "cogent-rings"]
@@ -80,9 +82,32 @@ def test_rejects_an_invalid_option(tmp_path, line_network, option):
     assert not (tmp_path / "plan.json").exists()
 
 
-@requires_shared
-@pytest.mark.parametrize("name", FULL_COVERAGE_INSTANCES + LIMITED_INSTANCES)
-def test_independent_checker_accepts_the_plan(tmp_path, name):
+@pytest.mark.parametrize("family", ["hierarchy", "mesh", "rings", "dense"])
+@pytest.mark.parametrize("budget, has_full_coverage", [(800, False), (6000, True)])
+def test_plan_for_a_generated_network_is_valid(tmp_path, family, budget, has_full_coverage):
+    generate_scenario(tmp_path, f"--family={family}", f"--budget={budget}", routers=40, flows=36000)
+    options = ["--demands", tmp_path / "demands.csv", f"--budget={budget}", "--time-limit=1"]
+    plan, _ = compute_plan(tmp_path, tmp_path / "links.csv", *options)
+    assert_plan_is_valid(plan, tmp_path, budget)
+    assert (plan["min_coverage"] == 1) == has_full_coverage
+    assert plan["min_coverage"] >= 0.1
+
+
+def assert_full_coverage_without_demands(directory, topology_path):
+    plan, _ = compute_plan(directory, topology_path)
+    assert (plan["min_coverage"], plan["has_overlap"]) == (1, False), topology_path
+    assert plan["peak_utilization"] <= 1
+
+
+@pytest.mark.parametrize("format_graph", GRAPH_FORMATTERS)
+def test_covers_a_generated_graph_without_demands(tmp_path, format_graph):
+    generate_scenario(tmp_path, "--family=rings", "--budget=1", routers=100)
+    assert_full_coverage_without_demands(
+        tmp_path, write_graph(tmp_path / "links.csv", format_graph)
+    )
+
+
+def check_shared_instance(tmp_path, name):
     links, demands = (SHARED / f"data/instances/{name}/{stem}.csv" for stem in ("links", "demands"))
     budget = ["--budget", "3500" if name == "small" else "150000"]
     time_limit = "10" if name in FULL_COVERAGE_INSTANCES else "3"
@@ -91,14 +116,16 @@ def test_independent_checker_accepts_the_plan(tmp_path, name):
     )
     checker = [sys.executable, SHARED / "tools/check_plan.py"]
     subprocess.run([*checker, links, demands, tmp_path / "plan.json", *budget], check=True)
-    assert plan["min_coverage"] >= (1 if name in FULL_COVERAGE_INSTANCES else 0.2)
+    assert plan["min_coverage"] >= (1 if name in FULL_COVERAGE_INSTANCES else 0.2), name
 
 
 @requires_shared
-@pytest.mark.parametrize(
-    "name", ["3356.json", "DeutscheTelekom.gml", "Kdl.graphml", "rf3257_real_hard.graph"]
-)
-def test_covers_public_topologies_without_demands(tmp_path, name):
-    plan, _ = compute_plan(tmp_path, SHARED / "data/topologies" / name)
-    assert (plan["min_coverage"], plan["has_overlap"]) == (1, False)
-    assert plan["peak_utilization"] <= 1
+def test_independent_checker_accepts_the_plans(tmp_path):
+    for name in FULL_COVERAGE_INSTANCES + LIMITED_INSTANCES:
+        check_shared_instance(tmp_path, name)
+
+
+@requires_shared
+def test_covers_public_topologies_without_demands(tmp_path):
+    for name in ["3356.json", "DeutscheTelekom.gml", "Kdl.graphml", "rf3257_real_hard.graph"]:
+        assert_full_coverage_without_demands(tmp_path, SHARED / "data/topologies" / name)
