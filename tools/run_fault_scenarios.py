@@ -9,11 +9,24 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any, NamedTuple
 
 FAMILIES = ("rings", "mesh", "hierarchy")
 ROUTER_COUNTS = (12, 20, 30, 48)
 SURGE_FACTORS = (3, 3, 5, 10, 40)
-MAX_UNDERSTATEMENT = 0.01  # In addition to the flows that only down routers recorded.
+MIN_INTERVAL_HIT_SHARE = 0.97  # Of all epochs; the reports' intervals are for 99%.
+
+
+class ScenarioResult(NamedTuple):
+    has_passed: bool
+    interval_hits: list[bool]  # By epoch.
+
+
+def is_truth_in_interval(epoch: dict[str, Any]) -> bool:
+    """An epoch without an interval counts as a miss."""
+    interval = epoch["measured_flow_coverage_interval"]
+    true_coverage = 1 - epoch["missing_flow_count"] / epoch["true_flow_count"]
+    return bool(interval and interval[0] <= true_coverage <= interval[1])
 
 
 def list_generate_options(seed: int) -> list[str]:
@@ -24,6 +37,7 @@ def list_generate_options(seed: int) -> list[str]:
         f"--routers={router_count}",
         f"--flows={1000 * router_count}",
         f"--surge-factor={SURGE_FACTORS[seed % len(SURGE_FACTORS)]}",
+        "--realistic",
         "--epochs=6",
         "--link-changes=6",
         "--surges=2",
@@ -31,7 +45,7 @@ def list_generate_options(seed: int) -> list[str]:
     ]
 
 
-def run_scenario(arguments: argparse.Namespace, seed: int) -> bool:
+def run_scenario(arguments: argparse.Namespace, seed: int) -> ScenarioResult:
     """Prints one result line. Keeps the stores and dumps of a failed scenario only."""
     directory = arguments.output / f"seed-{seed}"
     scenario_path, run_directory = directory / "scenario.toml", directory / "run"
@@ -53,24 +67,20 @@ def run_scenario(arguments: argparse.Namespace, seed: int) -> bool:
         ]
 
     figures = "no summary"
+    hits = []
     if (summary_path := run_directory / "summary.json").exists():
         summary = json.loads(summary_path.read_text())
         shutil.copy(summary_path, directory)
-        excess, excess_by_count = (
-            max(row["understatement"] - row[share_name] for row in summary["epochs"])
-            for share_name in ("down_router_flow_share", "down_router_share")
-        )
-        if excess > MAX_UNDERSTATEMENT:
-            failures.append("a report understates coverage")
+        hits = [is_truth_in_interval(epoch) for epoch in summary["epochs"]]
         figures = (
             f"worst missing flow share {summary['worst_missing_flow_share']:.4f}, "
-            f"understatement beyond the down routers' share of flows {excess:.4f}, "
-            f"of routers {excess_by_count:.4f}"
+            f"missing byte share {summary['missing_byte_share']:.4f}, "
+            f"truth in the measured interval in {sum(hits)} of {len(hits)} epochs"
         )
     print(f"seed {seed}: {', '.join(failures) or 'passed'}; {figures}", flush=True)
     if not failures:
         shutil.rmtree(run_directory)
-    return not failures
+    return ScenarioResult(not failures, hits)
 
 
 def main() -> int:
@@ -87,9 +97,15 @@ def main() -> int:
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        passed_count = sum(pool.map(partial(run_scenario, arguments), seeds))
+        results = list(pool.map(partial(run_scenario, arguments), seeds))
+    passed_count = sum(result.has_passed for result in results)
+    hits = [is_hit for result in results for is_hit in result.interval_hits]
     print(f"{passed_count} of {len(seeds)} scenarios passed")
-    return 0 if passed_count == len(seeds) else 1
+    print(
+        f"the true flow coverage was in the measured interval in {sum(hits)} of {len(hits)} epochs"
+    )
+    has_enough_hits = sum(hits) >= int(MIN_INTERVAL_HIT_SHARE * len(hits))
+    return 0 if passed_count == len(seeds) and has_enough_hits else 1
 
 
 if __name__ == "__main__":

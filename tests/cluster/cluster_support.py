@@ -30,9 +30,12 @@ def run_flowstitch(*arguments, expected_status=0):
 
 
 def generate_scenario(directory, *options, routers=8, flows=4000, seed=1):
-    """Returns the path of a new scenario. `options` go to `flowstitch generate`."""
+    """Returns the path of a new scenario. `options` go to `flowstitch generate`.
+
+    Forwarding is ideal unless they include --realistic, so that tests can expect exact counters.
+    """
     sizes = ["--routers", routers, "--flows", flows]
-    run_flowstitch("generate", *sizes, "--seed", seed, "--output", directory, *options)
+    run_flowstitch("generate", "--ideal", *sizes, "--seed", seed, "--output", directory, *options)
     return directory / "scenario.toml"
 
 

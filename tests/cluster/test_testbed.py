@@ -3,6 +3,7 @@
 import json
 import signal
 import time
+import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -65,7 +66,7 @@ def test_workers_share_one_deployment(tmp_path):
             assert (summary["violations"], summary["worst_missing_flow_share"]) == ([], 0)
 
 
-@pytest.mark.parametrize("family", ["hierarchy", "mesh", "rings"])
+@pytest.mark.parametrize("family", ["hierarchy", "mesh", "rings", "dense"])
 @pytest.mark.parametrize("router_count", [2, 5, 60])
 def test_generated_network_is_connected_and_reproducible(family, router_count, tmp_path):
     for name in ("first", "second"):
@@ -96,6 +97,40 @@ def test_invalid_event_is_rejected(event, expected_text, tmp_path):
     scenario_path = generate_scenario(tmp_path)
     append_table(scenario_path, "event", at=1, **event)
     assert expected_text in get_rejection(scenario_path, tmp_path / "run")
+
+
+@pytest.mark.parametrize(
+    "table_name, setting, expected_text",
+    [
+        ("traffic", "detour_share = 1.5", "`detour_share` must be a number from 0 to 1"),
+        ("network", "path_delay_ms = 4000", "`path_delay_ms` must be a number from 0 to 800"),
+        ("network", "convergence_seconds = [2, 1]", "`convergence_seconds` must be [min, max]"),
+        ("network", 'feed_time_error_seconds = "1"', "`feed_time_error_seconds` must be a number"),
+    ],
+)
+def test_invalid_setting_is_rejected(table_name, setting, expected_text, tmp_path):
+    scenario_path = generate_scenario(tmp_path)
+    header = f"[{table_name}]\n"
+    scenario_path.write_text(scenario_path.read_text().replace(header, f"{header}{setting}\n"))
+    assert expected_text in get_rejection(scenario_path, tmp_path / "run")
+
+
+def test_local_share_confines_flows_to_their_site(tmp_path):
+    generate_scenario(tmp_path, "--local-share=1", routers=30)
+    demands = [line.split(",") for line in (tmp_path / "demands.csv").read_text().split()[1:]]
+    assert sum(int(flow_count) for _, _, flow_count in demands) == 4000
+    assert all(source.split("-")[0] == target.split("-")[0] for source, target, _ in demands)
+
+
+def test_scenario_for_a_topology_file_keeps_its_router_names(tmp_path):
+    topology_path = tmp_path / "input.csv"
+    topology_path.write_text('source,target,weight\n"a ""1""",b\\2,1\n')
+    options = ["--topology", topology_path, "--flows=10", "--link-changes=1", "--output", tmp_path]
+    run_flowstitch("generate", *options)
+    event = tomllib.loads((tmp_path / "scenario.toml").read_text())["event"][0]
+    assert {event["source"], event["target"]} == {'a "1"', "b\\2"}
+    topology_path.write_text("source,target,weight\na,b,1\nc,d,1\n")
+    assert "has 2 components" in run_flowstitch("generate", *options, expected_status=2).stderr
 
 
 def test_foreign_files_in_the_output_directory_are_kept(tmp_path):
