@@ -12,7 +12,12 @@ void add_role_options(CLI::App& command, router::RouterNodeOptions& options) {
   command
       .add_option("--large-flow-share", options.large_flow_share,
                   "Share of a full table that keeps the largest flows instead of shedding them")
-      ->check(CLI::Range(0.0, 0.5));
+      ->check(CLI::Range(0.0, 0.5))
+      ->capture_default_str();
+  command
+      .add_option("--memory-directory", options.memory_directory,
+                  "Directory on a tmpfs that keeps the open epoch through a crash")
+      ->capture_default_str();
   command.add_option("--event-log", options.event_log_path,
                      "Append a JSON line for the start of recording and for each saved batch");
 }

@@ -11,7 +11,9 @@ namespace flowstitch {
 // A new directory that is deleted with this object.
 class TemporaryDirectory {
  public:
-  TemporaryDirectory() : path_(std::filesystem::temp_directory_path() / "flowstitch-XXXXXX") {
+  TemporaryDirectory() : TemporaryDirectory(std::filesystem::temp_directory_path()) {}
+  explicit TemporaryDirectory(const std::filesystem::path& parent)
+      : path_(parent / "flowstitch-XXXXXX") {
     if (mkdtemp(path_.data()) == nullptr) throw Error("cannot create {}", path_);
   }
   TemporaryDirectory(const TemporaryDirectory&) = delete;

@@ -2,6 +2,7 @@
 // contexts. Each context owns 20% of the hash space in 16 ranges, which fills a table of 150,000
 // records. The frames exceed the processor's caches, as those from a network card would.
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include "bench/router/metering/synthetic_trace.h"
 #include "common/base/hash_ranges.h"
@@ -71,8 +72,8 @@ Workload generate_workload() {
 Counters sum_selected_packets(const Sampler& sampler) {
   Counters total{sampler.get_refusals().packet_count, sampler.get_refusals().byte_count};
   sampler.visit_records([&](const FlowRecord& record) {
-    total.packets += record.parts[0].packets;
-    total.bytes += record.parts[0].bytes;
+    total.packets += record.sum_parts().packets;
+    total.bytes += record.sum_parts().bytes;
   });
   return total;
 }
@@ -81,10 +82,14 @@ int run_benchmark() {
   const Workload workload = generate_workload();
   Sampler sampler({.record_budget = kRecordBudget}, kHashKey);
   sampler.set_versions({&workload.version, 1});
+  const std::string table_path = fmt::format("/dev/shm/flowstitch-benchmark-{}", getpid());
   std::vector<double> rates;
   for (size_t epoch = 0; epoch < kEpochCount; ++epoch) {
     const int64_t start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-    sampler.start_epoch(0);
+    // As in a router, the table is a new file on a tmpfs. The previous one is freed after encoding.
+    const RecordStore closed_records =
+        sampler.start_epoch(0, create_record_store(kRecordBudget, table_path));
+    unlink(table_path.c_str());
     sampler.process_packets(workload.packets);
     const int64_t cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us;
     rates.push_back(kPacketCount / static_cast<double>(cpu_us));

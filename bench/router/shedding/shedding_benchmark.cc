@@ -62,7 +62,7 @@ bool measure_loss(double large_flow_share, const Workload& workload) {
   uint64_t missing_bytes = workload.byte_count;
   sampler.visit_records([&](const FlowRecord& record) {
     --missing[record.context.next];
-    missing_bytes -= record.parts[0].bytes;
+    missing_bytes -= record.sum_parts().bytes;
   });
   const std::array<double, 2>& flows = workload.flow_counts;
   fmt::print("  large_flow_share {:<7}{:8.1f}{:8.1f}{:8.1f}{:8.1f}{:10.1f}\n", large_flow_share,
@@ -76,14 +76,14 @@ bool measure_loss(double large_flow_share, const Workload& workload) {
 int run_benchmark() {
   fmt::print("{:26}{:>8}{:>8}{:>8}{:>8}{:>10}\n", "Percent lost", "flows", "bytes", "steady",
              "surge", "reported");
-  for (const size_t load_percent : {150, 300, 1000, 4000}) {
+  for (const size_t load_percent : {105, 150, 200, 700, 2800}) {
     Workload workload;
     add_flows(kSteadyPath, kSteadyFlowCount, 0, workload);
-    add_flows(kSurgePath, kSteadyFlowCount * (load_percent - 100) / 100, kEpochUs * 2 / 3,
+    add_flows(kSurgePath, kRecordBudget * load_percent / 100 - kSteadyFlowCount, kEpochUs * 2 / 3,
               workload);
     std::ranges::sort(workload.packets, {}, &Packet::time_us);
-    fmt::print("{}% of the steady load\n", load_percent);
-    for (const double large_flow_share : {0.0, 0.02, 0.1}) {
+    fmt::print("{}% of the budget\n", load_percent);
+    for (const double large_flow_share : {0.0, 0.02, 0.05, 0.1, 0.2}) {
       if (measure_loss(large_flow_share, workload)) continue;
       fmt::print(stderr, "the recorded and refused bytes do not sum to the true bytes\n");
       return 1;

@@ -1,61 +1,128 @@
 #include "router/node/epoch_encoder.h"
 
+#include <algorithm>
+#include <utility>
+
+#include "common/base/invariant.h"
 #include "common/batch/batch_encoder.h"
 #include "common/batch/shard.h"
 
 namespace flowstitch::router {
 namespace {
 
-// Divides records evenly among the fewest batches, since a small batch costs more per record.
-uint32_t get_next_batch_size(size_t record_count) {
-  const size_t batch_count = (record_count + kMaxBatchRecordCount - 1) / kMaxBatchRecordCount;
-  return static_cast<uint32_t>(record_count / batch_count);
+// Divides `count` evenly among the fewest groups, since a small batch costs more per record.
+size_t compute_group_size(size_t count, size_t max_group_size) {
+  return count / ((count + max_group_size - 1) / max_group_size);
 }
 
 }  // namespace
 
-std::vector<UploadObject> encode_epoch(const ExportOptions& options, Epoch epoch, Sampler& sampler,
-                                       pb::Manifest manifest) {
-  std::vector<UploadObject> objects;
-  BatchInfo info{epoch, options.incarnation, manifest.clock_error_us(), 0, options.router, 0};
-  FlowTable& table = sampler.get_table();
-  const uint16_t shard_count = options.shards.get_shard_count(epoch);
-  for (; info.shard < shard_count; ++info.shard) {
-    uint32_t remaining_count = table.move_to_last_slots([&](SlotIndex slot) {
-      return info.shard + 1 == shard_count ||
-             get_flow_shard(table.get_key(slot), options.shard_seed, options.shards, epoch) ==
-                 info.shard;
-    });
-    for (; remaining_count > 0; ++info.sequence) {
-      const uint32_t record_count = get_next_batch_size(remaining_count);
-      const SlotIndex first_slot = table.get_used_slot_count() - record_count;
-      const auto read_record = [&](uint32_t index, FlowRecord& record) {
-        sampler.read_record(first_slot + index, record);
-      };
-      const ObjectId id{epoch, ObjectKind::kBatch, info.router, info.incarnation, info.sequence};
-      const SharedBytes content(encode_batch(info, record_count, read_record));
-      objects.push_back({{id, content}, info.shard, record_count});
-
-      pb::BatchReference& reference = *manifest.add_batches();
-      reference.set_sequence(info.sequence);
-      reference.set_shard(info.shard);
-      reference.set_record_count(record_count);
-      table.release_last_slots(record_count);
-      remaining_count -= record_count;
-    }
+EpochEncoder::EpochEncoder(const ExportOptions& options, EpochState state)
+    : options_(options), state_(std::move(state)) {
+  if (is_complete()) return;
+  if (!state_.checkpoint.is_closed()) {
+    state_.checkpoint.set_is_closed(true);
+    state_.checkpoint.set_record_count(state_.records->get_record_count());
   }
-  const ObjectId manifest_id{epoch, ObjectKind::kManifest, info.router, info.incarnation, 0};
-  objects.push_back({{manifest_id, SharedBytes(manifest.SerializeAsString())}});
-  return objects;
+  first_planned_slot_ = state_.records->get_used_slot_count();
+  release_encoded_slots();
 }
 
-// A parser merges concatenated messages.
-void add_following_byte_count(uint64_t byte_count, UploadObject& manifest) {
-  pb::Manifest addition;
-  addition.mutable_measurement()->set_following_byte_count(byte_count);
-  std::string content(manifest.object.content.view());
-  addition.AppendToString(&content);
-  manifest.object.content = SharedBytes(std::move(content));
+size_t EpochEncoder::get_memory_bytes() const {
+  size_t byte_count = state_.checkpoint.unencoded_slot_count() * RecordStore::kBytesPerSlot;
+  for (const SharedBytes& batch : state_.batches) byte_count += batch.size();
+  return byte_count;
+}
+
+void EpochEncoder::encode_next_batch() {
+  if (planned_batches_.empty()) plan_next_slots();
+  if (!planned_batches_.empty()) {
+    encode_planned_batch(planned_batches_.back());
+    planned_batches_.pop_back();
+  }
+  if (planned_batches_.empty()) release_encoded_slots();
+}
+
+void EpochEncoder::plan_next_slots() {
+  const RecordStore& records = *state_.records;
+  const uint16_t shard_count = options_.shards.get_shard_count(get_epoch());
+  const SlotIndex end_slot = first_planned_slot_;
+  first_planned_slot_ -= compute_group_size(end_slot, size_t{kMaxBatchRecordCount} * shard_count);
+  std::vector<std::vector<SlotIndex>> shard_slots(shard_count);
+  for (SlotIndex slot = first_planned_slot_; slot < end_slot; ++slot) {
+    if (!records.has_record(slot)) continue;
+    const uint16_t shard = shard_count == 1
+                               ? 0
+                               : get_flow_shard(records.get_key(slot), options_.shard_seed,
+                                                options_.shards, get_epoch());
+    shard_slots[shard].push_back(slot);
+  }
+  for (uint16_t shard = 0; shard < shard_count; ++shard) {
+    for (std::span<const SlotIndex> slots = shard_slots[shard]; !slots.empty();) {
+      const auto group = slots.first(compute_group_size(slots.size(), kMaxBatchRecordCount));
+      planned_batches_.push_back({shard, {group.begin(), group.end()}});
+      slots = slots.subspan(group.size());
+    }
+  }
+}
+
+void EpochEncoder::encode_planned_batch(const PlannedBatch& batch) {
+  pb::EpochCheckpoint& checkpoint = state_.checkpoint;
+  const auto sequence = static_cast<uint32_t>(state_.batches.size());
+  const auto record_count = static_cast<uint32_t>(batch.slots.size());
+  const BatchInfo info{
+      get_epoch(), checkpoint.incarnation(), checkpoint.manifest().clock_error_us(),
+      sequence,    options_.router,          batch.shard};
+  const int64_t start_us = options_.timing.get_start_us(get_epoch());
+  const auto read_record = [&](uint32_t index, FlowRecord& record) {
+    const SlotIndex slot = batch.slots[index];
+    state_.records->read_record(slot, start_us, record);
+    const uint32_t hops = checkpoint.context_hops(state_.records->get_context(slot));
+    record.context = unpack_hops(options_.router, hops);
+  };
+  state_.batches.push_back(
+      state_.files.save_batch(sequence, encode_batch(info, record_count, read_record)));
+
+  pb::BatchReference& reference = *checkpoint.mutable_manifest()->add_batches();
+  reference.set_sequence(sequence);
+  reference.set_shard(batch.shard);
+  reference.set_record_count(record_count);
+}
+
+void EpochEncoder::release_encoded_slots() {
+  state_.checkpoint.set_unencoded_slot_count(first_planned_slot_);
+  state_.files.save_checkpoint(state_.checkpoint);
+  if (first_planned_slot_ > 0) return state_.records->release_slots_from(first_planned_slot_);
+  state_.records.reset();
+  state_.files.remove_table();
+}
+
+void EpochEncoder::set_following_byte_count(uint64_t byte_count) {
+  state_.checkpoint.mutable_manifest()->mutable_measurement()->set_following_byte_count(byte_count);
+  // A checkpoint must list either all or none of the batches of the planned slots.
+  if (planned_batches_.empty()) state_.files.save_checkpoint(state_.checkpoint);
+}
+
+std::vector<UploadObject> EpochEncoder::list_objects() const {
+  const pb::Manifest& manifest = state_.checkpoint.manifest();
+  const auto make_id = [this](ObjectKind kind, uint32_t sequence) {
+    return ObjectId{get_epoch(), kind, options_.router, state_.checkpoint.incarnation(), sequence};
+  };
+  std::vector<UploadObject> objects;
+  uint64_t record_count = 0;
+  for (const pb::BatchReference& batch : manifest.batches()) {
+    objects.push_back(
+        {{make_id(ObjectKind::kBatch, batch.sequence()), state_.batches[objects.size()]},
+         static_cast<uint16_t>(batch.shard()),
+         batch.record_count()});
+    record_count += batch.record_count();
+  }
+  CHECK_INVARIANT(record_count <= manifest.record_budget(),
+                  "epoch {} has {} records, but a budget of {}", get_epoch(), record_count,
+                  manifest.record_budget());
+  objects.push_back(
+      {{make_id(ObjectKind::kManifest, 0), SharedBytes(manifest.SerializeAsString())}});
+  return objects;
 }
 
 }  // namespace flowstitch::router

@@ -1,7 +1,9 @@
 #include "router/node/manifest_builder.h"
 
+#include <set>
 #include <utility>
 
+#include "common/base/invariant.h"
 #include "common/batch/flow_fingerprint.h"
 #include "common/protocol/format_versions.h"
 #include "common/protocol/range_table.h"
@@ -26,26 +28,43 @@ void write_measurement(const Sampler& sampler, pb::Measurement& measurement) {
   const TrafficMeter& meter = sampler.get_meter();
   meter.write_measurement(context_hops, measurement);
   const FlowTable& table = sampler.get_table();
-  table.visit_slots([&](SlotIndex slot) {
-    if (!meter.is_audited(table.get_hash(slot))) return;
-    measurement.mutable_audit_list()->add_record_fingerprints(
-        compute_flow_fingerprint(table.get_key(slot)));
-  });
+  table.visit_slots([&](FlowHash hash) { return meter.is_audited(hash); },
+                    [&](SlotIndex slot) {
+                      measurement.mutable_audit_list()->add_record_fingerprints(
+                          compute_flow_fingerprint(table.get_key(slot)));
+                    });
 }
 
 }  // namespace
 
+void write_overflow(const TableStatus& status, pb::Manifest& manifest) {
+  manifest.set_retained_share(static_cast<double>(status.priority_threshold) / kHashSpaceSize);
+  manifest.set_refused_flow_count(std::llround(status.refusals.flow_count));
+  manifest.set_refused_packet_count(status.refusals.packet_count);
+  manifest.set_refused_byte_count(status.refusals.byte_count);
+}
+
 void ManifestBuilder::begin_period(int64_t time_us, RouterVersionPointer version) {
   if (periods_.empty()) recording_since_us_ = time_us;
   const uint32_t number = version->number;
+  CHECK_INVARIANT(periods_.empty() || number > periods_.rbegin()->first,
+                  "version {} follows version {}", number, periods_.rbegin()->first);
   periods_[number] = {std::move(version), time_us};
+  ++revision_;
+}
+
+void ManifestBuilder::end_period(int64_t time_us, uint32_t version) {
+  periods_.at(version).end_us = time_us;
+  ++revision_;
 }
 
 void ManifestBuilder::end_all_periods(int64_t time_us) {
   for (auto& [number, period] : periods_) period.end_us = std::min(period.end_us, time_us);
+  ++revision_;
 }
 
 void ManifestBuilder::add_drop(const CaptureDrop& drop) {
+  ++revision_;
   if (drops_.size() < kMaxDropCount) {
     drops_.push_back(drop);
     return;
@@ -57,10 +76,12 @@ void ManifestBuilder::add_drop(const CaptureDrop& drop) {
 }
 
 void ManifestBuilder::add_clock_error(Epoch last_epoch, int64_t error_us) {
-  clock_errors_us_[last_epoch] = std::max(clock_errors_us_[last_epoch], error_us);
+  if (error_us <= clock_errors_us_[last_epoch]) return;
+  clock_errors_us_[last_epoch] = error_us;
+  ++revision_;
 }
 
-void ManifestBuilder::write_periods(Epoch epoch, pb::Manifest& manifest) {
+void ManifestBuilder::write_periods(Epoch epoch, pb::Manifest& manifest) const {
   const int64_t epoch_end_us = timing_.get_end_us(epoch);
   for (const auto& [number, period] : periods_) {
     const int64_t begin_us = std::max(period.begin_us, timing_.get_start_us(epoch));
@@ -72,50 +93,64 @@ void ManifestBuilder::write_periods(Epoch epoch, pb::Manifest& manifest) {
     message.set_end_us(end_us);
     *message.mutable_ranges() = encode_ranges(period.version->ranges);
   }
-  std::erase_if(periods_, [&](const auto& entry) { return entry.second.end_us <= epoch_end_us; });
 }
 
-void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) {
+void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) const {
   const int64_t epoch_start_us = timing_.get_start_us(epoch);
   const int64_t epoch_end_us = timing_.get_end_us(epoch);
-  for (CaptureDrop& drop : drops_) {
+  for (const CaptureDrop& drop : drops_) {
     if (drop.begin_us >= epoch_end_us || drop.end_us <= epoch_start_us) continue;
     pb::DropPeriod& message = *manifest.add_drops();
     message.set_begin_us(std::max(drop.begin_us, epoch_start_us));
     message.set_end_us(std::min(drop.end_us, epoch_end_us));
     message.set_is_address_rewrite(drop.is_address_rewrite);
-    // The first epoch of a drop takes all of its packets.
-    message.set_packet_count(std::exchange(drop.packet_count, 0));
+    message.set_packet_count(drop.packet_count);
   }
-  std::erase_if(drops_, [&](const CaptureDrop& drop) { return drop.end_us <= epoch_end_us; });
 }
 
-pb::Manifest ManifestBuilder::finish_epoch(Epoch epoch, const Sampler& sampler,
-                                           uint32_t hash_key_id) {
-  pb::Manifest manifest;
+pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler,
+                                             uint32_t hash_key_id) const {
+  pb::Manifest manifest = earlier_;
   manifest.set_format_version(kManifestFormatVersion);
   manifest.set_record_budget(record_budget_);
   manifest.set_hash_key_id(hash_key_id);
   manifest.set_recording_since_us(recording_since_us_);
   write_periods(epoch, manifest);
   write_drops(epoch, manifest);
+  write_overflow(sampler.get_table().get_status(), manifest);
 
-  int64_t clock_error_us = timing_.clock_error_us;
+  int64_t clock_error_us = std::max(timing_.clock_error_us, earlier_.clock_error_us());
   for (const auto& entry : clock_errors_us_)
     clock_error_us = std::max(clock_error_us, entry.second);
-  clock_errors_us_.erase(clock_errors_us_.begin(), clock_errors_us_.upper_bound(epoch));
   manifest.set_clock_error_us(clock_error_us);
 
-  const Refusals& refusals = sampler.get_refusals();
-  manifest.set_retained_share(sampler.get_retained_share());
-  manifest.set_refused_flow_count(std::llround(refusals.flow_count));
-  manifest.set_refused_packet_count(refusals.packet_count);
-  manifest.set_refused_byte_count(refusals.byte_count);
+  const std::set<uint32_t> earlier_hops(earlier_.observed_hops().begin(),
+                                        earlier_.observed_hops().end());
   sampler.visit_contexts([&](uint32_t hops, const ContextTraffic& traffic) {
-    if (traffic.is_observed) manifest.add_observed_hops(hops);
+    if (traffic.is_observed && !earlier_hops.contains(hops)) manifest.add_observed_hops(hops);
   });
-  write_measurement(sampler, *manifest.mutable_measurement());
   return manifest;
+}
+
+pb::Manifest ManifestBuilder::finish_epoch(Epoch epoch, const Sampler& sampler,
+                                           uint32_t hash_key_id) {
+  pb::Manifest manifest = describe_epoch(epoch, sampler, hash_key_id);
+  write_measurement(sampler, *manifest.mutable_measurement());
+  forget_epoch(epoch);
+  return manifest;
+}
+
+void ManifestBuilder::forget_epoch(Epoch epoch) {
+  const int64_t epoch_end_us = timing_.get_end_us(epoch);
+  std::erase_if(periods_, [&](const auto& entry) { return entry.second.end_us <= epoch_end_us; });
+  std::erase_if(drops_, [&](const CaptureDrop& drop) { return drop.end_us <= epoch_end_us; });
+  for (CaptureDrop& drop : drops_) {
+    // The first epoch of a drop takes all of its packets.
+    if (drop.begin_us < epoch_end_us) drop.packet_count = 0;
+  }
+  clock_errors_us_.erase(clock_errors_us_.begin(), clock_errors_us_.upper_bound(epoch));
+  earlier_ = {};
+  ++revision_;
 }
 
 }  // namespace flowstitch::router

@@ -1,36 +1,54 @@
 #include "router/node/recorder.h"
 
 #include "common/base/error.h"
+#include "common/base/invariant.h"
 
 namespace flowstitch::router {
 namespace {
 
 constexpr size_t kReadPacketCount = 512;
+// What an epoch may fill before any batch of a full predecessor must be encoded.
+constexpr size_t kExtraSlotCount = 4096;
 // While the source stalls, the last of this many assignments is replaced by each newer one.
 constexpr size_t kMaxScheduledAssignmentCount = 32;
-// A router that is further behind, as after a forward clock step, skips to the present.
+// A router that is further behind skips to the present, without manifests for the epochs between.
+// After a forward clock step, those epochs may not have begun in true time.
 constexpr Epoch kMaxBacklogEpochCount = 1024;
+constexpr Epoch kMaxSteppedEpochCount = 4;
 
 }  // namespace
 
-Recorder::Recorder(const SamplerOptions& options, const Timing& timing,
-                   const NumberedHashKey& initial_key, int64_t start_us, PacketSource& source,
-                   EpochHandler handle_epoch)
-    : timing_(timing),
+Recorder::Recorder(const RecorderOptions& options, PacketSource& source, EpochExporter& exporter,
+                   EpochHandler handle_epoch_end)
+    : timing_(options.timing),
+      incarnation_(options.incarnation),
+      recovery_directory_(options.recovery_directory),
       source_(source),
-      handle_epoch_(std::move(handle_epoch)),
-      sampler_(options, initial_key.bytes),
-      manifest_(timing, options.record_budget),
-      epoch_(timing.get_epoch(start_us)),
-      limit_us_(start_us),
-      processed_us_(start_us),
-      hash_key_id_(initial_key.id),
-      assignment_{.key = initial_key} {
-  if (timing.epoch_us > UINT32_MAX) {
+      exporter_(exporter),
+      handle_epoch_end_(std::move(handle_epoch_end)),
+      sampler_(options.sampler, HashKey{}),
+      manifest_(timing_, options.sampler.record_budget) {
+  if (timing_.epoch_us > UINT32_MAX) {
     throw InputError("epoch_seconds is {}, but a router supports at most {}",
-                     convert_to_seconds(timing.epoch_us), UINT32_MAX / kSecondUs);
+                     convert_to_seconds(timing_.epoch_us), UINT32_MAX / kSecondUs);
   }
-  open_epoch();
+}
+
+void Recorder::start_measuring(int64_t start_us, const NumberedHashKey& initial_key,
+                               std::optional<EpochState> recovered) {
+  epoch_ = timing_.get_epoch(start_us);
+  limit_us_ = processed_us_ = start_us;
+  assignment_.key = initial_key;
+  hash_key_id_ = initial_key.id;
+  sampler_.set_hash_key(initial_key.bytes);
+  if (recovered) {
+    for (const uint32_t hops : recovered->checkpoint.context_hops()) sampler_.add_context(hops);
+    manifest_.resume_epoch(recovered->checkpoint.manifest());
+    files_ = std::move(recovered->files);
+    sampler_.start_epoch(timing_.get_start_us(epoch_), std::move(*recovered->records));
+  } else {
+    open_new_epoch();
+  }
   sampler_.get_meter().set_process_start(start_us);
 }
 
@@ -43,15 +61,21 @@ void Recorder::schedule_assignment(int64_t effective_us, RouterAssignment assign
 
 void Recorder::report_clock_error(int64_t now_us, int64_t error_us) {
   manifest_.add_clock_error(std::max(epoch_, timing_.get_epoch(now_us)), error_us);
+  sampler_.raise_clock_error(error_us);
 }
 
 void Recorder::process_packets(int64_t now_us) {
   while (true) {
     const int64_t boundary_us = get_next_boundary_us();
     limit_us_ = std::max(limit_us_, std::min(now_us, boundary_us));
+    update_checkpoint();
     read_source();
     const int64_t watermark_us = std::min(source_.get_watermark_us(), limit_us_);
     processed_us_ = std::max(processed_us_, watermark_us);
+    update_checkpoint();
+    order_stores();
+    store_in_order(sampler_.get_table().get_status().processed_us, processed_us_);
+    finish_previous_measurement();
     if (watermark_us < boundary_us) return;
     apply_boundary(boundary_us, now_us);
   }
@@ -60,16 +84,19 @@ void Recorder::process_packets(int64_t now_us) {
 void Recorder::stop_recording() {
   manifest_.end_all_periods(processed_us_);
   sampler_.get_meter().set_process_end(processed_us_);
-  handle_epoch_(epoch_, sampler_, manifest_.finish_epoch(epoch_, sampler_, hash_key_id_));
+  EpochState state = finish_epoch();
+  state.records = sampler_.start_epoch(timing_.get_end_us(epoch_),
+                                       create_record_store(sampler_.get_table().get_capacity()));
+  exporter_.add_closed_epoch(std::move(state));
 }
 
 int64_t Recorder::get_next_boundary_us() const {
-  int64_t boundary_us = std::min(timing_.get_end_us(epoch_), head_split_us_);
+  int64_t boundary_us = timing_.get_end_us(epoch_);
   if (!scheduled_assignments_.empty()) {
     boundary_us = std::min(boundary_us, scheduled_assignments_.front().effective_us);
   }
-  if (!scheduled_splits_.empty()) {
-    boundary_us = std::min(boundary_us, scheduled_splits_.begin()->first);
+  if (!scheduled_cutovers_.empty()) {
+    boundary_us = std::min(boundary_us, scheduled_cutovers_.begin()->first);
   }
   return boundary_us;
 }
@@ -81,7 +108,7 @@ void Recorder::read_source() {
   const uint64_t previous_discard_count = count_discards();
   std::array<Packet, kReadPacketCount> packets;
   while (const size_t count = source_.read_packets(packets, limit_us_)) {
-    if (!sampler_.get_table().has_free_slots(count)) revoke_released_versions();
+    reserve_slots(count);
     sampler_.process_packets({packets.data(), count});
   }
   if (const uint64_t discard_count = count_discards() - previous_discard_count) {
@@ -91,6 +118,14 @@ void Recorder::read_source() {
     dropped_packet_count_ += drop.packet_count;
     add_drop(drop);
   }
+}
+
+// The closed and the open epoch together take little more memory than one full table.
+void Recorder::reserve_slots(size_t count) {
+  const FlowTable& table = sampler_.get_table();
+  if (!table.has_free_slots(count)) revoke_released_versions();
+  const size_t unused_count = table.get_capacity() - table.get_used_slot_count();
+  exporter_.limit_memory((unused_count + kExtraSlotCount) * RecordStore::kBytesPerSlot);
 }
 
 void Recorder::add_drop(const CaptureDrop& drop) {
@@ -107,13 +142,10 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
     scheduled_assignments_.pop_front();
   }
   // A version that arrives after its cutover time is split on receipt.
-  while (!scheduled_splits_.empty() && scheduled_splits_.begin()->first <= processed_us_) {
-    sampler_.split_counters(scheduled_splits_.begin()->second);
-    scheduled_splits_.erase(scheduled_splits_.begin());
-  }
-  if (head_split_us_ <= processed_us_) {
-    sampler_.split_all_counters();
-    head_split_us_ = INT64_MAX;
+  while (!scheduled_cutovers_.empty() && scheduled_cutovers_.begin()->first <= processed_us_) {
+    auto [lost, gained] =
+        std::move(scheduled_cutovers_.extract(scheduled_cutovers_.begin()).mapped());
+    sampler_.split_at_cutover(std::move(lost), std::move(gained));
   }
   if (const NumberedHashKey& key = assignment_.get_key(epoch_); key.id != hash_key_id_) {
     sampler_.set_hash_key(key.bytes);
@@ -121,30 +153,78 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
   }
 }
 
-void Recorder::open_epoch() {
-  sampler_.start_epoch(timing_.get_start_us(epoch_));
-  head_split_us_ = timing_.get_start_us(epoch_) + timing_.get_guard_us();
+RecordStore Recorder::open_new_epoch() {
+  files_ = EpochFiles::create_in(recovery_directory_);
+  const uint32_t record_budget = sampler_.get_table().get_capacity();
+  return sampler_.start_epoch(timing_.get_start_us(epoch_),
+                              create_record_store(record_budget, files_.get_table_path()));
+}
+
+pb::EpochCheckpoint Recorder::make_checkpoint(pb::Manifest manifest) const {
+  pb::EpochCheckpoint checkpoint;
+  checkpoint.set_format_version(kCheckpointFormatVersion);
+  checkpoint.set_epoch(epoch_);
+  checkpoint.set_incarnation(incarnation_);
+  *checkpoint.mutable_manifest() = std::move(manifest);
+  sampler_.visit_contexts(
+      [&](uint32_t hops, const ContextTraffic& /*traffic*/) { checkpoint.add_context_hops(hops); });
+  return checkpoint;
+}
+
+void Recorder::update_checkpoint() {
+  if (!files_.has_directory()) return;
+  size_t observed_count = 0;
+  sampler_.visit_contexts([&](uint32_t /*hops*/, const ContextTraffic& traffic) {
+    observed_count += traffic.is_observed;
+  });
+  const std::pair state(manifest_.get_revision(), observed_count);
+  if (std::exchange(checkpoint_state_, state) == state) return;
+  files_.save_checkpoint(make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, hash_key_id_)));
+}
+
+EpochState Recorder::finish_epoch() {
+  handle_epoch_end_(epoch_, sampler_);
+  return {make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_id_)), files_};
+}
+
+void Recorder::finish_previous_measurement() {
+  const TrafficMeter& meter = sampler_.get_meter();
+  if (processed_us_ >= meter.get_head_end_us())
+    exporter_.finish_measurement(meter.get_head_byte_count());
 }
 
 void Recorder::close_epoch(int64_t now_us) {
   for (auto& [version, release_us] : release_times_us_) release_us = processed_us_;
+  end_released_periods();
   stop_released_versions();
-  handle_epoch_(epoch_, sampler_, manifest_.finish_epoch(epoch_, sampler_, hash_key_id_));
+  EpochState closed = finish_epoch();
   ++epoch_;
-  if (timing_.get_epoch(now_us) > epoch_ + kMaxBacklogEpochCount) {
+  const bool has_stepped = closed.checkpoint.manifest().clock_error_us() > timing_.epoch_us;
+  if (timing_.get_epoch(now_us) >
+      epoch_ + (has_stepped ? kMaxSteppedEpochCount : kMaxBacklogEpochCount)) {
     epoch_ = timing_.get_epoch(now_us);
     limit_us_ = processed_us_ = timing_.get_start_us(epoch_);
   }
-  open_epoch();
+  closed.records = open_new_epoch();
+  exporter_.add_closed_epoch(std::move(closed));
+
+  add_context_ranges(gained_in_epoch_, gained_in_previous_epoch_);
+  sampler_.set_recently_gained_ranges(std::move(gained_in_previous_epoch_));
+  gained_in_previous_epoch_ = std::exchange(gained_in_epoch_, {});
 }
 
 void Recorder::apply_assignment(RouterAssignment assignment) {
+  CHECK_INVARIANT(assignment.get_oldest_version() >= assignment_.get_oldest_version() &&
+                      assignment.get_newest_version() >= assignment_.get_newest_version(),
+                  "versions {} to {} follow versions {} to {}", assignment.get_oldest_version(),
+                  assignment.get_newest_version(), assignment_.get_oldest_version(),
+                  assignment_.get_newest_version());
   RouterVersionPointer previous =
       assignment_.versions.empty() ? nullptr : assignment_.versions.back();
   for (const RouterVersionPointer& version : assignment.versions) {
     if (version->number <= assignment_.get_newest_version()) continue;
     manifest_.begin_period(processed_us_, version);
-    if (previous) schedule_splits(*previous, *version);
+    if (previous) schedule_cutover(*previous, *version);
     previous = version;
   }
   const RouterAssignment former = std::exchange(assignment_, std::move(assignment));
@@ -168,15 +248,22 @@ void Recorder::release_version(const RouterVersionPointer& version) {
   release_times_us_[version->number] = last_release_us_;
 }
 
-// Frees the slots that the released versions have filled since they became redundant.
+// Frees the slots that the released versions have filled since they became redundant. The
+// checkpoint must stop claiming those records first.
 void Recorder::revoke_released_versions() {
+  if (released_versions_.empty()) return;
+  end_released_periods();
+  update_checkpoint();
   if (sampler_.get_optional_record_count() > 0) sampler_.erase_optional_records();
   stop_released_versions();
 }
 
+void Recorder::end_released_periods() {
+  for (const auto& [version, time_us] : release_times_us_) manifest_.end_period(time_us, version);
+}
+
 void Recorder::stop_released_versions() {
   if (released_versions_.empty()) return;
-  for (const auto& [version, time_us] : release_times_us_) manifest_.end_period(time_us, version);
   released_versions_.clear();
   release_times_us_.clear();
   select_versions();
@@ -188,13 +275,12 @@ void Recorder::select_versions() {
   sampler_.set_versions(versions, release_times_us_);
 }
 
-void Recorder::schedule_splits(const RouterVersion& previous, const RouterVersion& next) {
-  const auto schedule_split = [this](int64_t time_us, RangesByHops ranges) {
-    if (!ranges.empty()) scheduled_splits_.emplace(time_us, std::move(ranges));
-  };
-  schedule_split(next.cutover_us, subtract_context_ranges(previous.ranges, next.ranges));
-  schedule_split(next.cutover_us + timing_.get_guard_us(),
-                 subtract_context_ranges(next.ranges, previous.ranges));
+void Recorder::schedule_cutover(const RouterVersion& previous, const RouterVersion& next) {
+  Cutover cutover{subtract_context_ranges(previous.ranges, next.ranges),
+                  subtract_context_ranges(next.ranges, previous.ranges)};
+  if (cutover.lost.empty() && cutover.gained.empty()) return;
+  add_context_ranges(cutover.gained, gained_in_epoch_);
+  scheduled_cutovers_.emplace(next.cutover_us, std::move(cutover));
 }
 
 }  // namespace flowstitch::router

@@ -3,15 +3,26 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "common/base/time.h"
 #include "common/protocol/manifest.pb.h"
 #include "router/capture/packet_source.h"
+#include "router/node/epoch_exporter.h"
 #include "router/node/manifest_builder.h"
 #include "router/sampling/sampler.h"
 
 namespace flowstitch::router {
+
+struct RecorderOptions {
+  SamplerOptions sampler;
+  Timing timing;
+  uint64_t incarnation = 0;
+  std::string recovery_directory;  // If empty, the open epoch ends with the process.
+};
 
 // Drives a Sampler along the timeline of packet timestamps. Assignments, counter splits and epoch
 // ends are boundaries on that timeline. A boundary applies only once the source's watermark has
@@ -19,13 +30,18 @@ namespace flowstitch::router {
 // how often process_packets is called.
 class Recorder {
  public:
-  // Called at the end of each epoch, while the sampler still holds its records. The manifest is
-  // complete except for its batches.
-  using EpochHandler = std::function<void(Epoch, Sampler&, pb::Manifest)>;
+  // Called at the end of each epoch, while the sampler still holds its records.
+  using EpochHandler = std::function<void(Epoch, const Sampler&)>;
 
-  // Measures load from `start_us`, with `initial_key`, and records nothing until an assignment.
-  Recorder(const SamplerOptions& options, const Timing& timing, const NumberedHashKey& initial_key,
-           int64_t start_us, PacketSource& source, EpochHandler handle_epoch);
+  // `exporter` receives the closed epochs. The references must outlive the recorder.
+  Recorder(const RecorderOptions& options, PacketSource& source, EpochExporter& exporter,
+           EpochHandler handle_epoch_end);
+
+  // Must be the first call. Measures load from `start_us`, with `initial_key`, and records nothing
+  // until an assignment. If given, `recovered` is the open epoch of `start_us`, with the same
+  // record budget and key.
+  void start_measuring(int64_t start_us, const NumberedHashKey& initial_key,
+                       std::optional<EpochState> recovered);
 
   // `assignment` replaces its predecessor for packets from `effective_us`, which must be at least
   // get_limit_us() and must not decrease. It may change the hash key only at an epoch's start.
@@ -54,28 +70,47 @@ class Recorder {
     RouterAssignment assignment;
   };
 
+  struct Cutover {
+    RangesByHops lost;
+    RangesByHops gained;
+  };
+
   int64_t get_next_boundary_us() const;
   void read_source();
+  void reserve_slots(size_t count);
   void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);
-  void open_epoch();
+  // Returns the records of the preceding epoch.
+  RecordStore open_new_epoch();
+  pb::EpochCheckpoint make_checkpoint(pb::Manifest manifest) const;
+  void update_checkpoint();
+  // The result lacks the records.
+  EpochState finish_epoch();
+  void finish_previous_measurement();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
   void release_version(const RouterVersionPointer& version);
   void revoke_released_versions();
+  void end_released_periods();
   void stop_released_versions();
   void select_versions();
-  void schedule_splits(const RouterVersion& previous, const RouterVersion& next);
+  void schedule_cutover(const RouterVersion& previous, const RouterVersion& next);
 
   Timing timing_;
+  uint64_t incarnation_;
+  std::string recovery_directory_;
   PacketSource& source_;
-  EpochHandler handle_epoch_;
+  EpochExporter& exporter_;
+  EpochHandler handle_epoch_end_;
   Sampler sampler_;
   ManifestBuilder manifest_;
-  Epoch epoch_;
-  int64_t limit_us_;
-  int64_t processed_us_;
-  uint32_t hash_key_id_;
+  EpochFiles files_;
+  // The manifest's revision and the number of observed contexts in the last checkpoint.
+  std::optional<std::pair<uint64_t, size_t>> checkpoint_state_;
+  Epoch epoch_ = 0;
+  int64_t limit_us_ = 0;
+  int64_t processed_us_ = 0;
+  uint32_t hash_key_id_ = 0;
   RouterAssignment assignment_;
   // Released versions are recorded for the rest of the epoch while the table has room. A moved
   // range then still has one owner for the whole epoch, whatever happens to its new owner.
@@ -83,10 +118,11 @@ class Recorder {
   ReleaseTimes release_times_us_;
   int64_t last_release_us_ = 0;
   std::deque<ScheduledAssignment> scheduled_assignments_;
-  std::multimap<int64_t, RangesByHops> scheduled_splits_;
-  // Another router may have counted the packets before this time in the preceding epoch. Splitting
-  // here lets merge drop those alone, instead of all that a flow sent in this epoch.
-  int64_t head_split_us_ = INT64_MAX;
+  std::multimap<int64_t, Cutover> scheduled_cutovers_;
+  // A former owner records a range until the end of the epoch in which it receives the release.
+  // That is the epoch in which this router gains the range, or the next one.
+  RangesByHops gained_in_epoch_;
+  RangesByHops gained_in_previous_epoch_;
   uint64_t dropped_packet_count_ = 0;
 };
 

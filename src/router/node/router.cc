@@ -3,25 +3,28 @@
 #include "common/base/heap.h"
 #include "common/base/log.h"
 #include "common/protocol/control.h"
-#include "router/sampling/resident_memory.h"
+#include "router/node/epoch_recovery.h"
 
 namespace flowstitch::router {
 namespace {
 
-// Recording stands still after a backward step, until the clock has caught up.
-constexpr int64_t kMaxBackwardStepUs = 120 * kSecondUs;
 constexpr uint32_t kLargeTableRecordCount = 100'000;
+
+// Recording stands still after a backward step, until the clock has caught up.
+int64_t get_max_backward_step_us(const Timing& timing) {
+  return std::clamp(2 * timing.epoch_us, 10 * kSecondUs, 120 * kSecondUs);
+}
 
 NumberedHashKey get_newest_key(const std::map<uint32_t, HashKey>& hash_keys) {
   if (hash_keys.empty()) throw InputError("hash.keys holds no key");
   return {hash_keys.rbegin()->first, hash_keys.rbegin()->second};
 }
 
-SamplerOptions make_sampler_options(const RouterOptions& options, const PacketSource& source) {
+RecorderOptions make_recorder_options(const RouterOptions& options, const PacketSource& source) {
   SamplerOptions sampler = options.sampler;
   sampler.measurement.timing = options.timing;
   sampler.measurement.port_names = source.get_port_names();
-  return sampler;
+  return {sampler, options.timing, options.incarnation, options.recovery_directory};
 }
 
 }  // namespace
@@ -30,19 +33,59 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
     : options_(options),
       environment_(std::move(environment)),
       hash_keys_(environment_.load_hash_keys()),
-      recorder_(make_sampler_options(options, environment_.source), options.timing,
-                get_newest_key(hash_keys_), now_us, environment_.source,
-                std::bind_front(&Router::export_epoch, this)),
+      exporter_({options.sampler.router, options.timing, options.shard_seed, options.shards},
+                std::bind_front(&Router::upload_epoch, this)),
+      recorder_(make_recorder_options(options, environment_.source), environment_.source, exporter_,
+                std::bind_front(&Router::finish_epoch, this)),
       now_us_(now_us),
       latest_us_(now_us),
       clock_error_us_(options.timing.clock_error_us),
       next_report_us_(now_us) {
-  recorder_.withhold_budget(
-      options.previous_stop.get_record_count(options.timing.get_epoch(now_us)));
+  recover_and_start(now_us);
   // An earlier process may have exported any epoch that has ended in true time, with a full budget.
   check_clock(now_us);
   first_epoch_ = options.timing.get_epoch(
       now_us + std::min(clock_error_us_, options.timing.epoch_us) + options.timing.clock_error_us);
+}
+
+void Router::recover_and_start(int64_t now_us) {
+  const Epoch epoch = options_.timing.get_epoch(now_us);
+  assignment_.key = get_newest_key(hash_keys_);
+  std::vector<EpochState> recovered = recover_epochs(options_.recovery_directory);
+  std::optional<EpochState> resumed;
+  if (!recovered.empty() && can_resume(recovered.back(), now_us)) {
+    resumed = std::move(recovered.back());
+    recovered.pop_back();
+    resumed_epoch_ = epoch;
+    const uint32_t key_id = resumed->checkpoint.manifest().hash_key_id();
+    assignment_.key = {key_id, hash_keys_.at(key_id)};
+    log_info("resuming epoch {} with {} records", epoch, resumed->records->get_record_count());
+  }
+  for (EpochState& state : recovered) {
+    const Epoch closed_epoch = state.checkpoint.epoch();
+    const uint32_t record_count = exporter_.add_recovered_epoch(std::move(state));
+    log_info("recovered {} records of epoch {}", record_count, closed_epoch);
+    if (closed_epoch == epoch) add_to_stop_record(epoch, record_count);
+  }
+  recorder_.start_measuring(now_us, assignment_.key, std::move(resumed));
+  recorder_.withhold_budget(options_.previous_stop.get_record_count(epoch));
+}
+
+bool Router::can_resume(const EpochState& state, int64_t now_us) const {
+  const pb::EpochCheckpoint& checkpoint = state.checkpoint;
+  if (checkpoint.is_closed() || checkpoint.epoch() != options_.timing.get_epoch(now_us))
+    return false;
+  const bool has_same_configuration =
+      state.records->get_capacity() == options_.sampler.record_budget &&
+      checkpoint.context_hops_size() <= options_.sampler.max_context_count &&
+      hash_keys_.contains(checkpoint.manifest().hash_key_id());
+  return has_same_configuration && state.records->get_status().processed_us <= now_us;
+}
+
+void Router::add_to_stop_record(Epoch epoch, uint32_t record_count) {
+  StopRecord& record = options_.previous_stop;
+  record = {epoch, record.get_record_count(epoch) + record_count};
+  if (environment_.save_stop_record) environment_.save_stop_record(record);
 }
 
 void Router::handle_message(int64_t now_us, NodeId source, const Message& message) {
@@ -63,7 +106,8 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   RouterAssignment joined =
       join_assignment(deferred_ ? deferred_->assignment : assignment_, received, hash_keys_);
   const Epoch epoch = options_.timing.get_epoch(latest_us_);
-  if (!assignment_.versions.empty() && joined.get_key(epoch).id != assignment_.get_key(epoch).id) {
+  const bool is_key_fixed = !assignment_.versions.empty() || epoch == resumed_epoch_;
+  if (is_key_fixed && joined.get_key(epoch).id != assignment_.get_key(epoch).id) {
     deferred_ = {options_.timing.get_end_us(epoch), std::move(joined)};
   } else {
     adopt_assignment(latest_us_, std::move(joined));
@@ -74,7 +118,10 @@ void Router::handle_tick(int64_t now_us) {
   check_clock(now_us);
   adopt_deferred_assignment();
   recorder_.process_packets(now_us);
-  release_closed_epoch(now_us + options_.timing.clock_error_us - clock_error_us_);
+  exporter_.encode_batches(options_.max_batches_per_tick);
+  // With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so
+  // that a process that starts later cannot record in it again.
+  exporter_.upload_ended_epochs(now_us + options_.timing.clock_error_us - clock_error_us_);
 
   const int64_t interval_us = get_report_interval_us(options_.timing);
   next_report_us_ = std::min(next_report_us_, now_us + interval_us);
@@ -85,17 +132,16 @@ void Router::handle_tick(int64_t now_us) {
   if (assignment_.versions.empty()) request_version();
 }
 
-StopRecord Router::stop_recording(int64_t now_us) {
+void Router::stop_recording(int64_t now_us) {
   handle_tick(now_us);
+  const uint32_t record_count = recorder_.get_sampler().get_record_count();
   recorder_.stop_recording();
-  release_closed_epoch(INT64_MAX);
-  const Epoch epoch = options_.timing.get_epoch(recorder_.get_processed_us());
-  return {epoch, options_.previous_stop.get_record_count(epoch) +
-                     recorder_.get_sampler().get_record_count()};
+  add_to_stop_record(options_.timing.get_epoch(recorder_.get_processed_us()), record_count);
+  exporter_.upload_all_epochs();
 }
 
 void Router::check_clock(int64_t now_us) {
-  if (now_us < latest_us_ - kMaxBackwardStepUs) {
+  if (now_us < latest_us_ - get_max_backward_step_us(options_.timing)) {
     throw Error("the clock stepped back by {} s; the router must restart to record again",
                 (latest_us_ - now_us) / kSecondUs);
   }
@@ -138,16 +184,12 @@ void Router::adopt_assignment(int64_t effective_us, RouterAssignment assignment)
   send_report(false);
 }
 
-void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) {
+void Router::finish_epoch(Epoch epoch, const Sampler& sampler) {
   totals_.add_epoch(sampler);
-  if (manifest.retained_share() < 1) {
-    log_warning("epoch {}: the table of {} records was full, and about {} flows were refused",
-                epoch, manifest.record_budget(), manifest.refused_flow_count());
+  if (sampler.get_retained_share() < 1) {
+    log_warning("epoch {}: the table of {} records was full, and about {:.0f} flows were refused",
+                epoch, options_.sampler.record_budget, sampler.get_refusals().flow_count);
   }
-  const ExportOptions export_options{options_.sampler.router, options_.incarnation,
-                                     options_.shard_seed, options_.shards};
-  release_closed_epoch(INT64_MAX);
-  closed_objects_ = encode_epoch(export_options, epoch, sampler, std::move(manifest));
   try {
     hash_keys_ = environment_.load_hash_keys();
   } catch (const Error& error) {
@@ -155,19 +197,10 @@ void Router::export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest) 
   }
 }
 
-// The manifest needs the bytes that enter in the head of the next epoch. With a clock beyond its
-// bound, an epoch is uploaded only once it has ended in true time, so that a process that starts
-// later cannot record in it again.
-void Router::release_closed_epoch(int64_t earliest_time_us) {
-  if (closed_objects_.empty()) return;
-  const int64_t end_us = options_.timing.get_end_us(closed_objects_.back().object.id.epoch);
-  const TrafficMeter& meter = recorder_.get_sampler().get_meter();
-  const bool is_head_counted = recorder_.get_processed_us() >= meter.get_head_end_us();
-  if (earliest_time_us != INT64_MAX && (earliest_time_us < end_us || !is_head_counted)) return;
-  if (const auto byte_count = meter.get_head_byte_count(); byte_count && is_head_counted) {
-    add_following_byte_count(*byte_count, closed_objects_.back());
-  }
-  environment_.handle_closed_epoch(now_us_, std::exchange(closed_objects_, {}));
+void Router::upload_epoch(std::vector<UploadObject> objects, std::function<void()> remove_files) {
+  environment_.handle_closed_epoch(now_us_, std::move(objects));
+  if (!options_.recovery_directory.empty())
+    environment_.run_after_spooling(std::move(remove_files));
 }
 
 void Router::send_report(bool includes_load) {

@@ -20,7 +20,9 @@ struct RouterOptions {
   uint64_t shard_seed = 0;
   ShardLayout shards;
   uint16_t controller_count = 1;
-  StopRecord previous_stop;  // The last result of stop_recording on this router.
+  StopRecord previous_stop;        // The last argument of save_stop_record on this router.
+  std::string recovery_directory;  // If empty, a crash loses the epochs that are not in the spool.
+  size_t max_batches_per_tick = SIZE_MAX;  // Unless the open epoch needs their memory sooner.
 };
 
 // The references must outlive the router.
@@ -36,6 +38,11 @@ struct RouterEnvironment {
   std::function<int64_t()> read_clock_error_us;
   // Optional. Called once, when the router has confirmed a version and starts to record.
   std::function<void(int64_t now_us, uint32_t version)> handle_recording_start;
+  // Optional. Durably saves the record, before the objects that it counts are handed over.
+  std::function<void(const StopRecord&)> save_stop_record;
+  // Needed with a recovery directory. Runs a task once the objects of all earlier calls of
+  // handle_closed_epoch are in the spool.
+  std::function<void(std::function<void()> task)> run_after_spooling;
 };
 
 // The router's side of control.proto around a Recorder. Each tick also processes queued packets.
@@ -51,7 +58,7 @@ class Router final : public StateMachine {
   void collect_metrics(Metrics& metrics) const override;
 
   // Exports the open epoch up to now, for an orderly exit. No other call may follow.
-  StopRecord stop_recording(int64_t now_us);
+  void stop_recording(int64_t now_us);
 
  private:
   // An assignment that needs another hash key than the epoch in which it arrived.
@@ -60,12 +67,14 @@ class Router final : public StateMachine {
     RouterAssignment assignment;
   };
 
+  void recover_and_start(int64_t now_us);
+  bool can_resume(const EpochState& state, int64_t now_us) const;
+  void add_to_stop_record(Epoch epoch, uint32_t record_count);
   void check_clock(int64_t now_us);
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
   void adopt_deferred_assignment();
-  void export_epoch(Epoch epoch, Sampler& sampler, pb::Manifest manifest);
-  // INT64_MAX releases it unconditionally.
-  void release_closed_epoch(int64_t earliest_time_us);
+  void finish_epoch(Epoch epoch, const Sampler& sampler);
+  void upload_epoch(std::vector<UploadObject> objects, std::function<void()> remove_files);
   void send_report(bool includes_load);
   void request_version();
   void send_unless_congested(NodeId destination, const Message& message);
@@ -73,13 +82,14 @@ class Router final : public StateMachine {
   RouterOptions options_;
   RouterEnvironment environment_;
   std::map<uint32_t, HashKey> hash_keys_;
+  EpochExporter exporter_;
   Recorder recorder_;
   EndpointExchange endpoints_;
   RouterAssignment assignment_;
   std::optional<DeferredAssignment> deferred_;
   ClosedEpochTotals totals_;
-  std::vector<UploadObject> closed_objects_;  // Of at most one epoch; see release_closed_epoch.
-  Epoch first_epoch_ = 0;                     // In which this process may record.
+  std::optional<Epoch> resumed_epoch_;  // Its records fix the hash key before any assignment does.
+  Epoch first_epoch_ = 0;               // In which this process may record.
   uint64_t report_sequence_ = 0;
   int64_t now_us_;     // The last reading of the clock.
   int64_t latest_us_;  // The greatest one.

@@ -28,6 +28,9 @@ void collect_recorder_metrics(const Recorder& recorder, ClosedEpochTotals totals
   add_discards("capture_drop", recorder.get_dropped_packet_count());
   add_discards("late", sampler.get_late_packet_count());
   add_discards("context_limit", sampler.get_untracked_packet_count());
+  add_metric("uncounted_packets_total",
+             "Packets left out of their record because their TTL shows that they may be repeated",
+             sampler.get_uncounted_packet_count());
 
   add_metric("records", "Records in the open epoch", sampler.get_record_count());
   add_metric("record_budget", "Capacity of the flow table", sampler.get_table().get_capacity());

@@ -5,14 +5,17 @@
 #include "common/config/secrets.h"
 #include "common/net/worker_executor.h"
 #include "router/node/event_log.h"
+#include "router/node/recovery_directory.h"
 #include "router/node/router.h"
 
 namespace flowstitch::router {
 namespace {
 
+constexpr int64_t kBatchEncodingUs = 5 * kMillisecondUs;
+
 RouterOptions get_router_options(const RouterNodeOptions& options, const Deployment& deployment,
                                  RouterId router, int64_t now_us) {
-  const size_t hop_count = deployment.routers.size() + 1;
+  const size_t hop_count = deployment.routers.size() + 2;  // With kNoRouter and kDiscardHop.
   const auto max_context_count =
       static_cast<ContextIndex>(std::min<size_t>(hop_count * hop_count, kNoContext));
   const uint32_t audit_level = choose_audit_level(
@@ -31,6 +34,12 @@ RouterOptions get_router_options(const RouterNodeOptions& options, const Deploym
           .previous_stop = load_stop_record(options.node.data_directory)};
 }
 
+// A table is valid only under these settings.
+std::string describe_identity(const Deployment& deployment, RouterId router) {
+  return fmt::format("router {}, epoch_us {}, shard_seed {}", router, deployment.timing.epoch_us,
+                     deployment.shard_seed);
+}
+
 void wait_for_tasks(TaskExecutor& executor) {
   const auto completion = std::make_shared<std::latch>(1);
   executor.submit_task([completion] { completion->count_down(); }, [](int64_t /*now_us*/) {});
@@ -43,6 +52,8 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   const Deployment deployment = load_deployment(options.node.config_path);
   const NodeId self{Role::kRouter, deployment.get_router_id(options.name)};
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
+  RecoveryDirectory recovery_directory(options.memory_directory, options.node.data_directory,
+                                       describe_identity(deployment, self.index));
   std::optional<EventLog> event_log;
   if (!options.event_log_path.empty()) event_log.emplace(options.event_log_path, options.name);
   NodeRuntime runtime(deployment, self, options.node.runtime);
@@ -68,15 +79,23 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
       .handle_recording_start =
           [&](int64_t now_us, uint32_t version) {
             if (event_log) event_log->log_recording_start(now_us, version);
+          },
+      .save_stop_record = std::bind_front(save_stop_record, options.node.data_directory),
+      .run_after_spooling =
+          [&](std::function<void()> task) {
+            executor.submit_task(std::move(task), [](int64_t /*now_us*/) {});
           }};
   const int64_t now_us = runtime.get_time_us();
-  Router router(get_router_options(options, deployment, self.index, now_us), std::move(environment),
-                now_us);
+  RouterOptions router_options = get_router_options(options, deployment, self.index, now_us);
+  router_options.recovery_directory = recovery_directory.get_path();
+  router_options.max_batches_per_tick =
+      std::max<int64_t>(capture.tick_interval_us / kBatchEncodingUs, 1);
+  Router router(router_options, std::move(environment), now_us);
   runtime.run({&router, &*uploader}, capture.tick_interval_us);
 
-  const StopRecord stop_record = router.stop_recording(runtime.get_time_us());
+  router.stop_recording(runtime.get_time_us());
   wait_for_tasks(executor);
-  save_stop_record(options.node.data_directory, stop_record);
+  recovery_directory.remove_directory();
 }
 
 }  // namespace flowstitch::router

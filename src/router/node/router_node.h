@@ -7,6 +7,7 @@
 #include "common/net/node_options.h"
 #include "common/upload/uploader.h"
 #include "router/capture/packet_source.h"
+#include "router/sampling/large_flow_share.h"
 
 namespace flowstitch::router {
 
@@ -15,7 +16,8 @@ struct RouterNodeOptions {
   std::string name;
   std::string event_log_path;
   uint32_t spool_mib = UploaderOptions{}.max_spool_bytes >> 20;
-  double large_flow_share = 0;
+  double large_flow_share = kDefaultLargeFlowShare;
+  std::string memory_directory = "/dev/shm";
 };
 
 // A source of packets and the clock that stamps them.

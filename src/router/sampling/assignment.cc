@@ -73,4 +73,8 @@ RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHop
   return difference;
 }
 
+void add_context_ranges(const RangesByHops& addition, RangesByHops& total) {
+  for (const auto& [hops, ranges] : addition) total[hops] = unite_ranges(total[hops], ranges);
+}
+
 }  // namespace flowstitch::router

@@ -55,5 +55,7 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
 
 // For each context, the ranges that it has in `left` and not in `right`. Omits empty results.
 RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHops& right);
+// Adds the ranges of each context of `addition` to `total`.
+void add_context_ranges(const RangesByHops& addition, RangesByHops& total);
 
 }  // namespace flowstitch::router

@@ -3,10 +3,11 @@
 namespace flowstitch::router {
 
 void LargeFlowReserve::measure_flows(const FlowTable& table) {
-  constexpr uint64_t kMinMultipleOfMean = 4;
+  constexpr uint64_t kFullPacketBytes = 1500;
   uint64_t total_bytes = 0;
   table.visit_slots([&](SlotIndex slot) { total_bytes += table.sum_parts(slot).bytes; });
-  min_bytes_ = kMinMultipleOfMean * total_bytes / table.get_record_count();
+  min_bytes_ = std::max(total_bytes / std::max(table.get_record_count(), 1U), kFullPacketBytes);
+  capacity_ = static_cast<size_t>(share_ * table.get_record_count());
 }
 
 bool LargeFlowReserve::sample_refused_bytes(uint32_t byte_count) {

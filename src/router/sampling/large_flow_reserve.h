@@ -9,13 +9,18 @@ namespace flowstitch::router {
 // Chooses the records that stay in a full table for their size, although their priority is shed.
 class LargeFlowReserve {
  public:
-  explicit LargeFlowReserve(size_t capacity) : capacity_(capacity) { entries_.reserve(capacity); }
+  // The reserve takes at most `share` of a full table.
+  LargeFlowReserve(uint32_t record_budget, double share) : share_(share) {
+    entries_.reserve(static_cast<size_t>(share * record_budget));
+  }
 
+  // False until measure_flows.
   bool is_enabled() const { return capacity_ > 0; }
   size_t get_record_count() const { return entries_.size(); }
   bool is_full() const { return entries_.size() == capacity_; }
 
-  // Derives the least size of a large flow from `table`, at the first overflow of an epoch.
+  // Derives the capacity and the least size of a large flow from `table`, at the first overflow of
+  // an epoch.
   void measure_flows(const FlowTable& table);
 
   // Returns true once for each get_min_bytes() refused bytes. The flow of that packet is then
@@ -29,7 +34,10 @@ class LargeFlowReserve {
   void add_record(const FlowTable& table, SlotIndex slot, uint64_t missed_bytes);
   SlotIndex remove_smallest_record(const FlowTable& table);
 
-  void clear() { entries_.clear(); }
+  void clear() {
+    entries_.clear();
+    capacity_ = 0;
+  }
 
  private:
   struct Entry {
@@ -40,7 +48,8 @@ class LargeFlowReserve {
     bool operator<(const Entry& other) const { return bytes > other.bytes; }
   };
 
-  size_t capacity_;
+  double share_;
+  size_t capacity_ = 0;
   std::vector<Entry> entries_;  // A heap with the fewest bytes at the front.
   uint64_t min_bytes_ = 0;
   uint64_t unsampled_bytes_ = 0;

@@ -1,6 +1,6 @@
 #include "router/sampling/sampler.h"
 
-#include "common/base/hash_ranges.h"
+#include <utility>
 
 namespace flowstitch::router {
 namespace {
@@ -12,13 +12,13 @@ size_t get_sketch_register_count(uint32_t record_budget) {
   return std::clamp(kRegistersPerRecord * record_budget, kMinRegisterCount, kMaxRegisterCount);
 }
 
-// Only a flow in a moved range with packets on both sides of the cutover needs several parts.
-uint32_t get_split_capacity(uint32_t record_budget) {
-  constexpr uint32_t kMinSplitCapacity = 32768;
-  return std::min(record_budget, std::max(kMinSplitCapacity, record_budget / 3));
-}
-
 }  // namespace
+
+RecordStore create_record_store(uint32_t record_budget, const std::string& path) {
+  constexpr uint32_t kMinPoolCapacity = 32768;
+  constexpr uint32_t kRecordsPerPooledPart = 3;
+  return {record_budget, std::max(kMinPoolCapacity, record_budget / kRecordsPerPooledPart), path};
+}
 
 Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
     : hasher_(hash_key),
@@ -29,20 +29,26 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       epoch_flows_(get_sketch_register_count(options.record_budget)),
       recent_flows_(get_sketch_register_count(options.record_budget)),
       selection_({}, contexts_),
-      table_(options.record_budget, get_split_capacity(options.record_budget)),
+      recently_gained_({}, contexts_),
+      table_(create_record_store(options.record_budget)),
       shedder_(options.record_budget, options.large_flow_share,
-               get_sketch_register_count(options.record_budget)) {}
+               get_sketch_register_count(options.record_budget)),
+      splitter_(options.measurement.timing),
+      max_early_offset_us_(4 * options.measurement.timing.get_guard_us()) {}
 
-void Sampler::start_epoch(int64_t start_us) {
+RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_start_us_ = earliest_us_ = start_us;
   meter_.start_epoch(start_us);
-  table_.clear();
-  shedder_.clear();
+  RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
+  previous_record_count_ = previous_records.get_record_count();
+  shedder_.start_epoch(table_);
+  splitter_.start_epoch();
   std::swap(recent_flows_, epoch_flows_);
   epoch_flows_.clear();
   for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
     traffic_[context].is_observed = false;
   }
+  return previous_records;
 }
 
 void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
@@ -57,10 +63,8 @@ void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
 bool Sampler::is_record_optional(SlotIndex slot) const {
   const auto release = release_times_us_.find(
       selection_.find_version(table_.get_context(slot), table_.get_hash(slot).position));
-  if (release == release_times_us_.end()) return false;
-  FlowRecord record;
-  table_.read_record(slot, epoch_start_us_, record);
-  return record.parts[0].first_us >= release->second;
+  return release != release_times_us_.end() &&
+         epoch_start_us_ + table_.sum_parts(slot).first_us >= release->second;
 }
 
 void Sampler::erase_optional_records() {
@@ -68,22 +72,30 @@ void Sampler::erase_optional_records() {
   optional_record_count_ = 0;
 }
 
-void Sampler::split_counters(const RangesByHops& ranges) {
-  std::vector<const HashRanges*> context_ranges(contexts_.get_context_count());
-  for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
-    const auto entry = ranges.find(contexts_.get_hops(context));
-    if (entry != ranges.end()) context_ranges[context] = &entry->second;
-  }
+Selection Sampler::select_ranges(RangesByHops ranges) {
+  const RouterVersionPointer version = std::make_shared<const RouterVersion>(
+      RouterVersion{.number = 1, .ranges = std::move(ranges)});
+  return {{&version, 1}, contexts_};
+}
+
+void Sampler::split_at_cutover(RangesByHops lost, RangesByHops gained) {
+  const Selection lost_selection = select_ranges(std::move(lost));
+  const Selection gained_selection = select_ranges(std::move(gained));
   table_.visit_slots([&](SlotIndex slot) {
-    const HashRanges* moved = context_ranges[table_.get_context(slot)];
-    if (moved != nullptr && contains_hash(*moved, table_.get_hash(slot).position)) {
-      table_.request_split(slot);
+    const ContextIndex context = table_.get_context(slot);
+    const uint32_t position = table_.get_hash(slot).position;
+    PackedPart& part = table_.get_newest_part(slot);
+    if (part.get_stage() == kEndedStage) return;
+    if (gained_selection.contains_position(context, position)) {
+      part.set_stage(kGainedRangeStage);
+    } else if (lost_selection.contains_position(context, position)) {
+      part.set_stage(kLostRangeStage);
     }
   });
 }
 
-void Sampler::split_all_counters() {
-  table_.visit_slots([this](SlotIndex slot) { table_.request_split(slot); });
+void Sampler::set_recently_gained_ranges(RangesByHops ranges) {
+  recently_gained_ = select_ranges(std::move(ranges));
 }
 
 // The stages of the sketches and of the table alternate, so that each prefetch has time. Three
@@ -104,8 +116,10 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     remove_unowned_packets();
     predict_slots();
     count_new_flows();
+    splitter_.set_expected_record_count(std::max(previous_record_count_, get_record_count()));
     record_selected_packets(get_upcoming_quarter(3));
   }
+  table_.get_status().refusals = shedder_.get_refusals();
 }
 
 void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
@@ -190,37 +204,34 @@ void Sampler::count_new_flows() {
   }
 }
 
+inline void Sampler::record_packet(size_t index) {
+  const ContextIndex context = packet_contexts_[index];
+  const ParsedPacket& packet = batch_.parsed[index];
+  const FlowHash hash = batch_.hashes[index];
+  const auto offset_us = static_cast<uint32_t>(packet.time_us - epoch_start_us_);
+  const SlotIndex slot = table_.find_slot(packet.key, context, hash, predicted_slots_[index]);
+  if (slot == kNoSlot) return admit_flow(packet, context, hash, offset_us);
+  splitter_.count_packet(table_, slot, packet, offset_us);
+}
+
 void Sampler::record_selected_packets(std::span<const Packet> upcoming_packets) {
   for (size_t rank = 0; rank < std::max(selected_.size, upcoming_packets.size()); ++rank) {
     prefetch_packet(upcoming_packets, rank);
-    if (rank >= selected_.size) continue;
-    const size_t index = selected_.indexes[rank];
-    const ContextIndex context = packet_contexts_[index];
-    const ParsedPacket& parsed = batch_.parsed[index];
-    const FlowHash hash = batch_.hashes[index];
-    const SlotIndex slot = find_or_admit_flow(parsed, context, hash, predicted_slots_[index]);
-    if (slot == kNoSlot) {
-      shedder_.count_refusal(hash, 1, parsed.ip_length);
-    } else {
-      const int64_t offset_us = parsed.time_us - epoch_start_us_;
-      table_.count_packet(slot, parsed, static_cast<uint32_t>(offset_us));
-    }
+    if (rank < selected_.size) record_packet(selected_.indexes[rank]);
   }
 }
 
-inline SlotIndex Sampler::find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context,
-                                             FlowHash hash, SlotIndex predicted) {
-  if (shedder_.is_refused(hash)) return kNoSlot;
-  const SlotIndex slot = table_.find_slot(parsed.key, context, hash, predicted);
-  if (slot != kNoSlot) return slot;
+void Sampler::admit_flow(const ParsedPacket& packet, ContextIndex context, FlowHash hash,
+                         uint32_t offset_us) {
   const uint32_t version = selection_.find_owning_version(context, hash.position);
+  const SlotIndex slot = shedder_.admit_flow(table_, packet, context, hash, version);
+  if (slot == kNoSlot) return shedder_.count_refusal(hash, 1, packet.ip_length);
   optional_record_count_ += release_times_us_.contains(version);
-  return shedder_.admit_flow(table_, parsed, context, hash, version);
-}
-
-void Sampler::read_record(SlotIndex slot, FlowRecord& record) const {
-  table_.read_record(slot, epoch_start_us_, record);
-  record.context = unpack_hops(router_, contexts_.get_hops(table_.get_context(slot)));
+  const bool may_overlap_previous_epoch =
+      offset_us <= max_early_offset_us_ &&
+      recently_gained_.contains_position(context, hash.position);
+  PartSplitter::start_record(table_, slot, packet, offset_us,
+                             may_overlap_previous_epoch ? kFirstHeadStage : kSmallFlowStage);
 }
 
 }  // namespace flowstitch::router

@@ -5,7 +5,9 @@
 #include "router/measurement/traffic_meter.h"
 #include "router/sampling/assignment.h"
 #include "router/sampling/context_table.h"
+#include "router/sampling/large_flow_share.h"
 #include "router/sampling/packet_batch.h"
+#include "router/sampling/part_splitter.h"
 #include "router/sampling/selection.h"
 #include "router/sampling/shedder.h"
 
@@ -15,13 +17,12 @@ struct SamplerOptions {
   RouterId router = 0;
   uint32_t record_budget = 0;
   ContextIndex max_context_count = 1024;
-  // The share of a full table, at most 0.5, that may hold large flows whatever their priority. At
-  // twice the budget, 0.02 lowers the lost bytes from 53% to 32%. It is off because it lowers the
-  // coverage claim by up to this share and biases the sample. Turn it on where bytes matter most.
-  // See journal/shedding.md.
-  double large_flow_share = 0;
-  MeasurementOptions measurement;
+  double large_flow_share = kDefaultLargeFlowShare;  // At most 0.5.
+  MeasurementOptions measurement;  // Its timing also decides where records are split.
 };
+
+// An empty table for a Sampler. `path` is as for TableMemory.
+RecordStore create_record_store(uint32_t record_budget, const std::string& path = {});
 
 // The traffic of one context, owned or not. The estimates accumulate over all epochs. A flow counts
 // only on the first context that carries it in an epoch, so a route change does not look like a
@@ -38,11 +39,18 @@ class Sampler {
  public:
   Sampler(const SamplerOptions& options, const HashKey& hash_key);
 
-  // Removes all records and refusals. The versions stay.
-  void start_epoch(int64_t start_us);
-  // Packets with earlier timestamps are discarded from now on, which keeps parts in time order.
+  // Counts in `records` from now on, and returns the records of the previous epoch. `records` has
+  // the capacity record_budget, and is either new or recovered. The versions stay.
+  RecordStore start_epoch(int64_t start_us, RecordStore records);
+  void start_epoch(int64_t start_us) {
+    start_epoch(start_us, create_record_store(table_.get_capacity()));
+  }
+  // Gives the next ContextIndex to `hops`, unless it has one or max_context_count is reached.
+  void add_context(uint32_t hops) { contexts_.find_or_add_context(hops); }
+  // Packets with earlier timestamps are discarded from now on.
   void set_earliest_time(int64_t time_us) { earliest_us_ = time_us; }
-  // Lowers the budget of the open epoch, which must have no records.
+  // Both apply to the open epoch.
+  void raise_clock_error(int64_t error_us) { splitter_.raise_clock_error(error_us); }
   void withhold_budget(uint32_t record_count) { table_.withhold_slots(record_count); }
   // The open epoch must have no records.
   void set_hash_key(const HashKey& hash_key) {
@@ -55,9 +63,11 @@ class Sampler {
                     ReleaseTimes release_times_us = {});
   void erase_optional_records();
 
-  // The next packet of each record in `ranges` starts a new part.
-  void split_counters(const RangesByHops& ranges);
-  void split_all_counters();
+  // The next packet of each record in `lost` or `gained` starts a new part.
+  void split_at_cutover(RangesByHops lost, RangesByHops gained);
+  // Names the ranges that another router may have recorded until the open epoch began. Their
+  // earliest records are split however small they are.
+  void set_recently_gained_ranges(RangesByHops ranges);
 
   // Timestamps must be less than 2^32 microseconds after the start of the epoch.
   void process_packets(std::span<const Packet> packets);
@@ -66,14 +76,13 @@ class Sampler {
   const TrafficMeter& get_meter() const { return meter_; }
   FlowTable& get_table() { return table_; }
   const FlowTable& get_table() const { return table_; }
-  // Leaves the unused parts of `record` unchanged.
-  void read_record(SlotIndex slot, FlowRecord& record) const;
   // Calls visit(const FlowRecord&) for each record of the open epoch.
   template <typename Visitor>
   void visit_records(Visitor visit) const {
+    FlowRecord record;
     table_.visit_slots([&](SlotIndex slot) {
-      FlowRecord record;
-      read_record(slot, record);
+      table_.read_record(slot, epoch_start_us_, record);
+      record.context = unpack_hops(router_, contexts_.get_hops(table_.get_context(slot)));
       visit(record);
     });
   }
@@ -93,6 +102,7 @@ class Sampler {
   // The following counts are totals since construction.
   const ParseStatusCounts& get_parse_counts() const { return batch_.status_counts; }
   uint64_t get_late_packet_count() const { return late_packet_count_; }
+  uint64_t get_uncounted_packet_count() const { return splitter_.get_uncounted_packet_count(); }
   // Packets on contexts beyond max_context_count.
   uint64_t get_untracked_packet_count() const { return untracked_packet_count_; }
 
@@ -105,6 +115,7 @@ class Sampler {
     size_t size = 0;
   };
 
+  Selection select_ranges(RangesByHops ranges);
   bool is_record_optional(SlotIndex slot) const;
   // Removes the late and the untracked packets from `batch_`.
   void find_contexts(std::span<const Packet> upcoming_packets);
@@ -115,8 +126,9 @@ class Sampler {
   void predict_slots();
   void count_new_flows();
   void record_selected_packets(std::span<const Packet> upcoming_packets);
-  SlotIndex find_or_admit_flow(const ParsedPacket& parsed, ContextIndex context, FlowHash hash,
-                               SlotIndex predicted);
+  void record_packet(size_t index);
+  void admit_flow(const ParsedPacket& packet, ContextIndex context, FlowHash hash,
+                  uint32_t offset_us);
 
   FlowHasher hasher_;
   PacketBatch batch_;
@@ -132,10 +144,15 @@ class Sampler {
   DistinctSketch epoch_flows_;           // The flows of the open epoch.
   DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
   Selection selection_;
+  Selection recently_gained_;
   ReleaseTimes release_times_us_;
   uint32_t optional_record_count_ = 0;
   FlowTable table_;
   Shedder shedder_;
+  PartSplitter splitter_;
+  int64_t
+      max_early_offset_us_;  // A later first packet is rarely close enough to the previous epoch.
+  uint32_t previous_record_count_ = 0;
   int64_t epoch_start_us_ = 0;
   int64_t earliest_us_ = 0;
   uint64_t late_packet_count_ = 0;

@@ -26,6 +26,10 @@ class Selection {
     return test_bit(wholly_owned_, get_slice(context, position)) ||
            find_version(context, position) != 0;
   }
+  // The same, and faster if few positions are owned.
+  bool contains_position(ContextIndex context, uint32_t position) const {
+    return may_own(context, position) && owns_position(context, position);
+  }
 
   // Returns the newest version that grants `position` to `context`, or 0 if none does.
   uint32_t find_version(ContextIndex context, uint32_t position) const;

@@ -8,8 +8,7 @@ constexpr uint64_t kRecordsPerCandidate = 16;
 }  // namespace
 
 Shedder::Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count)
-    : reserve_(static_cast<size_t>(large_flow_share * record_budget)),
-      refused_flows_(sketch_register_count) {
+    : reserve_(record_budget, large_flow_share), refused_flows_(sketch_register_count) {
   candidates_.reserve(record_budget);
 }
 
@@ -47,14 +46,16 @@ SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, Contex
   return slot;
 }
 
+void Shedder::set_threshold(FlowTable& table, uint64_t threshold) {
+  threshold_ = threshold;
+  store_in_order(table.get_status().priority_threshold, threshold);
+}
+
 void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
-  if (table.get_record_count() == reserve_.get_record_count()) {
-    threshold_ = 0;
-    return;
-  }
-  if (reserve_.is_enabled() && threshold_ == kHashSpaceSize) reserve_.measure_flows(table);
+  if (table.get_record_count() == reserve_.get_record_count()) return set_threshold(table, 0);
+  if (threshold_ == kHashSpaceSize) reserve_.measure_flows(table);
   while (candidates_.empty()) select_candidates(table);
-  threshold_ = std::max(candidates_.front().priority, offered_priority);
+  set_threshold(table, std::max(candidates_.front().priority, offered_priority));
   // The records of one flow on several contexts have the same priority.
   while (!candidates_.empty() && candidates_.front().priority >= threshold_) {
     const SlotIndex slot = candidates_.front().slot;
@@ -81,20 +82,24 @@ void Shedder::evict_record(FlowTable& table, SlotIndex slot) {
 
 void Shedder::select_candidates(const FlowTable& table) {
   candidate_floor_ = candidate_floor_ * (kRecordsPerCandidate - 1) / kRecordsPerCandidate;
-  table.visit_slots([&](SlotIndex slot) {
-    const uint32_t priority = table.get_hash(slot).priority;
-    if (priority >= candidate_floor_ && priority < threshold_)
-      candidates_.push_back({priority, slot});
-  });
+  table.visit_slots(
+      [this](FlowHash hash) { return hash.priority >= candidate_floor_ && !is_shed(hash); },
+      [&](SlotIndex slot) {
+        candidates_.push_back({table.get_hash(slot).priority, slot});
+      });
   std::make_heap(candidates_.begin(), candidates_.end());
 }
 
-void Shedder::clear() {
-  threshold_ = candidate_floor_ = kHashSpaceSize;
+void Shedder::start_epoch(FlowTable& table) {
+  threshold_ = candidate_floor_ = table.get_status().priority_threshold;
+  refusals_ = table.get_status().refusals;
   candidates_.clear();
   reserve_.clear();
-  refusals_ = {};
   refused_flows_.clear();
+  if (threshold_ == kHashSpaceSize) return;
+  reserve_.measure_flows(table);
+  table.visit_slots([this](FlowHash hash) { return is_shed(hash); },
+                    [&](SlotIndex slot) { shed_record(table, slot); });
 }
 
 }  // namespace flowstitch::router

@@ -9,13 +9,6 @@
 
 namespace flowstitch::router {
 
-// What a router owned but did not record in one epoch. Includes evicted records.
-struct Refusals {
-  double flow_count = 0;  // An estimate; the other counts are exact.
-  uint64_t packet_count = 0;
-  uint64_t byte_count = 0;
-};
-
 // Keeps a table within its budget by retaining the flows with the least shedding priorities. At
 // every moment the table holds all offered flows whose priority is below a threshold, each
 // with all of its packets, whatever their order of arrival.
@@ -23,10 +16,7 @@ class Shedder {
  public:
   Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count);
 
-  // True if the flow has no record and cannot get one in this epoch.
-  bool is_refused(FlowHash hash) const { return is_shed(hash) && !reserve_.is_enabled(); }
-
-  // Offers the flow of `packet`, which is neither refused nor in `table`, and evicts records if the
+  // Offers the flow of `packet`, which is not in `table`, and evicts records if the
   // table is full. Returns the new slot, or kNoSlot if the flow itself is shed.
   SlotIndex admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                        FlowHash hash, uint32_t version);
@@ -46,7 +36,8 @@ class Shedder {
     return static_cast<double>(threshold_) / static_cast<double>(kHashSpaceSize);
   }
 
-  void clear();
+  // Continues from the status of `table`, which may be new or recovered.
+  void start_epoch(FlowTable& table);
 
  private:
   struct Candidate {
@@ -61,6 +52,7 @@ class Shedder {
                              FlowHash hash, uint32_t version);
   void shed_record(FlowTable& table, SlotIndex slot);
   void evict_record(FlowTable& table, SlotIndex slot);
+  void set_threshold(FlowTable& table, uint64_t threshold);
   void lower_threshold(FlowTable& table, uint32_t offered_priority);
   void select_candidates(const FlowTable& table);
 

@@ -77,6 +77,12 @@ Cluster::Cluster(const Scenario& scenario, const Deployment& deployment,
   }
 }
 
+Cluster::~Cluster() {
+  for (const auto& [process, node] : nodes_) {
+    if (process.role == ProcessRole::kRouter) supervisor_.kill_process(node.process_id);
+  }
+}
+
 void Cluster::add_node(ProcessId process, const TestbedOptions& options, PortReservation& ports) {
   const fs::path output_directory = options.output_directory;
   const std::string file_name = get_file_name(deployment_, process);
@@ -119,7 +125,11 @@ std::vector<std::string> Cluster::make_arguments(ProcessId process, const Node& 
   add_option("clock-offset-us", scenario_.get_clock_offset_us(process));
   add_option("partition-flag", get_partition_flag_path(node));
   if (!node.metrics_address.empty()) add_option("metrics-address", node.metrics_address);
-  if (process.role == ProcessRole::kRouter) add_option("replay-ring", "/proc/self/fd/0");
+  if (process.role == ProcessRole::kRouter) {
+    add_option("replay-ring", "/proc/self/fd/0");
+    add_option("memory-directory",
+               fmt::format("{}/{}", memory_directory_.get_path(), process.index));
+  }
   if (process.role == ProcessRole::kController) {
     add_option("min-router-delay-us", scenario_.assignment_delay.min_us);
     add_option("max-router-delay-us", scenario_.assignment_delay.max_us);

@@ -8,6 +8,7 @@
 
 #include "common/config/deployment.h"
 #include "testbed/cluster/feed_driver.h"
+#include "testbed/cluster/memory_directory.h"
 #include "testbed/cluster/process_supervisor.h"
 #include "testbed/cluster/testbed.h"
 #include "testbed/traffic/replay.h"
@@ -34,6 +35,8 @@ class Cluster {
   // Creates the nodes' directories. All references must outlive the cluster.
   Cluster(const Scenario& scenario, const Deployment& deployment, const TestbedOptions& options,
           PortReservation& ports, ProcessSupervisor& supervisor, Replay& replay);
+  // Kills the routers, so that they write no more files.
+  ~Cluster();
 
   const std::map<ProcessId, Node>& get_nodes() const { return nodes_; }
 
@@ -58,6 +61,7 @@ class Cluster {
   const Deployment& deployment_;
   ProcessSupervisor& supervisor_;
   Replay& replay_;
+  MemoryDirectory memory_directory_;
   FeedDriver feed_driver_;
   std::map<ProcessId, Node> nodes_;
   std::vector<std::future<void>> deletions_;

@@ -11,7 +11,8 @@ namespace {
 
 constexpr size_t kRetainedHeapBytes = size_t{2} << 20;  // Holds the encoder's buffers.
 constexpr int64_t kMaxReplayTickUs = 500 * kMillisecondUs;
-constexpr int64_t kMinTicksPerEpoch = 40;
+// A killed router loses the packets since its last tick.
+constexpr int64_t kMinTicksPerEpoch = 100;
 
 }  // namespace
 

@@ -9,6 +9,7 @@
 #include "common/batch/shard.h"
 #include "common/protocol/range_table.h"
 #include "tests/router/sampling/test_traffic.h"
+#include "tests/support/temporary_directory.h"
 
 namespace flowstitch::router {
 namespace {
@@ -57,16 +58,25 @@ class RouterTest : public testing::Test, public Transport {
     start_router(0, {});
   }
 
+  // Ends the previous router as a crash would.
   void start_router(int64_t time_ms, const StopRecord& previous_stop) {
-    const RouterOptions options{.sampler = {.record_budget = 100, .max_context_count = 2},
-                                .timing = kTiming,
-                                .incarnation = kIncarnation,
-                                .shards = kShardCount,
-                                .previous_stop = previous_stop};
+    const RouterOptions options{
+        .sampler = {.record_budget = record_budget_, .max_context_count = 2},
+        .timing = kTiming,
+        .incarnation = kIncarnation,
+        .shards = kShardCount,
+        .previous_stop = previous_stop,
+        .recovery_directory = recovery_directory_.get_path(),
+        .max_batches_per_tick = max_batches_per_tick_};
     const RouterEnvironment environment{
-        *this, source_, [this] { return keys_; },
+        *this,
+        source_,
+        [this] { return keys_; },
         [this](int64_t /*now_us*/, auto objects) { epochs_.push_back(std::move(objects)); },
-        [this] { return clock_error_us_; }};
+        [this] { return clock_error_us_; },
+        {},
+        [this](const StopRecord& record) { stop_record_ = record; },
+        [](const auto& task) { task(); }};
     router_.emplace(options, environment, time_ms * kMillisecondUs);
   }
 
@@ -151,6 +161,9 @@ class RouterTest : public testing::Test, public Transport {
     return contains_hash(kLowerHalf, FlowHasher(keys_.at(key_id)).hash_key(record.key).position);
   }
 
+  TemporaryDirectory recovery_directory_{"/dev/shm"};
+  uint32_t record_budget_ = 100;
+  size_t max_batches_per_tick_ = SIZE_MAX;
   QueueSource source_;
   std::map<uint32_t, HashKey> keys_ = {{1, kTestHashKey}, {2, {2}}};
   pb::HashKeySchedule key_schedule_;
@@ -159,6 +172,7 @@ class RouterTest : public testing::Test, public Transport {
   std::vector<pb::RouterReport> reports_;
   size_t version_request_count_ = 0;
   std::vector<std::vector<UploadObject>> epochs_;
+  StopRecord stop_record_;
   std::optional<Router> router_;
 };
 
@@ -199,14 +213,15 @@ TEST_F(RouterTest, ExportsAManifestForEveryEmptyEpoch) {
 }
 
 TEST_F(RouterTest, FormerOwnerSplitsMovedRangesAtTheCutoverAndStopsAtTheEpochEnd) {
-  add_packets({500, 1999, 2000, 2500, 3000, 4000}, 40);
+  add_packets({500, 1500, 2000, 2500, 3000, 4000}, 40);
   send_versions(0, {{1, get_all_hashes()}});
   send_versions(1000, {{1, get_all_hashes()}, {2, kLowerHalf, 2000}});
   send_versions(3000, {{2, kLowerHalf, 2000}});
   run_tick(8000);
   ASSERT_EQ(get_records(0).size(), 40);
   for (const FlowRecord& record : get_records(0)) {
-    EXPECT_EQ(get_part_packets(record), is_in_lower_half(record) ? Numbers{5} : (Numbers{2, 3}));
+    EXPECT_EQ(get_part_packets(record),
+              is_in_lower_half(record) ? (Numbers{1, 4}) : (Numbers{1, 1, 3}));
     EXPECT_EQ(record.version, 1);
   }
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 4000}, {2, 1000, 4000}}));
@@ -256,20 +271,21 @@ TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsRelease) {
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 3000}, {2, 3000, 4000}}));
 }
 
-TEST_F(RouterTest, NewOwnerRecordsFromReceiptAndSplitsAGuardIntervalAfterTheCutover) {
-  add_packets({999, 1000, 2019, 2020}, 40);
+TEST_F(RouterTest, NewOwnerRecordsFromReceiptAndStartsARunAtTheCutover) {
+  add_packets({999, 1000, 1500, 2000, 2030, 2031}, 40);
   send_versions(0, {{1, kLowerHalf}});
   send_versions(1000, {{1, kLowerHalf}, {2, get_all_hashes(), 2000}});
   run_tick(4000);
   ASSERT_EQ(get_records(0).size(), 40);
   for (const FlowRecord& record : get_records(0)) {
-    EXPECT_EQ(get_part_packets(record), is_in_lower_half(record) ? Numbers{4} : (Numbers{2, 1}));
+    EXPECT_EQ(get_part_packets(record),
+              is_in_lower_half(record) ? (Numbers{2, 1, 3}) : (Numbers{1, 1, 2, 1}));
     EXPECT_EQ(record.version, is_in_lower_half(record) ? 1 : 2);
   }
 }
 
-TEST_F(RouterTest, SplitsAGuardIntervalAfterTheEpochStart) {
-  add_packets({3999, 4000, 4019, 4020, 7000, 7999});
+TEST_F(RouterTest, StartsARunInEachEpoch) {
+  add_packets({3999, 4000, 4030, 4031, 7000, 7999});
   send_versions(0, {{1, get_all_hashes()}});
   run_tick(8000);
   EXPECT_EQ(get_part_packets(get_records(1).at(0)), (Numbers{2, 3}));
@@ -301,7 +317,7 @@ TEST_F(RouterTest, ClosesAnEpochOnlyWhenTheWatermarkReachesItsEnd) {
   EXPECT_EQ(reports_.back().load().time_us(), 3 * kSecondUs);
   source_.stall_us = INT64_MAX;
   run_tick(5100);
-  EXPECT_EQ(get_part_packets(get_records(0).at(0)), Numbers{2});
+  EXPECT_EQ(get_records(0).at(0).sum_parts().packets, 2);
 }
 
 TEST_F(RouterTest, OverflowIsReportedAndDoesNotAffectTheNextEpoch) {
@@ -320,7 +336,8 @@ TEST_F(RouterTest, OrderlyRestartsExportTheOpenEpochAndShareItsBudget) {
   for (const int64_t start_ms : {0, 1000, 2000}) {
     send_versions(start_ms, {{1, get_all_hashes()}});
     add_packets({start_ms + 100}, 70);
-    start_router(start_ms + 1000, router_->stop_recording((start_ms + 500) * kMillisecondUs));
+    router_->stop_recording((start_ms + 500) * kMillisecondUs);
+    start_router(start_ms + 1000, stop_record_);
   }
   send_versions(3000, {{1, get_all_hashes()}});
   add_packets({5000}, 100);
@@ -332,6 +349,53 @@ TEST_F(RouterTest, OrderlyRestartsExportTheOpenEpochAndShareItsBudget) {
   EXPECT_EQ(record_counts, (Numbers{70, 30, 0, 0, 100}));
   EXPECT_EQ(get_periods(1), (std::vector<Numbers>{{1, 1000, 1500}}));
   EXPECT_EQ(get_manifest(2).retained_share(), 0);
+}
+
+TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsHashKey) {
+  send_versions(0, {{1, get_all_hashes()}});
+  add_packets({100}, 100);
+  run_tick(1000);
+  start_router(1500, {});
+  send_versions(1600, {{1, get_all_hashes()}});
+  add_packets({2000}, 100);
+  run_tick(3000);
+  start_router(3500, {});
+  key_schedule_.set_key_id(2);
+  send_versions(3600, {{2, get_all_hashes()}});
+  run_tick(4000);
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {1, 1600, 3000}}));
+  EXPECT_EQ(get_manifest(0).hash_key_id(), 1);
+  ASSERT_EQ(get_records(0).size(), 100);
+  for (const FlowRecord& record : get_records(0)) EXPECT_EQ(record.sum_parts().packets, 2);
+}
+
+TEST_F(RouterTest, ExportsACrashedTableWithAnotherBudgetAndGetsOnlyTheRest) {
+  send_versions(0, {{1, get_all_hashes()}});
+  add_packets({100}, 70);
+  run_tick(1000);
+  record_budget_ = 90;
+  start_router(1500, {});
+  send_versions(1600, {{1, get_all_hashes()}});
+  add_packets({2000}, 70);
+  run_tick(4000);
+  EXPECT_EQ(get_records(0).size(), 70);
+  EXPECT_EQ(get_records(1).size(), 20);
+}
+
+TEST_F(RouterTest, EncodesOneBatchPerTickAndContinuesAfterCrashes) {
+  record_budget_ = 2 * kMaxBatchRecordCount + 1000;  // Two ranges of slots, with two shards each.
+  max_batches_per_tick_ = 1;
+  start_router(0, {});
+  send_versions(0, {{1, get_all_hashes()}});
+  add_packets({100}, record_budget_);
+  run_tick(4100);
+  start_router(4200, {});
+  for (const int64_t time_ms : {4200, 4300, 4400}) run_tick(time_ms);
+  start_router(4500, {});
+  run_tick(4500);
+  EXPECT_TRUE(epochs_.empty());
+  run_tick(4600);
+  EXPECT_EQ(get_records(0).size(), record_budget_);
 }
 
 TEST_F(RouterTest, ADropAppearsInEveryEpochThatItOverlaps) {
@@ -406,6 +470,14 @@ TEST_F(RouterTest, AForwardClockStepLowersTheClaimOfEverySkippedEpoch) {
   run_tick(16'000);
   for (const size_t index : {0, 1, 2}) EXPECT_EQ(get_manifest(index).clock_error_us(), 8'000'000);
   EXPECT_EQ(get_manifest(3).clock_error_us(), kTiming.clock_error_us);
+}
+
+TEST_F(RouterTest, ExportsNoManifestsForManyEpochsThatAClockStepSkips) {
+  clock_error_us_ = 400 * kSecondUs;
+  run_tick(401'000);
+  clock_error_us_ = kTiming.clock_error_us;
+  run_tick(402'000);
+  EXPECT_EQ(epochs_.size(), 1);
 }
 
 TEST_F(RouterTest, AStepOfAYearIsSkippedForwardAndFatalBackward) {

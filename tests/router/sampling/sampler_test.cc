@@ -12,8 +12,9 @@ namespace {
 
 using CountersByFlow = std::map<std::pair<FlowKey, uint32_t>, Counters>;  // By key and hops.
 
-Sampler create_sampler(uint32_t record_budget, RangesByHops ranges) {
-  Sampler sampler({.record_budget = record_budget}, kTestHashKey);
+Sampler create_sampler(uint32_t record_budget, RangesByHops ranges, double large_flow_share = 0) {
+  Sampler sampler({.record_budget = record_budget, .large_flow_share = large_flow_share},
+                  kTestHashKey);
   sampler.set_versions(std::array{make_version(1, std::move(ranges))});
   return sampler;
 }
@@ -22,7 +23,7 @@ CountersByFlow collect_counters(const Sampler& sampler) {
   CountersByFlow counters;
   sampler.visit_records([&](const FlowRecord& record) {
     const uint32_t hops = pack_hops(record.context.previous, record.context.next);
-    EXPECT_TRUE(counters.try_emplace({record.key, hops}, record.parts[0]).second);
+    EXPECT_TRUE(counters.try_emplace({record.key, hops}, record.sum_parts()).second);
   });
   return counters;
 }
@@ -151,32 +152,17 @@ TEST(SamplerTest, CountsFlowsOnContextsThatOwnNothing) {
   EXPECT_EQ(sampler.get_record_count(), 0);
 }
 
-TEST(SamplerTest, JoinsTheSmallestPartsWhenSplitsExceedTheLimit) {
-  Sampler sampler = create_sampler(10, {{kTestHops, get_all_hashes()}});
-  TestTraffic traffic;
-  for (const size_t ip_length : {1000, 100, 200, 900, 500}) {
-    traffic.add_packet(std::ssize(traffic.packets), 1, ip_length);
-    sampler.process_packets({&traffic.packets.back(), 1});
-    sampler.split_all_counters();
-  }
-  const std::vector<RecordPart> expected = {
-      {{1, 1000, 0, 0}}, {{2, 300, 1, 2}}, {{1, 900, 3, 3}}, {{1, 500, 4, 4}}};
-  FlowRecord record;
-  sampler.read_record(0, record);
-  EXPECT_EQ(record.parts, expected);
-}
-
 TEST(SamplerTest, PacketPathDoesNotAllocateWhileItSplitsAndSheds) {
-  Sampler sampler = create_sampler(1000, {{0, get_all_hashes()}, {1, get_all_hashes()}});
+  Sampler sampler =
+      create_sampler(1000, {{0, get_all_hashes()}, {1, get_all_hashes()}}, kDefaultLargeFlowShare);
   TestTraffic traffic;
   for (uint32_t index = 0; index < 200'000; ++index) {
-    traffic.add_packet(index, index % 3 == 0 ? index : index % 500, 100, index % 7);
+    traffic.add_packet(int64_t{100} * index, index % 3 == 0 ? index : index % 500, 100, index % 7);
   }
   const uint64_t allocation_count = get_allocation_count();
   ASSERT_GT(allocation_count, 0);
   for (size_t offset = 0; offset < traffic.packets.size(); offset += 10'000) {
     sampler.process_packets(std::span(traffic.packets).subspan(offset, 10'000));
-    sampler.split_all_counters();
   }
   EXPECT_EQ(get_allocation_count(), allocation_count);
 

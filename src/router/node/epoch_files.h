@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/base/shared_bytes.h"
+#include "router/node/checkpoint.pb.h"
+#include "router/sampling/record_store.h"
+
+namespace flowstitch::router {
+
+// The files of one epoch in a RecoveryDirectory. A failed write deletes them all, because an
+// outdated checkpoint could claim too much; the epoch then continues in the process's own memory.
+class EpochFiles {
+ public:
+  // There are no files if `directory` is empty.
+  explicit EpochFiles(std::string directory = {}) : directory_(std::move(directory)) {}
+  // Creates a directory for a new epoch, unless `recovery_directory` is empty.
+  static EpochFiles create_in(const std::string& recovery_directory);
+
+  bool has_directory() const { return !directory_.empty(); }
+  // Empty if there are no files.
+  std::string get_table_path() const;
+
+  void save_checkpoint(const pb::EpochCheckpoint& checkpoint);
+  // The result shares its memory with the file.
+  SharedBytes save_batch(uint32_t sequence, std::string content);
+  // Both throw Error.
+  pb::EpochCheckpoint load_checkpoint() const;
+  SharedBytes load_batch(uint32_t sequence) const;
+
+  void remove_table() const;
+  void remove_all();
+
+ private:
+  std::string get_checkpoint_path() const { return directory_ + "/checkpoint"; }
+  std::string get_batch_path(uint32_t sequence) const;
+  void handle_write_error(const std::exception& error);
+
+  std::string directory_;
+};
+
+inline constexpr uint32_t kCheckpointFormatVersion = 1;
+
+// An epoch that is not yet in the spool.
+struct EpochState {
+  pb::EpochCheckpoint checkpoint;
+  EpochFiles files;
+  std::optional<RecordStore> records;  // Empty once all are encoded.
+  std::vector<SharedBytes> batches;    // Those that the manifest lists.
+};
+
+}  // namespace flowstitch::router

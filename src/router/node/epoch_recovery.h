@@ -1,0 +1,15 @@
+// Reads what a killed router process left in its RecoveryDirectory.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "router/node/epoch_files.h"
+
+namespace flowstitch::router {
+
+// Returns the epochs in ascending order. The manifest of an open one describes it up to the time to
+// which its table is complete. Deletes those that are invalid, and open ones without recording.
+std::vector<EpochState> recover_epochs(const std::string& recovery_directory);
+
+}  // namespace flowstitch::router

@@ -1,0 +1,105 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "common/base/time.h"
+#include "common/flow/part_overlap.h"
+#include "router/sampling/record_store.h"
+
+namespace flowstitch::router {
+
+// Assigns each packet to a part of its record, so that merge can prove most bytes to be counted
+// once. docs/merge.md gives the reasons for the rules:
+//
+// - Packets with different TTLs go to different parts.
+// - A run of packets, which begins with the record, after an idle gap or at a cutover, starts with
+//   head parts of growing length. Another router may have counted the packets of some of them.
+// - When the pool is full, the records with the fewest bytes per part give up parts.
+//
+// Only the constructor allocates.
+class PartSplitter {
+ public:
+  explicit PartSplitter(const Timing& timing);
+
+  void start_epoch();
+  // A table with few records can afford to split smaller flows.
+  void set_expected_record_count(uint32_t record_count);
+  // Applies until the next start_epoch.
+  void raise_clock_error(int64_t error_us);
+
+  // Counts the first packet of a new record, whose first part gets `stage`.
+  static void start_record(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
+                           uint32_t offset_us, PartStage stage) {
+    PackedPart& part = records.get_newest_part(slot) = PackedPart(get_part_ttl(packet), stage);
+    order_stores();
+    part.add_packet(packet, offset_us);
+  }
+
+  // Counts any later packet.
+  void count_packet(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
+                    uint32_t offset_us) {
+    PackedPart& part = records.get_newest_part(slot);
+    if (part.get_max_ttl() != packet.ttl || ends_before(part, offset_us)) [[unlikely]]
+      return count_in_other_part(records, slot, packet, offset_us);
+    part.add_packet(packet, offset_us);
+  }
+
+  // The packets, since construction, that are in no part because they may repeat other packets and
+  // there was no room to keep them apart.
+  uint64_t get_uncounted_packet_count() const { return uncounted_packet_count_; }
+
+ private:
+  // An idle gap is longer than this many mean gaps of its part.
+  static constexpr int64_t kMinIdleGapRatio = 4;
+
+  // A part with at least `min_bytes` ends after `max_duration_us` or at an idle gap.
+  struct StageLimits {
+    uint64_t min_bytes = 0;
+    int64_t max_duration_us = INT64_MIN;
+  };
+
+  // An IP TTL of 0 would mean an unknown one in a TtlRange.
+  static uint16_t get_part_ttl(const ParsedPacket& packet) {
+    return packet.ttl + (static_cast<uint8_t>(packet.ttl) == 0);
+  }
+
+  // Neither function branches, because each single condition is unpredictable.
+  bool is_idle_gap(const PackedPart& part, uint32_t offset_us) const {
+    const int64_t gap_us = int64_t{offset_us} - part.get_last_us();
+    const uint64_t duration_us = part.get_last_us() - part.get_first_us();
+    const bool exceeds_guard = gap_us > guard_us_;
+    const bool exceeds_mean =
+        gap_us * (part.get_packet_count() - 1) > kMinIdleGapRatio * duration_us;
+    return exceeds_guard & exceeds_mean;
+  }
+  bool ends_before(const PackedPart& part, uint32_t offset_us) const {
+    const StageLimits& limits = limits_[part.get_stage() % limits_.size()];
+    const bool is_large = part.get_byte_count() >= limits.min_bytes;
+    const bool is_old = int64_t{offset_us} - part.get_first_us() > limits.max_duration_us;
+    const bool is_idle = is_idle_gap(part, offset_us);
+    return is_large & (is_old | is_idle);
+  }
+
+  void count_in_other_part(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
+                           uint32_t offset_us);
+  PartStage choose_next_stage(const PackedPart& part, uint32_t offset_us) const;
+  bool skips_new_ttl(const PackedPart& newest_part, size_t open_part_count, uint32_t offset_us);
+  // Frees parts of other records than `excluded_slot`. Returns false if the pool is still full.
+  bool reclaim_parts(RecordStore& records, SlotIndex excluded_slot);
+  // Reduces `parts_` to the number that its bytes justify, and to at most `max_count`.
+  void limit_parts(size_t max_count);
+
+  Timing timing_;
+  int64_t guard_us_;
+  std::array<int64_t, kHeadStageCount> head_ends_us_{};  // From the start of the run.
+  std::array<StageLimits, 16> limits_;                   // By PartStage.
+  TransitBounds bounds_;
+  PartList parts_;               // Of the record that is being changed.
+  uint64_t bytes_per_part_ = 0;  // A record may have one pooled part for each such number of bytes.
+  SlotIndex next_reclaimed_slot_ = kNoSlot;
+  uint64_t new_ttl_count_ = 0;
+  uint64_t uncounted_packet_count_ = 0;
+};
+
+}  // namespace flowstitch::router

@@ -1,0 +1,171 @@
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <string>
+
+#include "common/flow/flow_hash.h"
+#include "router/sampling/part.h"
+#include "router/sampling/table_memory.h"
+
+namespace flowstitch::router {
+
+using ContextIndex = uint16_t;
+using SlotIndex = uint32_t;
+inline constexpr SlotIndex kNoSlot = UINT32_MAX;
+
+// What a router owned but did not record in one epoch. Includes evicted records.
+struct Refusals {
+  double flow_count = 0;  // An estimate; the other counts are exact.
+  uint64_t packet_count = 0;
+  uint64_t byte_count = 0;
+};
+
+// The values that change too often for a checkpoint file, and are kept beside the records.
+struct TableStatus {
+  uint64_t priority_threshold = kHashSpaceSize;  // Stored before the evictions that it explains.
+  Refusals refusals;
+  int64_t processed_us = 0;  // The table has been offered every packet before this time.
+};
+
+// The records of one epoch, without an index. Wherever a process is killed, the memory holds each
+// record as it was before or after the current change. Only the constructors and grow_capacity
+// allocate from the heap. A record keeps its slot until it is erased. The layout is in
+// docs/formats/router-recovery.md.
+class RecordStore {
+ public:
+  static constexpr uint32_t kMaxCapacity = uint32_t{1} << 28;
+  static constexpr size_t kBytesPerSlot = 80;
+
+  // Each record has one part in its slot, and all records share a pool of `pool_capacity` further
+  // parts. `path` is as for TableMemory. Throws InputError for an invalid `capacity`.
+  RecordStore(uint32_t capacity, uint32_t pool_capacity, const std::string& path = {});
+  // Opens the file that an earlier process left, and erases the records whose context is not below
+  // `context_count`. Throws Error if the file is missing or invalid.
+  RecordStore(const std::string& path, size_t context_count);
+
+  uint32_t get_capacity() const { return capacity_; }
+  uint32_t get_record_count() const { return record_count_; }
+  uint32_t get_used_slot_count() const { return used_slot_count_; }
+  bool is_pool_full() const { return pooled_part_count_ >= header_->pool_capacity; }
+  TableStatus& get_status() { return header_->status; }
+  const TableStatus& get_status() const { return header_->status; }
+
+  bool has_record(SlotIndex slot) const { return slots_[slot].newest_part.get_packet_count() != 0; }
+  // Calls visit(SlotIndex) for each record whose hash satisfies matches(FlowHash). A selective
+  // predicate spares four fifths of the memory traffic.
+  void visit_slots(auto matches, auto visit) const {
+    for (SlotIndex slot = 0; slot < used_slot_count_; ++slot) {
+      if (matches(details_[slot].hash) && has_record(slot)) visit(slot);
+    }
+  }
+  void visit_slots(auto visit) const {
+    visit_slots([](FlowHash /*hash*/) { return true; }, visit);
+  }
+
+  bool holds_flow(SlotIndex slot, const FlowKey& key, ContextIndex context) const {
+    return memcmp(&slots_[slot].key, &key, offsetof(FlowKey, padding)) == 0 &&
+           get_context(slot) == context && has_record(slot);
+  }
+  FlowKey get_key(SlotIndex slot) const;
+  FlowHash get_hash(SlotIndex slot) const { return details_[slot].hash; }
+  ContextIndex get_context(SlotIndex slot) const { return slots_[slot].key.padding; }
+  Counters sum_parts(SlotIndex slot) const;
+  // Leaves the context of `record` unchanged.
+  void read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const;
+
+  // It also holds the TCP flags of the whole record.
+  PackedPart& get_newest_part(SlotIndex slot) { return slots_[slot].newest_part; }
+  bool has_pooled_parts(SlotIndex slot) const { return details_[slot].first_node != kNoNode; }
+  // Returns the newest part for which matches(const PackedPart&) holds, or null.
+  PackedPart* find_part(SlotIndex slot, auto matches) {
+    if (matches(slots_[slot].newest_part)) return &slots_[slot].newest_part;
+    for (NodeIndex node = details_[slot].first_node; node != kNoNode; node = nodes_[node].next) {
+      if (matches(nodes_[node].part)) return &nodes_[node].part;
+    }
+    return nullptr;
+  }
+  void read_parts(SlotIndex slot, PartList& parts) const;
+  // `parts` has 1 to kMaxPartCount elements: at most as many as the record has, or one more if the
+  // pool is not full.
+  void write_parts(SlotIndex slot, const PartList& parts);
+
+  // Frees the memory of the slots from `slot` on. No record may be added or erased afterwards, and
+  // get_record_count() does not change.
+  void release_slots_from(SlotIndex slot);
+
+ protected:
+  // There must be a free slot. The record exists once its newest part has a packet.
+  SlotIndex allocate_slot(const FlowKey& key, ContextIndex context, FlowHash hash,
+                          uint32_t version);
+  void free_slot(SlotIndex slot);
+  [[gnu::always_inline]] void prefetch_slot(SlotIndex slot) const {
+    __builtin_prefetch(slots_ + slot);
+  }
+  // The store must have no file, no pooled parts and no erased records.
+  void grow_capacity(uint32_t capacity);
+
+ private:
+  using NodeIndex = uint32_t;
+  static constexpr NodeIndex kNoNode = 0;
+
+  // All that most packets of a known flow touch, in one cache line.
+  struct alignas(64) Slot {
+    FlowKey key;  // `padding` holds the ContextIndex.
+    PackedPart newest_part;
+  };
+  static_assert(sizeof(Slot) == 64);
+
+  struct alignas(16) SlotDetails {
+    FlowHash hash;
+    uint32_t version;      // In a free slot, the next free slot or kNoSlot.
+    NodeIndex first_node;  // A list of the other parts, from newer to older.
+  };
+  static_assert(sizeof(Slot) + sizeof(SlotDetails) == kBytesPerSlot);
+
+  struct alignas(32) Node {
+    PackedPart part;
+    NodeIndex next;
+  };
+
+  // What write_parts is about to replace.
+  struct UndoEntry {
+    SlotIndex slot = kNoSlot;
+    NodeIndex first_node = kNoNode;
+    PackedPart newest_part;
+  };
+
+  struct alignas(64) Header {
+    uint64_t format;
+    uint32_t capacity;
+    uint32_t pool_capacity;
+    uint32_t used_slot_count = 0;
+    uint32_t last_used_node = kNoNode;
+    UndoEntry undo;
+    TableStatus status;
+  };
+
+  static size_t compute_node_count(uint32_t pool_capacity);
+  static size_t compute_size(uint32_t capacity, uint32_t pool_capacity);
+  void locate_arrays();
+  void add_free_slot(SlotIndex slot);
+  NodeIndex allocate_node(const PackedPart& part, NodeIndex next);
+  void free_nodes(NodeIndex first);
+  void validate_header() const;
+  void undo_interrupted_write();
+  void rebuild_free_lists(size_t context_count);
+
+  TableMemory memory_;
+  Header* header_;
+  Slot* slots_ = nullptr;
+  Node* nodes_ = nullptr;
+  SlotDetails* details_ = nullptr;
+  uint32_t capacity_ = 0;
+  uint32_t used_slot_count_ = 0;
+  uint32_t record_count_ = 0;
+  uint32_t pooled_part_count_ = 0;
+  SlotIndex first_free_slot_ = kNoSlot;
+  NodeIndex first_free_node_ = kNoNode;
+};
+
+}  // namespace flowstitch::router

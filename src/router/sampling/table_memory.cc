@@ -1,0 +1,92 @@
+#include "router/sampling/table_memory.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <cstring>
+#include <new>
+
+#include "common/base/error.h"
+#include "common/base/log.h"
+
+namespace flowstitch::router {
+
+void TableMemory::Unmapper::operator()(void* mapping) const { munmap(mapping, size); }
+
+TableMemory::TableMemory(size_t size, const std::string& path) : size_(size), path_(path) {
+  if (!path.empty()) {
+    try {
+      size_ = (size + kBlockSize - 1) / kBlockSize * kBlockSize;
+      file_ = FileDescriptor(open(path.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+      if (file_.get() < 0 || ftruncate(file_.get(), static_cast<off_t>(size_)) != 0) {
+        throw Error("cannot create {}: {}", path, strerror(errno));
+      }
+      map_file();
+      return;
+    } catch (const Error& error) {
+      delete_file(error.what());
+    }
+  }
+  private_memory_.emplace(size_ / kAlignment + 1, PageSize::kHuge);
+  data_ = reinterpret_cast<std::byte*>(private_memory_->begin());
+}
+
+TableMemory::TableMemory(const std::string& path)
+    : path_(path), file_(open(path.c_str(), O_RDWR | O_CLOEXEC)) {
+  struct stat status {};
+  if (file_.get() < 0 || fstat(file_.get(), &status) != 0) {
+    throw Error("cannot open {}: {}", path, strerror(errno));
+  }
+  size_ = status.st_size;
+  if (size_ == 0 || size_ % kBlockSize != 0) throw Error("{} has the invalid size {}", path, size_);
+  map_file();
+}
+
+void TableMemory::map_file() {
+  void* mapping = mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
+  if (mapping == MAP_FAILED) throw Error("cannot map {}: {}", path_, strerror(errno));
+  mapping_ = {mapping, Unmapper{size_}};
+  data_ = static_cast<std::byte*>(mapping);
+  is_allocated_.resize(size_ / kBlockSize);
+}
+
+// A page fault on a full tmpfs would raise SIGBUS, whereas fallocate returns an error.
+void TableMemory::allocate_block(size_t block) {
+  is_allocated_[block] = true;
+  const auto offset = static_cast<off_t>(block * kBlockSize);
+  if (file_.get() >= 0) {
+    if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, kBlockSize)) == 0) {
+      madvise(data_ + offset, kBlockSize, MADV_POPULATE_WRITE);  // Saves 15 of 16 page faults.
+      return;
+    }
+    delete_file(fmt::format("cannot extend {}: {}", path_, strerror(errno)));
+  }
+  constexpr int kFlags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED;
+  if (mmap(data_ + offset, kBlockSize, PROT_READ | PROT_WRITE, kFlags, -1, 0) == MAP_FAILED) {
+    throw std::bad_alloc();
+  }
+}
+
+void TableMemory::release_range(const void* begin, const void* end) {
+  const size_t begin_offset = static_cast<const std::byte*>(begin) - data_;
+  const size_t end_offset = static_cast<const std::byte*>(end) - data_;
+  if (!mapping_) return release_pages(data_ + begin_offset, end_offset - begin_offset);
+  for (size_t block = (begin_offset + kBlockSize - 1) / kBlockSize; block < end_offset / kBlockSize;
+       ++block) {
+    if (!is_allocated_[block]) continue;
+    is_allocated_[block] = false;
+    std::byte* start = data_ + block * kBlockSize;
+    if (madvise(start, kBlockSize, MADV_REMOVE) != 0) madvise(start, kBlockSize, MADV_DONTNEED);
+  }
+}
+
+void TableMemory::delete_file(const std::string& reason) {
+  log_warning("{}; a crash would lose this epoch's records", reason);
+  unlink(path_.c_str());
+  file_ = FileDescriptor();
+}
+
+}  // namespace flowstitch::router
