@@ -5,14 +5,16 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <bitset>
 #include <map>
+#include <numeric>
 #include <random>
-#include <set>
 
-#include "collector/history/epoch_history.h"
 #include "collector/merge/part_selector.h"
 #include "common/batch/numeric_key.h"
 #include "common/topology/routing.h"
+#include "router/sampling/flow_table.h"
+#include "router/sampling/part_splitter.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -20,13 +22,13 @@ namespace {
 constexpr RouterId kRouterCount = 60;
 constexpr int kChordCount = 30;
 constexpr uint32_t kMaxLinkWeight = 10;
-constexpr int kEventCount = 200;
+constexpr int kEventCount = 100;
 constexpr int kFlowsPerEvent = 400;
 constexpr size_t kTimeToLive = 64;
 constexpr int64_t kHopDelayUs = 2 * kMillisecondUs;
 constexpr int64_t kPacketIntervalUs = 10 * kMillisecondUs;
-constexpr int64_t kMarginUs = 200 * kMillisecondUs;  // Traffic before and after convergence.
-constexpr int64_t kEventUs = 30 * kSecondUs;         // In epoch 0.
+constexpr int64_t kMarginUs = 10 * kSecondUs;  // Traffic before and after convergence.
+constexpr int64_t kEventUs = 30 * kSecondUs;   // In epoch 0.
 
 struct Flow {
   RouterId source = 0;
@@ -34,21 +36,65 @@ struct Flow {
   uint64_t ecmp_hash = 0;
 };
 
-struct Recording {
-  Counters counters;
-  std::set<int64_t> send_times_us;  // Identify the packets.
+// One pass of a packet through a context that owns its flow.
+struct Observation {
+  int64_t time_us = 0;
+  uint8_t ttl = 0;
+  int64_t send_us = 0;  // Identifies the packet.
 };
-using FlowRecordings = std::map<Context, Recording>;
+using FlowObservations = std::map<Context, std::vector<Observation>>;
 
 struct Totals {
-  uint64_t incomplete_history_count = 0;
-  uint64_t rerouted_flow_count = 0;
   uint64_t looped_packet_count = 0;
-  uint64_t undercounted_flow_count = 0;
-  uint64_t overcounted_flow_count = 0;
   uint64_t excess_packet_count = 0;
-  uint64_t max_excess_packet_count = 0;
+  std::vector<uint64_t> lost_packet_counts;  // By flow: observed, but not counted.
 };
+
+FlowRecord record_flow(std::vector<Observation> observations) {
+  std::ranges::sort(observations, {}, &Observation::time_us);
+  router::FlowTable table(1, kMaxPartCount);
+  router::PartSplitter splitter(Timing{});
+  const router::SlotIndex slot = table.insert_record({}, 0, {}, 1);
+  for (const Observation& observation : observations) {
+    const router::ParsedPacket packet{.ip_length = 1000, .ttl = observation.ttl};
+    const auto offset_us = static_cast<uint32_t>(observation.time_us);
+    if (table.has_record(slot)) {
+      splitter.count_packet(table, slot, packet, offset_us);
+    } else {
+      router::PartSplitter::start_record(table, slot, packet, offset_us, router::kFirstHeadStage);
+    }
+  }
+  FlowRecord record;
+  table.read_record(slot, 0, record);
+  return record;
+}
+
+void merge_flow(const FlowObservations& flow, Totals& totals) {
+  std::vector<MergePart> parts;
+  for (const auto& [context, observations] : flow) {
+    const FlowRecord record = record_flow(observations);
+    for (const RecordPart& part : record.parts) parts.push_back({part, context});
+  }
+  PartSelector({}, 0).select_parts(parts, {});
+  std::erase_if(parts, [](const MergePart& part) { return !part.is_counted; });
+
+  std::map<int64_t, bool> is_counted;  // By packet.
+  for (const auto& entry : flow) {
+    for (const Observation& observation : entry.second) {
+      is_counted[observation.send_us] |= std::ranges::any_of(parts, [&](const MergePart& part) {
+        return part.context == entry.first && part.first_us <= observation.time_us &&
+               observation.time_us <= part.last_us && part.ttl.min <= observation.ttl &&
+               observation.ttl <= part.ttl.max;
+      });
+    }
+  }
+  uint64_t merged_count = 0;
+  for (const MergePart& part : parts) merged_count += part.packets;
+  const uint64_t distinct_count =
+      std::ranges::count_if(is_counted, [](const auto& entry) { return entry.second; });
+  totals.excess_packet_count += merged_count - std::min(merged_count, distinct_count);
+  totals.lost_packet_counts.push_back(is_counted.size() - std::min(merged_count, distinct_count));
+}
 
 // A ring with chords, before and after one of its links fails or returns.
 std::array<Topology, 2> generate_topologies(std::mt19937_64& random) {
@@ -78,15 +124,9 @@ class LinkEvent {
         topologies_(generate_topologies(random_)),
         routings_{Routing(topologies_[0]), Routing(topologies_[1])} {
     for (int64_t& time_us : switch_times_us_) time_us = kEventUs + random_() % (convergence_us + 1);
-    for (const Topology& topology : topologies_) {
-      history_.states.push_back(
-          std::make_shared<RoutingState>(topology.links, std::vector(kRouterCount, true), nullptr));
-    }
-    history_.mixed_routes.emplace(history_.states);
   }
 
   void simulate_flows(Totals& totals) {
-    std::vector<FlowRecordings> flows;
     for (int index = 0; index < kFlowsPerEvent; ++index) {
       const Flow flow{static_cast<RouterId>(random_() % kRouterCount),
                       static_cast<RouterId>(random_() % kRouterCount), random_()};
@@ -94,14 +134,12 @@ class LinkEvent {
       const auto new_path = forward_packet(flow, 2 * kEventUs);
       if (old_path == new_path) continue;
       // As under a plan with full coverage, each of the two paths has one owner of the flow's hash.
-      FlowRecordings& recordings = flows.emplace_back();
+      FlowObservations observations;
       for (const auto* path : {&old_path, &new_path})
-        recordings[(*path)[random_() % path->size()]] = {};
-      send_packets(flow, recordings, totals);
+        observations[(*path)[random_() % path->size()]] = {};
+      send_packets(flow, observations, totals);
+      merge_flow(observations, totals);
     }
-    totals.incomplete_history_count += !history_.is_complete();
-    totals.rerouted_flow_count += flows.size();
-    for (const FlowRecordings& recordings : flows) merge_flow(recordings, totals);
   }
 
  private:
@@ -120,44 +158,19 @@ class LinkEvent {
     return path;
   }
 
-  void send_packets(const Flow& flow, FlowRecordings& recordings, Totals& totals) {
+  void send_packets(const Flow& flow, FlowObservations& observations, Totals& totals) const {
     for (int64_t send_us = kEventUs - kMarginUs; send_us < kEventUs + convergence_us_ + kMarginUs;
          send_us += kPacketIntervalUs) {
-      std::set<RouterId> routers;
+      std::bitset<kRouterCount> routers;
       const std::vector<Context> path = forward_packet(flow, send_us);
-      for (int64_t time_us = send_us; const Context& context : path) {
-        routers.insert(context.router);
-        if (!history_.has_path_with(context)) {
-          history_.incomplete_reason = "a context that lies on no path carried traffic";
-        }
-        if (const auto owner = recordings.find(context); owner != recordings.end()) {
-          add_counters({1, 1, time_us, time_us}, owner->second.counters);
-          owner->second.send_times_us.insert(send_us);
-        }
-        time_us += kHopDelayUs;
+      for (Observation packet{send_us, kTimeToLive, send_us}; const Context& context : path) {
+        routers.set(context.router);
+        if (observations.contains(context)) observations[context].push_back(packet);
+        packet.time_us += kHopDelayUs;
+        --packet.ttl;
       }
-      totals.looped_packet_count += routers.size() < path.size();
+      totals.looped_packet_count += routers.count() < path.size();
     }
-  }
-
-  void merge_flow(const FlowRecordings& recordings, Totals& totals) const {
-    std::vector<RecordPart> parts;
-    for (const auto& [context, recording] : recordings)
-      parts.push_back({recording.counters, context});
-    PartSelector({}, 0, std::bind_front(&EpochHistory::may_share_path, &history_))
-        .select_parts(parts, {});
-    uint64_t merged_count = 0;
-    std::set<int64_t> packets;
-    for (const RecordPart& part : parts) {
-      if (!part.is_counted) continue;
-      merged_count += part.counters.packets;
-      packets.merge(std::set(recordings.at(part.context).send_times_us));
-    }
-    const uint64_t excess_count = merged_count - packets.size();
-    totals.undercounted_flow_count += !std::ranges::all_of(parts, &RecordPart::is_counted);
-    totals.overcounted_flow_count += excess_count > 0;
-    totals.excess_packet_count += excess_count;
-    totals.max_excess_packet_count = std::max(totals.max_excess_packet_count, excess_count);
   }
 
   std::mt19937_64 random_;
@@ -165,7 +178,6 @@ class LinkEvent {
   std::array<Topology, 2> topologies_;
   std::array<Routing, 2> routings_;
   std::array<int64_t, kRouterCount> switch_times_us_{};
-  EpochHistory history_;
 };
 
 void run_benchmark(uint64_t seed) {
@@ -175,12 +187,16 @@ void run_benchmark(uint64_t seed) {
       LinkEvent(mix_hash(seed << 32, event), convergence_ms * kMillisecondUs)
           .simulate_flows(totals);
     }
+    const std::vector<uint64_t>& losses = totals.lost_packet_counts;
+    const auto convert_to_ms = [](uint64_t packet_count) {
+      return packet_count * kPacketIntervalUs / kMillisecondUs;
+    };
     fmt::print(
-        "convergence in {} ms: {} of {} histories incomplete, {} looped packets, {} of {} "
-        "rerouted flows overcounted by {} packets in all and at most {} each, {} undercounted\n",
-        convergence_ms, totals.incomplete_history_count, kEventCount, totals.looped_packet_count,
-        totals.overcounted_flow_count, totals.rerouted_flow_count, totals.excess_packet_count,
-        totals.max_excess_packet_count, totals.undercounted_flow_count);
+        "convergence in {} ms: {} rerouted flows, {} looped packets, {} packets counted twice; a "
+        "flow loses {} ms of its traffic on average and {} ms at most\n",
+        convergence_ms, losses.size(), totals.looped_packet_count, totals.excess_packet_count,
+        convert_to_ms(std::reduce(losses.begin(), losses.end())) / losses.size(),
+        convert_to_ms(std::ranges::max(losses)));
   }
 }
 

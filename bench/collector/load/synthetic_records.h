@@ -53,6 +53,8 @@ inline std::vector<FlowRecord> generate_records(uint64_t seed, Epoch epoch, Rout
     record.context = {static_cast<RouterId>(draw_rank(12)), router,
                       static_cast<RouterId>(draw_rank(12))};
     record.version = 1;
+    const auto ttl = static_cast<uint8_t>(64 - draw_rank(16));
+    record.parts[0].ttl = {ttl, ttl};
     Counters& counters = record.parts[0];
     counters.packets = static_cast<uint64_t>(std::min(std::pow(1 - draw_share(), -1 / 1.2), 1e7));
     counters.bytes =

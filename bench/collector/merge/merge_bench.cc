@@ -25,6 +25,7 @@ MergeInput make_input() {
     for (FlowRecord& record : generate_records(/*seed=*/1, kEpoch, router)) {
       if (random() % kFlowsPerDuplicate != 0) continue;
       record.context.router = (router + 1 + random() % kNewOwnersPerRouter) % kRouterCount;
+      record.parts[0].ttl.max = --record.parts[0].ttl.min;
       duplicates[record.context.router].push_back(record);
     }
   }
@@ -50,7 +51,7 @@ void measure_merge() {
   const MergeInput input = make_input();
   for (int repeat = 0; repeat < kRepeatCount; ++repeat) {
     const int64_t start_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID);
-    const SharedBytes overlay(merge_epoch(input, {}, [](auto&, auto&) { return true; }));
+    const SharedBytes overlay(merge_epoch(input, {}, {}));
     const int64_t cpu_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID) - start_us;
     const uint64_t flow_count =
         MergedEpoch(input, overlay, [] {}).get_status().flow_count.value_or(0);

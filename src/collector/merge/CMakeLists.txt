@@ -1,1 +1,2 @@
-add_module(MODULES collector/history common/batch PACKAGES libxxhash absl_flat_hash_map)
+add_module(MODULES collector/history common/batch PACKAGES libxxhash absl_flat_hash_map
+           TEST_MODULES common/config)

@@ -59,11 +59,6 @@ std::vector<uint32_t> BatchKeys::compute_key_hashes(uint64_t seed) const {
   return hashes;
 }
 
-uint32_t BatchKeys::compute_key_hash(uint64_t seed, const NumericKey& key) {
-  return combine_key_hash(seed, hash_address(0, key.source), hash_address(0, key.destination),
-                          key.src_port, key.dst_port);
-}
-
 uint32_t BatchKeys::find_lower_bound(uint32_t begin, const NumericKey& key) const {
   return find_partition_point(begin, batch_->get_record_count(), [&](uint32_t row) {
     const auto order =

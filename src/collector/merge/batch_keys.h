@@ -18,7 +18,6 @@ class BatchKeys {
 
   // By row. Omits the protocol, which rarely distinguishes flows.
   std::vector<uint32_t> compute_key_hashes(uint64_t seed) const;
-  static uint32_t compute_key_hash(uint64_t seed, const NumericKey& key);
 
   // The first row from `begin` whose key is not less than `key`, or the record count.
   uint32_t find_lower_bound(uint32_t begin, const NumericKey& key) const;

@@ -41,23 +41,24 @@ class EpochMerger {
       : input_(input),
         options_(options),
         start_us_(timing.get_start_us(input.get_epoch())),
-        selector_(timing, input.get_epoch(), add_cache(may_share_path)),
+        selector_(timing, input.get_epoch(),
+                  input.is_legacy() ? add_cache(may_share_path) : PathPredicate()),
         changes_(input.get_batches().size()) {}
 
   std::string merge_batches() {
     open_batches();
     const size_t partition_size =
         options_.partition_size.value_or(choose_partition_size(changes_.size()));
-    KeyPartitions partitions(get_own_batches(), partition_size);
+    KeyPartitions partitions(get_own_batches(), partition_size, batches_.size());
     AddressIndexBuilder address_index(get_own_batches());
     std::vector<BatchKeys> keys(options_.threads.thread_count);
-    run_tasks(changes_.size(), options_.threads, [&](size_t index, size_t thread_index) {
+    run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t thread_index) {
       keys[thread_index].decode_batch(batches_[index]);
-      partitions.add_batch(index, keys[thread_index]);
-      address_index.add_batch(index, keys[thread_index]);
+      partitions.add_batch(index, keys[thread_index],
+                           compute_ttl_classes(batches_[index], selector_.get_prover()));
+      if (index < changes_.size()) address_index.add_batch(index, keys[thread_index]);
     });
     resolve_flows(partitions);
-    remove_records_with_unusable_clocks();
     return write_overlay(address_index);
   }
 
@@ -78,76 +79,15 @@ class EpochMerger {
     });
   }
 
-  // Such a record counts for nothing even if it is the only one of its flow.
-  void remove_records_with_unusable_clocks() {
-    FlowResolver resolver(batches_, changes_, selector_);
-    for (uint32_t index = 0; index < changes_.size(); ++index) {
-      if (!selector_.is_clock_unusable(batches_[index].get_info().clock_error_us)) continue;
-      for (uint32_t row = 0; row < batches_[index].get_record_count(); ++row) {
-        if (changes_[index].states[row] != 0) continue;
-        const FlowRecord record = batches_[index].read_record(row);
-        resolver.resolve_flow(std::array{LoadedRecord{{index, row}, &record}});
-      }
-    }
-  }
-
-  // The previous epoch's records that may share a packet with this epoch's, by partition.
-  std::vector<std::vector<HashedRecord>> find_boundary_records(const KeyPartitions& partitions) {
-    int64_t max_clock_error_us = 0;
-    for (const BatchReader& batch : get_own_batches()) {
-      const int64_t error_us = batch.get_info().clock_error_us;
-      if (selector_.is_clock_unusable(error_us)) continue;
-      max_clock_error_us = std::max(max_clock_error_us, error_us);
-    }
-    std::vector<std::vector<HashedRecord>> records(partitions.get_partition_count());
-    std::mutex mutex;
-    const size_t previous_count = batches_.size() - changes_.size();
-    run_tasks(previous_count, options_.threads, [&](size_t task_index, size_t /*thread_index*/) {
-      const auto batch_index = static_cast<uint32_t>(changes_.size() + task_index);
-      const BatchReader& batch = batches_[batch_index];
-      const int64_t error_us = batch.get_info().clock_error_us;
-      if (selector_.is_clock_unusable(error_us)) return;
-      const int64_t guard_us = selector_.get_guard_us(error_us, max_clock_error_us);
-      std::vector<std::pair<size_t, HashedRecord>> rows;
-      for (const uint32_t row : find_rows_ending_from(batch, start_us_ - guard_us)) {
-        const NumericKey key = batch.read_key(row);
-        rows.push_back({partitions.find_partition(key),
-                        {{batch_index, row}, partitions.compute_key_hash(key)}});
-      }
-      const std::lock_guard lock(mutex);
-      for (const auto& [partition, record] : rows) records[partition].push_back(record);
-    });
-    for (auto& partition : records) std::ranges::sort(partition, {}, &HashedRecord::reference);
-    return records;
-  }
-
-  static std::vector<uint32_t> find_rows_ending_from(const BatchReader& batch, int64_t time_us) {
-    std::vector<uint32_t> rows;
-    ValueBlock first_us;
-    ValueBlock duration_us;
-    for (uint32_t begin = 0; begin < batch.get_record_count(); begin += kBlockSize) {
-      const uint32_t count = std::min(kBlockSize, batch.get_record_count() - begin);
-      batch.get_column(BatchColumn::kFirstUs).read_range(begin, count, first_us.data());
-      batch.get_column(BatchColumn::kDurationUs).read_range(begin, count, duration_us.data());
-      for (uint32_t index = 0; index < count; ++index) {
-        const auto last_us = static_cast<int64_t>(first_us[index] + duration_us[index]);
-        if (last_us >= time_us) rows.push_back(begin + index);
-      }
-    }
-    return rows;
-  }
-
   void resolve_flows(const KeyPartitions& partitions) {
-    const auto boundary_records = find_boundary_records(partitions);
     const size_t thread_count = options_.threads.thread_count;
-    std::vector groupers(thread_count, KeyGrouper(batches_, partitions));
+    std::vector groupers(thread_count, KeyGrouper(batches_, changes_.size(), partitions));
     std::vector resolvers(thread_count, FlowResolver(batches_, changes_, selector_));
-    run_tasks(boundary_records.size(), options_.threads,
-              [&](size_t partition, size_t thread_index) {
-                groupers[thread_index].find_groups(
-                    partition, boundary_records[partition],
-                    [&](auto group) { resolvers[thread_index].resolve_flow(group); });
-              });
+    const auto resolve_partition = [&](size_t partition, size_t thread_index) {
+      groupers[thread_index].find_groups(
+          partition, [&](RecordGroup group) { resolvers[thread_index].resolve_flow(group); });
+    };
+    run_tasks(partitions.get_partition_count(), options_.threads, resolve_partition);
   }
 
   std::string write_overlay(const AddressIndexBuilder& address_index) {

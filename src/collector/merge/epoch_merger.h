@@ -16,8 +16,8 @@ struct MergeOptions {
   std::optional<size_t> partition_size;
 };
 
-// Returns the content of the epoch's overlay file. `may_share_path` must be thread-safe. Throws
-// CorruptDataError if a batch is corrupt.
+// Returns the content of the epoch's overlay file. `may_share_path` must be thread-safe, and is
+// used only if input.is_legacy(). Throws CorruptDataError if a batch is corrupt.
 std::string merge_epoch(const MergeInput& input, const Timing& timing,
                         const PathPredicate& may_share_path, const MergeOptions& options = {});
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/base/invariant.h"
+
 namespace flowstitch::collector {
 
 FlowResolver::FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
@@ -18,9 +20,9 @@ void FlowResolver::read_group(RecordGroup group) {
     const BatchReader& batch = batches_[reference.batch_index];
     const bool is_previous = reference.batch_index >= changes_.size();
     if (!is_previous) contributions_.push_back({reference, record.tcp_flags, record.parts.size()});
-    for (const Counters& counters : record.parts) {
+    for (const RecordPart& part : record.parts) {
       (is_previous ? previous_parts_ : parts_)
-          .push_back({counters, record.context, batch.get_info().incarnation,
+          .push_back({part, record.context, batch.get_info().incarnation,
                       batch.get_info().clock_error_us});
     }
   }
@@ -58,21 +60,36 @@ void FlowResolver::write_changes() {
   changes.overrides.push_back(flow);
 }
 
+// The flow's counters are the sum of the counted parts, so they are within the truth if those are
+// disjoint. The selector reaches that by a search; this repeats the proofs directly.
+void FlowResolver::check_counted_parts() const {
+  for (size_t later = 1; later < parts_.size(); ++later) {
+    if (!parts_[later].is_counted) continue;
+    for (const MergePart& earlier : std::span(parts_).first(later)) {
+      CHECK_INVARIANT(
+          !earlier.is_counted || selector_.get_prover().are_disjoint(earlier, parts_[later]),
+          "merge counts parts of routers {} and {} that may share a packet", earlier.context.router,
+          parts_[later].context.router);
+    }
+  }
+}
+
 void FlowResolver::resolve_flow(RecordGroup group) {
   if (group[0].reference.batch_index >= changes_.size()) return;  // It ended in the previous epoch.
   read_group(group);
   selector_.select_parts(parts_, previous_parts_);
-  const RecordPart* part = parts_.data();
+  const MergePart* part = parts_.data();
   for (Contribution& contribution : contributions_) {
     for (size_t index = 0; index < contribution.part_count; ++index, ++part) {
-      add_counters(part->counters, contribution.recorded);
+      add_counters(*part, contribution.recorded);
       if (part->is_counted) {
-        add_counters(part->counters, contribution.counted);
+        add_counters(*part, contribution.counted);
       } else {
         contribution.removed_parts |= 1 << index;
       }
     }
   }
+  check_counted_parts();
   write_changes();
 }
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "collector/merge/batch_overlay.h"
-#include "collector/merge/key_partitions.h"
+#include "collector/merge/key_grouper.h"
 #include "collector/merge/part_selector.h"
 
 namespace flowstitch::collector {
@@ -38,14 +38,15 @@ class FlowResolver {
   };
 
   void read_group(RecordGroup group);
+  void check_counted_parts() const;
   void write_changes();
 
   std::span<const BatchReader> batches_;
   std::span<BatchChanges> changes_;
   PartSelector selector_;
   std::vector<Contribution> contributions_;
-  std::vector<RecordPart> parts_;  // In the order of contributions_.
-  std::vector<RecordPart> previous_parts_;
+  std::vector<MergePart> parts_;  // In the order of contributions_.
+  std::vector<MergePart> previous_parts_;
 };
 
 }  // namespace flowstitch::collector

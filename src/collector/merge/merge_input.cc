@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/batch/batch_reader.h"
 #include "common/protocol/format_versions.h"
 
 namespace flowstitch::collector {
@@ -21,6 +22,14 @@ std::span<const StoredObject> MergeInput::get_batches() const {
 
 std::span<const StoredObject> MergeInput::get_previous_batches() const {
   return get_objects(previous_snapshot, ObjectKind::kBatch);
+}
+
+bool MergeInput::is_legacy() const {
+  const auto has_ttls = [](const StoredObject& batch) {
+    return BatchReader(batch.content.view()).has_ttls();
+  };
+  return std::ranges::none_of(get_batches(), has_ttls) &&
+         std::ranges::none_of(get_previous_batches(), has_ttls);
 }
 
 uint64_t MergeInput::compute_revision() const {

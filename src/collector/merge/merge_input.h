@@ -18,6 +18,9 @@ struct MergeInput {
   Epoch get_epoch() const { return snapshot->epoch; }
   std::span<const StoredObject> get_batches() const;
   std::span<const StoredObject> get_previous_batches() const;
+  // True if no batch of either epoch has TTLs, so that the merge rules of release 0.3.0 apply.
+  // Throws CorruptDataError.
+  bool is_legacy() const;
 
   // A hash of the ids of the epoch's batches, manifests and routing histories, and of the previous
   // epoch's batches. Equal revisions have equal flows, on any replica.

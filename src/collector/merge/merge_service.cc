@@ -122,11 +122,14 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
   const std::lock_guard lock(merge_mutex_);
   if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
 
-  const EpochHistoryPointer history = history_builder_.build_history(*input.snapshot);
   SharedBytes overlay;
   try {
-    overlay = SharedBytes(merge_epoch(
-        input, timing_, std::bind_front(&EpochHistory::may_share_path, history), options_));
+    PathPredicate may_share_path;
+    if (input.is_legacy()) {
+      may_share_path = std::bind_front(&EpochHistory::may_share_path,
+                                       history_builder_.build_history(*input.snapshot));
+    }
+    overlay = SharedBytes(merge_epoch(input, timing_, may_share_path, options_));
   } catch (const CorruptDataError& error) {
     throw_corruption(input, error);
   }

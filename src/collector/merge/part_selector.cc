@@ -1,106 +1,124 @@
 #include "collector/merge/part_selector.h"
 
 #include <algorithm>
-#include <bit>
+#include <array>
+#include <cmath>
+#include <numeric>
 #include <tuple>
 
 namespace flowstitch::collector {
+namespace {
 
-PartSelector::PartSelector(const Timing& timing, Epoch epoch, PathPredicate may_share_path)
-    : timing_(timing), epoch_(epoch), may_share_path_(std::move(may_share_path)) {}
+constexpr size_t kMaxLegacySearchedPartCount = 32;
 
-bool PartSelector::is_clock_unusable(int64_t clock_error_us) const {
-  return clock_error_us > timing_.clock_error_us &&
-         clock_error_us > (timing_.epoch_us - timing_.path_delay_us) / 2;
+// Ties between sets go to the one with the lowest rank.
+IndependentSetSolver::VertexSet get_rank_bit(size_t rank) {
+  return IndependentSetSolver::VertexSet{1} << (IndependentSetSolver::kMaxVertexCount - 1 - rank);
 }
 
-int64_t PartSelector::get_guard_us(int64_t first_clock_error_us,
-                                   int64_t second_clock_error_us) const {
-  return std::max(first_clock_error_us, timing_.clock_error_us) +
-         std::max(second_clock_error_us, timing_.clock_error_us) + timing_.path_delay_us;
-}
+}  // namespace
 
-// The history spans the epoch and one configured guard interval on each side. Only a clock beyond
-// its bound can put a packet from outside that span into the epoch.
-bool PartSelector::is_overlap_within_history(const RecordPart& first,
-                                             const RecordPart& second) const {
-  const int64_t first_excess_us = first.clock_error_us - timing_.clock_error_us;
-  const int64_t second_excess_us = second.clock_error_us - timing_.clock_error_us;
-  if (first_excess_us <= 0 && second_excess_us <= 0) return true;
-  const auto is_within_epoch = [&](const Counters& counters, int64_t excess_us) {
-    excess_us = std::max<int64_t>(excess_us, 0);
-    return counters.first_us >= timing_.get_start_us(epoch_) + excess_us &&
-           counters.last_us < timing_.get_end_us(epoch_) - excess_us;
-  };
-  return is_within_epoch(first.counters, first_excess_us) ||
-         is_within_epoch(second.counters, second_excess_us);
-}
+PartSelector::PartSelector(const Timing& timing, Epoch epoch, PathPredicate legacy_paths)
+    : timing_(timing), epoch_(epoch), prover_(timing, epoch, std::move(legacy_paths)) {}
 
-bool PartSelector::are_disjoint(const RecordPart& first, const RecordPart& second) const {
-  const int64_t gap_us = std::max(first.counters.first_us, second.counters.first_us) -
-                         std::min(first.counters.last_us, second.counters.last_us);
-  // Two processes of one router share a clock, but see the same packets if they run at once.
-  if (first.context == second.context) return first.incarnation == second.incarnation || gap_us > 0;
-  if (gap_us > get_guard_us(first.clock_error_us, second.clock_error_us)) return true;
-  return is_overlap_within_history(first, second) &&
-         !may_share_path_(first.context, second.context);
-}
-
-uint64_t PartSelector::sum_bytes(PartSet parts) const {
-  uint64_t bytes = 0;
-  for (; parts != 0; parts &= parts - 1) {
-    bytes += candidates_[std::countr_zero(parts)]->counters.bytes;
-  }
-  return bytes;
-}
-
-// Branch and bound for a maximum-weight independent set.
-void PartSelector::search_sets(PartSet chosen, PartSet available) {
-  if (best_set_ != 0 && sum_bytes(chosen | available) <= sum_bytes(best_set_)) return;
-  if (available == 0) {
-    best_set_ = chosen;
-    return;
-  }
-  const int index = std::countr_zero(available);
-  available &= available - 1;
-  search_sets(chosen | PartSet{1} << index, available & ~conflicts_[index]);
-  if ((available & conflicts_[index]) != 0) search_sets(chosen, available);
-}
-
-void PartSelector::select_parts(std::span<RecordPart> parts,
-                                std::span<const RecordPart> previous_parts) {
-  candidates_.clear();
-  for (RecordPart& part : parts) {
-    part.is_counted = false;
-    const auto is_disjoint = [&](const RecordPart& other) { return are_disjoint(part, other); };
-    if (!is_clock_unusable(part.clock_error_us) &&
-        std::ranges::all_of(previous_parts, is_disjoint)) {
-      candidates_.push_back(&part);
-    }
-  }
-  std::ranges::sort(candidates_, std::greater<>(), [](const RecordPart* part) {
-    return std::tuple(part->counters.bytes, part->counters.packets, part);
+void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts) {
+  find_eligible_parts(previous_parts, epoch_ - 1, previous_eligible_);
+  find_eligible_parts(parts, epoch_, candidates_);
+  std::erase_if(candidates_, [&](const MergePart* part) {
+    return !std::ranges::all_of(previous_eligible_, [&](const MergePart* previous) {
+      return prover_.are_disjoint(*part, *previous);
+    });
   });
+  for (MergePart& part : parts) part.is_counted = false;
+  mark_best_set(candidates_);
+}
 
-  const size_t searched_count = std::min(candidates_.size(), kMaxSearchedPartCount);
-  for (size_t first = 0; first < searched_count; ++first) {
-    conflicts_[first] = 0;
-    for (size_t second = first + 1; second < searched_count; ++second) {
-      conflicts_[first] |= PartSet{!are_disjoint(*candidates_[first], *candidates_[second])}
-                           << second;
+void PartSelector::find_eligible_parts(std::span<MergePart> parts, Epoch epoch,
+                                       PartPointers& eligible) {
+  eligible.clear();
+  bool has_all_ttls = true;
+  for (MergePart& part : parts) {
+    if (prover_.is_clock_unusable(part.clock_error_us)) continue;
+    eligible.push_back(&part);
+    has_all_ttls = has_all_ttls && part.ttl.is_known();
+  }
+  if (has_all_ttls && eligible.size() > 1) prefer_first_pass(epoch, eligible);
+}
+
+// If every packet of a flow is observed twice, the second observations at the end of each epoch
+// would disqualify the first ones at the start of the next. So they are not eligible if the parts
+// with the greatest TTL lack no more than the packets of one guard interval.
+void PartSelector::prefer_first_pass(Epoch epoch, PartPointers& eligible) {
+  const int64_t end_us = timing_.get_end_us(epoch);
+  const int64_t guard_us = timing_.get_guard_us();
+  uint8_t max_ttl = 0;
+  for (const MergePart* part : eligible) max_ttl = std::max(max_ttl, part->ttl.max);
+  first_pass_.clear();
+  bool has_later_pass_at_end = false;
+  for (MergePart* part : eligible) {
+    if (part->ttl.max == max_ttl) {
+      first_pass_.push_back(part);
+    } else if (part->last_us >= end_us - guard_us) {
+      has_later_pass_at_end = true;
     }
   }
-  best_set_ = 0;
-  search_sets(0, static_cast<PartSet>((uint64_t{1} << searched_count) - 1));
+  if (!has_later_pass_at_end) return;
 
-  for (size_t index = 0; index < candidates_.size(); ++index) {
-    RecordPart& part = *candidates_[index];
-    const auto is_compatible = [&](const RecordPart* other) {
-      return !other->is_counted || are_disjoint(part, *other);
+  const Counters first_pass = mark_best_set(first_pass_);
+  const int64_t duration_us = std::max({end_us - first_pass.first_us, guard_us, int64_t{1}});
+  const double guard_share = static_cast<double>(guard_us) / static_cast<double>(duration_us);
+  const auto packet_count = static_cast<double>(std::max<uint64_t>(first_pass.packets, 1));
+  const double tolerated_share = std::ceil(packet_count * guard_share) / packet_count;
+  const double max_bytes =
+      std::round(static_cast<double>(first_pass.bytes) * (1 + tolerated_share));
+  if (static_cast<double>(mark_best_set(eligible).bytes) <= max_bytes) eligible = first_pass_;
+}
+
+// The search covers only the largest parts. Each further part counts if it is disjoint from all
+// that count already, which is also exact for two parts.
+Counters PartSelector::mark_best_set(PartPointers& candidates) {
+  std::ranges::sort(candidates, std::greater<>(), [](const MergePart* part) {
+    return std::tuple(part->bytes, part->packets, part->ttl.max, part);
+  });
+  const size_t max_searched_count =
+      prover_.is_legacy() ? kMaxLegacySearchedPartCount : IndependentSetSolver::kMaxVertexCount;
+  const size_t searched_count =
+      candidates.size() <= 2 ? 0 : std::min(candidates.size(), max_searched_count);
+  if (searched_count > 0) mark_exact_best_set(std::span(candidates).first(searched_count));
+
+  Counters total;
+  for (size_t rank = 0; rank < candidates.size(); ++rank) {
+    MergePart& part = *candidates[rank];
+    const auto is_compatible = [&](const MergePart* other) {
+      return !other->is_counted || prover_.are_disjoint(part, *other);
     };
-    part.is_counted = index < searched_count ? (best_set_ >> index & 1) != 0
-                                             : std::ranges::all_of(candidates_, is_compatible);
+    if (rank >= searched_count) {
+      part.is_counted = std::ranges::all_of(std::span(candidates).first(rank), is_compatible);
+    }
+    if (part.is_counted) add_counters(part, total);
   }
+  return total;
+}
+
+void PartSelector::mark_exact_best_set(std::span<MergePart* const> candidates) {
+  std::array<size_t, IndependentSetSolver::kMaxVertexCount> rank_buffer;
+  const std::span ranks = std::span(rank_buffer).first(candidates.size());
+  std::iota(ranks.begin(), ranks.end(), 0);
+  std::ranges::sort(ranks, {},
+                    [&](size_t rank) { return std::pair(candidates[rank]->first_us, rank); });
+  vertices_.clear();
+  for (const size_t rank : ranks) {
+    IndependentSetSolver::Vertex vertex{.bit = get_rank_bit(rank),
+                                        .weight = candidates[rank]->bytes};
+    for (const size_t later_rank : ranks.subspan(vertices_.size() + 1)) {
+      if (prover_.are_disjoint(*candidates[rank], *candidates[later_rank])) continue;
+      vertex.later_neighbors |= get_rank_bit(later_rank);
+    }
+    vertices_.push_back(vertex);
+  }
+  const IndependentSetSolver::VertexSet best_set = solver_.find_best_set(vertices_);
+  for (const size_t rank : ranks)
+    candidates[rank]->is_counted = (best_set & get_rank_bit(rank)) != 0;
 }
 
 }  // namespace flowstitch::collector

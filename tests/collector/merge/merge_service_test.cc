@@ -54,7 +54,7 @@ TEST_F(MergeServiceTest, LateObjectsReviseTheirEpochAndTheNext) {
   history.set_end_us(kStartUs + 2 * kSecondUs);
   store_.write_quorum(
       {{kEpoch, ObjectKind::kRoutingHistory}, SharedBytes(history.SerializeAsString())});
-  EXPECT_EQ(read_flow_bytes(), 100);
+  EXPECT_EQ(read_flow_bytes(), 0) << "routes must prove nothing";
 }
 
 TEST_F(MergeServiceTest, RetentionChangesNoCounterOfAServedEpoch) {

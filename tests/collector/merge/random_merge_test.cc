@@ -1,5 +1,5 @@
-// Sends packets past routers with skewed clocks and changing ranges, then compares merge with the
-// packets that were sent and with an exhaustive search.
+// Sends packets on random walks past routers with skewed clocks and changing ranges, then compares
+// merge with the packets that were sent.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -19,24 +19,25 @@ constexpr Epoch kFirstEpoch = 1'000'000;
 constexpr Epoch kEpochCount = 3;
 constexpr RouterId kRouterCount = 5;
 constexpr uint32_t kFlowCount = 120;
-constexpr size_t kMaxExhaustivePartCount = 13;
+constexpr int64_t kMaxHopCount = 12;
 
-struct TracedPart {
-  RouterId router = 0;
-  Counters counters;
+// A packet as one router sees it.
+struct Observation {
+  Context context;
+  TtlRange ttl;
+  int64_t time_us = 0;
+  uint64_t size = 0;
 };
 
 class RandomNetwork {
  public:
   explicit RandomNetwork(uint64_t seed) : random_(seed) {
     for (RouterId router = 0; router < kRouterCount; ++router) {
-      const int64_t error_us =
-          draw_integer(6) == 0 ? 3 + draw_integer(40) : kShortTiming.clock_error_us;
+      // Within the bound, beyond it, and unusable.
+      constexpr std::array<int64_t, 8> kErrorsUs = {2, 2, 2, 2, 2, 3, 20, 40};
+      const int64_t error_us = kErrorsUs[draw_integer(kErrorsUs.size())];
       clock_errors_us_[router] = error_us;
       clock_offsets_us_[router] = (draw_integer(3) - 1) * error_us;
-    }
-    for (std::set<RouterId>& path : paths_) {
-      for (int hop = 0; hop < 2; ++hop) path.insert(draw_integer(kRouterCount));
     }
     for (uint32_t index = 0; index < kFlowCount; ++index) send_flow(make_flow_key(index * 97));
     for (const auto& [owner, records] : batches_) {
@@ -45,95 +46,76 @@ class RandomNetwork {
     }
   }
 
-  bool may_share_path(RouterId first, RouterId second) const {
-    return std::ranges::any_of(
-        paths_, [&](const auto& path) { return path.contains(first) && path.contains(second); });
-  }
-
-  uint64_t search_all_subsets(Epoch epoch, const FlowKey& key) {
-    const std::vector<TracedPart>& own_parts = parts[{epoch, key}];
-    const std::vector<TracedPart>& previous_parts = parts[{epoch - 1, key}];
-    uint64_t best_bytes = 0;
-    for (uint32_t subset = 0; subset < 1U << own_parts.size(); ++subset) {
-      std::vector<TracedPart> chosen = previous_parts;
-      std::erase_if(chosen, [&](const TracedPart& part) { return !is_usable(part); });
-      uint64_t bytes = 0;
-      bool is_valid = true;
-      for (size_t index = 0; index < own_parts.size() && is_valid; ++index) {
-        if ((subset >> index & 1) == 0) continue;
-        const TracedPart& part = own_parts[index];
-        is_valid = is_usable(part);
-        for (const TracedPart& other : chosen)
-          is_valid = is_valid && are_disjoint(epoch, part, other);
-        chosen.push_back(part);
-        bytes += part.counters.bytes;
-      }
-      if (is_valid) best_bytes = std::max(best_bytes, bytes);
-    }
-    return best_bytes;
-  }
-
   MemoryObjectStore store;
-  std::map<std::pair<Epoch, FlowKey>, std::vector<TracedPart>> parts;
 
  private:
   int64_t draw_integer(int64_t limit) { return static_cast<int64_t>(random_() % limit); }
 
-  bool is_usable(const TracedPart& part) const {
-    return 2 * clock_errors_us_[part.router] + kShortTiming.path_delay_us <= kShortTiming.epoch_us;
-  }
-
-  bool is_within_history(Epoch epoch, const TracedPart& part) const {
-    const int64_t excess_us = clock_errors_us_[part.router] - kShortTiming.clock_error_us;
-    return kShortTiming.get_epoch(part.counters.first_us - excess_us) == epoch &&
-           kShortTiming.get_epoch(part.counters.last_us + excess_us) == epoch;
-  }
-
-  bool are_disjoint(Epoch epoch, const TracedPart& first, const TracedPart& second) const {
-    const int64_t guard_us = clock_errors_us_[first.router] + clock_errors_us_[second.router] +
-                             kShortTiming.path_delay_us;
-    return first.router == second.router ||
-           first.counters.last_us + guard_us < second.counters.first_us ||
-           second.counters.last_us + guard_us < first.counters.first_us ||
-           (!may_share_path(first.router, second.router) &&
-            (is_within_history(epoch, first) || is_within_history(epoch, second)));
-  }
-
   // Packet `index` has 2^index bytes, so a sum of bytes shows whether a packet is in it twice.
   void send_flow(const FlowKey& key) {
-    std::map<std::pair<Epoch, RouterId>, FlowRecord> records;
-    int64_t recording_routers = draw_integer(1 << kRouterCount);
-    size_t path_index = 0;
+    records_.clear();
+    recording_routers_ = draw_integer(1 << kRouterCount);
+    const bool has_labels = draw_integer(4) == 0;
+    uint8_t initial_ttl = 60;
     int64_t time_us =
         kShortTiming.get_start_us(kFirstEpoch) + draw_integer(kEpochCount * kShortTiming.epoch_us);
-    for (int64_t packet_index = draw_integer(40); packet_index >= 0;
-         --packet_index, time_us += 1 + draw_integer(7)) {
-      if (draw_integer(5) == 0) recording_routers ^= 1 << draw_integer(kRouterCount);
-      if (draw_integer(8) == 0) path_index = draw_integer(std::ssize(paths_));
-      for (const RouterId router : paths_[path_index]) {
-        if ((recording_routers >> router & 1) == 0) continue;
-        const int64_t local_us =
-            time_us + clock_offsets_us_[router] + draw_integer(kShortTiming.path_delay_us + 1);
-        FlowRecord& record = records[{kShortTiming.get_epoch(local_us), router}];
-        if (record.parts[0].packets > 0 && draw_integer(4) == 0) record.parts.emplace_back();
-        record.tcp_flags |= 1 << draw_integer(8);
-        add_counters({1, uint64_t{1} << packet_index, local_us, local_us}, record.parts.back());
-      }
+    for (int64_t index = draw_integer(40); index >= 0; --index, time_us += 1 + draw_integer(9)) {
+      if (draw_integer(5) == 0) recording_routers_ ^= 1 << draw_integer(kRouterCount);
+      if (draw_integer(8) == 0) initial_ttl = 58 + draw_integer(5);
+      forward_packet(
+          {.ttl = {initial_ttl, initial_ttl}, .time_us = time_us, .size = uint64_t{1} << index},
+          has_labels);
     }
-    for (auto& [owner, record] : records) {
+    for (auto& [owner, record] : records_) {
       record.key = key;
-      record.context.router = owner.second;
-      batches_[owner].push_back(record);
-      for (const Counters& counters : record.parts) {
-        parts[{owner.first, key}].push_back({owner.second, counters});
+      record.context = owner.second;
+      batches_[{owner.first, owner.second.router}].push_back(record);
+    }
+  }
+
+  // A walk that stays at a router leaves the network and enters it again.
+  void forward_packet(Observation packet, bool has_labels) {
+    Context& context = packet.context = {.router = static_cast<RouterId>(draw_integer(2))};
+    TtlRange& ttl = packet.ttl;
+    for (int64_t hop_count = draw_integer(draw_integer(8) == 0 ? kMaxHopCount : 3); hop_count > 0;
+         --hop_count) {
+      const auto next_router = static_cast<RouterId>(draw_integer(kRouterCount));
+      const bool reenters = next_router == context.router;
+      context.next = reenters ? kNoRouter : next_router;
+      observe_packet(packet);
+      context = {reenters ? kNoRouter : context.router, next_router};
+      packet.time_us += draw_integer(kShortTiming.path_delay_us + 1);
+      if (hop_count == 1 && draw_integer(4) == 0) {
+        context.next = kDiscardHop;
+      } else if (has_labels) {
+        ttl.label = (ttl.label == 0 ? ttl.max : ttl.label) - 1;
+      } else {
+        ttl.max = --ttl.min;
       }
     }
+    observe_packet(packet);
+  }
+
+  void observe_packet(const Observation& packet) {
+    if ((recording_routers_ >> packet.context.router & 1) == 0) return;
+    const int64_t local_us = packet.time_us + clock_offsets_us_[packet.context.router];
+    const auto [entry, is_new] =
+        records_.try_emplace({kShortTiming.get_epoch(local_us), packet.context});
+    std::vector<RecordPart>& parts = entry->second.parts;
+    if (!is_new && (parts.back().ttl != packet.ttl || draw_integer(4) == 0)) {
+      if (parts.size() == kMaxPartCount) return;
+      parts.emplace_back();
+    }
+    entry->second.tcp_flags |= 1 << draw_integer(8);
+    parts.back().ttl = packet.ttl;
+    add_counters({1, packet.size, local_us, local_us}, parts.back());
   }
 
   std::mt19937_64 random_;
   std::array<int64_t, kRouterCount> clock_errors_us_{};
   std::array<int64_t, kRouterCount> clock_offsets_us_{};
-  std::array<std::set<RouterId>, 3> paths_;
+  int64_t recording_routers_ = 0;                            // One bit per router.
+  std::map<std::pair<Epoch, Context>, FlowRecord> records_;  // Of the current flow.
   std::map<std::pair<Epoch, RouterId>, std::vector<FlowRecord>> batches_;
 };
 
@@ -157,11 +139,8 @@ void check_records(const FlowRow& flow, const std::vector<FlowRow>& all_records)
 
 void check_epoch(RandomNetwork& network, Epoch epoch, std::map<FlowKey, Counters>& totals) {
   const MergeInput input{network.store.read_local(epoch), network.store.read_local(epoch - 1)};
-  const PathPredicate may_share_path = [&](const Context& first, const Context& second) {
-    return network.may_share_path(first.router, second.router);
-  };
-  const std::string overlay = merge_epoch(input, kShortTiming, may_share_path);
-  ASSERT_TRUE(overlay == merge_epoch(input, kShortTiming, may_share_path, {{3}, 32}))
+  const std::string overlay = merge_epoch(input, kShortTiming, {});
+  ASSERT_TRUE(overlay == merge_epoch(input, kShortTiming, {}, {{3}, 32}))
       << "the options changed the result";
 
   const MergedEpoch merged(input, SharedBytes(overlay));
@@ -174,21 +153,21 @@ void check_epoch(RandomNetwork& network, Epoch epoch, std::map<FlowKey, Counters
     ASSERT_EQ(unseen_keys.erase(flow.key), 1);
     check_records(flow, records);
     add_counters(flow.counters, totals[flow.key]);
-    if (network.parts[{epoch, flow.key}].size() > kMaxExhaustivePartCount) continue;
-    ASSERT_EQ(flow.counters.bytes, network.search_all_subsets(epoch, flow.key));
   }
   EXPECT_TRUE(unseen_keys.empty());
 }
 
-TEST(RandomMergeTest, CountsNoPacketTwiceAndFindsTheLargestProvenSum) {
-  for (uint64_t seed = 0; seed < 80 && !HasFailure(); ++seed) {
+TEST(RandomMergeTest, CountsNoPacketTwiceOnAnyWalk) {
+  for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     RandomNetwork network(seed);
     std::map<FlowKey, Counters> totals;
     for (const EpochDigest& entry : network.store.list_local_epochs(0, INT64_MAX)) {
       check_epoch(network, entry.epoch, totals);
     }
-    ASSERT_GT(totals.size(), kFlowCount / 2);
+    ASSERT_GT(
+        std::ranges::count_if(totals, [](const auto& entry) { return entry.second.packets > 1; }),
+        kFlowCount / 4);
     for (const auto& [key, total] : totals) ASSERT_EQ(std::popcount(total.bytes), total.packets);
   }
 }

@@ -1,0 +1,80 @@
+#include "collector/merge/part_prover.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/flow/part_overlap.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// Not positive if the windows overlap.
+int64_t compute_gap_us(const Counters& first, const Counters& second) {
+  return std::max(first.first_us, second.first_us) - std::min(first.last_us, second.last_us);
+}
+
+int get_min_ttl_decrease(const Context& first, const Context& second) {
+  // A router may discard a packet before it lowers the TTL.
+  if (first != second) return first.next == kDiscardHop || second.next == kDiscardHop ? 0 : 1;
+  // To cross a link again in the same direction, a packet must pass the routers at both ends.
+  return is_router(first.previous) || is_router(first.next) ? 2 : 1;
+}
+
+}  // namespace
+
+PartProver::PartProver(const Timing& timing, Epoch epoch, PathPredicate legacy_paths)
+    : timing_(timing), epoch_(epoch), legacy_paths_(std::move(legacy_paths)) {}
+
+bool PartProver::is_clock_unusable(int64_t clock_error_us) const {
+  return clock_error_us > timing_.clock_error_us &&
+         clock_error_us > (timing_.epoch_us - timing_.path_delay_us) / 2;
+}
+
+bool PartProver::are_disjoint(const MergePart& first, const MergePart& second) const {
+  // Two processes of one router share a clock, but see the same packets if they run at once.
+  if (first.context == second.context) {
+    if (first.incarnation != second.incarnation && compute_gap_us(first, second) <= 0) return false;
+    const bool has_equal_ttl = first.ttl.is_exact() && first.ttl == second.ttl;
+    // A router that does not report TTLs counts each pass of a packet anyway.
+    if (has_equal_ttl || !first.ttl.is_known() || !second.ttl.is_known()) return true;
+  }
+  return is_legacy() ? are_disjoint_by_routes(first, second) : are_disjoint_by_ttls(first, second);
+}
+
+int64_t PartProver::sum_clock_errors_us(const MergePart& first, const MergePart& second) const {
+  return std::max(first.clock_error_us, timing_.clock_error_us) +
+         std::max(second.clock_error_us, timing_.clock_error_us);
+}
+
+bool PartProver::are_disjoint_by_ttls(const MergePart& first, const MergePart& second) const {
+  const int64_t error_sum_us = sum_clock_errors_us(first, second);
+  // A router reports more than the deployment's bound if its clock has stepped.
+  const bool has_one_steady_clock = first.context.router == second.context.router &&
+                                    first.incarnation == second.incarnation &&
+                                    error_sum_us == 2 * timing_.clock_error_us;
+  return !may_share_packet(
+      first, second,
+      {.max_clock_difference_us = has_one_steady_clock ? 0 : error_sum_us,
+       .max_hop_delay_us = timing_.path_delay_us,
+       .min_ttl_decrease = get_min_ttl_decrease(first.context, second.context)});
+}
+
+bool PartProver::are_disjoint_by_routes(const MergePart& first, const MergePart& second) const {
+  const int64_t guard_us = sum_clock_errors_us(first, second) + timing_.path_delay_us;
+  if (compute_gap_us(first, second) > guard_us) return true;
+  return is_overlap_within_history(first, second) && !legacy_paths_(first.context, second.context);
+}
+
+// The history spans the epoch and one configured guard interval on each side. Only a clock beyond
+// its bound can put a packet from outside that span into the epoch.
+bool PartProver::is_overlap_within_history(const MergePart& first, const MergePart& second) const {
+  if (sum_clock_errors_us(first, second) == 2 * timing_.clock_error_us) return true;
+  const auto is_within_epoch = [&](const MergePart& part) {
+    const int64_t excess_us = std::max<int64_t>(part.clock_error_us - timing_.clock_error_us, 0);
+    return part.first_us >= timing_.get_start_us(epoch_) + excess_us &&
+           part.last_us < timing_.get_end_us(epoch_) - excess_us;
+  };
+  return is_within_epoch(first) || is_within_epoch(second);
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,48 @@
+// Proves that two record parts of one flow share no packet. The rules are in docs/merge.md.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+
+#include "common/base/time.h"
+#include "common/flow/record.h"
+
+namespace flowstitch::collector {
+
+// A part, and where it was counted.
+struct MergePart : RecordPart {
+  Context context;
+  uint64_t incarnation = 0;
+  int64_t clock_error_us = 0;  // As its router reported it.
+  bool is_counted = false;     // The result of PartSelector::select_parts.
+};
+
+// As EpochHistory::may_share_path.
+using PathPredicate = std::function<bool(const Context& first, const Context& second)>;
+
+class PartProver {
+ public:
+  // Uses times and TTLs if `legacy_paths` is empty. Otherwise it applies the rules of release
+  // 0.3.0, which use times and routes, so that the epochs that it stored keep their rows.
+  PartProver(const Timing& timing, Epoch epoch, PathPredicate legacy_paths);
+
+  bool is_legacy() const { return static_cast<bool>(legacy_paths_); }
+
+  // Whether a clock with this error can put a packet two epochs away from another router's copy.
+  // Such a router's parts never count.
+  bool is_clock_unusable(int64_t clock_error_us) const;
+
+  bool are_disjoint(const MergePart& first, const MergePart& second) const;
+
+ private:
+  int64_t sum_clock_errors_us(const MergePart& first, const MergePart& second) const;
+  bool are_disjoint_by_ttls(const MergePart& first, const MergePart& second) const;
+  bool are_disjoint_by_routes(const MergePart& first, const MergePart& second) const;
+  bool is_overlap_within_history(const MergePart& first, const MergePart& second) const;
+
+  Timing timing_;
+  Epoch epoch_;
+  PathPredicate legacy_paths_;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,56 @@
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "collector/merge/merge_service.h"
+#include "common/base/file_mapping.h"
+#include "common/config/deployment.h"
+#include "common/storage/object_file.h"
+#include "tests/collector/merge/merged_rows.h"
+#include "tests/support/memory_object_store.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr const char* kReleaseDirectory = "tests/data/release-0.3.0";
+
+// Returns the overlays that the release computed.
+std::map<Epoch, SharedBytes> load_stored_release(ObjectStore& store) {
+  std::map<Epoch, SharedBytes> overlays;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(kReleaseDirectory)) {
+    const std::filesystem::path& path = entry.path();
+    if (path.filename() == "merge.overlay") {
+      overlays[std::stoull(path.parent_path().parent_path().filename())] = map_file(path);
+    }
+    if (path.extension() != ".objects") continue;
+    const SharedBytes file = map_file(path);
+    const ObjectFileScan scan = scan_object_file(file.view());
+    for (const auto& [info, offset] : scan.objects)
+      store.write_quorum({info.id, file.substr(offset, info.size)});
+  }
+  return overlays;
+}
+
+TEST(StoredReleaseTest, MergesItsEpochsToTheSameRevisionsAndRows) {
+  const Deployment deployment =
+      load_deployment(std::string(kReleaseDirectory) + "/deployment.toml");
+  std::vector<bool> is_edge;
+  for (const RouterConfig& router : deployment.routers) is_edge.push_back(router.is_edge);
+  HistoryBuilder histories(deployment.timing, load_initial_topology(deployment), is_edge);
+  MemoryObjectStore store;
+  MergeService service(deployment.timing, store, histories);
+  size_t row_count = 0;
+  for (const auto& [epoch, overlay] : load_stored_release(store)) {
+    const MergedEpoch expected({store.read_local(epoch), store.read_local(epoch - 1)}, overlay);
+    const MergedEpochPointer actual = service.read_epochs(epoch, epoch).at(0);
+    ASSERT_EQ(actual->get_revision(), expected.get_revision());
+    for (const RowKind kind : {RowKind::kFlows, RowKind::kRecords}) {
+      EXPECT_TRUE(read_rows(*actual, kind) == read_rows(expected, kind)) << epoch;
+    }
+    row_count += expected.get_flow_count();
+  }
+  EXPECT_GT(row_count, 0);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
