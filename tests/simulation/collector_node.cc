@@ -176,13 +176,11 @@ class Client {
       }
       const bool is_adjacent = previous && previous->epoch + 1 == snapshot->epoch;
       const collector::MergeInput input{snapshot, is_adjacent ? previous : nullptr};
-      const collector::EpochHistoryPointer history = histories_.build_history(*snapshot);
-      const auto may_share_path = [&](const Context& first, const Context& second) {
-        return cluster_.bug != InjectedBug::kMergeAddsDuplicates &&
-               history->may_share_path(first, second);
-      };
-      epochs.emplace_back(
-          input, SharedBytes(collector::merge_epoch(input, cluster_.timing, may_share_path)));
+      Timing timing = cluster_.timing;
+      // A negative delay proves any two parts disjoint.
+      if (cluster_.bug == InjectedBug::kMergeAddsDuplicates)
+        timing.path_delay_us = -timing.epoch_us;
+      epochs.emplace_back(input, SharedBytes(collector::merge_epoch(input, timing, {})));
       previous = snapshot;
     }
     cluster_.checker.check_merged_flows(shard_, epochs);
