@@ -18,6 +18,21 @@ constexpr int64_t kAgePerPollInterval = 40;  // Older epochs are polled less oft
 constexpr int64_t kPollLeadUs = kSecondUs;   // Before an epoch's end or a fault of the leader.
 constexpr int64_t kPollTimeoutUs = 60 * kSecondUs;
 constexpr uint64_t kMaxFullListingPathCount = 100'000;
+constexpr int64_t kByteCoverageTimeoutUs = 2 * kSecondUs;  // For all epochs together.
+
+// `answer` has the revision of `known`.
+void update_report(ObservedReport& known, ObservedReport answer) {
+  answer.received_us = std::min(answer.received_us, known.received_us);
+  answer.max_byte_coverage = std::max(answer.max_byte_coverage, known.max_byte_coverage);
+  // A collector that has not merged the epoch yet gives no byte coverage.
+  if (!answer.figures.byte_coverage) answer.figures.byte_coverage = known.figures.byte_coverage;
+  if (known.listing < answer.listing) {
+    known = std::move(answer);
+  } else {
+    known.figures = answer.figures;
+    known.max_byte_coverage = answer.max_byte_coverage;
+  }
+}
 
 }  // namespace
 
@@ -131,9 +146,8 @@ void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_
   const auto known = std::ranges::find(reports, report->revision, &ObservedReport::revision);
   if (known == reports.end()) {
     reports.push_back(std::move(*report));
-  } else if (known->listing < listing) {
-    report->received_us = std::min(report->received_us, known->received_us);
-    *known = std::move(*report);
+  } else {
+    update_report(*known, std::move(*report));
   }
   std::ranges::stable_sort(reports, {}, &ObservedReport::received_us);
 }
@@ -171,13 +185,28 @@ void ApiMonitor::stop_threads() {
   threads_.clear();
 }
 
+// The byte coverage follows the merge. It stays null if a router's counters are unknown.
+void ApiMonitor::wait_for_byte_coverage(ResultClient& client, size_t epoch_index,
+                                        int64_t deadline_us) const {
+  const Epoch epoch = deployment_.timing.get_epoch(start_us_) + epoch_index;
+  for (; get_time_us() < deadline_us; usleep(kPollIntervalUs)) {
+    const auto report = client.read_report(epoch, Listing::kNone, /*keeps_json=*/false);
+    if (!report || report->figures.byte_coverage) return;
+  }
+}
+
 std::vector<ObservedEpoch> ApiMonitor::collect_epochs() {
   stop_threads();
+  const int64_t deadline_us = get_time_us() + kByteCoverageTimeoutUs;
   std::vector<ObservedEpoch> results;
   for (size_t index = 0; index < epochs_.size(); ++index) {
     for (size_t collector = 0; collector < deployment_.collectors.size(); ++collector) {
       ResultClient client(deployment_, collector, kPollTimeoutUs);
-      if (try_request([&] { read_final_report(client, collector, index); })) break;
+      const auto read_epoch = [&] {
+        wait_for_byte_coverage(client, index, deadline_us);
+        read_final_report(client, collector, index);
+      };
+      if (try_request(read_epoch)) break;
     }
     results.push_back(std::move(epochs_[index].observed));
   }

@@ -52,6 +52,7 @@ class ApiMonitor {
   void poll_paths(ResultClient& client, size_t collector_index, size_t epoch_index);
   void poll_query(ResultClient& client, size_t collector_index, size_t epoch_index);
   void poll_leader(ResultClient& client, size_t collector_index, size_t epoch_index);
+  void wait_for_byte_coverage(ResultClient& client, size_t epoch_index, int64_t deadline_us) const;
   void read_final_report(ResultClient& client, size_t collector_index, size_t epoch_index);
   void read_report(ResultClient& client, size_t collector_index, size_t epoch_index,
                    ObservedReport::Listing listing);

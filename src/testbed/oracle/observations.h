@@ -22,8 +22,6 @@ struct CoverageFigures {
   std::optional<double> measured_flow_coverage;
   std::optional<std::array<double, 2>> measured_flow_coverage_interval;
   std::optional<double> byte_coverage;
-
-  bool operator==(const CoverageFigures&) const = default;
 };
 
 struct ObservedReport {
@@ -46,7 +44,8 @@ struct ObservedReport {
   bool is_final = false;
   bool is_history_complete = true;
   uint64_t path_count = 0;
-  CoverageFigures figures;
+  CoverageFigures figures;  // Of the latest answer: byte_coverage can change within a revision.
+  double max_byte_coverage = 0;  // Of all answers with this revision.
   std::vector<Gap> gaps;
   Listing listing = Listing::kNone;
   std::vector<Claim> claims;            // Ascending by path_hash.

@@ -68,7 +68,7 @@ class ReportChecker {
       violations_.add_violation("a report has coverage {}, outside [0, 1]", claim.coverage);
     }
     if (report.listing != Listing::kNone) check_claims(report);
-    check_figures(report.figures);
+    check_figures(report);
     check_refusals(report);
     check_fault_gaps(report);
   }
@@ -179,9 +179,9 @@ class ReportChecker {
                       verdict_.true_flow_count);
   }
 
-  void check_figures(const CoverageFigures& figures) {
+  void check_figures(const ObservedReport& report) {
     const uint64_t missing_count = verdict_.missing_flow_count;
-    const double min_coverage = figures.min_coverage.value_or(0);
+    const double min_coverage = report.figures.min_coverage.value_or(0);
     const double admitted_count =
         static_cast<double>(verdict_.true_flow_count) * (1 - min_coverage);
     if (min_coverage >= 1 ? missing_count > 0
@@ -193,9 +193,9 @@ class ReportChecker {
     if (verdict_.sample_divisor > 1 || verdict_.true_byte_count == 0) return;
     const double byte_coverage =
         compute_share(verdict_.merged_byte_count, verdict_.true_byte_count);
-    if (figures.byte_coverage > byte_coverage + kRoundingTolerance) {
+    if (report.max_byte_coverage > byte_coverage + kRoundingTolerance) {
       violations_.add_violation("a report has byte_coverage {}, but the merged rows hold {}",
-                                *figures.byte_coverage, byte_coverage);
+                                report.max_byte_coverage, byte_coverage);
     }
   }
 
