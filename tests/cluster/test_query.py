@@ -69,7 +69,8 @@ host {ipv4} or dst ip {ipv6}
 not ip in [{ipv4} {ipv6}] and ipv6
 dst net {ipv4} 255.255.0.0 or src or dst net {ipv6}/48
 flags S and not flags AFRPU
-not flags A
+not (flags FR and packets > 1)
+not (not flags SF or port 443)
 duration > 100 and bytes >= 2k
 pps > 20 and bps lt 1M
 bpp <= 100

@@ -72,7 +72,7 @@ def prepare_deployment(
     if not collectors.directory.exists():
         collectors.directory.mkdir()
         collectors.initialize_deployment(
-            "--collectors", ",".join(["127.0.0.1"] * shard_count * REPLICA_COUNT)
+            "--collectors", *["127.0.0.1"] * shard_count * REPLICA_COUNT
         )
         with run_shards(collectors, shard_count):
             workload = [arguments.seed, arguments.first_epoch, arguments.routers, arguments.epochs]

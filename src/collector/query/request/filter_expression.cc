@@ -96,7 +96,12 @@ class ExpressionParser {
     if (depth > kMaxFilterDepth) {
       throw InputError("filter is nested more than {} levels deep", kMaxFilterDepth);
     }
-    if (tokens_.accept_keyword({"not", "!"})) return negate_condition(parse_operand(depth + 1));
+    if (tokens_.accept_keyword({"not", "!"})) {
+      is_negated_ = !is_negated_;
+      Condition operand = parse_operand(depth + 1);
+      is_negated_ = !is_negated_;
+      return negate_condition(std::move(operand));
+    }
     if (!tokens_.accept_keyword({"("})) return parse_test();
     Condition condition = parse_disjunction(depth + 1);
     tokens_.expect_keyword(")");
@@ -232,7 +237,11 @@ class ExpressionParser {
 
   Condition parse_flags() {
     if (try_parse_flag_letters(tokens_.peek_token())) {
-      return make_tcp_flag_condition(tokens_.take_value("flags", try_parse_flag_letters), 0);
+      const uint64_t flags = tokens_.take_value("flags", try_parse_flag_letters);
+      if (!is_negated_) return make_tcp_flag_condition(flags, 0);
+      // In nfdump, `not flags AF` excludes the flows with any of the flags.
+      return make_conjunction({negate_condition(make_tcp_flag_condition(0, flags)),
+                               make_equality_condition(Field::kProtocol, IPPROTO_TCP)});
     }
     if (std::ranges::all_of(tokens_.peek_token(), absl::ascii_isalpha)) {
       tokens_.throw_unexpected_token("letters of FSRPAUEC or a number");
@@ -274,6 +283,7 @@ class ExpressionParser {
 
   FilterTokens tokens_;
   const Deployment& deployment_;
+  bool is_negated_ = false;  // Whether an odd number of negations encloses the next token.
 };
 
 }  // namespace
