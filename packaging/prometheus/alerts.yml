@@ -27,14 +27,23 @@ groups:
           summary: "No collector has published a recent coverage report"
           runbook: docs/monitoring.md#reportslate
       # A collector without a quorum keeps exporting its last report, so these use the newest one.
+      # Without a sampled flow, as when no router reports, the mean bound stands in.
       - alert: FlowstitchCoverageLow
-        expr: max(flowstitch_coverage_expected_ratio and topk(1, flowstitch_coverage_epoch_end_seconds)) < 0.999
+        expr: max((flowstitch_coverage_flows_ratio or flowstitch_coverage_expected_ratio) and topk(1, flowstitch_coverage_epoch_end_seconds)) < 0.999
         for: 5m
         labels:
           severity: warning
         annotations:
-          summary: "Expected coverage is {{ $value | humanizePercentage }}"
+          summary: "Only {{ $value | humanizePercentage }} of the flows are held"
           runbook: docs/monitoring.md#coveragelow
+      - alert: FlowstitchByteCoverageLow
+        expr: max(flowstitch_coverage_bytes_ratio and topk(1, flowstitch_coverage_epoch_end_seconds)) < 0.98
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the bytes are proven to be held"
+          runbook: docs/monitoring.md#bytecoveragelow
       - alert: FlowstitchRoutingHistoryIncomplete
         expr: min(flowstitch_routing_history_incomplete and topk(1, flowstitch_coverage_epoch_end_seconds)) == 1
         for: 5m

@@ -20,7 +20,8 @@ EPOCH_END = "coverage_epoch_end_seconds"
 HEALTHY_CHANGES = [
     (EPOCH_END, "-60+60x65"),
     ("certificate_expiry_timestamp_seconds", f"{31 * 86400}x65"),
-    ("coverage_expected_ratio", "0.9995x65"),
+    ("coverage_(flows|bytes)_ratio", "0.9995x65"),
+    ("coverage_expected_ratio", "0.9x65"),
     ("routing_history_incomplete", "0x65"),
     ("collector_has_leader", "1x65"),
     ("pending_uploads", "0x65"),
@@ -34,11 +35,13 @@ CASES = {
     "certificate": ([("certificate_expiry.*feed", f"{29 * 86400}x65")], ["CertificateExpiring"]),
     "reports_stop": ([(EPOCH_END, "0+60x55 3300x9")], ["ReportsLate"]),
     "reports_absent": ([(EPOCH_END, "_")], ["ReportsLate"]),
-    "low_coverage": ([("coverage_expected_ratio", "0.99x65")], ["CoverageLow"]),
+    "low_coverage": ([("coverage_flows_ratio", "0.99x65")], ["CoverageLow"]),
+    "no_sampled_flow": ([("coverage_flows_ratio", "_")], ["CoverageLow"]),
+    "low_byte_coverage": ([("coverage_bytes_ratio", "0.97x65")], ["ByteCoverageLow"]),
     "stale_collector_hides_nothing": (
         [
             STALE_COLLECTOR,
-            ("coverage_expected_ratio.*collector:[12]", "0.99x65"),
+            ("coverage_flows_ratio.*collector:[12]", "0.99x65"),
             ("routing_history_incomplete.*collector:[12]", "1x65"),
         ],
         ["CoverageLow", "RoutingHistoryIncomplete"],
@@ -46,7 +49,7 @@ CASES = {
     "stale_collector_raises_nothing": (
         [
             STALE_COLLECTOR,
-            ("coverage_expected_ratio.*collector:0", "0x65"),
+            ("coverage_flows_ratio.*collector:0", "0x65"),
             ("routing_history_incomplete.*collector:0", "1x65"),
             ("collector_has_leader.*collector:0", "0x65"),
         ],

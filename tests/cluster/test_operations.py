@@ -26,7 +26,7 @@ def test_adding_a_router_renewing_certificates_and_replacing_a_collector_lose_no
         first_epoch = get_current_epoch()
         flows = cluster.send_flows(10_000)
         reports = cluster.wait_for_epochs(first_epoch, has_no_router_gap)
-        assert not reports[0]["is_history_complete"]  # Router c forwards but is not deployed.
+        assert min(report["min_coverage"] for report in reports) < 1  # Router c is not deployed.
 
         cluster.write_inputs(["a", "b", "c"])
         cluster.run_init("--update", cluster.topology_option)

@@ -23,6 +23,8 @@ constexpr int64_t kMaxDelayUs = 8 * kSecondUs;
 constexpr int64_t kPlanTimeLimitUs = kSecondUs;
 constexpr size_t kOverflowInterval = 20;  // Every 20th router sheds flows.
 constexpr size_t kCheckedPathCount = 50;
+constexpr double kSampledFlowShare = 1.0 / 256;
+constexpr uint64_t kSampledFlowCount = 50'000;
 
 controller::TestNetwork load_network(const std::vector<std::string>& arguments) {
   if (arguments.size() == 3) {
@@ -46,17 +48,38 @@ void add_version(EpochInputs& inputs, uint32_t version,
   }
 }
 
+// The audit lists have their real size, but their fingerprints do not follow paths.
+void add_traffic(const Context& context, double flow_count, std::mt19937& random,
+                 EpochInputs& inputs) {
+  pb::Manifest& manifest = inputs.manifests.find(context.router)->second;
+  manifest.add_observed_hops(pack_hops(context.previous, context.next));
+  pb::Measurement& measurement = *manifest.mutable_measurement();
+  measurement.set_begin_us(inputs.start_us);
+  measurement.set_end_us(inputs.start_us + kTiming.epoch_us);
+  measurement.add_contexts()->set_hops(pack_hops(context.previous, context.next));
+  pb::AuditList& list = *measurement.mutable_audit_list();
+  for (int count = std::poisson_distribution(flow_count * kSampledFlowShare)(random); count > 0;
+       --count) {
+    list.add_fingerprints(random() % kSampledFlowCount);
+    list.add_context_indexes(measurement.contexts_size() - 1);
+    list.add_input_ports(0);
+    list.add_ttls(0);
+    list.add_levels(0);
+    list.add_is_interior(!is_router(context.next));
+  }
+}
+
 EpochInputs simulate_epoch(controller::TestNetwork network, double budget) {
   std::mt19937 random(3);
   EpochInputs inputs(kTiming, kFirstTimedEpoch, network.topology);
-  for (RouterId router = 1; router < network.topology.get_router_count(); ++router) {
+  for (RouterId router = 0; router < network.topology.get_router_count(); ++router) {
     inputs.add_manifest(router).set_retained_share(
         router % kOverflowInterval == 0 ? std::uniform_real_distribution(0.8, 1.0)(random) : 1);
   }
   controller::Planner planner;
   controller::Plan plan;
   Link link;
-  std::set<Context> observed_contexts;
+  std::map<Context, double> flow_counts;
   for (uint32_t version = 0; version <= kEventCount; ++version) {
     if (version > 0) {
       if (link.is_up) link = network.topology.links[random() % network.topology.links.size()];
@@ -73,14 +96,10 @@ EpochInputs simulate_epoch(controller::TestNetwork network, double budget) {
                          make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kPlanTimeLimitUs));
     add_version(inputs, version, plan.assignment, random);
     for (const controller::ContextLoad& load : input.loads) {
-      if (load.flow_count > 0) observed_contexts.insert(load.context);
+      if (load.flow_count > 0) flow_counts[load.context] = load.flow_count;
     }
   }
-  for (const Context& context : observed_contexts) {
-    if (const auto entry = inputs.manifests.find(context.router); entry != inputs.manifests.end()) {
-      entry->second.add_observed_hops(pack_hops(context.previous, context.next));
-    }
-  }
+  for (const auto& [context, count] : flow_counts) add_traffic(context, count, random, inputs);
   return inputs;
 }
 
@@ -90,16 +109,15 @@ void check_path(const EpochInputs& inputs, const RoutedPath& path, double covera
   for (const auto& [first_us, last_us] : path.intervals) {
     window_starts_us.insert(first_us);
     for (const RouterId router : path.routers) {
-      const auto entry = inputs.manifests.find(router);
-      if (entry == inputs.manifests.end()) continue;
-      for (const pb::RecordingPeriod& period : entry->second.periods()) {
+      for (const pb::RecordingPeriod& period : inputs.manifests.find(router)->second.periods()) {
         window_starts_us.insert(
             std::clamp(period.end_us() - kTiming.get_guard_us(), first_us, last_us));
       }
     }
   }
-  const double expected = ReferenceCoverage(inputs, {path.routers.begin(), path.routers.end()})
-                              .compute_coverage(window_starts_us);
+  const double expected =
+      ReferenceCoverage(inputs, list_path_contexts({path.routers.begin(), path.routers.end()}))
+          .compute_coverage(window_starts_us);
   if (std::abs(coverage - expected) > 1e-9) {
     throw Error("a path has coverage {}, expected {}", coverage, expected);
   }
@@ -117,6 +135,19 @@ void time_path_listing(const Topology& topology, const EpochReport& report) {
                byte_count >> 10,
                (read_clock_us(CLOCK_PROCESS_CPUTIME_ID) - start_us) / kMillisecondUs);
   }
+}
+
+void time_walk_bounds(const EpochReport& report) {
+  const int64_t start_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID);
+  const NetworkBound bound =
+      compute_network_bound({kTiming, kFirstTimedEpoch, report.get_recordings()});
+  const int64_t pair_start_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID);
+  report.get_pair_bounds();
+  fmt::print(
+      "bound {:.4f} for all walks in {} ms, for each pair in {} ms; {:.4f} for listed paths\n",
+      bound.coverage, (pair_start_us - start_us) / kMillisecondUs,
+      (read_clock_us(CLOCK_PROCESS_CPUTIME_ID) - pair_start_us) / kMillisecondUs,
+      report.get_summary().min_listed_coverage());
 }
 
 void run_benchmark(const std::vector<std::string>& arguments) {
@@ -149,6 +180,7 @@ void run_benchmark(const std::vector<std::string>& arguments) {
     });
   }
   time_path_listing(network.topology, report);
+  time_walk_bounds(report);
   size_t input_bytes = 0;
   for (const StoredObject& object : snapshot.objects) input_bytes += object.content.size();
   fmt::print("{} routers, {} routing states, {} KiB of input, {} paths, {} fully covered\n",

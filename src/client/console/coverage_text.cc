@@ -23,11 +23,55 @@ std::string format_gap_details(const Json& gap) {
     return fmt::format("refused {} flows, {} packets", get_count_text(gap, "refused_flow_count"),
                        get_count_text(gap, "packet_count"));
   }
-  if (reason == "capture_drop") {
-    return fmt::format("dropped {} packets in {:.3f} s", get_count_text(gap, "packet_count"),
-                       seconds);
+  if (reason == "capture_drop" || reason == "address_rewrite") {
+    return fmt::format("{} {} packets in {:.3f} s",
+                       reason == "capture_drop" ? "dropped" : "rewrote",
+                       get_count_text(gap, "packet_count"), seconds);
+  }
+  if (reason == "link_loss") {
+    return fmt::format("about {} or more packets did not reach {}",
+                       get_count_text(gap, "packet_count"),
+                       gap.at("next_router").get<std::string>());
   }
   return reason == "not_recording" ? fmt::format("for {:.3f} s", seconds) : "";
+}
+
+// The expected loss concerns listed paths only, so a loss of 0 does not mean that nothing is lost.
+std::string format_expected_loss(const Json& gap) {
+  return gap.at("path_count") == 0 ? "-" : format_loss(gap.at("expected_loss"));
+}
+
+// Collectors before release 0.4.0 omit the measured figures.
+bool has_figure(const Json& totals, const char* name) {
+  return totals.contains(name) && !totals.at(name).is_null();
+}
+
+std::string format_figure(const Json& totals, const char* name) {
+  return has_figure(totals, name) ? format_coverage(totals.at(name)) : "-";
+}
+
+std::string format_flow_coverage(const Json& totals) {
+  if (!has_figure(totals, "measured_flow_coverage")) return "flows not measured";
+  const Json& interval = totals.at("measured_flow_coverage_interval");
+  return fmt::format("{} of flows (99% interval {} to {})",
+                     format_figure(totals, "measured_flow_coverage"),
+                     format_coverage(interval.at(0)), format_loss(interval.at(1)));
+}
+
+std::string format_measurements(const Json& totals) {
+  return format_flow_coverage(totals) +
+         (has_figure(totals, "byte_coverage")
+              ? fmt::format(", at least {} of bytes", format_figure(totals, "byte_coverage"))
+              : ", bytes not measured");
+}
+
+std::string format_bounds(const Json& totals) {
+  std::string text =
+      fmt::format("at least {} on every path", format_figure(totals, "min_coverage"));
+  if (totals.value("min_listed_coverage", 0.0) > totals.at("min_coverage").get<double>()) {
+    text += fmt::format(", {} on every listed path", format_figure(totals, "min_listed_coverage"));
+  }
+  return text;
 }
 
 std::string format_gaps(const Json& response) {
@@ -37,7 +81,7 @@ std::string format_gaps(const Json& response) {
   for (const Json& gap : gaps) {
     if (rows.size() > kMaxGapRowCount) break;
     rows.push_back({gap.at("router").is_null() ? "-" : gap.at("router"), gap.at("reason"),
-                    format_loss(gap.at("expected_loss")), get_count_text(gap, "path_count"),
+                    format_expected_loss(gap), get_count_text(gap, "path_count"),
                     std::to_string(gap.value("epoch_count", 1)), format_gap_details(gap)});
   }
   const size_t hidden_count = response.value("gap_count", gaps.size()) - (rows.size() - 1);
@@ -46,10 +90,10 @@ std::string format_gaps(const Json& response) {
 }
 
 std::string format_totals(const Json& totals) {
-  return fmt::format(
-      "at least {} on every path, {} expected, {} records{}",
-      format_coverage(totals.at("min_coverage")), format_coverage(totals.at("expected_coverage")),
-      get_count_text(totals, "record_count"), totals.at("is_final") ? "" : " (may be revised)");
+  return fmt::format("Coverage      {}\nBound         {}\nRecords       {}{}\n",
+                     format_measurements(totals), format_bounds(totals),
+                     get_count_text(totals, "record_count"),
+                     totals.at("is_final") ? "" : " (more may arrive)");
 }
 
 std::string format_paths(const Json& paths) {
@@ -70,10 +114,17 @@ std::string format_paths(const Json& paths) {
 }
 
 std::string format_period_heading(const Json& period) {
-  return fmt::format("Period        {} to {}, {} of {} epochs reported\nCoverage      {}\n",
+  return fmt::format("Period        {} to {}, {} of {} epochs reported\n{}",
                      format_time(period.at("start_us")), format_time(period.at("end_us")),
                      get_count_text(period, "reported_epoch_count"),
                      get_count_text(period, "epoch_count"), format_totals(period));
+}
+
+std::string format_gap_line(const Json& gap) {
+  const std::string details = format_gap_details(gap);
+  return fmt::format("Gap: {}{} in {} epoch(s){}\n", gap.at("reason").get<std::string>(),
+                     gap.at("router").is_null() ? "" : " at router " + gap.at("router").dump(),
+                     get_count_text(gap, "epoch_count"), details.empty() ? "" : ", " + details);
 }
 
 }  // namespace
@@ -82,7 +133,7 @@ std::string format_report_text(const std::string& body) {
   const Json report = Json::parse(body);
   const Json& history_reason = report.at("incomplete_history_reason");
   return fmt::format(
-      "Epoch         {}, from {}\nCoverage      {}\nPaths         {} of {} fully covered\n"
+      "Epoch         {}, from {}\n{}Paths         {} of {} fully covered\n"
       "Manifests     {} of {} routers\nRoutes        {}\n{}{}",
       get_count_text(report, "epoch"), format_time(report.at("start_us")), format_totals(report),
       get_count_text(report, "full_path_count"), get_count_text(report, "path_count"),
@@ -93,19 +144,20 @@ std::string format_report_text(const std::string& body) {
 
 std::string format_series_text(const std::string& body) {
   const Json period = Json::parse(body);
-  std::vector<TextRow> rows = {
-      {"EPOCH", "START", "MINIMUM", "EXPECTED", "RECORDS", "PEAK UTILIZATION", "STATE"}};
+  std::vector<TextRow> rows = {{"EPOCH", "START", "FLOWS", "BYTES", "EVERY PATH", "LISTED PATHS",
+                                "RECORDS", "PEAK UTILIZATION", "STATE"}};
   for (const Json& point : period.at("series")) {
     const bool is_reported = point.at("reported_epoch_count") == point.at("epoch_count");
     const std::string open_state = is_reported ? "may be revised" : "no report";
     rows.push_back({get_count_text(point, "first_epoch"), format_time(point.at("start_us")),
-                    format_coverage(point.at("min_coverage")),
-                    format_coverage(point.at("expected_coverage")),
+                    format_figure(point, "measured_flow_coverage"),
+                    format_figure(point, "byte_coverage"), format_figure(point, "min_coverage"),
+                    format_figure(point, "min_listed_coverage"),
                     get_count_text(point, "record_count"),
                     fmt::format("{:.0f}%", 100 * point.at("peak_utilization").get<double>()),
                     point.at("is_final") ? "final" : open_state});
   }
-  return format_period_heading(period) + "\n" + format_text_table("<<>>>><", rows) +
+  return format_period_heading(period) + "\n" + format_text_table("<<>>>>>><", rows) +
          format_gaps(period);
 }
 
@@ -114,33 +166,26 @@ std::string format_period_text(const std::string& body) {
   std::string text = format_period_heading(period);
   const Json& series = period.at("series");
   if (series.size() > 1 && series.back().at("epoch_count") == 1) {
-    text += fmt::format("Last epoch    {}\n", format_totals(series.back()));
+    text += fmt::format("Last epoch    {}\n", format_measurements(series.back()));
   }
   return text + format_gaps(period);
 }
 
 std::string format_query_summary(const std::string& summary_json) {
-  constexpr size_t kMaxListedGapCount = 10;
+  constexpr size_t kMaxListedGapCount = 5;
   const auto coverage = Json::parse(summary_json).at("coverage");
-  std::string text =
-      fmt::format("Coverage from {} to {}: {} of flows expected, at least {} on every path\n",
-                  format_time(coverage.at("start_us")), format_time(coverage.at("end_us")),
-                  format_coverage(coverage.at("expected_coverage")),
-                  format_coverage(coverage.at("min_coverage")));
+  std::string text = fmt::format(
+      "Coverage from {} to {}: {}; {}\n", format_time(coverage.at("start_us")),
+      format_time(coverage.at("end_us")), format_measurements(coverage), format_bounds(coverage));
   if (!coverage.at("is_final")) text += "More records may still arrive for this period.\n";
   const uint64_t unreported_count = coverage.at("epoch_count").get<uint64_t>() -
                                     coverage.at("reported_epoch_count").get<uint64_t>();
-  if (unreported_count > 0)
+  if (unreported_count > 0) {
     text += fmt::format("Gap: {} epoch(s) have no report\n", unreported_count);
+  }
   const Json& gaps = coverage.at("gaps");
   const size_t listed_count = std::min(gaps.size(), kMaxListedGapCount);
-  for (size_t index = 0; index < listed_count; ++index) {
-    const Json& gap = gaps[index];
-    text +=
-        fmt::format("Gap: {}{} in {} epoch(s), {} of flows\n", gap.at("reason").get<std::string>(),
-                    gap.at("router").is_null() ? "" : " at router " + gap.at("router").dump(),
-                    gap.at("epoch_count").get<uint64_t>(), format_loss(gap.at("expected_loss")));
-  }
+  for (size_t index = 0; index < listed_count; ++index) text += format_gap_line(gaps[index]);
   if (const size_t gap_count = coverage.at("gap_count"); gap_count > listed_count) {
     text += fmt::format("{} more gaps; see `flowstitch coverage`.\n", gap_count - listed_count);
   }

@@ -1,5 +1,5 @@
 add_module(
-  MODULES collector/coverage collector/versions common/api_client common/formats
+  MODULES collector/coverage collector/merge collector/versions common/api_client common/formats
   TEST_MODULES client/console)
 target_compile_definitions(flowstitch_collector_api PRIVATE FLOWSTITCH_VERSION="${PROJECT_VERSION}")
 

@@ -15,20 +15,39 @@ using Json = nlohmann::ordered_json;
 
 constexpr size_t kMaxPeriodGapCount = 100;
 
-struct PeriodGap {
-  pb::Gap total;
-  uint64_t epoch_count = 0;
-};
-
 Json describe_gap(const Deployment& deployment, const pb::Gap& gap) {
-  return {{"router", describe_router(deployment, gap.router())},
-          {"reason", get_reason_name(gap.reason())},
-          {"expected_loss", gap.expected_loss()},
-          {"path_count", gap.path_count()},
-          {"refused_flow_count", gap.refused_flow_count()},
-          {"refused_byte_count", gap.refused_byte_count()},
-          {"packet_count", gap.packet_count()},
-          {"duration_us", gap.duration_us()}};
+  Json result = {{"router", describe_router(deployment, gap.router())},
+                 {"reason", get_reason_name(gap.reason())},
+                 {"expected_loss", gap.expected_loss()},
+                 {"path_count", gap.path_count()},
+                 {"refused_flow_count", gap.refused_flow_count()},
+                 {"refused_byte_count", gap.refused_byte_count()},
+                 {"packet_count", gap.packet_count()},
+                 {"duration_us", gap.duration_us()}};
+  if (gap.reason() == pb::Gap::LINK_LOSS) {
+    result["next_router"] = describe_router(deployment, gap.next_router());
+  }
+  return result;
+}
+
+template <typename Value>
+Json describe_optional(const std::optional<Value>& value) {
+  return value ? Json(*value) : Json();
+}
+
+void add_figures(const CoverageTotals& totals, Json& object) {
+  const auto& flows = totals.flow_coverage;
+  object["record_count"] = totals.record_count;
+  object["peak_utilization"] = totals.peak_utilization;
+  object["measured_flow_coverage"] = flows ? Json(flows->coverage) : Json();
+  object["measured_flow_coverage_interval"] =
+      flows ? Json::array({flows->lower_limit, flows->upper_limit}) : Json();
+  object["sampled_flow_count"] = flows ? flows->sampled_flow_count : 0;
+  object["byte_coverage"] = describe_optional(totals.byte_coverage);
+  object["min_coverage"] = totals.get_min_coverage();
+  object["min_listed_coverage"] = totals.min_listed_coverage;
+  object["unlisted_path_coverage"] = totals.unlisted_path_coverage;
+  object["expected_coverage"] = totals.expected_coverage;
 }
 
 Json describe_ranges(const HashRanges& ranges) {
@@ -68,34 +87,6 @@ Json describe_hop(const Deployment& deployment, const EpochRecordings& recording
   return hop;
 }
 
-// By descending loss.
-std::vector<PeriodGap> total_gaps(const EpochRange& range,
-                                  std::span<const CoverageSummaryPointer> summaries) {
-  std::vector<PeriodGap> gaps;
-  std::unordered_map<uint64_t, size_t> indexes;
-  for (const CoverageSummaryPointer& summary : summaries) {
-    for (const pb::Gap& gap : summary->gaps()) {
-      const uint64_t key = uint64_t{gap.router()} << 32 | static_cast<uint32_t>(gap.reason());
-      const size_t index = indexes.try_emplace(key, gaps.size()).first->second;
-      if (index == gaps.size()) gaps.emplace_back();
-      ++gaps[index].epoch_count;
-      pb::Gap& total = gaps[index].total;
-      total.set_router(gap.router());
-      total.set_reason(gap.reason());
-      total.set_path_count(std::max(total.path_count(), gap.path_count()));
-      total.set_expected_loss(total.expected_loss() +
-                              gap.expected_loss() / static_cast<double>(range.get_epoch_count()));
-      total.set_refused_flow_count(total.refused_flow_count() + gap.refused_flow_count());
-      total.set_refused_byte_count(total.refused_byte_count() + gap.refused_byte_count());
-      total.set_packet_count(total.packet_count() + gap.packet_count());
-      total.set_duration_us(total.duration_us() + gap.duration_us());
-    }
-  }
-  std::ranges::stable_sort(gaps, std::greater{},
-                           [](const PeriodGap& gap) { return gap.total.expected_loss(); });
-  return gaps;
-}
-
 }  // namespace
 
 Json describe_router(const Deployment& deployment, uint32_t router) {
@@ -105,10 +96,8 @@ Json describe_router(const Deployment& deployment, uint32_t router) {
 }
 
 Json describe_summary(const Deployment& deployment, const pb::CoverageSummary& summary) {
-  Json gaps = Json::array();
-  for (const pb::Gap& gap : summary.gaps()) gaps.push_back(describe_gap(deployment, gap));
   const std::string& incomplete_reason = summary.incomplete_history_reason();
-  return {
+  Json report = {
       {"epoch", summary.epoch()},
       {"start_us", deployment.timing.get_start_us(summary.epoch())},
       {"end_us", deployment.timing.get_end_us(summary.epoch())},
@@ -118,56 +107,48 @@ Json describe_summary(const Deployment& deployment, const pb::CoverageSummary& s
       {"incomplete_history_reason", incomplete_reason.empty() ? Json() : Json(incomplete_reason)},
       {"manifest_count", summary.manifest_count()},
       {"router_count", summary.router_count()},
-      {"record_count", summary.record_count()},
-      {"peak_utilization", summary.peak_utilization()},
       {"path_count", summary.path_count()},
-      {"full_path_count", summary.full_path_count()},
-      {"min_coverage", get_min_coverage(summary)},
-      {"expected_coverage", summary.expected_coverage()},
-      {"gaps", std::move(gaps)}};
+      {"full_path_count", summary.full_path_count()}};
+  add_figures(sum_figures(std::array{EpochFigures(summary)}, 1), report);
+  Json& gaps = report["gaps"] = Json::array();
+  for (const pb::Gap& gap : summary.gaps()) gaps.push_back(describe_gap(deployment, gap));
+  return report;
 }
 
 Json describe_period_totals(const Timing& timing, const EpochRange& range,
-                            std::span<const CoverageSummaryPointer> summaries) {
-  bool is_final = !summaries.empty() && summaries.size() == range.get_epoch_count();
-  double min_coverage = is_final ? 1 : 0;
-  double coverage_sum = 0;
-  double peak_utilization = 0;
-  uint64_t record_count = 0;
-  const pb::CoverageSummary* worst = nullptr;
-  for (const CoverageSummaryPointer& summary : summaries) {
-    is_final = is_final && summary->is_final();
-    min_coverage = std::min(min_coverage, get_min_coverage(*summary));
-    coverage_sum += summary->expected_coverage();
-    peak_utilization = std::max(peak_utilization, summary->peak_utilization());
-    record_count += summary->record_count();
-    if (!worst || summary->expected_coverage() < worst->expected_coverage()) worst = summary.get();
-  }
+                            const CoveragePeriod& period) {
   const uint64_t epoch_count = range.get_epoch_count();
-  return {{"start_us", timing.get_start_us(range.first)},
-          {"end_us", timing.get_start_us(range.first + epoch_count)},
-          {"first_epoch", range.first},
-          {"epoch_count", epoch_count},
-          {"reported_epoch_count", summaries.size()},
-          {"worst_epoch", worst ? Json(worst->epoch()) : Json()},
-          {"is_final", is_final},
-          {"record_count", record_count},
-          {"peak_utilization", peak_utilization},
-          {"min_coverage", min_coverage},
-          {"expected_coverage", coverage_sum / std::max(static_cast<double>(epoch_count), 1.0)}};
+  const std::span<const EpochFigures> epochs = period.find_epochs(range);
+  const CoverageTotals totals = sum_figures(epochs, epoch_count);
+  Json result = {{"start_us", timing.get_start_us(range.first)},
+                 {"end_us", timing.get_start_us(range.first + epoch_count)},
+                 {"first_epoch", range.first},
+                 {"epoch_count", epoch_count},
+                 {"reported_epoch_count", epochs.size()},
+                 {"worst_epoch", describe_optional(totals.worst_epoch)},
+                 {"is_final", period.is_final(range)}};
+  add_figures(totals, result);
+  return result;
 }
 
 Json describe_period(const Deployment& deployment, const EpochRange& range,
-                     std::span<const CoverageSummaryPointer> summaries) {
-  Json period = describe_period_totals(deployment.timing, range, summaries);
-  std::vector<PeriodGap> gaps = total_gaps(range, summaries);
-  period["gap_count"] = gaps.size();
+                     const CoveragePeriod& period) {
+  Json result = describe_period_totals(deployment.timing, range, period);
+  std::vector<PeriodGap> gaps = period.rank_gaps();
+  result["gap_count"] = gaps.size();
   gaps.resize(std::min(gaps.size(), kMaxPeriodGapCount));
-  Json& list = period["gaps"] = Json::array();
-  for (const PeriodGap& gap : gaps) {
-    list.emplace_back(describe_gap(deployment, gap.total))["epoch_count"] = gap.epoch_count;
+  Json& list = result["gaps"] = Json::array();
+  for (auto& [total, epoch_count] : gaps) {
+    total.set_expected_loss(total.expected_loss() / static_cast<double>(range.get_epoch_count()));
+    list.emplace_back(describe_gap(deployment, total))["epoch_count"] = epoch_count;
   }
-  return period;
+  return result;
+}
+
+Json describe_intervals(std::span<const TimeInterval> intervals) {
+  Json list = Json::array();
+  for (const auto& [first_us, last_us] : intervals) list.push_back({first_us, last_us + 1});
+  return list;
 }
 
 Json describe_path(const Deployment& deployment, const EpochReport& report,
@@ -176,6 +157,7 @@ Json describe_path(const Deployment& deployment, const EpochReport& report,
   const PathEvaluation evaluation = PathEvaluator(recordings).evaluate_path(path);
   Json result = {{"routers", Json::array()},
                  {"coverage", evaluation.coverage},
+                 {"routed_intervals_us", describe_intervals(path.intervals)},
                  {"uncovered_ranges", describe_ranges(evaluation.uncovered_ranges)},
                  {"losses", Json::array()}};
   for (const PathLoss& loss : evaluation.losses) {
@@ -186,14 +168,33 @@ Json describe_path(const Deployment& deployment, const EpochReport& report,
          {"reason", get_reason_name(gap ? gap->reason() : pb::Gap::UNASSIGNED)},
          {"share", loss.share}});
   }
-  for (const TimeInterval& interval : path.intervals) {
-    result["routed_intervals_us"].push_back({interval.first_us, interval.last_us + 1});
-  }
   for (size_t hop_index = 0; hop_index < path.routers.size(); ++hop_index) {
     result["routers"].push_back(describe_router(deployment, path.routers[hop_index]));
     result["hops"].push_back(describe_hop(deployment, recordings, path.get_context(hop_index)));
   }
   return result;
+}
+
+Json describe_pairs(const Deployment& deployment, const EpochReport& report) {
+  const std::vector<RouterId>& routers = report.get_edge_routers();
+  Json names = Json::array();
+  Json rows = Json::array();
+  Json listed_rows = Json::array();
+  for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
+    names.push_back(describe_router(deployment, routers[ingress]));
+    const std::vector<double>& bounds = report.get_pair_bounds()[ingress];
+    Json& row = rows.emplace_back();
+    Json& listed_row = listed_rows.emplace_back();
+    for (size_t egress = 0; egress < routers.size(); ++egress) {
+      const auto coverage = report.get_pair_coverage(routers[ingress], routers[egress]);
+      row.push_back(coverage ? Json(std::min(*coverage, bounds[egress])) : Json());
+      listed_row.push_back(describe_optional(coverage));
+    }
+  }
+  return {{"epoch", report.get_summary().epoch()},
+          {"routers", std::move(names)},
+          {"min_coverage", std::move(rows)},
+          {"min_listed_coverage", std::move(listed_rows)}};
 }
 
 Json describe_routers(const Deployment& deployment, const EpochReport& report) {

@@ -4,8 +4,8 @@
 #include <nlohmann/json_fwd.hpp>
 #include <span>
 
+#include "collector/coverage/coverage_totals.h"
 #include "collector/coverage/epoch_report.h"
-#include "collector/coverage/summary_cache.h"
 #include "common/api/time_range.h"
 #include "common/config/deployment.h"
 
@@ -17,17 +17,20 @@ nlohmann::ordered_json describe_router(const Deployment& deployment, uint32_t ro
 nlohmann::ordered_json describe_summary(const Deployment& deployment,
                                         const pb::CoverageSummary& summary);
 
-// `summaries` are those of the reported epochs of `range`; the other epochs have coverage 0.
+// An epoch of `range` that `period` lacks has coverage 0.
 nlohmann::ordered_json describe_period_totals(const Timing& timing, const EpochRange& range,
-                                              std::span<const CoverageSummaryPointer> summaries);
-// The totals and the largest gaps.
+                                              const CoveragePeriod& period);
+// The totals and the largest gaps. `range` must include every epoch of `period`.
 nlohmann::ordered_json describe_period(const Deployment& deployment, const EpochRange& range,
-                                       std::span<const CoverageSummaryPointer> summaries);
+                                       const CoveragePeriod& period);
 
+// Half-open intervals.
+nlohmann::ordered_json describe_intervals(std::span<const TimeInterval> intervals);
 // With the ranges of each hop and the reasons for the loss.
 nlohmann::ordered_json describe_path(const Deployment& deployment, const EpochReport& report,
                                      const RoutedPath& path);
 
+nlohmann::ordered_json describe_pairs(const Deployment& deployment, const EpochReport& report);
 nlohmann::ordered_json describe_routers(const Deployment& deployment, const EpochReport& report);
 
 }  // namespace flowstitch::collector

@@ -11,7 +11,7 @@ namespace flowstitch::collector {
 // The coverage of a range of epochs. An epoch without a report has coverage 0.
 struct PeriodCoverage {
   double min_coverage = 0;       // A lower bound for every path in every epoch.
-  double expected_coverage = 0;  // The mean over epochs and ingress-egress pairs.
+  double expected_coverage = 0;  // The mean bound of the listed paths, weighted by flows.
   std::string json;              // An object with all figures, the period and its gaps.
   std::optional<Epoch> first_reported_epoch;
   // The estimated share of the flows that are held, and its 99% confidence interval. Empty if no
@@ -20,6 +20,7 @@ struct PeriodCoverage {
   std::optional<std::array<double, 2>> measured_flow_coverage_interval;
   // A lower bound. Empty if an epoch's ingress bytes are unknown or it has not been merged yet.
   std::optional<double> byte_coverage;
+  bool awaits_byte_coverage = false;  // An epoch has not been merged yet, so ask again later.
 };
 
 // Tells queries and bills how much of a period the cluster holds. Thread-safe. Both methods throw

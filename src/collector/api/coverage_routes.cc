@@ -12,7 +12,7 @@ namespace flowstitch::collector {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using ReportHandler = ApiResponse (*)(const Deployment&, const EpochReportPointer&,
+using ReportHandler = ApiResponse (*)(const CoverageSources&, const EpochReportPointer&,
                                       const ApiRequest&);
 
 constexpr int64_t kDefaultEpochCount = 60;
@@ -28,24 +28,21 @@ ApiResponse serve_period(const CoverageSources& sources, const ApiRequest& reque
                                        kDefaultEpochCount * timing.epoch_us);
   const auto point_count = static_cast<uint64_t>(
       request.get_integer("points", 1, kMaxPointCount).value_or(kDefaultPointCount));
-  const auto summaries = sources.reports.get_summaries(
-      std::max(range.first, sources.get_first_retained_epoch()), range.last);
-  if (!summaries.empty() && !request.get_text("epoch")) {
-    if (!request.get_text("from")) range.first = summaries.front()->epoch();
+  const CoveragePeriod period = sources.periods.read_period(
+      {std::max(range.first, sources.get_first_retained_epoch()), range.last});
+  if (const auto epochs = period.get_epochs(); !epochs.empty() && !request.get_text("epoch")) {
+    if (!request.get_text("from")) range.first = epochs.front().epoch;
     // The report of the last ended epoch may be about to be published.
-    if (!request.get_text("to") && summaries.back()->epoch() + 1 == range.last) --range.last;
+    if (!request.get_text("to") && epochs.back().epoch + 1 == range.last) --range.last;
   }
-  Json period = describe_period(context.deployment, range, summaries);
-  Json& series = period["series"] = Json::array();
+  Json result = describe_period(context.deployment, range, period);
+  Json& series = result["series"] = Json::array();
   const uint64_t step = (range.get_epoch_count() + point_count - 1) / point_count;
-  auto begin = summaries.begin();
   for (Epoch first = range.first; first <= range.last; first += step) {
-    const Epoch last = std::min(first + step - 1, range.last);
-    const auto end = std::ranges::upper_bound(summaries, last, {}, &pb::CoverageSummary::epoch);
-    series.push_back(describe_period_totals(timing, {first, last}, {begin, end}));
-    begin = end;
+    const EpochRange part{first, std::min(first + step - 1, range.last)};
+    series.push_back(describe_period_totals(timing, part, period));
   }
-  return {format_json(period)};
+  return {format_json(result)};
 }
 
 PathSelection parse_path_selection(const Deployment& deployment, const ApiRequest& request) {
@@ -66,10 +63,12 @@ PathSelection parse_path_selection(const Deployment& deployment, const ApiReques
           request.get_flag("details")};
 }
 
-ApiResponse serve_paths(const Deployment& deployment, const EpochReportPointer& report,
+ApiResponse serve_paths(const CoverageSources& sources, const EpochReportPointer& report,
                         const ApiRequest& request) {
-  std::string summary = format_json(describe_summary(deployment, report->get_summary()));
+  const Deployment& deployment = sources.context.deployment;
   const PathSelection selection = parse_path_selection(deployment, request);
+  std::string summary =
+      format_json(describe_summary(deployment, *sources.summaries.summarize_report(*report)));
   summary.pop_back();
   return {.write_body = [&deployment, report, selection, summary](const ByteSink& sink) {
     sink(summary + ",\"paths\":[");
@@ -78,32 +77,20 @@ ApiResponse serve_paths(const Deployment& deployment, const EpochReportPointer& 
   }};
 }
 
-ApiResponse serve_pairs(const Deployment& deployment, const EpochReportPointer& report,
+ApiResponse serve_pairs(const CoverageSources& sources, const EpochReportPointer& report,
                         const ApiRequest& /*request*/) {
-  Json names = Json::array();
-  Json rows = Json::array();
-  for (const RouterId ingress : report->get_edge_routers()) {
-    names.push_back(describe_router(deployment, ingress));
-    Json& row = rows.emplace_back();
-    for (const RouterId egress : report->get_edge_routers()) {
-      const auto coverage = report->get_pair_coverage(ingress, egress);
-      row.push_back(coverage ? Json(*coverage) : Json());
-    }
-  }
-  return {format_json({{"epoch", report->get_summary().epoch()},
-                       {"routers", std::move(names)},
-                       {"min_coverage", std::move(rows)}})};
+  return {format_json(describe_pairs(sources.context.deployment, *report))};
 }
 
-ApiResponse serve_routers(const Deployment& deployment, const EpochReportPointer& report,
+ApiResponse serve_routers(const CoverageSources& sources, const EpochReportPointer& report,
                           const ApiRequest& /*request*/) {
   return {format_json({{"epoch", report->get_summary().epoch()},
-                       {"routers", describe_routers(deployment, *report)}})};
+                       {"routers", describe_routers(sources.context.deployment, *report)}})};
 }
 
 Epoch select_epoch(const CoverageSources& sources, const ApiRequest& request) {
   sources.reports.wait_for_publication_time();
-  if (!request.get_text("epoch")) return sources.reports.find_latest_epoch();
+  if (!request.get_text("epoch")) return sources.summaries.find_latest_epoch();
   const ApiContext& context = sources.context;
   return parse_epoch_range(request, context.deployment.timing, context.get_time_us(), 0).first;
 }
@@ -124,7 +111,7 @@ ApiResponse serve_epoch(const CoverageSources& sources, ReportHandler handler,
   if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
   const EpochReportPointer report = sources.reports.get_report(epoch);
   if (!report) return make_unpublished_response(epoch);
-  return handler(sources.context.deployment, report, request);
+  return handler(sources, report, request);
 }
 
 ApiResponse serve_report(const CoverageSources& sources, const ApiRequest& request) {
@@ -134,7 +121,7 @@ ApiResponse serve_report(const CoverageSources& sources, const ApiRequest& reque
   }
   const Epoch epoch = select_epoch(sources, request);
   if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
-  const CoverageSummaryPointer summary = sources.reports.get_summary(epoch);
+  const CoverageSummaryPointer summary = sources.summaries.get_summary(epoch);
   if (!summary) return make_unpublished_response(epoch);
   return {format_json(describe_summary(sources.context.deployment, *summary))};
 }
@@ -168,7 +155,7 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
            "Coverage of each ingress-egress pair in one epoch",
            {epoch},
            bind_report(serve_pairs),
-           "A matrix of lower bounds with one row per ingress router"},
+           "Two matrices of lower bounds, with one row per ingress router"},
           {"GET",
            "/v1/report/routers",
            "Flow table utilization in one epoch",
@@ -179,10 +166,21 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
   const Epoch first = find_first_retained_epoch(range.first);
-  const auto summaries = reports_.get_summaries(first, range.last);
-  const Json period = describe_period(context_.deployment, range, summaries);
-  return {period["min_coverage"], period["expected_coverage"], format_json(period),
-          summaries.empty() ? std::nullopt : std::optional(summaries.front()->epoch())};
+  const CoveragePeriod period = periods_.read_period({first, range.last}, {kQueryMergeWait});
+  const CoverageTotals totals = sum_figures(period.get_epochs(), range.get_epoch_count());
+  PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),
+                          .expected_coverage = totals.expected_coverage,
+                          .json = format_json(describe_period(context_.deployment, range, period)),
+                          .byte_coverage = totals.byte_coverage};
+  if (!period.get_epochs().empty()) coverage.first_reported_epoch = period.get_epochs()[0].epoch;
+  if (const auto& flows = totals.flow_coverage) {
+    coverage.measured_flow_coverage = flows->coverage;
+    coverage.measured_flow_coverage_interval = {flows->lower_limit, flows->upper_limit};
+  }
+  coverage.awaits_byte_coverage = std::ranges::any_of(period.get_epochs(), [](const auto& epoch) {
+    return epoch.ingress_bytes && !epoch.merged_byte_count;
+  });
+  return coverage;
 }
 
 Epoch ClusterCoverage::find_first_retained_epoch(Epoch first) const {

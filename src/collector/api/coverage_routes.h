@@ -2,7 +2,7 @@
 
 #include "collector/api/api_context.h"
 #include "collector/api/coverage_provider.h"
-#include "collector/coverage/report_service.h"
+#include "collector/coverage/period_service.h"
 
 namespace flowstitch::collector {
 
@@ -10,6 +10,8 @@ namespace flowstitch::collector {
 struct CoverageSources {
   const ApiContext& context;
   ReportService& reports;
+  SummaryService& summaries;
+  PeriodService& periods;
   // Earlier epochs get no report, because another shard has deleted its flows. Must not block.
   std::function<Epoch()> get_first_retained_epoch;
 };
@@ -19,15 +21,15 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources);
 
 class ClusterCoverage final : public CoverageProvider {
  public:
-  ClusterCoverage(const ApiContext& context, ReportService& reports)
-      : context_(context), reports_(reports) {}
+  ClusterCoverage(const ApiContext& context, PeriodService& periods)
+      : context_(context), periods_(periods) {}
 
   PeriodCoverage get_period_coverage(const EpochRange& range) const override;
   Epoch find_first_retained_epoch(Epoch first) const override;
 
  private:
   const ApiContext& context_;
-  ReportService& reports_;
+  PeriodService& periods_;
 };
 
 }  // namespace flowstitch::collector

@@ -18,8 +18,9 @@ class PathWriter {
   PathWriter(const Deployment& deployment, const EpochReport& report, bool has_details,
              const ByteSink& sink)
       : deployment_(deployment), report_(report), has_details_(has_details), sink_(sink) {
-    for (const auto& router : deployment.routers)
+    for (const auto& router : deployment.routers) {
       names_.push_back(format_json_string(router.name) + ',');
+    }
   }
 
   void write_path(const RoutedPath& path, double coverage) {
@@ -32,9 +33,10 @@ class PathWriter {
       buffer_.pop_back();
       if (coverage != last_coverage_) {
         last_coverage_ = coverage;
-        coverage_text_ = fmt::format("],\"coverage\":{}}}", coverage);
+        coverage_text_ = fmt::format("],\"coverage\":{}", coverage);
       }
       buffer_ += coverage_text_;
+      buffer_ += format_period(path.intervals);
     }
     if (buffer_.size() >= kChunkBytes) flush_buffer();
   }
@@ -45,6 +47,16 @@ class PathWriter {
   }
 
  private:
+  // The end of a line. It names no period for a path that was routed throughout the epoch.
+  const std::string& format_period(std::span<const TimeInterval> intervals) {
+    if (std::ranges::equal(intervals, last_intervals_)) return period_text_;
+    last_intervals_.assign(intervals.begin(), intervals.end());
+    const int64_t duration_us = intervals[0].last_us + 1 - intervals[0].first_us;
+    if (duration_us == deployment_.timing.epoch_us) return period_text_ = "}";
+    return period_text_ =
+               ",\"routed_intervals_us\":" + format_json(describe_intervals(intervals)) + "}";
+  }
+
   const Deployment& deployment_;
   const EpochReport& report_;
   const bool has_details_;
@@ -53,6 +65,8 @@ class PathWriter {
   std::string_view separator_ = "\n";
   double last_coverage_ = -1;
   std::string coverage_text_;
+  std::vector<TimeInterval> last_intervals_;
+  std::string period_text_;
   std::string buffer_;
 };
 

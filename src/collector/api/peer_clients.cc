@@ -7,7 +7,7 @@
 namespace flowstitch::collector {
 namespace {
 
-constexpr int64_t kStatusTimeoutUs = kSecondUs;
+constexpr int64_t kReplicaTimeoutUs = kSecondUs;
 
 }  // namespace
 
@@ -31,14 +31,16 @@ void PeerClients::call_shard(uint16_t shard, const ApiRequest& request,
   shard_clients_.at(shard).stream(request, sink);
 }
 
-std::string PeerClients::fetch_replica_status(uint16_t collector_index) const {
+std::string PeerClients::fetch_from_replica(uint16_t collector_index,
+                                            const ApiRequest& request) const {
   check_partition();
   HttpClient client({.address = deployment_.collectors.at(collector_index).api_address,
                      .tls = {.authority_path = deployment_.get_authority_path()},
                      .bearer_token = token_,
-                     .connect_timeout_us = kStatusTimeoutUs,
-                     .read_timeout_us = kStatusTimeoutUs});
-  HttpResponse response = client.send_request({.path = "/v1/replica"});
+                     .connect_timeout_us = kReplicaTimeoutUs,
+                     .read_timeout_us = kReplicaTimeoutUs});
+  HttpResponse response = client.send_request(
+      {.path = request.path, .parameters = {request.parameters.begin(), request.parameters.end()}});
   if (response.status != kHttpOk) throw Error("{}", parse_error_body(response.body));
   return std::move(response.body);
 }

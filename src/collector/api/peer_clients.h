@@ -17,8 +17,13 @@ class PeerClients {
   // Implements ApiContext::call_shard.
   void call_shard(uint16_t shard, const ApiRequest& request, const ByteSink& sink) const;
 
+  // Asks one collector, with short timeouts, and returns the response body. Throws Error.
+  std::string fetch_from_replica(uint16_t collector_index, const ApiRequest& request) const;
+
   // Implements StatusSources::fetch_replica_status.
-  std::string fetch_replica_status(uint16_t collector_index) const;
+  std::string fetch_replica_status(uint16_t collector_index) const {
+    return fetch_from_replica(collector_index, {.path = "/v1/replica"});
+  }
 
  private:
   void check_partition() const;

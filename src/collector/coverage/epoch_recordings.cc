@@ -1,6 +1,7 @@
 #include "collector/coverage/epoch_recordings.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -30,6 +31,7 @@ using PeriodsByContext = std::map<uint32_t, std::vector<AssignedPeriod>>;
 DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object) {
   DecodedManifest decoded{object.id, parse_proto<pb::Manifest>(object.content.view())};
   pb::Manifest& manifest = decoded.manifest;
+  manifest.clear_measurement();
   const auto is_within_epoch = [&](const auto& period) {
     return timing.get_start_us(object.id.epoch) <= period.begin_us() &&
            period.begin_us() <= period.end_us() &&
@@ -75,8 +77,7 @@ void add_assigned_periods(const DecodedManifest& decoded, bool is_counted,
   }
 }
 
-template <typename Periods>
-int64_t measure_union_us(const Periods& periods) {
+int64_t measure_union_us(const auto& periods) {
   HashRanges intervals;
   for (const auto& period : periods) {
     intervals.push_back(
@@ -85,45 +86,32 @@ int64_t measure_union_us(const Periods& periods) {
   return static_cast<int64_t>(count_hashes(normalize_ranges(std::move(intervals))));
 }
 
+// Whether a router with this gap may have forwarded packets that its manifests do not show.
+bool hides_contexts(pb::Gap::Reason reason) {
+  return reason != pb::Gap::OVERFLOW && reason != pb::Gap::HASH_KEY &&
+         reason != pb::Gap::MISSING_BATCH;
+}
+
 class RecordingsReader {
  public:
   RecordingsReader(const CoverageConfig& config, const EpochSnapshot& snapshot)
-      : config_(config), snapshot_(snapshot), router_gaps_(config.router_count) {
+      : config_(config),
+        snapshot_(snapshot),
+        manifests_(config.router_count),
+        is_fenced_(config.router_count),
+        router_gaps_(config.router_count) {
     recordings_.routers.resize(config.router_count);
   }
 
   EpochRecordings read_all() {
-    std::vector<std::vector<DecodedManifest>> manifests(config_.router_count);
-    std::vector<bool> is_fenced(config_.router_count);
-    std::map<uint32_t, size_t> key_counts;
-    for (const StoredObject& object : snapshot_.objects) {
-      const ObjectId& id = object.id;
-      if (id.kind == ObjectKind::kFence && id.sequence < config_.router_count) {
-        is_fenced[id.sequence] = true;
-      }
-      if (id.kind != ObjectKind::kManifest || id.source >= config_.router_count) continue;
-      recordings_.routers[id.source].has_manifest = true;
-      try {
-        manifests[id.source].push_back(decode_manifest(config_.timing, object));
-      } catch (const InputError&) {
-        get_gap(id.source, pb::Gap::INVALID_MANIFEST);
-        continue;
-      }
-      const uint32_t key_id = manifests[id.source].back().manifest.hash_key_id();
-      ++key_counts[key_id];
-      if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
-    }
+    decode_objects();
     run_tasks(config_.router_count, {config_.thread_count},
-              [&](size_t index, size_t /*thread_index*/) {
-                const auto router = static_cast<RouterId>(index);
-                if (!recordings_.routers[router].has_manifest) {
-                  get_gap(router, is_fenced[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
-                }
-                if (!manifests[router].empty()) add_router(router, manifests[router]);
-              });
+              [&](size_t index, size_t /*thread_index*/) { add_router(index); });
     for (const auto& gaps : router_gaps_) {
       for (const auto& [reason, gap] : gaps) {
-        recordings_.routers[gap.router()].gap_indexes.push_back(recordings_.gaps.size());
+        RouterRecording& router = recordings_.routers[gap.router()];
+        router.gap_indexes.push_back(recordings_.gaps.size());
+        router.has_observed_all = router.has_observed_all && !hides_contexts(reason);
         recordings_.gaps.push_back(gap);
       }
     }
@@ -136,32 +124,63 @@ class RecordingsReader {
   }
 
  private:
-  // Adds the gap if it is new.
-  pb::Gap& get_gap(RouterId router, pb::Gap::Reason reason) {
-    pb::Gap& gap = router_gaps_[router][reason];
-    gap.set_router(router);
-    gap.set_reason(reason);
-    return gap;
+  // Also finds the most common hash key.
+  void decode_objects() {
+    std::map<uint32_t, size_t> key_counts;
+    for (const StoredObject& object : snapshot_.objects) {
+      const ObjectId& id = object.id;
+      if (id.kind == ObjectKind::kFence && id.sequence < config_.router_count) {
+        is_fenced_[id.sequence] = true;
+      }
+      if (id.kind != ObjectKind::kManifest || id.source >= config_.router_count) continue;
+      recordings_.routers[id.source].has_manifest = true;
+      try {
+        manifests_[id.source].push_back(decode_manifest(config_.timing, object));
+      } catch (const InputError&) {
+        find_or_add_gap(id.source, pb::Gap::INVALID_MANIFEST);
+        continue;
+      }
+      const uint32_t key_id = manifests_[id.source].back().manifest.hash_key_id();
+      ++key_counts[key_id];
+      if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
+    }
   }
 
-  void add_router(RouterId router, const std::vector<DecodedManifest>& manifests) {
+  pb::Gap& find_or_add_gap(RouterId router, pb::Gap::Reason reason) {
+    return router_gaps_[router].try_emplace(reason, make_gap(router, reason)).first->second;
+  }
+
+  // Threads may call it for different routers at once.
+  void add_router(RouterId router) {
     RouterRecording& recording = recordings_.routers[router];
+    recording.is_active = recording.has_observed_all =
+        recording.has_manifest || config_.is_router_active(router, snapshot_.epoch);
+    if (recording.is_active && !recording.has_manifest) {
+      find_or_add_gap(router, is_fenced_[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
+    }
+    if (!manifests_[router].empty()) add_manifests(router, manifests_[router]);
+  }
+
+  void add_manifests(RouterId router, const std::vector<DecodedManifest>& manifests) {
     int64_t idle_us = config_.timing.epoch_us;
     PeriodsByContext periods_by_context;
     for (const DecodedManifest& decoded : manifests) {
       idle_us -= measure_union_us(decoded.manifest.periods());
       const auto exclusion = find_exclusion(decoded);
-      if (exclusion) get_gap(router, *exclusion);
+      if (exclusion) find_or_add_gap(router, *exclusion);
       add_totals(router, decoded.manifest);
+      add_drops(router, decoded.manifest, pb::Gap::CAPTURE_DROP);
+      add_drops(router, decoded.manifest, pb::Gap::ADDRESS_REWRITE);
       try {
         add_assigned_periods(decoded, !exclusion, periods_by_context);
       } catch (const InputError&) {
-        get_gap(router, pb::Gap::INVALID_MANIFEST);
+        find_or_add_gap(router, pb::Gap::INVALID_MANIFEST);
       }
     }
-    add_contexts(periods_by_context, recording);
+    add_contexts(periods_by_context, recordings_.routers[router]);
     if (idle_us > 0 || manifests.size() > 1) {
-      get_gap(router, pb::Gap::NOT_RECORDING).set_duration_us(std::max<int64_t>(idle_us, 0));
+      find_or_add_gap(router, pb::Gap::NOT_RECORDING)
+          .set_duration_us(std::max<int64_t>(idle_us, 0));
     }
   }
 
@@ -201,23 +220,30 @@ class RecordingsReader {
     for (const auto& batch : manifest.batches()) recording.record_count += batch.record_count();
     recording.record_budget = manifest.record_budget();
     recording.retained_share = std::min(recording.retained_share, manifest.retained_share());
-    if (!manifest.drops().empty()) {
-      pb::Gap& gap = get_gap(router, pb::Gap::CAPTURE_DROP);
-      gap.set_duration_us(gap.duration_us() + measure_union_us(manifest.drops()));
-      for (const pb::DropPeriod& drop : manifest.drops()) {
-        gap.set_packet_count(gap.packet_count() + drop.packet_count());
-      }
-    }
+    std::ranges::copy(manifest.observed_hops(), std::back_inserter(recording.observed_hops));
     if (manifest.retained_share() < 1) {
-      pb::Gap& gap = get_gap(router, pb::Gap::OVERFLOW);
+      pb::Gap& gap = find_or_add_gap(router, pb::Gap::OVERFLOW);
       gap.set_refused_flow_count(gap.refused_flow_count() + manifest.refused_flow_count());
       gap.set_packet_count(gap.packet_count() + manifest.refused_packet_count());
       gap.set_refused_byte_count(gap.refused_byte_count() + manifest.refused_byte_count());
     }
   }
 
+  void add_drops(RouterId router, const pb::Manifest& manifest, pb::Gap::Reason reason) {
+    std::vector<pb::DropPeriod> drops;
+    std::ranges::copy_if(manifest.drops(), std::back_inserter(drops), [&](const auto& drop) {
+      return drop.is_address_rewrite() == (reason == pb::Gap::ADDRESS_REWRITE);
+    });
+    if (drops.empty()) return;
+    pb::Gap& gap = find_or_add_gap(router, reason);
+    gap.set_duration_us(gap.duration_us() + measure_union_us(drops));
+    for (const auto& drop : drops) gap.set_packet_count(gap.packet_count() + drop.packet_count());
+  }
+
   const CoverageConfig& config_;
   const EpochSnapshot& snapshot_;
+  std::vector<std::vector<DecodedManifest>> manifests_;  // By router; only the valid ones.
+  std::vector<bool> is_fenced_;
   uint32_t hash_key_id_ = 0;
   std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
   std::mutex recording_indexes_mutex_;
@@ -238,6 +264,20 @@ const ContextRecording* EpochRecordings::find_context(const Context& context) co
     index = keys[index + length / 2] <= key ? index + length / 2 : index;
   }
   return keys[index] == key ? &distinct_recordings[router.recording_indexes[index]] : nullptr;
+}
+
+uint32_t CoverageConfig::count_active_routers(Epoch epoch) const {
+  uint32_t count = 0;
+  for (RouterId router = 0; router < router_count; ++router)
+    count += is_router_active(router, epoch);
+  return count;
+}
+
+pb::Gap make_gap(RouterId router, pb::Gap::Reason reason) {
+  pb::Gap gap;
+  gap.set_router(router);
+  gap.set_reason(reason);
+  return gap;
 }
 
 EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "collector/coverage/context_recording.h"
@@ -12,6 +13,10 @@ namespace flowstitch::collector {
 
 struct RouterRecording {
   bool has_manifest = false;
+  bool is_active = false;  // By the configuration, or because it has a manifest.
+  // Whether observed_hops has every context that carried a packet in the epoch.
+  bool has_observed_all = false;
+  std::vector<uint32_t> observed_hops;  // Results of pack_hops.
   uint64_t record_count = 0;
   uint32_t record_budget = 0;
   double retained_share = 1;        // The least of its manifests.
@@ -36,7 +41,13 @@ struct CoverageConfig {
   size_t router_count = 0;
   uint16_t shard = 0;       // The shard from which the snapshots come.
   size_t thread_count = 1;  // Does not affect the result.
+  // False before a router was added to the deployment and after it was retired.
+  std::function<bool(RouterId, Epoch)> is_router_active = [](RouterId, Epoch) { return true; };
+
+  uint32_t count_active_routers(Epoch epoch) const;
 };
+
+pb::Gap make_gap(RouterId router, pb::Gap::Reason reason);
 
 // A manifest yields holdings only if it is valid, its batches in this shard are present, its clock
 // was within the bound and it names the epoch's most common hash key. A router uploads a manifest

@@ -5,23 +5,33 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <set>
 
 #include "collector/coverage/path_evaluation.h"
 #include "common/base/error.h"
+#include "common/base/invariant.h"
 #include "common/base/parallel.h"
 
 namespace flowstitch::collector {
 namespace {
 
-void add_network_gap(pb::CoverageSummary& summary, pb::Gap::Reason reason) {
-  pb::Gap& gap = *summary.add_gaps();
-  gap.set_router(kNoRouter);
-  gap.set_reason(reason);
+std::vector<bool> list_active_flags(const EpochRecordings& recordings) {
+  std::vector<bool> is_active;
+  for (const RouterRecording& router : recordings.routers) is_active.push_back(router.is_active);
+  return is_active;
+}
+
+std::set<RouterId> find_routers_without_batches(const EpochRecordings& recordings) {
+  std::set<RouterId> routers;
+  for (const pb::Gap& gap : recordings.gaps) {
+    if (gap.reason() == pb::Gap::MISSING_BATCH) routers.insert(gap.router());
+  }
+  return routers;
 }
 
 void add_router_totals(const EpochRecordings& recordings, pb::CoverageSummary& summary) {
-  summary.set_router_count(static_cast<uint32_t>(recordings.routers.size()));
   for (const RouterRecording& router : recordings.routers) {
+    summary.set_router_count(summary.router_count() + (router.is_active ? 1 : 0));
     summary.set_manifest_count(summary.manifest_count() + (router.has_manifest ? 1 : 0));
     summary.set_record_count(summary.record_count() + router.record_count);
     if (router.record_budget == 0) continue;
@@ -30,12 +40,13 @@ void add_router_totals(const EpochRecordings& recordings, pb::CoverageSummary& s
   }
 }
 
-// The last gap must be UNASSIGNED.
-void rank_gaps(pb::CoverageSummary& summary) {
+// The last gap of `summary` must be UNASSIGNED.
+void add_network_gaps(const NetworkBound& bound, pb::CoverageSummary& summary) {
   auto& gaps = *summary.mutable_gaps();
-  if (gaps.rbegin()->path_count() == 0) gaps.RemoveLast();
+  if (gaps.rbegin()->path_count() == 0 && !bound.has_unassigned_hash) gaps.RemoveLast();
+  gaps.Add(bound.gaps.begin(), bound.gaps.end());
   if (!summary.incomplete_history_reason().empty()) {
-    add_network_gap(summary, pb::Gap::INCOMPLETE_HISTORY);
+    gaps.Add(make_gap(kNoRouter, pb::Gap::INCOMPLETE_HISTORY));
   }
   std::stable_sort(gaps.pointer_begin(), gaps.pointer_end(),
                    [](const auto* left, const auto* right) {
@@ -46,7 +57,7 @@ void rank_gaps(pb::CoverageSummary& summary) {
 }  // namespace
 
 uint64_t compute_report_revision(const EpochSnapshot& snapshot) {
-  uint64_t revision = snapshot.epoch;
+  uint64_t revision = snapshot.epoch << 8 | kCoverageSummaryFormatVersion;
   for (const auto& [id, content] : snapshot.objects) {
     if (id.kind == ObjectKind::kManifest || id.kind == ObjectKind::kRoutingHistory ||
         id.kind == ObjectKind::kFence) {
@@ -58,20 +69,23 @@ uint64_t compute_report_revision(const EpochSnapshot& snapshot) {
   return revision;
 }
 
-bool has_all_report_inputs(const EpochSnapshot& snapshot, size_t router_count) {
-  std::vector<bool> is_settled(router_count);
-  bool has_history = false;
-  for (const auto& [id, content] : snapshot.objects) {
-    if (id.kind == ObjectKind::kRoutingHistory) has_history = true;
-    if (id.kind == ObjectKind::kManifest && id.source < router_count) is_settled[id.source] = true;
-    if (id.kind == ObjectKind::kFence && id.sequence < router_count) is_settled[id.sequence] = true;
+bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapshot) {
+  std::vector<bool> is_awaited;
+  for (RouterId router = 0; router < config.router_count; ++router) {
+    is_awaited.push_back(config.is_router_active(router, snapshot.epoch));
   }
-  return has_history && std::ranges::count(is_settled, false) == 0;
+  for (const auto& [id, content] : snapshot.objects) {
+    if (id.kind != ObjectKind::kManifest && id.kind != ObjectKind::kFence) continue;
+    const size_t router = id.kind == ObjectKind::kFence ? id.sequence : id.source;
+    if (router < config.router_count) is_awaited[router] = false;
+  }
+  return std::ranges::count(is_awaited, true) == 0;
 }
 
-// Each sum adds the mean over a pair's paths, for all pairs with one egress router.
+// Each sum adds the mean over a pair's paths times the pair's weight, for all pairs with one egress
+// router.
 struct EpochReport::EgressTotals {
-  size_t pair_count = 0;
+  double weight_sum = 0;
   double coverage_sum = 0;
   // Indexed like the gaps of the summary.
   std::vector<double> loss_sums;
@@ -80,29 +94,43 @@ struct EpochReport::EgressTotals {
 
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
                          const EpochHistoryPointer& history)
-    : recordings_(read_recordings(config, snapshot)),
-      paths_(config.timing, snapshot.epoch, history),
+    : timing_(config.timing),
+      recordings_(read_recordings(config, snapshot)),
+      paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_)),
       egresses_(config.router_count) {
   summary_.set_format_version(kCoverageSummaryFormatVersion);
   summary_.set_epoch(snapshot.epoch);
   summary_.set_snapshot_digest(snapshot.digest);
+  summary_.set_active_router_count(config.count_active_routers(snapshot.epoch));
   // The arrival of a batch revises only a report that lacks one.
-  const bool lacks_batch =
-      std::ranges::count(recordings_.gaps, pb::Gap::MISSING_BATCH, &pb::Gap::reason) > 0;
-  summary_.set_revision(lacks_batch ? snapshot.digest : compute_report_revision(snapshot));
-  summary_.set_is_final(!lacks_batch && history->is_complete() &&
-                        has_all_report_inputs(snapshot, config.router_count));
+  const std::set<RouterId> routers_without_batches = find_routers_without_batches(recordings_);
+  const bool has_all_batches = routers_without_batches.empty();
+  summary_.set_revision(has_all_batches ? compute_report_revision(snapshot) : snapshot.digest);
+  summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot));
   summary_.set_incomplete_history_reason(history->incomplete_reason);
   add_router_totals(recordings_, summary_);
   summary_.mutable_gaps()->Assign(recordings_.gaps.begin(), recordings_.gaps.end());
-  add_network_gap(summary_, pb::Gap::UNASSIGNED);
+  *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::UNASSIGNED);
 
-  std::vector<EgressTotals> totals(get_edge_routers().size());
-  run_tasks(totals.size(), {config.thread_count}, [&](size_t index, size_t /*thread_index*/) {
-    totals[index] = evaluate_egress(get_edge_routers()[index]);
+  const AuditSample sample(timing_, snapshot, config.router_count, routers_without_batches);
+  add_measurements(snapshot, sample);
+  evaluate_paths(sample, config.thread_count);
+  const NetworkBound bound =
+      compute_network_bound({timing_, snapshot.epoch, recordings_, link_losses_});
+  summary_.set_unlisted_path_coverage(bound.coverage);
+  add_network_gaps(bound, summary_);
+  const double min_coverage = get_min_coverage(summary_);
+  CHECK_INVARIANT(min_coverage == 1 || (min_coverage >= 0 && summary_.gaps_size() > 0),
+                  "epoch {} has min_coverage {} and {} gaps", snapshot.epoch, min_coverage,
+                  summary_.gaps_size());
+}
+
+const std::vector<std::vector<double>>& EpochReport::get_pair_bounds() const {
+  std::call_once(pair_bounds_flag_, [&] {
+    pair_bounds_ = compute_pair_bounds({timing_, summary_.epoch(), recordings_, link_losses_},
+                                       get_edge_routers());
   });
-  summarize_paths(totals);
-  rank_gaps(summary_);
+  return pair_bounds_;
 }
 
 std::optional<double> EpochReport::get_pair_coverage(RouterId ingress, RouterId egress) const {
@@ -119,7 +147,47 @@ void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const 
   paths_.visit_paths(egress, [&](const RoutedPath& path) { visit_path(path, *coverage++); });
 }
 
-EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress) {
+void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample) {
+  const std::vector<RouterCounters> counters =
+      read_router_counters(timing_, snapshot, recordings_.routers.size());
+  link_losses_ = find_link_losses(sample, counters);
+  if (const auto estimate = estimate_flow_coverage(timing_, sample, counters)) {
+    pb::FlowCoverage& message = *summary_.mutable_flow_coverage();
+    message.set_sampled_flow_count(estimate->sampled_flow_count);
+    message.set_flow_count(estimate->flow_count);
+    message.set_coverage(estimate->coverage);
+    message.set_lower_limit(estimate->lower_limit);
+    message.set_upper_limit(estimate->upper_limit);
+  }
+  if (const auto bytes = sum_ingress_bytes(counters, get_edge_routers())) {
+    pb::ByteCounts& message = *summary_.mutable_byte_counts();
+    message.set_ingress_byte_count(bytes->byte_count);
+    message.set_preceding_byte_count(bytes->preceding_byte_count);
+    message.set_following_byte_count(bytes->following_byte_count);
+  }
+}
+
+void EpochReport::evaluate_paths(const AuditSample& sample, size_t thread_count) {
+  const std::vector<RouterId>& edge_routers = get_edge_routers();
+  std::vector<std::vector<const AuditFlow*>> flows_by_egress(egresses_.size());
+  for (const AuditFlow& flow : sample.get_flows()) {
+    if (!flow.is_from_router) flows_by_egress[flow.egress].push_back(&flow);
+  }
+  // All pairs share one more flow, so that a pair without sampled flows still counts.
+  const double min_weight = 1 / std::pow(edge_routers.size(), 2);
+  std::vector<EgressTotals> totals(edge_routers.size());
+  run_tasks(totals.size(), {thread_count}, [&](size_t index, size_t /*thread_index*/) {
+    std::vector<double> pair_weights(egresses_.size(), min_weight);
+    for (const AuditFlow* flow : flows_by_egress[edge_routers[index]]) {
+      pair_weights[flow->ingress] += flow->weight;
+    }
+    totals[index] = evaluate_egress(edge_routers[index], pair_weights);
+  });
+  summarize_paths(totals);
+}
+
+EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress,
+                                                       std::span<const double> pair_weights) {
   const size_t max_path_count = kMaxPathCount / get_edge_routers().size();
   EgressCoverage result{.pair_coverages = std::vector(egresses_.size(), HUGE_VAL)};
   std::vector<double> path_counts(egresses_.size());
@@ -147,12 +215,12 @@ EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress) {
   for (const auto& [ingress, loss] : ingress_losses) {
     const size_t gap_index = std::min(loss.gap_index, recordings_.gaps.size());
     ++totals.lossy_path_counts[gap_index];
-    totals.loss_sums[gap_index] += loss.share / path_counts[ingress];
+    totals.loss_sums[gap_index] += pair_weights[ingress] * loss.share / path_counts[ingress];
   }
   for (const RouterId ingress : get_edge_routers()) {
     if (path_counts[ingress] == 0) continue;
-    ++totals.pair_count;
-    totals.coverage_sum += coverage_sums[ingress] / path_counts[ingress];
+    totals.weight_sum += pair_weights[ingress];
+    totals.coverage_sum += pair_weights[ingress] * (coverage_sums[ingress] / path_counts[ingress]);
   }
   return totals;
 }
@@ -160,20 +228,21 @@ EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress) {
 void EpochReport::summarize_paths(const std::vector<EgressTotals>& totals) {
   double min_coverage = 1;
   for (const EgressCoverage& egress : egresses_) {
-    for (const double coverage : egress.pair_coverages)
+    for (const double coverage : egress.pair_coverages) {
       min_coverage = std::min(min_coverage, coverage);
+    }
     summary_.set_path_count(summary_.path_count() + egress.path_coverages.size());
     summary_.set_full_path_count(summary_.full_path_count() +
                                  std::ranges::count(egress.path_coverages, 1.0));
   }
-  summary_.set_min_path_coverage(min_coverage);
-  size_t pair_count = 0;
+  summary_.set_min_listed_coverage(min_coverage);
+  double weight_sum = 0;
   double coverage_sum = 0;
   for (const EgressTotals& total : totals) {
-    pair_count += total.pair_count;
+    weight_sum += total.weight_sum;
     coverage_sum += total.coverage_sum;
   }
-  const auto divisor = static_cast<double>(std::max<size_t>(pair_count, 1));
+  const double divisor = weight_sum > 0 ? weight_sum : 1;
   summary_.set_expected_coverage(coverage_sum / divisor);
   for (const EgressTotals& total : totals) {
     for (int index = 0; index < summary_.gaps_size(); ++index) {

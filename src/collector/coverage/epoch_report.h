@@ -2,27 +2,29 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <vector>
 
 #include "collector/coverage/epoch_recordings.h"
 #include "collector/coverage/path_enumerator.h"
+#include "collector/coverage/walk_bounds.h"
 
 namespace flowstitch::collector {
 
-inline constexpr uint32_t kCoverageSummaryFormatVersion = 1;
+inline constexpr uint32_t kCoverageSummaryFormatVersion = 2;
 inline constexpr uint64_t kMaxPathCount = 100'000'000;
 inline constexpr size_t kMaxReportThreadCount = 8;
 
 // Equal for snapshots that have the same manifests, routing histories and fences.
 uint64_t compute_report_revision(const EpochSnapshot& snapshot);
 
-// Whether `snapshot` has a routing history, and a manifest or a fence for every router.
-bool has_all_report_inputs(const EpochSnapshot& snapshot, size_t router_count);
+// Whether `snapshot` has a manifest or a fence for every active router.
+bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapshot);
 
-// A lower bound for all traffic, which may have taken unknown paths if the history is incomplete.
+// A lower bound for every path, listed or not.
 inline double get_min_coverage(const pb::CoverageSummary& summary) {
-  return summary.incomplete_history_reason().empty() ? summary.min_path_coverage() : 0;
+  return std::min(summary.min_listed_coverage(), summary.unlisted_path_coverage());
 }
 
 // The coverage of every path of one epoch. Immutable and thread-safe.
@@ -34,12 +36,15 @@ class EpochReport {
   EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
               const EpochHistoryPointer& history);
 
+  // It has no merged_byte_count, which SummaryService adds.
   const pb::CoverageSummary& get_summary() const { return summary_; }
   const EpochRecordings& get_recordings() const { return recordings_; }
   const std::vector<RouterId>& get_edge_routers() const { return paths_.get_edge_routers(); }
 
-  // The least coverage of the paths between two edge routers; empty if there is no path.
+  // The least coverage of the listed paths between two edge routers; empty if there is none.
   std::optional<double> get_pair_coverage(RouterId ingress, RouterId egress) const;
+  // The result of compute_pair_bounds for the edge routers. The first call computes it.
+  const std::vector<std::vector<double>>& get_pair_bounds() const;
 
   // The least coverage of the paths to the edge router `egress`.
   double get_egress_coverage(RouterId egress) const;
@@ -55,14 +60,20 @@ class EpochReport {
 
   struct EgressTotals;
 
-  // Threads may call it for different egress routers at once.
-  EgressTotals evaluate_egress(RouterId egress);
+  void add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample);
+  void evaluate_paths(const AuditSample& sample, size_t thread_count);
+  // `pair_weights` is indexed by ingress. Threads may call it for different egress routers at once.
+  EgressTotals evaluate_egress(RouterId egress, std::span<const double> pair_weights);
   void summarize_paths(const std::vector<EgressTotals>& totals);
 
+  Timing timing_;
   EpochRecordings recordings_;
+  std::vector<LinkLoss> link_losses_;
   PathEnumerator paths_;
   std::vector<EgressCoverage> egresses_;  // Indexed by RouterId.
   pb::CoverageSummary summary_;
+  mutable std::once_flag pair_bounds_flag_;
+  mutable std::vector<std::vector<double>> pair_bounds_;
 };
 
 using EpochReportPointer = std::shared_ptr<const EpochReport>;

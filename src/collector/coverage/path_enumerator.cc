@@ -114,11 +114,12 @@ class PathEnumerator::Search {
   IntervalsByStates intervals_;
 };
 
-PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history)
+PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history,
+                               const std::vector<bool>& is_active)
     : history_(std::move(history)), state_intervals_(history_->states.size()) {
   const RoutingState& state = *history_->states.front();
   for (RouterId router = 0; router < state.get_router_count(); ++router) {
-    if (state.is_edge(router)) edge_routers_.push_back(router);
+    if (state.is_edge(router) && is_active[router]) edge_routers_.push_back(router);
   }
   const auto is_before = [](const Link& left, const Link& right) {
     return std::tie(left.target, left) < std::tie(right.target, right);
@@ -128,7 +129,7 @@ PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPo
   for (size_t index = 0; index < state_count; ++index) {
     add_state(all_states_, index, state_count);
     for (const Link& link : history_->states[index]->get_links()) {
-      add_state(states_by_link[link], index, state_count);
+      if (is_active[link.source]) add_state(states_by_link[link], index, state_count);
     }
   }
   for (auto& [link, states] : states_by_link) links_.push_back({link, std::move(states)});

@@ -36,7 +36,9 @@ using PathVisitor = std::function<void(const RoutedPath&)>;
 // Lists the distinct paths of all routing states of an epoch. Thread-safe.
 class PathEnumerator {
  public:
-  PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history);
+  // Omits the paths with a router that is not active. `is_active` is indexed by RouterId.
+  PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history,
+                 const std::vector<bool>& is_active);
 
   const std::vector<RouterId>& get_edge_routers() const { return edge_routers_; }
 

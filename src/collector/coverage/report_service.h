@@ -4,10 +4,8 @@
 #include <list>
 #include <memory>
 #include <mutex>
-#include <vector>
 
 #include "collector/coverage/epoch_report.h"
-#include "collector/coverage/summary_cache.h"
 #include "collector/history/history_builder.h"
 #include "common/base/metrics.h"
 
@@ -25,21 +23,23 @@ class ReportService {
   // at most twice the clock error. Afterwards, the getters return what any replica has published.
   void wait_for_publication_time() const;
 
-  // Returns nullptr until the report is published.
+  // Both return nullptr until the report is published. The result reflects every object of
+  // `snapshot`, and possibly later ones.
   EpochReportPointer get_report(Epoch epoch);
-  CoverageSummaryPointer get_summary(Epoch epoch);
+  EpochReportPointer publish_report(EpochSnapshotPointer snapshot);
 
-  // The latest epoch whose report is published.
-  Epoch find_latest_epoch();
+  // A quorum read, which gives an empty snapshot for an epoch without objects.
+  EpochSnapshotPointer read_epoch(Epoch epoch);
+  // Whether `summary` was computed by this release, for this deployment's routers.
+  bool has_current_rules(const pb::CoverageSummary& summary) const;
+  // Whether it also reflects the objects of `snapshot`.
+  bool is_current(const pb::CoverageSummary& summary, const EpochSnapshotPointer& snapshot);
 
-  // Ascending. Omits the epochs in [first, last] that have no objects or no report yet.
-  std::vector<CoverageSummaryPointer> get_summaries(Epoch first, Epoch last);
+  const Timing& get_timing() const { return config_.timing; }
+  int64_t get_time_us() const { return get_time_us_(); }
+  Epoch get_open_epoch() const { return config_.timing.get_epoch(get_time_us()); }
 
-  // Computes reports ahead of requests and saves their summaries. Call it periodically, from one
-  // thread.
-  void refresh_reports();
-
-  // Describes the last refresh. Does not block.
+  // Does not block.
   void collect_metrics(Metrics& metrics) const;
 
  private:
@@ -51,23 +51,17 @@ class ReportService {
     int64_t next_revision_us = 0;
   };
 
-  EpochSnapshotPointer read_epoch(Epoch epoch);
-  EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t timeout_us);
-  EpochReportPointer publish_report(EpochSnapshotPointer snapshot);
-  CoverageSummaryPointer publish_summary(const EpochSnapshotPointer& snapshot);
+  int64_t find_publication_time_us(const EpochSnapshot& snapshot) const;
+  EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t idle_us);
   std::shared_ptr<CachedReport> get_cached_report(Epoch epoch);
-  void backfill_summary(Epoch last);
 
   const CoverageConfig config_;
   ObjectStore& store_;
   HistoryBuilder& history_builder_;
   const std::function<int64_t()> get_time_us_;
-  SummaryCache summaries_;
-  Epoch backfilled_epoch_ = UINT64_MAX;  // The oldest that backfill_summary has reached.
 
   mutable std::mutex mutex_;
   std::list<std::shared_ptr<CachedReport>> reports_;  // Most recently used first.
-  CoverageSummaryPointer latest_summary_;
   uint64_t report_count_ = 0;
   int64_t total_compute_us_ = 0;
 };

@@ -1,5 +1,6 @@
 #include "collector/coverage/summary_cache.h"
 
+#include <unistd.h>
 #include <xxhash.h>
 
 #include "collector/coverage/epoch_report.h"
@@ -10,12 +11,10 @@
 namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kMaxMemoryBytes = size_t{64} << 20;
+constexpr size_t kMaxMemoryBytes = size_t{32} << 20;
+constexpr size_t kMaxSavedCountPerCall = 256;  // Each file costs two calls of fsync.
+constexpr const char* kSummaryFileSuffix = "/coverage-summary";
 constexpr size_t kChecksumBytes = sizeof(XXH64_canonical_t);
-
-std::string get_summary_path(ObjectStore& store, Epoch epoch) {
-  return store.get_cache_directory(epoch) + "/coverage-summary";
-}
 
 std::string compute_checksum(std::string_view bytes) {
   XXH64_canonical_t checksum;
@@ -28,12 +27,13 @@ size_t estimate_memory_bytes(const pb::CoverageSummary& summary) {
 }
 
 CoverageSummaryPointer read_summary(const std::string& path, Epoch epoch) {
+  if (access(path.c_str(), R_OK) != 0) return nullptr;  // Much faster than an exception.
   try {
     const std::string content = read_file(path);
     const auto payload = std::string_view(content).substr(std::min(kChecksumBytes, content.size()));
     if (!content.starts_with(compute_checksum(payload))) return nullptr;
     auto summary = parse_proto<pb::CoverageSummary>(payload);
-    if (summary.format_version() != kCoverageSummaryFormatVersion || summary.epoch() != epoch) {
+    if (summary.format_version() > kCoverageSummaryFormatVersion || summary.epoch() != epoch) {
       return nullptr;
     }
     return std::make_shared<pb::CoverageSummary>(std::move(summary));
@@ -44,11 +44,19 @@ CoverageSummaryPointer read_summary(const std::string& path, Epoch epoch) {
 
 }  // namespace
 
+void write_summary_file(const std::string& cache_directory, const pb::CoverageSummary& summary) {
+  const std::string payload = summary.SerializeAsString();
+  write_file(cache_directory + kSummaryFileSuffix, compute_checksum(payload) + payload);
+}
+
 CoverageSummaryPointer SummaryCache::find_summary(Epoch epoch) {
   std::unique_lock lock(mutex_);
-  if (const auto entry = summaries_.find(epoch); entry != summaries_.end()) return entry->second;
+  for (const auto* summaries : {&summaries_, &unsaved_summaries_}) {
+    if (const auto entry = summaries->find(epoch); entry != summaries->end()) return entry->second;
+  }
   lock.unlock();
-  CoverageSummaryPointer summary = read_summary(get_summary_path(store_, epoch), epoch);
+  CoverageSummaryPointer summary =
+      read_summary(store_.get_cache_path(epoch) + kSummaryFileSuffix, epoch);
   lock.lock();
   if (summary && !summaries_.contains(epoch)) insert_summary(summary);
   return summary;
@@ -62,13 +70,15 @@ void SummaryCache::add_summary(const CoverageSummaryPointer& summary) {
 
 void SummaryCache::save_summaries() {
   std::unique_lock lock(mutex_);
-  const auto summaries = std::exchange(unsaved_summaries_, {});
+  std::map<Epoch, CoverageSummaryPointer> summaries;
+  while (!unsaved_summaries_.empty() && summaries.size() < kMaxSavedCountPerCall) {
+    summaries.insert(unsaved_summaries_.extract(std::prev(unsaved_summaries_.end())));
+  }
   lock.unlock();
   for (const auto& [epoch, summary] : summaries) {
     if (store_.list_local_epochs(epoch, epoch).empty()) continue;
-    const std::string payload = summary->SerializeAsString();
     try {
-      write_file(get_summary_path(store_, epoch), compute_checksum(payload) + payload);
+      write_summary_file(store_.get_cache_directory(epoch), *summary);
     } catch (const std::exception& error) {
       log_warning("cannot cache the coverage summary of epoch {}: {}", epoch, error.what());
     }

@@ -11,19 +11,22 @@ namespace flowstitch::collector {
 
 using CoverageSummaryPointer = std::shared_ptr<const pb::CoverageSummary>;
 
+// Throws Error.
+void write_summary_file(const std::string& cache_directory, const pb::CoverageSummary& summary);
+
 // The last computed summary of each epoch, in memory and in the store's cache directories.
 // Thread-safe.
 class SummaryCache {
  public:
   explicit SummaryCache(ObjectStore& store) : store_(store) {}
 
-  // Returns nullptr if there is none, or if its file is corrupt or has another format version.
+  // Returns nullptr if there is none, or if its file is corrupt or has a later format version.
   CoverageSummaryPointer find_summary(Epoch epoch);
 
   // Does not wait for the disk.
   void add_summary(const CoverageSummaryPointer& summary);
 
-  // Writes the summaries added since the last call. Logs failures.
+  // Writes a limited number of the unsaved summaries, newest first. Logs failures.
   void save_summaries();
 
  private:

@@ -21,12 +21,23 @@ void add_summary_metrics(const Timing& timing, const pb::CoverageSummary& summar
         convert_to_seconds(timing.get_end_us(summary.epoch()))},
        {"coverage_min_ratio", "Lower bound on the coverage of all paths",
         get_min_coverage(summary)},
-       {"coverage_expected_ratio", "Mean coverage of the ingress-egress pairs",
+       {"coverage_min_listed_ratio", "Lower bound on the coverage of the listed paths",
+        summary.min_listed_coverage()},
+       {"coverage_expected_ratio", "Mean bound of the listed paths, weighted by flows",
         summary.expected_coverage()},
        {"coverage_peak_utilization_ratio", "Greatest record count of a router over its budget",
         summary.peak_utilization()},
-       {"routing_history_incomplete", "1 if the routes of the latest reported epoch are uncertain",
+       {"routing_history_incomplete",
+        "1 if the topology feed missed part of the latest reported epoch",
         summary.incomplete_history_reason().empty() ? 0.0 : 1.0}});
+  if (summary.has_flow_coverage()) {
+    const pb::FlowCoverage& flows = summary.flow_coverage();
+    metrics.insert(
+        metrics.end(),
+        {{"coverage_flows_ratio", "Measured share of flows that are held", flows.coverage()},
+         {"coverage_flows_lower_ratio", "Lower limit of its 99% interval", flows.lower_limit()},
+         {"coverage_flows_upper_ratio", "Upper limit of its 99% interval", flows.upper_limit()}});
+  }
   std::array<double, pb::Gap::Reason_ARRAYSIZE> gap_counts{};
   std::array<double, pb::Gap::Reason_ARRAYSIZE> losses{};
   for (const pb::Gap& gap : summary.gaps()) {

@@ -7,15 +7,13 @@ namespace flowstitch::collector {
 
 EpochSnapshotPointer add_earlier_history(ObjectStore& store, const EpochSnapshotPointer& snapshot) {
   constexpr Epoch kMaxSearchedEpochCount = 32;
-  const auto is_history = [](const StoredObject& object) {
-    return object.id.kind == ObjectKind::kRoutingHistory;
-  };
-  if (std::ranges::any_of(snapshot->objects, is_history)) return snapshot;
+  if (std::ranges::any_of(snapshot->objects, is_routing_history)) return snapshot;
   for (const Epoch epoch_count : {Epoch{1}, kMaxSearchedEpochCount}) {
     const auto earlier = store.read_retained(snapshot->epoch - epoch_count, snapshot->epoch - 1);
     for (auto candidate = earlier.rbegin(); candidate != earlier.rend(); ++candidate) {
       EpochSnapshot extended{snapshot->epoch, snapshot->digest};
-      std::ranges::copy_if((*candidate)->objects, std::back_inserter(extended.objects), is_history);
+      std::ranges::copy_if((*candidate)->objects, std::back_inserter(extended.objects),
+                           is_routing_history);
       if (extended.objects.empty()) continue;
       std::ranges::copy(snapshot->objects, std::back_inserter(extended.objects));
       return std::make_shared<EpochSnapshot>(std::move(extended));

@@ -1,8 +1,10 @@
 #include "collector/measurement/audit_sample.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cmath>
+#include <functional>
 #include <tuple>
 
 #include "collector/measurement/measured_manifest.h"
@@ -62,8 +64,17 @@ const Observation& find_last_hop(Observations observations) {
 
 class AuditSample::Builder {
  public:
-  Builder(AuditSample& sample, size_t router_count)
-      : sample_(sample), min_levels_(router_count), is_complete_(router_count) {}
+  Builder(AuditSample& sample, const EpochSnapshot& snapshot, size_t router_count)
+      : sample_(sample),
+        min_levels_(router_count),
+        is_complete_(router_count),
+        unread_manifest_counts_(router_count) {
+    for (const auto& [id, content] : snapshot.objects) {
+      if (id.kind == ObjectKind::kManifest && id.source < router_count) {
+        ++unread_manifest_counts_[id.source];
+      }
+    }
+  }
 
   void add_manifests(const Timing& timing, const RouterManifests& manifests) {
     for (const auto& [router, manifest] : manifests) {
@@ -73,6 +84,7 @@ class AuditSample::Builder {
     std::vector<Observation> observations;
     for (const auto& [router, manifest] : manifests) {
       is_complete_[router] = is_measurement_complete(timing, manifest);
+      --unread_manifest_counts_[router];
       read_list(router, manifest.measurement(), observations);
     }
     std::ranges::sort(record_fingerprints_);
@@ -138,6 +150,8 @@ class AuditSample::Builder {
         .is_interior = interior_level == min_level,
         .is_recorded = std::ranges::binary_search(record_fingerprints_, first_hop.fingerprint)};
     flow.is_from_router = is_complete_[flow.ingress] && is_unseen_by(flow.ingress, observations);
+    flow.may_have_unlisted_record = std::ranges::any_of(
+        observations, std::bind_front(&Builder::has_unread_manifest, this), &Observation::context);
     sample_.flows_.push_back(flow);
     for (const RouterId router : {flow.ingress, flow.egress}) {
       if (flow.is_interior && !is_complete_[router] && is_unseen_by(router, observations)) {
@@ -148,6 +162,13 @@ class AuditSample::Builder {
 
   RouterId find_endpoint(RouterId router, RouterId adjacent_hop) const {
     return adjacent_hop < min_levels_.size() ? adjacent_hop : router;
+  }
+
+  bool has_unread_manifest(const Context& context) const {
+    return std::ranges::any_of(
+        std::array{context.previous, context.router, context.next}, [&](RouterId hop) {
+          return hop < unread_manifest_counts_.size() && unread_manifest_counts_[hop] > 0;
+        });
   }
 
   bool is_lost_on_link(const Observation& sent, Observations observations) const {
@@ -174,15 +195,21 @@ class AuditSample::Builder {
   // Every manifest lists the fingerprints of its records from this level on.
   uint8_t common_level_ = 0;
   std::vector<uint64_t> record_fingerprints_;
-  // Both are indexed by RouterId.
+  // These are indexed by RouterId.
   std::vector<uint8_t> min_levels_;
   std::vector<bool> is_complete_;
+  std::vector<int> unread_manifest_counts_;
 };
 
-AuditSample::AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count)
+AuditSample::AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count,
+                         const std::set<RouterId>& routers_without_batches)
     : port_names_{""}, unseen_flow_counts_(router_count) {
-  Builder(*this, router_count)
-      .add_manifests(timing, read_sampled_manifests(timing, snapshot, router_count));
+  RouterManifests manifests = read_sampled_manifests(timing, snapshot, router_count);
+  for (auto& [router, manifest] : manifests) {
+    if (!routers_without_batches.contains(router)) continue;
+    manifest.mutable_measurement()->mutable_audit_list()->clear_record_fingerprints();
+  }
+  Builder(*this, snapshot, router_count).add_manifests(timing, manifests);
   filter_.resize(std::bit_ceil(flows_.size() / 2));
   for (const AuditFlow& flow : flows_) {
     filter_[flow.fingerprint / 64 & (filter_.size() - 1)] |= uint64_t{1} << flow.fingerprint % 64;

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -26,6 +27,8 @@ struct AuditFlow {
   bool is_discarded = false;  // `egress` discarded it, and no router delivered it.
   bool is_interior = false;   // It was seen more than a guard interval from both epoch boundaries.
   bool is_recorded = false;   // A router's batches have a record of it.
+  // It passed a router whose manifest lists no usable fingerprints, as in release 0.3.0.
+  bool may_have_unlisted_record = false;
   bool is_from_router = false;  // `ingress` did not forward it but sent it, as with OSPF.
 };
 
@@ -34,8 +37,10 @@ class AuditSample {
  public:
   using FlowCountsByLink = std::map<std::pair<RouterId, RouterId>, double>;
 
-  // Every shard has all manifests, so `snapshot` may come from any shard.
-  AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count);
+  // Every shard has all manifests, so `snapshot` may come from any shard. No flow counts as
+  // recorded by `routers_without_batches`.
+  AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count,
+              const std::set<RouterId>& routers_without_batches = {});
 
   // Empty for an epoch of release 0.3.0 or earlier.
   std::span<const AuditFlow> get_flows() const { return flows_; }

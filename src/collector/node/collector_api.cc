@@ -2,12 +2,14 @@
 
 #include <optional>
 
+#include "collector/api/coverage_peers.h"
 #include "collector/api/coverage_routes.h"
 #include "collector/api/peer_clients.h"
 #include "collector/api/shard_retention.h"
 #include "collector/api/web_routes.h"
 #include "collector/billing/billing_routes.h"
-#include "collector/coverage/report_refresher.h"
+#include "collector/capacity/capacity_routes.h"
+#include "collector/coverage/coverage_refresher.h"
 #include "collector/merge/background_merger.h"
 #include "collector/query/query_routes.h"
 #include "common/api/openapi.h"
@@ -22,6 +24,14 @@ std::vector<bool> list_edge_flags(const Deployment& deployment) {
   std::vector<bool> is_edge;
   for (const RouterConfig& router : deployment.routers) is_edge.push_back(router.is_edge);
   return is_edge;
+}
+
+CoverageConfig make_coverage_config(const Deployment& deployment, uint16_t shard) {
+  const auto is_router_active = [&deployment](RouterId router, Epoch epoch) {
+    return deployment.routers[router].is_active(epoch);
+  };
+  return {deployment.timing, deployment.routers.size(), shard,
+          get_usable_core_count(kMaxReportThreadCount), is_router_active};
 }
 
 class CollectorApi : public StateMachine {
@@ -40,12 +50,16 @@ class CollectorApi : public StateMachine {
                  std::bind_front(&NodeRuntime::get_time_us, &runtime),
                  std::bind_front(&PeerClients::call_shard, &peers_)},
         retention_monitor_(context_),
-        reports_({deployment.timing, deployment.routers.size(), context_.get_local_shard(),
-                  get_usable_core_count(kMaxReportThreadCount)},
-                 store, history_builder_, context_.get_time_us),
-        report_refresher_(start_report_refresher(reports_)),
+        reports_(make_coverage_config(deployment, context_.get_local_shard()), store,
+                 history_builder_, context_.get_time_us),
         merge_service_(deployment.timing, store, history_builder_),
         background_merger_(merge_service_, store, deployment.timing),
+        summaries_(
+            reports_, store,
+            std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
+        peer_summaries_(index, std::bind_front(&PeerClients::fetch_from_replica, &peers_)),
+        periods_(reports_, summaries_, store,
+                 std::bind_front(&PeerSummaryClient::fetch_summaries, &peer_summaries_)),
         billing_(context_, coverage_, merge_service_) {
     billing_.start_background_updates();
   }
@@ -53,7 +67,7 @@ class CollectorApi : public StateMachine {
   void start_server(const VersionService& versions,
                     std::function<ReplicaHealth()> get_replica_health) {
     const CoverageSources coverage_sources{
-        context_, reports_,
+        context_, reports_, summaries_, periods_,
         std::bind_front(&RetentionMonitor::get_first_retained_epoch, &retention_monitor_)};
     const StatusSources status_sources{
         versions, std::move(get_replica_health),
@@ -61,8 +75,10 @@ class CollectorApi : public StateMachine {
     const std::vector<ApiRoutes> route_groups = {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
+        make_coverage_peer_routes(context_, merge_service_, periods_),
         make_query_routes(context_, coverage_, merge_service_),
         make_billing_routes(context_, billing_),
+        refuse_epochs_before_shard(context_, make_capacity_routes(context_)),
     };
     ApiRoutes routes;
     for (const auto& group : route_groups) routes.insert(routes.end(), group.begin(), group.end());
@@ -76,7 +92,7 @@ class CollectorApi : public StateMachine {
   void handle_tick(int64_t /*now_us*/) override {}
 
   void collect_metrics(Metrics& metrics) const override {
-    reports_.collect_metrics(metrics);
+    coverage_refresher_.collect_metrics(metrics);
     server_->collect_metrics(metrics);
   }
 
@@ -88,10 +104,13 @@ class CollectorApi : public StateMachine {
   ApiContext context_;
   RetentionMonitor retention_monitor_;
   ReportService reports_;
-  ClusterCoverage coverage_{context_, reports_};
-  std::jthread report_refresher_;
   MergeService merge_service_;
   BackgroundMerger background_merger_;
+  SummaryService summaries_;
+  PeerSummaryClient peer_summaries_;
+  PeriodService periods_;
+  ClusterCoverage coverage_{context_, periods_};
+  CoverageRefresher coverage_refresher_{reports_, summaries_, periods_};
   BillingService billing_;
   std::optional<ApiServer> server_;  // Last, because its threads use the other members.
 };

@@ -37,8 +37,8 @@ class RoutesTest : public testing::Test, protected LineNetwork {
   Deployment deployment_{.routers = {{"a"}, {"b\"", 100, false}, {"c"}}};
   ApiContext context_{deployment_, 0, store, history_builder, get_time_us};
   Epoch first_retained_epoch_ = kFirstTimedEpoch;
-  ApiRoutes routes_ =
-      make_coverage_routes({context_, reports, [this] { return first_retained_epoch_; }});
+  ApiRoutes routes_ = make_coverage_routes(
+      {context_, reports, summaries, periods, [this] { return first_retained_epoch_; }});
 };
 
 TEST_F(RoutesTest, ListsOnePathPerLineOnlyOnRequest) {
@@ -78,7 +78,18 @@ TEST_F(RoutesTest, ExplainsTheWorstPath) {
 }
 
 TEST_F(RoutesTest, GivesThePairMatrix) {
-  EXPECT_EQ(fetch_json("/v1/report/pairs")["min_coverage"], Json::parse("[[1,0.75],[0.75,1]]"));
+  const Json pairs = fetch_json("/v1/report/pairs");
+  EXPECT_EQ(pairs["min_listed_coverage"], Json::parse("[[1,0.75],[0.75,1]]"));
+  EXPECT_EQ(pairs["min_coverage"][0][1], 0.75);
+}
+
+TEST_F(RoutesTest, NamesThePeriodOfAPathThatWasNotAlwaysRouted) {
+  inputs.add_link_event(kSecondUs, {0, 1, 1, false});
+  inputs.save_objects(store);
+  const Json paths = fetch_json("/v1/report", {{"ingress", "a"}}).at("paths");
+  EXPECT_FALSE(paths.at(0).contains("routed_intervals_us"));
+  EXPECT_EQ(paths.at(1).at("routed_intervals_us").at(0),
+            Json({inputs.start_us, inputs.start_us + kSecondUs + 1}));
 }
 
 TEST_F(RoutesTest, CountsEpochsWithoutAReportAsUncovered) {

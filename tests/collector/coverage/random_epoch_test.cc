@@ -42,8 +42,8 @@ class RandomEpoch {
       report.visit_paths(egress, [&](const RoutedPath& routed_path, double coverage) {
         const RouterPath path(routed_path.routers.begin(), routed_path.routers.end());
         EXPECT_TRUE(paths.insert(path).second);
-        const double expected =
-            ReferenceCoverage(inputs_, path).compute_coverage(window_starts_.at(path));
+        const double expected = ReferenceCoverage(inputs_, list_path_contexts(path))
+                                    .compute_coverage(window_starts_.at(path));
         EXPECT_NEAR(coverage, expected, 1e-12) << testing::PrintToString(path);
         EXPECT_EQ(coverage == 1, expected == 1);
         min_coverage = std::min(min_coverage, coverage);
@@ -57,7 +57,7 @@ class RandomEpoch {
     const pb::CoverageSummary& summary = report.get_summary();
     EXPECT_EQ(paths.size(), window_starts_.size());
     EXPECT_EQ(summary.path_count(), paths.size());
-    EXPECT_EQ(summary.min_path_coverage(), min_coverage);
+    EXPECT_EQ(summary.min_listed_coverage(), min_coverage);
     double explained_share = summary.expected_coverage();
     for (const pb::Gap& gap : summary.gaps()) explained_share += gap.expected_loss();
     EXPECT_NEAR(explained_share, paths.empty() ? 0 : 1, 1e-9);

@@ -10,8 +10,9 @@ namespace flowstitch::collector {
 
 class ReferenceCoverage {
  public:
-  ReferenceCoverage(const EpochInputs& inputs, const RouterPath& path) : inputs_(inputs) {
-    for (const Context& context : list_path_contexts(path)) {
+  ReferenceCoverage(const EpochInputs& inputs, const std::vector<Context>& contexts)
+      : inputs_(inputs) {
+    for (const Context& context : contexts) {
       for (auto [entry, end] = inputs.manifests.equal_range(context.router); entry != end;
            ++entry) {
         add_owner(entry->second, context);
@@ -19,21 +20,25 @@ class ReferenceCoverage {
     }
   }
 
-  // A packet's timestamps lie within one guard interval after one of `window_starts_us`.
+  // For a packet whose timestamps lie within one guard interval after `first_us`.
+  double compute_weight(uint64_t hash, int64_t first_us) const {
+    const int64_t last_us = std::min(first_us + inputs_.timing.get_guard_us(),
+                                     inputs_.timing.get_end_us(inputs_.epoch) - 1);
+    double weight = 0;
+    for (const Owner& owner : owners_) {
+      if (records_throughout(owner, hash, first_us, last_us)) {
+        weight = std::max(weight, owner.manifest->retained_share());
+      }
+    }
+    return weight;
+  }
+
   double compute_coverage(const std::set<int64_t>& window_starts_us) const {
-    const int64_t last_epoch_us = inputs_.timing.get_end_us(inputs_.epoch) - 1;
     double coverage = 0;
     for (auto hash = bounds_.begin(); *hash < kHashSpaceSize; ++hash) {
       double least_weight = 1;
       for (const int64_t first_us : window_starts_us) {
-        const int64_t last_us = std::min(first_us + inputs_.timing.get_guard_us(), last_epoch_us);
-        double weight = 0;
-        for (const Owner& owner : owners_) {
-          if (records_throughout(owner, *hash, first_us, last_us)) {
-            weight = std::max(weight, owner.manifest->retained_share());
-          }
-        }
-        least_weight = std::min(least_weight, weight);
+        least_weight = std::min(least_weight, compute_weight(*hash, first_us));
       }
       coverage += least_weight * static_cast<double>(*std::next(hash) - *hash) / kHashSpaceSize;
     }

@@ -1,19 +1,12 @@
 #include <gtest/gtest.h>
 
-#include "common/base/file.h"
+#include "common/base/hash_ranges.h"
 #include "tests/collector/coverage/line_network.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kAfterTimeoutUs = 2 * kSecondUs;
-
-double get_metric(const ReportService& reports, const std::string& name) {
-  Metrics metrics;
-  reports.collect_metrics(metrics);
-  const auto metric = std::ranges::find(metrics, name, &Metric::name);
-  return metric == metrics.end() ? -1 : metric->value;
-}
 
 class ReportTest : public testing::Test, protected LineNetwork {
  protected:
@@ -23,10 +16,10 @@ class ReportTest : public testing::Test, protected LineNetwork {
     return reports.get_report(kEpoch)->get_summary();
   }
 
-  // Two of the four pairs cross the transit router.
+  // Two of the four pairs cross the transit router. `expected_coverage` is that of their paths.
   pb::Gap expect_gap(RouterId router, pb::Gap::Reason reason, double expected_coverage = 0.5) {
     const pb::CoverageSummary summary = publish_summary();
-    EXPECT_EQ(get_min_coverage(summary), expected_coverage);
+    EXPECT_EQ(summary.min_listed_coverage(), expected_coverage);
     EXPECT_EQ(summary.gaps_size(), 1);
     const pb::Gap& gap = summary.gaps().at(0);
     EXPECT_EQ(gap.router(), router);
@@ -76,6 +69,13 @@ TEST_F(ReportTest, ReportsARestart) {
 TEST_F(ReportTest, ReportsCaptureDrops) {
   inputs.add_drop(transit_manifest, 10, 30);
   EXPECT_EQ(expect_gap(1, pb::Gap::CAPTURE_DROP).duration_us(), 20);
+  EXPECT_EQ(publish_summary().unlisted_path_coverage(), 0);
+}
+
+TEST_F(ReportTest, ReportsRewrittenAddresses) {
+  inputs.add_drop(transit_manifest, 10, 30);
+  transit_manifest.mutable_drops(0)->set_is_address_rewrite(true);
+  EXPECT_EQ(expect_gap(1, pb::Gap::ADDRESS_REWRITE).packet_count(), 1);
 }
 
 TEST_F(ReportTest, ListsTheGapOfARouterThatOwnedNothingAtTheTime) {
@@ -114,23 +114,75 @@ TEST_F(ReportTest, DoesNotWaitForAFencedRouter) {
   expect_gap(1, pb::Gap::FENCED);
 }
 
-TEST_F(ReportTest, ClaimsNoNetworkBoundWithoutACompleteHistory) {
+TEST_F(ReportTest, IsFinalAndKeepsItsBoundWithoutARoutingHistory) {
   inputs.has_history = false;
   const pb::CoverageSummary summary = publish_summary();
-  EXPECT_EQ(get_min_coverage(summary), 0);
+  EXPECT_EQ(get_min_coverage(summary), 1);
+  EXPECT_TRUE(summary.is_final());
   EXPECT_EQ(summary.full_path_count(), 4);
   EXPECT_EQ(summary.gaps().at(0).reason(), pb::Gap::INCOMPLETE_HISTORY);
-  reports.refresh_reports();
-  EXPECT_EQ(get_metric(reports, "routing_history_incomplete"), 1);
+}
+
+TEST_F(ReportTest, ReportsTheUnownedRemainderOfDiscardedTraffic) {
+  add_traffic({0, 1}, kDiscardHop);
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(summary.min_listed_coverage(), 1);
+  EXPECT_EQ(summary.unlisted_path_coverage(), 0.5);
+  ASSERT_EQ(summary.gaps_size(), 2);
+  EXPECT_EQ(summary.gaps(0).reason(), pb::Gap::UNASSIGNED);
+  EXPECT_EQ(summary.gaps(1).reason(), pb::Gap::DISCARD);
+  EXPECT_EQ(reports.get_report(kEpoch)->get_pair_bounds(),
+            (std::vector<std::vector<double>>{{0.5, 0.5}, {1, 1}}));
+}
+
+TEST_F(ReportTest, ClaimsOneIfADiscardContextOwnsTheRemainder) {
+  add_traffic({0, 1}, kDiscardHop);
+  inputs.add_period(transit_manifest, 2, 0, kTiming.epoch_us,
+                    {{{0, 1, kDiscardHop}, {{kHalf, kHashSpaceSize}}}});
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(get_min_coverage(summary), 1);
+  EXPECT_TRUE(summary.gaps().empty());
+}
+
+TEST_F(ReportTest, ReportsLinkLossOnlyBeforeTheLastOwner) {
+  add_counters({kNoRouter, 0, 1}, 100);
+  add_counters({0, 1, 2}, 90);
+  add_counters({1, 2, kNoRouter}, 70);
+  const pb::Gap gap = expect_gap(0, pb::Gap::LINK_LOSS, 1);
+  EXPECT_EQ(gap.next_router(), 1);
+  EXPECT_EQ(gap.packet_count(), 10);
+  EXPECT_EQ(publish_summary().unlisted_path_coverage(), 0.5);
+}
+
+TEST_F(ReportTest, AWalkEndsBeforeARouterThatIsNotDeployed) {
+  add_traffic({0, 1}, 7);
+  expect_gap(kNoRouter, pb::Gap::UNASSIGNED, 1);
+  EXPECT_EQ(publish_summary().unlisted_path_coverage(), 0.5);
+}
+
+TEST_F(ReportTest, ARetiredRouterHasNoGapAndNoPath) {
+  inputs.manifests.clear();
+  inputs.add_steady_manifest(0, {{{kNoRouter, 0, kNoRouter}, get_all_hashes()}});
+  inputs.add_steady_manifest(1, {});
+  inputs.save_objects(store);
+  CoverageConfig config{kTiming, 3};
+  config.is_router_active = [](RouterId router, Epoch /*epoch*/) { return router == 0; };
+  ReportService service(config, store, history_builder, get_time_us);
+  const pb::CoverageSummary summary = service.get_report(kEpoch)->get_summary();
+  EXPECT_TRUE(summary.gaps().empty() && summary.is_final());
+  EXPECT_EQ(get_min_coverage(summary), 1);
+  EXPECT_EQ(summary.path_count(), 1);
+  EXPECT_EQ(summary.router_count(), 2);  // Router 1 counts because it has a manifest.
+  EXPECT_FALSE(reports.has_current_rules(summary));
 }
 
 TEST_F(ReportTest, PublishesAtTheEpochsEndIfAllInputsAreSaved) {
   inputs.save_objects(store);
   --now_us;
   EXPECT_EQ(reports.get_report(kEpoch), nullptr);
-  EXPECT_TRUE(reports.get_summaries(kEpoch, kEpoch).empty());
+  EXPECT_TRUE(periods.read_period({kEpoch, kEpoch}).get_epochs().empty());
   ++now_us;
-  EXPECT_EQ(reports.find_latest_epoch(), kEpoch);
+  EXPECT_EQ(summaries.find_latest_epoch(), kEpoch);
 }
 
 TEST_F(ReportTest, PublishesAfterATimeoutAndRevises) {
@@ -138,11 +190,11 @@ TEST_F(ReportTest, PublishesAfterATimeoutAndRevises) {
   inputs.save_objects(store);
   EXPECT_EQ(reports.get_report(kEpoch), nullptr);
   expect_gap(1, pb::Gap::NO_MANIFEST);
-  const auto early_summary = reports.get_summaries(kEpoch, kEpoch).at(0);
+  const auto early_summary = summaries.get_summary(kEpoch);
   EXPECT_FALSE(early_summary->is_final());
   inputs.manifests.insert(std::move(late_manifest));
   inputs.save_objects(store);
-  const auto summary = reports.get_summaries(kEpoch, kEpoch).at(0);
+  const auto summary = summaries.get_summary(kEpoch);
   EXPECT_EQ(get_min_coverage(*summary), 1);
   EXPECT_NE(summary->revision(), early_summary->revision());
 }
@@ -153,7 +205,7 @@ TEST_F(ReportTest, ReflectsEveryManifestThatWasSavedBeforeTheRequest) {
   for (const auto& entry : inputs.manifests) {
     arrived.manifests.insert(entry);
     arrived.save_objects(store);
-    EXPECT_EQ(reports.get_summary(kEpoch)->manifest_count(), arrived.manifests.size());
+    EXPECT_EQ(summaries.get_summary(kEpoch)->manifest_count(), arrived.manifests.size());
   }
 }
 
@@ -167,51 +219,17 @@ TEST_F(ReportTest, UsesOnlyEarlierRoutesForAnEpochWithoutAHistory) {
   inputs.has_history = false;
   save_link_failure(kEpoch + 1);
   const pb::CoverageSummary summary = publish_summary();
-  EXPECT_EQ(reports.get_summary(kEpoch)->path_count(), 4);
+  EXPECT_EQ(summaries.get_summary(kEpoch)->path_count(), 4);
   save_link_failure(kEpoch - 3);
-  EXPECT_EQ(reports.get_summary(kEpoch)->path_count(), 2);
-  EXPECT_NE(reports.get_summary(kEpoch)->revision(), summary.revision());
+  EXPECT_EQ(summaries.get_summary(kEpoch)->path_count(), 2);
+  EXPECT_NE(summaries.get_summary(kEpoch)->revision(), summary.revision());
 }
 
 TEST_F(ReportTest, DoesNotRecomputeForUnrelatedObjects) {
   const uint64_t revision = publish_summary().revision();
   store.write_quorum({{kEpoch, ObjectKind::kVersion}});
   EXPECT_EQ(publish_summary().revision(), revision);
-  EXPECT_EQ(get_metric(reports, "coverage_reports_total"), 1);
-}
-
-TEST_F(ReportTest, BackfillsOneOldSummaryPerRefresh) {
-  for (const Epoch age : {500, 900})
-    EpochInputs(kTiming, kEpoch - age, topology).save_objects(store);
-  for (const int expected_count : {1, 2, 2}) {
-    reports.refresh_reports();
-    EXPECT_EQ(get_metric(reports, "coverage_reports_total"), expected_count);
-  }
-}
-
-TEST_F(ReportTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
-  constexpr Epoch kEpochCount = 40;
-  for (Epoch epoch = kEpoch - kEpochCount; epoch < kEpoch; ++epoch) {
-    EpochInputs(kTiming, epoch, topology).save_objects(store);
-  }
-  reports.refresh_reports();
-  const std::string path = store.get_cache_directory(kEpoch - 20) + "/coverage-summary";
-  std::string content = read_file(path);
-  content.back() ^= 1;
-  write_file(path, content);
-  EpochInputs late_inputs(kTiming, kEpoch - 30, topology);
-  late_inputs.add_steady_manifest(0, {});
-  late_inputs.save_objects(store);
-  store.remove_epoch(kEpoch - kEpochCount);
-
-  ReportService restarted({kTiming, 3}, store, history_builder, get_time_us);
-  const auto summaries = restarted.get_summaries(kFirstTimedEpoch, kEpoch);
-  ASSERT_EQ(summaries.size(), kEpochCount - 1);
-  for (size_t index = 0; index < summaries.size(); ++index) {
-    EXPECT_EQ(summaries[index]->epoch(), kEpoch - kEpochCount + 1 + index);
-    EXPECT_EQ(summaries[index]->manifest_count(), summaries[index]->epoch() == kEpoch - 30);
-  }
-  EXPECT_EQ(get_metric(restarted, "coverage_reports_total"), 2);
+  EXPECT_EQ(get_report_count(reports), 1);
 }
 
 TEST_F(ReportTest, IncludesManifestsThatArriveJustAfterTheRequest) {

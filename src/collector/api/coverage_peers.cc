@@ -1,0 +1,111 @@
+#include "collector/api/coverage_peers.h"
+
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "collector/merge/merged_batch.h"
+#include "common/protocol/message.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr const char* kMergedBytesPath = "/v1/shard/merged-bytes";
+constexpr const char* kSummariesPath = "/v1/shard/summaries";
+constexpr const char* kProtobufType = "application/x-protobuf";
+
+uint64_t count_batch_bytes(MergedBatch& batch) {
+  const uint32_t record_count = batch.get_reader().get_record_count();
+  uint64_t byte_count = 0;
+  std::vector<uint32_t> rows;
+  ValueBlock bytes;
+  for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
+    batch.select_rows(begin, std::min(begin + kBlockSize, record_count), rows);
+    if (rows.empty()) continue;
+    batch.read_column(BatchColumn::kBytes, rows, bytes.data());
+    byte_count = std::accumulate(bytes.begin(), bytes.begin() + rows.size(), byte_count);
+  }
+  return byte_count;
+}
+
+uint64_t count_shard_bytes(MergeService& merge_service, Epoch epoch) {
+  uint64_t byte_count = 0;
+  for (const MergedEpochPointer& merged : merge_service.read_epochs(epoch, epoch)) {
+    for (size_t index = 0; index < merged->get_batch_count(); ++index) {
+      merged->visit_batch(index, RowKind::kFlows,
+                          [&](MergedBatch& batch) { byte_count += count_batch_bytes(batch); });
+    }
+  }
+  return byte_count;
+}
+
+EpochRange parse_peer_range(const ApiContext& context, const ApiRequest& request,
+                            uint64_t max_epoch_count) {
+  const Timing& timing = context.deployment.timing;
+  const EpochRange range =
+      parse_epoch_range(request, timing, context.get_time_us(), timing.epoch_us);
+  if (range.get_epoch_count() == 0 || range.get_epoch_count() > max_epoch_count) {
+    throw InputError("the period has {} epochs, but {} needs 1 to {}", range.get_epoch_count(),
+                     request.path, max_epoch_count);
+  }
+  return range;
+}
+
+}  // namespace
+
+uint64_t count_cluster_bytes(const ApiContext& context, MergeService& merge_service, Epoch epoch,
+                             const std::stop_token& stop) {
+  uint64_t byte_count = count_shard_bytes(merge_service, epoch);
+  ApiRequest request{.path = kMergedBytesPath, .cancellation = stop};
+  set_epoch_range(request, {epoch, epoch});
+  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(epoch); ++shard) {
+    if (shard == context.get_local_shard()) continue;
+    const auto response = nlohmann::json::parse(context.fetch_from_shard(shard, request));
+    byte_count += response.at("byte_count").get<uint64_t>();
+  }
+  return byte_count;
+}
+
+pb::CoverageSummaryList PeerSummaryClient::fetch_summaries(const EpochRange& range) {
+  ApiRequest request{.path = kSummariesPath};
+  set_epoch_range(request, range);
+  const size_t first_replica = preferred_replica_;
+  for (size_t offset = 0; offset < kReplicaCount; ++offset) {
+    const size_t replica = (first_replica + offset) % kReplicaCount;
+    const size_t peer_index = collector_index_ - collector_index_ % kReplicaCount + replica;
+    if (peer_index == collector_index_) continue;
+    try {
+      auto list = parse_proto<pb::CoverageSummaryList>(fetch_from_replica_(peer_index, request));
+      if (list.summaries().empty()) continue;
+      preferred_replica_ = replica;
+      return list;
+    } catch (const Error&) {
+      continue;  // The replica is down, or its release lacks the route.
+    }
+  }
+  return {};
+}
+
+ApiRoutes make_coverage_peer_routes(const ApiContext& context, MergeService& merge_service,
+                                    PeriodService& periods) {
+  const auto serve_bytes = [&](const ApiRequest& request) {
+    const Epoch epoch = parse_peer_range(context, request, 1).first;
+    return ApiResponse{
+        nlohmann::json{{"byte_count", count_shard_bytes(merge_service, epoch)}}.dump()};
+  };
+  const auto serve_summaries = [&](const ApiRequest& request) {
+    const EpochRange range = parse_peer_range(context, request, kMaxFetchedSummaryCount);
+    return ApiResponse{.body = periods.list_cached_summaries(range).SerializeAsString(),
+                       .content_type = kProtobufType};
+  };
+  return {{"GET", kMergedBytesPath, "For other collectors: this shard's merged bytes in one epoch",
+           add_time_range_parameters(), serve_bytes, "`byte_count`"},
+          {"GET",
+           kSummariesPath,
+           "For other collectors: this replica's cached coverage summaries",
+           add_time_range_parameters(),
+           serve_summaries,
+           "A CoverageSummaryList message",
+           {kProtobufType}}};
+}
+
+}  // namespace flowstitch::collector

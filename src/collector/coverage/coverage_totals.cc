@@ -1,0 +1,154 @@
+#include "collector/coverage/coverage_totals.h"
+
+#include <algorithm>
+
+namespace flowstitch::collector {
+namespace {
+
+// Long flows stay in the sample, so the errors of successive epochs are correlated. The weighted
+// means of their limits hold for any correlation. An epoch without an estimate has the mean weight.
+std::optional<FlowCoverageEstimate> sum_flow_coverage(std::span<const EpochFigures> epochs,
+                                                      uint64_t epoch_count) {
+  FlowCoverageEstimate total{.upper_limit = 0};
+  double measured_count = 0;
+  double unmeasured_bound_sum = 0;
+  for (const EpochFigures& epoch : epochs) {
+    if (!epoch.flow_coverage) {
+      unmeasured_bound_sum += epoch.unlisted_path_coverage;
+      continue;
+    }
+    const FlowCoverageEstimate& estimate = *epoch.flow_coverage;
+    measured_count += 1;
+    total.sampled_flow_count += estimate.sampled_flow_count;
+    total.flow_count += estimate.flow_count;
+    total.coverage += estimate.flow_count * estimate.coverage;
+    total.lower_limit += estimate.flow_count * estimate.lower_limit;
+    total.upper_limit += estimate.flow_count * estimate.upper_limit;
+  }
+  if (measured_count == 0) return std::nullopt;
+  const double unmeasured_count = static_cast<double>(epochs.size()) - measured_count;
+  const auto compute_mean = [&](double weighted_sum, double unmeasured_sum) {
+    return (weighted_sum / total.flow_count * measured_count + unmeasured_sum) /
+           static_cast<double>(epoch_count);
+  };
+  total.lower_limit = compute_mean(total.lower_limit, unmeasured_bound_sum);
+  total.upper_limit = compute_mean(total.upper_limit, unmeasured_count);
+  total.coverage = std::max(
+      total.lower_limit,
+      compute_mean(total.coverage, unmeasured_count * (total.coverage / total.flow_count)));
+  return total;
+}
+
+// The margins between consecutive epochs lie within the period, so only the outer ones are added.
+std::optional<double> compute_byte_coverage(std::span<const EpochFigures> epochs) {
+  double merged_count = 0;
+  double ingress_count = 0;
+  for (const EpochFigures& epoch : epochs) {
+    if (!epoch.merged_byte_count) return std::nullopt;
+    merged_count += static_cast<double>(*epoch.merged_byte_count);
+    ingress_count += static_cast<double>(epoch.ingress_bytes->byte_count);
+  }
+  ingress_count += static_cast<double>(epochs.front().ingress_bytes->preceding_byte_count +
+                                       epochs.back().ingress_bytes->following_byte_count);
+  return merged_count < ingress_count ? merged_count / ingress_count : 1;
+}
+
+double estimate_held_share(const EpochFigures& epoch) {
+  return epoch.flow_coverage ? epoch.flow_coverage->coverage : epoch.expected_coverage;
+}
+
+}  // namespace
+
+EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
+    : epoch(summary.epoch()),
+      is_final(summary.is_final()),
+      record_count(summary.record_count()),
+      peak_utilization(summary.peak_utilization()),
+      min_listed_coverage(summary.min_listed_coverage()),
+      unlisted_path_coverage(summary.unlisted_path_coverage()),
+      expected_coverage(summary.expected_coverage()) {
+  if (summary.has_flow_coverage()) {
+    const pb::FlowCoverage& flows = summary.flow_coverage();
+    flow_coverage = {flows.sampled_flow_count(), flows.flow_count(), flows.coverage(),
+                     flows.lower_limit(), flows.upper_limit()};
+  }
+  if (summary.has_byte_counts()) {
+    const pb::ByteCounts& bytes = summary.byte_counts();
+    ingress_bytes = {bytes.ingress_byte_count(), bytes.preceding_byte_count(),
+                     bytes.following_byte_count()};
+    if (bytes.has_merged_byte_count()) merged_byte_count = bytes.merged_byte_count();
+  }
+}
+
+CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count) {
+  CoverageTotals totals;
+  if (epochs.empty()) return totals;
+  if (epochs.size() == epoch_count) {
+    totals.min_listed_coverage = totals.unlisted_path_coverage = 1;
+    totals.byte_coverage = compute_byte_coverage(epochs);
+  }
+  for (const EpochFigures& epoch : epochs) {
+    totals.record_count += epoch.record_count;
+    totals.peak_utilization = std::max(totals.peak_utilization, epoch.peak_utilization);
+    totals.min_listed_coverage = std::min(totals.min_listed_coverage, epoch.min_listed_coverage);
+    totals.unlisted_path_coverage =
+        std::min(totals.unlisted_path_coverage, epoch.unlisted_path_coverage);
+    totals.expected_coverage += epoch.expected_coverage;
+  }
+  totals.expected_coverage /= static_cast<double>(epoch_count);
+  totals.flow_coverage = sum_flow_coverage(epochs, epoch_count);
+  totals.worst_epoch = std::ranges::min_element(epochs, {}, [](const EpochFigures& epoch) {
+                         return std::pair(estimate_held_share(epoch), epoch.expected_coverage);
+                       })->epoch;
+  return totals;
+}
+
+void CoveragePeriod::add_summary(const pb::CoverageSummary& summary) {
+  epochs_.emplace_back(summary);
+  for (const pb::Gap& gap : summary.gaps()) add_gap(gap, 1);
+}
+
+void CoveragePeriod::add_period(const CoveragePeriod& period) {
+  epochs_.insert(epochs_.end(), period.epochs_.begin(), period.epochs_.end());
+  for (const auto& [key, gap] : period.gaps_) add_gap(gap.total, gap.epoch_count);
+}
+
+std::span<const EpochFigures> CoveragePeriod::find_epochs(const EpochRange& range) const {
+  if (range.get_epoch_count() == 0) return {};
+  return {std::ranges::lower_bound(epochs_, range.first, {}, &EpochFigures::epoch),
+          std::ranges::upper_bound(epochs_, range.last, {}, &EpochFigures::epoch)};
+}
+
+// Routers upload their oldest epochs first, so an empty epoch before a final one stays empty.
+bool CoveragePeriod::is_final(const EpochRange& range) const {
+  if (range.get_epoch_count() == 0) return false;
+  if (range.last < first_awaited_epoch_) return true;
+  const auto epochs = find_epochs({std::max(range.first, first_awaited_epoch_), range.last});
+  return std::ranges::all_of(epochs, &EpochFigures::is_final) &&
+         std::ranges::any_of(find_epochs({range.last, UINT64_MAX}), &EpochFigures::is_final);
+}
+
+std::vector<PeriodGap> CoveragePeriod::rank_gaps() const {
+  std::vector<PeriodGap> gaps;
+  for (const auto& [key, gap] : gaps_) gaps.push_back(gap);
+  std::ranges::stable_sort(gaps, std::greater{},
+                           [](const PeriodGap& gap) { return gap.total.expected_loss(); });
+  return gaps;
+}
+
+void CoveragePeriod::add_gap(const pb::Gap& gap, uint64_t epoch_count) {
+  PeriodGap& entry = gaps_[{gap.router(), gap.reason(), gap.next_router()}];
+  entry.epoch_count += epoch_count;
+  pb::Gap& total = entry.total;
+  total.set_router(gap.router());
+  total.set_reason(gap.reason());
+  total.set_next_router(gap.next_router());
+  total.set_path_count(std::max(total.path_count(), gap.path_count()));
+  total.set_expected_loss(total.expected_loss() + gap.expected_loss());
+  total.set_refused_flow_count(total.refused_flow_count() + gap.refused_flow_count());
+  total.set_refused_byte_count(total.refused_byte_count() + gap.refused_byte_count());
+  total.set_packet_count(total.packet_count() + gap.packet_count());
+  total.set_duration_us(total.duration_us() + gap.duration_us());
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,80 @@
+// Sums of the summaries of several epochs.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "collector/coverage/coverage.pb.h"
+#include "collector/measurement/measured_coverage.h"
+#include "common/api/time_range.h"
+
+namespace flowstitch::collector {
+
+// The part of a summary that a period needs, apart from the gaps.
+struct EpochFigures {
+  explicit EpochFigures(const pb::CoverageSummary& summary);
+
+  Epoch epoch;
+  bool is_final;
+  uint64_t record_count;
+  double peak_utilization;
+  double min_listed_coverage;
+  double unlisted_path_coverage;
+  double expected_coverage;
+  std::optional<FlowCoverageEstimate> flow_coverage;
+  std::optional<IngressBytes> ingress_bytes;
+  std::optional<uint64_t> merged_byte_count;
+};
+
+// The figures of a range of epochs. An epoch without a report has coverage 0.
+struct CoverageTotals {
+  std::optional<Epoch> worst_epoch;
+  uint64_t record_count = 0;
+  double peak_utilization = 0;
+  double min_listed_coverage = 0;
+  double unlisted_path_coverage = 0;
+  double expected_coverage = 0;
+  std::optional<FlowCoverageEstimate> flow_coverage;
+  std::optional<double> byte_coverage;
+
+  double get_min_coverage() const { return std::min(min_listed_coverage, unlisted_path_coverage); }
+};
+
+// `epochs` are the reported ones among `epoch_count` consecutive epochs, ascending.
+CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count);
+
+struct PeriodGap {
+  pb::Gap total;  // Its path_count is the greatest of any epoch, and the other fields are sums.
+  uint64_t epoch_count = 0;
+};
+
+// The reported epochs of a period, ascending, and the sums of their gaps.
+class CoveragePeriod {
+ public:
+  // Both append later epochs.
+  void add_summary(const pb::CoverageSummary& summary);
+  void add_period(const CoveragePeriod& period);
+  // No input is awaited for earlier epochs.
+  void set_first_awaited_epoch(Epoch epoch) { first_awaited_epoch_ = epoch; }
+
+  std::span<const EpochFigures> get_epochs() const { return epochs_; }
+  std::span<const EpochFigures> find_epochs(const EpochRange& range) const;
+  // Whether no input is awaited for any epoch of `range`, reported or not.
+  bool is_final(const EpochRange& range) const;
+  // By descending expected loss.
+  std::vector<PeriodGap> rank_gaps() const;
+
+ private:
+  void add_gap(const pb::Gap& gap, uint64_t epoch_count);
+
+  std::vector<EpochFigures> epochs_;
+  std::map<std::tuple<uint32_t, pb::Gap::Reason, uint32_t>, PeriodGap> gaps_;
+  Epoch first_awaited_epoch_ = 0;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,121 @@
+#include "collector/measurement/measured_coverage.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+
+#include "collector/measurement/score_interval.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// Estimated counts of interior flows.
+struct FlowTally {
+  uint64_t sampled_count = 0;
+  double max_weight = 0;
+  double recorded_count = 0;
+  double missing_count = 0;
+  double uncertain_count = 0;  // Sampled, but a router that lists no fingerprints may hold them.
+  double hidden_count = 0;     // They may exist, but no router could sample them.
+};
+
+// A flow that enters and leaves at one router is hidden while that router does not count. Both
+// estimates of such flows are added: the router's rate of them while it did count, and the flows
+// that it exchanged with other routers in the meantime.
+FlowTally tally_flows(const Timing& timing, const AuditSample& sample,
+                      std::span<const RouterCounters> routers) {
+  FlowTally tally;
+  for (const double count : sample.get_unseen_flow_counts()) tally.hidden_count += count;
+  for (const AuditFlow& flow : sample.get_flows()) {
+    if (!flow.is_interior || flow.is_from_router) continue;
+    const auto counted_us = static_cast<double>(routers[flow.ingress].counted_us);
+    if (flow.ingress == flow.egress && counted_us > 0) {
+      tally.hidden_count += flow.weight * (static_cast<double>(timing.epoch_us) / counted_us - 1);
+    }
+    if (flow.may_have_unlisted_record && !flow.is_recorded) {
+      tally.uncertain_count += flow.weight;
+      continue;
+    }
+    ++tally.sampled_count;
+    tally.max_weight = std::max(tally.max_weight, flow.weight);
+    (flow.is_recorded ? tally.recorded_count : tally.missing_count) += flow.weight;
+  }
+  return tally;
+}
+
+uint64_t count_ingress_bytes(const RouterCounters& router) {
+  uint64_t byte_count = 0;
+  for (const auto& [context, count] : router.contexts) {
+    if (context.previous == kNoRouter) byte_count += count.traffic.bytes;
+  }
+  return byte_count;
+}
+
+bool are_ingress_bytes_known(const RouterCounters& router) {
+  return router.is_complete && router.preceding_byte_count && router.following_byte_count;
+}
+
+}  // namespace
+
+std::optional<FlowCoverageEstimate> estimate_flow_coverage(
+    const Timing& timing, const AuditSample& sample, std::span<const RouterCounters> routers) {
+  const FlowTally tally = tally_flows(timing, sample, routers);
+  if (tally.sampled_count == 0) return std::nullopt;
+  const double judged_count = tally.recorded_count + tally.missing_count;
+  const double flow_count = judged_count + tally.uncertain_count;
+  const double coverage = tally.recorded_count / judged_count;
+  // The variance is greatest if the missing flows are those with the greatest weight.
+  const double sample_size = judged_count / tally.max_weight;
+  const double min_recorded_count = judged_count * compute_lower_score_limit(coverage, sample_size);
+  const double min_missing_count =
+      judged_count * compute_lower_score_limit(1 - coverage, sample_size);
+  return FlowCoverageEstimate{
+      .sampled_flow_count = tally.sampled_count,
+      .flow_count = flow_count,
+      .coverage = coverage,
+      .lower_limit = min_recorded_count / (flow_count + tally.hidden_count),
+      .upper_limit = 1 - min_missing_count / (flow_count + tally.hidden_count)};
+}
+
+std::optional<IngressBytes> sum_ingress_bytes(std::span<const RouterCounters> routers,
+                                              std::span<const RouterId> edge_routers) {
+  const auto is_known = [&](RouterId router) { return are_ingress_bytes_known(routers[router]); };
+  if (!std::ranges::all_of(edge_routers, is_known)) return std::nullopt;
+  IngressBytes total;
+  for (const RouterCounters& router : routers) {
+    const uint64_t byte_count = count_ingress_bytes(router);
+    if (byte_count > 0 && !are_ingress_bytes_known(router)) return std::nullopt;
+    total.byte_count += byte_count;
+    total.preceding_byte_count += router.preceding_byte_count.value_or(0);
+    total.following_byte_count += router.following_byte_count.value_or(0);
+  }
+  return total;
+}
+
+std::vector<LinkLoss> find_link_losses(const AuditSample& sample,
+                                       std::span<const RouterCounters> routers) {
+  const auto is_complete = [&](RouterId router) {
+    return router < routers.size() && routers[router].is_complete;
+  };
+  std::map<std::pair<RouterId, RouterId>, double> deficits;
+  for (const RouterCounters& router : routers) {
+    if (!router.is_complete) continue;
+    for (const auto& [context, count] : router.contexts) {
+      if (is_complete(context.next)) {
+        deficits[{context.router, context.next}] +=
+            static_cast<double>(count.traffic.packets - count.boundary_packet_count);
+      }
+      deficits[{context.previous, context.router}] -= static_cast<double>(count.traffic.packets);
+    }
+  }
+  for (const auto& [link, flow_count] : sample.get_lost_flow_counts()) {
+    deficits[link] = std::max(deficits[link], flow_count);
+  }
+  std::vector<LinkLoss> losses;
+  for (const auto& [link, deficit] : deficits) {
+    if (deficit > 0) losses.push_back({link.first, link.second, static_cast<uint64_t>(deficit)});
+  }
+  return losses;
+}
+
+}  // namespace flowstitch::collector

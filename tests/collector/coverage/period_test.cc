@@ -1,0 +1,173 @@
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "common/base/error.h"
+#include "common/base/file.h"
+#include "tests/collector/coverage/line_network.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// The services of another process.
+struct RestartedServices {
+  RestartedServices(LineNetwork& network, ObjectStore& store, PeerSummaryFunction fetch_summaries)
+      : reports({LineNetwork::kTiming, 3}, store, network.history_builder, network.get_time_us),
+        summaries(reports, store, {}),
+        periods(reports, summaries, store, std::move(fetch_summaries)) {}
+
+  ReportService reports;
+  SummaryService summaries;
+  PeriodService periods;
+};
+
+class PeriodTest : public testing::Test, public LineNetwork {
+ protected:
+  static constexpr Epoch kEpochCount = 150;
+  static constexpr EpochRange kRange{kEpoch - kEpochCount, kEpoch - 1};
+
+  void save_epochs_without_manifests(ObjectStore& destination) const {
+    for (Epoch epoch = kRange.first; epoch <= kRange.last; ++epoch) {
+      EpochInputs(kTiming, epoch, topology).save_objects(destination);
+    }
+  }
+
+  void save_late_manifest(Epoch epoch, ObjectStore& destination) const {
+    EpochInputs late_inputs(kTiming, epoch, topology);
+    late_inputs.add_steady_manifest(0, {}).add_batches()->set_record_count(5);
+    late_inputs.save_objects(destination);
+  }
+
+  // 400 bytes enter at each edge router, and 100 more in the margins.
+  void save_ingress_counters() {
+    for (const RouterId edge : {0, 2}) {
+      pb::Measurement& measurement = add_counters({kNoRouter, edge, 1}, 400);
+      measurement.set_preceding_byte_count(70);
+      measurement.set_following_byte_count(30);
+    }
+    inputs.save_objects(store);
+  }
+
+  std::optional<double> read_byte_coverage(const MergeWait& wait = {std::chrono::minutes(1)}) {
+    return sum_figures(periods.read_period({kEpoch, kEpoch}, wait).get_epochs(), 1).byte_coverage;
+  }
+
+  static uint64_t read_record_count(PeriodService& service) {
+    return sum_figures(service.read_period(kRange).get_epochs(), kEpochCount).record_count;
+  }
+};
+
+TEST_F(PeriodTest, SumsGapsOverCachedBlocksAndNoticesLateManifests) {
+  save_epochs_without_manifests(store);
+  EXPECT_EQ(read_record_count(periods), 0);
+  save_late_manifest(kEpoch - 100, store);
+  EXPECT_EQ(read_record_count(periods), 5);
+  EXPECT_EQ(get_report_count(reports), kEpochCount + 1);
+  std::vector<uint64_t> epoch_counts(3);
+  for (const PeriodGap& gap : periods.read_period({kEpoch - 120, kEpoch}).rank_gaps()) {
+    if (gap.total.reason() == pb::Gap::NO_MANIFEST)
+      epoch_counts[gap.total.router()] = gap.epoch_count;
+  }
+  EXPECT_EQ(epoch_counts, (std::vector<uint64_t>{119, 120, 120}));
+}
+
+TEST_F(PeriodTest, PreparesOldEpochsAheadOfRequests) {
+  for (const Epoch age : {500, 900}) save_late_manifest(kEpoch - age, store);
+  for (int call = 0; call < 3; ++call) periods.prepare_blocks();
+  EXPECT_EQ(get_report_count(reports), 2);
+}
+
+TEST_F(PeriodTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
+  constexpr EpochRange kSavedRange{kEpoch - 8, kEpoch - 1};
+  save_epochs_without_manifests(store);
+  periods.read_period(kSavedRange);
+  summaries.get_cache().save_summaries();
+  const std::string path = store.get_cache_directory(kEpoch - 2) + "/coverage-summary";
+  std::string content = read_file(path);
+  content.back() ^= 1;
+  write_file(path, content);
+  save_late_manifest(kEpoch - 3, store);
+  store.remove_epoch(kSavedRange.first);
+
+  RestartedServices restarted(*this, store, {});
+  const CoveragePeriod period = restarted.periods.read_period(kSavedRange);
+  ASSERT_EQ(period.get_epochs().size(), 7);
+  for (const EpochFigures& epoch : period.get_epochs()) {
+    EXPECT_EQ(epoch.record_count, epoch.epoch == kEpoch - 3 ? 5 : 0);
+  }
+  EXPECT_EQ(get_report_count(restarted.reports), 2);
+}
+
+TEST_F(PeriodTest, AReplacedReplicaCopiesTheSummariesThatMatchItsObjects) {
+  save_epochs_without_manifests(store);
+  periods.read_period(kRange);
+  MemoryObjectStore restored_store;
+  save_epochs_without_manifests(restored_store);
+  save_late_manifest(kEpoch - 100, restored_store);
+  int fetch_count = 0;
+  RestartedServices replaced(*this, restored_store, [&](const EpochRange& range) {
+    ++fetch_count;
+    return periods.list_cached_summaries(range);
+  });
+  EXPECT_EQ(read_record_count(replaced.periods), 5);
+  EXPECT_EQ(get_report_count(replaced.reports), 1);
+  EXPECT_EQ(fetch_count, 1);
+}
+
+TEST_F(PeriodTest, BecomesFinalAlthoughManifestsOrWholeEpochsNeverArrive) {
+  const auto is_final = [&](const EpochRange& range) {
+    return periods.read_period(range).is_final(range);
+  };
+  inputs.save_objects(store);
+  EXPECT_TRUE(is_final({kEpoch - 3, kEpoch}));
+  save_late_manifest(kEpoch - 1, store);
+  now_us = kTiming.get_end_us(kEpoch + 1);
+  EXPECT_FALSE(is_final({kEpoch - 3, kEpoch}));
+  EXPECT_FALSE(is_final({kEpoch, kEpoch + 1}));
+  EXPECT_FALSE(summaries.get_summary(kEpoch - 1)->is_final());
+  now_us = kTiming.get_end_us(kEpoch + 11);
+  EXPECT_TRUE(is_final({kEpoch - 3, kEpoch + 1}));
+  EXPECT_TRUE(summaries.get_summary(kEpoch - 1)->is_final());
+}
+
+TEST_F(PeriodTest, AddsByteCoverageOnceTheEpochIsMerged) {
+  save_ingress_counters();
+  std::latch merge_completion(1);
+  count_merged_bytes = [&] {
+    merge_completion.wait();
+    return 750;
+  };
+  EXPECT_EQ(read_byte_coverage({}), std::nullopt);
+  merge_completion.count_down();
+  EXPECT_EQ(read_byte_coverage(), 0.75);
+}
+
+TEST_F(PeriodTest, CountsBytesAgainAfterAFailureAndAfterAChangeOfThePreviousEpoch) {
+  save_ingress_counters();
+  count_merged_bytes = []() -> uint64_t { throw UnavailableError("shard 1 has no quorum"); };
+  EXPECT_EQ(read_byte_coverage(), std::nullopt);
+  count_merged_bytes = [] { return 750; };
+  EXPECT_EQ(read_byte_coverage(), 0.75);
+  count_merged_bytes = [] { return 500; };
+  EXPECT_EQ(read_byte_coverage(), 0.75);
+  store.write_quorum({{kEpoch - 1, ObjectKind::kBatch}});
+  EXPECT_EQ(read_byte_coverage(), 0.5);
+}
+
+TEST(CoverageTotals, WeightsEpochsByFlowsAndCountsUnreportedOnesAsMissing) {
+  std::vector<EpochFigures> epochs(2, EpochFigures(pb::CoverageSummary()));
+  epochs[0].flow_coverage = {.flow_count = 300, .coverage = 1, .lower_limit = 0.9};
+  epochs[1].flow_coverage = {.flow_count = 100, .coverage = 0.6, .lower_limit = 0.5};
+  for (EpochFigures& epoch : epochs) {
+    epoch.ingress_bytes = {90, 15, 5};
+    epoch.merged_byte_count = 80;
+  }
+  EXPECT_DOUBLE_EQ(sum_figures(epochs, 2).flow_coverage->coverage, 0.9);
+  EXPECT_DOUBLE_EQ(sum_figures(epochs, 2).flow_coverage->lower_limit, 0.8);
+  EXPECT_EQ(sum_figures(epochs, 2).byte_coverage, 0.8);
+  EXPECT_DOUBLE_EQ(sum_figures(epochs, 3).flow_coverage->coverage, 0.6);
+  EXPECT_EQ(sum_figures(epochs, 3).byte_coverage, std::nullopt);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
