@@ -124,10 +124,8 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
   cached->report.reset();
   const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
   const int64_t start_us = get_time_us_();
-  EpochSnapshot routes{inputs->epoch};
-  std::ranges::copy_if(inputs->objects, std::back_inserter(routes.objects), is_routing_history);
   cached->report =
-      std::make_shared<EpochReport>(config_, *inputs, history_builder_.build_history(routes));
+      std::make_shared<EpochReport>(config_, *inputs, history_builder_.build_history(*inputs));
   cached->object_count = snapshot->objects.size();
   const int64_t compute_us = std::max<int64_t>(get_time_us_() - start_us, 0);
   cached->next_revision_us = start_us + (1 + kIdleTimePerComputeTime) * compute_us;

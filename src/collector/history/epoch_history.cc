@@ -5,20 +5,6 @@
 
 namespace flowstitch::collector {
 
-bool EpochHistory::has_path_with(const Context& context) const {
-  return std::ranges::any_of(states,
-                             [&](const auto& state) { return state->has_context(context); });
-}
-
-bool EpochHistory::may_share_path(const Context& first, const Context& second) const {
-  if ((!is_complete() && !mixed_routes) || first == second) return true;
-  const auto has_both = [&](const auto& routes) {
-    return routes->has_contexts_in_order(first, second) ||
-           routes->has_contexts_in_order(second, first);
-  };
-  return mixed_routes ? has_both(mixed_routes) : std::ranges::any_of(states, has_both);
-}
-
 std::vector<RouterId> EpochHistory::find_ingress_routers(const Context& context) const {
   if (context.previous == kNoRouter) return {context.router};
   std::vector<RouterId> routers;

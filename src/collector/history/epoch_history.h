@@ -2,11 +2,9 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
-#include "collector/history/mixed_routes.h"
 #include "collector/history/routing_state.h"
 
 namespace flowstitch::collector {
@@ -24,19 +22,9 @@ struct EpochHistory {
   std::vector<RoutingStatePointer> states;  // Distinct; never empty.
   // If routes are unknown, every state has one period, which spans the epoch.
   std::vector<RoutingPeriod> periods;
-  std::string incomplete_reason;  // Empty if the history is complete.
-
-  // Set if a route change is not instantaneous for every packet, and these routes explain all
-  // traffic. The history is still incomplete if only they do, because a report does not list them.
-  std::optional<MixedRoutes> mixed_routes;
+  std::string incomplete_reason;  // Empty if one feed process observed all of that time.
 
   bool is_complete() const { return incomplete_reason.empty(); }
-
-  bool has_path_with(const Context& context) const;
-
-  // False only if every route that packets took is known and none has both contexts, which proves
-  // that they saw no packet in common.
-  bool may_share_path(const Context& first, const Context& second) const;
 
   // The edge routers whose traffic can reach `context` under any of the states, ascending.
   std::vector<RouterId> find_ingress_routers(const Context& context) const;

@@ -5,7 +5,6 @@
 
 #include "common/protocol/format_versions.h"
 #include "common/protocol/link_states.h"
-#include "common/protocol/manifest.pb.h"
 #include "common/protocol/message.h"
 #include "common/protocol/routing.pb.h"
 
@@ -28,40 +27,10 @@ Topology read_last_topology(const StoredObject& object, size_t router_count) {
   const pb::RoutingHistory feed_history = parse_feed_history(object);
   Topology topology;
   apply_links(feed_history.initial_links(), router_count, topology);
-  for (const auto& event : feed_history.events())
+  for (const auto& event : feed_history.events()) {
     apply_links(event.links(), router_count, topology);
-  return topology;
-}
-
-// True if one packet can meet several states: they overlap in time, or it is in flight at a change.
-bool can_mix_states(const EpochHistory& history, const Timing& timing) {
-  const auto can_mix = [&](const RoutingPeriod& earlier, const RoutingPeriod& later) {
-    return earlier.state_index != later.state_index &&
-           later.begin_us < earlier.end_us + timing.path_delay_us;
-  };
-  return std::ranges::adjacent_find(history.periods, can_mix) != history.periods.end();
-}
-
-// Throws InputError for the first observed context of the manifest that no route explains.
-// Marks the history as incomplete if only a mixed route does.
-void check_observed_contexts(const StoredObject& object, EpochHistory& history,
-                             const std::vector<std::string>& router_names) {
-  const auto get_name = [&](RouterId router) {
-    if (router < router_names.size()) return router_names[router];
-    return router == kNoRouter ? "outside" : fmt::format("#{}", router);
-  };
-  const auto manifest = parse_proto<pb::Manifest>(object.content.view());
-  for (const uint32_t hops : manifest.observed_hops()) {
-    const Context context = unpack_hops(object.id.source, hops);
-    if (history.has_path_with(context)) continue;
-    const std::string observation =
-        fmt::format("router {} saw traffic from {} to {}", get_name(context.router),
-                    get_name(context.previous), get_name(context.next));
-    if (!history.mixed_routes || !history.mixed_routes->has_context(context)) {
-      throw InputError("{}, which no known route explains", observation);
-    }
-    history.incomplete_reason = observation + " while routes converged";
   }
+  return topology;
 }
 
 }  // namespace
@@ -86,16 +55,9 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
     }
     if (!is_observed) throw InputError("the topology feed has saved no history");
     if (!is_spanned) throw InputError("the topology feed observed only part of the epoch");
-    if (can_mix_states(*history, timing_)) history->mixed_routes.emplace(history->states);
-    for (const StoredObject& object : snapshot.objects) {
-      if (object.id.kind == ObjectKind::kManifest) {
-        check_observed_contexts(object, *history, initial_topology_.router_names);
-      }
-    }
     return history;
   } catch (const InputError& error) {
     history->incomplete_reason = error.what();
-    history->mixed_routes.reset();
   }
 
   if (history->states.empty()) add_period(initial_topology_, 0, 0, *history);

@@ -17,9 +17,8 @@ class HistoryBuilder {
   // `is_edge` is indexed by router.
   HistoryBuilder(const Timing& timing, const Topology& initial_topology, std::vector<bool> is_edge);
 
-  // Reads the RoutingHistory objects and the manifests of `snapshot`. The history is complete if
-  // one feed process observed the epoch and its guard intervals, and its paths explain every
-  // context on which a manifest shows traffic. The result depends on `snapshot` alone.
+  // Reads the RoutingHistory objects of `snapshot`, on which alone the result depends. The history
+  // is complete if one feed process observed the epoch and its guard intervals.
   //
   // A RoutingHistory object of an earlier epoch, which the caller may add, contributes its last
   // state. Without any such object, the only state is the initial topology.

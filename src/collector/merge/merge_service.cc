@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "collector/history/route_proof.h"
 #include "common/base/file.h"
 #include "common/base/file_mapping.h"
 #include "common/base/heap.h"
@@ -126,8 +127,10 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
   try {
     PathPredicate may_share_path;
     if (input.is_legacy()) {
-      may_share_path = std::bind_front(&EpochHistory::may_share_path,
-                                       history_builder_.build_history(*input.snapshot));
+      const EpochSnapshot& snapshot = *input.snapshot;
+      may_share_path =
+          std::bind_front(&RouteProof::may_share_path,
+                          RouteProof(timing_, snapshot, history_builder_.build_history(snapshot)));
     }
     overlay = SharedBytes(merge_epoch(input, timing_, may_share_path, options_));
   } catch (const CorruptDataError& error) {

@@ -17,7 +17,7 @@ struct MergePart : RecordPart {
   bool is_counted = false;     // The result of PartSelector::select_parts.
 };
 
-// As EpochHistory::may_share_path.
+// As RouteProof::may_share_path.
 using PathPredicate = std::function<bool(const Context& first, const Context& second)>;
 
 class PartProver {

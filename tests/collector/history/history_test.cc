@@ -3,6 +3,7 @@
 #include <set>
 
 #include "collector/history/history_builder.h"
+#include "collector/history/route_proof.h"
 #include "tests/collector/history/reference_paths.h"
 #include "tests/support/epoch_inputs.h"
 
@@ -52,11 +53,11 @@ TEST(RandomHistoryTest, MatchesPathEnumerationForAllPairsOfContexts) {
     }
     const auto history = HistoryBuilder({.path_delay_us = 0}, topology, is_edge)
                              .build_history(inputs.make_snapshot());
+    const RouteProof proof({.path_delay_us = 0}, inputs.make_snapshot(), history);
     for (const Context& first : contexts) {
       const std::set<Context>& expected = companions[first];
       for (const Context& second : contexts) {
-        ASSERT_EQ(history->may_share_path(first, second),
-                  first == second || expected.contains(second))
+        ASSERT_EQ(proof.may_share_path(first, second), first == second || expected.contains(second))
             << "seed " << seed;
       }
       ASSERT_EQ(std::ranges::any_of(history->states,
@@ -104,6 +105,7 @@ TEST(RandomHistoryTest, MatchesWalkEnumerationWhileRoutersConverge) {
     }
     const auto history = HistoryBuilder(kTiming, topology, std::vector(kRouterCount, true))
                              .build_history(inputs.make_snapshot());
+    const RouteProof proof(kTiming, inputs.make_snapshot(), history);
     std::set<std::pair<Context, Context>> pairs;
     for (RouterId ingress = 0; ingress < kRouterCount; ++ingress) {
       for (RouterId egress = 0; egress < kRouterCount; ++egress) {
@@ -113,7 +115,7 @@ TEST(RandomHistoryTest, MatchesWalkEnumerationWhileRoutersConverge) {
     for (const Context& first : contexts) {
       for (const Context& second : contexts) {
         if (second <= first) continue;
-        ASSERT_EQ(history->may_share_path(first, second),
+        ASSERT_EQ(proof.may_share_path(first, second),
                   pairs.contains({first, second}) || pairs.contains({second, first}))
             << "seed " << seed;
       }
@@ -129,11 +131,16 @@ class SquareHistoryTest : public testing::Test {
 
   EpochHistoryPointer build_history() { return builder_.build_history(inputs_.make_snapshot()); }
 
+  bool may_share_path(const Context& first, const Context& second) {
+    return RouteProof(kTiming, inputs_.make_snapshot(), build_history())
+        .may_share_path(first, second);
+  }
+
   void expect_incomplete(const std::string& expected_reason) {
     const auto history = build_history();
     EXPECT_NE(history->incomplete_reason.find(expected_reason), std::string::npos)
         << history->incomplete_reason;
-    EXPECT_TRUE(history->may_share_path(kThroughB, kThroughC));
+    EXPECT_TRUE(may_share_path(kThroughB, kThroughC));
     ASSERT_FALSE(history->periods.empty());
     for (const RoutingPeriod& period : history->periods) {
       EXPECT_EQ(period.end_us - period.begin_us, kTiming.epoch_us);
@@ -150,22 +157,21 @@ TEST_F(SquareHistoryTest, ProvesReroutedContextsDisjoint) {
   inputs_.add_manifest(2).add_observed_hops(pack_hops(0, 3));
   const auto history = build_history();
   EXPECT_EQ(history->incomplete_reason, "");
-  EXPECT_FALSE(history->may_share_path(kThroughB, kThroughC));
+  EXPECT_FALSE(may_share_path(kThroughB, kThroughC));
   EXPECT_EQ(history->find_ingress_routers(kThroughC), std::vector<RouterId>{0});
 }
 
 TEST_F(SquareHistoryTest, ExplainsAPacketThatReturnsFromAFailedLink) {
   inputs_.add_link_event(kSecondUs, {1, 3, 1, false});
   inputs_.add_manifest(1).add_observed_hops(pack_hops(0, 0));
-  const auto history = build_history();
-  EXPECT_TRUE(history->incomplete_reason.ends_with("while routes converged"));
-  EXPECT_TRUE(history->may_share_path({kNoRouter, 0, 1}, kThroughC));
-  EXPECT_FALSE(history->may_share_path(kThroughB, kThroughC));
+  EXPECT_TRUE(may_share_path({kNoRouter, 0, 1}, kThroughC));
+  EXPECT_FALSE(may_share_path(kThroughB, kThroughC));
 }
 
-TEST_F(SquareHistoryTest, IsIncompleteWithUnexplainedTraffic) {
+TEST_F(SquareHistoryTest, ProvesNothingWithUnexplainedTraffic) {
   inputs_.add_manifest(2).add_observed_hops(pack_hops(0, 3));
-  expect_incomplete("router c saw traffic from a to d");
+  EXPECT_TRUE(build_history()->is_complete());
+  EXPECT_TRUE(may_share_path(kThroughB, kThroughC));
 }
 
 TEST_F(SquareHistoryTest, IsIncompleteWithoutTheWholeGuardInterval) {

@@ -1,0 +1,55 @@
+#include "collector/history/route_proof.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "common/protocol/manifest.pb.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// True if one packet can meet several states: they overlap in time, or it is in flight at a change.
+bool can_mix_states(const EpochHistory& history, const Timing& timing) {
+  const auto can_mix = [&](const RoutingPeriod& earlier, const RoutingPeriod& later) {
+    return earlier.state_index != later.state_index &&
+           later.begin_us < earlier.end_us + timing.path_delay_us;
+  };
+  return std::ranges::adjacent_find(history.periods, can_mix) != history.periods.end();
+}
+
+}  // namespace
+
+RouteProof::RouteProof(const Timing& timing, const EpochSnapshot& snapshot,
+                       EpochHistoryPointer history)
+    : history_(std::move(history)) {
+  if (!history_->is_complete()) return;
+  if (can_mix_states(*history_, timing)) mixed_routes_.emplace(history_->states);
+  is_valid_ =
+      std::ranges::all_of(snapshot.objects, std::bind_front(&RouteProof::explains_manifest, this));
+}
+
+bool RouteProof::may_share_path(const Context& first, const Context& second) const {
+  if (!is_valid_ || first == second) return true;
+  const auto has_both = [&](const auto& routes) {
+    return routes->has_contexts_in_order(first, second) ||
+           routes->has_contexts_in_order(second, first);
+  };
+  return mixed_routes_ ? has_both(mixed_routes_) : std::ranges::any_of(history_->states, has_both);
+}
+
+bool RouteProof::explains_manifest(const StoredObject& object) const {
+  if (object.id.kind != ObjectKind::kManifest) return true;
+  pb::MeasuredManifest manifest;
+  return manifest.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) &&
+         std::ranges::all_of(manifest.observed_hops(), [&](uint32_t hops) {
+           return explains_context(unpack_hops(object.id.source, hops));
+         });
+}
+
+bool RouteProof::explains_context(const Context& context) const {
+  const auto has_context = [&](const auto& routes) { return routes->has_context(context); };
+  return std::ranges::any_of(history_->states, has_context) ||
+         (mixed_routes_ && has_context(mixed_routes_));
+}
+
+}  // namespace flowstitch::collector
