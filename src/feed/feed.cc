@@ -74,8 +74,7 @@ void Feed::handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& 
 // After a backward step, no history would be recorded until the clock had caught up.
 void Feed::check_clock(int64_t now_us) {
   const int64_t lead_us = recorder_.get_confirmed_us() - now_us;
-  if (std::exchange(last_clock_us_, now_us) <= now_us || lead_us <= options_.timing.epoch_us)
-    return;
+  if (lead_us <= options_.timing.epoch_us + kSecondUs) return;  // A source may lead a little.
   log_warning("the clock stepped back by {} s; routing history starts again", lead_us / kSecondUs);
   const bool was_observing = is_observing();
   recorder_.discard_observation();

@@ -61,7 +61,6 @@ class Feed : public StateMachine {
   uint64_t event_count_ = 0;
   int64_t last_event_us_ = 0;
   std::optional<int64_t> last_update_us_;
-  int64_t last_clock_us_ = 0;
   uint64_t gap_count_ = 0;
 };
 

@@ -32,6 +32,7 @@ struct QuorumResult {
   uint64_t loss_count = 0;  // Of the store, when the selections were valid.
   Epoch first = 0;          // The range that was read.
   Epoch last = 0;
+  Epoch first_shared_epoch = 0;  // The selections omit the earlier timed epochs.
 };
 
 // Thread-safe. Throws UnavailableError if the read failed or an object has been lost or deleted

@@ -13,10 +13,15 @@ namespace {
 // A quorum read fails after this long without progress.
 int64_t get_read_timeout_us(const Timing& timing) { return 8 * get_retry_interval_us(timing); }
 
+// True if [first, last] has a timed epoch before `end` that the shard has not withdrawn.
+bool has_served_epoch_before(const LocalStore& store, Epoch first, Epoch last, Epoch end) {
+  first = std::max(first, store.get_first_shard_epoch());
+  return first <= last && first < end;
+}
+
 // True if this replica has deleted epochs in [first, last] that the other two may still serve.
 bool lacks_served_epochs(const LocalStore& store, Epoch first, Epoch last) {
-  first = std::max(first, store.get_first_shard_epoch());
-  return first <= last && first < store.get_first_retained_epoch();
+  return has_served_epoch_before(store, first, last, store.get_first_retained_epoch());
 }
 
 std::string describe_deleted_epochs(const LocalStore& store) {
@@ -30,6 +35,9 @@ void check_read_result(const LocalStore& store, const QuorumResult& result) {
   if (!result.error.empty()) throw UnavailableError("{}", result.error);
   if (store.get_loss_count() != result.loss_count) {
     throw UnavailableError("this replica is restoring a corrupt object");
+  }
+  if (has_served_epoch_before(store, result.first, result.last, result.first_shared_epoch)) {
+    throw UnavailableError("the shard's retention changed during the request; retry");
   }
   if (lacks_served_epochs(store, result.first, result.last)) {
     throw UnavailableError("{}", describe_deleted_epochs(store));
@@ -80,10 +88,8 @@ void Replica::advance_read(int64_t now_us, QuorumRead& read) {
 
 // A peer cannot confirm the epochs that it has deleted, so those need the other peer.
 bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) const {
-  if (!session.is_finished() || lacks_served_epochs(store_, read.first, read.last)) return false;
-  const Epoch first = std::max(read.first, store_.get_first_shard_epoch());
-  const Epoch last_unshared = std::min(read.last, session.get_first_shared_epoch() - 1);
-  return store_.select_epochs(first, last_unshared, 1).empty();
+  return session.is_finished() && !lacks_served_epochs(store_, read.first, read.last) &&
+         !has_served_epoch_before(store_, read.first, read.last, session.get_first_shared_epoch());
 }
 
 std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const QuorumRead& read) const {
@@ -96,7 +102,9 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
     if (is_conclusive(read, session)) {
       CHECK_INVARIANT(!handover_ && !catch_up_.has_pending_epoch(read.first, read.last),
                       "epochs {} to {} are served before their catch-up", read.first, read.last);
-      return QuorumResult{"", session.get_selections(), handled_loss_count_, read.first, read.last};
+      return QuorumResult{
+          "",        session.get_selections(),        handled_loss_count_, read.first,
+          read.last, session.get_first_shared_epoch()};
     }
     progress_us = std::max(progress_us, session.get_progress_us());
   }
