@@ -10,6 +10,7 @@ namespace {
 
 constexpr size_t kMaxComparedEpochCount = 512;
 constexpr int kOffersPerRetryInterval = 10;
+constexpr int kTransferRetryCount = 8;
 
 std::vector<ObjectId> subtract_ids(const std::vector<ObjectId>& ids,
                                    const std::vector<ObjectId>& removed_ids) {
@@ -108,6 +109,11 @@ void SyncSession::advance_transfer(int64_t now_us) {
   if (missing_count == 0) {
     end_ = selection.epoch;
     if (scope_.mode == SyncMode::kQuorumRead) selections_.push_back(selection);
+    transfer_.reset();
+    request_.reset();
+  } else if (scope_.mode != SyncMode::kQuorumRead &&
+             has_elapsed(now_us, progress_us_, kTransferRetryCount * retry_interval_us_)) {
+    // The peer's size limit may have evicted what it listed, so the epoch is compared again.
     transfer_.reset();
     request_.reset();
   } else if (!request_ &&

@@ -84,6 +84,20 @@ TEST_F(ClockStepTest, SizeLimitDeletesOlderFutureEpochsBeforePresentOnes) {
   EXPECT_EQ(get_metric(0, "replica_early_deletions_total"), 8);
 }
 
+TEST_F(ClockStepTest, CatchUpEndsAlthoughThePeersEvictAnEpochThatTheyListed) {
+  now_us_ += kClockStepUs;
+  save_open_epoch();
+  now_us_ -= kClockStepUs;
+  start_all_replicas({.retention_bytes = 1});
+  get_disk(0) = {};
+  start_replica(0);
+  should_drop_message_ = [](NodeId, const Message& message) { return !message.payload.empty(); };
+  run_for(kTiming.epoch_us);
+  ASSERT_FALSE(get_process(0).replica->get_health().is_caught_up);
+  run_for(4 * kTiming.epoch_us);
+  EXPECT_TRUE(get_process(0).replica->get_health().is_caught_up);
+}
+
 TEST_F(ClockStepTest, WipedReplicaWithASlowClockDoesNotVoteOnRecentEpochs) {
   now_us_ += 100 * kTiming.epoch_us;
   const Epoch epoch = kTiming.get_epoch(now_us_);
