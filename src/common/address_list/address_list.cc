@@ -32,13 +32,13 @@ bool is_dotted_mask(const ListCell& cell) {
 }
 
 bool is_explicit_length(const ListCell& cell) {
-  if (cell.text.empty() || cell.text.find_first_not_of("0123456789./") != std::string::npos) {
-    return false;
-  }
-  return cell.text.starts_with('/') || is_dotted_mask(cell) ||
-         cell.has_name_word({"mask", "netmask", "wildcard"}) ||
-         (!cell.range && cell.has_name_word({"length", "len", "prefixlen", "masklen", "prefix",
-                                             "cidr", "bits", "netblock", "subnet"}));
+  if (cell.text.empty()) return false;
+  if (cell.has_name_word({"mask", "netmask", "wildcard", "prefixlen", "masklen"})) return true;
+  if (cell.range) return is_dotted_mask(cell);
+  return cell.has_name_word({"length", "len"}) ||
+         (cell.text.find_first_not_of("0123456789/") == std::string::npos &&
+          ((cell.text.starts_with('/') && cell.text != "/") ||
+           cell.has_name_word({"prefix", "cidr", "bits", "netblock", "subnet"})));
 }
 
 CellPointers find_address_cells(ListRow row) {

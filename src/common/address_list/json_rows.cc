@@ -4,7 +4,6 @@
 #include "common/address_list/list_rows.h"
 #include "common/base/error.h"
 #include "common/formats/json_input.h"
-#include "common/formats/row_splitter.h"
 #include "common/formats/text.h"
 
 namespace flowstitch {
@@ -32,8 +31,8 @@ bool visit_json_value(const nlohmann::json& value, const std::string& name,
   return handle_row(cells);
 }
 
-std::string_view skip_ignored_lines(std::string_view text) {
-  for (std::string_view remaining = text; !text.empty() && is_ignored_line(take_line(remaining));) {
+std::string_view skip_comments(std::string_view text) {
+  for (std::string_view remaining = text; !text.empty() && is_list_comment(take_line(remaining));) {
     text = remaining;
   }
   return trim_spaces(text);
@@ -42,7 +41,7 @@ std::string_view skip_ignored_lines(std::string_view text) {
 }  // namespace
 
 bool is_json_list(std::string_view text) {
-  text = skip_ignored_lines(text);
+  text = skip_comments(text);
   if (!text.starts_with('[')) return text.starts_with('{');
   return trim_spaces(text.substr(1)).find_first_of("\"{[]") == 0;  // Not [2001:db8::1]:443.
 }
@@ -56,15 +55,15 @@ void visit_json_rows(std::string_view text, std::string_view source_name,
       throw InputError("{}:{}: {}", source_name, line_number, error.what());
     }
   };
-  std::string_view content = skip_ignored_lines(text);
+  std::string_view content = skip_comments(text);
   const std::string_view first_line = trim_spaces(take_line(content));
   if (!first_line.starts_with('{') || !first_line.ends_with('}')) {
-    visit_document(skip_ignored_lines(text), 1);
+    visit_document(skip_comments(text), 1);
     return;
   }
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string_view line = take_line(text);
-    if (!is_ignored_line(line) && !visit_document(line, line_number)) return;
+    if (!is_list_comment(line) && !visit_document(line, line_number)) return;
   }
 }
 

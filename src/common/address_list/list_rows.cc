@@ -1,8 +1,11 @@
 #include "common/address_list/list_rows.h"
 
 #include <absl/strings/str_split.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
 #include <vector>
 
 #include "common/address_list/address_notation.h"
@@ -21,8 +24,12 @@ using ListCells = std::vector<ListCell>;
 
 bool has_address(const ListCell& cell) { return cell.range.has_value(); }
 
-bool is_list_comment(std::string_view line) {
-  return is_ignored_line(line) || line.starts_with("; ") || trim_spaces(line).starts_with("//");
+// A spreadsheet may write the prefix length 24 as 24.0 or 2.4E+01.
+std::string normalize_cell_text(std::string_view text) {
+  double value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  const bool is_integer = error == std::errc() && end == text.end() && value == std::trunc(value);
+  return is_integer ? fmt::to_string(value) : std::string(text);
 }
 
 // Removes one row from `text`. A line with unbalanced quotes is split at every separator, because
@@ -79,7 +86,8 @@ class TextRowReader {
     for (const std::string_view field : fields) {
       const size_t index = cells.size();
       const bool is_named = index < names_.size() && !names_[index].empty();
-      const size_t comment = std::min(field.find('#'), field.find(" //"));
+      // In a table, a cell such as #REF! is a value.
+      const size_t comment = std::min(field.find('#', has_columns() ? 1 : 0), field.find(" //"));
       cells.emplace_back(is_named ? names_[index] : std::to_string(index + 1),
                          field.substr(0, comment));
       follows_address |= has_address(cells.back());
@@ -139,7 +147,7 @@ class TextRowReader {
 
 ListCell::ListCell(std::string column_name, std::string_view cell_text)
     : column(std::move(column_name)),
-      text(trim_spaces(cell_text)),
+      text(normalize_cell_text(trim_spaces(cell_text))),
       range(try_parse_range_notation(remove_port_suffix(text))) {}
 
 bool ListCell::is_named() const { return !try_parse_decimal(column); }
@@ -149,6 +157,10 @@ bool ListCell::has_name_word(std::initializer_list<std::string_view> words) cons
     if (std::ranges::count(words, std::string_view(word.data(), word.size())) > 0) return true;
   }
   return false;
+}
+
+bool is_list_comment(std::string_view line) {
+  return is_ignored_line(line) || line.starts_with("; ") || trim_spaces(line).starts_with("//");
 }
 
 void visit_text_rows(std::string_view text, std::string_view source_name,

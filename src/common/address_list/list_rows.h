@@ -37,5 +37,7 @@ void visit_json_rows(std::string_view text, std::string_view source_name,
                      const ListRowHandler& handle_row);
 
 bool is_json_list(std::string_view text);
+// Also true for an empty line.
+bool is_list_comment(std::string_view line);
 
 }  // namespace flowstitch
