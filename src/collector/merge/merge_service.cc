@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "collector/history/route_proof.h"
+#include "common/base/cancellation.h"
 #include "common/base/file.h"
 #include "common/base/file_mapping.h"
 #include "common/base/heap.h"
@@ -44,9 +45,11 @@ std::vector<MergeInput> MergeService::read_inputs(Epoch first, Epoch last) {
   return inputs;
 }
 
-std::vector<MergedEpochPointer> MergeService::read_epochs(Epoch first, Epoch last) {
+std::vector<MergedEpochPointer> MergeService::read_epochs(Epoch first, Epoch last,
+                                                          const std::stop_token& cancellation) {
   std::vector<MergedEpochPointer> epochs;
   for (const MergeInput& input : read_inputs(first, last)) {
+    check_not_cancelled(cancellation);
     epochs.push_back(find_or_merge_epoch(input));
   }
   return epochs;

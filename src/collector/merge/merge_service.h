@@ -2,6 +2,7 @@
 
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "collector/history/history_builder.h"
@@ -21,8 +22,10 @@ class MergeService {
                const MergeOptions& options = get_default_merge_options());
 
   // The non-empty epochs in [first, last], ascending, each with every object that was saved before
-  // the call. Merges those that have no current overlay. Throws UnavailableError.
-  std::vector<MergedEpochPointer> read_epochs(Epoch first, Epoch last);
+  // the call. Merges those that have no current overlay. Throws UnavailableError, also between two
+  // epochs after a cancellation.
+  std::vector<MergedEpochPointer> read_epochs(Epoch first, Epoch last,
+                                              const std::stop_token& cancellation = {});
 
   // Describes the same epochs without merging any.
   std::vector<EpochStatus> read_statuses(Epoch first, Epoch last);

@@ -12,6 +12,7 @@
 #include "collector/coverage/coverage_refresher.h"
 #include "collector/merge/background_merger.h"
 #include "collector/query/query_routes.h"
+#include "collector/query/scan/epoch_filter_updater.h"
 #include "common/api/openapi.h"
 #include "common/api/server.h"
 #include "common/base/parallel.h"
@@ -106,6 +107,7 @@ class CollectorApi : public StateMachine {
   ReportService reports_;
   MergeService merge_service_;
   BackgroundMerger background_merger_;
+  std::jthread epoch_filter_updater_;
   SummaryService summaries_;
   PeerSummaryClient peer_summaries_;
   PeriodService periods_;

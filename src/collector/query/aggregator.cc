@@ -5,6 +5,7 @@
 
 #include "collector/query/groups/group_writer.h"
 #include "collector/query/request/request_body.h"
+#include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
 namespace {

@@ -6,6 +6,7 @@
 
 #include "collector/query/scan/batch_filter.h"
 #include "collector/query/scan/epoch_filter.h"
+#include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -66,10 +67,6 @@ std::vector<BatchReference> find_candidate_batches(std::span<const MergedEpochPo
 
 }  // namespace
 
-void check_not_cancelled(const std::stop_token& cancellation) {
-  if (cancellation.stop_requested()) throw UnavailableError("the request was cancelled");
-}
-
 uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token& cancellation,
                                  const SelectionHandler& handle_rows) const {
   const std::vector<NumericAddress> addresses = list_required_addresses(source.filter);
@@ -86,8 +83,8 @@ uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token&
   for (const auto& [first, last] :
        find_candidate_parts(*this, source.range, addresses, cancellation)) {
     if (is_finished) break;
-    check_not_cancelled(cancellation);
-    const std::vector<MergedEpochPointer> epochs = merge_service.read_epochs(first, last);
+    const std::vector<MergedEpochPointer> epochs =
+        merge_service.read_epochs(first, last, cancellation);
     for (const auto& epoch : epochs) revision = mix_hash(revision, epoch->get_revision());
     const std::vector<BatchReference> batches = find_candidate_batches(epochs, addresses);
     run_tasks(batches.size(), threads, [&](size_t task_index, size_t thread_index) {

@@ -23,9 +23,6 @@ struct RowSource {
 using SelectionHandler =
     std::function<bool(FieldReader& reader, RowSelection rows, size_t thread_index)>;
 
-// Throws UnavailableError if a stop has been requested.
-void check_not_cancelled(const std::stop_token& cancellation);
-
 // Reads this collector's shard.
 struct ShardScanner {
   ObjectStore& store;
