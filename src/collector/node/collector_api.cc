@@ -55,6 +55,7 @@ class CollectorApi : public StateMachine {
                  history_builder_, context_.get_time_us),
         merge_service_(deployment.timing, store, history_builder_),
         background_merger_(merge_service_, store, deployment.timing),
+        epoch_filter_updater_(start_epoch_filter_updater(store, deployment.timing)),
         summaries_(
             reports_, store,
             std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
