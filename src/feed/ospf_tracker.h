@@ -13,7 +13,8 @@ namespace flowstitch::feed {
 struct OspfTiming {
   int64_t poll_interval_us = 500 * kMillisecondUs;
   // Every router's forwarding changes within this time of a change to the polled database.
-  int64_t convergence_us = 5 * kSecondUs;
+  // FRR may hold back a second change of an LSA for 5 s, and then need 5 s to retransmit it.
+  int64_t convergence_us = 11 * kSecondUs;
 
   // The longest time from the start of a poll to the end of the next that can contain an event.
   int64_t get_max_window_us() const { return 4 * poll_interval_us; }
