@@ -13,6 +13,7 @@ from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Any
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[3] / "build"
@@ -105,6 +106,8 @@ def start_cluster(cleanup: ExitStack, epoch_seconds: int) -> Cluster:
     controller = start_node("controller", "controller", "--index=0")
     events_path = Path("events.jsonl")
     options = ["--interfaces=interfaces.csv", "--trust-clock", f"--event-log={events_path}"]
+    memory_directory = cleanup.enter_context(TemporaryDirectory(dir="/dev/shm"))
+    options.append(f"--memory-directory={memory_directory}")
     router = start_node("router", "router", "--name=a", *options)
     wait_until(lambda: events_path.exists() and "recording" in events_path.read_text(), "recording")
     controller.kill()  # It would narrow the router's ranges until the flows fit.

@@ -1,7 +1,8 @@
 """Saturate kernel forwarding, and print the CPU time that each flow meter adds per packet.
 
 `kernel_ns` is the extra time of the forwarding CPUs, and `process_ns` that of the meter.
-`ratio` compares the forwarding rate with that of a path without capture.
+`ratio` compares the forwarding rate with that of a path without capture. The environment
+variable EPOCH_SECONDS sets the length of an epoch; each case takes two.
 """
 
 import argparse
@@ -30,8 +31,8 @@ from live_router import (
     wait_until,
 )
 
-EPOCH_SECONDS = 3
-SENDING_SECONDS = 4.8  # Includes the end of an epoch.
+EPOCH_SECONDS = int(os.environ.get("EPOCH_SECONDS", 3))
+SENDING_SECONDS = EPOCH_SECONDS + 1.8  # Includes the end of an epoch.
 PAUSE_SECONDS = 0.05
 EXTERNAL_NETWORK, NEIGHBOR_NETWORK = 2, 3
 PMACCT_CONFIG = """plugins: print

@@ -21,44 +21,9 @@ extern "C" const char kCaptureObjectBegin[], kCaptureObjectEnd[];
 namespace flowstitch::router {
 namespace {
 
-// The first priority, because a filter that gives a verdict hides the packet from later ones.
-constexpr uint32_t kFilterPriority = 1;
-constexpr uint32_t kFilterHandle = 0xF105;
-
 constexpr uint64_t kDefaultRingBytes = 1 << 20;
 constexpr uint64_t kMinRingBytes = 4 << 10;
 constexpr uint64_t kMaxRingBytes = 256 << 20;  // The verifier refuses greater offsets.
-
-struct FilterDirection {
-  bpf_tc_attach_point point;
-  const char* name;
-};
-// In the order of FilterIds.
-constexpr std::array<FilterDirection, 2> kDirections = {
-    {{BPF_TC_EGRESS, "egress"}, {BPF_TC_INGRESS, "ingress"}}};
-
-bpf_tc_hook make_hook(int interface_index, bpf_tc_attach_point point) {
-  bpf_tc_hook hook;
-  memset(&hook, 0, sizeof(hook));  // libbpf requires the padding to be zero.
-  hook.sz = sizeof(hook);
-  hook.ifindex = interface_index;
-  hook.attach_point = point;
-  return hook;
-}
-
-bpf_tc_opts make_filter() {
-  bpf_tc_opts filter;
-  memset(&filter, 0, sizeof(filter));
-  filter.sz = sizeof(filter);
-  filter.handle = kFilterHandle;
-  filter.priority = kFilterPriority;
-  return filter;
-}
-
-uint32_t query_filter(const bpf_tc_hook& hook) {
-  bpf_tc_opts filter = make_filter();
-  return bpf_tc_query(&hook, &filter) == 0 ? filter.prog_id : 0;
-}
 
 }  // namespace
 
@@ -104,49 +69,13 @@ void CaptureProgram::load_object(uint32_t cpu_count, uint32_t ring_size) {
       strerror(errno));
 }
 
-// The egress filter comes first and goes last, because without it every arrival looks discarded.
-FilterIds CaptureProgram::attach_filters(int interface_index, bool is_ethernet) const {
-  FilterIds ids{};
-  for (size_t index = 0; index < ids.size(); ++index) {
-    const auto [point, direction] = kDirections[index];
-    bpf_tc_hook hook = make_hook(interface_index, point);
-    if (bpf_tc_hook_create(&hook) != 0 && errno != EEXIST) {
-      throw Error("cannot add the clsact qdisc: {}", strerror(errno));
-    }
+FilterPrograms CaptureProgram::get_filter_programs(bool is_ethernet) const {
+  const auto find_program = [&](const char* direction) {
     const std::string name =
         fmt::format("capture_{}_{}", is_ethernet ? "ethernet" : "layer3", direction);
-    bpf_tc_opts filter = make_filter();
-    filter.flags = BPF_TC_F_REPLACE;
-    filter.prog_fd = bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name.c_str()));
-    if (const int result = bpf_tc_attach(&hook, &filter); result != 0) {
-      detach_capture_filters(interface_index);
-      throw Error("cannot add an {} filter with priority {}: {}", direction, kFilterPriority,
-                  strerror(-result));
-    }
-    ids[index] = filter.prog_id;
-  }
-  // The ingress qdisc accepts an egress filter, but takes it for an ingress filter.
-  if (query_capture_filters(interface_index) != ids) {
-    detach_capture_filters(interface_index);
-    throw Error("it has the ingress qdisc, which must be replaced by clsact");
-  }
-  return ids;
-}
-
-FilterIds query_capture_filters(int interface_index) {
-  FilterIds ids{};
-  std::ranges::transform(kDirections, ids.begin(), [&](const FilterDirection& direction) {
-    return query_filter(make_hook(interface_index, direction.point));
-  });
-  return ids;
-}
-
-void detach_capture_filters(int interface_index) {
-  for (const bpf_tc_attach_point point : {BPF_TC_INGRESS, BPF_TC_EGRESS}) {
-    const bpf_tc_hook hook = make_hook(interface_index, point);
-    const bpf_tc_opts filter = make_filter();
-    bpf_tc_detach(&hook, &filter);
-  }
+    return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name.c_str()));
+  };
+  return {find_program("egress"), find_program("ingress")};
 }
 
 }  // namespace flowstitch::router

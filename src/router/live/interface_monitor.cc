@@ -24,9 +24,11 @@ constexpr size_t kUnpromptedChecksPerScan = 8;
 
 }  // namespace
 
-InterfaceMonitor::InterfaceMonitor(InterfaceMap map, const CaptureProgram& program)
+InterfaceMonitor::InterfaceMonitor(InterfaceMap map, const CaptureProgram& program,
+                                   bool uses_classic_tc)
     : map_(std::move(map)),
       program_(program),
+      uses_classic_tc_(uses_classic_tc),
       notification_socket_(
           socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_ROUTE)) {
   const sockaddr_nl address{.nl_family = AF_NETLINK, .nl_groups = RTMGRP_LINK | RTMGRP_TC};
@@ -36,7 +38,6 @@ InterfaceMonitor::InterfaceMonitor(InterfaceMap map, const CaptureProgram& progr
   }
   scan_interfaces(0);
   if (has_attach_error_) {
-    detach_filters();
     throw Error("live capture cannot start until every interface accepts the filter or is ignored");
   }
   read_notifications();  // Those of the new filters. The first maintain_filters call scans again.
@@ -91,7 +92,9 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
   has_attach_error_ = false;
   auto [kernel_interfaces, addresses] = list_kernel_interfaces();
   for (auto& [index, interface] : interfaces_) {
-    if (!interface.removed_us && !kernel_interfaces.contains(index)) interface.removed_us = now_us;
+    if (interface.removed_us || kernel_interfaces.contains(index)) continue;
+    interface.removed_us = now_us;
+    interface.filters.reset();  // tcx would follow the interface into another namespace.
   }
   std::erase_if(interfaces_, [&](const auto& entry) {
     return now_us - entry.second.removed_us.value_or(now_us) > kRemovedInterfaceLifetimeUs;
@@ -109,9 +112,8 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
     const bool needs_check = std::exchange(interface.needs_check, false);
     if (interface.role.kind == InterfaceRole::Kind::kIgnored ||
         interface.role.kind == InterfaceRole::Kind::kVrf) {
-      if (std::exchange(interface.filter_ids, std::nullopt)) detach_capture_filters(index);
-    } else if (!interface.filter_ids ||
-               (needs_check && query_capture_filters(index) != interface.filter_ids)) {
+      interface.filters.reset();
+    } else if (!interface.filters || (needs_check && !interface.filters->is_attached())) {
       attach_filters(index, kernel_interface.is_ethernet, interface);
       unfiltered_indexes.push_back(index);
     }
@@ -152,11 +154,13 @@ void InterfaceMonitor::update_role(const KernelInterface& kernel_interface, int6
 }
 
 void InterfaceMonitor::attach_filters(int interface_index, bool is_ethernet, Interface& interface) {
-  if (std::exchange(interface.filter_ids, std::nullopt)) {
+  if (std::exchange(interface.filters, nullptr)) {
     log_warning("the capture filter of interface {} was removed", interface.name);
   }
   try {
-    interface.filter_ids = program_.attach_filters(interface_index, is_ethernet);
+    const FilterPrograms programs = program_.get_filter_programs(is_ethernet);
+    if (!uses_classic_tc_) interface.filters = attach_tcx_filters(interface_index, programs);
+    if (!interface.filters) interface.filters = attach_classic_filters(interface_index, programs);
     interface.attach_error.clear();
     log_info("capturing on interface {}", interface.name);
   } catch (const Error& error) {
@@ -164,14 +168,6 @@ void InterfaceMonitor::attach_filters(int interface_index, bool is_ethernet, Int
       log_error("cannot capture on interface {}: {}", interface.name, error.what());
     }
     has_attach_error_ = true;
-  }
-}
-
-void InterfaceMonitor::detach_filters() {
-  for (const auto& [index, interface] : interfaces_) {
-    if (interface.filter_ids && query_capture_filters(index) == interface.filter_ids) {
-      detach_capture_filters(index);
-    }
   }
 }
 

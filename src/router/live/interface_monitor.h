@@ -19,10 +19,7 @@ namespace flowstitch::router {
 class InterfaceMonitor {
  public:
   // `program` must outlive the monitor. Throws Error if a filter cannot be attached.
-  InterfaceMonitor(InterfaceMap map, const CaptureProgram& program);
-  InterfaceMonitor(const InterfaceMonitor&) = delete;
-  InterfaceMonitor& operator=(const InterfaceMonitor&) = delete;
-  ~InterfaceMonitor() { detach_filters(); }
+  InterfaceMonitor(InterfaceMap map, const CaptureProgram& program, bool uses_classic_tc);
 
   // Applies the kernel's pending change notifications. Returns false if a packet may have used
   // an interface without its filters since the previous call.
@@ -52,7 +49,7 @@ class InterfaceMonitor {
     int64_t role_since_us = 0;
     std::optional<int64_t> removed_us;  // The entry stays for the packets that are still queued.
     InterfaceDriver driver = InterfaceDriver::kOther;
-    std::optional<FilterIds> filter_ids;
+    std::unique_ptr<FilterAttachment> filters;
     bool needs_check = false;  // Its filters may have changed.
     std::string attach_error;
     bool is_use_logged = false;
@@ -75,10 +72,10 @@ class InterfaceMonitor {
   void update_role(const KernelInterface& kernel_interface, int64_t now_us, Interface& interface);
   void schedule_checks();
   void attach_filters(int interface_index, bool is_ethernet, Interface& interface);
-  void detach_filters();
 
   const InterfaceMap map_;
   const CaptureProgram& program_;
+  const bool uses_classic_tc_;
   FileDescriptor notification_socket_;
   std::map<int, Interface> interfaces_;  // By interface index.
   std::array<CachedRole, 1024> cached_roles_{};

@@ -20,7 +20,7 @@ class LiveSource : public PacketSource {
  public:
   explicit LiveSource(const LiveCaptureOptions& options)
       : program_(options.buffer_kib),
-        monitor_(options.interfaces, program_),
+        monitor_(options.interfaces, program_, options.uses_classic_tc),
         resolver_(monitor_, endpoints_, queue_, std::bind_front(&LiveSource::add_drop, this),
                   options.handle_late_departure) {}
 

@@ -17,6 +17,9 @@ struct LiveCaptureOptions {
   // Called if a packet that was reported as discarded left for another router after all, `delay_us`
   // after its timestamp.
   std::function<void(int64_t delay_us)> handle_late_departure = [](int64_t /*delay_us*/) {};
+  // Attaches through the clsact qdisc even if the kernel has tcx. Off, because tcx is faster
+  // (journal/live-capture.md). Turn it on to see the filters in `tc filter show`.
+  bool uses_classic_tc = false;
 };
 
 // Captures on all interfaces of the caller's network namespace, including those that appear later.

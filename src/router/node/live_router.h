@@ -8,6 +8,7 @@ namespace flowstitch::router {
 struct LiveRouterOptions {
   std::string interfaces_path;
   std::optional<uint32_t> capture_buffer_kib;
+  bool uses_classic_tc = false;
   bool trusts_clock = false;
 };
 

@@ -104,8 +104,8 @@ class LiveSource : public testing::Test {
     using enum InterfaceRole::Kind;
     const InterfaceMap map{
         {{"in*", {kCaptured, previous_}}, {"out*", {kCaptured, kNeighbor}}, {"peer*", {kIgnored}}}};
-    source_ =
-        open_live_source({map, buffer_kib, [this](int64_t delay_us) { delay_us_ = delay_us; }});
+    source_ = open_live_source(
+        {map, buffer_kib, [this](int64_t delay_us) { delay_us_ = delay_us; }, uses_classic_tc_});
   }
 
   void send_frame(const Frame& frame, const Offload& offload = {}) {
@@ -164,6 +164,7 @@ class LiveSource : public testing::Test {
   FlowKey key_ = make_key("2001::1", "2001::2");
   RouterId previous_ = kNoRouter;  // Behind in0.
   int64_t delay_us_ = 0;           // Of the latest late departure.
+  bool uses_classic_tc_ = false;
   FileDescriptor input_;
   std::unique_ptr<PacketSource> source_;
 };

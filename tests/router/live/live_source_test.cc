@@ -50,6 +50,7 @@ TEST_F(LiveSource, CountsEveryPacketThatOverflowsTheBuffer) {
 }
 
 TEST_F(LiveSource, ReportsAndRestoresARemovedFilter) {
+  uses_classic_tc_ = true;
   open_source();
   for (const std::string command : {"tc qdisc del dev out0 clsact", "tc filter del dev out0 egress",
                                     "tc filter del dev in0 ingress"}) {
@@ -64,6 +65,7 @@ TEST_F(LiveSource, ReportsAndRestoresARemovedFilter) {
 }
 
 TEST_F(LiveSource, ReportsARemovedFilterAfterItsInterfaceIsDeleted) {
+  uses_classic_tc_ = true;
   open_source();
   run_shell("tc filter del dev out0 egress");
   send_packet(100);
@@ -123,6 +125,7 @@ TEST_F(LiveSource, SkipsMplsLabels) {
 }
 
 TEST_F(LiveSource, ReplacesTheFilterOfAnEarlierProcess) {
+  uses_classic_tc_ = true;
   open_source();
   const auto earlier_source = std::move(source_);
   open_source();
@@ -130,6 +133,7 @@ TEST_F(LiveSource, ReplacesTheFilterOfAnEarlierProcess) {
 }
 
 TEST_F(LiveSource, RefusesToStartIfAnInterfaceHasTheIngressQdisc) {
+  uses_classic_tc_ = true;
   run_shell("tc qdisc add dev out0 ingress");
   EXPECT_THROW(open_source(), Error);
 }
