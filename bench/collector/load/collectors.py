@@ -6,7 +6,7 @@ import resource
 import socket
 import subprocess
 import time
-from collections.abc import Generator, Iterator, Sequence
+from collections.abc import Generator, Iterable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -135,6 +135,15 @@ class Collectors:
                 yield json.loads(line)
                 print(file=loader.stdin, flush=True)
         raise SystemExit(f"{command} exited with status {loader.returncode}")
+
+    def wait_for_cache_files(self, index: int, epochs: Iterable[int], file_name: str) -> None:
+        for epoch in epochs:
+            path = self.get_data_directory(index) / f"epochs/{epoch}/cache/{file_name}"
+            deadline = time.monotonic() + START_TIMEOUT_SECONDS
+            while not path.exists():
+                if time.monotonic() > deadline:
+                    raise SystemExit(f"{path} was not written")
+                time.sleep(0.2)
 
     def wait_until_ready(self) -> None:
         command = [str(PROGRAM), "query", f"--config={self.get_config_path()}", "--limit=1"]

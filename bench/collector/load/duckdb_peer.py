@@ -1,6 +1,5 @@
 """Loads flows into DuckDB with integer addresses, and times queries on them."""
 
-import re
 import socket
 from dataclasses import dataclass
 from pathlib import Path
@@ -59,9 +58,12 @@ class DuckDbPeer:
 
     def measure_repetition_seconds(self, statement: str) -> float:
         """The time of the second execution in one process, whose buffer pool has the table."""
-        setup = [f"SET threads = {self.thread_count}", statement, ".timer on"]
-        output = self.run_statements(*setup, statement).output
-        return float(re.findall(r"real ([0-9.]+)", output)[-1])
+        timed_statement = [statement, "SELECT epoch(now())"]
+        output = self.run_statements(
+            f"SET threads = {self.thread_count}", *timed_statement * 2
+        ).output
+        first_end, second_end = (float(line) for line in output.split() if "," not in line)
+        return second_end - first_end
 
     def choose_statement(self, template: str) -> str:
         """Fill in the table layout with which the query is faster."""

@@ -34,12 +34,6 @@ def write_epochs(collectors: Collectors, epochs: range) -> None:
             )
 
 
-def wait_for_filters(collectors: Collectors) -> None:
-    for directory in (collectors.get_data_directory(0) / "epochs").iterdir():
-        while not (directory / "cache/address.filter").exists():
-            time.sleep(1)
-
-
 def measure_search_seconds(collectors: Collectors, host_number: int) -> float:
     options = ["--from=15d", f"--address=192.0.2.{host_number}", "--format=jsonl"]
     measurement = collectors.measure_query(options)
@@ -59,7 +53,8 @@ def measure_searches(arguments: argparse.Namespace, directory: Path) -> None:
     with run_collectors(directory, arguments.routers) as collectors:
         collectors.wait_until_ready()
         print_figure("first search", [measure_search_seconds(collectors, 0)], "wall s")
-        wait_for_filters(collectors)
+        epochs = sorted(map(int, os.listdir(collectors.get_data_directory(0) / "epochs")))
+        collectors.wait_for_cache_files(0, epochs[::-1][: arguments.epochs], "address.filter")
         seconds = [measure_search_seconds(collectors, 1 + index) for index in range(SEARCH_COUNT)]
         print_figure("search with all epoch filters", seconds, "wall s")
 

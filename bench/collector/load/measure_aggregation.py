@@ -27,6 +27,7 @@ COUNTERS = "count(*), sum(packets), sum(bytes) b FROM {table}"
 # The options of `flowstitch query`, and the same query in SQL without its key columns.
 QUERIES = {
     "total": ("--total", f"SELECT {COUNTERS}"),
+    "filtered": ("--total --filter bytes>100", f"SELECT {COUNTERS} WHERE bytes > 100"),
     "epochs": (
         "--group-by epoch --order-by bytes",
         f"SELECT {COUNTERS} GROUP BY epoch ORDER BY b DESC",
@@ -77,7 +78,9 @@ def prepare_deployment(
         with run_shards(collectors, shard_count):
             workload = [arguments.seed, arguments.first_epoch, arguments.routers, arguments.epochs]
             measure_command([LOADER, "upload-period", collectors.get_config_path(), *workload])
-            collectors.measure_query([*PERIOD_OPTIONS, "--total"])
+            for index in range(shard_count * REPLICA_COUNT):
+                epochs = range(arguments.first_epoch, arguments.first_epoch + arguments.epochs)
+                collectors.wait_for_cache_files(index, epochs, "flow.totals")
     return collectors
 
 
@@ -117,6 +120,8 @@ def measure_cancellation_seconds(collectors: Collectors, process_ids: list[int])
     command = [PROGRAM, "query", "--config", collectors.get_config_path(), *PERIOD_OPTIONS]
     with subprocess.Popen([*map(str, command), *SLOW_QUERY]) as client:
         time.sleep(1)
+        if client.poll() is not None:
+            raise SystemExit("the query ended before its cancellation; use more flows")
         client.kill()
     start = time.monotonic()
     while True:

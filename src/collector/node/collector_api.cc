@@ -11,8 +11,8 @@
 #include "collector/capacity/capacity_routes.h"
 #include "collector/coverage/coverage_refresher.h"
 #include "collector/merge/background_merger.h"
+#include "collector/query/epoch_cache_updater.h"
 #include "collector/query/query_routes.h"
-#include "collector/query/scan/epoch_filter_updater.h"
 #include "common/api/openapi.h"
 #include "common/api/server.h"
 #include "common/base/parallel.h"
@@ -55,7 +55,7 @@ class CollectorApi : public StateMachine {
                  history_builder_, context_.get_time_us),
         merge_service_(deployment.timing, store, history_builder_),
         background_merger_(merge_service_, store, deployment.timing),
-        epoch_filter_updater_(start_epoch_filter_updater(store, deployment.timing)),
+        epoch_cache_updater_(start_epoch_cache_updater(store, merge_service_, deployment.timing)),
         summaries_(
             reports_, store,
             std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
@@ -108,7 +108,7 @@ class CollectorApi : public StateMachine {
   ReportService reports_;
   MergeService merge_service_;
   BackgroundMerger background_merger_;
-  std::jthread epoch_filter_updater_;
+  std::jthread epoch_cache_updater_;
   SummaryService summaries_;
   PeerSummaryClient peer_summaries_;
   PeriodService periods_;

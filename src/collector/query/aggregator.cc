@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "collector/query/groups/epoch_totals.h"
 #include "collector/query/groups/group_writer.h"
 #include "collector/query/request/request_body.h"
 #include "common/base/cancellation.h"
@@ -26,6 +27,29 @@ bool can_use_bounds(const Grouping& grouping, const RowOrder& order) {
                          std::ranges::any_of(grouping.keys, has_many_values);
   return is_costly && !grouping.keys.empty() && !order.is_ascending &&
          BucketBounds::is_supported(order.field);
+}
+
+bool can_use_epoch_totals(const Query& query) {
+  const auto is_epoch = [](const KeyField& key) { return key.field == Field::kEpoch; };
+  return query.source.kind == RowKind::kFlows && is_unconditional(query.source.filter) &&
+         !query.grouping.distinct && std::ranges::all_of(query.grouping.keys, is_epoch);
+}
+
+// Whether `request` asks for all groups, and not for bounds or for some buckets.
+bool is_single_scan(const ApiRequest& request) {
+  return !request.parameters.contains("bounds") &&
+         !request.parameters.contains(kBucketSetSizeParameter);
+}
+
+// Skips each epoch that has saved totals, after adding them to the thread's writer.
+EpochSkipper make_totals_adder(ObjectStore& store, const Grouping& grouping,
+                               std::span<GroupWriter> writers) {
+  const uint64_t epoch_step = grouping.keys.empty() ? 1 : grouping.keys[0].epoch_step;
+  return [=, &store](const EpochIdentity& identity, size_t thread_index) {
+    const std::optional<GroupTotals> totals = read_epoch_totals(store, identity);
+    if (totals) writers[thread_index].add_totals(identity.epoch / epoch_step * epoch_step, *totals);
+    return totals.has_value();
+  };
 }
 
 Aggregator::GroupHandler make_row_adder(TopRows& top_rows) {
@@ -69,7 +93,11 @@ ScanSummary Aggregator::scan_groups(const ApiRequest& request, bool stops_at_ove
                               check_overflow();
                             });
   };
-  ScanSummary summary{scanner_.scan_shards(request, add_rows, make_decoder)};
+  EpochSkipper skip_epoch;
+  if (can_use_epoch_totals(scanner_.get_query()) && is_single_scan(request)) {
+    skip_epoch = make_totals_adder(scanner_.get_store(), layout_.get_grouping(), writers);
+  }
+  ScanSummary summary{scanner_.scan_shards(request, add_rows, make_decoder, skip_epoch)};
   run_tasks(writers.size(), scanner_.get_limits().threads,
             [&](size_t index, size_t /*thread_index*/) { writers[index].flush_buffers(); });
   check_overflow();

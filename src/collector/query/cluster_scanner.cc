@@ -19,7 +19,8 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
 }
 
 uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
-                                     const DecoderFactory& make_decoder) const {
+                                     const DecoderFactory& make_decoder,
+                                     const EpochSkipper& skip_local_epoch) const {
   std::stop_source stop_source;
   const std::stop_callback forward_cancellation(get_cancellation(),
                                                 [&] { stop_source.request_stop(); });
@@ -27,7 +28,8 @@ uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler&
   uint64_t revision = 0;
   const auto scan_shard = [&](size_t index) {
     if (index == remote_shards_.size()) {
-      revision = local_scanner_.scan_rows(query_.source, request.cancellation, handle_local_rows);
+      revision = local_scanner_.scan_rows(query_.source, request.cancellation, handle_local_rows,
+                                          skip_local_epoch);
       return;
     }
     lower_thread_priority(limits_.threads.nice_increment);

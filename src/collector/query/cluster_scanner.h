@@ -23,6 +23,7 @@ class ClusterScanner {
                  ApiRequest request, Query query, std::vector<uint16_t> remote_shards);
 
   const Deployment& get_deployment() const { return context_.deployment; }
+  ObjectStore& get_store() const { return context_.store; }
   const QueryLimits& get_limits() const { return limits_; }
   const Query& get_query() const { return query_; }
   const ApiRequest& get_shard_request() const { return shard_request_; }
@@ -33,7 +34,8 @@ class ClusterScanner {
   // Scans the local shard, and decodes each remote shard's answer to `request`. Returns the local
   // shard's revision. The first exception of any thread cancels the others and is rethrown.
   uint64_t scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
-                       const DecoderFactory& make_decoder) const;
+                       const DecoderFactory& make_decoder,
+                       const EpochSkipper& skip_local_epoch = {}) const;
 
  private:
   const ApiContext& context_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "collector/query/epoch_cache_updater.h"
 #include "collector/query/query_limits.h"
 #include "collector/query/query_routes.h"
 #include "common/api/row_stream.h"
@@ -56,6 +57,15 @@ class ShardedApi {
                 .cancellation = cancellation.get_token()},
                [&](std::string_view bytes) { response += bytes; });
     return response;
+  }
+
+  // The first update only notes each epoch's state.
+  void update_epoch_caches() {
+    for (Shard& shard : shards_) {
+      EpochCacheUpdater updater(shard.store, shard.merge_service);
+      updater.update_files({});
+      updater.update_files({});
+    }
   }
 
   MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }

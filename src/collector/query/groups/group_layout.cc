@@ -1,5 +1,6 @@
 #include "collector/query/groups/group_layout.h"
 
+#include <algorithm>
 #include <numeric>
 
 namespace flowstitch::collector {
@@ -37,6 +38,15 @@ void set_field_value(Field field, uint64_t value, ResultRow& result) {
 }
 
 }  // namespace
+
+GroupTotals sum_rows(FieldReader& reader, RowSelection rows) {
+  const auto sum_field = [&](Field field) {
+    ValueBlock values;
+    reader.read_values(field, rows, values);
+    return std::reduce(values.data(), values.data() + rows.size());
+  };
+  return {rows.size(), sum_field(Field::kPackets), sum_field(Field::kBytes)};
+}
 
 unsigned get_key_width(Field field) {
   if (field == Field::kEpoch) return 64;
@@ -92,11 +102,15 @@ void GroupLayout::complete_entry(const GroupTotals& totals, uint64_t* entry) con
 
 size_t GroupLayout::find_runs(FieldReader& reader, RowSelection rows, uint32_t* first_rows,
                               GroupTotals* totals_before) const {
+  if (std::ranges::all_of(grouping_.keys, is_constant_in_batch, &KeyField::field)) {
+    first_rows[0] = rows[0];
+    totals_before[0] = {};
+    totals_before[1] = sum_rows(reader, rows);
+    return 1;
+  }
   std::array<bool, kBlockSize> is_run_start{true};
-  bool is_key_constant = true;
   for (const KeyField& key : grouping_.keys) {
     if (is_constant_in_batch(key.field)) continue;
-    is_key_constant = false;
     ValueBlock values;
     reader.read_values(key.field, rows, values);
     for (size_t index = 1; index < rows.size(); ++index) {
@@ -107,13 +121,6 @@ size_t GroupLayout::find_runs(FieldReader& reader, RowSelection rows, uint32_t* 
   ValueBlock bytes;
   reader.read_values(Field::kPackets, rows, packets);
   reader.read_values(Field::kBytes, rows, bytes);
-  if (is_key_constant) {
-    first_rows[0] = rows[0];
-    totals_before[0] = {};
-    totals_before[1] = {rows.size(), std::reduce(packets.data(), packets.data() + rows.size()),
-                        std::reduce(bytes.data(), bytes.data() + rows.size())};
-    return 1;
-  }
 
   // Run lengths are unpredictable, so this loop keeps running totals instead of branching.
   GroupTotals totals{};
@@ -149,7 +156,7 @@ void GroupLayout::make_entries(FieldReader& reader, RowSelection rows,
 void GroupLayout::append_entry(uint64_t key_value, const GroupTotals& totals,
                                std::vector<uint64_t>& entries) const {
   entries.resize(entries.size() + entry_size_);
-  entries.back() = key_value;
+  if (!positions_.empty()) entries.back() = key_value;
   complete_entry(totals, &entries[entries.size() - entry_size_]);
 }
 

@@ -15,6 +15,8 @@ struct GroupTotals {
   uint64_t bytes;
 };
 
+GroupTotals sum_rows(FieldReader& reader, RowSelection rows);
+
 // Converts between rows and the entries of one aggregation. Immutable.
 class GroupLayout {
  public:
@@ -27,7 +29,7 @@ class GroupLayout {
 
   // Replaces `entries` with one entry for each run of adjacent `rows` with one key.
   void make_entries(FieldReader& reader, RowSelection rows, std::vector<uint64_t>& entries) const;
-  // For a grouping whose only key is not an address.
+  // For a grouping with at most one key, which is not an address.
   void append_entry(uint64_t key_value, const GroupTotals& totals,
                     std::vector<uint64_t>& entries) const;
 

@@ -66,6 +66,12 @@ void GroupWriter::add_rows(FieldReader& reader, RowSelection rows) {
   });
 }
 
+void GroupWriter::add_totals(uint64_t key_value, const GroupTotals& totals) {
+  if (totals.flow_count == 0) return;
+  layout_.append_entry(key_value, totals, entries_);
+  buffer_entries(kAddNoValues);
+}
+
 void GroupWriter::add_to_dense_totals(FieldReader& reader, RowSelection rows) {
   dense_totals_.resize(size_t{1} << kMaxDenseKeyWidth);
   ValueBlock keys;
@@ -94,9 +100,7 @@ void GroupWriter::flush_stripe(size_t stripe) {
 
 void GroupWriter::flush_buffers() {
   for (size_t key = 0; key < dense_totals_.size(); ++key) {
-    if (dense_totals_[key].flow_count == 0) continue;
-    layout_.append_entry(key, dense_totals_[key], entries_);
-    buffer_entries(kAddNoValues);
+    add_totals(key, dense_totals_[key]);
   }
   dense_totals_.clear();
   for (size_t stripe = 0; stripe < buffers_.size(); ++stripe) flush_stripe(stripe);

@@ -13,7 +13,9 @@ class GroupWriter {
   explicit GroupWriter(GroupTable& table);
 
   void add_rows(FieldReader& reader, RowSelection rows);
-  // Must follow the last add_rows.
+  // See GroupLayout::append_entry.
+  void add_totals(uint64_t key_value, const GroupTotals& totals);
+  // Must follow the last addition.
   void flush_buffers();
 
  private:

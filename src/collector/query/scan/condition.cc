@@ -83,6 +83,11 @@ Condition make_disjunction(std::vector<Condition> operands) {
   return negate_condition(make_conjunction(std::move(operands)));
 }
 
+bool is_unconditional(const Condition& condition) {
+  const auto* operands = std::get_if<Conjunction>(&condition.test);
+  return operands != nullptr && operands->empty() && !condition.is_negated;
+}
+
 bool has_as_test(const Condition& condition) {
   if (const auto* test = std::get_if<ValueTest>(&condition.test)) return is_as_field(test->field);
   const auto* operands = std::get_if<Conjunction>(&condition.test);

@@ -58,6 +58,8 @@ Condition negate_condition(Condition condition);
 Condition make_conjunction(std::vector<Condition> operands);
 Condition make_disjunction(std::vector<Condition> operands);
 
+// Whether `condition` has no test, and so holds for every row.
+bool is_unconditional(const Condition& condition);
 bool has_as_test(const Condition& condition);
 
 // Every matching row has one of the returned addresses. Empty unless they are few enough for the

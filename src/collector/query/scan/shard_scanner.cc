@@ -13,31 +13,26 @@ namespace {
 
 // For a shorter period, the epoch filters save less than their additional quorum read costs.
 constexpr uint64_t kMinFilteredEpochCount = 8;
-// Candidates at most this far apart share a quorum read.
-constexpr Epoch kMaxCandidateDistance = 3;
 
 using PeriodParts = std::vector<std::pair<Epoch, Epoch>>;
 
-// The parts of `range` to read, without most of the epochs that have none of `addresses`.
-PeriodParts find_candidate_parts(const ShardScanner& scanner, const EpochRange& range,
-                                 std::span<const NumericAddress> addresses,
-                                 const std::stop_token& cancellation) {
-  if (addresses.empty() || range.get_epoch_count() < kMinFilteredEpochCount) {
-    return scanner.merge_service.split_period(range.first, range.last);
-  }
-  const std::vector<EpochDigest> epochs =
-      scanner.store.read_quorum_digests(range.first, range.last);
-  std::vector<EpochFilterResult> results(epochs.size());
-  run_tasks(epochs.size(), scanner.threads, [&](size_t index, size_t /*thread_index*/) {
+// The parts of `range` to read, which hold exactly the epochs that `skip_epoch` does not skip.
+PeriodParts find_scanned_parts(const ShardScanner& scanner, const EpochRange& range,
+                               const EpochSkipper& skip_epoch,
+                               const std::stop_token& cancellation) {
+  if (!skip_epoch) return scanner.merge_service.split_period(range.first, range.last);
+  const std::vector<EpochIdentity> epochs =
+      read_epoch_identities(scanner.store, range.first, range.last);
+  std::vector<uint8_t> is_skipped(epochs.size());
+  run_tasks(epochs.size(), scanner.threads, [&](size_t index, size_t thread_index) {
     check_not_cancelled(cancellation);
-    results[index] = search_epoch_filter(scanner.store, epochs[index], addresses);
+    is_skipped[index] = skip_epoch(epochs[index], thread_index);
   });
   PeriodParts runs;
   for (size_t index = 0; index < epochs.size(); ++index) {
-    if (results[index] == EpochFilterResult::kAbsent) continue;
+    if (is_skipped[index]) continue;
     const Epoch epoch = epochs[index].epoch;
-    if (runs.empty() || runs.back().second + kMaxCandidateDistance < epoch)
-      runs.emplace_back(epoch, epoch);
+    if (index == 0 || is_skipped[index - 1]) runs.emplace_back(epoch, epoch);
     runs.back().second = epoch;
   }
   PeriodParts parts;
@@ -68,8 +63,16 @@ std::vector<BatchReference> find_candidate_batches(std::span<const MergedEpochPo
 }  // namespace
 
 uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token& cancellation,
-                                 const SelectionHandler& handle_rows) const {
+                                 const SelectionHandler& handle_rows,
+                                 EpochSkipper skip_epoch) const {
   const std::vector<NumericAddress> addresses = list_required_addresses(source.filter);
+  if (!skip_epoch && !addresses.empty() &&
+      source.range.get_epoch_count() >= kMinFilteredEpochCount) {
+    skip_epoch = [&](const EpochIdentity& identity, size_t /*thread_index*/) {
+      return search_epoch_filter(store, {identity.epoch, identity.digest}, addresses) ==
+             EpochFilterResult::kAbsent;
+    };
+  }
   uint64_t revision = 0;
   std::atomic<bool> is_finished = false;
   const auto scan_batch = [&](const BatchReference& reference, size_t thread_index) {
@@ -81,7 +84,7 @@ uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token&
     });
   };
   for (const auto& [first, last] :
-       find_candidate_parts(*this, source.range, addresses, cancellation)) {
+       find_scanned_parts(*this, source.range, skip_epoch, cancellation)) {
     if (is_finished) break;
     const std::vector<MergedEpochPointer> epochs =
         merge_service.read_epochs(first, last, cancellation);

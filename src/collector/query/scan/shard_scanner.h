@@ -6,6 +6,7 @@
 
 #include "collector/merge/merge_service.h"
 #include "collector/query/scan/condition.h"
+#include "collector/query/scan/epoch_identity.h"
 #include "collector/query/scan/field_reader.h"
 #include "common/api/time_range.h"
 
@@ -23,6 +24,9 @@ struct RowSource {
 using SelectionHandler =
     std::function<bool(FieldReader& reader, RowSelection rows, size_t thread_index)>;
 
+// Called on several threads at once. Returns true if the epoch needs no scan.
+using EpochSkipper = std::function<bool(const EpochIdentity& epoch, size_t thread_index)>;
+
 // Reads this collector's shard.
 struct ShardScanner {
   ObjectStore& store;
@@ -32,7 +36,7 @@ struct ShardScanner {
   // Passes the rows of `source` to `handle_rows`, and returns a hash of the revisions of the
   // scanned epochs. Throws UnavailableError, also within one batch of a cancellation.
   uint64_t scan_rows(const RowSource& source, const std::stop_token& cancellation,
-                     const SelectionHandler& handle_rows) const;
+                     const SelectionHandler& handle_rows, EpochSkipper skip_epoch = {}) const;
 };
 
 }  // namespace flowstitch::collector

@@ -4,15 +4,15 @@
 
 #include <filesystem>
 
-#include "collector/query/scan/epoch_filter_updater.h"
 #include "common/base/file.h"
 #include "common/batch/address_range.h"
 #include "tests/collector/query/sharded_api.h"
+#include "tests/support/epoch_inputs.h"
 
 namespace flowstitch::collector {
 namespace {
 
-class EpochFilterTest : public testing::Test {
+class EpochCacheTest : public testing::Test {
  protected:
   static constexpr Epoch kFirst = ShardedApi::kFirstEpoch;
 
@@ -21,10 +21,9 @@ class EpochFilterTest : public testing::Test {
                       {make_single_part_record(make_flow_key(index), {.router = router}, {1, 40})});
   }
 
-  void update_filters() {
-    EpochFilterUpdater updater(store_);
-    updater.update_filters({});
-    updater.update_filters({});
+  // Returns whether the epoch had one. A scan of the epoch writes it again.
+  bool remove_overlay(Epoch epoch) {
+    return std::filesystem::remove(store_.get_cache_path(epoch) + "/merge.overlay");
   }
 
   std::string search_epochs(const std::string& address) {
@@ -40,14 +39,14 @@ class EpochFilterTest : public testing::Test {
   MemoryObjectStore& store_ = api_.get_store(0);
 };
 
-TEST_F(EpochFilterTest, HasEveryAddressAndFewOthersAfterFolding) {
+TEST_F(EpochCacheTest, FilterHasEveryAddressAndFewOthersAfterFolding) {
   std::vector<FlowRecord> records;
   for (uint32_t index = 0; index < 16'000; ++index) {
     records.push_back(make_single_part_record(
         make_flow_key(index), {.router = static_cast<RouterId>(index / 1000)}, {1, 40}));
   }
   api_.save_records(kFirst, records);
-  update_filters();
+  api_.update_epoch_caches();
   EXPECT_LE(std::filesystem::file_size(store_.get_cache_path(kFirst) + "/address.filter"), 8192);
   const EpochDigest epoch = store_.list_local_epochs(kFirst, kFirst).at(0);
   int false_positive_count = 0;
@@ -62,18 +61,45 @@ TEST_F(EpochFilterTest, HasEveryAddressAndFewOthersAfterFolding) {
   EXPECT_LT(false_positive_count, 50);
 }
 
-TEST_F(EpochFilterTest, SearchSkipsOnlyEpochsWhoseCurrentFilterLacksTheAddress) {
+TEST_F(EpochCacheTest, SearchSkipsOnlyEpochsWhoseCurrentFilterLacksTheAddress) {
   for (uint32_t index = 0; index < 20; ++index) save_flow(kFirst + index, index, 0);
-  update_filters();
+  api_.update_epoch_caches();
+  for (const Epoch offset : {1, 5}) remove_overlay(kFirst + offset);
   save_flow(kFirst + 10, 1, 1);  // Makes that epoch's filter stale.
   save_flow(kFirst + 19, 1, 1);
   write_file(store_.get_cache_path(kFirst + 19) + "/address.filter", std::string(64, '\0'));
   EXPECT_EQ(search_epochs("10.0.0.1"), "epoch\n30000001\n30000010\n30000019\n");
-  const auto is_merged = [&](Epoch epoch) {
-    return std::filesystem::exists(store_.get_cache_path(epoch) + "/merge.overlay");
-  };
-  EXPECT_TRUE(is_merged(kFirst + 1));
-  EXPECT_FALSE(is_merged(kFirst + 5));
+  EXPECT_TRUE(remove_overlay(kFirst + 1));
+  EXPECT_FALSE(remove_overlay(kFirst + 5));
+}
+
+TEST_F(EpochCacheTest, SavedTotalsReplaceTheScanUntilAnEpochOrItsPredecessorChanges) {
+  for (uint32_t index = 0; index < 6; ++index) save_flow(kFirst + index, index, 0);
+  api_.update_epoch_caches();
+  for (Epoch epoch = kFirst; epoch < kFirst + 6; ++epoch) ASSERT_TRUE(remove_overlay(epoch));
+  save_flow(kFirst + 1, 9, 1);
+  write_file(store_.get_cache_path(kFirst + 5) + "/flow.totals", std::string(64, '\1'));
+  EXPECT_EQ(api_.fetch("/v1/flows", {{"interval", "3m"},
+                                     {"epoch", std::to_string(kFirst)},
+                                     {"epoch_count", "6"},
+                                     {"fields", "flows,packets,bytes"},
+                                     {"format", "csv"}}),
+            "flows,packets,bytes\n4,4,160\n3,3,120\n");
+  for (const Epoch offset : {0, 1, 2, 3, 4, 5}) {
+    const bool is_scanned = offset == 1 || offset == 2 || offset == 5;
+    EXPECT_EQ(remove_overlay(kFirst + offset), is_scanned) << offset;
+  }
+  EXPECT_EQ(api_.fetch("/v1/flows", {{"total", "true"}, {"fields", "flows"}}), "{\"flows\":3}\n");
+  EXPECT_EQ(
+      api_.fetch("/v1/flows", {{"total", "true"}, {"fields", "flows"}, {"filter", "not any"}}),
+      "{\"flows\":0}\n");
+}
+
+TEST_F(EpochCacheTest, SavedTotalsOfAnEpochWithoutFlowsGiveNoGroup) {
+  EpochInputs({}, kFirst, make_symmetric_topology(3, {{0, 1}, {1, 2}})).save_objects(store_);
+  api_.update_epoch_caches();
+  ASSERT_TRUE(std::filesystem::exists(store_.get_cache_path(kFirst) + "/flow.totals"));
+  EXPECT_EQ(api_.fetch("/v1/flows", {{"group_by", "epoch"}}), "");
 }
 
 }  // namespace
