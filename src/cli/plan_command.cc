@@ -25,6 +25,11 @@ void add_plan_command(CLI::App& app) {
       ->capture_default_str();
   command.add_option("--budgets", request->budgets_path,
                      "CSV file of router,budget for the routers that differ from --budget");
+  command.add_option("--growth-factor", request->growth_factor, "Multiplies every demand")
+      ->check(CLI::Range(0.001, 1000.0))
+      ->capture_default_str();
+  command.add_flag("--link-failures", request->analyzes_link_failures,
+                   "Then fail each link in turn and name the worst; runs beyond --time-limit");
   command.add_option("--time-limit", request->time_limit_seconds, "Seconds for the whole command")
       ->check(CLI::Range(0.001, 86400.0))
       ->capture_default_str();

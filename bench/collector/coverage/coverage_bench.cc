@@ -92,8 +92,8 @@ EpochInputs simulate_epoch(controller::TestNetwork network, double budget) {
       for (Demand& demand : network.demands) demand.flow_count *= demand.source == source ? 3 : 1;
     }
     const controller::PlanInput input = controller::make_plan_input(planner, network, budget);
-    plan = planner.solve(input, plan.assignment,
-                         make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kPlanTimeLimitUs));
+    plan = planner.solve(input, {}, make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kPlanTimeLimitUs),
+                         plan.assignment);
     add_version(inputs, version, plan.assignment, random);
     for (const controller::ContextLoad& load : input.loads) {
       if (load.flow_count > 0) flow_counts[load.context] = load.flow_count;

@@ -39,7 +39,7 @@ std::vector<Demand> count_epoch_demands(const testbed::Scenario& scenario, size_
 
 // Averages over the routes at a few evenly spaced times of each epoch.
 void print_offline_results(const testbed::Scenario& scenario) {
-  fmt::print("offline_missing_share\n");
+  fmt::print("offline_missing_share,offline_min_coverage\n");
   for (size_t epoch_index = 0; epoch_index < scenario.epoch_count; ++epoch_index) {
     std::map<std::vector<Link>, int> sample_counts;
     for (int sample = 0; sample < kOfflineSamplesPerEpoch; ++sample) {
@@ -51,18 +51,20 @@ void print_offline_results(const testbed::Scenario& scenario) {
     }
     const std::vector<Demand> demands = count_epoch_demands(scenario, epoch_index);
     double missing_share = 0;
+    double min_coverage = 1;
     for (const auto& [links, sample_count] : sample_counts) {
       Planner planner;
       PlanInput input{{scenario.topology.router_names, links}, list_edge_routers(demands)};
       input.loads = planner.compute_context_loads(input.topology, demands);
       for (const double budget : scenario.record_budgets) input.routers.push_back({budget});
       const Plan plan = planner.solve(
-          input, {}, make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs),
-          make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs / 2));
+          input, make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs / 2),
+          make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs));
+      min_coverage = std::min(min_coverage, plan.evaluation.min_coverage);
       missing_share +=
           (1 - plan.evaluation.total_coverage) * sample_count / kOfflineSamplesPerEpoch;
     }
-    fmt::print("{:.6f}\n", missing_share);
+    fmt::print("{:.6f},{:.4f}\n", missing_share, min_coverage);
   }
 }
 
@@ -97,6 +99,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
     const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
     fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f}\n", result.missing_share, result.extra_record_share,
                result.ingress_only_missing_share, newest.version(), newest.min_coverage());
+    fflush(stdout);
   }
   cluster.run_epochs(0.5);
   const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();

@@ -73,8 +73,8 @@ PlanEvaluation evaluate_planner(const TestNetwork& network, PlannerOptions optio
   options.thread_count = 2;
   Planner planner(options);
   const PlanInput input = make_plan_input(planner, network, kBudget);
-  const Plan plan = planner.solve(input, {}, make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs),
-                                  make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs / 2));
+  const Plan plan = planner.solve(input, make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs / 2),
+                                  make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs));
   return evaluate_by_enumeration(network, plan.assignment);
 }
 
@@ -96,6 +96,7 @@ void print_comparison(const TestNetwork& network) {
   print_row("Greedy", evaluate_greedy_assignment(make_plan_input(planner, network, kBudget)));
   print_row("flowstitch", evaluate_planner(network, {}));
   print_row("flowstitch with cap 0.5", evaluate_planner(network, {.min_coverage_cap = 0.5}));
+  print_row("flowstitch with cap 0", evaluate_planner(network, {.min_coverage_cap = 0}));
   print_row("flowstitch with overlap", evaluate_planner(network, {.allow_overlap = true}));
   print_row("Upper bound", compute_coverage_bound(network, kBudget));
 }

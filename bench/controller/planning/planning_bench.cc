@@ -4,9 +4,11 @@
 
 #include <cstdio>
 
+#include "common/base/deadline.h"
 #include "common/base/error.h"
 #include "common/base/time.h"
 #include "common/formats/network_files.h"
+#include "controller/planner/online_planner.h"
 #include "tests/controller/planner/reference_evaluation.h"
 
 namespace flowstitch::controller {
@@ -26,51 +28,54 @@ TestNetwork load_network(const std::vector<std::string>& arguments) {
   return make_benchmark_network(arguments.empty() ? 400 : std::stoul(arguments[0]));
 }
 
-void check_plan(const TestNetwork& network, const Plan& plan) {
-  const PlanEvaluation reference = evaluate_by_enumeration(network, plan.assignment);
-  if (reference.has_overlap ||
-      std::abs(reference.min_coverage - plan.evaluation.min_coverage) > 1e-6 ||
-      std::abs(reference.total_coverage - plan.evaluation.total_coverage) > 1e-6) {
-    throw Error("the plan has overlapping ranges or misstates its coverage");
+double get_elapsed_ms(int64_t start_us) {
+  return 1000 * convert_to_seconds(read_clock_us(CLOCK_MONOTONIC) - start_us);
+}
+
+void check_plan(const TestNetwork& network, const RangeAssignment& assignment,
+                const PlanEvaluation& evaluation) {
+  const PlanEvaluation reference = evaluate_by_enumeration(network, assignment);
+  if (reference.has_overlap || evaluation.min_coverage > reference.min_coverage + 1e-6) {
+    throw Error("the plan has overlapping ranges or overstates its coverage");
   }
 }
 
-struct TimedPlan {
-  Plan plan;
-  double milliseconds = 0;
-};
-
-// With a `current` plan, the new one takes effect in the middle of an epoch.
-TimedPlan time_solve(Planner& planner, const TestNetwork& network, const Plan& current) {
-  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-  const auto get_elapsed_us = [&] { return read_clock_us(CLOCK_MONOTONIC) - start_us; };
-  PlanInput input = make_plan_input(planner, network, kBudget);
-  if (!current.assignment.empty()) {
-    input.remaining_epoch_share = 0.5;
-    input.rerecorded_flow_share = 0.3;
-    input.is_load_transient = true;
-    for (size_t router = 0; router < input.routers.size(); ++router) {
-      input.routers[router].used_record_count = current.evaluation.router_loads[router] / 2;
-    }
+// The new plan takes effect in the middle of an epoch.
+AssessedPlan replan_network(const TestNetwork& network, const Plan& current) {
+  const size_t router_count = network.topology.get_router_count();
+  ControlInput input{{network.topology, list_edge_routers(network.demands)},
+                     {},
+                     current.assignment,
+                     current.assignment};
+  OnlinePlanner planner({}, router_count, input.network.edge_routers, network.demands);
+  planner.set_topology(network.topology);
+  input.network.loads = planner.list_model_loads();
+  input.network.routers.assign(router_count, {kBudget});
+  for (const auto& [context, count] : input.network.loads) {
+    input.forecast.contexts.push_back({{0.5 * count, count}, {0.3 * count, 0}});
   }
-  Plan plan =
-      planner.solve(input, current.assignment, [&] { return get_elapsed_us() > kTimeLimitUs; });
-  return {std::move(plan), 1000 * convert_to_seconds(get_elapsed_us())};
+  for (const double load : current.evaluation.router_loads)
+    input.forecast.committed_counts.push_back({load / 2, 0});
+  return planner
+      .improve_plan(input, [] { return make_deadline_check(CLOCK_MONOTONIC, kSecondUs / 2); })
+      .plan;
 }
 
 // Prints statistics of the re-solves after `apply_event`, and returns the 99th percentile.
 template <typename Event>
-double time_events(const char* name, Planner& planner, const TestNetwork& base, const Plan& current,
+double time_events(const char* name, const TestNetwork& base, const Plan& current,
                    const Event& apply_event) {
   std::vector<double> durations;
   double max_moved_share = 0;
   for (size_t event = 0; event < kEventCount; ++event) {
     TestNetwork network = base;
     apply_event(network);
-    const TimedPlan result = time_solve(planner, network, current);
-    durations.push_back(result.milliseconds);
-    max_moved_share = std::max(max_moved_share, result.plan.moved_share);
-    if (event % kCheckInterval == 0) check_plan(network, result.plan);
+    const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+    const AssessedPlan plan = replan_network(network, current);
+    durations.push_back(get_elapsed_ms(start_us));
+    max_moved_share = std::max(max_moved_share, plan.assessment.moved_share);
+    if (event % kCheckInterval == 0)
+      check_plan(network, plan.assignment, plan.assessment.evaluation);
   }
   std::ranges::sort(durations);
   const double percentile = durations[kEventCount * 99 / 100 - 1];
@@ -81,8 +86,12 @@ double time_events(const char* name, Planner& planner, const TestNetwork& base, 
 
 void run_benchmark(const TestNetwork& base) {
   Planner planner;
-  const auto [cold, cold_milliseconds] = time_solve(planner, base, {});
-  check_plan(base, cold);
+  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+  const Plan cold = planner.solve(make_plan_input(planner, base, kBudget),
+                                  make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs / 2),
+                                  make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs));
+  const double cold_milliseconds = get_elapsed_ms(start_us);
+  check_plan(base, cold.assignment, cold.evaluation);
   printf("%zu routers, cold plan: %.1f ms, coverage %.4f / %.4f, peak utilization %.3f\n",
          base.topology.get_router_count(), cold_milliseconds, cold.evaluation.min_coverage,
          cold.evaluation.total_coverage, cold.evaluation.peak_utilization);
@@ -90,17 +99,16 @@ void run_benchmark(const TestNetwork& base) {
   std::vector<double> ingress_counts(base.topology.get_router_count());
   for (const Demand& demand : base.demands) ingress_counts[demand.source] += demand.flow_count;
   std::discrete_distribution<RouterId> sources(ingress_counts.begin(), ingress_counts.end());
-  time_events("surge", planner, base, cold, [&](TestNetwork& network) {
+  time_events("surge", base, cold, [&](TestNetwork& network) {
     const RouterId source = sources(random);
     for (Demand& demand : network.demands) {
       if (demand.source == source) demand.flow_count *= kSurgeFactor;
     }
   });
-  const double percentile =
-      time_events("link failure", planner, base, cold, [&](TestNetwork& network) {
-        const Link link = network.topology.links[random() % network.topology.links.size()];
-        connect_routers(network.topology, link.source, link.target, link.weight, false);
-      });
+  const double percentile = time_events("link failure", base, cold, [&](TestNetwork& network) {
+    const Link link = network.topology.links[random() % network.topology.links.size()];
+    connect_routers(network.topology, link.source, link.target, link.weight, false);
+  });
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   printf("peak memory: %ld MiB\n", usage.ru_maxrss / 1024);

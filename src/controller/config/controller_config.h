@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <set>
 #include <vector>
 
 #include "common/base/elapsed.h"
@@ -20,6 +21,7 @@ struct ControllerConfig {
   Topology topology;                     // Applies until the feed reports.
   std::vector<uint32_t> record_budgets;  // Indexed by RouterId.
   std::vector<RouterId> edge_routers;    // Ascending and not empty.
+  std::set<RouterId> retired_routers;    // They own no range and need not acknowledge anything.
   std::vector<Demand> demands;           // A prior; may be empty.
   PlannerOptions planner;
 

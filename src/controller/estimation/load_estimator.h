@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <optional>
 #include <span>
@@ -22,11 +23,11 @@ struct TrafficEstimate {
   double get_flow_count() const { return std::max(new_flow_rate + continued_count, 0.0); }
 };
 
+// The share of the flows in progress that have a packet within `duration` epochs, at most 1.
+double compute_appeared_share(double duration);
+
 // Flows in a whole epoch at the present rates.
 std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic);
-
-// The share of an epoch's flows that are in progress at any instant.
-double estimate_active_flow_share(std::span<const TrafficEstimate> traffic);
 
 // Turns the routers' cumulative counts into flows per epoch on each context.
 //
@@ -35,7 +36,7 @@ double estimate_active_flow_share(std::span<const TrafficEstimate> traffic);
 // like a surge.
 class LoadEstimator {
  public:
-  // Without `has_prior`, the first model is a guess that the first reports replace.
+  // Without `has_prior`, all estimates are zero until routers report traffic.
   LoadEstimator(const Timing& timing, size_t router_count, bool has_prior);
 
   void add_load(RouterId router, uint64_t incarnation, const pb::RouterLoad& load);
@@ -43,10 +44,12 @@ class LoadEstimator {
   // Under a new hash key, routers recognize no flow of the preceding epoch.
   void set_key_rotation_epoch(Epoch epoch) { key_rotation_epoch_ = epoch; }
 
-  // Moves the estimates as a route change at `time_us` moves the loads of a model from `before` to
-  // `after`. Both are ascending by Context::pack(). With `before` empty, this sets a prior.
-  void apply_model_change(int64_t time_us, std::span<const ContextLoad> before,
-                          std::span<const ContextLoad> after);
+  // Requires `has_prior`, unless `loads` is empty.
+  void set_prior(std::span<const ContextLoad> loads);
+
+  // Moves the estimates as a route change moves the loads of a model from `before` to `after`. Both
+  // are ascending by Context::pack().
+  void apply_route_change(std::span<const ContextLoad> before, std::span<const ContextLoad> after);
 
   // Ascending by Context::pack().
   std::vector<TrafficEstimate> list_traffic() const;
@@ -61,12 +64,13 @@ class LoadEstimator {
     CumulativeCounts reported;
     CumulativeCounts processed;  // As reported at RouterEstimate::time_us.
     RateFilter new_flows;
-    double continued_count = 0;       // Expected in an epoch.
-    double open_continued_count = 0;  // Seen so far in the open epoch.
+    std::array<float, 3> earlier_rates{};  // Those of new_flows before each of the last reports.
+    double continued_count = 0;            // Expected in an epoch.
+    double open_continued_count = 0;       // Seen so far in the open epoch.
     // Flows in progress that the router has not seen, after a reroute or a restart. It will report
     // them as new ones, in bursts.
     double inherited_count = 0;
-    int64_t rerouted_us = 0;
+    int64_t rerouted_us = 0;  // By the router's clock.
   };
   struct RouterEstimate {
     std::optional<uint64_t> incarnation;
@@ -77,8 +81,22 @@ class LoadEstimator {
     std::map<uint32_t, ContextEstimate> contexts;  // By pack_hops().
   };
 
+  // The time between two reports of one router.
+  struct ReportInterval {
+    double duration = 0;  // In epochs.
+    double count_weight = 1;
+    // While the router has no estimates, the share of its new flows assumed to be in progress.
+    std::optional<double> inherited_share;
+  };
+
+  static void restart_router(RouterEstimate& router, uint64_t incarnation,
+                             const pb::RouterLoad& load);
   void add_interval(RouterEstimate& router, const pb::RouterLoad& load) const;
-  bool is_undisturbed(const RouterEstimate& router, const ContextEstimate& context) const;
+  void close_epoch(RouterEstimate& router, Epoch new_epoch) const;
+  static void add_context_counts(const ReportInterval& interval, bool gives_rate,
+                                 ContextEstimate& context);
+  double compute_age(const RouterEstimate& router, int64_t time_us) const;
+  bool has_seen_epoch_start(const RouterEstimate& router, const ContextEstimate& context) const;
 
   Timing timing_;
   Epoch key_rotation_epoch_ = 0;

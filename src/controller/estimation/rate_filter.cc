@@ -55,7 +55,7 @@ bool RateFilter::detect_change(Change& change, double deviation, double count, d
 
 void RateFilter::reset_rate(double rate, double duration) {
   rate_ = std::max(rate, 0.0);
-  duration_ = duration;
+  duration_ = std::clamp(duration, 0.0, kWindowEpochs);
   rise_ = fall_ = {};
 }
 

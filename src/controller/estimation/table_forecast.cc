@@ -1,75 +1,196 @@
 #include "controller/estimation/table_forecast.h"
 
+#include <algorithm>
+#include <cmath>
+
 #include "common/base/hash_ranges.h"
+#include "controller/estimation/context_join.h"
+#include "controller/planner/tuning.h"
 
 namespace flowstitch::controller {
 namespace {
 
-// Advances `entries` to `context`.
-const HashRanges& find_ranges(std::span<const ContextRanges>& entries, Context context) {
-  static const HashRanges kNoRanges;
-  while (!entries.empty() && entries[0].context.pack() < context.pack()) {
-    entries = entries.subspan(1);
+constexpr int kArrivalSampleCount = 4;
+
+// Times are in epochs, from the start of the open one.
+struct EpochInterval {
+  double begin = 0;
+  double end = 0;
+};
+
+// The flows that a context sees for the first time in some interval, as multiples of its new flow
+// rate and of its number of flows in progress.
+struct FirstArrivals {
+  EpochCounts durations;
+  EpochCounts continued_shares;
+
+  EpochCounts count_flows(double new_flow_rate, EpochCounts continued_counts) const {
+    return durations * new_flow_rate + EpochCounts{continued_shares.open * continued_counts.open,
+                                                   continued_shares.next * continued_counts.next};
   }
-  return !entries.empty() && entries[0].context == context ? entries[0].ranges : kNoRanges;
+};
+
+// For a context that starts to record at a uniformly distributed time of `start`.
+FirstArrivals compute_first_arrivals(EpochInterval start, EpochInterval interval) {
+  FirstArrivals arrivals;
+  for (int sample = 0; sample < kArrivalSampleCount; ++sample) {
+    const double start_time =
+        std::lerp(start.begin, start.end, (sample + 0.5) / kArrivalSampleCount);
+    for (const auto epoch : {&EpochCounts::open, &EpochCounts::next}) {
+      const double epoch_begin = epoch == &EpochCounts::open ? 0 : 1;
+      const double origin = std::clamp(start_time, epoch_begin, epoch_begin + 1);
+      const double begin = std::clamp(interval.begin, origin, epoch_begin + 1);
+      const double end = std::clamp(interval.end, begin, epoch_begin + 1);
+      arrivals.durations.*epoch += (end - begin) / kArrivalSampleCount;
+      arrivals.continued_shares.*epoch +=
+          (compute_appeared_share(end - origin) - compute_appeared_share(begin - origin)) /
+          kArrivalSampleCount;
+    }
+  }
+  return arrivals;
 }
 
-// The flows of the preceding epoch that have yet to appear in the open one.
-double get_unseen_continued_count(int64_t epoch_start_us, const TableState& table,
-                                  const TrafficEstimate& traffic) {
-  return table.time_us >= epoch_start_us ? traffic.unseen_continued_count : traffic.continued_count;
-}
+class TableForecaster {
+ public:
+  explicit TableForecaster(const ForecastInput& input)
+      : input_(input),
+        now_(convert_time(input.now_us)),
+        release_(convert_time(input.now_us + input.delivery_us + 2 * input.timing.get_guard_us())) {
+  }
+
+  Forecast build_forecast() {
+    for (const TableState& table : input_.tables) {
+      forecast_.committed_counts.push_back(
+          {is_open(table) ? table.record_count / table.retained_share : 0, 0});
+    }
+    for (const VersionMove& move : input_.moves) add_committed_move(move);
+    const EpochInterval rest{release_, 2};
+    const FirstArrivals kept = compute_first_arrivals({}, rest);
+    const FirstArrivals gained = compute_first_arrivals({now_, release_}, {now_, rest.end});
+    for (const TrafficEstimate& traffic : input_.traffic) {
+      const EpochCounts remaining = count_for_former_owner(kept, traffic);
+      const EpochCounts total = count_for_new_owner(gained, traffic);
+      forecast_.contexts.push_back({remaining,
+                                    {std::max(total.open - remaining.open, 0.0),
+                                     std::max(total.next - remaining.next, 0.0)}});
+    }
+    double record_count = 1;
+    for (EpochCounts& counts : forecast_.committed_counts) {
+      counts = {std::max(counts.open, 0.0), std::max(counts.next, 0.0)};
+      record_count += counts.open;
+    }
+    if (TUNE("DISTINCT", 1) != 0)
+      forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
+    return std::move(forecast_);
+  }
+
+ private:
+  double convert_time(int64_t time_us) const {
+    const Timing& timing = input_.timing;
+    return static_cast<double>(time_us - timing.get_start_us(timing.get_epoch(input_.now_us))) /
+           static_cast<double>(timing.epoch_us);
+  }
+
+  bool is_open(const TableState& table) const {
+    return input_.timing.get_epoch(table.time_us) == input_.timing.get_epoch(input_.now_us);
+  }
+
+  double get_report_time(const TableState& table) const {
+    return is_open(table) ? convert_time(table.time_us) : 0;
+  }
+
+  static EpochCounts count_for_new_owner(const FirstArrivals& arrivals,
+                                         const TrafficEstimate& traffic) {
+    const double continued_count = std::max(traffic.continued_count, 0.0);
+    return arrivals.count_flows(traffic.new_flow_rate, {continued_count, continued_count});
+  }
+
+  // The router has measured how many flows in progress such an owner has seen in the open epoch.
+  EpochCounts count_for_former_owner(const FirstArrivals& arrivals,
+                                     const TrafficEstimate& traffic) const {
+    const TableState& table = input_.tables[traffic.context.router];
+    if (!is_open(table)) return count_for_new_owner(arrivals, traffic);
+    const double unseen_share = 1 - compute_appeared_share(get_report_time(table));
+    const double continued_count = std::max(traffic.continued_count, 0.0);
+    const double open_count =
+        std::clamp(traffic.unseen_continued_count / unseen_share, 0.0, 2 * continued_count);
+    return arrivals.count_flows(traffic.new_flow_rate, {open_count, continued_count});
+  }
+
+  double count_flows_before_release() const {
+    const FirstArrivals arrivals = compute_first_arrivals({}, {0, release_});
+    double flow_count = 1;
+    for (const TrafficEstimate& traffic : input_.traffic) {
+      if (traffic.context.previous == kNoRouter)
+        flow_count += count_for_new_owner(arrivals, traffic).open;
+    }
+    return flow_count;
+  }
+
+  void add_committed_move(const VersionMove& move) {
+    const bool is_oldest = &move == input_.moves.data();
+    const double cutover = std::min(convert_time(move.cutover_us), release_);
+    const EpochInterval start =
+        is_oldest ? EpochInterval()
+                  : EpochInterval{std::min(convert_time(move.commit_us), now_), cutover};
+    std::vector<FirstArrivals> gains;
+    std::vector<FirstArrivals> losses;
+    for (const TableState& table : input_.tables) {
+      gains.push_back(compute_first_arrivals(start, {get_report_time(table), release_}));
+      losses.push_back(
+          compute_first_arrivals({}, {std::max(get_report_time(table), cutover), release_}));
+    }
+    join_by_context(input_.traffic, std::span(move.changes),
+                    [&](const TrafficEstimate& traffic, const RangeChange& change) {
+                      const RouterId router = change.context.router;
+                      EpochCounts& counts = forecast_.committed_counts[router];
+                      if (change.gained_share > 0) {
+                        counts += (is_oldest ? count_for_former_owner(gains[router], traffic)
+                                             : count_for_new_owner(gains[router], traffic)) *
+                                  change.gained_share;
+                      }
+                      if (change.lost_share > 0)
+                        counts +=
+                            count_for_former_owner(losses[router], traffic) * -change.lost_share;
+                    });
+  }
+
+  const ForecastInput& input_;
+  double now_;
+  double release_;  // Of a version that is published now.
+  Forecast forecast_;
+};
 
 }  // namespace
 
-double estimate_rerecorded_flow_share(int64_t epoch_start_us, std::span<const TableState> tables,
-                                      std::span<const TrafficEstimate> traffic) {
-  double seen_count = 0;
-  double flow_count = 1;
-  for (const TrafficEstimate& entry : traffic) {
-    seen_count += entry.continued_count -
-                  get_unseen_continued_count(epoch_start_us, tables[entry.context.router], entry);
-    flow_count += entry.get_flow_count();
-  }
-  return std::max(seen_count / flow_count, 0.0);
+std::vector<RangeChange> list_range_changes(const RangeAssignment& before,
+                                            const RangeAssignment& after) {
+  std::vector<RangeChange> changes;
+  join_by_context(
+      std::span(before), std::span(after),
+      [&](const ContextRanges& former, const ContextRanges& entry) {
+        if (former.ranges == entry.ranges) return;
+        changes.push_back({entry.context,
+                           compute_hash_share(subtract_ranges(entry.ranges, former.ranges)),
+                           compute_hash_share(subtract_ranges(former.ranges, entry.ranges))});
+      });
+  return changes;
 }
 
-std::vector<double> forecast_record_counts(const ForecastInput& input) {
-  const Timing& timing = input.timing;
-  const Epoch epoch = timing.get_epoch(input.now_us);
-  const auto get_epoch_share = [&](int64_t begin_us, int64_t end_us) {
-    const int64_t duration_us =
-        std::min(end_us, timing.get_end_us(epoch)) - std::max(begin_us, timing.get_start_us(epoch));
-    return std::max(0.0, static_cast<double>(duration_us) / static_cast<double>(timing.epoch_us));
-  };
-  const auto is_open = [&](const TableState& table) {
-    return timing.get_epoch(table.time_us) == epoch;
-  };
+RangeAssignment unite_assignments(const RangeAssignment& left, const RangeAssignment& right) {
+  RangeAssignment united;
+  join_by_context(
+      std::span(left), std::span(right),
+      [&](const ContextRanges& first, const ContextRanges& second) {
+        united.push_back({first.context, first.ranges == second.ranges
+                                             ? first.ranges
+                                             : unite_ranges(first.ranges, second.ranges)});
+      });
+  return united;
+}
 
-  std::vector<double> counts;
-  for (const TableState& table : input.tables) {
-    counts.push_back(is_open(table) ? table.record_count / table.retained_share : 0);
-  }
-  const int64_t start_us = timing.get_start_us(epoch);
-  const double rerecorded_share =
-      estimate_rerecorded_flow_share(start_us, input.tables, input.traffic);
-  std::span<const ContextRanges> oldest_entries = input.oldest_assignment;
-  std::span<const ContextRanges> newest_entries = input.newest_assignment;
-  for (const TrafficEstimate& traffic : input.traffic) {
-    const TableState& table = input.tables[traffic.context.router];
-    const HashRanges& oldest = find_ranges(oldest_entries, traffic.context);
-    const HashRanges& newest = find_ranges(newest_entries, traffic.context);
-    const double unseen_count = get_unseen_continued_count(start_us, table, traffic) +
-                                traffic.new_flow_rate * get_epoch_share(table.time_us, INT64_MAX);
-    double& count = counts[traffic.context.router];
-    count += compute_hash_share(newest) * unseen_count;
-    if (oldest == newest) continue;
-    count += compute_hash_share(subtract_ranges(oldest, newest)) * traffic.new_flow_rate *
-             get_epoch_share(table.time_us, input.release_us);
-    count += compute_hash_share(subtract_ranges(newest, oldest)) * rerecorded_share *
-             traffic.get_flow_count();
-  }
-  return counts;
+Forecast forecast_tables(const ForecastInput& input) {
+  return TableForecaster(input).build_forecast();
 }
 
 }  // namespace flowstitch::controller

@@ -1,10 +1,11 @@
-// Predicts how full each router's table will be at the end of the open epoch.
+// Predicts the flows that each table is offered in the open epoch and the next one.
 #pragma once
 
 #include <span>
 #include <vector>
 
 #include "controller/estimation/load_estimator.h"
+#include "controller/planner/forecast.h"
 
 namespace flowstitch::controller {
 
@@ -16,23 +17,36 @@ struct TableState {
   double retained_share = 1;
 };
 
+// The shares of the hash space that a context gains and loses against the preceding version.
+struct RangeChange {
+  Context context;
+  double gained_share = 0;
+  double lost_share = 0;
+};
+
+// Routers start to record the gains at some time between commit and cutover. They stop recording
+// the losses at about the cutover, because a release applies retroactively.
+struct VersionMove {
+  int64_t commit_us = 0;
+  int64_t cutover_us = 0;
+  std::vector<RangeChange> changes;  // Ascending by Context::pack().
+};
+
+std::vector<RangeChange> list_range_changes(const RangeAssignment& before,
+                                            const RangeAssignment& after);
+RangeAssignment unite_assignments(const RangeAssignment& left, const RangeAssignment& right);
+
 struct ForecastInput {
   Timing timing;
   int64_t now_us = 0;
+  int64_t delivery_us = 0;
   std::span<const TableState> tables;        // Indexed by RouterId.
   std::span<const TrafficEstimate> traffic;  // Ascending by Context::pack().
-  const RangeAssignment& oldest_assignment;  // Of the unreleased versions.
-  const RangeAssignment& newest_assignment;
-  int64_t release_us = 0;  // When routers will stop recording the oldest assignment.
+  std::span<const VersionMove> moves;        // Of the unreleased versions. The first has no losses.
 };
 
-// The share of an epoch's flows that are in progress and already have a record in the open epoch. A
-// range's new owner records them a second time. It is 0 at an epoch's start.
-double estimate_rerecorded_flow_share(int64_t epoch_start_us, std::span<const TableState> tables,
-                                      std::span<const TrafficEstimate> traffic);
-
-// The flows that each table is offered in the open epoch, shed ones included, if rates stay as
-// they are and no further version follows. Indexed by RouterId.
-std::vector<double> forecast_record_counts(const ForecastInput& input);
+// Assumes that rates stay as they are. Forecast::contexts has one entry for each of
+// `input.traffic`.
+Forecast forecast_tables(const ForecastInput& input);
 
 }  // namespace flowstitch::controller

@@ -9,10 +9,11 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr int64_t kEvaluationsPerReportInterval = 2;
+constexpr int64_t kFeedTimeoutUs = 2 * kSecondUs;
+constexpr uint32_t kMaxReportedVersion = INT32_MAX;  // Leaves room for later numbers.
 constexpr int64_t kStatusIntervalUs = 500 * kMillisecondUs;
 // A feed's incarnation is its start time, which falls if its clock was set back. Any process
 // therefore replaces one that has been silent for this long.
-constexpr int64_t kFeedTimeoutUs = 2 * kSecondUs;
 // Counts are cumulative, so samples beyond this backlog can be discarded.
 constexpr size_t kMaxSamplesPerRouter = 32;
 
@@ -54,14 +55,7 @@ void Controller::handle_message(int64_t now_us, NodeId source, const Message& me
     handle_report(now_us, source.index, parse_proto<pb::RouterReport>(message.header.view()));
   } else if (message.channel == Channel::kTopology) {
     require_role(source, Role::kFeed, "a topology update");
-    const auto update = parse_proto<pb::TopologyUpdate>(message.header.view());
-    if (update.incarnation() < feed_position_.first) {
-      if (!has_elapsed(now_us, last_feed_update_us_, kFeedTimeoutUs)) return;
-      feed_position_ = {};
-    }
-    handle_topology(update);
-    last_feed_update_us_ = now_us;
-    status_.set_feed_clock_offset_us(update.time_us() == 0 ? 0 : update.time_us() - now_us);
+    handle_feed_update(now_us, parse_proto<pb::TopologyUpdate>(message.header.view()));
   } else if (message.channel == Channel::kStatus && leader_) {
     require_role(source, Role::kCollector, "a store summary");
     leader_->handle_summary(now_us, parse_proto<pb::StoreSummary>(message.header.view()));
@@ -89,10 +83,8 @@ void Controller::handle_term(int64_t now_us, const std::optional<Term>& term) {
                        tables.routers_size(), config_.get_router_count());
     }
     // The feed may be down since before this process started.
-    if (tables.routes().incarnation() == feed_position_.first ||
-        has_elapsed(now_us, last_feed_update_us_, kFeedTimeoutUs)) {
-      handle_topology(tables.routes());
-    }
+    if (is_feed_silent(now_us) && tables.routes().incarnation() != 0)
+      apply_topology(tables.routes());
   }
   leader_ = std::make_unique<Leader>(
       now_us, *term, LeaderEnvironment{config_, routers_, election_, saver_, transport_});
@@ -101,6 +93,10 @@ void Controller::handle_term(int64_t now_us, const std::optional<Term>& term) {
 void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport report) {
   if (router >= config_.get_router_count()) {
     throw InputError("router {} is not in this controller's deployment.toml", router);
+  }
+  if (report.newest_version() > kMaxReportedVersion) {
+    throw InputError("a report has newest_version {}; the limit is {}", report.newest_version(),
+                     kMaxReportedVersion);
   }
   if (report.has_load()) validate_load(report.load());
   if (!routers_.add_report(now_us, router, report, election_.get_started_check())) return;
@@ -114,9 +110,22 @@ void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport
   }
 }
 
-void Controller::handle_topology(const pb::TopologyUpdate& update) {
+bool Controller::is_feed_silent(int64_t now_us) const {
+  return has_elapsed(now_us, last_feed_update_us_, kFeedTimeoutUs);
+}
+
+// An incarnation is a start time, so it falls if the feed's clock was corrected. A delayed message
+// of a former process differs from that case in that the present process keeps sending.
+void Controller::handle_feed_update(int64_t now_us, const pb::TopologyUpdate& update) {
+  if (update.incarnation() < feed_position_.first && !is_feed_silent(now_us)) return;
+  apply_topology(update);
+  last_feed_update_us_ = now_us;
+  feed_clock_offset_us_ = update.time_us() == 0 ? 0 : update.time_us() - now_us;
+}
+
+void Controller::apply_topology(const pb::TopologyUpdate& update) {
   const std::pair position(update.incarnation(), update.event_count());
-  if (position <= feed_position_) return;
+  if (position.first == feed_position_.first && position <= feed_position_) return;
   Topology topology{config_.topology.router_names};
   apply_links(update.links(), topology.get_router_count(), topology);
   feed_position_ = position;
@@ -130,10 +139,12 @@ void Controller::start_planning(int64_t now_us) {
       leader_ ? leader_->make_proposal(now_us, routes_) : std::nullopt;
   const int64_t interval_us =
       get_report_interval_us(config_.timing) / kEvaluationsPerReportInterval;
-  const bool is_required = proposal && proposal->request.needs_version;
+  const bool is_required = proposal && proposal->request.needs_version &&
+                           (!proposal->request.may_defer || routes_ != proposed_routes_);
   if (!is_required && !has_elapsed(now_us, planning_start_us_, interval_us)) return;
 
   is_planning_ = true;
+  if (proposal) proposed_routes_ = routes_;
   planning_start_us_ = now_us;
   const auto result = std::make_shared<PlanResult>();
   planner_executor_.submit_task(
@@ -144,18 +155,18 @@ void Controller::start_planning(int64_t now_us) {
       [this, proposal, result, term = leader_ ? leader_->get_term() : 0](int64_t end_us) {
         is_planning_ = false;
         if (!proposal || !leader_ || leader_->get_term() != term) return;
-        const VersionPointer version = leader_->handle_plan(end_us, *proposal, std::move(*result));
-        if (version) ++version_counts_[version->get_info().cause()];
+        const std::optional<VersionCause> cause =
+            leader_->handle_plan(end_us, *proposal, std::move(*result));
+        if (cause) ++version_counts_[*cause];
       });
 }
 
 void Controller::send_status(int64_t now_us) {
   const uint64_t sequence = status_.sequence() + 1;
-  const int64_t feed_clock_offset_us = status_.feed_clock_offset_us();
   status_ = leader_->make_status(now_us);
-  status_.set_feed_clock_offset_us(feed_clock_offset_us);
   status_.set_sequence(sequence);
   status_.set_last_feed_update_us(last_feed_update_us_);
+  status_.set_feed_clock_offset_us(feed_clock_offset_us_);
   const Message message = make_message(Channel::kStatus, status_);
   for (uint16_t index = 0; index < config_.shards.get_shard_count() * kReplicaCount; ++index) {
     const NodeId collector{Role::kCollector, index};
@@ -174,7 +185,7 @@ void Controller::collect_metrics(Metrics& metrics) const {
              convert_to_seconds(last_feed_update_us_));
   for (const auto& [cause, count] : version_counts_) {
     add_metric("versions_total", "Versions that this process has planned.", count);
-    metrics.back().labels = {{"cause", cause}};
+    metrics.back().labels = {{"cause", get_cause_name(cause)}};
   }
   if (status_.versions().empty()) return;
   const pb::VersionInfo& newest = *status_.versions().rbegin();

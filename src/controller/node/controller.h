@@ -37,7 +37,9 @@ class Controller : public StateMachine {
  private:
   void handle_term(int64_t now_us, const std::optional<Term>& term);
   void handle_report(int64_t now_us, RouterId router, pb::RouterReport report);
-  void handle_topology(const pb::TopologyUpdate& update);
+  void handle_feed_update(int64_t now_us, const pb::TopologyUpdate& update);
+  bool is_feed_silent(int64_t now_us) const;
+  void apply_topology(const pb::TopologyUpdate& update);
   void start_planning(int64_t now_us);
   void send_status(int64_t now_us);
 
@@ -52,14 +54,16 @@ class Controller : public StateMachine {
   std::unique_ptr<Leader> leader_;
 
   RoutesPointer routes_;
-  std::pair<uint64_t, uint64_t> feed_position_;  // The greatest incarnation and event count.
+  RoutesPointer proposed_routes_;                // Those of the last request to the replanner.
+  std::pair<uint64_t, uint64_t> feed_position_;  // The incarnation and event count in force.
   int64_t last_feed_update_us_ = 0;
+  int64_t feed_clock_offset_us_ = 0;
   std::vector<LoadSample> samples_;  // Not yet passed to the replanner.
   bool is_planning_ = false;
   int64_t planning_start_us_ = 0;
 
-  pb::ControllerStatus status_;                     // As last sent.
-  std::map<std::string, uint64_t> version_counts_;  // By cause.
+  pb::ControllerStatus status_;  // As last sent.
+  std::map<VersionCause, uint64_t> version_counts_;
 };
 
 }  // namespace flowstitch::controller

@@ -18,13 +18,16 @@ ControllerConfig complete_config(ControllerConfig config, const Deployment& depl
     throw InputError("--index is {}, but the deployment has {} controllers", config.index,
                      deployment.controllers.size());
   }
-  config.incarnation = read_clock_us();
   config.timing = deployment.timing;
   config.shards = deployment.get_shard_layout();
   config.topology = load_initial_topology(deployment);
   for (RouterId router = 0; router < deployment.routers.size(); ++router) {
     config.record_budgets.push_back(deployment.routers[router].record_budget);
-    if (deployment.routers[router].is_edge) config.edge_routers.push_back(router);
+    if (deployment.routers[router].retired_epoch) {
+      config.retired_routers.insert(router);
+    } else if (deployment.routers[router].is_edge) {
+      config.edge_routers.push_back(router);
+    }
   }
   if (std::filesystem::exists(deployment.get_demands_path())) {
     config.demands = read_demands(deployment.get_demands_path(), config.topology);
@@ -46,6 +49,7 @@ void run_controller(const ControllerNodeOptions& options) {
   ControllerConfig config = complete_config(options.config, deployment);
   const NodeId self{Role::kController, config.index};
   NodeRuntime runtime(deployment, self, options.node.runtime);
+  config.incarnation = runtime.get_time_us();
   const auto etcd = make_gateway_client(deployment, deployment.get_node_directory(self),
                                         [&] { return runtime.is_partitioned(); });
   std::optional<Controller> controller;  // Outlives the executors.

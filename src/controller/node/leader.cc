@@ -24,20 +24,44 @@ bool exclude_same_routers(const pb::VersionInfo& left, const pb::VersionInfo& ri
          std::ranges::equal(left.drained_routers(), right.drained_routers());
 }
 
-// Returns an empty string if `next` states the same as `previous`.
-std::string find_cause(const pb::VersionInfo& previous, const pb::VersionInfo& next) {
-  if (previous.version() == 0) return "initial";
+bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& next) {
+  const Epoch epoch = next.hash_keys().next_key_epoch();
+  return epoch != 0 && epoch != previous.hash_keys().next_key_epoch();
+}
+
+// Returns nothing if `next` states the same as `previous`.
+std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
+                                       const pb::VersionInfo& next) {
+  if (previous.version() == 0) return VersionCause::kInitial;
   if (std::pair(previous.feed_incarnation(), previous.link_event_count()) !=
       std::pair(next.feed_incarnation(), next.link_event_count())) {
-    return "topology";
+    return VersionCause::kTopology;
   }
-  if (!std::ranges::includes(previous.fenced_routers(), next.fenced_routers())) return "fence";
-  if (!std::ranges::includes(previous.drained_routers(), next.drained_routers())) return "drain";
-  if (!exclude_same_routers(previous, next)) return "return";
-  if (next.hash_keys().next_key_epoch() > previous.hash_keys().next_key_epoch()) {
-    return "key_rotation";
+  if (!std::ranges::includes(previous.fenced_routers(), next.fenced_routers())) {
+    return VersionCause::kFence;
   }
-  return "";
+  if (!std::ranges::includes(previous.drained_routers(), next.drained_routers())) {
+    return VersionCause::kDrain;
+  }
+  if (!exclude_same_routers(previous, next)) return VersionCause::kReturn;
+  if (schedules_rotation(previous, next)) return VersionCause::kKeyRotation;
+  return std::nullopt;
+}
+
+// A router's weight is its share of the records that full coverage would add.
+void add_budget_advice(std::span<const double> needed_budgets, pb::ControllerStatus& status) {
+  double total_increase = 0;
+  for (int router = 0; router < std::ssize(needed_budgets); ++router) {
+    pb::RouterStatus& entry = *status.mutable_routers(router);
+    if (needed_budgets[router] <= entry.record_budget()) continue;
+    entry.set_needed_budget(
+        static_cast<uint32_t>(std::min<double>(needed_budgets[router], UINT32_MAX)));
+    total_increase += entry.needed_budget() - entry.record_budget();
+  }
+  for (pb::RouterStatus& entry : *status.mutable_routers()) {
+    if (entry.needed_budget() <= entry.record_budget()) continue;
+    entry.set_limiting_weight((entry.needed_budget() - entry.record_budget()) / total_increase);
+  }
 }
 
 }  // namespace
@@ -55,8 +79,7 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
 
 void Leader::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
   publisher_.handle_summary(now_us, summary);
-  // An epoch from a clock that runs ahead would make every later manifest look old.
-  if (summary.epoch() <= config_.timing.get_epoch(now_us) + 1) fencing_.handle_summary(summary);
+  fencing_.handle_summary(now_us, summary);
 }
 
 void Leader::handle_tick(int64_t now_us) {
@@ -79,7 +102,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   // unreachable routers restores their ranges and can be released without them.
   Proposal proposal{{.now_us = now_us,
                      .delivery_us = rollout_.get_delivery_us(),
-                     .oldest = versions.empty() ? nullptr : versions.front(),
+                     .versions = versions,
                      .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
   proposal.predecessor = publisher_.get_newest_version();
   pb::VersionInfo& info = proposal.info;
@@ -87,15 +110,20 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   info.set_link_event_count(routes->update.event_count());
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
   assign_router_modes(now_us, proposal);
-  info.set_cause(find_cause(get_newest_info(), info));
-  if (info.cause().empty() && is_blocked) info.set_cause("restore");
-  const bool answers_event = info.cause() == "topology" && routes->update.event_count() != 0;
-  info.set_cause_us(answers_event ? routes->update.last_event_us() : now_us);
-  proposal.request.needs_version = !info.cause().empty();
+  proposal.cause = find_cause(get_newest_info(), info);
+  if (!proposal.cause && is_blocked) proposal.cause = VersionCause::kRestore;
+  const bool follows_link_event =
+      proposal.cause == VersionCause::kTopology && routes->update.event_count() != 0;
+  info.set_cause_us(follows_link_event ? routes->update.last_event_us() : now_us);
+  proposal.request.needs_version = proposal.cause.has_value();
   proposal.request.may_keep_ranges =
       !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
+  proposal.request.may_defer = proposal.cause == VersionCause::kTopology &&
+                               proposal.request.may_keep_ranges && !is_blocked &&
+                               !config_.cuts_over_at_epoch_boundaries;
   proposal.routes = routes;
-  if (info.cause() == "topology") proposal.request.fallback = find_fallback(proposal);
+  if (proposal.cause == VersionCause::kTopology)
+    proposal.request.fallback = find_fallback(proposal);
   return proposal;
 }
 
@@ -115,9 +143,10 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     // No router records before the first version, so that one may give ranges to any of them.
     const bool can_change = !current || rollout_.is_reachable(now_us, router);
-    const bool is_drained = can_change
-                                ? election_.get_requests().drained_routers.contains(router)
-                                : contains_router(current->get_info().drained_routers(), router);
+    const bool is_drained =
+        config_.retired_routers.contains(router) ||
+        (can_change ? election_.get_requests().drained_routers.contains(router)
+                    : contains_router(current->get_info().drained_routers(), router));
     const bool is_fenced = fencing_.is_fenced(now_us, router);
     if (is_drained) proposal.info.add_drained_routers(router);
     if (is_fenced) proposal.info.add_fenced_routers(router);
@@ -126,26 +155,40 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
   }
 }
 
+bool Leader::can_rotate_key(int64_t now_us, uint32_t key_id) const {
+  // A rotation must supersede all ranges in force. Otherwise a router could record under an earlier
+  // version with the new key, while one that missed the rotation uses the former key.
+  if (rollout_.get_versions().size() != 1) return false;
+  // Ranges are disjoint only under one key, so every router that may record must switch.
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    if (fencing_.is_fenced(now_us, router) || config_.retired_routers.contains(router)) continue;
+    if (!rollout_.is_reachable(now_us, router) ||
+        std::ranges::count(routers_.get_state(router).hash_key_ids, key_id) == 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
 pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
   const Epoch epoch = config_.timing.get_epoch(now_us);
-  const pb::HashKeySchedule& current = get_newest_info().hash_keys();
+  pb::HashKeySchedule current = get_newest_info().hash_keys();
   // Routers with late clocks or queued packets need the former key for a little longer.
-  if (current.next_key_id() != 0 && epoch <= current.next_key_epoch()) return current;
+  if (current.next_key_id() != 0 && epoch <= current.next_key_epoch()) {
+    // Only a leader whose clock was ahead can have scheduled a rotation this far in the future.
+    if (current.next_key_epoch() > epoch + 2 * kKeyRotationEpochCount &&
+        routers_.confirms_clock(now_us) && can_rotate_key(now_us, current.next_key_id())) {
+      current.set_next_key_epoch(epoch + kKeyRotationEpochCount);
+    }
+    return current;
+  }
 
   pb::HashKeySchedule schedule;
   schedule.set_key_id(std::max(get_hash_key_id(current, epoch), kFirstHashKeyId));
   const uint32_t requested_id = election_.get_requests().hash_key_id;
-  if (requested_id == 0 || requested_id == schedule.key_id()) return schedule;
-  // A rotation must supersede all ranges in force. Otherwise a router could record under an earlier
-  // version with the new key, while one that missed the rotation uses the former key.
-  if (rollout_.get_versions().size() != 1) return schedule;
-  // Ranges are disjoint only under one key, so every router that may record must switch.
-  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
-    if (!fencing_.is_fenced(now_us, router) &&
-        (!rollout_.is_reachable(now_us, router) ||
-         std::ranges::count(routers_.get_state(router).hash_key_ids, requested_id) == 0)) {
-      return schedule;
-    }
+  if (requested_id == 0 || requested_id == schedule.key_id() ||
+      !can_rotate_key(now_us, requested_id)) {
+    return schedule;
   }
   schedule.set_next_key_id(requested_id);
   schedule.set_next_key_epoch(epoch + kKeyRotationEpochCount);
@@ -173,26 +216,30 @@ uint32_t Leader::choose_version_number() const {
   return number + 1;
 }
 
-VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, PlanResult result) {
+std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& proposal,
+                                                PlanResult result) {
   last_result_ = std::move(result);
-  if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version())
-    return nullptr;
+  if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version()) {
+    return std::nullopt;
+  }
   const PlanEvaluation& evaluation = last_result_.evaluation;
   pb::StoredVersion stored;
   pb::VersionInfo& info = *stored.mutable_info() = proposal.info;
-  if (last_result_.changes_ranges &&
-      info.hash_keys().next_key_epoch() > get_newest_info().hash_keys().next_key_epoch()) {
-    // The rotation waits for a version that moves no range; see choose_hash_keys.
-    info.mutable_hash_keys()->clear_next_key_id();
-    info.mutable_hash_keys()->clear_next_key_epoch();
-    info.set_cause(find_cause(get_newest_info(), info));
+  if (last_result_.move_cause && schedules_rotation(get_newest_info(), info)) {
+    // The rotation waits for a version that moves no range; see can_rotate_key.
+    *info.mutable_hash_keys() = get_newest_info().hash_keys();
   }
-  if (info.cause().empty()) info.set_cause(last_result_.answers_overload ? "load" : "improvement");
+  const VersionCause other_cause =
+      proposal.cause == VersionCause::kRestore
+          ? VersionCause::kRestore
+          : last_result_.move_cause.value_or(VersionCause::kImprovement);
+  const VersionCause cause = find_cause(get_newest_info(), info).value_or(other_cause);
+  info.set_cause(get_cause_name(cause));
   info.set_version(choose_version_number());
   info.set_commit_us(now_us);
   const int64_t earliest_cutover_us =
       std::max(now_us, config_.get_credible_cutover_us(now_us, get_newest_info().cutover_us()));
-  info.set_cutover_us(last_result_.changes_ranges
+  info.set_cutover_us(last_result_.move_cause
                           ? choose_cutover_us(now_us).value_or(earliest_cutover_us)
                           : earliest_cutover_us);
   info.set_min_coverage(evaluation.min_coverage);
@@ -219,10 +266,11 @@ VersionPointer Leader::handle_plan(int64_t now_us, const Proposal& proposal, Pla
   }
   recent_versions_.emplace_front(proposal.routes, version);
   if (recent_versions_.size() > kMaxRecentVersionCount) recent_versions_.pop_back();
-  return version;
+  return cause;
 }
 
 std::string_view Leader::get_router_state(int64_t now_us, RouterId router) const {
+  if (config_.retired_routers.contains(router)) return "drained";
   if (fencing_.is_fenced(now_us, router)) return "fenced";
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   if (election_.get_requests().drained_routers.contains(router)) {
@@ -249,7 +297,6 @@ pb::ControllerStatus Leader::make_status(int64_t now_us) const {
     status.set_requested_hash_key_id(requested_key_id);
   }
   const std::vector<double>& loads = last_result_.evaluation.router_loads;
-  const std::vector<double>& needed_budgets = last_result_.needed_budgets;
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     const RouterState& state = routers_.get_state(router);
     pb::RouterStatus& entry = *status.add_routers();
@@ -262,13 +309,8 @@ pb::ControllerStatus Leader::make_status(int64_t now_us) const {
     entry.set_record_budget(state.record_budget);
     entry.set_retained_share(state.retained_share);
     if (!loads.empty()) entry.set_expected_utilization(loads[router] / state.record_budget);
-    if (!needed_budgets.empty() && needed_budgets[router] > state.record_budget) {
-      entry.set_needed_budget(static_cast<uint32_t>(std::ceil(needed_budgets[router])));
-    }
   }
-  for (const auto& [router, weight] : last_result_.limiting_routers) {
-    status.mutable_routers(router)->set_limiting_weight(weight);
-  }
+  add_budget_advice(last_result_.needed_budgets, status);
   return status;
 }
 

@@ -11,6 +11,7 @@ namespace flowstitch::controller {
 // A request to the replanner, and the description of the version that may result from it.
 struct Proposal {
   PlanRequest request;
+  std::optional<VersionCause> cause;  // Absent unless a version is due whatever the load.
   pb::VersionInfo info;
   RoutesPointer routes;
   VersionPointer predecessor;
@@ -36,8 +37,9 @@ class Leader {
 
   // Returns nothing while no further version may be published.
   std::optional<Proposal> make_proposal(int64_t now_us, const RoutesPointer& routes) const;
-  // Publishes the plan of `result`, if it has one, and returns that version.
-  VersionPointer handle_plan(int64_t now_us, const Proposal& proposal, PlanResult result);
+  // Publishes the plan of `result`, if it has one, and returns that version's cause.
+  std::optional<VersionCause> handle_plan(int64_t now_us, const Proposal& proposal,
+                                          PlanResult result);
 
   uint64_t get_term() const { return term_; }
   pb::ControllerStatus make_status(int64_t now_us) const;
@@ -46,6 +48,7 @@ class Leader {
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
   VersionPointer find_fallback(const Proposal& proposal) const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
+  bool can_rotate_key(int64_t now_us, uint32_t key_id) const;
   std::optional<int64_t> choose_cutover_us(int64_t now_us) const;
   uint32_t choose_version_number() const;
   const pb::VersionInfo& get_newest_info() const;

@@ -1,42 +1,31 @@
 #include "controller/node/replanner.h"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
+#include "common/base/invariant.h"
 #include "common/base/log.h"
-#include "common/protocol/range_table.h"
-#include "controller/estimation/demand_model.h"
+#include "controller/estimation/context_join.h"
 
 namespace flowstitch::controller {
 namespace {
 
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
-constexpr int64_t kDeadlineUs = 400 * kMillisecondUs;
-constexpr int64_t kRoutineSolvesPerEpoch = 4;
-constexpr double kCoverageTolerance = 1e-6;
-// Load is steady if no router's traffic changes by more than this share in an epoch.
-constexpr double kSteadyLoadChange = 0.15;
+#define kRoutineSolvesPerEpoch static_cast<int64_t>(TUNE("ROUTINE", 12))
+// Route changes are averaged over this many epochs to predict their future rate.
+constexpr double kRerouteMemoryEpochCount = 4;
 
-// A release takes effect retroactively, from about the cutover time.
-int64_t estimate_next_release_us(const PlanRequest& request) {
-  return request.now_us + request.delivery_us;
-}
-
-RangeAssignment decode_assignment(const Version& version, RouterId router_count) {
-  RangeAssignment assignment;
-  for (RouterId router = 0; router < router_count; ++router) {
-    std::ranges::move(decode_range_table(router, version.get_table(router)),
-                      std::back_inserter(assignment));
-  }
-  return assignment;
-}
-
-pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId router_count) {
-  pb::RangeTables tables;
-  for (RouterId router = 0; router < router_count; ++router) {
-    *tables.add_routers() = encode_range_table(std::ranges::equal_range(
-        assignment, router, {}, [](const ContextRanges& entry) { return entry.context.router; }));
-  }
-  return tables;
+// The share of all hops that differ between two routings of the same flows.
+double compute_rerouted_share(std::span<const ContextLoad> before,
+                              std::span<const ContextLoad> after) {
+  double moved_count = 0;
+  double total_count = 1;
+  join_by_context(before, after, [&](const ContextLoad& former, const ContextLoad& load) {
+    moved_count += std::max(load.flow_count - former.flow_count, 0.0);
+    total_count += load.flow_count;
+  });
+  return moved_count / total_count;
 }
 
 }  // namespace
@@ -44,196 +33,225 @@ pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId ro
 Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadline)
     : config_(config),
       start_deadline_(std::move(start_deadline)),
-      planner_(config.planner),
+      planner_(config.planner, config.get_router_count(), config.edge_routers, config.demands),
       estimator_(config.timing, config.get_router_count(), !config.demands.empty()),
-      prior_demands_(make_prior_demands(config)) {
+      held_ranges_(config.get_router_count()),
+      topology_(config.topology) {
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
 }
 
 void Replanner::add_observations(const RoutesPointer& routes, std::span<const LoadSample> samples) {
+  if (!routes_) change_routes(routes);
   for (const auto& [router, incarnation, load] : samples) {
-    if (!routes_ || load.time_us() > routes->update.last_event_us()) change_routes(routes);
     estimator_.add_load(router, incarnation, load);
     tables_[router] = {load.time_us(), load.record_count(), load.record_budget(),
                        load.retained_share()};
   }
-  change_routes(routes);
+  if (routes != routes_) change_routes(routes);
 }
 
 void Replanner::change_routes(const RoutesPointer& routes) {
-  if (routes == routes_) return;
-  std::vector<Demand> demands = prior_demands_;
+  const bool is_first = std::exchange(routes_, routes) == nullptr;
   std::vector<ContextLoad> before;
-  if (routes_) {
-    demands = fit_demands(std::move(demands), list_loads(estimator_.list_traffic()),
-                          config_.get_router_count());
-    before = planner_.compute_context_loads(routes_->topology, demands);
+  if (!is_first) {
+    // Routes have begun to change already, so an earlier fit is better, if there is one.
+    if (!std::exchange(has_recent_fit_, false))
+      planner_.fit_traffic(list_loads(estimator_.list_traffic()));
+    before = planner_.list_model_loads();
   }
-  routes_ = routes;
-  estimator_.apply_model_change(routes->update.last_event_us(), before,
-                                planner_.compute_context_loads(routes_->topology, demands));
+  const size_t link_count = topology_.links.size();
+  for (Link& link : topology_.links) link.is_up = false;
+  for (const Link& link : routes->topology.links) topology_.set_link(link);
+  has_unplanned_links_ |= topology_.links.size() > link_count;
+  planner_.set_topology(topology_);
+  const std::vector<ContextLoad> after = planner_.list_model_loads();
+  if (is_first) return estimator_.set_prior(after);
+  estimator_.apply_route_change(before, after);
+  rerouted_share_ += compute_rerouted_share(before, after) / kRerouteMemoryEpochCount;
 }
 
-const RangeAssignment& Replanner::get_assignment(const VersionPointer& version) {
-  const auto [entry, is_new] = assignments_.try_emplace(version);
-  if (is_new && version) entry->second = decode_assignment(*version, config_.get_router_count());
-  return entry->second;
+// A link that carries packets needs ranges, even if the feed has never named it.
+void Replanner::add_observed_links(std::span<const TrafficEstimate> traffic) {
+  if (std::exchange(observed_context_count_, traffic.size()) == traffic.size()) return;
+  const size_t link_count = topology_.links.size();
+  const auto add_link = [&](RouterId source, RouterId target) {
+    if (std::max(source, target) < config_.get_router_count() && source != target &&
+        topology_.find_link(source, target) == nullptr) {
+      topology_.set_link({.source = source, .target = target, .is_up = false});
+    }
+  };
+  for (const TrafficEstimate& entry : traffic) {
+    add_link(entry.context.previous, entry.context.router);
+    add_link(entry.context.router, entry.context.next);
+  }
+  if (topology_.links.size() == link_count) return;
+  has_unplanned_links_ = true;
+  planner_.set_topology(topology_);
 }
 
 DeadlineCheck Replanner::start_deadline(int64_t duration_us) const {
   return start_deadline_ ? start_deadline_(duration_us) : DeadlineCheck();
 }
 
-PlanInput Replanner::make_input(const PlanRequest& request) const {
-  const Timing& timing = config_.timing;
-  const auto get_epoch_share = [&](int64_t duration_us) {
-    return std::max(0.0, static_cast<double>(duration_us) / static_cast<double>(timing.epoch_us));
-  };
-  PlanInput input{.topology = routes_->topology,
-                  .edge_routers = config_.edge_routers,
-                  .loads = list_loads(traffic_)};
+// A solve has two main stages. A longer one would work on loads that a new report has replaced.
+DeadlineCheck Replanner::start_stage() const {
+  return start_deadline(get_report_interval_us(config_.timing) * TUNE("STAGE", 0.5));
+}
+
+PlanInput Replanner::make_network(const PlanRequest& request,
+                                  std::span<const TrafficEstimate> traffic) const {
+  PlanInput network{topology_, config_.edge_routers, list_loads(traffic)};
   for (RouterId router = 0; router < tables_.size(); ++router) {
-    input.routers.push_back({.record_budget = static_cast<double>(tables_[router].record_budget),
-                             .mode = request.modes[router]});
+    network.routers.push_back(
+        {static_cast<double>(tables_[router].record_budget), request.modes[router]});
   }
-  if (!request.current) return input;
-  const int64_t end_us = timing.get_end_us(timing.get_epoch(request.now_us));
-  input.remaining_epoch_share = get_epoch_share(end_us - estimate_next_release_us(request));
-  // A new owner also records the new flows that arrive before the release.
-  input.rerecorded_flow_share =
-      estimate_rerecorded_flow_share(end_us - timing.epoch_us, tables_, traffic_) +
-      get_epoch_share(request.delivery_us);
-  input.is_load_transient = true;
-  return input;
+  return network;
 }
 
-// Sets the used record counts of `input` such that the planner's simpler forecast for `assignment`
-// agrees with forecast_record_counts().
-PlanQuality Replanner::forecast_quality(const PlanRequest& request,
-                                        const RangeAssignment& assignment,
-                                        const PlanEvaluation& evaluation, int64_t release_us,
-                                        PlanInput& input) {
-  const std::vector<double> counts =
-      forecast_record_counts({config_.timing, request.now_us, tables_, traffic_,
-                              get_assignment(request.oldest), assignment, release_us});
-  for (size_t router = 0; router < counts.size(); ++router) {
-    input.routers[router].used_record_count = std::max(
-        counts[router] - input.remaining_epoch_share * evaluation.router_loads[router], 0.0);
-  }
-  return {input, evaluation};
-}
-
-// True at most once per epoch, at the last time from which a rollout ends within that epoch.
-bool Replanner::detect_steady_epoch(const PlanRequest& request, const PlanInput& input) {
-  const Epoch epoch = config_.timing.get_epoch(request.now_us + 2 * request.delivery_us);
-  if (std::exchange(compared_epoch_, std::max(compared_epoch_, epoch)) >= epoch) return false;
-  std::vector<double> counts(tables_.size());
-  for (const ContextLoad& load : input.loads) counts[load.context.router] += load.flow_count;
-  const std::vector<double> previous_counts = std::exchange(compared_flow_counts_, counts);
-  for (size_t router = 0; router < previous_counts.size(); ++router) {
-    const double scale = std::max(counts[router], input.routers[router].record_budget);
-    if (std::abs(counts[router] - previous_counts[router]) > kSteadyLoadChange * scale)
-      return false;
-  }
-  return !previous_counts.empty();
+Forecast Replanner::make_forecast(const PlanRequest& request,
+                                  std::span<const TrafficEstimate> traffic) const {
+  Forecast forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
+                                       traffic, held_ranges_.get_moves()});
+  // A rerouted flow is off its planned path until the next version arrives.
+  const double delivery_share =
+      static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
+  forecast.rerouted_flow_share = rerouted_share_ * (delivery_share + TUNE("EXPOSE", 0.1));
+  forecast.relative_error = kForecastError + TUNE("VOLATILE", 0.5) * rerouted_share_;
+  return forecast;
 }
 
 PlanResult Replanner::update_plan(const PlanRequest& request) {
-  std::erase_if(assignments_, [&](const auto& entry) {
-    return entry.first != request.current && entry.first != request.oldest;
-  });
-  traffic_ = estimator_.list_traffic();
-  const PlanInput input = make_input(request);
-  PlanResult result = review_plan(request, input);
-  if (result.tables && result.evaluation.has_overlap && !config_.planner.allow_overlap) {
-    log_error("discarding a plan whose ranges overlap on a path");
-    result.tables.reset();
-  }
-  if (result.tables) {
-    *result.tables->mutable_routes() = routes_->update;
-    result.compressed_tables = compress_tables(*result.tables);
-  }
-  diagnose_budgets(request.now_us, input, result);
-  return result;
-}
+  const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
+  add_observed_links(traffic);
+  if (!request.current) return plan_first_version(make_network(request, traffic));
 
-PlanResult Replanner::review_plan(const PlanRequest& request, PlanInput input) {
-  PlanResult result;
-  if (!request.current) {
-    improve_plan(request, std::move(input), {}, /*is_forced=*/true, result);
-    return result;
-  }
-  const pb::VersionInfo& info = request.current->get_info();
-  estimator_.set_key_rotation_epoch(info.hash_keys().next_key_epoch());
-  const RangeAssignment& current = get_assignment(request.current);
-  result.evaluation = planner_.evaluate(input, current);
-  // Most route changes need no move, because a plan has ranges for the detours too.
-  const bool is_still_valid =
-      request.may_keep_ranges && !result.evaluation.has_overlap &&
-      result.evaluation.min_coverage >= info.min_coverage() - kCoverageTolerance;
-  const bool is_forced = request.needs_version && !is_still_valid;
-  if (is_forced && request.fallback) {
-    // Its owners still have records for most flows in progress, so a return costs few slots.
-    PlanRequest fallback_request = request;
-    fallback_request.current = std::exchange(fallback_request.fallback, nullptr);
-    result = review_plan(fallback_request, std::move(input));
-    result.changes_ranges = true;
-    return result;
-  }
-
-  const PlanQuality quality =
-      forecast_quality(request, current, result.evaluation, info.cutover_us(), input);
-  input.is_load_transient = !detect_steady_epoch(request, input);
-  const int64_t routine_interval_us = config_.timing.epoch_us / kRoutineSolvesPerEpoch;
-  if (is_forced || !input.is_load_transient || has_deteriorated(quality, last_solved_quality_) ||
-      has_elapsed(request.now_us, last_solve_us_, routine_interval_us)) {
-    improve_plan(request, std::move(input), quality, is_forced, result);
-  } else if (quality.overflow_risk < last_solved_quality_.overflow_risk) {
-    last_solved_quality_ = quality;
-  }
-  if (request.needs_version && !result.tables) result.tables = request.current->tables;
-  return result;
-}
-
-void Replanner::improve_plan(const PlanRequest& request, PlanInput input,
-                             const PlanQuality& quality, bool is_forced, PlanResult& result) {
-  const int64_t deadline_us = request.current ? kDeadlineUs : kInitialDeadlineUs;
-  Plan plan = planner_.solve(input, get_assignment(request.current), start_deadline(deadline_us),
-                             start_deadline(deadline_us / 2));
-  const PlanQuality candidate = forecast_quality(request, plan.assignment, plan.evaluation,
-                                                 estimate_next_release_us(request), input);
-  result.answers_overload = relieves_overload(candidate, quality);
-  result.changes_ranges = is_forced || result.answers_overload ||
-                          improves_steady_state(candidate, quality, config_.planner);
-  last_solve_us_ = request.now_us;
-  last_solved_quality_ = result.changes_ranges ? candidate : quality;
-  limiting_routers_ = std::move(plan.limiting_routers);
-  if (quality.overflow_risk > 0) {
-    log_info(
-        "{} a plan {:.1f} s into the epoch: fullest table {:.3f} ({}) -> {:.3f} ({}), loss in this "
-        "epoch {:.3f}% -> {:.3f}%, at these rates {:.3f}% -> {:.3f}%",
-        result.changes_ranges ? "accepted" : "rejected",
-        convert_to_seconds(request.now_us % config_.timing.epoch_us), quality.peak_utilization,
-        config_.topology.router_names[quality.fullest_router], candidate.peak_utilization,
-        config_.topology.router_names[candidate.fullest_router], 100 * quality.open_loss,
-        100 * candidate.open_loss, 100 * quality.steady_loss, 100 * candidate.steady_loss);
-  }
-  if (!result.changes_ranges) return;
-  result.tables = encode_assignment(plan.assignment, config_.get_router_count());
-  result.moved_share = plan.moved_share;
-  result.evaluation = std::move(plan.evaluation);
-}
-
-void Replanner::diagnose_budgets(int64_t now_us, const PlanInput& input, PlanResult& result) {
-  if (limiting_routers_.empty()) {
-    needed_budgets_.clear();
-  } else if (!result.tables && last_solve_us_ != now_us &&
-             has_elapsed(now_us, last_diagnosis_us_, config_.timing.epoch_us)) {
-    last_diagnosis_us_ = now_us;
-    needed_budgets_ = planner_.compute_full_coverage_budgets(input, start_deadline(kDeadlineUs));
-  }
-  result.limiting_routers = limiting_routers_;
+  estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
+  held_ranges_.set_versions(request.versions);
+  const ControlInput input{
+      make_network(request, traffic), make_forecast(request, traffic),
+      held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
+      request.fallback ? &held_ranges_.get_assignment(request.fallback) : nullptr};
+  PlanResult result = choose_plan(request, input);
+  if (request.needs_version && !result.tables && !overlap_start_us_)
+    set_tables(request.current->tables, result);
+  if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
   result.needed_budgets = needed_budgets_;
+  return result;
+}
+
+PlanResult Replanner::plan_first_version(const PlanInput& network) {
+  Planner planner(config_.planner);
+  const RangeAssignment assignment =
+      config_.demands.empty() ? planner_.plan_unknown_traffic(network)
+                              : planner
+                                    .solve(network, start_deadline(kInitialDeadlineUs / 2),
+                                           start_deadline(kInitialDeadlineUs))
+                                    .assignment;
+  has_unplanned_links_ = false;
+  const Forecast forecast = make_steady_forecast(network);
+  return make_result(
+      {assignment, planner_.assess_current_plan({network, forecast, assignment, assignment})},
+      VersionCause::kInitial);
+}
+
+void Replanner::track_route_changes(const PlanRequest& request, const PlanEvaluation& evaluation) {
+  const auto elapsed_us = static_cast<double>(
+      std::abs(request.now_us - std::exchange(last_update_us_, request.now_us)));
+  const double elapsed_epochs = elapsed_us / static_cast<double>(config_.timing.epoch_us);
+  rerouted_share_ *= std::exp(-elapsed_epochs / kRerouteMemoryEpochCount);
+  transient_loss_ *= std::exp(-elapsed_epochs / TUNE("FLAP", 0.1));
+  if (std::exchange(assessed_routes_, routes_) != routes_) {
+    transient_loss_ =
+        std::max(transient_loss_ + assessed_coverage_ - evaluation.total_coverage, 0.0);
+  }
+  assessed_coverage_ = evaluation.total_coverage;
+  if (!evaluation.has_overlap || config_.planner.allow_overlap) {
+    overlap_start_us_.reset();
+  } else if (!overlap_start_us_) {
+    overlap_start_us_ = request.now_us;
+  }
+}
+
+// A gain must exceed the noise in the estimate of the loss. Each unreleased version also leaves
+// less room for an urgent one, so the price doubles with each.
+double Replanner::compute_version_cost(const PlanRequest& request) const {
+  const double cost = kVersionCost + TUNE("REL", 0.01) * (1 - assessed_coverage_);
+  return cost * std::pow(TUNE("GROWTH", 2), static_cast<double>(request.versions.size() - 1)) +
+         transient_loss_;
+}
+
+bool Replanner::is_solve_due(const PlanRequest& request, double current_cost) const {
+  const double version_cost = compute_version_cost(request);
+  if (current_cost <= version_cost) return false;
+  return (!is_converged_ && TUNE("CONTINUE", 1) != 0) ||
+         current_cost > least_cost_ + version_cost ||
+         has_elapsed(request.now_us, last_solve_us_,
+                     config_.timing.epoch_us / kRoutineSolvesPerEpoch);
+}
+
+PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput& input) {
+  PlanAssessment current = planner_.assess_current_plan(input);
+  track_route_changes(request, current.evaluation);
+  // Duplicates often cost fewer flows than their repair, and most links return within seconds.
+  const bool is_repair_due =
+      overlap_start_us_ &&
+      (!request.may_defer || has_elapsed(request.now_us, *overlap_start_us_,
+                                         TUNE("DEFER", 0.5) * config_.timing.epoch_us));
+  const bool must_change = !request.may_keep_ranges || has_unplanned_links_ || is_repair_due;
+  least_cost_ = std::min(least_cost_, current.cost);
+  if (!must_change && !is_solve_due(request, current.cost))
+    return {.evaluation = std::move(current.evaluation)};
+
+  PlanImprovement improvement = planner_.improve_plan(input, [this] { return start_stage(); });
+  current = std::move(improvement.current);
+  const double cost = improvement.plan.assessment.cost;
+  const bool is_accepted = must_change || cost + compute_version_cost(request) < current.cost;
+  if (TUNE("TRACE", 0) != 0)
+    log_info(
+        "t={:.1f} n={} cost {:.5f} -> {:.5f} total {:.4f} min {:.3f} peak {:.2f} forced {} "
+        "accepted {} unplanned {:.3f}",
+        convert_to_seconds(request.now_us % (100 * config_.timing.epoch_us)),
+        request.versions.size(), current.cost, cost, current.evaluation.total_coverage,
+        current.evaluation.min_coverage, current.evaluation.peak_utilization, must_change,
+        is_accepted, input.forecast.rerouted_flow_share);
+  last_solve_us_ = request.now_us;
+  least_cost_ = is_accepted ? cost : current.cost;
+  is_converged_ = improvement.search_gain <= compute_version_cost(request) / 4;
+  has_recent_fit_ = true;
+  if (!is_accepted) return {.evaluation = std::move(current.evaluation)};
+  overlap_start_us_.reset();
+  if (std::exchange(has_unplanned_links_, false))
+    return make_result(improvement.plan, VersionCause::kTopology);
+  return make_result(improvement.plan,
+                     current.has_overflow ? VersionCause::kLoad : VersionCause::kImprovement);
+}
+
+PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) const {
+  CHECK_INVARIANT(!plan.assessment.evaluation.has_overlap || config_.planner.allow_overlap,
+                  "the ranges of a plan with cause {} overlap on a planned path",
+                  get_cause_name(cause));
+  PlanResult result{.move_cause = cause,
+                    .moved_share = plan.assessment.moved_share,
+                    .evaluation = plan.assessment.evaluation};
+  set_tables(encode_assignment(plan.assignment, config_.get_router_count()), result);
+  return result;
+}
+
+void Replanner::set_tables(pb::RangeTables tables, PlanResult& result) const {
+  *tables.mutable_routes() = routes_->update;
+  result.compressed_tables = compress_tables(tables);
+  result.tables = std::move(tables);
+}
+
+void Replanner::update_budget_advice(int64_t now_us, const PlanInput& network,
+                                     const PlanEvaluation& evaluation) {
+  if (evaluation.total_coverage >= kFullCoverage) {
+    needed_budgets_.clear();
+  } else if (has_elapsed(now_us, last_advice_us_, config_.timing.epoch_us)) {
+    last_advice_us_ = now_us;
+    needed_budgets_ =
+        Planner(config_.planner).compute_full_coverage_budgets(network, start_stage());
+  }
 }
 
 }  // namespace flowstitch::controller

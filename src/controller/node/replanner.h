@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "common/versions/version.h"
-#include "controller/estimation/table_forecast.h"
-#include "controller/node/plan_policy.h"
+#include "controller/node/held_ranges.h"
+#include "controller/node/version_cause.h"
+#include "controller/planner/online_planner.h"
 
 namespace flowstitch::controller {
 
@@ -29,23 +29,22 @@ using RoutesPointer = std::shared_ptr<const Routes>;
 
 struct PlanRequest {
   int64_t now_us = 0;
-  int64_t delivery_us = 0;        // How long an assignment takes to reach nearly all routers.
-  VersionPointer oldest;          // The oldest unreleased version, if any.
-  VersionPointer current;         // The version to start from, if any.
+  int64_t delivery_us = 0;  // How long an assignment takes to reach nearly all routers.
+  std::vector<VersionPointer> versions;  // The unreleased ones, ascending.
+  VersionPointer current;                // The version to start from, if any.
   VersionPointer fallback;        // A recent version for the same links, as after a flap, if any.
   std::vector<RouterMode> modes;  // Indexed by RouterId.
-  bool needs_version = false;     // Otherwise a plan is returned only if it is clearly better.
+  bool needs_version = false;     // Otherwise a plan is returned only if it pays for a version.
+  bool may_defer = false;         // Only a route change needs the version.
   bool may_keep_ranges = false;   // The ranges of `current` agree with `modes`.
 };
 
 struct PlanResult {
   std::optional<pb::RangeTables> tables;  // Absent if the current version should stay.
   std::string compressed_tables;
-  bool changes_ranges = false;
-  bool answers_overload = false;
+  std::optional<VersionCause> move_cause;  // Absent if the ranges stay as they are.
   double moved_share = 0;
-  PlanEvaluation evaluation;  // Of the new assignment, or else of the current one.
-  std::vector<LimitingRouter> limiting_routers;
+  PlanEvaluation evaluation;           // Of the new assignment, or else of the current one.
   std::vector<double> needed_budgets;  // For full coverage, indexed by RouterId; may be empty.
 };
 
@@ -65,34 +64,47 @@ class Replanner {
 
  private:
   void change_routes(const RoutesPointer& routes);
-  const RangeAssignment& get_assignment(const VersionPointer& version);
-  PlanInput make_input(const PlanRequest& request) const;
-  PlanQuality forecast_quality(const PlanRequest& request, const RangeAssignment& assignment,
-                               const PlanEvaluation& evaluation, int64_t release_us,
-                               PlanInput& input);
-  bool detect_steady_epoch(const PlanRequest& request, const PlanInput& input);
-  PlanResult review_plan(const PlanRequest& request, PlanInput input);
-  void improve_plan(const PlanRequest& request, PlanInput input, const PlanQuality& quality,
-                    bool is_forced, PlanResult& result);
-  void diagnose_budgets(int64_t now_us, const PlanInput& input, PlanResult& result);
+  void add_observed_links(std::span<const TrafficEstimate> traffic);
+  PlanInput make_network(const PlanRequest& request,
+                         std::span<const TrafficEstimate> traffic) const;
+  Forecast make_forecast(const PlanRequest& request,
+                         std::span<const TrafficEstimate> traffic) const;
+  PlanResult plan_first_version(const PlanInput& network);
+  void track_route_changes(const PlanRequest& request, const PlanEvaluation& evaluation);
+  double compute_version_cost(const PlanRequest& request) const;
+  bool is_solve_due(const PlanRequest& request, double current_cost) const;
+  PlanResult choose_plan(const PlanRequest& request, const ControlInput& input);
+  PlanResult make_result(const AssessedPlan& plan, VersionCause cause) const;
+  void set_tables(pb::RangeTables tables, PlanResult& result) const;
+  void update_budget_advice(int64_t now_us, const PlanInput& network,
+                            const PlanEvaluation& evaluation);
   DeadlineCheck start_deadline(int64_t duration_us) const;
+  DeadlineCheck start_stage() const;
 
   const ControllerConfig& config_;
   DeadlineFactory start_deadline_;
-  Planner planner_;
+  OnlinePlanner planner_;
   LoadEstimator estimator_;
-  std::vector<Demand> prior_demands_;
-  RoutesPointer routes_;
+  HeldRanges held_ranges_;
   std::vector<TableState> tables_;  // Indexed by RouterId.
-  std::vector<TrafficEstimate> traffic_;
-  std::map<VersionPointer, RangeAssignment> assignments_;  // Of the last request.
+
+  RoutesPointer routes_;
+  Topology topology_;  // Every link that was ever named or observed. Only those of routes_ are up.
+  bool has_unplanned_links_ = false;
+  size_t observed_context_count_ = 0;
+  bool has_recent_fit_ = false;  // The traffic matrix was fitted since the last route change.
+  double rerouted_share_ = 0;    // Per epoch, as a moving average.
+  int64_t last_update_us_ = 0;
+  RoutesPointer assessed_routes_;
+  double assessed_coverage_ = 1;
+  double transient_loss_ = 0;  // The coverage lost to route changes that may be undone soon.
+  std::optional<int64_t> overlap_start_us_;  // Since when the current plan overlaps on the routes.
 
   int64_t last_solve_us_ = 0;
-  PlanQuality last_solved_quality_;  // The best since the last solve.
-  Epoch compared_epoch_ = 0;
-  std::vector<double> compared_flow_counts_;  // Through each router, late in compared_epoch_.
-  int64_t last_diagnosis_us_ = 0;
-  std::vector<LimitingRouter> limiting_routers_;
+  double least_cost_ = 0;  // Of the current plan, since the last solve.
+  bool is_converged_ = true;
+
+  int64_t last_advice_us_ = 0;
   std::vector<double> needed_budgets_;
 };
 

@@ -56,7 +56,6 @@ class ContextGraph {
   const Context& get_context(ContextId id) const { return contexts_[id]; }
   RouterId get_router(ContextId id) const { return contexts_[id].router; }
   const ContextArc& get_arc(ContextId id) const { return arcs_[id]; }
-  bool is_discard(ContextId id) const { return contexts_[id].next == kDiscardHop; }
 
   // All contexts, ascending by Context::pack().
   std::span<const ContextId> get_sorted_ids() const { return sorted_ids_; }

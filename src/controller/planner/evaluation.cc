@@ -1,6 +1,7 @@
 #include "controller/planner/evaluation.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/base/hash_ranges.h"
 #include "controller/planner/overlap.h"
@@ -24,23 +25,23 @@ std::vector<double> compute_router_loads(const PlanningProblem& problem,
   return loads;
 }
 
+double compute_peak_utilization(const PlanInput& input, std::span<const double> router_loads) {
+  double peak = 0;
+  for (size_t router = 0; router < router_loads.size(); ++router) {
+    peak =
+        std::max(peak, router_loads[router] / std::max(input.routers[router].record_budget, 1.0));
+  }
+  return peak;
+}
+
 PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges) {
   const std::vector<double> widths = compute_widths(problem.graph, ranges);
   PlanEvaluation evaluation;
   evaluation.has_overlap = has_overlap(problem.graph, ranges);
   evaluation.router_loads = compute_router_loads(problem, widths);
-  double record_count = 0;
-  for (size_t router = 0; router < problem.input.routers.size(); ++router) {
-    const RouterCapacity& capacity = problem.input.routers[router];
-    const double load = evaluation.router_loads[router];
-    const double open_load =
-        capacity.used_record_count + problem.input.remaining_epoch_share * load;
-    const double budget = std::max(capacity.record_budget, 1.0);
-    record_count += load;
-    evaluation.peak_utilization = std::max(evaluation.peak_utilization, load / budget);
-    evaluation.peak_open_epoch_utilization =
-        std::max(evaluation.peak_open_epoch_utilization, open_load / budget);
-  }
+  evaluation.peak_utilization = compute_peak_utilization(problem.input, evaluation.router_loads);
+  const double record_count =
+      std::reduce(evaluation.router_loads.begin(), evaluation.router_loads.end());
   if (evaluation.has_overlap) {
     const UnionCoverage coverage = compute_union_coverage(problem, ranges);
     evaluation.min_coverage = coverage.minimum;
@@ -53,17 +54,6 @@ PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByCon
       std::clamp(problem.total_flow_count > 0 ? record_count / problem.total_flow_count : 0,
                  evaluation.min_coverage, 1.0);
   return evaluation;
-}
-
-double compute_moved_share(const PlanningProblem& problem, const RangesByContext& ranges) {
-  if (!problem.has_current_ranges || problem.total_flow_count == 0) return 0;
-  double moved_flow_count = 0;
-  for (ContextId id = 0; id < problem.flow_counts.size(); ++id) {
-    if (ranges[id] == problem.current_ranges[id]) continue;
-    moved_flow_count += problem.flow_counts[id] *
-                        compute_hash_share(subtract_ranges(ranges[id], problem.current_ranges[id]));
-  }
-  return moved_flow_count / problem.total_flow_count;
 }
 
 }  // namespace flowstitch::controller

@@ -15,9 +15,8 @@ std::vector<double> compute_widths(const ContextGraph& graph, const RangesByCont
 std::vector<double> compute_router_loads(const PlanningProblem& problem,
                                          std::span<const double> widths);
 
-PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges);
+double compute_peak_utilization(const PlanInput& input, std::span<const double> router_loads);
 
-// The share of all flows in hashes that a context owns in `ranges` and not in the current ranges.
-double compute_moved_share(const PlanningProblem& problem, const RangesByContext& ranges);
+PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges);
 
 }  // namespace flowstitch::controller

@@ -37,12 +37,9 @@ void check_plan_input(const PlanInput& input) {
   }
   for (const RouterCapacity& capacity : input.routers) {
     check_count(capacity.record_budget, "record_budget");
-    check_count(capacity.used_record_count, "used_record_count");
   }
   for (const RouterId router : input.edge_routers) check_router(router, input.topology);
   for (const ContextLoad& load : input.loads) check_count(load.flow_count, "flow_count");
-  check_count(input.remaining_epoch_share, "remaining_epoch_share");
-  check_count(input.rerecorded_flow_share, "rerecorded_flow_share");
   check_demands(input.demands, input.topology);
 }
 

@@ -13,7 +13,6 @@ constexpr Level kFirstStep = kMaxLevel / 4;
 constexpr Level kStepDivisor = 4;
 constexpr int kMaxCycleCount = 60;
 constexpr double kMinRelativeCycleGain = 0.002;
-constexpr double kDuplicateCost = 0.2;
 constexpr double kRelativeRoundingError = 1e-11;
 
 // Splits `vertices` into the sets that `arcs` connect.
@@ -60,7 +59,7 @@ class LevelDescent {
     }
   }
 
-  LevelSolution run_cycles(const DeadlineCheck& is_expired) {
+  std::vector<Level> run_cycles(const DeadlineCheck& is_expired) {
     for (int cycle = 0; cycle < kMaxCycleCount; ++cycle) {
       cycle_gain_ = 0;
       min_move_gain_ = kRelativeRoundingError * std::reduce(costs_.begin(), costs_.end());
@@ -71,7 +70,7 @@ class LevelDescent {
       if (cycle_gain_ <= kMinRelativeCycleGain * sum_recording_router_costs()) break;
       if (is_expired && is_expired()) break;
     }
-    return {levels_, loads_};
+    return levels_;
   }
 
  private:
@@ -87,7 +86,7 @@ class LevelDescent {
     return levels_[constraint.downstream] - levels_[constraint.upstream];
   }
 
-  RouterLoad& get_trial_load(RouterId router) {
+  EpochCounts& get_trial_load(RouterId router) {
     if (!is_router_changed_[router]) changed_routers_.push_back(router);
     is_router_changed_[router] = 1;
     return trial_loads_[router];
@@ -102,9 +101,8 @@ class LevelDescent {
     const Level added_fall = std::min(before, 0) - std::min(after, 0);
     trial_cost_ += start.move_cost * (added_rise + added_fall);
     for (const LevelTerm& term : model_.terms[variable]) {
-      RouterLoad& load = get_trial_load(term.router);
-      load.record_count += term.records_per_rise * (after - before);
-      load.gained_count += term.gain_per_rise * added_rise + term.gain_per_fall * added_fall;
+      get_trial_load(term.router) +=
+          term.counts_per_rise * added_rise + term.counts_per_fall * added_fall;
     }
     if (model_.allows_inversion) add_trial_inversions(variable, after - before, tie_distance);
     previous_levels_.emplace_back(variable, levels_[variable]);
@@ -117,9 +115,9 @@ class LevelDescent {
       const Level new_slack = slack + (constraint.downstream == variable ? step : -step);
       const Level added_inversion = std::min(slack, 0) - std::min(new_slack, 0);
       if (added_inversion == 0 || std::abs(slack) < tie_distance) continue;
-      const double duplicate_count = constraint.duplicate_count * added_inversion;
-      get_trial_load(constraint.router).record_count += duplicate_count;
-      trial_cost_ += kDuplicateCost * duplicate_count;
+      const EpochCounts duplicate_counts = constraint.duplicate_counts * added_inversion;
+      get_trial_load(constraint.router) += duplicate_counts;
+      trial_cost_ += model_.duplicate_cost * duplicate_counts.next;
     }
   }
 
@@ -185,11 +183,11 @@ class LevelDescent {
       arcs.push_back(step > 0 ? ClosureArc{constraint.upstream, constraint.downstream}
                               : ClosureArc{constraint.downstream, constraint.upstream});
       if (!model_.allows_inversion) continue;
-      const double duplicate_count = constraint.duplicate_count * std::abs(step);
-      RouterLoad load = loads_[constraint.router];
-      load.record_count += duplicate_count;
+      const EpochCounts duplicate_counts = constraint.duplicate_counts * std::abs(step);
+      const EpochCounts load = loads_[constraint.router] + duplicate_counts;
       arcs.back().penalty = model_.router_costs[constraint.router].compute_cost(load) -
-                            costs_[constraint.router] + kDuplicateCost * duplicate_count;
+                            costs_[constraint.router] +
+                            model_.duplicate_cost * duplicate_counts.next;
     }
     return arcs;
   }
@@ -214,7 +212,7 @@ class LevelDescent {
   const LevelModel& model_;
   AdjacencyLists<LevelConstraint> constraints_;  // By variable.
   std::vector<Level> levels_;
-  std::vector<RouterLoad> loads_;
+  std::vector<EpochCounts> loads_;
   std::vector<double> costs_;
   double cycle_gain_ = 0;
   double min_move_gain_ = 0;
@@ -222,7 +220,7 @@ class LevelDescent {
 
   // The trial: moves that are applied to levels_ and can still be discarded.
   std::vector<std::pair<uint32_t, Level>> previous_levels_;
-  std::vector<RouterLoad> trial_loads_;
+  std::vector<EpochCounts> trial_loads_;
   std::vector<uint8_t> is_router_changed_;
   std::vector<RouterId> changed_routers_;
   double trial_cost_ = 0;
@@ -230,7 +228,7 @@ class LevelDescent {
 
 }  // namespace
 
-LevelSolution minimize_level_cost(const LevelModel& model, const DeadlineCheck& is_expired) {
+std::vector<Level> minimize_level_cost(const LevelModel& model, const DeadlineCheck& is_expired) {
   return LevelDescent(model).run_cycles(is_expired);
 }
 

@@ -20,21 +20,20 @@ struct LevelVariable {
   double move_cost = 0;  // Per level of distance from the start.
 };
 
-// How each level by which a variable differs from its start changes the RouterLoad of `router`.
+// How each level by which a variable differs from its start changes the load of `router`.
 struct LevelTerm {
   RouterId router = 0;
-  double records_per_rise = 0;
-  double gain_per_rise = 0;
-  double gain_per_fall = 0;
+  EpochCounts counts_per_rise;
+  EpochCounts counts_per_fall;
 };
 
 // Requires level[upstream] <= level[downstream]. If LevelModel::allows_inversion, each level by
-// which it is violated costs `router` `duplicate_count` records instead.
+// which it is violated costs `router` `duplicate_counts` records instead.
 struct LevelConstraint {
   uint32_t upstream = 0;
   uint32_t downstream = 0;
   RouterId router = 0;
-  double duplicate_count = 0;
+  EpochCounts duplicate_counts;
 };
 
 struct LevelModel {
@@ -42,15 +41,12 @@ struct LevelModel {
   AdjacencyLists<LevelTerm> terms;       // By variable, with one term per router.
   std::vector<LevelConstraint> constraints;
   bool allows_inversion = false;
+  double duplicate_cost = 0;  // Per record.
   std::vector<RouterCost> router_costs;
-  std::vector<RouterLoad> router_loads;  // At the start.
+  std::vector<EpochCounts> router_loads;  // At the start.
 };
 
-struct LevelSolution {
-  std::vector<Level> levels;  // By variable.
-  std::vector<RouterLoad> router_loads;
-};
-
-LevelSolution minimize_level_cost(const LevelModel& model, const DeadlineCheck& is_expired);
+// Returns the level of each variable.
+std::vector<Level> minimize_level_cost(const LevelModel& model, const DeadlineCheck& is_expired);
 
 }  // namespace flowstitch::controller

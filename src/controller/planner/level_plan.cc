@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint64_t kHashesPerLevel = kHashSpaceSize / kMaxLevel;
 constexpr Level kUnknownLevel = -1;
-constexpr double kMovedFlowCost = 0.004;
 // Added to each context of a router that cannot record, so that idle paths avoid it too.
 constexpr double kMinExcludedFlowCount = 1;
 
@@ -84,7 +83,7 @@ std::vector<LevelVariable> build_variables(const PlanningProblem& problem, const
 }
 
 void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
-                       double moved_flow_cost, LevelModel& model) {
+                       const CostModel& costs, bool is_start_in_force, LevelModel& model) {
   // Contexts ascend by router, so a variable's term for a router is always its latest term.
   std::vector<std::pair<uint32_t, LevelTerm>> terms;
   std::vector<size_t> latest_indexes(model.variables.size(), SIZE_MAX);
@@ -96,28 +95,43 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
     }
     return terms[index].second;
   };
-  for (ContextId id = 0; id < problem.flow_counts.size(); ++id) {
+  for (const ContextId id : problem.graph.get_sorted_ids()) {
+    if (id >= costs.contexts.size()) continue;
     const uint32_t upstream = order.components[problem.graph.get_arc(id).tail];
     const uint32_t downstream = order.components[problem.graph.get_arc(id).head];
     if (upstream == downstream) continue;
     const RouterId router = problem.graph.get_router(id);
-    const double added_count = model.router_costs[router].can_record() ? 0 : kMinExcludedFlowCount;
-    const double count_per_level = (problem.flow_counts[id] + added_count) / kMaxLevel;
     const Level width = model.variables[downstream].level - model.variables[upstream].level;
-    model.router_loads[router].record_count += count_per_level * std::max(width, 0);
+    const Context& context = problem.graph.get_context(id);
+    const bool is_spare = id >= problem.graph.get_routed_count();
+    const bool is_transit = is_router(context.previous) && is_router(context.next);
+    const ContextForecast& forecast = costs.contexts[id];
+    // No constraint keeps the width of a spare transit context from becoming negative.
+    if (is_spare && (forecast.remaining_counts.next == 0 || (is_transit && width <= 0))) continue;
+
+    EpochCounts counts = forecast.remaining_counts * (1.0 / kMaxLevel);
+    if (!model.router_costs[router].can_record()) {
+      if (is_spare) continue;
+      counts.next += kMinExcludedFlowCount / kMaxLevel;
+    }
+    model.router_loads[router] += counts * std::max(width, 0);
     // A range gains what either end moves outward, but an empty one gains only its new width.
-    const double offset_count = width > 0 ? 0 : count_per_level;
-    const auto add_term = [&](uint32_t variable, double records, double rise, double fall) {
+    const EpochCounts outward =
+        counts + forecast.move_counts * (is_start_in_force ? 1.0 / kMaxLevel : 0);
+    const EpochCounts inward = (width > 0 ? counts : outward) * -1;
+    const auto add_term = [&](uint32_t variable, EpochCounts rise, EpochCounts fall) {
       LevelTerm& term = get_term(variable, router);
-      term.records_per_rise += records;
-      term.gain_per_rise += rise;
-      term.gain_per_fall += fall;
+      term.counts_per_rise += rise;
+      term.counts_per_fall += fall;
     };
-    add_term(upstream, -count_per_level, -offset_count, count_per_level);
-    add_term(downstream, count_per_level, count_per_level, -offset_count);
-    model.variables[downstream].move_cost += moved_flow_cost * count_per_level;
-    if (model.allows_inversion && count_per_level > 0) {
-      model.constraints.push_back({upstream, downstream, router, count_per_level});
+    add_term(upstream, inward, outward);
+    add_term(downstream, outward, inward);
+    if (is_start_in_force && (width > 0 || !model.allows_inversion)) {
+      model.variables[downstream].move_cost +=
+          costs.extra_record_cost * forecast.get_extra_record_count() / kMaxLevel;
+    }
+    if (model.allows_inversion && counts.next > 0) {
+      model.constraints.push_back({upstream, downstream, router, inward * -1});
     }
   }
   model.terms = AdjacencyLists<LevelTerm>(model.variables.size(), [&](const auto& add) {
@@ -127,30 +141,6 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
 
 Level get_width(const VertexLevels& levels, const ContextArc& arc) {
   return std::max(levels[arc.head] - levels[arc.tail], 0);
-}
-
-LevelPlan build_plan(const PlanningProblem& problem, const LinkOrder& order,
-                     const LevelSolution& solution) {
-  LevelPlan plan{.router_loads = std::vector<double>(problem.graph.get_router_count())};
-  for (const uint32_t component : order.components) {
-    plan.levels.push_back(solution.levels[component]);
-  }
-  for (ContextId id = 0; id < problem.flow_counts.size(); ++id) {
-    plan.router_loads[problem.graph.get_router(id)] +=
-        problem.flow_counts[id] * get_width(plan.levels, problem.graph.get_arc(id)) / kMaxLevel;
-  }
-  const PlanInput& input = problem.input;
-  for (size_t router = 0; router < input.routers.size(); ++router) {
-    const RouterCapacity& capacity = input.routers[router];
-    const double budget = problem.get_usable_budget(router);
-    const double open_epoch_load =
-        input.remaining_epoch_share * plan.router_loads[router] +
-        input.rerecorded_flow_share * solution.router_loads[router].gained_count;
-    plan.overflow_count += std::max(0.0, plan.router_loads[router] - budget);
-    plan.open_epoch_overflow_count +=
-        std::max(0.0, open_epoch_load - std::max(0.0, budget - capacity.used_record_count));
-  }
-  return plan;
 }
 
 }  // namespace
@@ -183,15 +173,17 @@ std::optional<VertexLevels> infer_levels(const PlanningProblem& problem) {
   return levels;
 }
 
-LevelPlan solve_levels(const PlanningProblem& problem, OrderScope scope,
-                       const std::optional<VertexLevels>& current) {
+VertexLevels solve_levels(const PlanningProblem& problem, const CostModel& costs, OrderScope scope,
+                          const std::optional<VertexLevels>& current,
+                          const DeadlineCheck& is_expired) {
   const LinkOrder order = compute_link_order(problem.graph, scope);
   const VertexLevels start = current ? *current : make_uniform_levels(problem.graph, kMaxLevel / 2);
   LevelModel model{.variables = build_variables(problem, order, start, current.has_value()),
                    .allows_inversion = scope == OrderScope::kNone,
-                   .router_costs = build_router_costs(problem),
-                   .router_loads = std::vector<RouterLoad>(problem.graph.get_router_count())};
-  add_context_terms(problem, order, current ? kMovedFlowCost : 0, model);
+                   .duplicate_cost = costs.extra_record_cost,
+                   .router_costs = costs.routers,
+                   .router_loads = std::vector<EpochCounts>(problem.graph.get_router_count())};
+  add_context_terms(problem, order, costs, current.has_value(), model);
   for (const OrderArc& arc : order.arcs) {
     const LevelVariable& upstream = model.variables[arc.upstream];
     const LevelVariable& downstream = model.variables[arc.downstream];
@@ -199,29 +191,30 @@ LevelPlan solve_levels(const PlanningProblem& problem, OrderScope scope,
                                       (downstream.is_fixed && downstream.level == kMaxLevel);
     if (!is_implied_by_bounds) model.constraints.push_back({arc.upstream, arc.downstream});
   }
-  return build_plan(problem, order, minimize_level_cost(model, problem.deadline_check));
+  const std::vector<Level> component_levels = minimize_level_cost(model, is_expired);
+  VertexLevels levels;
+  for (const uint32_t component : order.components) levels.push_back(component_levels[component]);
+  return levels;
 }
 
-RangesByContext compute_level_ranges(const PlanningProblem& problem, const LevelPlan& plan) {
+std::vector<double> compute_level_loads(const PlanningProblem& problem,
+                                        const VertexLevels& levels) {
+  std::vector<double> loads(problem.graph.get_router_count());
+  for (ContextId id = 0; id < problem.flow_counts.size(); ++id) {
+    loads[problem.graph.get_router(id)] +=
+        problem.flow_counts[id] * get_width(levels, problem.graph.get_arc(id)) / kMaxLevel;
+  }
+  return loads;
+}
+
+RangesByContext compute_level_ranges(const PlanningProblem& problem, const VertexLevels& levels) {
   RangesByContext ranges(problem.graph.get_context_count());
   for (ContextId id = 0; id < ranges.size(); ++id) {
     const ContextArc arc = problem.graph.get_arc(id);
-    if (get_width(plan.levels, arc) == 0 || problem.get_mode(id) == RouterMode::kExcluded) {
-      continue;
-    }
-    const uint64_t begin = plan.levels[arc.tail] * kHashesPerLevel;
-    const uint64_t end = plan.levels[arc.head] * kHashesPerLevel;
-    const RouterId router = problem.graph.get_router(id);
-    const double budget = problem.input.routers[router].record_budget;
-    if (problem.is_load_transient() || plan.router_loads[router] <= budget) {
-      ranges[id] = {{begin, end}};
-      continue;
-    }
-    // Trimming the middle keeps both ends, from which infer_levels recovers the levels.
-    const auto half_width = static_cast<uint64_t>(static_cast<double>(end - begin) * budget /
-                                                  plan.router_loads[router] / 2);
-    if (half_width > 0) ranges[id] = {{begin, begin + half_width}, {end - half_width, end}};
+    if (get_width(levels, arc) == 0) continue;
+    ranges[id] = {{levels[arc.tail] * kHashesPerLevel, levels[arc.head] * kHashesPerLevel}};
   }
+  clear_excluded_ranges(problem, ranges);
   return ranges;
 }
 

@@ -15,21 +15,17 @@ namespace flowstitch::controller {
 
 using VertexLevels = std::vector<Level>;  // Indexed by VertexId.
 
-struct LevelPlan {
-  VertexLevels levels;
-  std::vector<double> router_loads;  // Before trimming; an excluded router's is not recorded.
-  double overflow_count = 0;         // Records above the budgets in a whole epoch.
-  double open_epoch_overflow_count = 0;
-};
-
 // Returns the levels behind the current ranges, or nullopt if they are not those of a level plan.
 std::optional<VertexLevels> infer_levels(const PlanningProblem& problem);
 
 // Optimizes levels that do not descend along the contexts in `scope`, near `current` if given.
-LevelPlan solve_levels(const PlanningProblem& problem, OrderScope scope,
-                       const std::optional<VertexLevels>& current);
+VertexLevels solve_levels(const PlanningProblem& problem, const CostModel& costs, OrderScope scope,
+                          const std::optional<VertexLevels>& current,
+                          const DeadlineCheck& is_expired);
 
-// Unless the load is transient, trims the ranges of each overloaded router to its budget.
-RangesByContext compute_level_ranges(const PlanningProblem& problem, const LevelPlan& plan);
+// Records per epoch, indexed by RouterId. Includes those that an excluded router would hold.
+std::vector<double> compute_level_loads(const PlanningProblem& problem, const VertexLevels& levels);
+
+RangesByContext compute_level_ranges(const PlanningProblem& problem, const VertexLevels& levels);
 
 }  // namespace flowstitch::controller

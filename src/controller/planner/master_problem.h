@@ -15,7 +15,6 @@ struct MasterObjective {
   double min_coverage_weight = 0;
   double total_coverage_weight = 0;
   double headroom_weight = 0;
-  double moved_flow_cost = 0;
   double min_coverage_floor = 0;  // Coverage below it outweighs all other terms.
 };
 
@@ -26,22 +25,21 @@ struct MasterSolution {
   double relaxed_value = 0;  // Of the objective, over the paths that have a row.
 };
 
-// The LP's duals. A pattern improves the LP if its weight exceeds its block's price.
+// The LP's duals. A pattern improves the LP if its weight exceeds hash_space_price.
 struct Prices {
   std::vector<float> context_weights;
-  std::vector<float> move_costs;  // Deducted for a context that is not a block's current owner.
-  std::vector<double> block_prices;
+  double hash_space_price = 0;
   std::vector<double> budget_prices;  // By router, for doubling its budget at the margin.
 };
 
 class MasterProblem {
  public:
-  // Both arguments must outlive this object. `is_resolve` adds the open epoch's budgets.
-  MasterProblem(const PlanningProblem& problem, const std::vector<Block>& blocks, bool is_resolve);
+  // `problem` must outlive this object.
+  explicit MasterProblem(const PlanningProblem& problem);
   ~MasterProblem();
 
   void set_objective(const MasterObjective& objective);
-  void add_pattern(size_t block, Pattern pattern);
+  void add_pattern(Pattern pattern);
 
   // Returns a solution within all budgets, or nullopt if the LP solver fails.
   std::optional<MasterSolution> solve();
@@ -63,8 +61,6 @@ class MasterProblem {
   void remove_unused_entries();
 
   const PlanningProblem& problem_;
-  const std::vector<Block>& blocks_;
-  bool is_resolve_;
   double flow_unit_;  // The share of all flows that one flow is.
   MasterObjective objective_;
   LinearProgram program_;

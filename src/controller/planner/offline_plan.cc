@@ -5,25 +5,30 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
+#include "common/base/deadline.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/time.h"
 #include "common/formats/network_files.h"
 #include "controller/planner/context_graph.h"
+#include "controller/planner/failure_analysis.h"
 #include "controller/planner/objective.h"
 
 namespace flowstitch::controller {
 namespace {
 
 constexpr int kPlanFormatVersion = 1;
-constexpr size_t kMaxSummaryRouterCount = 10;
+constexpr size_t kMaxSummaryRowCount = 10;
 constexpr double kUsableTimeShare = 0.95;
 constexpr double kBudgetSearchTimeShare = 0.1;
+constexpr double kRepairTimeShare = 0.05;  // For each stage of the repair of one link failure.
 
 struct PlanReport {
   Plan plan;
   std::vector<double> full_coverage_budgets;  // By router.
+  std::vector<LinkFailure> link_failures;
 };
 
 // A generous bound on the time to lay out, evaluate and write a plan after the search has ended.
@@ -33,22 +38,6 @@ double estimate_output_seconds(const PlanInput& input) {
   return kSecondsPerContext * static_cast<double>(input.loads.size()) +
          kSecondsPerRouterAndLink *
              static_cast<double>(input.routers.size() * input.topology.links.size());
-}
-
-std::vector<Demand> make_uniform_demands(const PlanInput& input) {
-  const size_t router_count = input.routers.size();
-  double total_flow_count = 0;
-  for (const RouterCapacity& capacity : input.routers) {
-    total_flow_count += kAssumedUtilization * capacity.record_budget;
-  }
-  const auto pair_count = static_cast<double>(router_count * (router_count - 1));
-  std::vector<Demand> demands;
-  for (RouterId source = 0; source < router_count; ++source) {
-    for (RouterId target = 0; target < router_count; ++target) {
-      if (source != target) demands.push_back({source, target, total_flow_count / pair_count});
-    }
-  }
-  return demands;
 }
 
 nlohmann::ordered_json build_plan_header(const PlanInput& input, const PlanReport& report) {
@@ -70,6 +59,16 @@ nlohmann::ordered_json build_plan_header(const PlanInput& input, const PlanRepor
          {"budget", std::llround(input.routers[router].record_budget)},
          {"expected_record_count", std::llround(evaluation.router_loads[router])},
          {"full_coverage_budget", std::llround(report.full_coverage_budgets[router])}});
+  }
+  for (const LinkFailure& failure : report.link_failures) {
+    header["link_failures"].push_back(
+        {{"source", names[failure.link.source]},
+         {"target", names[failure.link.target]},
+         {"unroutable_flow_count", std::llround(failure.unroutable_flow_count)},
+         {"total_coverage_before_repair", failure.before_repair.total_coverage},
+         {"min_coverage", failure.after_repair.min_coverage},
+         {"total_coverage", failure.after_repair.total_coverage},
+         {"peak_utilization", failure.after_repair.peak_utilization}});
   }
   return header;
 }
@@ -128,8 +127,8 @@ std::string format_limits(const PlanInput& input, const PlanReport& report) {
                                        report.full_coverage_budgets[router], increase));
   }
   const auto format_list = [](std::string_view title, std::vector<std::string> lines) {
-    if (const size_t line_count = lines.size(); line_count > kMaxSummaryRouterCount) {
-      lines.resize(kMaxSummaryRouterCount);
+    if (const size_t line_count = lines.size(); line_count > kMaxSummaryRowCount) {
+      lines.resize(kMaxSummaryRowCount);
       lines.push_back(fmt::format("and {} more in the plan file", line_count - lines.size()));
     }
     return lines.empty() ? "" : fmt::format("\n{}:\n  {}\n", title, fmt::join(lines, "\n  "));
@@ -138,13 +137,24 @@ std::string format_limits(const PlanInput& input, const PlanReport& report) {
          format_list("Budgets that would give full coverage", budget_lines);
 }
 
-double count_unroutable_flows(const PlanInput& input) {
-  double flow_count = 0;
-  for (const Demand& demand : input.demands) flow_count += demand.flow_count;
-  for (const ContextLoad& load : input.loads) {
-    if (load.context.previous == kNoRouter) flow_count -= load.flow_count;
+std::string format_link_failures(const PlanInput& input, std::span<const LinkFailure> failures) {
+  if (failures.empty()) return "";
+  const auto format_link = [&](const Link& link) {
+    return fmt::format("{} - {}", input.topology.router_names[link.source],
+                       input.topology.router_names[link.target]);
+  };
+  std::string text = fmt::format("\nWorst of {} single link failures: {}\n", failures.size(),
+                                 format_link(failures[0].link));
+  text += fmt::format("  {:<32} {:>14} {:>13} {:>16} {:>16}\n", "Link", "Total coverage",
+                      "Before repair", "Peak utilization", "Unroutable flows");
+  for (const LinkFailure& failure :
+       failures.first(std::min(failures.size(), kMaxSummaryRowCount))) {
+    text +=
+        fmt::format("  {:<32} {:>14.4f} {:>13.4f} {:>16.4f} {:>16.0f}\n", format_link(failure.link),
+                    failure.after_repair.total_coverage, failure.before_repair.total_coverage,
+                    failure.after_repair.peak_utilization, failure.unroutable_flow_count);
   }
-  return std::round(flow_count);
+  return text;
 }
 
 std::string format_summary(const OfflinePlanRequest& request, const PlanInput& input,
@@ -163,7 +173,7 @@ std::string format_summary(const OfflinePlanRequest& request, const PlanInput& i
   }
   if (evaluation.has_overlap) text += "Ranges overlap: some flows are recorded more than once.\n";
   if (!report.plan.is_converged) text += "A longer --time-limit may give a better plan.\n";
-  return text + format_limits(input, report);
+  return text + format_limits(input, report) + format_link_failures(input, report.link_failures);
 }
 
 }  // namespace
@@ -176,16 +186,20 @@ PlanInput read_plan_input(const OfflinePlanRequest& request, Planner& planner) {
     budgets = read_budgets(request.budgets_path, input.topology, request.default_budget);
   }
   for (const uint32_t budget : budgets) input.routers.push_back({static_cast<double>(budget)});
-  input.demands = request.demands_path.empty() ? make_uniform_demands(input)
+  std::vector<RouterId> routers(budgets.size());
+  std::iota(routers.begin(), routers.end(), 0);
+  input.demands = request.demands_path.empty() ? make_uniform_demands(input.routers, routers)
                                                : read_demands(request.demands_path, input.topology);
+  for (Demand& demand : input.demands) demand.flow_count *= request.growth_factor;
   input.edge_routers = list_edge_routers(input.demands);
   input.loads = planner.compute_context_loads(input.topology, input.demands);
   return input;
 }
 
 std::string write_offline_plan(const OfflinePlanRequest& request) {
-  if (std::isnan(request.time_limit_seconds) || std::isnan(request.options.min_coverage_cap)) {
-    throw InputError("--time-limit and --min-coverage-cap must be numbers");
+  if (std::isnan(request.time_limit_seconds) || std::isnan(request.growth_factor) ||
+      std::isnan(request.options.min_coverage_cap)) {
+    throw InputError("--time-limit, --growth-factor and --min-coverage-cap must be numbers");
   }
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   Planner planner(request.options);
@@ -202,10 +216,17 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
   PlanReport report;
   report.full_coverage_budgets =
       planner.compute_full_coverage_budgets(input, make_deadline(kBudgetSearchTimeShare));
-  report.plan = planner.solve(input, {}, make_deadline(1), make_deadline(0.5));
+  report.plan = planner.solve(input, make_deadline(0.5), make_deadline(1));
   if (report.plan.limiting_routers.empty()) {
     std::ranges::transform(input.routers, report.full_coverage_budgets.begin(),
                            &RouterCapacity::record_budget);
+  }
+  if (request.analyzes_link_failures) {
+    report.link_failures =
+        analyze_link_failures(input, report.plan.assignment, request.options, [&] {
+          return make_deadline_check(CLOCK_MONOTONIC,
+                                     convert_to_us(kRepairTimeShare * request.time_limit_seconds));
+        });
   }
   write_file(request.output_path, format_plan_file(input, report));
   return format_summary(request, input, report);

@@ -15,6 +15,8 @@ struct OfflinePlanRequest {
   std::string output_path;
   uint32_t default_budget = 150'000;
   double time_limit_seconds = 10;  // Wall time, including reading and writing the files.
+  double growth_factor = 1;        // Multiplies every demand.
+  bool analyzes_link_failures = false;
   PlannerOptions options;
 };
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "controller/planner/conflict_graph.h"
-#include "controller/planner/level_plan.h"
+#include "controller/planner/slice_masks.h"
 
 namespace flowstitch::controller {
 
@@ -14,15 +14,9 @@ struct PatternPlan {
   std::vector<double> budget_prices;  // By router; positive where the budget limits coverage.
 };
 
-// Both functions return nullopt if they find no solution at all.
-
-// Plans from scratch, starting with the cuts of `levels`.
+// Starts with the slices of `start_plans`. Returns nullopt if it finds no solution at all.
 std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
                                           const ConflictGraph& conflicts,
-                                          const VertexLevels& levels);
-
-// Repairs and improves each slice of the current ranges where it is.
-std::optional<PatternPlan> resolve_patterns(const PlanningProblem& problem,
-                                            const ConflictGraph& conflicts);
+                                          std::span<const SliceMasks> start_plans);
 
 }  // namespace flowstitch::controller

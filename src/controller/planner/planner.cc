@@ -4,23 +4,31 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/base/hash_ranges.h"
 #include "controller/planner/evaluation.h"
 #include "controller/planner/level_plan.h"
 #include "controller/planner/objective.h"
-#include "controller/planner/overlap.h"
 #include "controller/planner/pattern_plan.h"
 #include "controller/planner/route_cache.h"
+#include "controller/planner/slice_search.h"
 
 namespace flowstitch::controller {
 namespace {
 
 constexpr double kMinLimitingWeight = 0.001;
-// What a plan must gain to give up protection against reroutes, or to move the whole hash space.
+// The weight of minimum path coverage in a plan's score. Total coverage has weight 1.
+constexpr double kMinCoverageWeight = 4;
+// What a plan must gain to give up protection against reroutes.
 constexpr double kMinOverflowReduction = 0.2;
-constexpr double kMinReplacementGain = 0.02;
-constexpr double kMinFirstPlanGain = 1e-4;
+constexpr double kMinPatternGain = 1e-4;
 // Lets a later solve reach full coverage although it ends slightly short of the optimum.
 constexpr double kSuggestedBudgetMargin = 1.02;
+
+struct LevelPlan {
+  VertexLevels levels;
+  std::vector<double> router_loads;
+  double overflow_count = 0;  // Records above the budgets.
+};
 
 struct Candidate {
   RangesByContext ranges;
@@ -30,18 +38,35 @@ struct Candidate {
 
 Candidate make_candidate(const PlanningProblem& problem, RangesByContext ranges,
                          std::vector<double> limiting_weights) {
-  restore_frozen_ranges(problem, ranges);
   PlanEvaluation evaluation = evaluate_ranges(problem, ranges);
   return {std::move(ranges), std::move(evaluation), std::move(limiting_weights)};
 }
 
-Candidate make_level_candidate(const PlanningProblem& problem, const LevelPlan& plan) {
-  std::vector<double> overloaded_budgets;
-  for (size_t router = 0; router < plan.router_loads.size(); ++router) {
-    const double budget = problem.get_usable_budget(router);
-    overloaded_budgets.push_back(plan.router_loads[router] > budget ? std::max(budget, 1.0) : 0);
+// Trimming the middle keeps both ends, from which infer_levels recovers the levels.
+HashRanges trim_ranges(const HashRanges& ranges, double kept_share) {
+  HashRanges trimmed;
+  for (const auto& [begin, end] : ranges) {
+    const auto half_width =
+        static_cast<uint64_t>(static_cast<double>(end - begin) * kept_share / 2);
+    trimmed.insert(trimmed.end(), {{begin, begin + half_width}, {end - half_width, end}});
   }
-  return make_candidate(problem, compute_level_ranges(problem, plan), overloaded_budgets);
+  return normalize_ranges(std::move(trimmed));
+}
+
+// Shrinks the ranges of each router whose load exceeds its budget.
+Candidate make_trimmed_candidate(const PlanningProblem& problem, RangesByContext ranges,
+                                 const std::vector<double>& router_loads) {
+  std::vector<double> overloaded_budgets;
+  for (size_t router = 0; router < router_loads.size(); ++router) {
+    const double budget = problem.get_usable_budget(router);
+    overloaded_budgets.push_back(router_loads[router] > budget ? std::max(budget, 1.0) : 0);
+  }
+  for (ContextId id = 0; id < ranges.size(); ++id) {
+    const RouterId router = problem.graph.get_router(id);
+    if (overloaded_budgets[router] == 0) continue;
+    ranges[id] = trim_ranges(ranges[id], problem.get_usable_budget(router) / router_loads[router]);
+  }
+  return make_candidate(problem, std::move(ranges), overloaded_budgets);
 }
 
 double compute_score(const PlanningProblem& problem, const Candidate& candidate) {
@@ -50,18 +75,26 @@ double compute_score(const PlanningProblem& problem, const Candidate& candidate)
          candidate.evaluation.total_coverage;
 }
 
+LevelPlan solve_level_plan(const PlanningProblem& problem, const CostModel& costs,
+                           OrderScope scope) {
+  LevelPlan plan{solve_levels(problem, costs, scope, std::nullopt, problem.deadline_check)};
+  plan.router_loads = compute_level_loads(problem, plan.levels);
+  for (size_t router = 0; router < plan.router_loads.size(); ++router) {
+    plan.overflow_count +=
+        std::max(0.0, plan.router_loads[router] - problem.get_usable_budget(router));
+  }
+  return plan;
+}
+
 // Relaxes the order of the levels only as far as that reduces overflow.
-LevelPlan solve_best_levels(const PlanningProblem& problem,
-                            const std::optional<VertexLevels>& current) {
-  const auto get_overflow = [&](const LevelPlan& plan) {
-    return problem.is_load_transient() ? plan.open_epoch_overflow_count : plan.overflow_count;
-  };
-  LevelPlan best = solve_levels(problem, OrderScope::kAllTransit, current);
+LevelPlan solve_best_levels(const PlanningProblem& problem) {
+  const CostModel costs = make_steady_cost_model(problem);
+  LevelPlan best = solve_level_plan(problem, costs, OrderScope::kAllTransit);
   for (const OrderScope scope : {OrderScope::kRouted, OrderScope::kNone}) {
-    if (get_overflow(best) == 0 || problem.is_expired()) break;
+    if (best.overflow_count == 0 || problem.is_expired()) break;
     if (scope == OrderScope::kNone && !problem.options.allow_overlap) break;
-    LevelPlan relaxed = solve_levels(problem, scope, current);
-    if (get_overflow(relaxed) < (1 - kMinOverflowReduction) * get_overflow(best)) {
+    LevelPlan relaxed = solve_level_plan(problem, costs, scope);
+    if (relaxed.overflow_count < (1 - kMinOverflowReduction) * best.overflow_count) {
       best = std::move(relaxed);
     }
   }
@@ -85,44 +118,42 @@ std::vector<LimitingRouter> rank_limiting_routers(const Candidate& candidate) {
   return routers;
 }
 
-std::optional<Candidate> make_pattern_candidate(const PlanningProblem& problem,
-                                                std::optional<PatternPlan> plan) {
-  if (!plan) return std::nullopt;
-  return make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices));
-}
-
-// For a problem whose current ranges are a level plan, or absent.
-Candidate plan_from_levels(const PlanningProblem& problem, RouteCache& routes,
-                           const std::optional<VertexLevels>& current) {
-  const LevelPlan level_plan = solve_best_levels(problem, current);
-  Candidate levels = make_level_candidate(problem, level_plan);
-  if (levels.evaluation.min_coverage >= kFullCoverage) return levels;
+Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes) {
+  const LevelPlan level_plan = solve_best_levels(problem);
+  RangesByContext ranges = compute_level_ranges(problem, level_plan.levels);
+  Candidate best = make_trimmed_candidate(problem, ranges, level_plan.router_loads);
+  if (best.evaluation.min_coverage >= kFullCoverage) return best;
   const ConflictGraph* conflicts = routes.get_conflicts(problem.deadline_check);
-  if (conflicts == nullptr) return levels;
-  std::optional<Candidate> patterns =
-      make_pattern_candidate(problem, solve_patterns(problem, *conflicts, level_plan.levels));
-  const double min_score =
-      compute_score(problem, levels) + (current ? kMinReplacementGain : kMinFirstPlanGain);
-  return std::move(patterns && compute_score(problem, *patterns) > min_score ? *patterns : levels);
-}
-
-Candidate plan_from_patterns(const PlanningProblem& problem, RouteCache& routes) {
-  const auto solve_level_candidate = [&] {
-    return make_level_candidate(problem, solve_best_levels(problem, std::nullopt));
+  if (conflicts == nullptr) return best;
+  const auto keep_better = [&](Candidate candidate) {
+    if (compute_score(problem, candidate) > compute_score(problem, best) + kMinPatternGain)
+      best = std::move(candidate);
   };
-  // A change to levels moves most hashes, which is not worthwhile for a transient load.
-  std::optional<Candidate> levels;
-  if (!problem.is_load_transient()) levels = solve_level_candidate();
-  if (levels && levels->evaluation.min_coverage >= kFullCoverage) return std::move(*levels);
-  // Patterns that are in force need their repair even after the deadline.
-  const ConflictGraph* conflicts = routes.get_conflicts({});
-  std::optional<Candidate> patterns;
-  if (conflicts != nullptr) {
-    patterns = make_pattern_candidate(problem, resolve_patterns(problem, *conflicts));
+
+  // Slice searches give the LP good columns, and a plan where it is too large to finish.
+  std::vector<SliceMasks> start_plans = {round_to_slices(ranges)};
+  if (problem.has_current_ranges) ranges = problem.current_ranges;
+  const Forecast forecast = make_steady_forecast(problem.input);
+  const PathSample no_paths;
+  const ControlObjective objective(problem, forecast, {}, problem.flow_counts, no_paths);
+  for (const double worst_path_weight : {kWorstPathWeight, kMinCoverageWeight * kNextEpochWeight}) {
+    const auto has_time = [&] {
+      return !problem.is_expired() && !(problem.half_time_check && problem.half_time_check());
+    };
+    if (!has_time() || TUNE("WARM", 4) == 0) break;
+    int visit_count = 0;
+    ranges =
+        search_slices(objective, *conflicts, ranges, {.worst_path_weight = worst_path_weight},
+                      [&] { return ++visit_count > TUNE("WARM", 4) * kSliceCount || !has_time(); });
+    if (problem.options.min_coverage_cap < 1 || TUNE("FEED", 0) != 0)
+      start_plans.push_back(round_to_slices(ranges));
+    keep_better(make_trimmed_candidate(
+        problem, ranges, compute_router_loads(problem, compute_widths(problem.graph, ranges))));
   }
-  if (!patterns) return levels ? std::move(*levels) : solve_level_candidate();
-  const double min_score = compute_score(problem, *patterns) + kMinReplacementGain;
-  return std::move(levels && compute_score(problem, *levels) > min_score ? *levels : *patterns);
+  if (std::optional<PatternPlan> plan = solve_patterns(problem, *conflicts, start_plans)) {
+    keep_better(make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices)));
+  }
+  return best;
 }
 
 }  // namespace
@@ -140,16 +171,12 @@ Planner::Planner(const PlannerOptions& options)
 
 Planner::~Planner() = default;
 
-Plan Planner::solve(const PlanInput& input, const RangeAssignment& current,
-                    const DeadlineCheck& is_expired, const DeadlineCheck& is_half_expired) {
-  const PlanningProblem problem(implementation_->routes.get_graph(input), input, current,
+Plan Planner::solve(const PlanInput& input, const DeadlineCheck& is_half_expired,
+                    const DeadlineCheck& is_expired, const RangeAssignment& start) {
+  const PlanningProblem problem(implementation_->routes.get_graph(input), input, start,
                                 implementation_->options, is_expired, is_half_expired);
-  const std::optional<VertexLevels> levels = infer_levels(problem);
-  Candidate best = levels || current.empty()
-                       ? plan_from_levels(problem, implementation_->routes, levels)
-                       : plan_from_patterns(problem, implementation_->routes);
+  Candidate best = find_best_candidate(problem, implementation_->routes);
   Plan plan{.evaluation = best.evaluation,
-            .moved_share = compute_moved_share(problem, best.ranges),
             .limiting_routers = rank_limiting_routers(best),
             .is_converged = !problem.is_expired()};
   plan.assignment = list_ranges(problem.graph, std::move(best.ranges));
@@ -164,11 +191,9 @@ PlanEvaluation Planner::evaluate(const PlanInput& input, const RangeAssignment& 
 
 std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& input,
                                                            const DeadlineCheck& is_expired) {
-  PlanInput steady_input{input.topology, input.edge_routers, input.loads, input.routers};
-  for (RouterCapacity& capacity : steady_input.routers) capacity.used_record_count = 0;
-  const PlanningProblem problem(implementation_->routes.get_graph(input), steady_input, {},
+  const PlanningProblem problem(implementation_->routes.get_graph(input), input, {},
                                 implementation_->options, is_expired);
-  std::vector<double> budgets = solve_best_levels(problem, std::nullopt).router_loads;
+  std::vector<double> budgets = solve_best_levels(problem).router_loads;
   for (size_t router = 0; router < budgets.size(); ++router) {
     const double budget = input.routers[router].record_budget;
     budgets[router] =
@@ -180,6 +205,22 @@ std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& inpu
 std::vector<ContextLoad> Planner::compute_context_loads(const Topology& topology,
                                                         std::span<const Demand> demands) {
   return implementation_->routes.compute_context_loads(topology, demands);
+}
+
+std::vector<Demand> make_uniform_demands(std::span<const RouterCapacity> routers,
+                                         std::span<const RouterId> edge_routers) {
+  double total_flow_count = 0;
+  for (const RouterCapacity& capacity : routers) {
+    total_flow_count += kAssumedUtilization * capacity.record_budget;
+  }
+  const auto pair_count = static_cast<double>(edge_routers.size() * (edge_routers.size() - 1));
+  std::vector<Demand> demands;
+  for (const RouterId source : edge_routers) {
+    for (const RouterId target : edge_routers) {
+      if (source != target) demands.push_back({source, target, total_flow_count / pair_count});
+    }
+  }
+  return demands;
 }
 
 std::vector<RouterId> list_edge_routers(std::span<const Demand> demands) {

@@ -1,4 +1,4 @@
-// Assigns hash ranges to contexts. See docs/planner.md.
+// Assigns hash ranges to contexts for known, steady traffic. See docs/planner.md.
 #pragma once
 
 #include <cstdint>
@@ -28,8 +28,7 @@ enum class RouterMode : uint8_t {
 };
 
 struct RouterCapacity {
-  double record_budget = 0;      // Per epoch. Subtract any margin for estimation error first.
-  double used_record_count = 0;  // In the open epoch, at the time when the plan takes effect.
+  double record_budget = 0;  // Per epoch. Subtract any margin for estimation error first.
   RouterMode mode = RouterMode::kActive;
 };
 
@@ -38,14 +37,6 @@ struct PlanInput {
   std::vector<RouterId> edge_routers;   // All paths between them are planned. Empty means all.
   std::vector<ContextLoad> loads;       // In any order. Contexts that no route uses are ignored.
   std::vector<RouterCapacity> routers;  // Indexed by RouterId.
-  // The part of the open epoch that follows the cutover. A plan fits a whole epoch into
-  // record_budget; where coverage allows, it also fits this part into the unused budget.
-  double remaining_epoch_share = 1;
-  // The share of an epoch's flows in a moved range that its new owner records a second time.
-  double rerecorded_flow_share = 0;
-  // Set this while `loads` may not last for an epoch, as in a surge. The plan then overloads a
-  // router, which sheds by hash if its table does fill, rather than give up hashes in advance.
-  bool is_load_transient = false;
   // Optional: the demands behind `loads`. They only weight total_coverage where ranges overlap.
   std::vector<Demand> demands;
 };
@@ -69,8 +60,6 @@ struct PlanEvaluation {
   bool has_overlap = false;   // Two contexts of one path own the same hash.
   std::vector<double> router_loads;  // Expected records in a whole epoch, indexed by RouterId.
   double peak_utilization = 0;       // Greatest load / record_budget.
-  // Greatest (used_record_count + remaining_epoch_share * load) / record_budget.
-  double peak_open_epoch_utilization = 0;
 };
 
 // A router whose budget limits coverage.
@@ -82,7 +71,6 @@ struct LimitingRouter {
 struct Plan {
   RangeAssignment assignment;
   PlanEvaluation evaluation;
-  double moved_share = 0;  // Share of all flows that a different context records than before.
   std::vector<LimitingRouter> limiting_routers;  // By descending weight; empty at full coverage.
   bool is_converged = true;  // False if the deadline ended the search; another solve may improve.
 };
@@ -97,11 +85,11 @@ class Planner {
   explicit Planner(const PlannerOptions& options = {});
   ~Planner();
 
-  // Maximizes minimum path coverage, then total coverage, then surge headroom, and moves little
-  // of `current`: the assignment in force, from any Planner, or empty. The caller may discard
-  // the result. `is_half_expired` ends the first stage, so that time remains for the second.
-  Plan solve(const PlanInput& input, const RangeAssignment& current = {},
-             const DeadlineCheck& is_expired = {}, const DeadlineCheck& is_half_expired = {});
+  // Maximizes minimum path coverage, then total coverage, then surge headroom, within the budgets.
+  // `is_half_expired` ends the first stage, so that time remains for the second.
+  // `start`, a plan for a similar input, only speeds up the search.
+  Plan solve(const PlanInput& input, const DeadlineCheck& is_half_expired = {},
+             const DeadlineCheck& is_expired = {}, const RangeAssignment& start = {});
 
   // Costs a small part of a solve.
   PlanEvaluation evaluate(const PlanInput& input, const RangeAssignment& assignment);
@@ -119,6 +107,11 @@ class Planner {
   class Implementation;
   std::unique_ptr<Implementation> implementation_;
 };
+
+// Equal demands between all pairs of `edge_routers`, which total kAssumedUtilization of the
+// budgets.
+std::vector<Demand> make_uniform_demands(std::span<const RouterCapacity> routers,
+                                         std::span<const RouterId> edge_routers);
 
 // The routers that `demands` name, ascending.
 std::vector<RouterId> list_edge_routers(std::span<const Demand> demands);

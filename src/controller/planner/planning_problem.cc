@@ -19,6 +19,31 @@ RangeAssignment list_ranges(const ContextGraph& graph, RangesByContext ranges) {
   return assignment;
 }
 
+std::vector<double> index_routed_loads(const ContextGraph& graph,
+                                       std::span<const ContextLoad> loads) {
+  std::vector<double> flow_counts(graph.get_routed_count());
+  for (const ContextLoad& load : loads) {
+    const ContextId id = graph.find_context(load.context);
+    if (id < flow_counts.size()) flow_counts[id] += load.flow_count;
+  }
+  return flow_counts;
+}
+
+std::vector<ContextLoad> list_context_loads(const ContextGraph& graph,
+                                            std::span<const double> flow_counts) {
+  std::vector<ContextLoad> loads;
+  for (ContextId id = 0; id < flow_counts.size(); ++id) {
+    if (flow_counts[id] > 0) loads.push_back({graph.get_context(id), flow_counts[id]});
+  }
+  return loads;
+}
+
+void clear_excluded_ranges(const PlanningProblem& problem, RangesByContext& ranges) {
+  for (ContextId id = 0; id < ranges.size(); ++id) {
+    if (problem.get_mode(id) == RouterMode::kExcluded) ranges[id].clear();
+  }
+}
+
 PlanningProblem::PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
                                  const RangeAssignment& assignment,
                                  const PlannerOptions& planner_options, DeadlineCheck deadline,
@@ -28,14 +53,11 @@ PlanningProblem::PlanningProblem(const ContextGraph& context_graph, const PlanIn
       options(planner_options),
       deadline_check(std::move(deadline)),
       half_time_check(std::move(half_time)),
-      flow_counts(graph.get_routed_count()),
+      flow_counts(index_routed_loads(graph, input.loads)),
       current_ranges(index_ranges(graph, assignment)),
       has_current_ranges(!assignment.empty()) {
-  for (const ContextLoad& load : input.loads) {
-    const ContextId id = graph.find_context(load.context);
-    if (id >= graph.get_routed_count()) continue;
-    flow_counts[id] += load.flow_count;
-    if (load.context.previous == kNoRouter) total_flow_count += load.flow_count;
+  for (ContextId id = 0; id < flow_counts.size(); ++id) {
+    if (graph.get_context(id).previous == kNoRouter) total_flow_count += flow_counts[id];
   }
 }
 

@@ -15,6 +15,12 @@ using RangesByContext = std::vector<HashRanges>;
 RangesByContext index_ranges(const ContextGraph& graph, const RangeAssignment& assignment);
 RangeAssignment list_ranges(const ContextGraph& graph, RangesByContext ranges);
 
+// The flows on each routed context. Ignores the other contexts of `loads`.
+std::vector<double> index_routed_loads(const ContextGraph& graph,
+                                       std::span<const ContextLoad> loads);
+std::vector<ContextLoad> list_context_loads(const ContextGraph& graph,
+                                            std::span<const double> flow_counts);
+
 // Refers to its graph and input, which must outlive it.
 struct PlanningProblem {
   PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
@@ -22,8 +28,6 @@ struct PlanningProblem {
                   DeadlineCheck deadline, DeadlineCheck half_time = {});
 
   bool is_expired() const { return deadline_check && deadline_check(); }
-  // The first plan is for the long term, whatever the input says.
-  bool is_load_transient() const { return input.is_load_transient && has_current_ranges; }
   RouterMode get_mode(ContextId id) const { return input.routers[graph.get_router(id)].mode; }
   double get_usable_budget(size_t router) const {
     const RouterCapacity& capacity = input.routers[router];
@@ -40,5 +44,7 @@ struct PlanningProblem {
   RangesByContext current_ranges;
   bool has_current_ranges = false;
 };
+
+void clear_excluded_ranges(const PlanningProblem& problem, RangesByContext& ranges);
 
 }  // namespace flowstitch::controller

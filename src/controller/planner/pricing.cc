@@ -14,8 +14,12 @@ constexpr int32_t kLockWeight = 1 << 29;
 
 class IndependentSetSearch {
  public:
-  IndependentSetSearch(const ConflictGraph& conflicts, std::span<const float> weights)
-      : conflicts_(conflicts), weights_(conflicts.size()), is_member_(conflicts.size()) {
+  IndependentSetSearch(const ConflictGraph& conflicts, std::span<const float> weights,
+                       const PatternObserver& observer)
+      : conflicts_(conflicts),
+        observer_(observer),
+        weights_(conflicts.size()),
+        is_member_(conflicts.size()) {
     double sum = 0;
     for (const float weight : weights) sum += std::max(weight, 0.0F);
     const double scale = sum > 0 ? kWeightSum / sum : 0;
@@ -123,7 +127,8 @@ class IndependentSetSearch {
         if (gains_[other] > 0) force_insertion(other, 0);
       }
     }
-    if (total_weight_ > previous_weight) {
+    if (total_weight_ > previous_weight &&
+        (!observer_.accept_move || observer_.accept_move(toggled_))) {
       add_to_conflicting_gains(id, kLockWeight);
       return true;
     }
@@ -133,6 +138,7 @@ class IndependentSetSearch {
   }
 
   const ConflictGraph& conflicts_;
+  const PatternObserver& observer_;
   std::vector<int32_t> weights_;
   std::vector<uint8_t> is_member_;
   // A context's weight minus that of the members in conflict with it; 0 for a member.
@@ -177,9 +183,11 @@ Pattern find_cut_pattern(const ContextGraph& graph, const LinkOrder& order,
 }
 
 Pattern improve_pattern(const ConflictGraph& conflicts, std::span<const float> weights,
-                        std::span<const ContextId> start, size_t work_limit, uint32_t seed) {
-  IndependentSetSearch search(conflicts, weights);
+                        std::span<const ContextId> start, size_t work_limit, uint32_t seed,
+                        const PatternObserver& observer) {
+  IndependentSetSearch search(conflicts, weights, observer);
   search.insert_start(start);
+  if (observer.handle_start) observer.handle_start(search.list_members());
   search.search_insertions(work_limit, seed);
   return search.list_members();
 }

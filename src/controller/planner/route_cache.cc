@@ -5,6 +5,7 @@
 
 #include "controller/planner/adjacency.h"
 #include "controller/planner/input_checks.h"
+#include "controller/planner/planning_problem.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -14,7 +15,8 @@ void sort_unique_routers(std::vector<RouterId>& routers) {
   routers.erase(std::ranges::unique(routers).begin(), routers.end());
 }
 
-// Sends the flows in `vertex_counts` to `target`, dividing them equally among next hops.
+}  // namespace
+
 void add_flows_toward(const ContextGraph& graph, RouterId target,
                       std::vector<double>& vertex_counts, std::vector<double>& context_counts) {
   const std::span<const ContextId> ids = graph.get_contexts_toward(target);
@@ -31,8 +33,6 @@ void add_flows_toward(const ContextGraph& graph, RouterId target,
   }
 }
 
-}  // namespace
-
 void RouteCache::set_topology(const Topology& topology) {
   if (routing_ && routing_->get_router_count() == topology.get_router_count() &&
       links_ == topology.links) {
@@ -46,12 +46,12 @@ void RouteCache::set_topology(const Topology& topology) {
 
 void RouteCache::build_graph(const Topology& topology, PathEndpoints endpoints) {
   conflicts_.reset();
+  has_too_many_conflicts_ = false;
   graph_.emplace(topology, *routing_, std::move(endpoints));
 }
 
 const ContextGraph& RouteCache::get_graph(const PlanInput& input) {
   check_plan_input(input);
-  set_topology(input.topology);
   PathEndpoints endpoints{input.edge_routers};
   if (input.edge_routers.empty()) {
     endpoints.edge_routers.resize(input.routers.size());
@@ -65,14 +65,20 @@ const ContextGraph& RouteCache::get_graph(const PlanInput& input) {
     }
   }
   sort_unique_routers(endpoints.local_routers);
-  if (!graph_ || graph_->get_endpoints() != endpoints) {
-    build_graph(input.topology, std::move(endpoints));
-  }
+  return get_graph(input.topology, std::move(endpoints));
+}
+
+const ContextGraph& RouteCache::get_graph(const Topology& topology, PathEndpoints endpoints) {
+  set_topology(topology);
+  if (!graph_ || graph_->get_endpoints() != endpoints) build_graph(topology, std::move(endpoints));
   return *graph_;
 }
 
 const ConflictGraph* RouteCache::get_conflicts(const DeadlineCheck& is_expired) {
-  if (!conflicts_) conflicts_ = build_conflict_graph(*graph_, is_expired);
+  if (!conflicts_ && !has_too_many_conflicts_) {
+    conflicts_ = build_conflict_graph(*graph_, is_expired);
+    has_too_many_conflicts_ = !conflicts_ && !is_expired;
+  }
   return conflicts_ ? &*conflicts_ : nullptr;
 }
 
@@ -104,11 +110,7 @@ std::vector<ContextLoad> RouteCache::compute_context_loads(const Topology& topol
     }
     add_flows_toward(*graph_, target, vertex_counts, context_counts);
   }
-  std::vector<ContextLoad> loads;
-  for (ContextId id = 0; id < context_counts.size(); ++id) {
-    if (context_counts[id] > 0) loads.push_back({graph_->get_context(id), context_counts[id]});
-  }
-  return loads;
+  return list_context_loads(*graph_, context_counts);
 }
 
 }  // namespace flowstitch::controller

@@ -6,24 +6,10 @@ namespace {
 // Headroom is sized for a link's traffic tripling until a new version has replaced the plan.
 constexpr double kSurgeIncrease = 2;
 constexpr double kReactionEpochShare = 0.3;
-constexpr double kTransientNextEpochWeight = 0.3;
+constexpr double kSteadyDuplicateCost = 0.2;
 
-}  // namespace
-
-RouterCost::RouterCost(const PlanInput& input, RouterId router, double concentration)
-    : can_record_(input.routers[router].mode != RouterMode::kExcluded &&
-                  input.routers[router].record_budget >= 1),
-      budget_(std::max(input.routers[router].record_budget, 1.0)),
-      inverse_budget_(1 / budget_),
-      used_share_(input.routers[router].used_record_count / budget_),
-      remaining_share_(input.remaining_epoch_share),
-      gain_factor_(input.rerecorded_flow_share / budget_),
-      surge_share_(concentration * kSurgeIncrease * kReactionEpochShare),
-      open_surge_share_(concentration * kSurgeIncrease *
-                        std::min(kReactionEpochShare, remaining_share_)),
-      next_epoch_weight_(input.is_load_transient ? kTransientNextEpochWeight : 1) {}
-
-std::vector<RouterCost> build_router_costs(const PlanningProblem& problem) {
+// By router, the largest share of its traffic that one link carries.
+std::vector<double> compute_concentrations(const PlanningProblem& problem) {
   const ContextGraph& graph = problem.graph;
   std::vector<double> arriving_counts(graph.get_vertex_count());
   std::vector<double> leaving_counts(graph.get_vertex_count());
@@ -38,12 +24,53 @@ std::vector<RouterCost> build_router_costs(const PlanningProblem& problem) {
     largest_counts[router] =
         std::max({largest_counts[router], arriving_counts[arc.tail], leaving_counts[arc.head]});
   }
-  std::vector<RouterCost> costs;
   for (RouterId router = 0; router < graph.get_router_count(); ++router) {
-    costs.emplace_back(problem.input, router,
-                       largest_counts[router] / std::max(total_counts[router], 1.0));
+    largest_counts[router] /= std::max(total_counts[router], 1.0);
   }
-  return costs;
+  return largest_counts;
+}
+
+}  // namespace
+
+RouterCost::RouterCost(const RouterCapacity& capacity, double concentration)
+    : can_record_(capacity.mode != RouterMode::kExcluded && capacity.record_budget >= 1),
+      budget_(std::max(capacity.record_budget, 1.0)),
+      surge_factor_(1 + concentration * kSurgeIncrease * kReactionEpochShare) {}
+
+RouterCost::RouterCost(const RouterCapacity& capacity, EpochCounts committed_counts,
+                       double forecast_error)
+    : RouterCost(capacity, 0) {
+  forecast_error_ = forecast_error;
+  committed_counts_ = committed_counts;
+}
+
+Forecast make_steady_forecast(const PlanInput& network) {
+  Forecast forecast{.committed_counts = std::vector<EpochCounts>(network.routers.size())};
+  for (const ContextLoad& load : network.loads) forecast.contexts.push_back({{0, load.flow_count}});
+  return forecast;
+}
+
+CostModel make_steady_cost_model(const PlanningProblem& problem) {
+  CostModel model{.extra_record_cost = kSteadyDuplicateCost};
+  for (const double flow_count : problem.flow_counts) model.contexts.push_back({{0, flow_count}});
+  for (const double concentration : compute_concentrations(problem)) {
+    model.routers.emplace_back(problem.input.routers[model.routers.size()], concentration);
+  }
+  return model;
+}
+
+CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecast& forecast) {
+  CostModel model{.contexts = std::vector<ContextForecast>(problem.graph.get_context_count()),
+                  .extra_record_cost = kExtraRecordCost};
+  for (size_t index = 0; index < forecast.contexts.size(); ++index) {
+    const ContextId id = problem.graph.find_context(problem.input.loads[index].context);
+    if (id != kNoContext) model.contexts[id] = forecast.contexts[index];
+  }
+  for (size_t router = 0; router < problem.input.routers.size(); ++router) {
+    model.routers.emplace_back(problem.input.routers[router], forecast.committed_counts[router],
+                               forecast.relative_error);
+  }
+  return model;
 }
 
 }  // namespace flowstitch::controller

@@ -1,65 +1,86 @@
-// The convex cost of a router's load, which the level solver minimizes. Its unit is one record.
-// A steep power of the utilization leaves headroom for surges; a quadratic term opposes overflow.
+// The convex cost of a router's load, which the solvers minimize. Its unit is one flow.
 #pragma once
 
 #include <algorithm>
+#include <cmath>
+#include <optional>
 #include <vector>
 
+#include "controller/planner/forecast.h"
+#include "controller/planner/objective.h"
 #include "controller/planner/planning_problem.h"
 
 namespace flowstitch::controller {
 
-struct RouterLoad {
-  double record_count = 0;  // In a whole epoch.
-  double gained_count = 0;  // The part of record_count in hashes that the router did not own.
-};
-
+// With a forecast, the cost is the expected number of shed flows. Without one, the budget is a hard
+// limit for EpochCounts::next: a quadratic term opposes overflow, and a steep power of the
+// utilization leaves headroom for surges.
 class RouterCost {
  public:
   // `concentration` is the largest share of the router's traffic that one link carries.
-  RouterCost(const PlanInput& input, RouterId router, double concentration);
+  RouterCost(const RouterCapacity& capacity, double concentration);
+  RouterCost(const RouterCapacity& capacity, EpochCounts committed_counts, double forecast_error);
 
   bool can_record() const { return can_record_; }
 
-  double compute_cost(const RouterLoad& load) const {
-    if (!can_record_) return kUnrecordedCost * load.record_count;
-    const double utilization = load.record_count * inverse_budget_;
-    const double open_utilization =
-        used_share_ + remaining_share_ * utilization + gain_factor_ * load.gained_count;
-    return budget_ *
-           (compute_epoch_cost(open_utilization, open_surge_share_ * utilization) +
-            next_epoch_weight_ * compute_epoch_cost(utilization, surge_share_ * utilization));
+  // In both methods, `planned_counts` excludes the committed counts.
+  double compute_cost(EpochCounts planned_counts) const {
+    if (!can_record_) return kUnrecordedCost * planned_counts.next;
+    if (!committed_counts_) return compute_headroom_cost(planned_counts.next / budget_);
+    return weigh_epochs(compute_shed_counts(planned_counts));
+  }
+
+  // Requires a forecast.
+  EpochCounts compute_shed_counts(EpochCounts planned_counts) const {
+    const EpochCounts committed_counts = committed_counts_.value_or(EpochCounts());
+    return {compute_shed_count(committed_counts.open, planned_counts.open),
+            compute_shed_count(committed_counts.next, planned_counts.next)};
   }
 
  private:
   static constexpr double kUnrecordedCost = 1000;
-  static constexpr double kHeadroomWeight = 0.0125;
+  static constexpr double kHeadroomWeight = 0.025;
   static constexpr double kLinearFromUtilization = 1.5;
-  static constexpr double kOverflowWeight = 100;
+  static constexpr double kOverflowWeight = 200;
   static constexpr double kOverflowFromUtilization = 0.97;
 
-  static double compute_epoch_cost(double utilization, double surge_utilization) {
-    const double stressed = utilization + surge_utilization;
+  // Scarf's bound: the greatest expected excess over all distributions with this mean and variance.
+  // The variance is that of Poisson arrivals at a full table, plus the forecast's error.
+  double compute_shed_count(double committed_count, double planned_count) const {
+    const double excess = committed_count + planned_count - budget_;
+    const double error = forecast_error_ * planned_count;
+    return (excess + std::sqrt(excess * excess + budget_ + error * error)) / 2;
+  }
+
+  double compute_headroom_cost(double utilization) const {
+    const double stressed = utilization * surge_factor_;
     const double base = std::min(stressed, kLinearFromUtilization);
     const double cube = base * base * base;
     const double overflow = std::max(0.0, utilization - kOverflowFromUtilization);
     // stressed^8, continued by its tangent.
-    return kHeadroomWeight * cube * cube * base * (base + 8 * (stressed - base)) +
-           kOverflowWeight * overflow * overflow;
+    return budget_ * (kHeadroomWeight * cube * cube * base * (base + 8 * (stressed - base)) +
+                      kOverflowWeight * overflow * overflow);
   }
 
   bool can_record_;
   double budget_;
-  double inverse_budget_;
-  double used_share_;
-  double remaining_share_;
-  double gain_factor_;
-  double surge_share_;
-  double open_surge_share_;
-  double next_epoch_weight_;
+  double surge_factor_;
+  double forecast_error_ = 0;
+  std::optional<EpochCounts> committed_counts_;
 };
 
-// Indexed by RouterId.
-std::vector<RouterCost> build_router_costs(const PlanningProblem& problem);
+// The loads and costs from which a solver computes the cost of any ranges.
+struct CostModel {
+  std::vector<ContextForecast> contexts;  // Indexed by ContextId; may omit the spare contexts.
+  std::vector<RouterCost> routers;
+  double extra_record_cost = 0;
+};
+
+// For one whole epoch at `network.loads`, with empty tables and free moves.
+Forecast make_steady_forecast(const PlanInput& network);
+
+// For a plan that must fit a whole epoch into the budgets.
+CostModel make_steady_cost_model(const PlanningProblem& problem);
+CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecast& forecast);
 
 }  // namespace flowstitch::controller

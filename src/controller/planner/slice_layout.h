@@ -1,4 +1,4 @@
-// Converts between ranges and weighted patterns.
+// Converts weighted patterns to ranges.
 #pragma once
 
 #include <memory>
@@ -9,24 +9,17 @@
 
 namespace flowstitch::controller {
 
-// An interval of the hash space that is divided among patterns. A re-solve has one block for each
-// slice of the current ranges, so the LP knows exactly which hashes a pattern would move.
-struct Block {
-  HashRange range;
-  Pattern current_owners;  // Ascending. After a route change, they may conflict.
-};
-
 struct Slice {
-  size_t block = 0;
   std::shared_ptr<const Pattern> pattern;
   double width = 0;  // As a share of the hash space.
 };
 
-// Merges narrow slices into similar neighbours, which bounds fragmentation over re-solves.
-std::vector<Block> list_current_blocks(const PlanningProblem& problem);
+// Gives each spare context, which must have no range yet, the hashes that no path covers before its
+// tail or after its head. For a discard context, those are the hashes that no earlier hop owns on
+// any planned path.
+void assign_spare_ranges(const PlanningProblem& problem, RangesByContext& ranges);
 
-// Places `slices` consecutively in their blocks, then assigns ranges to the spare contexts.
-RangesByContext lay_out_slices(const PlanningProblem& problem, const std::vector<Block>& blocks,
-                               const std::vector<Slice>& slices);
+// Places `slices` consecutively in the hash space, then assigns ranges to the spare contexts.
+RangesByContext lay_out_slices(const PlanningProblem& problem, std::vector<Slice> slices);
 
 }  // namespace flowstitch::controller

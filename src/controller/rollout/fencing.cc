@@ -34,12 +34,17 @@ void Fencing::adopt_fences(const Version& version) {
   }
 }
 
-void Fencing::handle_summary(const pb::StoreSummary& summary) {
-  summary_epoch_ = std::max(summary_epoch_, summary.epoch());
+void Fencing::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
+  // An epoch in the future comes from a wrong clock, and as a maximum it would never be replaced.
+  const auto select_latest = [limit = config_.timing.get_epoch(now_us) + 1](Epoch left,
+                                                                            Epoch right) {
+    return std::min(std::max(left, right), limit);
+  };
+  summary_epoch_ = select_latest(summary_epoch_, summary.epoch());
   const int count = std::min<int>(summary.last_manifest_epochs_size(), config_.get_router_count());
   for (int router = 0; router < count; ++router) {
     Epoch& last_epoch = last_manifest_epochs_[router];
-    last_epoch = std::max(last_epoch, summary.last_manifest_epochs(router));
+    last_epoch = select_latest(last_epoch, summary.last_manifest_epochs(router));
   }
 }
 
@@ -62,7 +67,7 @@ void Fencing::handle_tick(int64_t now_us) {
 }
 
 bool Fencing::should_fence(int64_t now_us, RouterId router) const {
-  if (config_.fence_after_epochs == 0) return false;
+  if (config_.fence_after_epochs == 0 || config_.retired_routers.contains(router)) return false;
   const Epoch last_manifest_epoch = last_manifest_epochs_[router];
   const bool has_started = routers_.get_state(router).has_reported || last_manifest_epoch != 0;
   const int64_t timeout_us = std::max(config_.fence_after_epochs * config_.timing.epoch_us,

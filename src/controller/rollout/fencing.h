@@ -22,7 +22,7 @@ class Fencing {
   // Continues the fences under which an earlier leader planned `version`.
   void adopt_fences(const Version& version);
 
-  void handle_summary(const pb::StoreSummary& summary);
+  void handle_summary(int64_t now_us, const pb::StoreSummary& summary);
   void handle_tick(int64_t now_us);
 
   // True from the start of the first epoch whose fence is saved to the end of the last fenced one.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "common/base/invariant.h"
 #include "common/base/log.h"
 
 namespace flowstitch::controller {
@@ -24,6 +25,9 @@ bool Publisher::is_idle() const {
 }
 
 void Publisher::publish_version(const VersionPointer& version) {
+  CHECK_INVARIANT(!newest_version_ || version->get_number() > newest_version_->get_number(),
+                  "version {} is published after version {}", version->get_number(),
+                  newest_version_->get_number());
   newest_version_ = version;
   election_.commit_version(version, [this, version](int64_t now_us) {
     unsaved_versions_.push_back(version);

@@ -2,21 +2,30 @@
 
 #include <algorithm>
 
+#include "common/base/invariant.h"
 #include "common/protocol/range_table.h"
 
 namespace flowstitch::controller {
 namespace {
 
-constexpr int64_t kSendsPerReportInterval = 4;
-// A filling table gets relief only once the slowest router has the version.
-constexpr int64_t kMoveSendsPerReportInterval = 25;
-constexpr double kUrgentReleaseUtilization = 0.5;
 constexpr size_t kDelaySamplesPerRouter = 2;
 constexpr double kDeliveryQuantile = 0.98;
 constexpr int64_t kMinAcknowledgementTimeoutUs = 2 * kSecondUs;
 
+// Until deliveries have been measured, they are assumed to take this many report intervals.
+constexpr int64_t kAssumedDeliveryIntervalCount = 6;
+constexpr int64_t kMaxRetryIntervalCount = 8;
+
+// A version that takes longer cannot help in the epoch for which it was planned.
 int64_t get_acknowledgement_timeout_us(const Timing& timing) {
-  return std::max(timing.epoch_us / 4, kMinAcknowledgementTimeoutUs);
+  return std::max(timing.epoch_us / 2, kMinAcknowledgementTimeoutUs);
+}
+
+// Messages arrive in order, so a repeat helps only after a broken connection. The wait grows with
+// `pending_us`, the time from the first transmission to the last.
+int64_t compute_retry_interval_us(const Timing& timing, int64_t pending_us) {
+  const int64_t interval_us = get_report_interval_us(timing);
+  return std::clamp(pending_us, interval_us, kMaxRetryIntervalCount * interval_us);
 }
 
 // The router ignores the ranges of the versions that it holds, so a release is a few bytes.
@@ -40,14 +49,13 @@ Rollout::Rollout(const ControllerConfig& config, const RouterTracker& routers, T
 
 void Rollout::add_version(int64_t now_us, VersionPointer version) {
   progress_[version->get_number()].send_us = now_us;
-  if (versions_.empty() || version->get_info().moved_share() > 0) {
-    last_move_version_ = version->get_number();
-  }
   versions_.push_back(std::move(version));
   restart_deliveries();
 }
 
 void Rollout::release_versions_before(uint32_t version, int64_t release_us) {
+  CHECK_INVARIANT(progress_.contains(version),
+                  "version {} is to become the oldest, but it was not sent", version);
   release_us_ = release_us;
   std::erase_if(versions_, [&](const auto& other) { return other->get_number() < version; });
   progress_.erase(progress_.begin(), progress_.lower_bound(version));
@@ -65,11 +73,10 @@ void Rollout::handle_report(int64_t now_us, RouterId router) {
       state.newest_version < delivery.newest_version) {
     return;
   }
-  if (delivery.is_urgent && is_reachable(now_us, router)) {
-    delay_samples_us_.push_back(std::abs(now_us - *delivery.first_send_us));
-    if (delay_samples_us_.size() > kDelaySamplesPerRouter * deliveries_.size()) {
-      delay_samples_us_.pop_front();
-    }
+  delay_samples_us_.push_back(
+      std::min(std::abs(now_us - *delivery.first_send_us), config_.timing.epoch_us));
+  if (delay_samples_us_.size() > kDelaySamplesPerRouter * deliveries_.size()) {
+    delay_samples_us_.pop_front();
   }
   delivery.first_send_us.reset();
 }
@@ -78,21 +85,13 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
   if (versions_.empty()) return false;
   const uint32_t oldest_version = versions_.front()->get_number();
   const uint32_t newest_version = versions_.back()->get_number();
-  // Repeats do not wait for a timeout: the slowest router determines how long both owners record.
-  const int64_t report_interval_us = get_report_interval_us(config_.timing);
   bool needs_check = false;
   for (RouterId router = 0; router < deliveries_.size(); ++router) {
     const RouterState& state = routers_.get_state(router);
     Delivery& delivery = deliveries_[router];
     const NodeId destination{Role::kRouter, router};
-    const bool is_urgent =
-        state.oldest_version < last_move_version_ && is_reachable(now_us, router);
-    // A release applies retroactively, so only a table that is about to fill needs it early.
-    const bool repeats_fast =
-        is_urgent && (state.newest_version < last_move_version_ ||
-                      state.record_count >= kUrgentReleaseUtilization * state.record_budget);
-    const int64_t interval_us =
-        report_interval_us / (repeats_fast ? kMoveSendsPerReportInterval : kSendsPerReportInterval);
+    const int64_t interval_us = compute_retry_interval_us(
+        config_.timing, delivery.last_send_us.value_or(0) - delivery.first_send_us.value_or(0));
     if (!routers_.is_reporting(now_us, router) ||
         (state.oldest_version >= oldest_version && state.newest_version >= newest_version)) {
       delivery = {};
@@ -102,7 +101,7 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
                (has_elapsed(now_us, *delivery.last_send_us, interval_us) &&
                 transport_.get_queued_bytes(destination) == 0)) {
       if (!delivery.first_send_us) {
-        delivery = {now_us, now_us, oldest_version, newest_version, repeats_fast};
+        delivery = {now_us, now_us, oldest_version, newest_version};
       }
       delivery.last_send_us = now_us;
       transport_.send_message(destination,
@@ -114,7 +113,7 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
 
 bool Rollout::holds_version(RouterId router, const Version& version) const {
   const uint32_t acknowledged = routers_.get_state(router).newest_version;
-  if (acknowledged >= version.get_number() ||
+  if (acknowledged >= version.get_number() || config_.retired_routers.contains(router) ||
       std::ranges::binary_search(version.get_info().fenced_routers(), router)) {
     return true;
   }
@@ -163,7 +162,9 @@ bool Rollout::is_blocked(int64_t now_us) const {
 }
 
 int64_t Rollout::get_delivery_us() const {
-  if (delay_samples_us_.empty()) return get_acknowledgement_timeout_us(config_.timing) / 4;
+  if (delay_samples_us_.empty()) {
+    return kAssumedDeliveryIntervalCount * get_report_interval_us(config_.timing);
+  }
   std::vector<int64_t> delays_us(delay_samples_us_.begin(), delay_samples_us_.end());
   const auto quantile =
       delays_us.begin() +

@@ -39,7 +39,7 @@ class Rollout {
   // True if the newest version changes the ranges of an unreachable router.
   bool is_blocked(int64_t now_us) const;
 
-  // The time in which nearly all routers acknowledge an assignment that moves ranges.
+  // The time in which nearly all routers acknowledge an assignment.
   int64_t get_delivery_us() const;
 
   const std::vector<VersionPointer>& get_versions() const { return versions_; }
@@ -57,7 +57,6 @@ class Rollout {
     std::optional<int64_t> first_send_us;
     uint32_t oldest_version = 0;
     uint32_t newest_version = 0;
-    bool is_urgent = false;
   };
 
   bool holds_version(RouterId router, const Version& version) const;
@@ -67,8 +66,7 @@ class Rollout {
   const RouterTracker& routers_;
   Transport& transport_;
   std::vector<VersionPointer> versions_;
-  uint32_t last_move_version_ = 0;  // The newest version that moves ranges.
-  int64_t release_us_ = 0;          // Of the last release; 0 before the first one of this term.
+  int64_t release_us_ = 0;  // Of the last release; 0 before the first one of this term.
   std::map<uint32_t, Progress> progress_;
   std::vector<Delivery> deliveries_;  // Indexed by RouterId.
   std::deque<int64_t> delay_samples_us_;

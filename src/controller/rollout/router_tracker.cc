@@ -9,7 +9,8 @@ constexpr int64_t kSchedulingDelayUs = 700 * kMillisecondUs;
 }  // namespace
 
 RouterTracker::RouterTracker(const ControllerConfig& config)
-    : report_timeout_us_(kMaxMissedReportCount * get_report_interval_us(config.timing) +
+    : epoch_us_(config.timing.epoch_us),
+      report_timeout_us_(kMaxMissedReportCount * get_report_interval_us(config.timing) +
                          kSchedulingDelayUs) {
   for (const uint32_t budget : config.record_budgets) states_.push_back({.record_budget = budget});
 }
@@ -35,6 +36,15 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
     state.record_count = report.load().record_count();
     state.record_budget = report.load().record_budget();
     state.retained_share = report.load().retained_share();
+  }
+  return true;
+}
+
+bool RouterTracker::confirms_clock(int64_t now_us) const {
+  for (RouterId router = 0; router < states_.size(); ++router) {
+    if (is_reporting(now_us, router) && std::abs(states_[router].clock_offset_us) >= epoch_us_) {
+      return false;
+    }
   }
   return true;
 }

@@ -14,8 +14,8 @@ struct RouterState {
   int64_t clock_offset_us = 0;  // See pb::RouterStatus.
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
-  uint64_t first_seen_check =
-      0;  // Election::get_started_check() at the incarnation's first report.
+  // Election::get_started_check() at the incarnation's first report.
+  uint64_t first_seen_check = 0;
   uint32_t oldest_version = 0;
   uint32_t newest_version = 0;
   std::vector<uint32_t> hash_key_ids;
@@ -36,7 +36,11 @@ class RouterTracker {
   const RouterState& get_state(RouterId router) const { return states_[router]; }
   bool is_reporting(int64_t now_us, RouterId router) const;
 
+  // True if the clock of every reporting router is within an epoch of this controller's.
+  bool confirms_clock(int64_t now_us) const;
+
  private:
+  int64_t epoch_us_;
   int64_t report_timeout_us_;
   std::vector<RouterState> states_;
 };

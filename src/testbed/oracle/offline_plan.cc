@@ -119,9 +119,10 @@ class OfflineEpoch {
 
   void solve_plan(const Topology& topology, std::span<const Demand> demands) {
     const int64_t limit_us = plan_.assignment.empty() ? kFirstSolveLimitUs : kLaterSolveLimitUs;
-    plan_ = planner_.solve(make_plan_input(planner_, topology, demands, scenario_.record_budgets),
-                           plan_.assignment, make_deadline_check(CLOCK_THREAD_CPUTIME_ID, limit_us),
-                           make_deadline_check(CLOCK_THREAD_CPUTIME_ID, limit_us / 2));
+    plan_ =
+        planner_.solve(make_plan_input(planner_, topology, demands, scenario_.record_budgets),
+                       make_deadline_check(CLOCK_THREAD_CPUTIME_ID, limit_us / 2),
+                       make_deadline_check(CLOCK_THREAD_CPUTIME_ID, limit_us), plan_.assignment);
   }
 
   double count_missing_probes(TimeSpan span) const {

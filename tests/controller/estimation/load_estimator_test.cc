@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "controller/estimation/demand_model.h"
 #include "controller/estimation/flow_conservation.h"
+#include "controller/estimation/table_forecast.h"
 #include "tests/controller/model/model_router.h"
 
 namespace flowstitch::controller {
@@ -57,10 +57,9 @@ TEST_F(LoadEstimatorTest, FollowsStartAndEndOfSurgeWithinTwoReports) {
 
 TEST_F(LoadEstimatorTest, RouteChangeMovesEstimatesBeforeAnyReport) {
   run_seconds(200);
-  estimator_.apply_model_change(now_us_, {{{kContext, 80'000}}},
-                                {{{kContext, 20'000}, {kDetour, 60'000}}});
+  estimator_.apply_route_change({{{kContext, 80'000}}}, {{{kContext, 20'000}, {kDetour, 60'000}}});
   EXPECT_NEAR(get_flow_count(0), kFlowCount / 4, 0.02 * kFlowCount);
-  EXPECT_EQ(get_flow_count(1), 60'000);
+  EXPECT_NEAR(get_flow_count(1), 60'000, 1e-6);
 }
 
 TEST(FlowConservationTest, ScalesTransitContextsToIngressRate) {
@@ -72,15 +71,19 @@ TEST(FlowConservationTest, ScalesTransitContextsToIngressRate) {
   EXPECT_EQ(traffic[3].new_flow_rate, 50);
 }
 
-TEST(DemandModelTest, UniformPriorGivesGravityModel) {
-  const std::vector<Demand> demands = fit_demands({{0, 2, 1}, {0, 3, 1}, {1, 2, 1}, {1, 3, 1}},
-                                                  {{{{kNoRouter, 0, 4}, 90},
-                                                    {{kNoRouter, 1, 4}, 10},
-                                                    {{4, 2, kNoRouter}, 80},
-                                                    {{4, 3, kNoRouter}, 20}}},
-                                                  /*router_count=*/5);
-  EXPECT_NEAR(demands[0].flow_count, 72, 1e-6);
-  EXPECT_NEAR(demands[3].flow_count, 2, 1e-6);
+TEST(TableForecastTest, DividesEachEpochAtTheRelease) {
+  const Timing timing{.clock_error_us = 0, .path_delay_us = 0};
+  const int64_t now_us = timing.get_start_us(1000) + 15 * kSecondUs;
+  const std::vector<TableState> tables = {{now_us, 900, 10'000}};
+  const std::vector<TrafficEstimate> traffic = {{kContext, 6000}};
+  const std::vector<VersionMove> moves = {{.changes = {{kContext, 0.5}}}};
+  const Forecast forecast =
+      forecast_tables({timing, now_us, 10 * kSecondUs, tables, traffic, moves});
+  EXPECT_NEAR(forecast.committed_counts[0].open, 900 + 500, 1e-6);
+  EXPECT_EQ(forecast.committed_counts[0].next, 0);
+  EXPECT_NEAR(forecast.contexts[0].remaining_counts.open, 3500, 1e-6);
+  EXPECT_NEAR(forecast.contexts[0].remaining_counts.next, 6000, 1e-6);
+  EXPECT_NEAR(forecast.contexts[0].move_counts.open, 500, 1e-6);
 }
 
 }  // namespace

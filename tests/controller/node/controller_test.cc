@@ -133,6 +133,63 @@ TEST_F(ControllerTest, LearnsSkewedLoadWithoutPrior) {
   EXPECT_EQ(cluster_->sum_shed_counts(), first_epoch_count);
 }
 
+TEST_F(ControllerTest, ReportsNoUtilizationAndNoAdviceWithoutDemandsAndTraffic) {
+  ControllerConfig config = make_config();
+  config.demands.clear();
+  config.record_budgets[kSource] = 100;
+  start_cluster(config);
+  const pb::ControllerStatus status = cluster_->get_status();
+  EXPECT_EQ(status.versions(0).peak_utilization(), 0);
+  for (const pb::RouterStatus& router : status.routers()) {
+    EXPECT_EQ(router.expected_utilization(), 0);
+    EXPECT_EQ(router.needed_budget(), 0);
+  }
+  EXPECT_EQ(compute_min_coverage(), 1);
+}
+
+TEST_F(ControllerTest, DeliveriesOfTwentySecondsLeaveRoutersReachable) {
+  const ControllerConfig config = make_config();
+  cluster_ = std::make_unique<ModelCluster>(
+      config, config.demands,
+      ModelOptions{.min_delivery_us = 15 * kSecondUs, .max_delivery_us = 20 * kSecondUs});
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  run_without_gaps(1.5);
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+  EXPECT_FALSE(find_version("restore"));
+}
+
+TEST_F(ControllerTest, RolloutsDoNotWaitForRetiredRouter) {
+  ControllerConfig config = make_config();
+  config.retired_routers = {kCore};
+  start_cluster(config);
+  cluster_->set_partitioned(kCoreNode, true);
+  request_hash_key(cluster_->get_etcd(), 2);
+  for (RouterId router = 1; router < kRouterCount; ++router)
+    cluster_->get_router(router).add_hash_key(2);
+  cluster_->run_epochs(1);
+  EXPECT_TRUE(find_version("key_rotation"));
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+}
+
+TEST_F(ControllerTest, FollowsFeedWhoseIncarnationFalls) {
+  cluster_->restart_feed(1000);
+  cluster_->run_epochs(0.1);
+  cluster_->restart_feed(10);
+  cluster_->set_topology(make_config().topology);
+  cluster_->run_epochs(0.3);
+  EXPECT_EQ(find_version("topology").value().feed_incarnation(), 10);
+}
+
+TEST_F(ControllerTest, CutoverFromClockThatWasAheadBlocksNoRelease) {
+  cluster_->set_controller_clock_offset(kSecondUs * 86'400 * 20);
+  cluster_->run_epochs(0.2);
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  cluster_->run_epochs(0.03);
+  cluster_->set_controller_clock_offset(0);
+  cluster_->run_epochs(1);
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+}
+
 TEST_F(ControllerTest, DrainsAndReturnsRouterWithoutGap) {
   request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
   run_without_gaps(0.5);

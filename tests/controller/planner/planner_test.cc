@@ -7,13 +7,7 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr double kTolerance = 1e-5;
-constexpr NetworkShape kHierarchy{
-    .site_count = 4, .chord_count = 1, .plane_count = 3, .edge_router_count = 16};
-constexpr NetworkShape kMesh{.site_count = 12, .chord_count = 4, .max_weight = 3};
-constexpr double kAmpleBudget = 150'000;
-constexpr double kTightBudget = 28'000;  // Below the mean flow count per router.
-
-// Checks `plan` against path enumeration, and against the budgets unless the load is transient.
+// Checks `plan` against path enumeration and the budgets.
 void expect_valid_plan(const TestNetwork& network, const PlanInput& input, const Plan& plan) {
   const PlanEvaluation expected = evaluate_by_enumeration(network, plan.assignment);
   EXPECT_FALSE(expected.has_overlap);
@@ -22,7 +16,6 @@ void expect_valid_plan(const TestNetwork& network, const PlanInput& input, const
   EXPECT_NEAR(plan.evaluation.total_coverage, expected.total_coverage, kTolerance);
   for (size_t router = 0; router < input.routers.size(); ++router) {
     EXPECT_NEAR(plan.evaluation.router_loads[router], expected.router_loads[router], 0.01);
-    if (input.is_load_transient || input.routers[router].mode == RouterMode::kFrozen) continue;
     EXPECT_LE(expected.router_loads[router],
               input.routers[router].record_budget * (1 + kTolerance));
   }
@@ -31,26 +24,6 @@ void expect_valid_plan(const TestNetwork& network, const PlanInput& input, const
   for (const ContextRanges& entry : plan.assignment) {
     EXPECT_EQ(entry.ranges, normalize_ranges(entry.ranges));
   }
-}
-
-RangeAssignment select_router_ranges(RangeAssignment assignment, RouterId router) {
-  std::erase_if(assignment,
-                [&](const ContextRanges& entry) { return entry.context.router != router; });
-  return assignment;
-}
-
-TestNetwork fail_link(TestNetwork network, size_t link_index) {
-  const Link link = network.topology.links[link_index % network.topology.links.size()];
-  connect_routers(network.topology, link.source, link.target, link.weight, false);
-  return network;
-}
-
-// Routers 0 - 1 - 2.
-TestNetwork make_line(std::vector<Demand> demands) {
-  Topology topology = make_unlinked_routers(3);
-  connect_routers(topology, 0, 1, 1);
-  connect_routers(topology, 1, 2, 1);
-  return {topology, std::move(demands)};
 }
 
 TEST(Planner, SpreadsOnePathOverAllOfItsRouters) {
@@ -86,33 +59,17 @@ TEST(Planner, MinCoverageCapTradesMinimumForTotalCoverage) {
   EXPECT_GT(total_gain, 0.02);
 }
 
-TEST(Planner, StaysValidThroughRandomEventsAndRouterModes) {
-  for (uint32_t seed = 0; seed < 40; ++seed) {
+TEST(Planner, IsValidOnRandomNetworksWithExcludedRouters) {
+  for (uint32_t seed = 0; seed < 12; ++seed) {
     SCOPED_TRACE(seed);
-    std::mt19937 random(seed);
-    TestNetwork base = make_network(seed % 2 == 0 ? kHierarchy : kMesh, seed);
-    base.demands.push_back({base.demands[0].source, base.demands[0].source, 500});
-    const double budget = kTightBudget * (1 + seed % 3);
+    TestNetwork network = fail_link(make_network(seed % 2 == 0 ? kHierarchy : kMesh, seed), seed);
+    network.demands.push_back({network.demands[0].source, network.demands[0].source, 500});
     Planner planner;
-    Plan plan = planner.solve(make_plan_input(planner, base, budget));
-    for (int event = 0; event < 5; ++event) {
-      TestNetwork network = fail_link(fail_link(base, random()), event);
-      network.demands[random() % network.demands.size()].flow_count *= 20;
-      PlanInput input = make_plan_input(planner, network, budget);
-      input.is_load_transient = random() % 2 == 0;
-      input.remaining_epoch_share = 0.25 * event;
-      input.rerecorded_flow_share = 0.3;
-      for (RouterCapacity& capacity : input.routers) {
-        capacity.used_record_count = budget * (1 - input.remaining_epoch_share);
-        if (random() % 12 == 0) capacity.mode = static_cast<RouterMode>(1 + random() % 2);
-      }
-      int check_count = 0;
-      plan = planner.solve(input, plan.assignment, [&] { return ++check_count > 100; });
-      expect_valid_plan(network, input, plan);
-      for (const ContextRanges& entry : plan.assignment) {
-        ASSERT_NE(input.routers[entry.context.router].mode, RouterMode::kExcluded);
-      }
-    }
+    PlanInput input = make_plan_input(planner, network, kTightBudget * (1 + seed % 3));
+    input.routers[seed].mode = RouterMode::kExcluded;
+    const Plan plan = planner.solve(input);
+    expect_valid_plan(network, input, plan);
+    for (const ContextRanges& entry : plan.assignment) ASSERT_NE(entry.context.router, seed);
   }
 }
 
@@ -212,72 +169,6 @@ TEST(Planner, EvaluationMatchesEnumerationOnUnplannedRoutes) {
     overlap_count += expected.has_overlap;
   }
   EXPECT_GT(overlap_count, 0);
-}
-
-TEST(Planner, AnotherPlannerMovesAlmostNothingUnderUnchangedLoad) {
-  for (const auto& [shape, budget] : {std::pair(kHierarchy, kAmpleBudget), {kMesh, kTightBudget}}) {
-    Planner planner;
-    const PlanInput input = make_plan_input(planner, make_network(shape, 5), budget);
-    const Plan first = planner.solve(input);
-    const Plan second = Planner().solve(input, first.assignment);
-    EXPECT_LT(second.moved_share, 0.02);
-    EXPECT_GT(second.evaluation.min_coverage, first.evaluation.min_coverage - 0.005);
-  }
-}
-
-TEST(Planner, FrozenRouterKeepsItsRangesInASurge) {
-  for (const auto& [shape, budget] : {std::pair(kHierarchy, kAmpleBudget), {kMesh, kTightBudget}}) {
-    Planner planner;
-    TestNetwork network = make_network(shape, 6);
-    const Plan first = planner.solve(make_plan_input(planner, network, budget));
-    const RouterId frozen = network.demands[0].source;
-    network.demands[0].flow_count += 2 * budget;
-    PlanInput input = make_plan_input(planner, network, budget);
-    input.routers[frozen].mode = RouterMode::kFrozen;
-    const Plan second = planner.solve(input, first.assignment);
-    expect_valid_plan(network, input, second);
-    EXPECT_GT(second.moved_share, 0);
-    EXPECT_EQ(select_router_ranges(second.assignment, frozen),
-              select_router_ranges(first.assignment, frozen));
-  }
-}
-
-TEST(Planner, DrainingAnyOneRouterOfAHierarchyKeepsFullCoverage) {
-  Planner planner;
-  const TestNetwork network = make_network(kHierarchy, 7);
-  const PlanInput base_input = make_plan_input(planner, network, 2 * kAmpleBudget);
-  const Plan first = planner.solve(base_input);
-  for (RouterId router = 0; router < base_input.routers.size(); ++router) {
-    PlanInput input = base_input;
-    input.routers[router].mode = RouterMode::kExcluded;
-    const Plan plan = planner.solve(input, first.assignment);
-    expect_valid_plan(network, input, plan);
-    EXPECT_EQ(plan.evaluation.min_coverage, 1) << router;
-    EXPECT_TRUE(select_router_ranges(plan.assignment, router).empty());
-  }
-}
-
-TEST(Planner, MovesLoadAwayFromATableThatIsAlreadyFull) {
-  Planner planner;
-  PlanInput input = make_plan_input(planner, make_line({{0, 2, 150}}), 100);
-  const Plan first = planner.solve(input);
-  input.remaining_epoch_share = 0.5;
-  input.routers[1].used_record_count = 95;
-  ASSERT_GT(planner.evaluate(input, first.assignment).peak_open_epoch_utilization, 1.1);
-  const Plan second = planner.solve(input, first.assignment);
-  EXPECT_LE(second.evaluation.peak_open_epoch_utilization, 1);
-  EXPECT_EQ(second.evaluation.min_coverage, 1);
-}
-
-TEST(Planner, TransientOverloadKeepsEveryHashAssigned) {
-  Planner planner;
-  const Plan first = planner.solve(make_plan_input(planner, make_line({{0, 2, 150}}), 100));
-  PlanInput input = make_plan_input(planner, make_line({{0, 2, 450}}), 100);
-  input.is_load_transient = true;
-  const Plan second = planner.solve(input, first.assignment);
-  EXPECT_EQ(second.evaluation.min_coverage, 1);
-  EXPECT_NEAR(second.evaluation.peak_utilization, 1.5, 0.01);
-  EXPECT_EQ(second.limiting_routers.size(), 3);
 }
 
 TEST(Planner, CoversEverythingBeforeAnyLoadIsKnown) {

@@ -90,6 +90,26 @@ inline TestNetwork make_network(const NetworkShape& shape, uint32_t seed) {
                                          total_flow_count, random)};
 }
 
+inline constexpr NetworkShape kHierarchy{
+    .site_count = 4, .chord_count = 1, .plane_count = 3, .edge_router_count = 16};
+inline constexpr NetworkShape kMesh{.site_count = 12, .chord_count = 4, .max_weight = 3};
+inline constexpr double kAmpleBudget = 150'000;
+inline constexpr double kTightBudget = 28'000;  // Below the mean flow count per router.
+
+inline TestNetwork fail_link(TestNetwork network, size_t link_index) {
+  const Link link = network.topology.links[link_index % network.topology.links.size()];
+  connect_routers(network.topology, link.source, link.target, link.weight, false);
+  return network;
+}
+
+// Routers 0 - 1 - 2.
+inline TestNetwork make_line(std::vector<Demand> demands) {
+  Topology topology = make_unlinked_routers(3);
+  connect_routers(topology, 0, 1, 1);
+  connect_routers(topology, 1, 2, 1);
+  return {topology, std::move(demands)};
+}
+
 inline PlanInput make_plan_input(Planner& planner, const TestNetwork& network, double budget) {
   return {.topology = network.topology,
           .edge_routers = list_edge_routers(network.demands),

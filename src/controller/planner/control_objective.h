@@ -1,0 +1,75 @@
+// The one figure that the controller minimizes: the flows that it expects to miss in the open epoch
+// and the next, plus penalties for extra records and for the worst path. See docs/controller.md.
+#pragma once
+
+#include <vector>
+
+#include "controller/planner/path_sample.h"
+#include "controller/planner/router_cost.h"
+
+namespace flowstitch::controller {
+
+struct PlanAssessment {
+  double cost = 0;  // The objective, as a share of one epoch's flows.
+  // For a whole epoch at the present rates. Here, both coverage figures deduct shedding.
+  PlanEvaluation evaluation;
+  bool has_overflow = false;  // Some table is forecast to exceed its budget in either epoch.
+  double moved_share = 0;     // The flows in hashes that their context does not record yet.
+};
+
+// What a plan adds to one table after the release.
+struct TableLoad {
+  EpochCounts record_counts;  // By the measured loads, duplicates included.
+  EpochCounts flow_counts;    // The flows that only these records hold, by the traffic matrix.
+
+  void add_load(const TableLoad& other, double factor) {
+    record_counts += other.record_counts * factor;
+    flow_counts += other.flow_counts * factor;
+  }
+};
+
+class ControlObjective {
+ public:
+  // `held` is the union of the unreleased versions, and `model_counts` has the traffic matrix's
+  // flows on each routed context. All arguments but `held` must outlive this object.
+  ControlObjective(const PlanningProblem& problem, const Forecast& forecast,
+                   const RangeAssignment& held, std::span<const double> model_counts,
+                   const PathSample& paths);
+
+  PlanAssessment assess_ranges(const RangesByContext& ranges) const;
+
+  // `moved_width` is the part of `width` that the context does not hold yet.
+  TableLoad compute_context_load(ContextId id, double width, double moved_width) const;
+  // The expected number of flows that the router keeps, weighted by epoch.
+  double compute_retained_count(RouterId router, const TableLoad& load) const;
+  double compute_move_cost(ContextId id, double moved_width) const {
+    return costs_.extra_record_cost * moved_width * costs_.contexts[id].get_extra_record_count();
+  }
+
+  const PlanningProblem& get_problem() const { return problem_; }
+  const CostModel& get_cost_model() const { return costs_; }
+  const RangesByContext& get_held_ranges() const { return held_ranges_; }
+  double get_flow_count() const { return flow_count_; }
+
+ private:
+  PlanEvaluation evaluate_steady_epoch(const RangesByContext& ranges,
+                                       const SliceMasks& masks) const;
+  double compute_unowned_share(const RangesByContext& ranges) const;
+
+  const PlanningProblem& problem_;
+  const Forecast& forecast_;
+  std::span<const double> model_counts_;
+  const PathSample& paths_;
+  CostModel costs_;
+  RangesByContext held_ranges_;
+  double flow_count_ = 0;         // In one epoch, by the traffic matrix.
+  double unplanned_flow_share_;   // Discarded, on a detour or rerouted.
+  EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the release.
+};
+
+// The share of its flows that each routed context records, if tables shed what exceeds the budget.
+// Flows that enter and leave at an excluded router count as recorded, because no plan affects them.
+std::vector<double> deduct_shedding(const PlanningProblem& problem, std::vector<double> widths,
+                                    std::span<const double> router_loads);
+
+}  // namespace flowstitch::controller

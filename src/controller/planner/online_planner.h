@@ -1,0 +1,68 @@
+// Plans for a running cluster: it starts from the ranges in force and minimizes ControlObjective.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "controller/planner/control_objective.h"
+#include "controller/planner/route_cache.h"
+
+namespace flowstitch::controller {
+
+struct ControlInput {
+  PlanInput network;  // With the topology of the last OnlinePlanner::set_topology call.
+  Forecast forecast;
+  const RangeAssignment& current;
+  const RangeAssignment& held;                // The union of the unreleased versions.
+  const RangeAssignment* fallback = nullptr;  // An earlier plan for the same routes.
+};
+
+struct AssessedPlan {
+  RangeAssignment assignment;
+  PlanAssessment assessment;
+};
+
+struct PlanImprovement {
+  AssessedPlan plan;
+  PlanAssessment current;  // Of ControlInput::current, by the same traffic matrix.
+  double search_gain = 0;  // What the slice search saved against its start.
+};
+
+// Starts the time limit of one stage of a solve. Its result may be empty.
+using StageTimer = std::function<DeadlineCheck()>;
+
+// It reads no clock, and it is not thread-safe. Throws InputError on an invalid input.
+class OnlinePlanner {
+ public:
+  OnlinePlanner(const PlannerOptions& options, size_t router_count,
+                std::vector<RouterId> edge_routers, std::span<const Demand> prior_demands);
+
+  // Must precede all other calls.
+  void set_topology(const Topology& topology);
+  void fit_traffic(std::span<const ContextLoad> loads);
+  // The traffic matrix on the present routes, ascending by Context::pack().
+  std::vector<ContextLoad> list_model_loads() const;
+
+  // A level plan that covers every walk, for traffic of which nothing is known.
+  RangeAssignment plan_unknown_traffic(PlanInput network);
+  PlanAssessment assess_current_plan(const ControlInput& input);
+  // The result obeys the router modes, and overlaps only if the options allow it. It may therefore
+  // cost more than the current plan.
+  PlanImprovement improve_plan(const ControlInput& input, const StageTimer& start_stage);
+
+ private:
+  const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
+  void update_model();
+
+  PlannerOptions options_;
+  std::vector<RouterId> edge_routers_;
+  RouteCache routes_;
+  TrafficMatrix matrix_;
+  std::vector<double> model_counts_;
+  PathSample paths_;
+  RangeAssignment last_search_result_;  // The next search continues from it if it is still better.
+  uint32_t solve_count_ = 0;
+};
+
+}  // namespace flowstitch::controller

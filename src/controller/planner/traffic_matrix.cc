@@ -1,0 +1,123 @@
+#include "controller/planner/traffic_matrix.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+
+#include "controller/planner/route_cache.h"
+#include "controller/planner/tuning.h"
+
+namespace flowstitch::controller {
+namespace {
+
+#define kFitIterationCount TUNE("FIT", 3)
+// Scaling cannot raise a zero, so each fit mixes in the prior, in which every pair has some flows.
+constexpr float kPriorWeight = 0.05F;
+constexpr float kMinPriorCount = 0.01F;
+
+}  // namespace
+
+TrafficMatrix::TrafficMatrix(size_t router_count, std::span<const Demand> prior)
+    : router_count_(router_count), flow_counts_(router_count * router_count) {
+  for (const auto& [source, target, flow_count] : prior) {
+    flow_counts_[target * router_count + source] += static_cast<float>(flow_count);
+  }
+  prior_counts_ = flow_counts_;
+  for (float& count : prior_counts_) count += kMinPriorCount;
+}
+
+// One round of iterative proportional fitting.
+void TrafficMatrix::scale_to_totals(const RouterTotals& totals, std::vector<float>& matrix) const {
+  const auto divide_counts = [](double total, double sum) {
+    return static_cast<float>(sum > 0 ? total / sum : 0);
+  };
+  std::vector<double> ingress_sums(router_count_);
+  for (size_t target = 0; target < router_count_; ++target) {
+    const std::span counts = std::span(matrix).subspan(target * router_count_, router_count_);
+    const float factor = divide_counts(totals.egress_counts[target],
+                                       std::accumulate(counts.begin(), counts.end(), 0.0));
+    for (size_t source = 0; source < router_count_; ++source) {
+      counts[source] *= factor;
+      ingress_sums[source] += counts[source];
+    }
+  }
+  std::vector<float> factors(router_count_);
+  std::ranges::transform(totals.ingress_counts, ingress_sums, factors.begin(), divide_counts);
+  for (size_t target = 0; target < router_count_; ++target) {
+    for (size_t source = 0; source < router_count_; ++source) {
+      matrix[target * router_count_ + source] *= factors[source];
+    }
+  }
+}
+
+// Multiplies each pair by the geometric mean, over its paths, of measured to modelled load.
+void TrafficMatrix::scale_to_loads(const ContextGraph& graph,
+                                   std::span<const double> measured_counts) {
+  std::vector<double> log_ratios = route_flows(graph);
+  for (ContextId id = 0; id < log_ratios.size(); ++id) {
+    log_ratios[id] = std::log((measured_counts[id] + 1) / (log_ratios[id] + 1));
+  }
+  // Sums over all paths from a vertex to the target.
+  struct PathSums {
+    double path_count = 0;
+    double context_count = 0;
+    double log_ratio = 0;
+  };
+  std::vector<PathSums> sums(graph.get_vertex_count());
+  for (const RouterId target : graph.get_endpoints().edge_routers) {
+    std::ranges::fill(sums, PathSums());
+    sums[graph.get_egress_vertex(target)].path_count = 1;
+    for (const ContextId id : graph.get_contexts_toward(target)) {
+      const PathSums head = sums[graph.get_arc(id).head];
+      PathSums& tail = sums[graph.get_arc(id).tail];
+      tail.path_count += head.path_count;
+      tail.context_count += head.context_count + head.path_count;
+      tail.log_ratio += head.log_ratio + head.path_count * log_ratios[id];
+    }
+    for (const RouterId source : graph.get_endpoints().edge_routers) {
+      const PathSums& pair = sums[graph.get_ingress_vertex(source)];
+      if (pair.path_count == 0) continue;
+      flow_counts_[target * router_count_ + source] *=
+          std::exp(static_cast<float>(pair.log_ratio / pair.context_count));
+    }
+  }
+}
+
+void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double> measured_counts) {
+  RouterTotals totals{std::vector<double>(router_count_), std::vector<double>(router_count_)};
+  for (ContextId id = 0; id < measured_counts.size(); ++id) {
+    const auto [previous, router, next] = graph.get_context(id);
+    if (previous == kNoRouter) totals.ingress_counts[router] += measured_counts[id];
+    if (next == kNoRouter) totals.egress_counts[router] += measured_counts[id];
+  }
+  // An idle router's estimate decays without reaching 0, and scaling it up again would overflow.
+  for (std::vector<double>* counts : {&totals.ingress_counts, &totals.egress_counts}) {
+    std::ranges::replace_if(
+        *counts, [](double count) { return count < kMinPriorCount; }, 0);
+  }
+  std::vector<float> scaled_prior = prior_counts_;
+  scale_to_totals(totals, scaled_prior);
+  for (size_t pair = 0; pair < flow_counts_.size(); ++pair) {
+    flow_counts_[pair] += kPriorWeight * (scaled_prior[pair] - flow_counts_[pair]);
+  }
+  scale_to_totals(totals, flow_counts_);
+  for (int iteration = 0; iteration < kFitIterationCount; ++iteration) {
+    scale_to_loads(graph, measured_counts);
+    scale_to_totals(totals, flow_counts_);
+  }
+}
+
+std::vector<double> TrafficMatrix::route_flows(const ContextGraph& graph) const {
+  std::vector<double> vertex_counts(graph.get_vertex_count());
+  std::vector<double> context_counts(graph.get_routed_count());
+  for (const RouterId target : graph.get_endpoints().edge_routers) {
+    std::ranges::fill(vertex_counts, 0);
+    for (const RouterId source : graph.get_endpoints().edge_routers) {
+      vertex_counts[graph.get_ingress_vertex(source)] = get_flow_count(source, target);
+    }
+    add_flows_toward(graph, target, vertex_counts, context_counts);
+  }
+  return context_counts;
+}
+
+}  // namespace flowstitch::controller
