@@ -9,6 +9,22 @@ namespace {
 // From this many selected rows in a block, decoding a whole dictionary once beats random access.
 constexpr size_t kMinRowCountForFullDecoding = kBlockSize / 8;
 
+// `runs` marks the first row of each run, and `rows` is not empty.
+void read_run_indexes(RankBitmap runs, RowSelection rows, uint64_t* output) {
+  if (rows.back() - rows.front() >= rows.size()) {
+    for (const uint32_t row : rows) *output++ = runs.get_rank(row + 1) - 1;
+    return;
+  }
+  uint64_t run_index = uint64_t{runs.get_rank(rows.front())} - 1;
+  for (uint32_t row = rows.front(), end = rows.back() + 1; row < end;) {
+    uint64_t bits = runs.get_word(row / 64) >> row % 64;
+    for (const uint32_t word_end = std::min(end, row / 64 * 64 + 64); row < word_end; ++row) {
+      *output++ = run_index += bits & 1;
+      bits >>= 1;
+    }
+  }
+}
+
 }  // namespace
 
 MergedBatch::MergedBatch(std::string_view batch_bytes, const SectionReader& overlay_file,
@@ -52,20 +68,14 @@ void MergedBatch::read_column(BatchColumn column, RowSelection rows, uint64_t* o
 
 void MergedBatch::read_address_indexes(Endpoint endpoint, RowSelection rows,
                                        uint64_t* output) const {
+  if (rows.empty()) return;
+  const uint64_t last_index = get_dictionary(endpoint).get_size() - 1;
   if (endpoint == Endpoint::kSource) {
-    const RankBitmap runs = reader_.get_source_runs();
-    if (!rows.empty() && rows.back() - rows.front() < rows.size()) {
-      uint64_t source_index = uint64_t{runs.get_rank(rows.front())} - 1;
-      std::ranges::transform(rows, output,
-                             [&](uint32_t row) { return source_index += runs.get_bit(row); });
-    } else {
-      std::ranges::transform(rows, output,
-                             [&](uint32_t row) { return runs.get_rank(row + 1) - 1; });
-    }
+    read_run_indexes(reader_.get_source_runs(), rows, output);
+    if (output[0] <= last_index && output[rows.size() - 1] <= last_index) return;  // They ascend.
   } else {
     reader_.get_column(BatchColumn::kDestinationIndex).read_selection(rows, output);
   }
-  const uint64_t last_index = get_dictionary(endpoint).get_size() - 1;
   for (uint64_t& index : std::span(output, rows.size())) index = std::min(index, last_index);
 }
 

@@ -6,22 +6,34 @@
 #include "common/base/invariant.h"
 
 namespace flowstitch::collector {
+namespace {
+
+// Multiplicative hashing: the upper bits of the product depend on all bits of the value.
+constexpr uint64_t kBucketHashMultiplier = 0x9E3779B97F4A7C15;
+constexpr int kBucketShift = 64 - std::countr_zero(kBucketCount);
+
+void read_key_codes(FieldReader& reader, const KeyField& key, RowSelection rows,
+                    ValueBlock& codes) {
+  if (is_address_field(key.field)) return reader.read_address_hashes(key, rows, codes);
+  reader.read_key_values(key, rows, codes);
+}
+
+}  // namespace
 
 void read_buckets(FieldReader& reader, std::span<const KeyField> keys, uint64_t hash_seed,
                   RowSelection rows, ValueBlock& buckets) {
-  std::fill_n(buckets.begin(), rows.size(), keys.empty() ? 0 : hash_seed);
-  for (const KeyField& key : keys) {
-    ValueBlock values;
-    if (is_address_field(key.field)) {
-      reader.read_address_hashes(key, rows, values);
-    } else {
-      reader.read_key_values(key, rows, values);
-    }
-    const uint64_t mask = &key == &keys.back() ? kBucketCount - 1 : UINT64_MAX;
-    for (size_t index = 0; index < rows.size(); ++index) {
-      buckets[index] = mix_hash(buckets[index], values[index]) & mask;
+  if (keys.empty()) return buckets.fill(0);
+  const std::span<uint64_t> hashes(buckets.data(), rows.size());
+  read_key_codes(reader, keys[0], rows, buckets);
+  for (const KeyField& key : keys.subspan(1)) {
+    ValueBlock codes;
+    read_key_codes(reader, key, rows, codes);
+    for (size_t index = 0; index < hashes.size(); ++index) {
+      hashes[index] =
+          std::rotl((hashes[index] ^ hash_seed) * kBucketHashMultiplier, 32) + codes[index];
     }
   }
+  for (uint64_t& hash : hashes) hash = (hash ^ hash_seed) * kBucketHashMultiplier >> kBucketShift;
 }
 
 BucketSet::BucketSet(std::string_view bytes) : bits_(bytes) {
