@@ -48,7 +48,14 @@ def test_controller_follows_a_new_feed_with_an_earlier_clock(tmp_path):
     etcd_option = f"--config-file={config_path.parent}/nodes/etcd-0/etcd.yaml"
     commands = {
         "etcd": ["env", f"--chdir={tmp_path}", "etcd", etcd_option],
-        "controller": [PROGRAM, "controller", "--index=0", "--config", config_path],
+        "controller": [
+            PROGRAM,
+            "controller",
+            "--index=0",
+            "--config",
+            config_path,
+            f"--data-directory={tmp_path}/controller",
+        ],
     }
     with ExitStack() as stack:
         for name, command in commands.items():

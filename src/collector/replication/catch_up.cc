@@ -20,6 +20,12 @@ void CatchUp::restart_sessions() {
 
 void CatchUp::add_lost_epoch(Epoch epoch) { add_sessions(loss_sessions_, epoch, epoch); }
 
+void CatchUp::add_reopened_epochs(Epoch end) {
+  reopening_us_ = store_.get_elapsed_us();
+  first_epoch_after_reopening_ = kLastEpoch + 1;  // Until the next set_time.
+  add_sessions(reopening_sessions_, kFirstTimedEpoch, end - 1);
+}
+
 void CatchUp::add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch last) {
   for (const ReplicaIndex peer : peers_.get_peers()) {
     sessions.emplace_back(SyncScope{SyncMode::kCatchUp, peer, first, last}, timing_, store_,
@@ -54,28 +60,34 @@ void CatchUp::check_witness() {
 // No replica acknowledges an object before its epoch begins, apart from fences. The start time is
 // derived from the present one, so that a clock that was wrong at the start has no lasting effect.
 void CatchUp::set_time(int64_t now_us) {
-  const int64_t uptime_us = store_.get_elapsed_us() - start_us_;
-  const bool is_held = !witness_ && uptime_us < get_startup_hold_us(timing_);
-  const int64_t start_us = std::max<int64_t>(now_us - uptime_us, 0);
-  first_own_epoch_ =
-      (is_held ? kLastEpoch : timing_.get_epoch(start_us + 2 * timing_.get_guard_us())) + 1;
+  const int64_t elapsed_us = store_.get_elapsed_us();
+  const auto get_first_epoch_after = [&](int64_t event_us) {
+    const int64_t time_us = std::max<int64_t>(now_us - (elapsed_us - event_us), 0);
+    return timing_.get_epoch(time_us + 2 * timing_.get_guard_us()) + 1;
+  };
+  const bool is_held = !witness_ && elapsed_us - start_us_ < get_startup_hold_us(timing_);
+  first_own_epoch_ = is_held ? kLastEpoch + 1 : get_first_epoch_after(start_us_);
+  first_epoch_after_reopening_ = get_first_epoch_after(reopening_us_);
 }
 
 void CatchUp::advance_sessions(int64_t now_us) {
   check_witness();
   size_t finished_count = 0;
-  for (std::list<SyncSession>* sessions : {&startup_sessions_, &loss_sessions_}) {
+  for (std::list<SyncSession>* sessions :
+       {&startup_sessions_, &loss_sessions_, &reopening_sessions_}) {
     finished_count += sessions->remove_if(std::mem_fn(&SyncSession::is_finished));
     for (SyncSession& session : *sessions) session.advance_sync(now_us);
   }
-  if (finished_count > 0 && startup_sessions_.empty() && loss_sessions_.empty()) {
+  if (finished_count > 0 && startup_sessions_.empty() && loss_sessions_.empty() &&
+      reopening_sessions_.empty()) {
     log_info("caught up with both replicas");
   }
 }
 
 void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply) {
   check_witness();
-  for (std::list<SyncSession>* sessions : {&startup_sessions_, &loss_sessions_}) {
+  for (std::list<SyncSession>* sessions :
+       {&startup_sessions_, &loss_sessions_, &reopening_sessions_}) {
     for (SyncSession& session : *sessions) session.handle_reply(now_us, peer_incarnation, reply);
   }
 }
@@ -96,6 +108,10 @@ EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) co
   }
   for (const SyncSession& session : loss_sessions_) {
     pending_epochs = unite_ranges(pending_epochs, list_epochs(session, kLastEpoch + 1));
+  }
+  for (const SyncSession& session : reopening_sessions_) {
+    pending_epochs =
+        unite_ranges(pending_epochs, list_epochs(session, first_epoch_after_reopening_));
   }
   return pending_epochs;
 }

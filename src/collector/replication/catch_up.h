@@ -23,6 +23,8 @@ class CatchUp {
   // Forgets all progress.
   void restart_sessions();
   void add_lost_epoch(Epoch epoch);
+  // Retention accepts the timed epochs before `end` again, after it had deleted them.
+  void add_reopened_epochs(Epoch end);
   void accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
                        EpochIntervals unproven_epochs);
   // Determines which epochs began before this process. `now_us` is the latest credible time.
@@ -46,6 +48,9 @@ class CatchUp {
   Epoch first_own_epoch_ = kLastEpoch + 1;
   std::list<SyncSession> startup_sessions_;
   std::list<SyncSession> loss_sessions_;
+  std::list<SyncSession> reopening_sessions_;
+  int64_t reopening_us_ = 0;  // On the store's clock.
+  Epoch first_epoch_after_reopening_ = kLastEpoch + 1;
   std::optional<ReplicaIndex> witness_;
   uint64_t witness_incarnation_ = 0;
   EpochIntervals unproven_epochs_;

@@ -95,6 +95,7 @@ void Replica::add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoc
 
 bool Replica::is_caught_up(Epoch first, Epoch last) const {
   return !handover_ && store_.get_loss_count() == handled_loss_count_ &&
+         store_.get_first_retained_epoch() >= handled_first_retained_epoch_ &&
          !catch_up_.has_pending_epoch(first, last);
 }
 
@@ -111,8 +112,11 @@ void Replica::update_shared_state(int64_t now_us) {
 }
 
 // Losing an object is a partial wipe: earlier acknowledgements no longer count, and the epoch needs
-// another catch-up.
+// another catch-up. So do deleted epochs that retention accepts again.
 void Replica::handle_losses() {
+  const Epoch former_first =
+      std::exchange(handled_first_retained_epoch_, store_.get_first_retained_epoch());
+  if (handled_first_retained_epoch_ < former_first) catch_up_.add_reopened_epochs(former_first);
   const uint64_t loss_count = store_.get_loss_count();
   if (std::exchange(handled_loss_count_, loss_count) == loss_count) return;
   peers_.raise_own_incarnation(peers_.get_own_incarnation() + 1);

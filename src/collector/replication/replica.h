@@ -114,6 +114,7 @@ class Replica final : public StateMachine {
   std::function<void()> handle_handover_end_;
 
   uint64_t handled_loss_count_ = 0;
+  Epoch handled_first_retained_epoch_ = store_.get_first_retained_epoch();
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;

@@ -42,6 +42,24 @@ Epoch RetentionPolicy::get_first_recent_epoch(const ShardClock& clock) const {
   return std::max(clock.open_epoch, kFirstTimedEpoch + retained_count) - retained_count;
 }
 
+// After a forward step, the last epochs before the step stay protected for their usual time.
+Epoch RetentionPolicy::find_first_protected_epoch(const ShardClock& clock) {
+  const int64_t elapsed_us = store_.get_elapsed_us();
+  const auto count_epochs_since = [&](int64_t time_us) {
+    return timing_.get_epoch(elapsed_us - time_us);
+  };
+  std::erase_if(recent_open_epochs_, [&](const auto& entry) {
+    return count_epochs_since(entry.first) > kProtectedEpochCount;
+  });
+  recent_open_epochs_[elapsed_us] = clock.open_epoch;
+  Epoch open_epoch = clock.open_epoch;
+  for (const auto& [time_us, epoch] : recent_open_epochs_) {
+    const Epoch expected_epoch = epoch + count_epochs_since(time_us);
+    if (expected_epoch + 1 < clock.open_epoch) open_epoch = std::min(open_epoch, expected_epoch);
+  }
+  return std::max(open_epoch, kFirstTimedEpoch) - kProtectedEpochCount;
+}
+
 void RetentionPolicy::reopen_present_epochs(const ShardClock& clock) {
   if (!clock.is_confirmed || !hides_present(first_unexpired_epoch_, clock.open_epoch)) return;
   log_warning(
@@ -80,8 +98,7 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock,
     return std::ranges::lower_bound(epochs, epoch, {}, &EpochUsage::epoch);
   };
   auto past = epochs.begin();
-  const auto past_end =
-      find_epoch(std::max(clock.open_epoch, kFirstTimedEpoch) - kProtectedEpochCount);
+  const auto past_end = find_epoch(find_first_protected_epoch(clock));
   auto future = clock.is_confirmed ? find_epoch(get_first_future_epoch(clock)) : epochs.end();
   const uint64_t expiry_bytes = max_bytes_ - max_bytes_ / 100 * kExpiryMarginPercent;
   const int64_t protected_us = static_cast<int64_t>(kProtectedEpochCount) * timing_.epoch_us;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 
 #include "collector/replication/local_store.h"
 
@@ -45,6 +46,7 @@ class RetentionPolicy {
 
  private:
   Epoch get_first_recent_epoch(const ShardClock& clock) const;
+  Epoch find_first_protected_epoch(const ShardClock& clock);
   void reopen_present_epochs(const ShardClock& clock);
   void apply_age_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
   void apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
@@ -56,6 +58,7 @@ class RetentionPolicy {
   LocalStore& store_;
   std::atomic<Epoch> first_unexpired_epoch_;
   std::atomic<uint64_t> early_deletion_count_ = 0;
+  std::map<int64_t, Epoch> recent_open_epochs_;  // By the store's clock.
 };
 
 }  // namespace flowstitch::collector

@@ -53,6 +53,29 @@ TEST_F(ClockStepTest, AReplicaWithAMarkerInTheFutureRefillsItself) {
   EXPECT_EQ(read_quorum(0), expected);
 }
 
+TEST_F(ClockStepTest, AForwardStepDoesNotExposeTheLastEpochsToTheSizeLimit) {
+  start_all_replicas({.retention_bytes = 1});
+  const Contents expected = save_open_epoch();
+  now_us_ += kClockStepUs;
+  run_for(kTiming.epoch_us);
+  now_us_ -= kClockStepUs;
+  EXPECT_EQ(read_quorum(0), expected);
+}
+
+TEST_F(ClockStepTest, AReplicaConfirmsReopenedEpochsOnlyAfterACatchUp) {
+  upload_epochs(kEpoch - 9, kEpoch);
+  start_replica(0, {.retention_bytes = 1});
+  run_for(kSecondUs / 10);
+  start_replica(0);
+  run_for(kSecondUs / 10);
+  stop_replica(2);
+  now_us_ -= kClockStepUs;
+  run_for(kTiming.epoch_us);
+  now_us_ += kClockStepUs;
+  EXPECT_NE(get_read_error(1, kEpoch - 9, kEpoch - 9), "");
+  EXPECT_EQ(get_read_error(1, kEpoch, kEpoch), "");
+}
+
 TEST_F(ClockStepTest, OnlyAMajorityOfClocksReopensDeletedEpochsAndTheGapIsRemembered) {
   upload_epochs(kEpoch - 9, kEpoch);
   start_all_replicas({.retention_bytes = 1});
