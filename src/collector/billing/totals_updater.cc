@@ -38,7 +38,8 @@ void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
     try {
       totals = compute_totals(epoch, table, header);
     } catch (const UnavailableError&) {
-      // Statements show this epoch as missing, or with the coverage of its earlier totals.
+      // Statements can show an epoch as missing, but must not present outdated totals as current.
+      if (header != nullptr) throw;
       store_.read_totals({epoch, epoch});  // Throws if the whole shard is unavailable.
     }
     if (totals) store_.write_totals(*totals, saved.next_sequence);
@@ -108,7 +109,7 @@ bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table, pb::EpochT
     totals.set_measured_flow_coverage(*coverage.measured_flow_coverage);
   }
   if (coverage.byte_coverage) totals.set_byte_coverage(*coverage.byte_coverage);
-  totals.set_awaits_byte_coverage(!coverage.byte_coverage && age_us < kReportDeadlineUs);
+  totals.set_awaits_byte_coverage(coverage.awaits_byte_coverage);
   const std::vector<MergedEpochPointer> flows = merge_service_.read_epochs(epoch, epoch);
   if (!flows.empty()) add_prefix_totals(*flows.front(), table, totals);
   return !flows.empty();

@@ -21,8 +21,8 @@ class TotalsUpdater {
       : context_(context), coverage_(coverage), merge_service_(merge_service), store_(store) {}
 
   // Recomputes the outdated totals of `range`, newest first, until `should_stop` returns true.
-  // Skips an epoch that is unavailable. `range` must have ended and lie within one day. Changes the
-  // time of `table`.
+  // Skips an unavailable epoch that has no totals. `range` must have ended and lie within one day.
+  // Changes the time of `table`.
   void update_totals(const EpochRange& range, AccountTable& table,
                      const std::function<bool()>& should_stop);
 

@@ -124,7 +124,9 @@ TEST_F(BillingTest, WeightsMeasuredCoverageByTraffic) {
   const std::vector<std::string> columns{"measured_flow_coverage", "byte_coverage",
                                          "unmeasured_epoch_count"};
   add_flows(0, 300);
+  coverage_.awaits_byte_coverage = true;
   EXPECT_EQ(read_columns(columns), "null,null,1\n");
+  coverage_.awaits_byte_coverage = false;
   coverage_.measured_flow_coverage = coverage_.byte_coverage = 1;
   EXPECT_EQ(read_columns(columns), "1.0,1.0,0\n");
   add_flows(1, 100);
