@@ -28,5 +28,29 @@ A per-epoch log of exported counters solves both with one subtraction, for 24 by
 epoch is open. It is written before the send, because a duplicate breaks billing and a hole of one
 message does not.
 
-The encoder is ours (two fixed templates, one field list) rather than libfixbuf, which was not measured:
-it would load GLib into every router process, as everything is one program.
+## libfixbuf
+
+The encoder was first written by hand because libfixbuf would have loaded GLib into every router. Once routers
+had their own executable, commit a75d48c implemented the same encoder with libfixbuf 2.4.1. Its last message
+was identical to ours, byte for byte. Three runs on a loaded 2-core machine, with g++ -O2 and 15% IPv6 flows:
+
+| Encoder | CPU per flow, ns |
+|---|--:|
+| Ours | 8.8, 9.3, 9.2 |
+| libfixbuf | 279, 213, 187 |
+
+At the design target of 2.5 million flows per second, the export's one thread has 400 ns per flow to
+receive, decode, log and send. libfixbuf alone would take 47% to 70% of that, so ours stays. Sorting the rows by IP version
+would save libfixbuf some template switches, and was not tried.
+
+## Receivers
+
+nfcapd reported a sequence failure at each template refresh. RFC 7011 counts options records in the sequence
+number, and so did we, but nfdump's `ipfix.c` counts only flow records. Counting as nfdump does would mislead
+conforming receivers instead. The options record existed only because Akvorado drops flows without a sampling rate,
+and its decoder also reads `samplingInterval` from a data record. So each record now has that field, in one byte, and
+both ways of counting agree.
+
+Akvorado also drops a flow if neither interface index has metadata, or if both are 0 (`outlet/core/enricher.go`). Its default
+provider is SNMP, so no choice of indexes can satisfy it. `export --akvorado-config` prints a static provider. That
+output was checked against Akvorado's source at commit 5d938cbd, but not against a running Akvorado.
