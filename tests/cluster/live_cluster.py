@@ -15,6 +15,7 @@ from live_network import (
     CLIENT_ADDRESS,
     FRR_DIRECTORY,
     MANAGEMENT_ADDRESS,
+    OSPF_LINKS,
     ROUTER_IDS,
     SERVER_ADDRESS,
     LiveNetwork,
@@ -30,21 +31,21 @@ requires_namespaces = pytest.mark.skipif(
 )
 
 
-def get_current_epoch():
-    return int(time.time() // EPOCH_SECONDS)
-
-
 def is_complete(report):
     return report["is_final"] and report["is_history_complete"]
 
 
 class LiveCluster:
-    def __init__(self, network, directory):
+    def __init__(self, network, directory, epoch_seconds):
+        self.epoch_seconds = epoch_seconds
         self.network = network
         self.directory = directory
         self.config_option = f"--config={directory}/deployment/deployment.toml"
         self.processes = {}
         self.commands = {}
+
+    def get_current_epoch(self):
+        return int(time.time() // self.epoch_seconds)
 
     def write_input(self, option, lines):
         path = self.directory / f"{option}.csv"
@@ -66,19 +67,20 @@ class LiveCluster:
         output = f"--output={self.directory}/deployment"
         self.network.run_command("management", PROGRAM, "init", output, *options)
 
-    def write_inputs(self, names):
-        # The link from a to c is absent, so only the feed can make it known.
-        rows = [f"{source},{target},1" for source, target in zip(names, names[1:])]
+    def write_inputs(self, names, links, backup_links=()):
+        rows = [f"{source},{target},1" for source, target in links]
+        rows += [f"{source},{target},10" for source, target in backup_links]
         self.topology_option = self.write_input("topology", ["source,target,weight", *rows])
         rows = [f"to-{name},{name}" for name in names] + ["to-*,external"]
         self.interfaces_option = self.write_input("interfaces", ["interface,neighbor", *rows])
-        rows = [f"{name},{ROUTER_IDS[name]}" for name in names]
+        rows = [f"{name},{ROUTER_IDS[name]}" for name in names if name in ROUTER_IDS]
         self.ospf_option = self.write_input("ospf-routers", ["router,router_id", *rows])
 
-    def start_servers(self):
+    def start_servers(self, *init_options):
         self.run_init(
+            *init_options,
             self.topology_option,
-            f"--epoch-seconds={EPOCH_SECONDS}",
+            f"--epoch-seconds={self.epoch_seconds}",
             f"--controllers={MANAGEMENT_ADDRESS}",
             f"--collectors={','.join([MANAGEMENT_ADDRESS] * 3)}",
         )
@@ -91,6 +93,9 @@ class LiveCluster:
     def start_router(self, name):
         command = ["setpriv", "--bounding-set=-all,+bpf,+net_admin,+perfmon", PROGRAM, "router"]
         options = [self.interfaces_option, f"--name={name}", "--trust-clock"]
+        options += [f"--memory-directory={self.directory}"]
+        if name == "b":
+            options += ["--classic-tc"]
         self.start_node(name, f"router-{name}", *command, *options)
 
     def start_feed(self, ospf_socket_path):
@@ -110,6 +115,15 @@ class LiveCluster:
 
         return poll_until(find_report)
 
+    def wait_for_merged_report(self, epoch):
+        return self.wait_for_report(
+            lambda report: report["byte_coverage"] is not None, f"--epoch={epoch}"
+        )
+
+    def wait_for_recording(self, names):
+        logs = [self.directory / f"router-{name}" / "log" for name in names]
+        poll_until(lambda: all("recording under" in log.read_text() for log in logs))
+
     def wait_for_full_coverage(self, path):
         self.network.wait_for_route(path)
         self.wait_for_report(
@@ -120,7 +134,7 @@ class LiveCluster:
     def wait_for_epochs(self, first_epoch, is_expected=is_complete):
         return [
             self.wait_for_report(is_expected, f"--epoch={epoch}")
-            for epoch in range(first_epoch, get_current_epoch() + 1)
+            for epoch in range(first_epoch, self.get_current_epoch() + 1)
         ]
 
     def send_flows(self, first_port, seconds=0.2):
@@ -128,15 +142,20 @@ class LiveCluster:
         flows = json.loads(self.network.run_command("client", *TRAFFIC_COMMAND, *arguments))
         return {port: counters for port, *counters in flows}
 
+    def query_rows(self, reports, *options):
+        outputs = [
+            self.run_client("query", f"--epoch={report['epoch']}", "--format=jsonl", *options)
+            for report in reports
+        ]
+        return [json.loads(line) for output in outputs for line in output.splitlines()]
+
     def query_flows(self, reports):
         flows = {}
-        for report in reports:
-            output = self.run_client("query", f"--epoch={report['epoch']}", "--format=jsonl")
-            for row in map(json.loads, output.splitlines()):
-                if row["src_addr"] == CLIENT_ADDRESS:
-                    counters = flows.setdefault(row["src_port"], [0, 0])
-                    counters[0] += row["packets"]
-                    counters[1] += row["bytes"]
+        for row in self.query_rows(reports):
+            if row["src_addr"] == CLIENT_ADDRESS:
+                counters = flows.setdefault(row["src_port"], [0, 0])
+                counters[0] += row["packets"]
+                counters[1] += row["bytes"]
         return flows
 
 
@@ -145,17 +164,18 @@ def list_paths(report):
 
 
 @contextmanager
-def start_live_cluster(tmp_path, router_names):
+def start_live_cluster(tmp_path, router_names, epoch_seconds=EPOCH_SECONDS):
     with ExitStack() as cleanup:
         frr_directory = Path(cleanup.enter_context(TemporaryDirectory()))
         frr_directory.chmod(0o755)
         network = LiveNetwork(cleanup, tmp_path)
-        network.create_hosts()
+        network.create_hosts(list(ROUTER_IDS), [link[:2] for link in OSPF_LINKS])
         for router in ROUTER_IDS:
             network.start_frr(router, frr_directory / router)
         network.start_process("server", "server", *TRAFFIC_COMMAND, "serve", SERVER_ADDRESS)
-        cluster = LiveCluster(network, tmp_path)
-        cluster.write_inputs(router_names)
+        cluster = LiveCluster(network, tmp_path, epoch_seconds)
+        # The link from a to c is absent, so only the feed can make it known.
+        cluster.write_inputs(router_names, zip(router_names, router_names[1:]))
         cluster.start_servers()
         for name in router_names:
             cluster.start_router(name)

@@ -62,17 +62,24 @@ class LiveNetwork:
         self.cleanup.callback(stop_process, process)
         return process
 
-    def create_hosts(self) -> None:
-        for host in [*ROUTER_IDS, "client", "server", "management"]:
-            subprocess.run(["ip", "netns", "add", self.get_namespace(host)], check=True)
-            self.cleanup.callback(subprocess.call, ["ip", "netns", "del", self.get_namespace(host)])
-            self.run_ip(host, "link set lo up")
+    def add_host(self, host: str) -> None:
+        subprocess.run(["ip", "netns", "add", self.get_namespace(host)], check=True)
+        self.cleanup.callback(subprocess.call, ["ip", "netns", "del", self.get_namespace(host)])
+        self.run_ip(host, "link set lo up")
+
+    def enable_forwarding(self, host: str) -> None:
+        self.run_command(host, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+
+    def create_hosts(self, routers: list[str], links: list[tuple[str, str]]) -> None:
+        """Link N has the prefix 10.0.N, in which its source is 1 and its target is 2."""
+        for host in [*routers, "client", "server", "management"]:
+            self.add_host(host)
         self.run_ip("management", f"address add {MANAGEMENT_ADDRESS}/32 dev lo")
-        for index, router in enumerate(ROUTER_IDS, 1):
-            self.run_command(router, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_forward")
+        for index, router in enumerate(routers, 1):
+            self.enable_forwarding(router)
             self.connect_hosts("management", router, f"10.200.{index}")
             self.run_ip(router, f"route add {MANAGEMENT_ADDRESS} via 10.200.{index}.1")
-        for index, (source, target, *_) in enumerate(OSPF_LINKS):
+        for index, (source, target) in enumerate(links):
             self.connect_hosts(source, target, f"10.0.{index}")
         for router, host, prefix in [("a", "client", "10.1.0"), ("c", "server", "10.2.0")]:
             self.connect_hosts(router, host, prefix)

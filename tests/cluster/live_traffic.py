@@ -1,6 +1,8 @@
 """Sends TCP and UDP traffic, and prints each flow's counters as the sender's kernel saw them.
 
-Usage: live_traffic.py serve ADDRESS | live_traffic.py send ADDRESS FIRST_PORT SECONDS
+Usage: live_traffic.py serve ADDRESS
+       live_traffic.py send ADDRESS FIRST_PORT SECONDS
+       live_traffic.py burst ADDRESS FLOWS PACKETS_PER_FLOW PACKET_BYTES TTL [SECONDS]
 """
 
 import json
@@ -10,6 +12,7 @@ import sys
 import time
 
 SERVER_PORT = 5001
+IP_MTU_DISCOVER = 10
 FLOW_COUNT = 20  # Per protocol.
 DATAGRAM_COUNT = 50
 TCP_PAYLOAD_BYTES = 500_000  # The kernel forwards most of it as GSO packets.
@@ -61,8 +64,24 @@ def send_flows(address: str, first_port: int, seconds: float) -> None:
     print(json.dumps(flows + [send_tcp_flow(address, port) for port in ports[FLOW_COUNT:]]))
 
 
+def send_bursts(
+    address: str, flow_count: int, burst_count: int, packet_bytes: int, ttl: int, seconds: int = 0
+) -> None:
+    """Each burst has one datagram, which may be fragmented, for each port from 1."""
+    start_time = time.monotonic()
+    with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+        udp_socket.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, 0)
+        udp_socket.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, ttl)
+        for index in range(burst_count):
+            time.sleep(max(0, start_time + seconds * index / burst_count - time.monotonic()))
+            for port in range(1, flow_count + 1):
+                udp_socket.sendto(bytes(packet_bytes - UDP_HEADER_BYTES), (address, port))
+
+
 if __name__ == "__main__":
     if sys.argv[1] == "serve":
         serve_connections(sys.argv[2])
+    elif sys.argv[1] == "burst":
+        send_bursts(sys.argv[2], *map(int, sys.argv[3:]))
     else:
         send_flows(sys.argv[2], int(sys.argv[3]), float(sys.argv[4]))

@@ -4,7 +4,7 @@ import json
 import shutil
 
 from cluster_support import wait_until
-from live_cluster import get_current_epoch, requires_namespaces, start_live_cluster
+from live_cluster import requires_namespaces, start_live_cluster
 
 
 def has_no_router_gap(report):
@@ -23,7 +23,7 @@ def test_adding_a_router_renewing_certificates_and_replacing_a_collector_lose_no
     with start_live_cluster(tmp_path, ["a", "b"]) as cluster:
         cluster.network.wait_for_route(["a", "c"])
         cluster.wait_for_report(has_no_router_gap)
-        first_epoch = get_current_epoch()
+        first_epoch = cluster.get_current_epoch()
         flows = cluster.send_flows(10_000)
         reports = cluster.wait_for_epochs(first_epoch, has_no_router_gap)
         assert min(report["min_coverage"] for report in reports) < 1  # Router c is not deployed.
@@ -39,7 +39,7 @@ def test_adding_a_router_renewing_certificates_and_replacing_a_collector_lose_no
         cluster.start_router("c")
 
         cluster.wait_for_full_coverage(["a", "c"])
-        first_epoch = get_current_epoch()
+        first_epoch = cluster.get_current_epoch()
         flows |= cluster.send_flows(11_000)
         reports += cluster.wait_for_epochs(first_epoch)
         with cluster.stop_node("collector-1"):
