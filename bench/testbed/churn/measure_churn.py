@@ -28,14 +28,16 @@ def measure_scenario(output_directory: Path, epoch_count: int, feed_state: str) 
     epochs = summary["epochs"]
     full_count = sum(epoch["min_coverage"] == 1 for epoch in epochs)
     byte_understatement = max(
-        epoch["merged_byte_count"] / epoch["true_byte_count"] - (epoch["byte_coverage"] or 0)
+        (epoch["merged_byte_count"] - epoch["reentering_byte_count"]) / epoch["true_byte_count"]
+        - (epoch["byte_coverage"] or 0)
         for epoch in epochs
     )
     return (
         f"feed {feed_state}: min_coverage is 1 in {full_count} of {len(epochs)} epochs; "
         f"the worst epoch lacks {summary['worst_missing_flow_share']:.4%} of its flows; "
         f"merge gave up {summary['merge_loss_byte_share']:.4%} of the bytes; "
-        f"byte_coverage is at most {100 * byte_understatement:.2f} points below the truth"
+        f"byte_coverage is at most {100 * byte_understatement:.2f} points below the truth, "
+        "apart from the re-entering share"
     )
 
 

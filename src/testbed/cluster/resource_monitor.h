@@ -8,7 +8,7 @@
 
 namespace flowstitch::testbed {
 
-// Resident sizes exclude shared memory, which holds the replay rings.
+// Resident sizes exclude the replay rings.
 struct RoleUsage {
   double cpu_seconds = 0;  // Since launch, including processes that were killed.
   uint64_t total_resident_bytes = 0;
@@ -28,7 +28,8 @@ class ResourceMonitor {
   const std::vector<ResourceSample>& get_samples() const { return samples_; }
 
  private:
-  void sample_process(const std::string& role, pid_t process_id, ResourceSample& sample);
+  void sample_process(const std::string& role, pid_t process_id, uint64_t ring_bytes,
+                      ResourceSample& sample);
 
   std::map<std::pair<std::string, pid_t>, double> cpu_seconds_;
   std::vector<ResourceSample> samples_;

@@ -67,6 +67,7 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
           {"extra_record_share", compute_share(verdict.record_count - verdict.merged_flow_count,
                                                verdict.merged_flow_count)},
           {"true_byte_count", verdict.true_byte_count},
+          {"reentering_byte_count", verdict.reentering_byte_count},
           {"merged_byte_count", verdict.merged_byte_count},
           {"peak_table_utilization", verdict.peak_table_utilization},
           {"understatement", verdict.understatement},

@@ -55,6 +55,9 @@ std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_i
     const Counters counters = truth.count_packets(flow, epoch_index);
     if (counters.packets == 0) return;
     verdict.true_byte_count += counters.bytes;
+    if (truth.get_forwarding().has_reentry(flow.selector)) {
+      verdict.reentering_byte_count += counters.bytes;
+    }
     const bool is_missing = !rows.has_merged_row(flow_id);
     if (is_missing) rows.add_unrecorded_flow(flow, counters);
     if (!truth.is_counted(counters, epoch_index)) return;

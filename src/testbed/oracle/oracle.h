@@ -33,6 +33,7 @@ struct EpochVerdict {
   uint64_t merged_flow_count = 0;
   uint64_t record_count = 0;
   uint64_t true_byte_count = 0;
+  uint64_t reentering_byte_count = 0;  // Ingress counters count these twice.
   uint64_t merged_byte_count = 0;
   std::vector<uint64_t> record_counts;  // Indexed by RouterId.
   uint64_t down_router_flow_count = 0;  // Recorded, but only by routers that were killed or paused.

@@ -34,6 +34,9 @@ class Forwarding {
     const uint64_t random = derive_random(seed_, selector.ecmp_hash);
     return is_drawn(random, kDetour) || is_drawn(random, kDiscard) || is_drawn(random, kReentry);
   }
+  bool has_reentry(RouteSelector selector) const {
+    return is_drawn(derive_random(seed_, selector.ecmp_hash), kReentry);
+  }
 
   uint8_t get_initial_ttl(RouteSelector selector) const {
     return sender_ttl_ - selector.ecmp_hash % kUpstreamHopLimit;

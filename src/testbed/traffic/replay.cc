@@ -8,6 +8,7 @@
 
 #include "common/base/parallel.h"
 #include "router/capture/link_layer.h"
+#include "testbed/traffic/arrival_queue.h"
 #include "testbed/traffic/ring_writer.h"
 
 namespace flowstitch::testbed {
@@ -91,6 +92,7 @@ class Replay::Generator {
         replay_(replay),
         schedule_(truth.get_traffic().make_schedule(lane_index, lane_count)),
         forwarding_(truth.get_forwarding()),
+        max_path_length_(truth.get_routes().get_max_path_length()),
         destinations_(replay.rings_.size()),
         routers_by_hop_(replay.rings_.size()) {
     for (RouterId router = 0; router < destinations_.size(); ++router) {
@@ -111,6 +113,7 @@ class Replay::Generator {
         continue;
       }
       for (const int64_t end_us = time_us + kStepUs; time_us < end_us;) {
+        deliver_queued_arrivals();
         schedule_->generate_slice(consume);
         time_us += PacketSchedule::kSliceUs;
       }
@@ -177,12 +180,30 @@ class Replay::Generator {
       if (packet.time_us >= next_fault_us_) begin_pauses(packet.time_us);
       if (period != nullptr && routers_by_hop_[0][index] != kNoRouter) {
         forward_on_computed_path(packet, selectors[index], index);
-        continue;
+      } else {
+        forward_on_traced_path(packet, selectors[index]);
       }
-      forwarding_.trace_packet(selectors[index], packet.time_us, hops_);
-      const size_t ttl_offset = find_ttl_offset(packet);
-      for (const PacketHop& hop : hops_) deliver_packet(packet, ttl_offset, hop);
     }
+  }
+
+  void forward_on_traced_path(const router::Packet& packet, RouteSelector selector) {
+    forwarding_.trace_packet(selector, packet.time_us, hops_);
+    const size_t ttl_offset = find_ttl_offset(packet);
+    const bool may_loop = hops_.size() > max_path_length_;
+    for (const PacketHop& hop : hops_) {
+      if (may_loop && packet.time_us + hop.delay_us >= queued_arrivals_.get_next_slice_us()) {
+        queued_arrivals_.add_arrival(packet, hop);
+      } else {
+        deliver_packet(packet, ttl_offset, hop);
+      }
+    }
+  }
+
+  void deliver_queued_arrivals() {
+    begin_pauses(queued_arrivals_.get_next_slice_us());
+    queued_arrivals_.take_slice([this](const router::Packet& packet, const PacketHop& hop) {
+      deliver_packet(packet, find_ttl_offset(packet), hop);
+    });
   }
 
   // Advances all packets by one hop at a time. The lookup loops have no branch or store address
@@ -261,6 +282,8 @@ class Replay::Generator {
   const Replay& replay_;
   std::unique_ptr<PacketSchedule> schedule_;
   const Forwarding& forwarding_;
+  size_t max_path_length_;
+  ArrivalQueue queued_arrivals_;
   std::vector<Destination> destinations_;  // Indexed by RouterId.
   std::vector<std::array<RouterId, PacketSchedule::kBatchSize>> routers_by_hop_;
   std::vector<PacketHop> hops_;
