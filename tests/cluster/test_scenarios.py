@@ -1,6 +1,5 @@
 """Whole scenarios on real processes, checked by the oracle and by the independent checker."""
 
-import csv
 import json
 import subprocess
 import sys
@@ -15,8 +14,11 @@ from cluster_support import (
     run_testbed,
     start_cluster,
 )
+from generated_captures import generate_capture
 
 MAX_UNDERSTATEMENT = 0.01
+# Of the worst epoch, under link events and surges for which the tables have room.
+MAX_MISSING_SHARE_UNDER_CHURN = 0.01
 
 
 def assert_reports_are_tight(summary):
@@ -32,7 +34,7 @@ def list_gap_reasons(output_directory, epoch):
 
 
 @requires_shared
-@pytest.mark.parametrize("name", ["small-steady", "small-churn", "small-faults"])
+@pytest.mark.parametrize("name", ["small-churn", "small-faults", "small-realistic"])
 def test_shared_scenario_passes_the_independent_checker(name, tmp_path):
     scenario_path = SHARED / f"data/scenarios/{name}.toml"
     summary = run_testbed(scenario_path, tmp_path, "--dump")
@@ -40,11 +42,28 @@ def test_shared_scenario_passes_the_independent_checker(name, tmp_path):
     verdict = json.loads(subprocess.check_output(command))
     assert verdict["violation_count"] == 0
     assert_reports_are_tight(summary)
-    if name == "small-steady":
-        assert verdict["worst_missing_flow_share"] == 0
+    if name != "small-faults":
+        assert verdict["worst_missing_flow_share"] <= MAX_MISSING_SHARE_UNDER_CHURN
 
 
-def test_default_generated_scenario_misses_no_flow(cluster):
+def test_realistic_churn_and_surges_miss_few_flows(tmp_path):
+    events = ["--realistic", "--link-changes=8", "--surges=2"]
+    scenario_path = generate_scenario(tmp_path, *events, "--budget=3000", routers=16, flows=16000)
+    summary = run_testbed(scenario_path, tmp_path / "run", "--offline-coverage")
+    assert summary["worst_missing_flow_share"] <= MAX_MISSING_SHARE_UNDER_CHURN
+    for epoch in summary["epochs"]:
+        assert epoch["table_space_coverage"] == 1
+        assert epoch["ingress_only_flow_count"] < 0.95 * epoch["true_flow_count"]
+
+
+def test_reports_stay_tight_under_node_faults(tmp_path):
+    scenario_path = generate_scenario(tmp_path, "--budget=4000", "--faults=8", routers=12)
+    summary = run_testbed(scenario_path, tmp_path / "run")
+    assert any(epoch["down_router_share"] > 0 for epoch in summary["epochs"])
+    assert_reports_are_tight(summary)
+
+
+def test_steady_scenario_misses_no_flow(cluster):
     summary = cluster.wait_for_summary()
     assert len(summary["epochs"]) == 3
     for epoch in summary["epochs"]:
@@ -78,19 +97,16 @@ def test_clock_outside_its_bound_lowers_the_claim(tmp_path):
         assert "clock_error" in list_gap_reasons(tmp_path / "run", epoch)
 
 
-@requires_shared
-@pytest.mark.parametrize("file_name", ["test.pcap", "dns_fragmented.pcap"])
-def test_replayed_capture_comes_back_from_query(file_name, tmp_path):
-    captures = SHARED / "data/captures"
+def test_replayed_capture_comes_back_from_query(tmp_path):
+    capture = generate_capture()
+    (tmp_path / "traffic.pcap").write_bytes(capture.data)
     scenario_path = generate_scenario(tmp_path, "--epochs=1")
-    setting = f"[traffic]\ncapture = {json.dumps(str(captures / file_name))}"
+    setting = '[traffic]\ncapture = "traffic.pcap"'
     scenario_path.write_text(scenario_path.read_text().replace("[traffic]", setting))
     with start_cluster(scenario_path, tmp_path / "run") as cluster:
         assert cluster.wait_for_summary()["violations"] == []
         output = cluster.run_client("query", "--epoch", cluster.first_epoch, "--format", "jsonl")
     rows = parse_json_lines(output)
-    with (captures / "expected.csv").open() as stream:
-        expected = next(row for row in csv.DictReader(stream) if row["file"] == file_name)
-    assert sum(row["packets"] for row in rows) == int(expected["ip_packets"])
-    assert sum(row["bytes"] for row in rows) == int(expected["ip_bytes"])
+    assert sum(row["packets"] for row in rows) == capture.packet_count
+    assert sum(row["bytes"] for row in rows) == capture.byte_count
     assert len({row["router"] for row in rows}) > 2

@@ -29,7 +29,7 @@ struct GenerateOptions {
   double max_surge_factor = 0;  // If above surge_factor, factors are log-uniform between the two.
   size_t fault_count = 0;
   // Adds link delays, convergence, an imprecise feed, detours, discards and re-entry.
-  bool is_realistic = false;
+  bool is_realistic = true;
   std::optional<std::pair<double, double>> assignment_delay_seconds;  // Default: by epoch length.
 };
 
