@@ -115,8 +115,8 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   const AuditSample sample(timing_, snapshot, config.router_count, routers_without_batches);
   add_measurements(snapshot, sample);
   evaluate_paths(sample, config.thread_count);
-  const NetworkBound bound =
-      compute_network_bound({timing_, snapshot.epoch, recordings_, link_losses_});
+  const NetworkBound bound = compute_network_bound(
+      {timing_, snapshot.epoch, recordings_, link_losses_}, config.thread_count);
   summary_.set_unlisted_path_coverage(bound.coverage);
   add_network_gaps(bound, summary_);
   const double min_coverage = get_min_coverage(summary_);

@@ -1,9 +1,11 @@
 #include "collector/coverage/walk_bounds.h"
 
 #include <algorithm>
+#include <array>
 #include <deque>
 
 #include "collector/coverage/weight_profile.h"
+#include "common/base/parallel.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -61,12 +63,12 @@ class WalkGraph {
       if (direction == Direction::kBackward) std::swap(arc.tail, arc.head);
       arcs_by_tail[arc.tail].push_back(arc);
     }
-    VertexProfiles profiles(vertex_count_, make_uniform_profile(kAlwaysOne));
+    VertexProfiles profiles(vertex_count_, make_covered_profile());
     std::deque<VertexId> queue;
     for (RouterId router = 0; router < recordings_.routers.size(); ++router) {
       for (const Terminal terminal : roots) queue.push_back(get_terminal_vertex(router, terminal));
     }
-    for (const VertexId root : queue) profiles[root] = make_uniform_profile(kAlwaysZero);
+    for (const VertexId root : queue) profiles[root] = calculator_.make_unowned_profile();
 
     std::vector<bool> is_queued(vertex_count_);
     WeightProfile lowered;
@@ -128,8 +130,8 @@ class WalkGraph {
   const WeightProfile& get_weights(const ContextRecording* recording) {
     WeightProfile& weights = weights_[recording];
     if (weights.empty()) {
-      weights =
-          recording ? calculator_.convert_recording(*recording) : make_uniform_profile(kAlwaysZero);
+      weights = recording ? calculator_.convert_recording(*recording)
+                          : calculator_.make_unowned_profile();
     }
     return weights;
   }
@@ -146,7 +148,7 @@ class WalkGraph {
 WeightProfile combine_terminals(const VertexProfiles& profiles, size_t router_count,
                                 std::initializer_list<Terminal> terminals,
                                 ProfileCalculator& calculator) {
-  WeightProfile least = make_uniform_profile(kAlwaysOne);
+  WeightProfile least = make_covered_profile();
   WeightProfile lowered;
   for (RouterId router = 0; router < router_count; ++router) {
     for (const Terminal terminal : terminals) {
@@ -158,34 +160,66 @@ WeightProfile combine_terminals(const VertexProfiles& profiles, size_t router_co
   return least;
 }
 
-}  // namespace
+// What the walks lack within one part of the hash space.
+struct PartResult {
+  double loss = 0;
+  // Whether an unowned hash reaches each kind of exit.
+  std::vector<bool> is_unowned_at_link;  // Indexed like WalkInputs::link_losses.
+  bool is_unowned_at_egress = false;
+  bool is_unowned_at_discard = false;
+  bool is_unowned_at_unobserved_exit = false;
+};
 
-NetworkBound compute_network_bound(const WalkInputs& inputs) {
-  ProfileCalculator calculator(inputs.timing, inputs.epoch);
+PartResult evaluate_hash_part(const WalkInputs& inputs, const HashRange& hashes) {
+  ProfileCalculator calculator(inputs.timing, inputs.epoch, hashes);
   WalkGraph graph(inputs, calculator);
   const VertexProfiles profiles =
       graph.find_least_weights({Terminal::kIngress}, Direction::kForward);
   const auto combine_exits = [&](std::initializer_list<Terminal> terminals) {
     return combine_terminals(profiles, inputs.recordings.routers.size(), terminals, calculator);
   };
-  NetworkBound bound{calculator.compute_coverage(combine_exits(kExitTerminals))};
-
+  const auto is_unowned_at = [&](Terminal terminal) {
+    return calculator.has_unowned_hash(combine_exits({terminal}));
+  };
+  PartResult result{.loss = 1 - calculator.compute_coverage(combine_exits(kExitTerminals)),
+                    .is_unowned_at_egress = is_unowned_at(Terminal::kEgress),
+                    .is_unowned_at_discard = is_unowned_at(Terminal::kDiscard),
+                    .is_unowned_at_unobserved_exit = is_unowned_at(Terminal::kUnobservedExit)};
   for (const LinkLoss& loss : inputs.link_losses) {
-    if (calculator.has_unowned_hash(profiles[graph.get_link_vertex(loss.source, loss.target)])) {
-      pb::Gap& gap = bound.gaps.emplace_back(make_gap(loss.source, pb::Gap::LINK_LOSS));
-      gap.set_next_router(loss.target);
-      gap.set_packet_count(loss.packet_count);
-    }
+    result.is_unowned_at_link.push_back(
+        calculator.has_unowned_hash(profiles[graph.get_link_vertex(loss.source, loss.target)]));
+  }
+  return result;
+}
+
+}  // namespace
+
+NetworkBound compute_network_bound(const WalkInputs& inputs, size_t thread_count) {
+  std::array<PartResult, 8> parts;  // The count is fixed, so that all replicas round alike.
+  run_tasks(parts.size(), {thread_count}, [&](size_t index, size_t /*thread_index*/) {
+    const uint64_t width = kHashSpaceSize / parts.size();
+    parts[index] = evaluate_hash_part(inputs, {index * width, (index + 1) * width});
+  });
+  NetworkBound bound{.coverage = 1};
+  for (const PartResult& part : parts) bound.coverage = std::max(bound.coverage - part.loss, 0.0);
+
+  for (size_t index = 0; index < inputs.link_losses.size(); ++index) {
+    const auto is_unowned = [&](const PartResult& part) { return part.is_unowned_at_link[index]; };
+    if (std::ranges::none_of(parts, is_unowned)) continue;
+    const LinkLoss& loss = inputs.link_losses[index];
+    pb::Gap& gap = bound.gaps.emplace_back(make_gap(loss.source, pb::Gap::LINK_LOSS));
+    gap.set_next_router(loss.target);
+    gap.set_packet_count(loss.packet_count);
   }
   // Any other gap of a router explains unowned hashes by itself.
   const auto is_overflow = [](const pb::Gap& gap) { return gap.reason() == pb::Gap::OVERFLOW; };
   if (!std::ranges::all_of(inputs.recordings.gaps, is_overflow)) return bound;
-  bound.has_unassigned_hash = calculator.has_unowned_hash(
-      bound.gaps.empty() ? combine_exits(kExitTerminals)
-                         : combine_exits({Terminal::kEgress, Terminal::kDiscard}));
-  if (calculator.has_unowned_hash(combine_exits({Terminal::kDiscard}))) {
-    bound.gaps.push_back(make_gap(kNoRouter, pb::Gap::DISCARD));
-  }
+  const bool lacks_discards = std::ranges::any_of(parts, &PartResult::is_unowned_at_discard);
+  bound.has_unassigned_hash =
+      lacks_discards || std::ranges::any_of(parts, &PartResult::is_unowned_at_egress) ||
+      (bound.gaps.empty() &&
+       std::ranges::any_of(parts, &PartResult::is_unowned_at_unobserved_exit));
+  if (lacks_discards) bound.gaps.push_back(make_gap(kNoRouter, pb::Gap::DISCARD));
   return bound;
 }
 

@@ -26,7 +26,7 @@ struct NetworkBound {
   std::vector<pb::Gap> gaps;  // LINK_LOSS and DISCARD.
 };
 
-NetworkBound compute_network_bound(const WalkInputs& inputs);
+NetworkBound compute_network_bound(const WalkInputs& inputs, size_t thread_count = 1);
 
 // Indexed like `routers`, by ingress and then by egress. The egress of a lost or discarded packet
 // is unknown, so its walk counts for every pair with its ingress.

@@ -17,8 +17,8 @@ void append_step(int64_t end_us, double weight, auto& timeline) {
 
 }  // namespace
 
-ProfileCalculator::ProfileCalculator(const Timing& timing, Epoch epoch)
-    : start_us_(timing.get_start_us(epoch)), end_us_(timing.get_end_us(epoch)) {
+ProfileCalculator::ProfileCalculator(const Timing& timing, Epoch epoch, HashRange hashes)
+    : start_us_(timing.get_start_us(epoch)), end_us_(timing.get_end_us(epoch)), hashes_(hashes) {
   find_or_add_timeline({{end_us_, 0}});  // kAlwaysZero
   find_or_add_timeline({{end_us_, 1}});  // kAlwaysOne
 }
@@ -38,13 +38,18 @@ TimelineId ProfileCalculator::combine_timelines(TimelineId left, TimelineId righ
 
 WeightProfile ProfileCalculator::convert_recording(const ContextRecording& recording) {
   WeightProfile profile;
+  if (hashes_.begin > 0) profile.push_back({static_cast<uint32_t>(hashes_.begin - 1), kAlwaysOne});
   for (const HashSegment& segment : recording.segments) {
+    if (segment.end <= hashes_.begin) continue;
     TimelineId timeline = kAlwaysZero;
     for (const Holding& holding : recording.get_holdings(segment)) {
       timeline = combine_timelines<Operation::kMax>(timeline, convert_holding(holding));
     }
-    append_profile_segment({static_cast<uint32_t>(segment.end - 1), timeline}, profile);
+    const auto last_hash = static_cast<uint32_t>(std::min(segment.end, hashes_.end) - 1);
+    append_profile_segment({last_hash, timeline}, profile);
+    if (segment.end >= hashes_.end) break;
   }
+  if (hashes_.end < kHashSpaceSize) append_profile_segment({UINT32_MAX, kAlwaysOne}, profile);
   return profile;
 }
 

@@ -27,15 +27,17 @@ struct ProfileSegment {
 // The segments partition the hash space, and adjacent ones have different timelines.
 using WeightProfile = std::vector<ProfileSegment>;
 
-inline WeightProfile make_uniform_profile(TimelineId timeline) { return {{UINT32_MAX, timeline}}; }
+inline WeightProfile make_covered_profile() { return {{UINT32_MAX, kAlwaysOne}}; }
 
 // Arithmetic on profiles. It stores each timeline once and caches results. Not thread-safe.
 class ProfileCalculator {
  public:
-  ProfileCalculator(const Timing& timing, Epoch epoch);
+  // Only `hashes` are examined: the next two functions give all others the weight 1.
+  ProfileCalculator(const Timing& timing, Epoch epoch, HashRange hashes = {0, kHashSpaceSize});
 
   // The retained share of the holdings, and 0 outside them.
   WeightProfile convert_recording(const ContextRecording& recording);
+  WeightProfile make_unowned_profile() { return convert_recording({{{kHashSpaceSize}}}); }
 
   // Sets `result` to min(limit, max(first, second)) at each hash and time.
   void compute_min_max(const WeightProfile& limit, const WeightProfile& first,
@@ -63,6 +65,7 @@ class ProfileCalculator {
 
   int64_t start_us_;
   int64_t end_us_;
+  HashRange hashes_;
   absl::node_hash_map<Timeline, TimelineId> ids_;
   // Both are indexed by TimelineId.
   std::vector<const Timeline*> timelines_;
