@@ -1,5 +1,6 @@
 // Times the merge of a surge epoch on one thread: 12 million flows on 400 routers, of which a
-// quarter also have a record on a second router.
+// quarter also have a record on a second router. It is timed without a previous epoch, and with one
+// in which 30% of the flows began.
 #include <fmt/core.h>
 
 #include "bench/collector/load/synthetic_records.h"
@@ -46,9 +47,23 @@ MergeInput make_input() {
   return {snapshot};
 }
 
-void measure_merge() {
-  retain_freed_memory();
-  const MergeInput input = make_input();
+EpochSnapshotPointer make_previous_snapshot() {
+  auto snapshot = std::make_shared<EpochSnapshot>(EpochSnapshot{kEpoch - 1});
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    std::vector<FlowRecord> records = generate_records(/*seed=*/1, kEpoch - 1, router);
+    const std::vector<FlowRecord> later_records = generate_records(/*seed=*/1, kEpoch, router);
+    for (size_t index = 0; index < records.size() * 3 / 10; ++index) {
+      records[index].key = later_records[index].key;
+      records[index].parts[0].ttl = later_records[index].parts[0].ttl;
+    }
+    snapshot->objects.push_back(
+        {{kEpoch - 1, ObjectKind::kBatch, router},
+         SharedBytes(encode_batch({.epoch = kEpoch - 1, .router = router}, records))});
+  }
+  return snapshot;
+}
+
+void measure_merge(const MergeInput& input) {
   for (int repeat = 0; repeat < kRepeatCount; ++repeat) {
     const int64_t start_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID);
     const SharedBytes overlay(merge_epoch(input, {}, {}));
@@ -58,11 +73,20 @@ void measure_merge() {
     if (flow_count != kRouterCount * kRecordsPerRouter) {
       throw Error("merge gave {} flows, expected {}", flow_count, kRouterCount * kRecordsPerRouter);
     }
-    fmt::print("{:.2f} CPU seconds\n", convert_to_seconds(cpu_us));
+    fmt::print("{:.2f} CPU seconds {} a previous epoch\n", convert_to_seconds(cpu_us),
+               input.previous_snapshot ? "with" : "without");
   }
+}
+
+void run_benchmark() {
+  retain_freed_memory();
+  MergeInput input = make_input();
+  measure_merge(input);
+  input.previous_snapshot = make_previous_snapshot();
+  measure_merge(input);
 }
 
 }  // namespace
 }  // namespace flowstitch::collector
 
-int main() { flowstitch::collector::measure_merge(); }
+int main() { flowstitch::collector::run_benchmark(); }

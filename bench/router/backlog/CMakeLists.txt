@@ -1,0 +1,3 @@
+add_executable(backlog_benchmark backlog_benchmark.cc)
+target_include_directories(backlog_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(backlog_benchmark PRIVATE flowstitch_router_node)
