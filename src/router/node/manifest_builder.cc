@@ -6,20 +6,11 @@
 #include "common/base/invariant.h"
 #include "common/batch/flow_fingerprint.h"
 #include "common/protocol/format_versions.h"
-#include "common/protocol/range_table.h"
 
 namespace flowstitch::router {
 namespace {
 
 constexpr size_t kMaxDropCount = 256;  // Further drops widen the last one.
-
-pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {
-  std::vector<ContextRanges> contexts;
-  for (const auto& [hops, ranges] : ranges_by_hops) {
-    contexts.push_back({unpack_hops(kNoRouter, hops), ranges});
-  }
-  return encode_range_table(contexts);
-}
 
 void write_measurement(const Sampler& sampler, pb::Measurement& measurement) {
   std::vector<uint32_t> context_hops;

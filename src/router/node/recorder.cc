@@ -179,7 +179,10 @@ void Recorder::update_checkpoint() {
   });
   const std::pair state(manifest_.get_revision(), observed_count);
   if (std::exchange(checkpoint_state_, state) == state) return;
-  files_.save_checkpoint(make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, hash_key_id_)));
+  pb::EpochCheckpoint checkpoint =
+      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, hash_key_id_));
+  *checkpoint.mutable_assignment() = encode_assignment(assignment_);
+  files_.save_checkpoint(checkpoint);
 }
 
 EpochState Recorder::finish_epoch() {

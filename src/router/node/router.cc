@@ -50,15 +50,14 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
 
 void Router::recover_and_start(int64_t now_us) {
   const Epoch epoch = options_.timing.get_epoch(now_us);
-  assignment_.key = get_newest_key(hash_keys_);
   std::vector<EpochState> recovered = recover_epochs(options_.recovery_directory);
+  std::optional<RouterAssignment> assignment;
+  if (!recovered.empty()) assignment = restore_assignment(recovered.back(), epoch);
+  const NumberedHashKey key = assignment ? assignment->get_key(epoch) : get_newest_key(hash_keys_);
   std::optional<EpochState> resumed;
-  if (!recovered.empty() && can_resume(recovered.back(), now_us)) {
+  if (assignment && can_resume(recovered.back(), key.id, now_us)) {
     resumed = std::move(recovered.back());
     recovered.pop_back();
-    resumed_epoch_ = epoch;
-    const uint32_t key_id = resumed->checkpoint.manifest().hash_key_id();
-    assignment_.key = {key_id, hash_keys_.at(key_id)};
     log_info("resuming epoch {} with {} records", epoch, resumed->records->get_record_count());
   }
   for (EpochState& state : recovered) {
@@ -67,18 +66,34 @@ void Router::recover_and_start(int64_t now_us) {
     log_info("recovered {} records of epoch {}", record_count, closed_epoch);
     if (closed_epoch == epoch) add_to_stop_record(epoch, record_count);
   }
-  recorder_.start_measuring(now_us, assignment_.key, std::move(resumed));
+  recorder_.start_measuring(now_us, key, std::move(resumed));
   recorder_.withhold_budget(options_.previous_stop.get_record_count(epoch));
+  if (assignment) adopt_assignment(now_us, std::move(*assignment));
 }
 
-bool Router::can_resume(const EpochState& state, int64_t now_us) const {
+// A process that has all the state of its predecessor acts as that one would after a pause: it
+// records under the versions that it holds until a message replaces them.
+std::optional<RouterAssignment> Router::restore_assignment(const EpochState& state,
+                                                           Epoch epoch) const {
+  const pb::EpochCheckpoint& checkpoint = state.checkpoint;
+  const bool is_recent = checkpoint.epoch() == epoch || checkpoint.epoch() + 1 == epoch;
+  if (checkpoint.is_closed() || !is_recent) return std::nullopt;
+  try {
+    return join_assignment({}, checkpoint.assignment(), hash_keys_);
+  } catch (const InputError& error) {
+    log_warning("cannot restore the assignment of the previous process: {}", error.what());
+    return std::nullopt;
+  }
+}
+
+bool Router::can_resume(const EpochState& state, uint32_t hash_key_id, int64_t now_us) const {
   const pb::EpochCheckpoint& checkpoint = state.checkpoint;
   if (checkpoint.is_closed() || checkpoint.epoch() != options_.timing.get_epoch(now_us))
     return false;
   const bool has_same_configuration =
       state.records->get_capacity() == options_.sampler.record_budget &&
       checkpoint.context_hops_size() <= options_.sampler.max_context_count &&
-      hash_keys_.contains(checkpoint.manifest().hash_key_id());
+      checkpoint.manifest().hash_key_id() == hash_key_id;
   return has_same_configuration && state.records->get_status().processed_us <= now_us;
 }
 
@@ -106,8 +121,8 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   RouterAssignment joined =
       join_assignment(deferred_ ? deferred_->assignment : assignment_, received, hash_keys_);
   const Epoch epoch = options_.timing.get_epoch(latest_us_);
-  const bool is_key_fixed = !assignment_.versions.empty() || epoch == resumed_epoch_;
-  if (is_key_fixed && joined.get_key(epoch).id != assignment_.get_key(epoch).id) {
+  is_confirmed_ = true;
+  if (!assignment_.versions.empty() && joined.get_key(epoch).id != assignment_.get_key(epoch).id) {
     deferred_ = {options_.timing.get_end_us(epoch), std::move(joined)};
   } else {
     adopt_assignment(latest_us_, std::move(joined));
@@ -129,7 +144,7 @@ void Router::handle_tick(int64_t now_us) {
   next_report_us_ = std::max(next_report_us_ + interval_us, now_us + interval_us / 2);
   send_report(true);
   if (recorder_.get_sampler().get_record_count() > kLargeTableRecordCount) trim_heap(0);
-  if (assignment_.versions.empty()) request_version();
+  if (!is_confirmed_) request_version();
 }
 
 void Router::stop_recording(int64_t now_us) {

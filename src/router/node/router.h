@@ -36,7 +36,7 @@ struct RouterEnvironment {
   // Optional. Returns a bound on the clock's offset since the previous call. Without it the router
   // notices only backward steps.
   std::function<int64_t()> read_clock_error_us;
-  // Optional. Called once, when the router has confirmed a version and starts to record.
+  // Optional. Called once, when the router starts to record.
   std::function<void(int64_t now_us, uint32_t version)> handle_recording_start;
   // Optional. Durably saves the record, before the objects that it counts are handed over.
   std::function<void(const StopRecord&)> save_stop_record;
@@ -68,7 +68,8 @@ class Router final : public StateMachine {
   };
 
   void recover_and_start(int64_t now_us);
-  bool can_resume(const EpochState& state, int64_t now_us) const;
+  std::optional<RouterAssignment> restore_assignment(const EpochState& state, Epoch epoch) const;
+  bool can_resume(const EpochState& state, uint32_t hash_key_id, int64_t now_us) const;
   void add_to_stop_record(Epoch epoch, uint32_t record_count);
   void check_clock(int64_t now_us);
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
@@ -88,8 +89,8 @@ class Router final : public StateMachine {
   RouterAssignment assignment_;
   std::optional<DeferredAssignment> deferred_;
   ClosedEpochTotals totals_;
-  std::optional<Epoch> resumed_epoch_;  // Its records fix the hash key before any assignment does.
-  Epoch first_epoch_ = 0;               // In which this process may record.
+  bool is_confirmed_ = false;  // A message has named this incarnation.
+  Epoch first_epoch_ = 0;      // In which this process may record.
   uint64_t report_sequence_ = 0;
   int64_t now_us_;     // The last reading of the clock.
   int64_t latest_us_;  // The greatest one.

@@ -63,6 +63,29 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
   return current;
 }
 
+pb::Assignment encode_assignment(const RouterAssignment& assignment) {
+  pb::Assignment message;
+  for (const RouterVersionPointer& version : assignment.versions) {
+    pb::VersionRanges& ranges = *message.add_versions();
+    ranges.set_version(version->number);
+    ranges.set_cutover_us(version->cutover_us);
+    *ranges.mutable_ranges() = encode_ranges(version->ranges);
+  }
+  pb::HashKeySchedule& schedule = *message.mutable_hash_keys();
+  schedule.set_key_id(assignment.key.id);
+  schedule.set_next_key_id(assignment.next_key.id);
+  schedule.set_next_key_epoch(assignment.next_key_epoch);
+  return message;
+}
+
+pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {
+  std::vector<ContextRanges> contexts;
+  for (const auto& [hops, ranges] : ranges_by_hops) {
+    contexts.push_back({unpack_hops(kNoRouter, hops), ranges});
+  }
+  return encode_range_table(contexts);
+}
+
 RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHops& right) {
   RangesByHops difference;
   for (const auto& [hops, ranges] : left) {

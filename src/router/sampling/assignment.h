@@ -11,7 +11,8 @@
 
 namespace flowstitch::pb {
 class Assignment;
-}
+class RangeTable;
+}  // namespace flowstitch::pb
 
 namespace flowstitch::router {
 
@@ -52,6 +53,10 @@ struct RouterAssignment {
 // Throws InputError if the message is malformed or names a key that is not in `hash_keys`.
 RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment& message,
                                  const std::map<uint32_t, HashKey>& hash_keys);
+
+// The message from which join_assignment restores the versions and keys of `assignment`.
+pb::Assignment encode_assignment(const RouterAssignment& assignment);
+pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops);
 
 // For each context, the ranges that it has in `left` and not in `right`. Omits empty results.
 RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHops& right);

@@ -351,19 +351,19 @@ TEST_F(RouterTest, OrderlyRestartsExportTheOpenEpochAndShareItsBudget) {
   EXPECT_EQ(get_manifest(2).retained_share(), 0);
 }
 
-TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsHashKey) {
+TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsVersionsAndHashKey) {
   send_versions(0, {{1, get_all_hashes()}});
   add_packets({100}, 100);
   run_tick(1000);
   start_router(1500, {});
-  send_versions(1600, {{1, get_all_hashes()}});
   add_packets({2000}, 100);
   run_tick(3000);
+  EXPECT_EQ(version_request_count_, kReplicaCount);
   start_router(3500, {});
   key_schedule_.set_key_id(2);
   send_versions(3600, {{2, get_all_hashes()}});
   run_tick(4000);
-  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {1, 1600, 3000}}));
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {1, 1500, 3000}, {1, 3500, 4000}}));
   EXPECT_EQ(get_manifest(0).hash_key_id(), 1);
   ASSERT_EQ(get_records(0).size(), 100);
   for (const FlowRecord& record : get_records(0)) EXPECT_EQ(record.sum_parts().packets, 2);
