@@ -20,16 +20,16 @@ class EndpointExchange {
     report.mutable_tunnel_endpoints()->set_digest(digest_);
   }
 
+  // A recovered router records before it hears a controller, so it needs its predecessor's list.
+  // Later lists are saved in `recovery_directory` too, unless that is empty.
+  void recover_list(const std::string& recovery_directory, PacketSource& source);
   // Throws InputError.
-  void apply_list(const pb::TunnelEndpointList& list, PacketSource& source) {
-    const std::vector<std::string> received = read_endpoint_addresses(list);
-    if (list.is_complete()) addresses_.clear();
-    addresses_.insert(received.begin(), received.end());
-    digest_ = list.digest();
-    source.set_tunnel_endpoints({addresses_.begin(), addresses_.end()});
-  }
+  void apply_list(const pb::TunnelEndpointList& list, PacketSource& source);
 
  private:
+  void save_list() const;
+
+  std::string saved_list_path_;
   std::set<std::string> addresses_;
   uint64_t digest_ = 0;
 };
