@@ -86,9 +86,8 @@ def measure_router(cluster: Cluster) -> None:
         )
     bpf_mib, mapped_mib = read_bpf_mib(cluster.router.pid)
     print(f"capture queues and programs: {bpf_mib:.1f} MiB for {os.cpu_count()} CPUs")
-    print(
-        f"peak of the process without them: {read_peak_mib(cluster.router.pid) - mapped_mib:.1f} MiB"
-    )
+    peak_mib = read_peak_mib(cluster.router.pid) - mapped_mib
+    print(f"peak of the process without them: {peak_mib:.1f} MiB")
 
 
 def main() -> None:
