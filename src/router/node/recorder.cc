@@ -34,11 +34,11 @@ Recorder::Recorder(const RecorderOptions& options, PacketSource& source, EpochEx
   }
 }
 
-void Recorder::start_measuring(int64_t start_us, const NumberedHashKey& initial_key,
+void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
                                std::optional<EpochState> recovered) {
   epoch_ = timing_.get_epoch(start_us);
   limit_us_ = processed_us_ = start_us;
-  assignment_.key = initial_key;
+  const NumberedHashKey initial_key = assignment.get_key(epoch_);
   hash_key_id_ = initial_key.id;
   sampler_.set_hash_key(initial_key.bytes);
   if (recovered) {
@@ -50,6 +50,8 @@ void Recorder::start_measuring(int64_t start_us, const NumberedHashKey& initial_
     open_new_epoch();
   }
   sampler_.get_meter().set_process_start(start_us);
+  // The first checkpoint replaces the recovered one, so it must have the assignment already.
+  apply_assignment(std::move(assignment));
 }
 
 void Recorder::schedule_assignment(int64_t effective_us, RouterAssignment assignment) {

@@ -37,10 +37,10 @@ class Recorder {
   Recorder(const RecorderOptions& options, PacketSource& source, EpochExporter& exporter,
            EpochHandler handle_epoch_end);
 
-  // Must be the first call. Measures load from `start_us`, with `initial_key`, and records nothing
-  // until an assignment. If given, `recovered` is the open epoch of `start_us`, with the same
+  // Must be the first call. Measures load from `start_us`, and records under `assignment`, which
+  // may have only a key. If given, `recovered` is the open epoch of `start_us`, with the same
   // record budget and key.
-  void start_measuring(int64_t start_us, const NumberedHashKey& initial_key,
+  void start_measuring(int64_t start_us, RouterAssignment assignment,
                        std::optional<EpochState> recovered);
 
   // `assignment` replaces its predecessor for packets from `effective_us`, which must be at least

@@ -67,7 +67,8 @@ void Router::recover_and_start(int64_t now_us) {
     log_info("recovered {} records of epoch {}", record_count, closed_epoch);
     if (closed_epoch == epoch) add_to_stop_record(epoch, record_count);
   }
-  recorder_.start_measuring(now_us, key, std::move(resumed));
+  recorder_.start_measuring(now_us, assignment.value_or(RouterAssignment{.key = key}),
+                            std::move(resumed));
   recorder_.withhold_budget(options_.previous_stop.get_record_count(epoch));
   if (assignment) adopt_assignment(now_us, std::move(*assignment));
 }
