@@ -33,6 +33,8 @@ def test_every_collector_bills_the_true_bytes_by_longest_prefix(cluster, tmp_pat
         statements = {row["customer"]: row for row in answer}
         assert {(name, field): statements[name][field] for name, field in expected} == expected
         assert {(row["min_coverage"], row["missing_epoch_count"]) for row in answer} == {(1, 0)}
+        for row in answer:
+            assert row["measured_flow_coverage"] == 1 and 0.8 < row["byte_coverage"] <= 1
 
 
 def test_ports_are_billed_their_true_bytes(cluster, tmp_path):

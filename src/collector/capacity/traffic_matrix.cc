@@ -15,6 +15,10 @@ void TrafficMatrix::add_epoch(Epoch epoch, std::span<const AuditFlow> flows,
   last_epoch_ = epoch;
   for (const AuditFlow& flow : flows) {
     if (flow.is_from_router || std::max(flow.ingress, flow.egress) >= routers.size()) continue;
+    flow_count_ += flow.weight;
+    // Part of the path of any other flow may lie in the next epoch, so its egress is unknown.
+    if (!flow.is_interior) continue;
+    interior_flow_count_ += flow.weight;
     PairSum& sum = sums_[{flow.ingress, flow.egress}];
     sum.flow_count += flow.weight;
     ++sum.sample_count;
@@ -28,7 +32,9 @@ std::vector<MatrixEntry> TrafficMatrix::list_entries() const {
       convert_to_seconds(counted_us_) / convert_to_seconds(deployment_.timing.epoch_us);
   std::vector<bool> is_listed(deployment_.routers.size());
   for (const auto& [pair, sum] : sums_) {
-    entries.push_back({{pair.first, pair.second, sum.flow_count / epoch_count}, sum.sample_count});
+    const double share = sum.flow_count / interior_flow_count_;
+    entries.push_back(
+        {{pair.first, pair.second, share * flow_count_ / epoch_count}, sum.sample_count});
     is_listed[pair.first] = is_listed[pair.second] = true;
   }
   for (RouterId router = 0; router < is_listed.size(); ++router) {

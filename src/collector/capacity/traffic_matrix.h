@@ -37,6 +37,8 @@ class TrafficMatrix {
 
   const Deployment& deployment_;
   std::map<std::pair<RouterId, RouterId>, PairSum> sums_;
+  double flow_count_ = 0;
+  double interior_flow_count_ = 0;  // Those in sums_.
   int64_t counted_us_ = 0;
   Epoch last_epoch_ = 0;
 };

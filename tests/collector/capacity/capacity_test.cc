@@ -36,9 +36,11 @@ TEST(TrafficMatrixTest, AveragesWeightsOverCountedTimeAndListsIdleEdgeRouters) {
                                           {"idle"},
                                           {.name = "core", .is_edge = false},
                                           {.name = "retired", .retired_epoch = 1}}};
-  const std::vector<AuditFlow> flows{{.weight = 256, .ingress = 0, .egress = 1},
-                                     {.weight = 512, .ingress = 0, .egress = 1},
-                                     {.ingress = 3, .egress = 1, .is_from_router = true}};
+  const std::vector<AuditFlow> flows{
+      {.weight = 256, .ingress = 0, .egress = 1, .is_interior = true},
+      {.weight = 256, .ingress = 0, .egress = 1, .is_interior = true},
+      {.weight = 256, .ingress = 0, .egress = 3},
+      {.ingress = 3, .egress = 1, .is_from_router = true}};
   TrafficMatrix matrix(deployment);
   matrix.add_epoch(1, flows, std::vector(5, RouterCounters{kEpochUs}));
   matrix.add_epoch(2, {}, std::vector(5, RouterCounters{kEpochUs / 2}));
