@@ -72,7 +72,7 @@ QuorumResult ReplicatedStore::wait_for_result(
   });
   std::unique_lock lock(mutex_);
   result_condition_.wait(lock, [&] { return is_closed_ || slot->has_value(); });
-  return std::move(*slot).value_or(QuorumResult{"the collector is stopping"});
+  return std::move(*slot).value_or(QuorumResult{"the collector is starting or stopping"});
 }
 
 }  // namespace flowstitch::collector
