@@ -17,6 +17,7 @@ peers, which would let an intact replica skip catch-up. The counter would have t
 each acknowledgement, adding a round trip, and the peer that holds it is the one that is down in the
 only case where it helps. The price of our choice: after a restart while another replica is down,
 earlier epochs are unavailable until that replica returns. New epochs are not affected.
+[handover.md](handover.md) later removed that price for orderly restarts.
 
 ## Bugs in the first version
 

@@ -30,3 +30,14 @@ With the rewritten merge, the same load on tmpfs gave 11.4 million records per s
 four: 2.6 to 2.9 times. We expected a load that grows with the shard count to remove the fixed costs and raise the
 ratio. It lowered it to between 1.5 and 2.5, which points to the shared kernel and memory.
 [multiple-machines.md](multiple-machines.md) has the run with one host per replica.
+
+## Adding a shard
+
+Merge reads an epoch's predecessor, to remove packets that two routers counted on different sides of the boundary. A
+new shard lacks the predecessor of its first epoch. Writers therefore send it every object of that epoch, and it stores
+them without serving them. With the original hash, flows would also move between the existing shards, and each of
+those would need the others' records. A second hash moves flows only to the new shard.
+
+We considered letting the controller activate the shard once all routers know it, as it does for a hash key. A cut-off router would then
+hold back the addition. The first epoch is in the configuration instead. The price is that a router which was not
+restarted in time loses its epochs, so `status` names such routers beforehand.

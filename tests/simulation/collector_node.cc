@@ -169,7 +169,11 @@ class Client {
     std::vector<collector::MergedEpoch> epochs;
     EpochSnapshotPointer previous;
     const Epoch first = find_first_readable_epoch();
-    for (const auto& snapshot : store_.read_retained(first, 2 * kFirstSimulatedEpoch)) {
+    // A replica does not serve future epochs that its size limit has evicted.
+    const Epoch last = cluster_.profile == Profile::kClockSteps
+                           ? cluster_.timing.get_epoch(cluster_.scheduler.get_time_us())
+                           : 2 * kFirstSimulatedEpoch;
+    for (const auto& snapshot : store_.read_retained(first, last)) {
       if (snapshot->epoch < std::max(store_.get_first_served_epoch(), first + 1)) {
         previous = snapshot;
         continue;

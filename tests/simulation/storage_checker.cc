@@ -110,12 +110,8 @@ void StorageChecker::check_read(const ObservedRead& read,
       }
     }
   }
-  const Epoch open_epoch = timing_.get_epoch(scheduler_.get_time_us() + read.clock_step_us);
   const Epoch first = std::max(read.first, read.first_served_epoch - 1);
   for (auto [entry, end] = select_objects(objects, first, read.last + 1); entry != end; ++entry) {
-    // The size limit evicts an epoch that has not begun without a vote. No answer claims any
-    // coverage of it.
-    if (entry->first.epoch > open_epoch && entry->second.deleting_replicas.any()) continue;
     if (is_required(read, entry->second) && !std::ranges::binary_search(ids, entry->first)) {
       add_violation("lacks the acknowledged", entry->first);
     }

@@ -20,10 +20,11 @@ void CatchUp::restart_sessions() {
 
 void CatchUp::add_lost_epoch(Epoch epoch) { add_sessions(loss_sessions_, epoch, epoch); }
 
-void CatchUp::add_reopened_epochs(Epoch end) {
+void CatchUp::add_reopened_epochs(Epoch first, Epoch end) {
+  if (first >= std::min(end, first_future_epoch_)) return;
   reopening_us_ = store_.get_elapsed_us();
-  first_epoch_after_reopening_ = kLastEpoch + 1;  // Until the next set_time.
-  add_sessions(reopening_sessions_, kFirstTimedEpoch, end - 1);
+  first_epoch_after_reopening_ = first_future_epoch_;
+  add_sessions(reopening_sessions_, first, end - 1);
 }
 
 void CatchUp::add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch last) {
@@ -66,6 +67,7 @@ void CatchUp::set_time(int64_t now_us) {
     return timing_.get_epoch(time_us + 2 * timing_.get_guard_us()) + 1;
   };
   const bool is_held = !witness_ && elapsed_us - start_us_ < get_startup_hold_us(timing_);
+  first_future_epoch_ = get_first_epoch_after(elapsed_us);
   first_own_epoch_ = is_held ? kLastEpoch + 1 : get_first_epoch_after(start_us_);
   first_epoch_after_reopening_ = get_first_epoch_after(reopening_us_);
 }
@@ -90,6 +92,10 @@ void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::
        {&startup_sessions_, &loss_sessions_, &reopening_sessions_}) {
     for (SyncSession& session : *sessions) session.handle_reply(now_us, peer_incarnation, reply);
   }
+  for (const SyncSession& session : startup_sessions_) {
+    if (session.get_scope().peer != witness_) continue;
+    first_witness_epoch_ = std::max(first_witness_epoch_, session.get_first_shared_epoch());
+  }
 }
 
 EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) const {
@@ -102,7 +108,10 @@ EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) co
   for (const SyncSession& session : startup_sessions_) {
     EpochIntervals epochs = list_epochs(session, first_own_epoch_);
     if (witness_ && session.get_scope().peer != witness_) {
-      epochs = intersect_ranges(epochs, unproven_epochs_);
+      const Epoch first_needed =
+          std::max(store_.get_first_shard_epoch(), store_.get_first_retained_epoch());
+      epochs = intersect_ranges(
+          epochs, unite_ranges(unproven_epochs_, {{first_needed, first_witness_epoch_}}));
     }
     pending_epochs = unite_ranges(pending_epochs, epochs);
   }

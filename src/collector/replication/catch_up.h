@@ -23,8 +23,8 @@ class CatchUp {
   // Forgets all progress.
   void restart_sessions();
   void add_lost_epoch(Epoch epoch);
-  // Retention accepts the timed epochs before `end` again, after it had deleted them.
-  void add_reopened_epochs(Epoch end);
+  // Retention accepts the epochs in [first, end) again, after it had deleted them.
+  void add_reopened_epochs(Epoch first, Epoch end);
   void accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
                        EpochIntervals unproven_epochs);
   // Determines which epochs began before this process. `now_us` is the latest credible time.
@@ -45,6 +45,7 @@ class CatchUp {
   LocalStore& store_;
   PeerGroup& peers_;
   const int64_t start_us_;  // On the store's clock.
+  Epoch first_future_epoch_ = kLastEpoch + 1;
   Epoch first_own_epoch_ = kLastEpoch + 1;
   std::list<SyncSession> startup_sessions_;
   std::list<SyncSession> loss_sessions_;
@@ -53,6 +54,8 @@ class CatchUp {
   Epoch first_epoch_after_reopening_ = kLastEpoch + 1;
   std::optional<ReplicaIndex> witness_;
   uint64_t witness_incarnation_ = 0;
+  Epoch first_witness_epoch_ =
+      kFirstTimedEpoch;  // The witness has deleted the earlier timed epochs.
   EpochIntervals unproven_epochs_;
 };
 

@@ -148,10 +148,18 @@ std::set<Epoch> LocalStore::take_epochs_with_loss() {
   return std::exchange(epochs_with_loss_, {});
 }
 
-bool LocalStore::is_deleted(Epoch epoch) {
+bool LocalStore::is_deleted(Epoch epoch) const {
+  return is_expired(epoch, first_retained_epoch_) || has_evicted_epoch(epoch, epoch);
+}
+
+std::pair<Epoch, Epoch> LocalStore::get_evicted_epochs() const {
   const std::scoped_lock lock(mutex_);
-  return is_expired(epoch, first_retained_epoch_) ||
-         (epoch >= evicted_begin_ && epoch < evicted_end_);
+  return {evicted_begin_, evicted_end_};
+}
+
+bool LocalStore::has_evicted_epoch(Epoch first, Epoch last) const {
+  const auto [begin, end] = get_evicted_epochs();
+  return std::max(first, begin) < end && begin <= last;
 }
 
 Epoch LocalStore::find_first_continuous_epoch(Epoch open_epoch) {

@@ -53,7 +53,10 @@ class LocalStore {
   // Earlier timed epochs have been deleted.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
   // True if this replica neither stores nor fetches objects of `epoch`.
-  bool is_deleted(Epoch epoch);
+  bool is_deleted(Epoch epoch) const;
+  // The future epochs in [first, second) have been deleted.
+  std::pair<Epoch, Epoch> get_evicted_epochs() const;
+  bool has_evicted_epoch(Epoch first, Epoch last) const;
   // A replica can hold earlier epochs than one that it has deleted, after a clock step. Returns the
   // first served epoch after all such deletions before `open_epoch`.
   Epoch find_first_continuous_epoch(Epoch open_epoch);
@@ -109,13 +112,13 @@ class LocalStore {
   std::atomic<Epoch> first_shard_epoch_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<Epoch, StoredEpoch> epochs_;
   std::deque<Epoch> loaded_epochs_;  // Most recently used first.
   std::set<Epoch> epochs_with_loss_;
   std::set<Epoch> resized_epochs_;
   std::set<Epoch> unindexed_epochs_;
-  Epoch evicted_begin_ = 0;  // The future epochs in [begin, end) are deleted.
+  Epoch evicted_begin_ = 0;
   Epoch evicted_end_ = 0;
 
   // Used only by the methods that change files. A process appends only to segments that it

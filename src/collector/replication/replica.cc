@@ -56,7 +56,7 @@ void Replica::handle_tick(int64_t now_us) {
   maintenance_.handle_tick(now_us, clock);
   const std::scoped_lock lock(health_mutex_);
   health_ = {.reachable_peer_count = peer_states_.count_reachable_peers(),
-             .is_caught_up = is_caught_up(0, kLastEpoch),
+             .is_caught_up = !handover_ && !catch_up_.has_pending_epoch(0, kLastEpoch),
              .used_bytes = store_.get_used_bytes(),
              .max_bytes = maintenance_.get_retention().get_max_bytes(),
              .write_error = writer_.get_error(),
@@ -70,7 +70,7 @@ void Replica::collect_metrics(Metrics& metrics) const {
     metrics.push_back({name, help, static_cast<double>(value)});
   };
   add_metric("replica_caught_up", "1 if this replica serves every epoch",
-             is_caught_up(0, kLastEpoch));
+             get_health().is_caught_up);
   add_metric("replica_write_failed", "1 if the last write failed", !writer_.get_error().empty());
   add_metric("replica_used_bytes", "Size of the stored epochs", store_.get_used_bytes());
   add_metric("replica_limit_bytes", "Size above which the oldest epochs are deleted",
@@ -94,8 +94,13 @@ void Replica::add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoc
 }
 
 bool Replica::is_caught_up(Epoch first, Epoch last) const {
-  return !handover_ && store_.get_loss_count() == handled_loss_count_ &&
-         store_.get_first_retained_epoch() >= handled_first_retained_epoch_ &&
+  // Other threads change the store, so it may have changes that handle_losses has not seen yet.
+  const auto [evicted_begin, evicted_end] = handled_evicted_epochs_;
+  const bool has_unhandled_change =
+      store_.get_loss_count() != handled_loss_count_ ||
+      store_.get_first_retained_epoch() < handled_first_retained_epoch_ ||
+      (evicted_begin < evicted_end && store_.get_evicted_epochs().first != evicted_begin);
+  return !handover_ && !has_unhandled_change && !store_.has_evicted_epoch(first, last) &&
          !catch_up_.has_pending_epoch(first, last);
 }
 
@@ -112,16 +117,23 @@ void Replica::update_shared_state(int64_t now_us) {
 }
 
 // Losing an object is a partial wipe: earlier acknowledgements no longer count, and the epoch needs
-// another catch-up. So do deleted epochs that retention accepts again.
+// another catch-up.
 void Replica::handle_losses() {
-  const Epoch former_first =
-      std::exchange(handled_first_retained_epoch_, store_.get_first_retained_epoch());
-  if (handled_first_retained_epoch_ < former_first) catch_up_.add_reopened_epochs(former_first);
+  handle_reopened_epochs();
   const uint64_t loss_count = store_.get_loss_count();
   if (std::exchange(handled_loss_count_, loss_count) == loss_count) return;
   peers_.raise_own_incarnation(peers_.get_own_incarnation() + 1);
   for (const Epoch epoch : store_.take_epochs_with_loss()) catch_up_.add_lost_epoch(epoch);
   for (QuorumRead& read : reads_) read.sessions.clear();
+}
+
+// Deleted epochs that retention accepts again need a catch-up too.
+void Replica::handle_reopened_epochs() {
+  const Epoch former_first =
+      std::exchange(handled_first_retained_epoch_, store_.get_first_retained_epoch());
+  catch_up_.add_reopened_epochs(handled_first_retained_epoch_, former_first);
+  const auto [begin, end] = std::exchange(handled_evicted_epochs_, store_.get_evicted_epochs());
+  catch_up_.add_reopened_epochs(begin, std::min(end, handled_evicted_epochs_.first));
 }
 
 // An incarnation begins as the start time. If the clock was set back across a restart, other nodes

@@ -77,6 +77,7 @@ class Replica final : public StateMachine {
   bool is_caught_up(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
   void handle_losses();
+  void handle_reopened_epochs();
   bool supersede_incarnation(uint64_t known_incarnation);
   void advance_all(int64_t now_us);
   void advance_handover();
@@ -115,6 +116,7 @@ class Replica final : public StateMachine {
 
   uint64_t handled_loss_count_ = 0;
   Epoch handled_first_retained_epoch_ = store_.get_first_retained_epoch();
+  std::pair<Epoch, Epoch> handled_evicted_epochs_;
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;

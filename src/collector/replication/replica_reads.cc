@@ -36,7 +36,8 @@ void check_read_result(const LocalStore& store, const QuorumResult& result) {
   if (store.get_loss_count() != result.loss_count) {
     throw UnavailableError("this replica is restoring a corrupt object");
   }
-  if (has_served_epoch_before(store, result.first, result.last, result.first_shared_epoch)) {
+  if (has_served_epoch_before(store, result.first, result.last, result.first_shared_epoch) ||
+      store.has_evicted_epoch(result.first, result.last)) {
     throw UnavailableError("the shard's retention changed during the request; retry");
   }
   if (lacks_served_epochs(store, result.first, result.last)) {
@@ -119,6 +120,9 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
 std::string Replica::describe_read_failure(const QuorumRead& read) const {
   if (handover_) return "the collector is stopping";
   if (lacks_served_epochs(store_, read.first, read.last)) return describe_deleted_epochs(store_);
+  if (store_.has_evicted_epoch(read.first, read.last)) {
+    return "this replica's size limit has deleted some of these epochs, which have not begun yet";
+  }
   if (!writer_.get_error().empty()) return writer_.get_error();
   const bool is_catching_up = !is_caught_up(read.first, read.last);
   std::vector<uint16_t> silent_collectors;

@@ -91,6 +91,19 @@ TEST_F(RetentionTest, AReplicaThatDeletedAnEpochDoesNotConfirmIt) {
   EXPECT_NE(get_read_error(1).find("start or reconnect collector 2"), std::string::npos);
 }
 
+TEST_F(RetentionTest, AWitnessDoesNotVouchForEpochsThatItHasDeleted) {
+  upload_epochs(kEpoch - 20, kEpoch - 1);
+  start_replica(0, {.retention_bytes = 1});
+  run_for(kSecondUs);
+  stop_replica(2);
+  stop_replica_in_order(1);
+  get_disk(1) = {};
+  start_replica(1);
+  EXPECT_EQ(get_read_error(1, kEpoch - 2), "");
+  run_for(kSecondUs);
+  EXPECT_FALSE(get_process(1).replica->get_health().is_caught_up);
+}
+
 // Billing saves an epoch's totals while it is the second last.
 TEST_F(RetentionTest, TwoSizeLimitsWithdrawAllButTheLastTwoEpochs) {
   const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 1);

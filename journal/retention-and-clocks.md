@@ -1,0 +1,61 @@
+# Retention that no clock and no single replica controls
+
+## Problem
+
+On release 0.3.0, stepping all clocks 20 days ahead for 15 s deleted every epoch and left a retention boundary in
+the future, which refused all later uploads. One replica with a small size limit hid what its two peers held.
+
+## Measuring age
+
+We built only the last of these options. The others failed on paper.
+
+| Option | Why not |
+|---|---|
+| Age from the newest manifest, as in 0.3.0 | Routers date the manifests, and their clocks come from the same source. |
+| The median of the three clocks | One bad time source moves all three. |
+| Refuse uploads after a step | A replica cannot tell the step that breaks a clock from the one that repairs it. |
+| A log of (uptime, wall time) pairs | A clock that is wrong for longer than the retention makes every pair wrong. |
+| Count the later stored epochs | After a step, the feed wrote one history for each skipped epoch: 28,800 for 20 days. We use this only for data of earlier releases, which has nothing better. |
+| A write time per epoch on a persisted monotonic clock | Chosen. Data is at least as old as the time since it arrived, whatever epoch number it has. |
+
+The clock needs no file of its own: it resumes at the greatest write time in the indexes. Copies carry their age,
+because otherwise replacing two collectors in turn would restart the retention period.
+
+## Two replicas decide
+
+Taking the median of the three deletion boundaries is not enough. Replicas delete at slightly different moments, so
+the first to delete would refuse long queries all the time, and with one peer dead both survivors would. Replicas
+therefore vote first and delete afterwards. A size limit cannot wait for a vote, so it votes at 99% of the limit.
+
+A replica that lacks an epoch which the others serve answers 503. We did not build forwarding between replicas,
+because clients already fail over.
+
+## Wall time as an incarnation
+
+| Use | Finding |
+|---|---|
+| Feed | Controllers ordered incarnations. A lower one now replaces one that has been silent for 2 s. |
+| Collector, as known to writers | If all three restarted with earlier clocks, only the routers remembered the higher numbers, and they discarded every acknowledgement. Uploads now carry that number. |
+| Collector's catch-up range | It ended at the epoch of the start time. A wiped replica with a slow clock voted on recent epochs, and one with a fast clock blocked uploads while a peer was down. The start time is now derived from the present clocks and the uptime. |
+| Router, controller | They are only compared for equality. The controller's cutover time, however, never fell, so one wrong version blocked every release. |
+
+## What the simulation found in the new code
+
+The unit tests passed before each of these runs on a 32-core VM. The counts leave out one coverage check, for paths that a report omits,
+which at the time failed in the basic profile too.
+
+| Run | Violations in `storage` | In `clock-steps` | Causes |
+|---|---|---|---|
+| 1 | 3 in 1,500 seeds | 47 in 1,500 | A read that finished while an epoch was withdrawn was answered after its reopening. A peer that had deleted an epoch could confirm it if the reader lacked it too. A catch-up waited forever for an evicted epoch. The feed missed a step between two ticks. |
+| 2 | 0 in 1,500 | 3 in 1,500 | We had argued that reopened epochs need no catch-up, which was wrong. A forward step also exposed the last three epochs to the size limit. |
+| 3 | 1 in 1,500 | 7 in 3,000 | A handover's witness vouched for epochs that it had deleted. Evicted future epochs counted as held. |
+
+After run 2 we first exempted evicted future epochs in the checker, because no report covers them. Run 3 showed that
+the same gap let an object count as saved with one copy. We removed the exemption and made replicas refuse those epochs.
+
+## Not solved
+
+- Records that all clocks together dated in the future keep their wrong times. Nothing distinguishes them from correct records
+  after a backward step, so we keep them.
+- The protection of the last three epochs across a step is in memory. A replica that restarts with a fast clock, and whose size limit
+  holds fewer than four epochs, can delete them.
