@@ -142,12 +142,20 @@ void Checker::check_coverage_claims(const collector::EpochReport& report) {
   for (FlowId flow = 0; flow < traffic_.get_flows().size(); ++flow) {
     std::optional<double> best_claim;
     for (const TruePacket& packet : traffic_.get_flows()[flow].packets) {
-      if (!is_within_epoch(packet.time_us, epoch)) continue;
-      if (summary.incomplete_history_reason().empty() && !claims.contains(*packet.path)) {
+      // A loop can hold a packet beyond the path delay, and so beyond the epoch's end.
+      if (!is_within_epoch(packet.time_us, epoch) || packet.path == nullptr ||
+          timing_.get_epoch(packet.exit_us + timing_.clock_error_us) != epoch) {
+        continue;
+      }
+      const bool must_be_listed = traffic_.has_shortest_path(packet);
+      if (must_be_listed && summary.incomplete_history_reason().empty() &&
+          !claims.contains(*packet.path)) {
         add_violation(Property::kCoverageHeld,
                       fmt::format("epoch {} omits path {}", epoch, *packet.path));
       }
-      best_claim = std::max(best_claim.value_or(0), claims[*packet.path]);
+      const bool is_listed = must_be_listed && claims.contains(*packet.path);
+      best_claim = std::max(best_claim.value_or(0),
+                            is_listed ? claims[*packet.path] : summary.unlisted_path_coverage());
     }
     if (!best_claim) continue;
     admitted_count += 1 - *best_claim;
@@ -193,6 +201,7 @@ void Checker::check_single_owner(Epoch epoch, FlowId flow) {
   increment_counter("duplicate_record");
   std::set<const Path*> paths;
   for (const TruePacket& packet : traffic_.get_flows()[flow].packets) paths.insert(packet.path);
+  paths.erase(nullptr);
   const auto [begin, end] = saved_epochs_[epoch].records.equal_range(flow);
   for (const Path* path : paths) {
     std::map<uint32_t, std::set<RouterId>> owners;
@@ -212,11 +221,7 @@ void Checker::check_single_owner(Epoch epoch, FlowId flow) {
 }
 
 bool Checker::is_planned_path(uint32_t version, const Path& path) const {
-  const Routing& routing =
-      traffic_.get_states().at(versions_.at(version).link_event_count()).routing;
-  return std::ranges::adjacent_find(path, [&](RouterId router, RouterId next) {
-           return std::ranges::count(routing.get_next_hops(router, path.back()), next) == 0;
-         }) == path.end();
+  return traffic_.is_shortest_path(versions_.at(version).link_event_count(), path);
 }
 
 bool Checker::is_within_epoch(int64_t time_us, Epoch epoch) const {

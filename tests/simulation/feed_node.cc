@@ -16,8 +16,9 @@ void start_feed(Cluster& cluster, Process& process) {
   };
   const auto& states = cluster.traffic.get_states();
   auto& feed = process.add_component<feed::Feed>(
-      feed::FeedOptions{cluster.timing, kControllerCount, incarnation}, states[0].topology, process,
-      upload_history);
+      feed::FeedOptions{cluster.timing, kControllerCount, incarnation,
+                        cluster.traffic.get_max_convergence_us()},
+      states[0].topology, process, upload_history);
   // The source timestamps each event in true time, apart from steps of the feed's clock, and the
   // feed reads it with some delay.
   const int64_t& step_us = process.get_host().clock_step_us;

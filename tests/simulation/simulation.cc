@@ -44,7 +44,8 @@ std::string find_divergence(Cluster& cluster, Epoch epoch) {
   const bool has_ample_budget = cluster.record_budget > 2 * cluster.traffic.get_flows_per_epoch();
   for (const pb::Gap& gap : summary.gaps()) {
     if (has_ample_budget ||
-        (gap.reason() != pb::Gap::OVERFLOW && gap.reason() != pb::Gap::UNASSIGNED)) {
+        (gap.reason() != pb::Gap::OVERFLOW && gap.reason() != pb::Gap::UNASSIGNED &&
+         gap.reason() != pb::Gap::DISCARD)) {
       return fmt::format("router {} loses {} to the gap {}", gap.router(), gap.expected_loss(),
                          pb::Gap::Reason_Name(gap.reason()));
     }

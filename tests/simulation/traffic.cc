@@ -1,5 +1,6 @@
 #include "tests/simulation/traffic.h"
 
+#include <algorithm>
 #include <cstring>
 
 namespace flowstitch::simulation {
@@ -73,6 +74,8 @@ Traffic::Traffic(Scheduler& scheduler, const Timing& timing, HopHandler handle_h
   const Topology topology = generate_topology(scheduler_);
   states_.push_back({0, {}, topology, Routing(topology)});
   adopted_state_indexes_.resize(topology.get_router_count());
+  policy_share_ = scheduler_.draw_boolean(0.5) ? 0.2 : 0;
+  max_convergence_us_ = scheduler_.draw_integer(0, 2) * 300 * kMillisecondUs;
   for (RouterId source = 0; source < topology.get_router_count(); ++source) {
     for (RouterId target = 0; target < topology.get_router_count(); ++target) {
       const int64_t flow_count = scheduler_.draw_integer(1, scheduler_.draw_boolean(0.1) ? 60 : 6);
@@ -114,6 +117,20 @@ void Traffic::change_link(Link link) {
                                 adopted_index = std::max(adopted_index, index);
                               });
   }
+}
+
+bool Traffic::is_shortest_path(size_t state_index, const Path& path) const {
+  const Routing& routing = states_.at(state_index).routing;
+  return std::ranges::all_of(path, is_router) &&
+         std::ranges::adjacent_find(path, [&](RouterId router, RouterId next) {
+           return std::ranges::count(routing.get_next_hops(router, path.back()), next) == 0;
+         }) == path.end();
+}
+
+bool Traffic::has_shortest_path(const TruePacket& packet) const {
+  const auto next_state =
+      std::ranges::upper_bound(states_, packet.time_us, {}, &RoutingState::begin_us);
+  return is_shortest_path(next_state - states_.begin() - 1, *packet.path);
 }
 
 FlowId Traffic::add_flow(const Demand& demand) {

@@ -97,6 +97,9 @@ class Traffic {
   };
   // Indexed by the number of link events so far.
   const std::vector<RoutingState>& get_states() const { return states_; }
+  bool is_shortest_path(size_t state_index, const Path& path) const;
+  // By the links at the time when it entered. The packet must have left the network.
+  bool has_shortest_path(const TruePacket& packet) const;
 
  private:
   struct PacketInFlight {
