@@ -51,8 +51,10 @@ def list_packets(generator):
     return packets
 
 
-def build_link_header(link_type, packet, generator):
+def build_link_header(link_type, packet):
+    """All packets of one source host have the same encapsulation."""
     is_ipv6 = packet[0] >> 4 == 6
+    host = packet[23 if is_ipv6 else 15]
     ether_type = b"\x86\xdd" if is_ipv6 else b"\x08\x00"
     vlan = b"\x81\x00\x00\x07" + ether_type
     encapsulations = [
@@ -63,7 +65,7 @@ def build_link_header(link_type, packet, generator):
         struct.pack(">HBxHHH", 0x8864, 0x11, 1, len(packet) + 2, 0x57 if is_ipv6 else 0x21),
     ]
     return {
-        ETHERNET: bytes(12) + generator.choice(encapsulations),
+        ETHERNET: bytes(12) + encapsulations[host % len(encapsulations)],
         RAW_IP: b"",
         LINUX_COOKED: struct.pack(">HHH8x", 0, 1, 6) + ether_type,
         LINUX_COOKED_V2: ether_type + struct.pack(">2xIHBB8x", 1, 1, 0, 6),
@@ -98,7 +100,7 @@ def encode_pcapng(link_type, frames, byte_order):
 def generate_capture(link_type=ETHERNET, encode=encode_pcap, byte_order="<"):
     generator = random.Random(link_type)
     packets = list_packets(generator)
-    frames = [build_link_header(link_type, packet, generator) + packet for packet in packets]
+    frames = [build_link_header(link_type, packet) + packet for packet in packets]
     if link_type == ETHERNET:
         frames.append(bytes(12) + b"\x08\x06" + bytes(28))  # ARP.
     data = encode(link_type, frames, byte_order)

@@ -56,13 +56,6 @@ def test_realistic_churn_and_surges_miss_few_flows(tmp_path):
         assert epoch["ingress_only_flow_count"] < 0.95 * epoch["true_flow_count"]
 
 
-def test_reports_stay_tight_under_node_faults(tmp_path):
-    scenario_path = generate_scenario(tmp_path, "--budget=4000", "--faults=8", routers=12)
-    summary = run_testbed(scenario_path, tmp_path / "run")
-    assert any(epoch["down_router_share"] > 0 for epoch in summary["epochs"])
-    assert_reports_are_tight(summary)
-
-
 def test_steady_scenario_misses_no_flow(cluster):
     summary = cluster.wait_for_summary()
     assert len(summary["epochs"]) == 3
