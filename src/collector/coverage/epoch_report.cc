@@ -95,6 +95,7 @@ struct EpochReport::EgressTotals {
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
                          const EpochHistoryPointer& history)
     : timing_(config.timing),
+      thread_count_(config.thread_count),
       recordings_(read_recordings(config, snapshot)),
       paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_)),
       egresses_(config.router_count) {
@@ -114,9 +115,8 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
 
   const AuditSample sample(timing_, snapshot, config.router_count, routers_without_batches);
   add_measurements(snapshot, sample);
-  evaluate_paths(sample, config.thread_count);
-  const NetworkBound bound = compute_network_bound(
-      {timing_, snapshot.epoch, recordings_, link_losses_}, config.thread_count);
+  evaluate_paths(sample);
+  const NetworkBound bound = compute_network_bound(get_walk_inputs());
   summary_.set_unlisted_path_coverage(bound.coverage);
   add_network_gaps(bound, summary_);
   const double min_coverage = get_min_coverage(summary_);
@@ -125,10 +125,9 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
                   summary_.gaps_size());
 }
 
-const std::vector<std::vector<double>>& EpochReport::get_pair_bounds() const {
+const PairMatrix& EpochReport::get_pair_bounds() const {
   std::call_once(pair_bounds_flag_, [&] {
-    pair_bounds_ = compute_pair_bounds({timing_, summary_.epoch(), recordings_, link_losses_},
-                                       get_edge_routers());
+    pair_bounds_ = compute_pair_bounds(get_walk_inputs(), get_edge_routers());
   });
   return pair_bounds_;
 }
@@ -167,7 +166,7 @@ void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSam
   }
 }
 
-void EpochReport::evaluate_paths(const AuditSample& sample, size_t thread_count) {
+void EpochReport::evaluate_paths(const AuditSample& sample) {
   const std::vector<RouterId>& edge_routers = get_edge_routers();
   std::vector<std::vector<const AuditFlow*>> flows_by_egress(egresses_.size());
   for (const AuditFlow& flow : sample.get_flows()) {
@@ -176,7 +175,7 @@ void EpochReport::evaluate_paths(const AuditSample& sample, size_t thread_count)
   // All pairs share one more flow, so that a pair without sampled flows still counts.
   const double min_weight = 1 / std::pow(edge_routers.size(), 2);
   std::vector<EgressTotals> totals(edge_routers.size());
-  run_tasks(totals.size(), {thread_count}, [&](size_t index, size_t /*thread_index*/) {
+  run_tasks(totals.size(), {thread_count_}, [&](size_t index, size_t /*thread_index*/) {
     std::vector<double> pair_weights(egresses_.size(), min_weight);
     for (const AuditFlow* flow : flows_by_egress[edge_routers[index]]) {
       pair_weights[flow->ingress] += flow->weight;

@@ -44,7 +44,7 @@ class EpochReport {
   // The least coverage of the listed paths between two edge routers; empty if there is none.
   std::optional<double> get_pair_coverage(RouterId ingress, RouterId egress) const;
   // The result of compute_pair_bounds for the edge routers. The first call computes it.
-  const std::vector<std::vector<double>>& get_pair_bounds() const;
+  const PairMatrix& get_pair_bounds() const;
 
   // The least coverage of the paths to the edge router `egress`.
   double get_egress_coverage(RouterId egress) const;
@@ -61,19 +61,23 @@ class EpochReport {
   struct EgressTotals;
 
   void add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample);
-  void evaluate_paths(const AuditSample& sample, size_t thread_count);
+  void evaluate_paths(const AuditSample& sample);
+  WalkInputs get_walk_inputs() const {
+    return {timing_, summary_.epoch(), recordings_, link_losses_, thread_count_};
+  }
   // `pair_weights` is indexed by ingress. Threads may call it for different egress routers at once.
   EgressTotals evaluate_egress(RouterId egress, std::span<const double> pair_weights);
   void summarize_paths(const std::vector<EgressTotals>& totals);
 
   Timing timing_;
+  size_t thread_count_;
   EpochRecordings recordings_;
   std::vector<LinkLoss> link_losses_;
   PathEnumerator paths_;
   std::vector<EgressCoverage> egresses_;  // Indexed by RouterId.
   pb::CoverageSummary summary_;
   mutable std::once_flag pair_bounds_flag_;
-  mutable std::vector<std::vector<double>> pair_bounds_;
+  mutable PairMatrix pair_bounds_;
 };
 
 using EpochReportPointer = std::shared_ptr<const EpochReport>;

@@ -4,45 +4,56 @@
 
 #include <algorithm>
 #include <chrono>
+#include <utility>
+
+#include "common/base/parallel.h"
 
 namespace flowstitch::collector {
 namespace {
 
+using Deadline = std::chrono::steady_clock::time_point;
+
 constexpr Epoch kBlockEpochCount = 64;
+static_assert(kMaxFetchedSummaryCount % kBlockEpochCount == 0);
+constexpr size_t kReaderThreadCount = 4;
 // Fewer summaries are computed in less time than an unresponsive replica would cost.
 constexpr ptrdiff_t kMinFetchedSummaryCount = 4;
 // The time that one call spends on summaries that it can do without.
 constexpr std::chrono::milliseconds kOptionalWorkDuration{500};
 
-EpochRange get_block_range(Epoch epoch) {
-  const Epoch first = epoch / kBlockEpochCount * kBlockEpochCount;
-  return {first, first + kBlockEpochCount - 1};
+// The aligned range of `length` epochs that contains `epoch`.
+EpochRange get_aligned_range(Epoch epoch, Epoch length = kBlockEpochCount) {
+  const Epoch first = epoch / length * length;
+  return {first, first + length - 1};
 }
 
-std::vector<std::span<const EpochDigest>> split_into_blocks(std::span<const EpochDigest> epochs) {
-  std::vector<std::span<const EpochDigest>> blocks;
-  for (auto begin = epochs.begin(); begin != epochs.end(); begin += std::ssize(blocks.back())) {
-    const Epoch last = get_block_range(begin->epoch).last;
-    blocks.emplace_back(begin, std::ranges::upper_bound(epochs, last, {}, &EpochDigest::epoch));
+std::vector<std::span<const EpochDigest>> split_epochs(std::span<const EpochDigest> epochs,
+                                                       Epoch length) {
+  std::vector<std::span<const EpochDigest>> parts;
+  for (auto begin = epochs.begin(); begin != epochs.end(); begin += std::ssize(parts.back())) {
+    const Epoch last = get_aligned_range(begin->epoch, length).last;
+    parts.emplace_back(begin, std::ranges::upper_bound(epochs, last, {}, &EpochDigest::epoch));
   }
-  return blocks;
+  return parts;
 }
 
 }  // namespace
 
-// Sums the blocks of one call, in ascending order.
+// Sums blocks within a range of at most kMaxFetchedSummaryCount epochs. Not thread-safe.
 class PeriodService::Reader {
  public:
-  Reader(PeriodService& service, const MergeWait& wait) : service_(service), wait_(wait) {}
+  Reader(PeriodService& service, const EpochRange& range, const MergeWait& wait,
+         Deadline optional_work_deadline)
+      : service_(service),
+        range_(range),
+        wait_(wait),
+        optional_work_deadline_(optional_work_deadline) {}
 
-  bool has_time() const { return std::chrono::steady_clock::now() < optional_work_deadline_; }
-
-  // `epochs` are those of one block within `range`. If `is_optional`, returns nullptr once
-  // has_time() is false.
-  std::shared_ptr<const Block> read_block(Digests epochs, const EpochRange& range,
-                                          bool is_optional) {
+  // `epochs` are those of one block. If `is_optional`, returns nullptr instead of computing a
+  // report after the deadline.
+  std::shared_ptr<const Block> read_block(Digests epochs, bool is_optional) {
     const auto block = std::make_shared<Block>(Block{service_.compute_block_digest(epochs)});
-    const std::vector<CoverageSummaryPointer> known = find_summaries(epochs, range.last);
+    const std::vector<CoverageSummaryPointer> known = find_summaries(epochs);
     bool is_settled = true;
     for (size_t index = 0; index < epochs.size(); ++index) {
       if (is_optional && !has_current_rules(known[index]) && !has_time()) return nullptr;
@@ -50,8 +61,8 @@ class PeriodService::Reader {
       is_settled = is_settled && has_current_rules(summary) && !awaits_merged_bytes(*summary);
       if (summary) block->period.add_summary(*summary);
     }
-    const EpochRange block_range = get_block_range(epochs[0].epoch);
-    if (is_settled && range.first <= block_range.first && block_range.last <= range.last) {
+    const EpochRange block_range = get_aligned_range(epochs[0].epoch);
+    if (is_settled && range_.first <= block_range.first && block_range.last <= range_.last) {
       const std::lock_guard lock(service_.mutex_);
       service_.blocks_[block_range.first] = block;
     }
@@ -59,12 +70,14 @@ class PeriodService::Reader {
   }
 
  private:
+  bool has_time() const { return std::chrono::steady_clock::now() < optional_work_deadline_; }
+
   bool has_current_rules(const CoverageSummaryPointer& summary) const {
     return summary && service_.reports_.has_current_rules(*summary);
   }
 
   // For each epoch, a summary of exactly its objects, or nullptr.
-  std::vector<CoverageSummaryPointer> find_summaries(Digests epochs, Epoch last_needed_epoch) {
+  std::vector<CoverageSummaryPointer> find_summaries(Digests epochs) {
     SummaryCache& cache = service_.summaries_.get_cache();
     std::vector<CoverageSummaryPointer> summaries;
     for (const auto& [epoch, digest] : epochs) {
@@ -72,7 +85,7 @@ class PeriodService::Reader {
       summaries.push_back(summary && summary->snapshot_digest() == digest ? summary : nullptr);
     }
     if (std::ranges::count(summaries, CoverageSummaryPointer()) >= kMinFetchedSummaryCount) {
-      fetch_summaries(epochs[0].epoch, last_needed_epoch);
+      fetch_summaries();
     }
     for (size_t index = 0; index < epochs.size(); ++index) {
       const CoverageSummaryPointer& fetched = peer_summaries_[epochs[index].epoch];
@@ -83,14 +96,10 @@ class PeriodService::Reader {
     return summaries;
   }
 
-  // Reads ahead, in whole blocks.
-  void fetch_summaries(Epoch first, Epoch last_needed_epoch) {
-    if (fetched_range_.first <= first && first <= fetched_range_.last) return;
-    const Epoch last = get_block_range(first).first + kMaxFetchedSummaryCount - 1;
-    fetched_range_ = {first, std::min(last, last_needed_epoch)};
-    peer_summaries_.clear();
+  void fetch_summaries() {
+    if (std::exchange(has_fetched_, true)) return;
     const auto start_time = std::chrono::steady_clock::now();
-    pb::CoverageSummaryList list = service_.fetch_peer_summaries_(fetched_range_);
+    pb::CoverageSummaryList list = service_.fetch_peer_summaries_(range_);
     // Otherwise a replica that times out would leave no time to compute anything.
     if (list.summaries().empty()) {
       optional_work_deadline_ += std::chrono::steady_clock::now() - start_time;
@@ -110,10 +119,10 @@ class PeriodService::Reader {
   }
 
   PeriodService& service_;
+  const EpochRange range_;
   const MergeWait wait_;
-  std::chrono::steady_clock::time_point optional_work_deadline_ =
-      std::chrono::steady_clock::now() + kOptionalWorkDuration;
-  EpochRange fetched_range_;
+  Deadline optional_work_deadline_;
+  bool has_fetched_ = false;
   std::map<Epoch, CoverageSummaryPointer> peer_summaries_;
 };
 
@@ -130,12 +139,21 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
   range.last = std::min(range.last, reports_.get_open_epoch() - 1);
   if (range.get_epoch_count() == 0) return period;
   const std::vector<EpochDigest> digests = store_.read_quorum_digests(range.first, range.last);
-  Reader reader(*this, wait);
-  for (const Digests epochs : split_into_blocks(digests)) {
-    std::shared_ptr<const Block> block = find_block(epochs);
-    if (!block) block = reader.read_block(epochs, range, /*is_optional=*/false);
-    period.add_period(block->period);
-  }
+  const std::vector<Digests> parts = split_epochs(digests, kMaxFetchedSummaryCount);
+  std::vector<CoveragePeriod> part_periods(parts.size());
+  const Deadline deadline = std::chrono::steady_clock::now() + kOptionalWorkDuration;
+  run_tasks(parts.size(), {kReaderThreadCount}, [&](size_t index, size_t /*thread_index*/) {
+    const EpochRange aligned = get_aligned_range(parts[index][0].epoch, kMaxFetchedSummaryCount);
+    const EpochRange part_range{std::max(range.first, aligned.first),
+                                std::min(range.last, aligned.last)};
+    Reader reader(*this, part_range, wait, deadline);
+    for (const Digests epochs : split_epochs(parts[index], kBlockEpochCount)) {
+      std::shared_ptr<const Block> block = find_block(epochs);
+      if (!block) block = reader.read_block(epochs, /*is_optional=*/false);
+      part_periods[index].add_period(block->period);
+    }
+  });
+  for (const CoveragePeriod& part : part_periods) period.add_period(part);
   return period;
 }
 
@@ -155,16 +173,16 @@ void PeriodService::prepare_blocks() {
   if (digests.empty()) return;
   {
     const std::lock_guard lock(mutex_);
-    blocks_.erase(blocks_.begin(), blocks_.lower_bound(get_block_range(digests[0].epoch).first));
+    blocks_.erase(blocks_.begin(), blocks_.lower_bound(get_aligned_range(digests[0].epoch).first));
   }
-  const std::vector<Digests> blocks = split_into_blocks(digests);
-  Reader reader(*this, {kOptionalWorkDuration});
+  const std::vector<Digests> blocks = split_epochs(digests, kBlockEpochCount);
+  const MergeWait wait{kOptionalWorkDuration};
   for (auto epochs = blocks.rbegin(); epochs != blocks.rend(); ++epochs) {
-    const EpochRange range = get_block_range(epochs->front().epoch);
+    const EpochRange range = get_aligned_range(epochs->front().epoch);
     if (range.first > next_prepared_epoch_ || find_block(*epochs)) continue;
-    if (!reader.has_time()) return;
+    if (std::chrono::steady_clock::now() > wait.deadline) return;
     next_prepared_epoch_ = range.first - 1;  // A block that fails must not hold up the others.
-    if (!reader.read_block(*epochs, range, /*is_optional=*/true)) {
+    if (!Reader(*this, range, wait, wait.deadline).read_block(*epochs, /*is_optional=*/true)) {
       next_prepared_epoch_ = range.first;
       return;
     }
@@ -182,7 +200,7 @@ uint64_t PeriodService::compute_block_digest(Digests epochs) const {
 std::shared_ptr<const PeriodService::Block> PeriodService::find_block(Digests epochs) {
   const uint64_t digest = compute_block_digest(epochs);
   const std::lock_guard lock(mutex_);
-  const auto entry = blocks_.find(get_block_range(epochs[0].epoch).first);
+  const auto entry = blocks_.find(get_aligned_range(epochs[0].epoch).first);
   return entry != blocks_.end() && entry->second->digest == digest ? entry->second : nullptr;
 }
 

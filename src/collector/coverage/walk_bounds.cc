@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <deque>
+#include <functional>
 
 #include "collector/coverage/weight_profile.h"
 #include "common/base/parallel.h"
@@ -192,16 +193,58 @@ PartResult evaluate_hash_part(const WalkInputs& inputs, const HashRange& hashes)
   return result;
 }
 
+// A pass per ingress would be exact. Three passes suffice for a bound, because a pair's walks are
+// among those from its ingress, and also among those to its egress.
+PairMatrix compute_pair_losses(const WalkInputs& inputs, const HashRange& hashes,
+                               std::span<const RouterId> routers) {
+  ProfileCalculator calculator(inputs.timing, inputs.epoch, hashes);
+  WalkGraph graph(inputs, calculator);
+  const auto find_router_weights = [&](std::initializer_list<Terminal> roots, Direction direction) {
+    const VertexProfiles profiles = graph.find_least_weights(roots, direction);
+    const Terminal end = direction == Direction::kForward ? Terminal::kEgress : Terminal::kIngress;
+    std::vector<WeightProfile> weights;
+    for (const RouterId router : routers) {
+      weights.push_back(calculator.remove_time(profiles[get_terminal_vertex(router, end)]));
+    }
+    return weights;
+  };
+  const auto to_egress = find_router_weights({Terminal::kIngress}, Direction::kForward);
+  const auto delivered = find_router_weights({Terminal::kEgress}, Direction::kBackward);
+  const auto undelivered =
+      find_router_weights({Terminal::kDiscard, Terminal::kUnobservedExit}, Direction::kBackward);
+
+  PairMatrix losses(routers.size());
+  WeightProfile weights;
+  for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
+    for (const WeightProfile& egress_weights : to_egress) {
+      calculator.compute_min_max(undelivered[ingress], delivered[ingress], egress_weights, weights);
+      losses[ingress].push_back(1 - calculator.compute_coverage(weights));
+    }
+  }
+  return losses;
+}
+
+// Returns the results of evaluate_part(HashRange) for equal parts of the hash space. Their count is
+// fixed, so that all replicas round alike.
+auto evaluate_all_parts(size_t thread_count, const auto& evaluate_part) {
+  constexpr size_t kPartCount = 8;
+  constexpr uint64_t kPartWidth = kHashSpaceSize / kPartCount;
+  std::array<decltype(evaluate_part(HashRange())), kPartCount> results;
+  run_tasks(kPartCount, {thread_count}, [&](size_t index, size_t /*thread_index*/) {
+    results[index] = evaluate_part(HashRange{index * kPartWidth, (index + 1) * kPartWidth});
+  });
+  return results;
+}
+
+double subtract_loss(double coverage, double loss) { return std::max(coverage - loss, 0.0); }
+
 }  // namespace
 
-NetworkBound compute_network_bound(const WalkInputs& inputs, size_t thread_count) {
-  std::array<PartResult, 8> parts;  // The count is fixed, so that all replicas round alike.
-  run_tasks(parts.size(), {thread_count}, [&](size_t index, size_t /*thread_index*/) {
-    const uint64_t width = kHashSpaceSize / parts.size();
-    parts[index] = evaluate_hash_part(inputs, {index * width, (index + 1) * width});
-  });
+NetworkBound compute_network_bound(const WalkInputs& inputs) {
+  const auto parts =
+      evaluate_all_parts(inputs.thread_count, std::bind_front(evaluate_hash_part, inputs));
   NetworkBound bound{.coverage = 1};
-  for (const PartResult& part : parts) bound.coverage = std::max(bound.coverage - part.loss, 0.0);
+  for (const PartResult& part : parts) bound.coverage = subtract_loss(bound.coverage, part.loss);
 
   for (size_t index = 0; index < inputs.link_losses.size(); ++index) {
     const auto is_unowned = [&](const PartResult& part) { return part.is_unowned_at_link[index]; };
@@ -223,32 +266,15 @@ NetworkBound compute_network_bound(const WalkInputs& inputs, size_t thread_count
   return bound;
 }
 
-// A pass per ingress would be exact. Three passes suffice for a bound, because a pair's walks are
-// among those from its ingress, and also among those to its egress.
-std::vector<std::vector<double>> compute_pair_bounds(const WalkInputs& inputs,
-                                                     std::span<const RouterId> routers) {
-  ProfileCalculator calculator(inputs.timing, inputs.epoch);
-  WalkGraph graph(inputs, calculator);
-  const auto find_router_weights = [&](std::initializer_list<Terminal> roots, Direction direction) {
-    const VertexProfiles profiles = graph.find_least_weights(roots, direction);
-    const Terminal end = direction == Direction::kForward ? Terminal::kEgress : Terminal::kIngress;
-    std::vector<WeightProfile> weights;
-    for (const RouterId router : routers) {
-      weights.push_back(calculator.remove_time(profiles[get_terminal_vertex(router, end)]));
-    }
-    return weights;
+PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterId> routers) {
+  const auto compute_losses = [&](const HashRange& hashes) {
+    return compute_pair_losses(inputs, hashes, routers);
   };
-  const auto to_egress = find_router_weights({Terminal::kIngress}, Direction::kForward);
-  const auto delivered = find_router_weights({Terminal::kEgress}, Direction::kBackward);
-  const auto undelivered =
-      find_router_weights({Terminal::kDiscard, Terminal::kUnobservedExit}, Direction::kBackward);
-
-  std::vector<std::vector<double>> bounds(routers.size());
-  WeightProfile weights;
-  for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
-    for (const WeightProfile& egress_weights : to_egress) {
-      calculator.compute_min_max(undelivered[ingress], delivered[ingress], egress_weights, weights);
-      bounds[ingress].push_back(calculator.compute_coverage(weights));
+  PairMatrix bounds(routers.size(), std::vector<double>(routers.size(), 1));
+  for (const PairMatrix& losses : evaluate_all_parts(inputs.thread_count, compute_losses)) {
+    for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
+      std::ranges::transform(bounds[ingress], losses[ingress], bounds[ingress].begin(),
+                             subtract_loss);
     }
   }
   return bounds;

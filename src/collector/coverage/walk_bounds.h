@@ -15,7 +15,10 @@ struct WalkInputs {
   Epoch epoch = 0;
   const EpochRecordings& recordings;
   std::span<const LinkLoss> link_losses;  // A walk may end on these links.
+  size_t thread_count = 1;                // Does not affect the result.
 };
+
+using PairMatrix = std::vector<std::vector<double>>;
 
 struct NetworkBound {
   // A hash has the greatest weight among the contexts of a walk, and then the least over all walks
@@ -26,11 +29,10 @@ struct NetworkBound {
   std::vector<pb::Gap> gaps;  // LINK_LOSS and DISCARD.
 };
 
-NetworkBound compute_network_bound(const WalkInputs& inputs, size_t thread_count = 1);
+NetworkBound compute_network_bound(const WalkInputs& inputs);
 
 // Indexed like `routers`, by ingress and then by egress. The egress of a lost or discarded packet
 // is unknown, so its walk counts for every pair with its ingress.
-std::vector<std::vector<double>> compute_pair_bounds(const WalkInputs& inputs,
-                                                     std::span<const RouterId> routers);
+PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterId> routers);
 
 }  // namespace flowstitch::collector

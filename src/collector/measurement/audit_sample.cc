@@ -90,9 +90,8 @@ class AuditSample::Builder {
     std::ranges::sort(record_fingerprints_);
     std::ranges::stable_sort(observations, {}, &Observation::fingerprint);
     for (auto begin = observations.begin(); begin != observations.end();) {
-      const auto end = std::find_if(begin, observations.end(), [&](const Observation& other) {
-        return other.fingerprint != begin->fingerprint;
-      });
+      const auto end = std::ranges::upper_bound(begin, observations.end(), begin->fingerprint, {},
+                                                &Observation::fingerprint);
       add_flow({begin, end});
       begin = end;
     }
