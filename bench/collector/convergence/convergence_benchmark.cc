@@ -58,7 +58,7 @@ FlowRecord record_flow(std::vector<Observation> observations) {
   for (const Observation& observation : observations) {
     const router::ParsedPacket packet{.ip_length = 1000, .ttl = observation.ttl};
     const auto offset_us = static_cast<uint32_t>(observation.time_us);
-    if (table.has_record(slot)) {
+    if (&observation != observations.data()) {
       splitter.count_packet(table, slot, packet, offset_us);
     } else {
       router::PartSplitter::start_record(table, slot, packet, offset_us, router::kFirstHeadStage);

@@ -1,6 +1,7 @@
 #include "common/batch/batch_encoder.h"
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -28,6 +29,14 @@ class BatchEncoder {
   }
 
  private:
+  // A record with several parts.
+  struct SplitRecord {
+    int64_t first_us;
+    uint32_t candidate;  // Its number in the next section.
+    uint32_t first_part;
+    uint32_t part_count;
+  };
+
   // The result is valid until the next call.
   const FlowRecord& load_record(uint32_t index) {
     read_record_(index, record_);
@@ -113,22 +122,29 @@ class BatchEncoder {
     write_parts(order, part_counts);
   }
 
-  // Reads a record once per part, so that only one section's columns are in memory.
-  void write_parts(std::vector<uint16_t> candidates, const std::vector<uint8_t>& part_counts) {
-    for (size_t part_index = 0;; ++part_index) {
-      PartColumnsBuilder columns(candidates.size());
-      std::vector<uint16_t> members;
-      for (size_t candidate = 0; candidate < candidates.size(); ++candidate) {
-        const uint16_t record_index = candidates[candidate];
-        if (part_counts[record_index] <= std::max<size_t>(part_index, 1)) continue;
-        const FlowRecord& record = load_record(record_index);
-        columns.add_part(candidate, record.parts[part_index], record.sum_parts().first_us);
-        members.push_back(record_index);
+  void write_parts(const std::vector<uint16_t>& order, const std::vector<uint8_t>& part_counts) {
+    std::vector<RecordPart> parts;
+    parts.reserve(std::accumulate(part_counts.begin(), part_counts.end(), size_t{0}) -
+                  std::ranges::count(part_counts, 1));
+    std::vector<SplitRecord> records;
+    for (uint32_t row = 0; row < record_count_; ++row) {
+      if (part_counts[order[row]] == 1) continue;
+      const FlowRecord& record = load_record(order[row]);
+      const auto first_part = static_cast<uint32_t>(parts.size());
+      records.push_back({record.sum_parts().first_us, row, first_part, part_counts[order[row]]});
+      parts.insert(parts.end(), record.parts.begin(), record.parts.end());
+    }
+    size_t candidate_count = record_count_;
+    for (size_t part_index = 0; !records.empty(); ++part_index) {
+      PartColumnsBuilder columns(std::exchange(candidate_count, records.size()));
+      for (uint32_t next_candidate = 0; SplitRecord & record : records) {
+        columns.add_part(record.candidate, parts[record.first_part + part_index], record.first_us);
+        record.candidate = next_candidate++;
       }
-      if (members.empty()) return;
       columns.append_to(output_);
       writer_.end_section();
-      candidates = std::move(members);
+      std::erase_if(records,
+                    [&](const SplitRecord& record) { return record.part_count == part_index + 1; });
     }
   }
 

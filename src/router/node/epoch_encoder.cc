@@ -15,6 +15,20 @@ size_t compute_group_size(size_t count, size_t max_group_size) {
   return count / ((count + max_group_size - 1) / max_group_size);
 }
 
+// The limit on pooled parts bounds the time and the memory that one batch takes.
+SlotIndex choose_first_slot(const RecordStore& records, SlotIndex end_slot, size_t batch_count) {
+  constexpr size_t kMaxPooledPartsPerBatch = 16'384;
+  const size_t min_slot =
+      end_slot - compute_group_size(end_slot, kMaxBatchRecordCount * batch_count);
+  SlotIndex slot = end_slot;
+  for (size_t pooled_count = 0;
+       slot > min_slot && pooled_count < kMaxPooledPartsPerBatch * batch_count;) {
+    --slot;
+    if (records.has_record(slot)) pooled_count += records.get_part_count(slot) - 1;
+  }
+  return slot;
+}
+
 }  // namespace
 
 EpochEncoder::EpochEncoder(const ExportOptions& options, EpochState state)
@@ -47,7 +61,7 @@ void EpochEncoder::plan_next_slots() {
   const RecordStore& records = *state_.records;
   const uint16_t shard_count = options_.shards.get_shard_count(get_epoch());
   const SlotIndex end_slot = first_planned_slot_;
-  first_planned_slot_ -= compute_group_size(end_slot, size_t{kMaxBatchRecordCount} * shard_count);
+  first_planned_slot_ = choose_first_slot(records, end_slot, shard_count);
   std::vector<std::vector<SlotIndex>> shard_slots(shard_count);
   for (SlotIndex slot = first_planned_slot_; slot < end_slot; ++slot) {
     if (!records.has_record(slot)) continue;

@@ -19,11 +19,11 @@ void write_measurement(const Sampler& sampler, pb::Measurement& measurement) {
   const TrafficMeter& meter = sampler.get_meter();
   meter.write_measurement(context_hops, measurement);
   const FlowTable& table = sampler.get_table();
-  table.visit_slots([&](FlowHash hash) { return meter.is_audited(hash); },
-                    [&](SlotIndex slot) {
-                      measurement.mutable_audit_list()->add_record_fingerprints(
-                          compute_flow_fingerprint(table.get_key(slot)));
-                    });
+  table.visit_slots([&](SlotIndex slot) {
+    if (!meter.is_audited(table.get_hash(slot))) return;
+    measurement.mutable_audit_list()->add_record_fingerprints(
+        compute_flow_fingerprint(table.get_key(slot)));
+  });
 }
 
 }  // namespace

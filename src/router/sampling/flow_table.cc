@@ -26,18 +26,38 @@ FlowTable::IndexProbe FlowTable::start_probe(SlotIndex slot) const {
 
 SlotIndex FlowTable::search_index(const FlowKey& key, ContextIndex context, FlowHash hash) const {
   auto [position, tag] = start_probe(context, hash);
+  // Most absent records take only this branch. A bucket fills from its first entry.
+  const bool is_bucket_full = index_[position + kBucketSize - 1] != 0;
+  const bool has_tag = find_in_bucket({position, tag}) < slot_mask_;
+  if (!(is_bucket_full | has_tag)) return kNoSlot;
   for (; index_[position] != 0; position = get_next_position(position)) {
-    if ((index_[position] & ~slot_mask_) != tag) continue;
+    if ((index_[position] & get_tag_mask()) != tag) continue;
     const SlotIndex slot = (index_[position] & slot_mask_) - 1;
     if (holds_flow(slot, key, context)) return slot;
   }
   return kNoSlot;
 }
 
+size_t FlowTable::count_steps(size_t start, size_t position) const {
+  return position >= start ? position - start : position + index_.size() - start;
+}
+
+size_t FlowTable::find_probe_start(size_t position) const {
+  const size_t distance = index_[position] >> kDistanceShift;
+  const size_t bucket = position / kBucketSize;
+  if (distance < kMaxDistance && distance <= bucket) return (bucket - distance) * kBucketSize;
+  return start_probe((index_[position] & slot_mask_) - 1).position;
+}
+
+void FlowTable::set_index_entry(size_t position, size_t start, uint32_t tag_and_slot) {
+  const auto distance = static_cast<uint32_t>(count_steps(start, position) / kBucketSize);
+  index_[position] = std::min(distance, kMaxDistance) << kDistanceShift | tag_and_slot;
+}
+
 void FlowTable::add_index_entry(SlotIndex slot, IndexProbe probe) {
-  auto [position, tag] = probe;
+  size_t position = probe.position;
   while (index_[position] != 0) position = get_next_position(position);
-  index_[position] = tag | (slot + 1);
+  set_index_entry(position, probe.position, probe.tag | (slot + 1));
 }
 
 // Moves later entries of the cluster back, so that evictions leave no tombstones.
@@ -46,11 +66,9 @@ void FlowTable::remove_index_entry(SlotIndex slot) {
   while ((index_[vacant] & slot_mask_) != slot + 1) vacant = get_next_position(vacant);
   for (size_t position = get_next_position(vacant); index_[position] != 0;
        position = get_next_position(position)) {
-    const size_t start = start_probe((index_[position] & slot_mask_) - 1).position;
-    const bool starts_after_vacant = vacant < position ? vacant < start && start <= position
-                                                       : vacant < start || start <= position;
-    if (starts_after_vacant) continue;
-    index_[vacant] = index_[position];
+    const size_t start = find_probe_start(position);
+    if (count_steps(start, position) < count_steps(vacant, position)) continue;
+    set_index_entry(vacant, start, index_[position] & kTagAndSlotMask);
     vacant = position;
   }
   index_[vacant] = 0;

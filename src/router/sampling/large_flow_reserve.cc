@@ -12,7 +12,7 @@ void LargeFlowReserve::measure_flows(const FlowTable& table) {
 
 bool LargeFlowReserve::sample_refused_bytes(uint32_t byte_count) {
   unsampled_bytes_ += byte_count;
-  if (unsampled_bytes_ <= get_min_bytes()) return false;
+  if (unsampled_bytes_ <= get_sampling_interval()) return false;
   unsampled_bytes_ = 0;
   return true;
 }
@@ -26,6 +26,8 @@ SlotIndex LargeFlowReserve::remove_smallest_record(const FlowTable& table) {
   while (true) {
     const Entry smallest = entries_.front();
     std::pop_heap(entries_.begin(), entries_.end());
+    table.prefetch_slot(entries_.front().slot);
+    table.prefetch_details(entries_.front().slot);
     entries_.pop_back();
     if (table.sum_parts(smallest.slot).bytes + smallest.missed_bytes == smallest.bytes) {
       return smallest.slot;

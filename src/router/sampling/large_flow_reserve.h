@@ -23,7 +23,9 @@ class LargeFlowReserve {
   // an epoch.
   void measure_flows(const FlowTable& table);
 
-  // Returns true once for each get_min_bytes() refused bytes. The flow of that packet is then
+  // In bytes. The lower limit keeps a flood from replacing a record for most of its packets.
+  uint64_t get_sampling_interval() const { return std::max(get_min_bytes(), kMinSamplingInterval); }
+  // Returns true once for each sampling interval of refused bytes. The flow of that packet is then
   // likely to be large, even though it has no record yet.
   bool sample_refused_bytes(uint32_t byte_count);
 
@@ -40,6 +42,8 @@ class LargeFlowReserve {
   }
 
  private:
+  static constexpr uint64_t kMinSamplingInterval = 8192;
+
   struct Entry {
     uint64_t bytes;  // Includes `missed_bytes`. The record may have grown since.
     uint64_t missed_bytes;

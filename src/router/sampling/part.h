@@ -36,12 +36,11 @@ class PackedPart {
   // A part without packets. `ttl` is as in ParsedPacket.
   PackedPart(uint16_t ttl, PartStage stage)
       : first_us_(UINT32_MAX), volume_(stage), state_(uint64_t{ttl} << kTtlShift) {}
-  PackedPart(const StagedPart& part, uint8_t tcp_flags)
+  explicit PackedPart(const StagedPart& part)
       : first_us_(static_cast<uint32_t>(part.first_us)),
         last_us_(static_cast<uint32_t>(part.last_us)),
         volume_(part.bytes << kByteShift | (part.ttl.max - part.ttl.min) << kTtlShift | part.stage),
-        state_(part.packets << kPacketShift | (part.ttl.label << 8 | part.ttl.max) << kTtlShift |
-               tcp_flags) {}
+        state_(part.packets << kPacketShift | (part.ttl.label << 8 | part.ttl.max) << kTtlShift) {}
 
   uint32_t get_first_us() const { return first_us_; }
   uint32_t get_last_us() const { return last_us_; }

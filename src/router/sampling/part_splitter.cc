@@ -15,8 +15,10 @@ constexpr uint64_t kMaxBytesPerPart = uint64_t{1} << 48;
 // values.
 constexpr uint64_t kRecordsPerSmallFlowByte = 4;
 constexpr uint64_t kMaxSmallFlowBytes = 8192;
-// Bounds the time that one packet can take.
-constexpr int kMaxReclaimedSlotsPerPacket = 256;
+// Bounds the time that reclaiming adds to a packet.
+constexpr int kMaxVisitsPerBatch = 32;
+// The bytes per part double once this many sampled records in a row deserve all their parts.
+constexpr int kMaxFailedVisitCount = 12;
 
 }  // namespace
 
@@ -40,20 +42,23 @@ PartSplitter::PartSplitter(const Timing& timing)
 void PartSplitter::start_epoch() {
   bounds_ = {2 * timing_.clock_error_us, timing_.path_delay_us};
   bytes_per_part_ = kMinBytesPerPart;
-  next_reclaimed_slot_ = kNoSlot;
 }
 
-void PartSplitter::set_expected_record_count(uint32_t record_count) {
-  limits_[kSmallFlowStage].min_bytes = std::max(
-      std::min(record_count / kRecordsPerSmallFlowByte, kMaxSmallFlowBytes), bytes_per_part_);
+void PartSplitter::start_batch(uint32_t expected_record_count) {
+  const uint64_t small_flow_bytes =
+      std::min(expected_record_count / kRecordsPerSmallFlowByte, kMaxSmallFlowBytes);
+  for (PartStage stage = 0; stage < kEndedStage; ++stage)
+    limits_[stage].min_bytes = bytes_per_part_;
+  limits_[kSmallFlowStage].min_bytes = std::max(small_flow_bytes, bytes_per_part_);
+  remaining_visit_count_ = kMaxVisitsPerBatch;
 }
 
 void PartSplitter::raise_clock_error(int64_t error_us) {
   bounds_.max_clock_difference_us = std::max(bounds_.max_clock_difference_us, 2 * error_us);
 }
 
-void PartSplitter::count_in_other_part(RecordStore& records, SlotIndex slot,
-                                       const ParsedPacket& packet, uint32_t offset_us) {
+void PartSplitter::count_packet(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
+                                uint32_t offset_us) {
   const uint16_t ttl = get_part_ttl(packet);
   records.get_newest_part(slot).add_tcp_flags(packet.tcp_flags);
   size_t open_part_count = 0;
@@ -67,14 +72,22 @@ void PartSplitter::count_in_other_part(RecordStore& records, SlotIndex slot,
       return open_part->add_packet(packet, offset_us);
     }
     stage = choose_next_stage(*open_part, offset_us);
-    open_part->set_stage(kEndedStage);
   } else if (skips_new_ttl(records.get_newest_part(slot), open_part_count, offset_us)) {
     ++uncounted_packet_count_;
     return;
   }
-  const bool can_grow = reclaim_parts(records, slot);
   PackedPart new_part(ttl, stage);
   new_part.add_packet(packet, offset_us);
+  add_part(records, slot, open_part, new_part);
+}
+
+void PartSplitter::add_part(RecordStore& records, SlotIndex slot, PackedPart* ended_part,
+                            const PackedPart& new_part) {
+  const bool can_grow =
+      reclaim_parts(records, slot) && records.get_part_count(slot) < kMaxPartCount;
+  if (can_grow && ended_part == &records.get_newest_part(slot))
+    return records.append_part(slot, new_part);
+  if (ended_part != nullptr) ended_part->set_stage(kEndedStage);
   records.read_parts(slot, parts_);
   parts_.push_back(new_part.unpack());
   limit_parts(can_grow ? parts_.size() : parts_.size() - 1);
@@ -102,18 +115,23 @@ bool PartSplitter::skips_new_ttl(const PackedPart& newest_part, size_t open_part
   return is_flood && ++new_ttl_count_ % kPacketsPerNewPart != 0;
 }
 
+// Early slots hold larger flows, so the visits spread evenly over all slots.
 bool PartSplitter::reclaim_parts(RecordStore& records, SlotIndex excluded_slot) {
-  for (int step = 0; records.is_pool_full() && step < kMaxReclaimedSlotsPerPacket; ++step) {
-    if (next_reclaimed_slot_ >= records.get_used_slot_count()) {
-      next_reclaimed_slot_ = 0;
-      bytes_per_part_ = std::min(2 * bytes_per_part_, kMaxBytesPerPart);
-    }
-    const SlotIndex slot = next_reclaimed_slot_++;
-    if (slot == excluded_slot || !records.has_pooled_parts(slot)) continue;
+  constexpr uint32_t kGoldenRatioFraction = 0x9E3779B9;
+  for (; records.is_pool_full() && remaining_visit_count_ > 0; --remaining_visit_count_) {
+    visit_position_ += kGoldenRatioFraction;
+    const SlotIndex slot = uint64_t{visit_position_} * records.get_used_slot_count() >> 32;
+    const size_t part_count = records.get_part_count(slot);
+    if (slot == excluded_slot || part_count <= 1) continue;
     records.read_parts(slot, parts_);
-    const size_t part_count = parts_.size();
     limit_parts(part_count);
-    if (parts_.size() < part_count) records.write_parts(slot, parts_);
+    if (parts_.size() < part_count) {
+      records.write_parts(slot, parts_);
+      failed_visit_count_ = 0;
+    } else if (++failed_visit_count_ == kMaxFailedVisitCount) {
+      bytes_per_part_ = std::min(2 * bytes_per_part_, kMaxBytesPerPart);
+      failed_visit_count_ = 0;
+    }
   }
   return !records.is_pool_full();
 }
@@ -121,7 +139,7 @@ bool PartSplitter::reclaim_parts(RecordStore& records, SlotIndex excluded_slot) 
 void PartSplitter::limit_parts(size_t max_count) {
   uint64_t byte_count = 0;
   for (const StagedPart& part : parts_) byte_count += part.bytes;
-  max_count = std::min({max_count, kMaxPartCount, 1 + byte_count / bytes_per_part_});
+  max_count = std::min(max_count, 1 + byte_count / bytes_per_part_);
   if (parts_.size() <= max_count) return;
   uncounted_packet_count_ += reduce_parts(parts_, max_count, bounds_);
   if (parts_.size() == 1 && parts_[0].stage != kEndedStage) parts_[0].stage = kSmallFlowStage;

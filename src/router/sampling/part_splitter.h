@@ -23,8 +23,9 @@ class PartSplitter {
   explicit PartSplitter(const Timing& timing);
 
   void start_epoch();
-  // A table with few records can afford to split smaller flows.
-  void set_expected_record_count(uint32_t record_count);
+  // Must be called for every few hundred packets at most. It renews their allowance for reclaiming
+  // parts. A table with a low `expected_record_count` can afford to split smaller flows.
+  void start_batch(uint32_t expected_record_count);
   // Applies until the next start_epoch.
   void raise_clock_error(int64_t error_us);
 
@@ -36,14 +37,17 @@ class PartSplitter {
     part.add_packet(packet, offset_us);
   }
 
+  // Counts a later packet and returns true if it belongs to `newest_part`, as most do.
+  bool try_count_packet(PackedPart& newest_part, const ParsedPacket& packet,
+                        uint32_t offset_us) const {
+    if (newest_part.get_max_ttl() != packet.ttl || ends_before(newest_part, offset_us)) [[unlikely]]
+      return false;
+    newest_part.add_packet(packet, offset_us);
+    return true;
+  }
   // Counts any later packet.
   void count_packet(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
-                    uint32_t offset_us) {
-    PackedPart& part = records.get_newest_part(slot);
-    if (part.get_max_ttl() != packet.ttl || ends_before(part, offset_us)) [[unlikely]]
-      return count_in_other_part(records, slot, packet, offset_us);
-    part.add_packet(packet, offset_us);
-  }
+                    uint32_t offset_us);
 
   // The packets, since construction, that are in no part because they may repeat other packets and
   // there was no room to keep them apart.
@@ -81,8 +85,9 @@ class PartSplitter {
     return is_large & (is_old | is_idle);
   }
 
-  void count_in_other_part(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
-                           uint32_t offset_us);
+  // `ended_part` is the record's open part with the same TTL, or null.
+  void add_part(RecordStore& records, SlotIndex slot, PackedPart* ended_part,
+                const PackedPart& new_part);
   PartStage choose_next_stage(const PackedPart& part, uint32_t offset_us) const;
   bool skips_new_ttl(const PackedPart& newest_part, size_t open_part_count, uint32_t offset_us);
   // Frees parts of other records than `excluded_slot`. Returns false if the pool is still full.
@@ -97,7 +102,9 @@ class PartSplitter {
   TransitBounds bounds_;
   PartList parts_;               // Of the record that is being changed.
   uint64_t bytes_per_part_ = 0;  // A record may have one pooled part for each such number of bytes.
-  SlotIndex next_reclaimed_slot_ = kNoSlot;
+  int remaining_visit_count_ = 0;  // For reclaim_parts, in this batch.
+  int failed_visit_count_ = 0;     // Since a record last gave up a part.
+  uint32_t visit_position_ = 0;    // As a fraction of the used slots.
   uint64_t new_ttl_count_ = 0;
   uint64_t uncounted_packet_count_ = 0;
 };

@@ -40,6 +40,8 @@ size_t RecordStore::compute_size(uint32_t capacity, uint32_t pool_capacity) {
 RecordStore::RecordStore(uint32_t capacity, uint32_t pool_capacity, const std::string& path)
     : memory_(compute_size(validate_capacity(capacity), pool_capacity), path),
       header_(reinterpret_cast<Header*>(memory_.data())) {
+  CHECK_INVARIANT(compute_node_count(pool_capacity) <= size_t{1} << 24,
+                  "a pool of {} parts exceeds a PartLink", pool_capacity);
   memory_.allocate_at(header_);
   *header_ = {kTableFormat, capacity, pool_capacity};
   locate_arrays();
@@ -84,7 +86,7 @@ void RecordStore::undo_interrupted_write() {
   UndoEntry& undo = header_->undo;
   if (undo.slot >= used_slot_count_) return;
   slots_[undo.slot].newest_part = undo.newest_part;
-  details_[undo.slot].first_node = undo.first_node;
+  details_[undo.slot].link = undo.link;
   order_stores();
   store_in_order(undo.slot, kNoSlot);
 }
@@ -92,19 +94,21 @@ void RecordStore::undo_interrupted_write() {
 void RecordStore::rebuild_free_lists(size_t context_count) {
   std::vector<bool> is_used(header_->last_used_node + 1);
   for (SlotIndex slot = used_slot_count_; slot-- > 0;) {
-    if (!has_record(slot) || get_context(slot) >= context_count) {
+    if (slots_[slot].newest_part.get_packet_count() == 0 || get_context(slot) >= context_count) {
       add_free_slot(slot);
       continue;
     }
     ++record_count_;
     size_t part_count = 1;
-    for (NodeIndex node = details_[slot].first_node; node != kNoNode; node = nodes_[node].next) {
+    for (NodeIndex node = details_[slot].link.first_node; node != kNoNode;
+         node = nodes_[node].next) {
       if (node >= is_used.size() || is_used[node] || ++part_count > kMaxPartCount) {
         throw Error("slot {} of the table has an invalid list of parts", slot);
       }
       is_used[node] = true;
       ++pooled_part_count_;
     }
+    details_[slot].link.part_count = part_count;
   }
   for (NodeIndex node = header_->last_used_node; node != kNoNode; --node) {
     if (!is_used[node]) nodes_[node].next = std::exchange(first_free_node_, node);
@@ -124,13 +128,13 @@ SlotIndex RecordStore::allocate_slot(const FlowKey& key, ContextIndex context, F
   }
   ++record_count_;
   slots_[slot] = {attach_context(key, context), PackedPart(0, kBodyStage)};
-  details_[slot] = {hash, version, kNoNode};
+  details_[slot] = {hash, version, {kNoNode, 1}};
   order_stores();
   return slot;
 }
 
 void RecordStore::free_slot(SlotIndex slot) {
-  const NodeIndex first_node = details_[slot].first_node;
+  const NodeIndex first_node = details_[slot].link.first_node;
   add_free_slot(slot);
   free_nodes(first_node);
   --record_count_;
@@ -140,7 +144,7 @@ void RecordStore::add_free_slot(SlotIndex slot) {
   slots_[slot].newest_part.clear_packet_count();
   order_stores();
   details_[slot].version = std::exchange(first_free_slot_, slot);
-  details_[slot].first_node = kNoNode;
+  details_[slot].link = {kNoNode, 0};
 }
 
 RecordStore::NodeIndex RecordStore::allocate_node(const PackedPart& part, NodeIndex next) {
@@ -167,7 +171,7 @@ void RecordStore::free_nodes(NodeIndex first) {
 
 void RecordStore::read_parts(SlotIndex slot, PartList& parts) const {
   parts.assign(1, slots_[slot].newest_part.unpack());
-  for (NodeIndex node = details_[slot].first_node; node != kNoNode; node = nodes_[node].next) {
+  for (NodeIndex node = details_[slot].link.first_node; node != kNoNode; node = nodes_[node].next) {
     parts.push_back(nodes_[node].part.unpack());
   }
   std::ranges::reverse(parts);
@@ -176,20 +180,35 @@ void RecordStore::read_parts(SlotIndex slot, PartList& parts) const {
 void RecordStore::write_parts(SlotIndex slot, const PartList& parts) {
   NodeIndex first_node = kNoNode;
   for (size_t index = 0; index + 1 < parts.size(); ++index) {
-    first_node = allocate_node(PackedPart(parts[index], 0), first_node);
+    first_node = allocate_node(PackedPart(parts[index]), first_node);
   }
+  const NodeIndex former_node = details_[slot].link.first_node;
+  replace_parts(slot, {first_node, static_cast<uint8_t>(parts.size())}, PackedPart(parts.back()));
+  free_nodes(former_node);
+}
+
+void RecordStore::append_part(SlotIndex slot, const PackedPart& part) {
+  PackedPart ended_part = slots_[slot].newest_part;
+  ended_part.set_stage(kEndedStage);
+  PartLink link = details_[slot].link;
+  link.first_node = allocate_node(ended_part, link.first_node);
+  ++link.part_count;
+  replace_parts(slot, link, part);
+}
+
+void RecordStore::replace_parts(SlotIndex slot, PartLink link, PackedPart newest_part) {
   UndoEntry& undo = header_->undo;
-  undo.first_node = details_[slot].first_node;
+  undo.link = details_[slot].link;
   undo.newest_part = slots_[slot].newest_part;
+  newest_part.add_tcp_flags(undo.newest_part.get_tcp_flags());
   order_stores();
   store_in_order(undo.slot, slot);
   order_stores();
-  details_[slot].first_node = first_node;
-  slots_[slot].newest_part = PackedPart(parts.back(), undo.newest_part.get_tcp_flags());
+  details_[slot].link = link;
+  slots_[slot].newest_part = newest_part;
   order_stores();
   store_in_order(undo.slot, kNoSlot);
   order_stores();
-  free_nodes(undo.first_node);
 }
 
 void RecordStore::release_slots_from(SlotIndex slot) {
@@ -211,7 +230,7 @@ FlowKey RecordStore::get_key(SlotIndex slot) const { return attach_context(slots
 
 Counters RecordStore::sum_parts(SlotIndex slot) const {
   Counters total = slots_[slot].newest_part.unpack();
-  for (NodeIndex node = details_[slot].first_node; node != kNoNode; node = nodes_[node].next) {
+  for (NodeIndex node = details_[slot].link.first_node; node != kNoNode; node = nodes_[node].next) {
     add_counters(nodes_[node].part.unpack(), total);
   }
   return total;
@@ -230,7 +249,7 @@ void RecordStore::read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord
   record.version = details_[slot].version;
   record.parts.resize(1);
   record.parts[0] = unpack_part(slots_[slot].newest_part);
-  for (NodeIndex node = details_[slot].first_node; node != kNoNode; node = nodes_[node].next) {
+  for (NodeIndex node = details_[slot].link.first_node; node != kNoNode; node = nodes_[node].next) {
     record.parts.push_back(unpack_part(nodes_[node].part));
   }
   std::ranges::reverse(record.parts);

@@ -51,21 +51,26 @@ class RecordStore {
   TableStatus& get_status() { return header_->status; }
   const TableStatus& get_status() const { return header_->status; }
 
-  bool has_record(SlotIndex slot) const { return slots_[slot].newest_part.get_packet_count() != 0; }
-  // Calls visit(SlotIndex) for each record whose hash satisfies matches(FlowHash). A selective
-  // predicate spares four fifths of the memory traffic.
-  void visit_slots(auto matches, auto visit) const {
+  // None of these three touches a slot, which is four fifths of a record's memory.
+  bool has_record(SlotIndex slot) const { return details_[slot].link.part_count != 0; }
+  size_t get_part_count(SlotIndex slot) const { return details_[slot].link.part_count; }
+  // Calls visit(SlotIndex) for each record.
+  void visit_slots(auto visit) const {
     for (SlotIndex slot = 0; slot < used_slot_count_; ++slot) {
-      if (matches(details_[slot].hash) && has_record(slot)) visit(slot);
+      if (has_record(slot)) visit(slot);
     }
   }
-  void visit_slots(auto visit) const {
-    visit_slots([](FlowHash /*hash*/) { return true; }, visit);
+
+  [[gnu::always_inline]] void prefetch_slot(SlotIndex slot) const {
+    __builtin_prefetch(slots_ + slot);
+  }
+  [[gnu::always_inline]] void prefetch_details(SlotIndex slot) const {
+    __builtin_prefetch(details_ + slot);
   }
 
   bool holds_flow(SlotIndex slot, const FlowKey& key, ContextIndex context) const {
     return memcmp(&slots_[slot].key, &key, offsetof(FlowKey, padding)) == 0 &&
-           get_context(slot) == context && has_record(slot);
+           get_context(slot) == context && slots_[slot].newest_part.get_packet_count() != 0;
   }
   FlowKey get_key(SlotIndex slot) const;
   FlowHash get_hash(SlotIndex slot) const { return details_[slot].hash; }
@@ -76,11 +81,11 @@ class RecordStore {
 
   // It also holds the TCP flags of the whole record.
   PackedPart& get_newest_part(SlotIndex slot) { return slots_[slot].newest_part; }
-  bool has_pooled_parts(SlotIndex slot) const { return details_[slot].first_node != kNoNode; }
   // Returns the newest part for which matches(const PackedPart&) holds, or null.
   PackedPart* find_part(SlotIndex slot, auto matches) {
     if (matches(slots_[slot].newest_part)) return &slots_[slot].newest_part;
-    for (NodeIndex node = details_[slot].first_node; node != kNoNode; node = nodes_[node].next) {
+    for (NodeIndex node = details_[slot].link.first_node; node != kNoNode;
+         node = nodes_[node].next) {
       if (matches(nodes_[node].part)) return &nodes_[node].part;
     }
     return nullptr;
@@ -89,19 +94,19 @@ class RecordStore {
   // `parts` has 1 to kMaxPartCount elements: at most as many as the record has, or one more if the
   // pool is not full.
   void write_parts(SlotIndex slot, const PartList& parts);
+  // Ends the newest part and adds `part`. The pool must not be full, and the record must have fewer
+  // than kMaxPartCount parts.
+  void append_part(SlotIndex slot, const PackedPart& part);
 
   // Frees the memory of the slots from `slot` on. No record may be added or erased afterwards, and
   // get_record_count() does not change.
   void release_slots_from(SlotIndex slot);
 
  protected:
-  // There must be a free slot. The record exists once its newest part has a packet.
+  // There must be a free slot. The record survives a crash once its newest part has a packet.
   SlotIndex allocate_slot(const FlowKey& key, ContextIndex context, FlowHash hash,
                           uint32_t version);
   void free_slot(SlotIndex slot);
-  [[gnu::always_inline]] void prefetch_slot(SlotIndex slot) const {
-    __builtin_prefetch(slots_ + slot);
-  }
   // The store must have no file, no pooled parts and no erased records.
   void grow_capacity(uint32_t capacity);
 
@@ -116,10 +121,15 @@ class RecordStore {
   };
   static_assert(sizeof(Slot) == 64);
 
+  struct PartLink {
+    NodeIndex first_node : 24;  // A list of the pooled parts, from newer to older.
+    uint32_t part_count : 8;    // With the newest part; 0 in a free slot.
+  };
+
   struct alignas(16) SlotDetails {
     FlowHash hash;
-    uint32_t version;      // In a free slot, the next free slot or kNoSlot.
-    NodeIndex first_node;  // A list of the other parts, from newer to older.
+    uint32_t version;  // In a free slot, the next free slot or kNoSlot.
+    PartLink link;
   };
   static_assert(sizeof(Slot) + sizeof(SlotDetails) == kBytesPerSlot);
 
@@ -128,10 +138,10 @@ class RecordStore {
     NodeIndex next;
   };
 
-  // What write_parts is about to replace.
+  // What replace_parts is about to replace.
   struct UndoEntry {
     SlotIndex slot = kNoSlot;
-    NodeIndex first_node = kNoNode;
+    PartLink link{};
     PackedPart newest_part;
   };
 
@@ -150,6 +160,7 @@ class RecordStore {
   void locate_arrays();
   void add_free_slot(SlotIndex slot);
   NodeIndex allocate_node(const PackedPart& part, NodeIndex next);
+  void replace_parts(SlotIndex slot, PartLink link, PackedPart newest_part);
   void free_nodes(NodeIndex first);
   void validate_header() const;
   void undo_interrupted_write();

@@ -16,7 +16,7 @@ size_t get_sketch_register_count(uint32_t record_budget) {
 
 RecordStore create_record_store(uint32_t record_budget, const std::string& path) {
   constexpr uint32_t kMinPoolCapacity = 32768;
-  constexpr uint32_t kRecordsPerPooledPart = 3;
+  constexpr uint32_t kRecordsPerPooledPart = 4;
   return {record_budget, std::max(kMinPoolCapacity, record_budget / kRecordsPerPooledPart), path};
 }
 
@@ -116,8 +116,8 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     remove_unowned_packets();
     predict_slots();
     count_new_flows();
-    splitter_.set_expected_record_count(std::max(previous_record_count_, get_record_count()));
     record_selected_packets(get_upcoming_quarter(3));
+    record_deferred_packets();
   }
   table_.get_status().refusals = shedder_.get_refusals();
 }
@@ -204,20 +204,44 @@ void Sampler::count_new_flows() {
   }
 }
 
-inline void Sampler::record_packet(size_t index) {
-  const ContextIndex context = packet_contexts_[index];
-  const ParsedPacket& packet = batch_.parsed[index];
-  const FlowHash hash = batch_.hashes[index];
-  const auto offset_us = static_cast<uint32_t>(packet.time_us - epoch_start_us_);
-  const SlotIndex slot = table_.find_slot(packet.key, context, hash, predicted_slots_[index]);
-  if (slot == kNoSlot) return admit_flow(packet, context, hash, offset_us);
-  splitter_.count_packet(table_, slot, packet, offset_us);
+// This loop calls no function, so the compiler keeps the members in registers.
+void Sampler::record_selected_packets(std::span<const Packet> upcoming_packets) {
+  size_t deferred_count = 0;
+  const size_t selected_count = selected_.size;
+  for (size_t rank = 0; rank < std::max(selected_count, upcoming_packets.size()); ++rank) {
+    prefetch_packet(upcoming_packets, rank);
+    if (rank >= selected_count) continue;
+    const uint16_t index = selected_.indexes[rank];
+    const ParsedPacket& packet = batch_.parsed[index];
+    const SlotIndex slot = predicted_slots_[index];
+    if (slot < table_.get_used_slot_count() &&
+        table_.holds_flow(slot, packet.key, packet_contexts_[index])) {
+      const auto offset_us = static_cast<uint32_t>(packet.time_us - epoch_start_us_);
+      if (splitter_.try_count_packet(table_.get_newest_part(slot), packet, offset_us)) continue;
+      table_.prefetch_details(slot);
+    } else {
+      shedder_.prefetch_refusal(batch_.hashes[index]);
+    }
+    deferred_.indexes[deferred_count++] = index;
+  }
+  deferred_.size = deferred_count;
 }
 
-void Sampler::record_selected_packets(std::span<const Packet> upcoming_packets) {
-  for (size_t rank = 0; rank < std::max(selected_.size, upcoming_packets.size()); ++rank) {
-    prefetch_packet(upcoming_packets, rank);
-    if (rank < selected_.size) record_packet(selected_.indexes[rank]);
+void Sampler::record_deferred_packets() {
+  splitter_.start_batch(std::max(previous_record_count_, get_record_count()));
+  for (const size_t index : deferred_.get_indexes()) {
+    const ContextIndex context = packet_contexts_[index];
+    const ParsedPacket& packet = batch_.parsed[index];
+    const FlowHash hash = batch_.hashes[index];
+    const auto offset_us = static_cast<uint32_t>(packet.time_us - epoch_start_us_);
+    const SlotIndex slot = table_.find_slot(packet.key, context, hash, predicted_slots_[index]);
+    if (slot != kNoSlot) {
+      splitter_.count_packet(table_, slot, packet, offset_us);
+    } else if (shedder_.offer_packet(packet, hash)) {
+      admit_flow(packet, context, hash, offset_us);
+    } else {
+      shedder_.count_refusal(hash, 1, packet.ip_length);
+    }
   }
 }
 

@@ -125,8 +125,9 @@ class Sampler {
   void remove_unowned_packets();
   void predict_slots();
   void count_new_flows();
+  // Counts the packets that continue the newest part of a record, and defers the others.
   void record_selected_packets(std::span<const Packet> upcoming_packets);
-  void record_packet(size_t index);
+  void record_deferred_packets();
   void admit_flow(const ParsedPacket& packet, ContextIndex context, FlowHash hash,
                   uint32_t offset_us);
 
@@ -136,6 +137,7 @@ class Sampler {
   RouterId router_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.
+  PacketList deferred_;   // The owned packets that need a new record or another part.
   std::array<ContextIndex, PacketBatch::kCapacity> packet_contexts_{};
   std::array<FlowTable::IndexProbe, PacketBatch::kCapacity> probes_{};
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};

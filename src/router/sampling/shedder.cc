@@ -14,11 +14,9 @@ Shedder::Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_
 
 SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                               FlowHash hash, uint32_t version) {
+  if (is_shed(hash)) return admit_large_flow(table, packet.key, context, hash, version);
   while (table.is_full() && !is_shed(hash)) lower_threshold(table, hash.priority);
-  if (is_shed(hash)) {
-    const bool is_large = reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length);
-    return is_large ? admit_large_flow(table, packet.key, context, hash, version) : kNoSlot;
-  }
+  if (is_shed(hash)) return kNoSlot;
   const SlotIndex slot = table.insert_record(packet.key, context, hash, version);
   if (hash.priority >= candidate_floor_) {
     candidates_.push_back({hash.priority, slot});
@@ -37,7 +35,7 @@ void Shedder::erase_records(FlowTable& table, const std::function<bool(SlotIndex
 
 SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
                                     FlowHash hash, uint32_t version) {
-  const uint64_t missed_bytes = reserve_.get_min_bytes();
+  const uint64_t missed_bytes = reserve_.get_sampling_interval();
   while (table.is_full() && !reserve_.is_full() && threshold_ > 0) lower_threshold(table, 0);
   if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
   if (table.is_full()) return kNoSlot;
@@ -49,6 +47,17 @@ SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, Contex
 void Shedder::set_threshold(FlowTable& table, uint64_t threshold) {
   threshold_ = threshold;
   store_in_order(table.get_status().priority_threshold, threshold);
+}
+
+// The next two evictions are among the root of the heap and its children.
+[[gnu::always_inline]] inline void Shedder::prefetch_candidates(const FlowTable& table) const {
+  if (candidates_.size() < 3) return;
+  const SlotIndex root = candidates_[0].slot;
+  table.prefetch_index(table.get_context(root), table.get_hash(root));
+  for (const size_t child : {1, 2}) {
+    table.prefetch_slot(candidates_[child].slot);
+    table.prefetch_details(candidates_[child].slot);
+  }
 }
 
 void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
@@ -63,6 +72,7 @@ void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
     candidates_.pop_back();
     shed_record(table, slot);
   }
+  prefetch_candidates(table);
 }
 
 void Shedder::shed_record(FlowTable& table, SlotIndex slot) {
@@ -82,11 +92,13 @@ void Shedder::evict_record(FlowTable& table, SlotIndex slot) {
 
 void Shedder::select_candidates(const FlowTable& table) {
   candidate_floor_ = candidate_floor_ * (kRecordsPerCandidate - 1) / kRecordsPerCandidate;
-  table.visit_slots(
-      [this](FlowHash hash) { return hash.priority >= candidate_floor_ && !is_shed(hash); },
-      [&](SlotIndex slot) {
-        candidates_.push_back({table.get_hash(slot).priority, slot});
-      });
+  table.visit_slots([&](SlotIndex slot) {
+    const FlowHash hash = table.get_hash(slot);
+    if (hash.priority - candidate_floor_ <
+        threshold_ - candidate_floor_) {  // One branch for both bounds.
+      candidates_.push_back({hash.priority, slot});
+    }
+  });
   std::make_heap(candidates_.begin(), candidates_.end());
 }
 
@@ -98,8 +110,9 @@ void Shedder::start_epoch(FlowTable& table) {
   refused_flows_.clear();
   if (threshold_ == kHashSpaceSize) return;
   reserve_.measure_flows(table);
-  table.visit_slots([this](FlowHash hash) { return is_shed(hash); },
-                    [&](SlotIndex slot) { shed_record(table, slot); });
+  table.visit_slots([&](SlotIndex slot) {
+    if (is_shed(table.get_hash(slot))) shed_record(table, slot);
+  });
 }
 
 }  // namespace flowstitch::router

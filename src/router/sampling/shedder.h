@@ -16,8 +16,14 @@ class Shedder {
  public:
   Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count);
 
-  // Offers the flow of `packet`, which is not in `table`, and evicts records if the
-  // table is full. Returns the new slot, or kNoSlot if the flow itself is shed.
+  // Must be called once for each packet whose flow has no record. False for nearly all packets of
+  // shed flows.
+  bool offer_packet(const ParsedPacket& packet, FlowHash hash) {
+    return !is_shed(hash) ||
+           (reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length));
+  }
+  // Follows a true result of offer_packet, and evicts records if the table is full. Returns the new
+  // slot, or kNoSlot if the flow itself is shed.
   SlotIndex admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                        FlowHash hash, uint32_t version);
 
@@ -25,6 +31,9 @@ class Shedder {
   // They do not count as refused.
   void erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches);
 
+  [[gnu::always_inline]] void prefetch_refusal(FlowHash hash) const {
+    if (is_shed(hash)) refused_flows_.prefetch_register(hash.mix_bits(0));
+  }
   void count_refusal(FlowHash hash, uint64_t packet_count, uint64_t byte_count) {
     refusals_.flow_count += refused_flows_.add_item(hash.mix_bits(0));
     refusals_.packet_count += packet_count;
@@ -54,6 +63,7 @@ class Shedder {
   void evict_record(FlowTable& table, SlotIndex slot);
   void set_threshold(FlowTable& table, uint64_t threshold);
   void lower_threshold(FlowTable& table, uint32_t offered_priority);
+  void prefetch_candidates(const FlowTable& table) const;
   void select_candidates(const FlowTable& table);
 
   LargeFlowReserve reserve_;

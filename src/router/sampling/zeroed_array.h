@@ -36,11 +36,6 @@ class ZeroedArray {
   Element& operator[](size_t index) { return data_[index]; }
   const Element& operator[](size_t index) const { return data_[index]; }
 
-  // The elements from `index` on have unspecified values afterwards.
-  void release_from(size_t index) {
-    release_pages(data_ + index, (size_ - index) * sizeof(Element));
-  }
-
  private:
   struct Deleter {
     void operator()(void* storage) const { free(storage); }

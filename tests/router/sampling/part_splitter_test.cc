@@ -20,7 +20,7 @@ class SplitTable {
   void add_packet(uint16_t flow, int64_t time_ms, uint16_t ttl = 64, uint32_t ip_length = 1000) {
     const ParsedPacket packet{.key = {.src_port = flow}, .ip_length = ip_length, .ttl = ttl};
     const auto offset_us = static_cast<uint32_t>(time_ms * kMillisecondUs);
-    splitter.set_expected_record_count(0);
+    splitter.start_batch(0);
     if (const SlotIndex slot = find_slot(flow); slot != kNoSlot) {
       return splitter.count_packet(table_, slot, packet, offset_us);
     }

@@ -31,7 +31,8 @@ constexpr uint32_t kStorePoolCapacity = 20;
       start_record(flow, index);
       continue;
     }
-    table.get_newest_part(flow).set_stage(kGainedRangeStage);
+    splitter.start_batch(0);
+    table.get_newest_part(flow).set_stage(index % 3 == 0 ? kGainedRangeStage : kEndedStage);
     splitter.count_packet(table, flow, {.ip_length = 100U + flow, .ttl = 64}, index);
     table.erase_record(start_record(kLongFlowCount + index % 1000, index));
   }
