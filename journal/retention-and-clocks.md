@@ -49,6 +49,7 @@ which at the time failed in the basic profile too.
 | 1 | 3 in 1,500 seeds | 47 in 1,500 | A read that finished while an epoch was withdrawn was answered after its reopening. A peer that had deleted an epoch could confirm it if the reader lacked it too. A catch-up waited forever for an evicted epoch. The feed missed a step between two ticks. |
 | 2 | 0 in 1,500 | 3 in 1,500 | We had argued that reopened epochs need no catch-up, which was wrong. A forward step also exposed the last three epochs to the size limit. |
 | 3 | 1 in 1,500 | 7 in 3,000 | A handover's witness vouched for epochs that it had deleted. Evicted future epochs counted as held. |
+| 4 | 0 in 1,500 | 0 in 3,000 | |
 
 After run 2 we first exempted evicted future epochs in the checker, because no report covers them. Run 3 showed that
 the same gap let an object count as saved with one copy. We removed the exemption and made replicas refuse those epochs.
