@@ -54,6 +54,26 @@ def test_reads_budgets_per_router(tmp_path, line_network):
     assert all(row["expected_record_count"] <= row["budget"] for row in plan["routers"])
 
 
+def test_growth_factor_multiplies_the_demands(tmp_path, line_network):
+    plan, _ = compute_plan(tmp_path, *line_network, "--budget", "300", "--growth-factor", "2")
+    assert plan["total_coverage"] == pytest.approx(0.75, abs=1e-5)
+    for value in ("0", "nan", "two"):
+        result = run_plan(tmp_path, *line_network, "--growth-factor", value)
+        assert result.returncode == 2
+        assert "--growth-factor" in result.stderr
+
+
+def test_names_the_worst_single_link_failure(tmp_path):
+    links, demands = tmp_path / "links.csv", tmp_path / "demands.csv"
+    links.write_text("source,target,weight\na,b,1\nb,c,1\na,c,5\nb,d,1\nd,c,1\n")
+    demands.write_text("source,target,flows\na,c,400000\n")
+    plan, summary = compute_plan(tmp_path, links, "--demands", demands, "--link-failures")
+    assert plan["total_coverage"] == 1
+    assert "Worst of 5 single link failures: a - b" in summary
+    coverages = [failure["total_coverage"] for failure in plan["link_failures"]]
+    assert coverages == pytest.approx([0.75, 1, 1, 1, 1], abs=1e-4)
+
+
 def test_states_its_assumption_without_demands(tmp_path, line_network):
     plan, summary = compute_plan(tmp_path, line_network[0])
     assert plan["min_coverage"] == 1

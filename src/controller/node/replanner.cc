@@ -117,6 +117,10 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
   forecast.rerouted_flow_share = rerouted_share_ * (delivery_share + TUNE("EXPOSE", 0.1));
   forecast.relative_error = kForecastError + TUNE("VOLATILE", 0.5) * rerouted_share_;
+  // While tables are short, plans change often, so that a move serves for less than the horizon.
+  forecast.extra_record_cost =
+      kExtraRecordCost +
+      std::min(1 - request.current->get_info().total_coverage(), TUNE("SCARCE", 0));
   return forecast;
 }
 
@@ -128,9 +132,12 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
   const ControlInput input{
-      make_network(request, traffic), make_forecast(request, traffic),
-      held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
-      request.fallback ? &held_ranges_.get_assignment(request.fallback) : nullptr};
+      make_network(request, traffic),
+      make_forecast(request, traffic),
+      held_ranges_.get_assignment(request.current),
+      held_ranges_.get_union(),
+      request.fallback ? &held_ranges_.get_assignment(request.fallback) : nullptr,
+      !has_elapsed(request.now_us, last_lossless_us_, config_.timing.epoch_us)};
   PlanResult result = choose_plan(request, input);
   if (request.needs_version && !result.tables && !overlap_start_us_)
     set_tables(request.current->tables, result);
@@ -165,6 +172,11 @@ void Replanner::track_route_changes(const PlanRequest& request, const PlanEvalua
         std::max(transient_loss_ + assessed_coverage_ - evaluation.total_coverage, 0.0);
   }
   assessed_coverage_ = evaluation.total_coverage;
+  if (assessed_coverage_ >= kFullCoverage &&
+      request.now_us - traffic_start_us_.value_or(request.now_us) > request.delivery_us) {
+    last_lossless_us_ = request.now_us;
+  }
+  if (!traffic_start_us_ && evaluation.peak_utilization > 0) traffic_start_us_ = request.now_us;
   if (!evaluation.has_overlap || config_.planner.allow_overlap) {
     overlap_start_us_.reset();
   } else if (!overlap_start_us_) {
@@ -175,7 +187,7 @@ void Replanner::track_route_changes(const PlanRequest& request, const PlanEvalua
 // A gain must exceed the noise in the estimate of the loss. Each unreleased version also leaves
 // less room for an urgent one, so the price doubles with each.
 double Replanner::compute_version_cost(const PlanRequest& request) const {
-  const double cost = kVersionCost + TUNE("REL", 0.01) * (1 - assessed_coverage_);
+  const double cost = kVersionCost + TUNE("REL", 0.005) * (1 - assessed_coverage_);
   return cost * std::pow(TUNE("GROWTH", 2), static_cast<double>(request.versions.size() - 1)) +
          transient_loss_;
 }
@@ -216,7 +228,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
         is_accepted, input.forecast.rerouted_flow_share);
   last_solve_us_ = request.now_us;
   least_cost_ = is_accepted ? cost : current.cost;
-  is_converged_ = improvement.search_gain <= compute_version_cost(request) / 4;
+  is_converged_ = improvement.is_converged;
   has_recent_fit_ = true;
   if (!is_accepted) return {.evaluation = std::move(current.evaluation)};
   overlap_start_us_.reset();

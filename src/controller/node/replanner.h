@@ -97,6 +97,8 @@ class Replanner {
   int64_t last_update_us_ = 0;
   RoutesPointer assessed_routes_;
   double assessed_coverage_ = 1;
+  std::optional<int64_t> traffic_start_us_;
+  int64_t last_lossless_us_ = 0;
   double transient_loss_ = 0;  // The coverage lost to route changes that may be undone soon.
   std::optional<int64_t> overlap_start_us_;  // Since when the current plan overlaps on the routes.
 

@@ -25,7 +25,7 @@ void estimate_overlapping_coverage(const PlanningProblem& problem,
   const auto get_retained_share = [&](ContextId id) {
     return compute_retained_share(problem, evaluation.router_loads, id);
   };
-  evaluation.min_coverage = evaluation.total_coverage = 1;
+  evaluation.total_coverage = 1;
   for (ContextPath path : paths) {
     std::ranges::sort(path, std::greater{}, get_retained_share);
     uint64_t covered_mask = 0;
@@ -111,10 +111,6 @@ PlanEvaluation ControlObjective::evaluate_steady_epoch(const RangesByContext& ra
     evaluation.router_loads[context.router] += flow_count * compute_hash_share(ranges[id]);
   }
   evaluation.peak_utilization = compute_peak_utilization(problem_.input, evaluation.router_loads);
-  if (evaluation.has_overlap) {
-    estimate_overlapping_coverage(problem_, paths_.planned_paths, masks, evaluation);
-    return evaluation;
-  }
   std::vector<double> widths =
       deduct_shedding(problem_, compute_widths(graph, ranges), evaluation.router_loads);
   double recorded_count = 0;
@@ -125,6 +121,10 @@ PlanEvaluation ControlObjective::evaluate_steady_epoch(const RangesByContext& ra
   evaluation.min_coverage = compute_min_coverage(graph, widths);
   evaluation.total_coverage =
       std::clamp(recorded_count / std::max(flow_count_, 1.0), evaluation.min_coverage, 1.0);
+  // Sums of widths overstate the coverage of paths with overlap.
+  if (evaluation.has_overlap) {
+    estimate_overlapping_coverage(problem_, paths_.planned_paths, masks, evaluation);
+  }
   return evaluation;
 }
 

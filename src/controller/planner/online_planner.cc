@@ -1,5 +1,6 @@
 #include "controller/planner/online_planner.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/base/invariant.h"
@@ -16,12 +17,29 @@ namespace {
 // Under a pattern plan, a level plan must be solved from scratch, and rarely wins.
 constexpr uint32_t kSolvesPerLevelTrial = 4;
 
+// The unknown load of a transit router is a sum over its n edge neighbors, so its relative error is
+// sqrt(n) times smaller than theirs, and it needs that much less headroom.
+void scale_budgets_by_certainty(std::span<const RouterId> edge_routers, PlanInput& network) {
+  std::vector<double> neighbor_counts(network.routers.size());
+  for (const Link& link : network.topology.links) {
+    if (std::ranges::binary_search(edge_routers, link.source) &&
+        !std::ranges::binary_search(edge_routers, link.target)) {
+      ++neighbor_counts[link.target];
+    }
+  }
+  for (size_t router = 0; router < neighbor_counts.size(); ++router) {
+    network.routers[router].record_budget *=
+        std::sqrt(std::max(neighbor_counts[router] * TUNE("TRANSIT", 1), 1.0));
+  }
+}
+
 // Keeps the cheapest of the plans that it is given.
 class PlanSelection {
  public:
   explicit PlanSelection(const ControlObjective& objective) : objective_(objective) {}
 
-  void add_ranges(RangesByContext ranges, const char* name) {
+  // Returns true if `ranges` is the new cheapest plan.
+  bool add_ranges(RangesByContext ranges, const char* name) {
     restore_frozen_ranges(objective_.get_problem(), ranges);
     PlanAssessment assessment = objective_.assess_ranges(ranges);
     if (TUNE("TRACE", 0) != 0)
@@ -31,11 +49,13 @@ class PlanSelection {
           assessment.evaluation.min_coverage, assessment.evaluation.peak_utilization,
           assessment.moved_share, assessment.evaluation.has_overlap,
           read_clock_us(CLOCK_PROCESS_CPUTIME_ID) / 1000);
-    if (assessment.evaluation.has_overlap && !objective_.get_problem().options.allow_overlap)
-      return;
-    if (has_plan() && assessment.cost >= assessment_.cost) return;
+    if (assessment.evaluation.has_overlap && !objective_.get_problem().options.allow_overlap) {
+      return false;
+    }
+    if (has_plan() && assessment.cost >= assessment_.cost) return false;
     ranges_ = std::move(ranges);
     assessment_ = std::move(assessment);
+    return true;
   }
 
   bool has_plan() const { return !ranges_.empty(); }
@@ -101,6 +121,7 @@ RangeAssignment OnlinePlanner::plan_unknown_traffic(PlanInput network) {
   const TrafficMatrix assumed(network.routers.size(),
                               make_uniform_demands(network.routers, edge_routers_));
   network.loads = list_context_loads(get_graph(), assumed.route_flows(get_graph()));
+  scale_budgets_by_certainty(edge_routers_, network);
   const PlanningProblem problem(get_graph(), network, {}, options_, {});
   const VertexLevels levels = solve_levels(problem, make_steady_cost_model(problem),
                                            OrderScope::kAllTransit, std::nullopt, {});
@@ -134,24 +155,37 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
       (selection.has_lossless_plan() ||
        selection.get_assessment().cost < improvement.current.cost * TUNE("FAST", 0.5));
   if (!are_levels_sufficient && TUNE("SEARCH", 1) != 0) {
+    PlanSelection level_selection = selection;
+    bool has_earlier_plan = false;
     for (const RangeAssignment* earlier : {TUNE("FALLBACK", 1) != 0 ? input.fallback : nullptr,
                                            &std::as_const(last_search_result_)}) {
       if (earlier == nullptr || earlier->empty() || *earlier == input.current) continue;
       RangesByContext ranges = index_ranges(get_graph(), *earlier);
       clear_excluded_ranges(problem, ranges);
-      selection.add_ranges(std::move(ranges), "earlier");
+      has_earlier_plan |= selection.add_ranges(std::move(ranges), "earlier");
     }
     if (const ConflictGraph* conflicts = routes_.get_conflicts({})) {
       const bool is_current_best =
-          !selection.has_plan() || improvement.current.cost <= selection.get_assessment().cost;
-      const double start_cost =
-          (is_current_best ? improvement.current : selection.get_assessment()).cost;
+          !selection.has_plan() ||
+          (improvement.current.cost <= selection.get_assessment().cost &&
+           !(improvement.current.evaluation.has_overlap && has_earlier_plan));
+      const PlanAssessment start =
+          is_current_best ? improvement.current : selection.get_assessment();
       RangesByContext ranges = search_slices(
           objective, *conflicts, is_current_best ? problem.current_ranges : selection.get_ranges(),
           {solve_count_}, start_stage());
       if (TUNE("CONTINUE", 1) != 0) last_search_result_ = list_ranges(get_graph(), ranges);
       selection.add_ranges(std::move(ranges), "search");
-      improvement.search_gain = start_cost - selection.get_assessment().cost;
+      improvement.is_converged =
+          !start.evaluation.has_overlap &&
+          start.cost - selection.get_assessment().cost <= TUNE("PROGRESS", 1e-4);
+      if (levels && input.is_overload_recent && level_selection.has_plan() &&
+          selection.get_assessment().cost >
+              TUNE("LEAVE", 0.5) * level_selection.get_assessment().cost) {
+        improvement.plan = {list_ranges(get_graph(), level_selection.get_ranges()),
+                            level_selection.get_assessment()};
+        return improvement;
+      }
     }
   }
   if (!selection.has_plan()) add_level_plans(objective, levels, start_stage, selection);

@@ -16,6 +16,7 @@ struct ControlInput {
   const RangeAssignment& current;
   const RangeAssignment& held;                // The union of the unreleased versions.
   const RangeAssignment* fallback = nullptr;  // An earlier plan for the same routes.
+  bool is_overload_recent = false;  // The plan in force lost nothing less than an epoch ago.
 };
 
 struct AssessedPlan {
@@ -25,8 +26,8 @@ struct AssessedPlan {
 
 struct PlanImprovement {
   AssessedPlan plan;
-  PlanAssessment current;  // Of ControlInput::current, by the same traffic matrix.
-  double search_gain = 0;  // What the slice search saved against its start.
+  PlanAssessment current;    // Of ControlInput::current, by the same traffic matrix.
+  bool is_converged = true;  // False if a further search from this result may gain more.
 };
 
 // Starts the time limit of one stage of a solve. Its result may be empty.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <random>
-#include <set>
 
 #include "common/base/parallel.h"
 #include "controller/planner/master_problem.h"
@@ -11,6 +10,7 @@
 namespace flowstitch::controller {
 namespace {
 
+constexpr int kInitialPatternCount = 32;
 constexpr double kMinReducedCost = 1e-6;
 // Positive, so that patterns also cover the paths without traffic.
 constexpr float kIdleContextWeight = 1e-12F;
@@ -170,19 +170,15 @@ class ColumnGeneration {
 }  // namespace
 
 std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
-                                          const ConflictGraph& conflicts,
-                                          std::span<const SliceMasks> start_plans) {
+                                          const ConflictGraph& conflicts, const SliceMasks& start) {
   ColumnGeneration generation(problem, conflicts);
-  std::set<Pattern> patterns;
-  for (const SliceMasks& masks : start_plans) {
-    for (int slice = 0; slice < kSliceCount; ++slice) {
-      Pattern pattern;
-      for (ContextId id = 0; id < problem.graph.get_routed_count(); ++id) {
-        if ((masks[id] >> slice & 1) != 0) pattern.push_back(id);
-      }
-      if (problem.is_expired()) return std::nullopt;
-      if (patterns.insert(pattern).second) generation.add_initial_pattern(std::move(pattern));
+  for (int slice = 0; slice < kSliceCount; slice += kSliceCount / kInitialPatternCount) {
+    Pattern pattern;
+    for (ContextId id = 0; id < problem.graph.get_routed_count(); ++id) {
+      if ((start[id] >> slice & 1) != 0) pattern.push_back(id);
     }
+    if (problem.is_expired()) return std::nullopt;
+    generation.add_initial_pattern(std::move(pattern));
   }
   if (!generation.optimize_objective(kMinCoverageObjective, kMinFirstStageGain,
                                      problem.half_time_check)) {

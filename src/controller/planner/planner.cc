@@ -130,8 +130,8 @@ Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes
       best = std::move(candidate);
   };
 
-  // Slice searches give the LP good columns, and a plan where it is too large to finish.
-  std::vector<SliceMasks> start_plans = {round_to_slices(ranges)};
+  // Slice searches give a plan where the LP is too large to finish.
+  const SliceMasks cuts = round_to_slices(ranges);
   if (problem.has_current_ranges) ranges = problem.current_ranges;
   const Forecast forecast = make_steady_forecast(problem.input);
   const PathSample no_paths;
@@ -140,17 +140,14 @@ Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes
     const auto has_time = [&] {
       return !problem.is_expired() && !(problem.half_time_check && problem.half_time_check());
     };
-    if (!has_time() || TUNE("WARM", 4) == 0) break;
+    if (!has_time()) break;
     int visit_count = 0;
-    ranges =
-        search_slices(objective, *conflicts, ranges, {.worst_path_weight = worst_path_weight},
-                      [&] { return ++visit_count > TUNE("WARM", 4) * kSliceCount || !has_time(); });
-    if (problem.options.min_coverage_cap < 1 || TUNE("FEED", 0) != 0)
-      start_plans.push_back(round_to_slices(ranges));
+    ranges = search_slices(objective, *conflicts, ranges, {.worst_path_weight = worst_path_weight},
+                           [&] { return ++visit_count > kSliceCount || !has_time(); });
     keep_better(make_trimmed_candidate(
         problem, ranges, compute_router_loads(problem, compute_widths(problem.graph, ranges))));
   }
-  if (std::optional<PatternPlan> plan = solve_patterns(problem, *conflicts, start_plans)) {
+  if (std::optional<PatternPlan> plan = solve_patterns(problem, *conflicts, cuts)) {
     keep_better(make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices)));
   }
   return best;
