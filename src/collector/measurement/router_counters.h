@@ -42,7 +42,7 @@ struct RouterCounters {
   bool is_complete = false;  // counted_us is the whole epoch, and the clock was within its bound.
   std::map<Context, ContextCount> contexts;
   std::map<std::string, PortCount> ports;  // The named external ports.
-  // Bytes from outside in the guard interval before the epoch, and in twice the clock error bound
+  // Bytes from outside within clock_error + path_delay before the epoch, and within clock_error
   // after it. Empty if unknown.
   std::optional<uint64_t> preceding_byte_count;
   std::optional<uint64_t> following_byte_count;

@@ -45,8 +45,9 @@ void TrafficMeter::add_packets(std::span<const ParsedPacket> packets, const Flow
 template <bool has_named_ports>
 void TrafficMeter::count_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
                                  const uint16_t* context_indexes) {
-  const int64_t interior_start_us = start_us_ + options_.timing.get_guard_us();
-  const uint64_t interior_us = std::max<int64_t>(get_tail_start_us() - interior_start_us, 0);
+  const int64_t guard_us = options_.timing.get_guard_us();
+  const int64_t interior_start_us = start_us_ + guard_us;
+  const uint64_t interior_us = std::max<int64_t>(options_.timing.epoch_us - 2 * guard_us, 0);
   const uint64_t max_audit_hash = audit_.get_max_hash();
   ContextCounters* contexts = contexts_.data();
   PortCounters* ports = ports_.data();

@@ -45,9 +45,8 @@ class TrafficMeter {
   // Some packets of [begin_us, end_us) may not have been passed to add_packets.
   void add_drop(int64_t begin_us, int64_t end_us);
 
-  // The head of an epoch lasts for twice the clock error bound. Another router may stamp a packet
-  // of the head with a time in the preceding epoch.
-  int64_t get_head_end_us() const { return start_us_ + 2 * options_.timing.clock_error_us; }
+  // A packet in the head of an epoch may, in true time, have arrived in the preceding epoch.
+  int64_t get_head_end_us() const { return start_us_ + options_.timing.clock_error_us; }
   // The bytes from outside in the head. Empty after a drop in it, and if this meter did not measure
   // the preceding epoch.
   std::optional<uint64_t> get_head_byte_count() const { return head_byte_count_; }
@@ -79,8 +78,10 @@ class TrafficMeter {
   void count_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
                      const uint16_t* context_indexes);
   void count_boundary_packet(const ParsedPacket& packet, ContextCounters& context);
+  // A packet in the tail may, in true time, pass a router in the next epoch.
   int64_t get_tail_start_us() const {
-    return start_us_ + options_.timing.epoch_us - options_.timing.get_guard_us();
+    const Timing& timing = options_.timing;
+    return start_us_ + timing.epoch_us - timing.clock_error_us - timing.path_delay_us;
   }
 
   MeasurementOptions options_;
@@ -91,7 +92,7 @@ class TrafficMeter {
   int64_t process_start_us_ = INT64_MIN;
   int64_t process_end_us_ = INT64_MAX;
   int64_t last_drop_end_us_ = INT64_MIN;
-  // Bytes from outside. The tail is the last guard interval of an epoch.
+  // Bytes from outside.
   std::optional<uint64_t> head_byte_count_;
   std::optional<uint64_t> tail_byte_count_;
   std::optional<uint64_t> previous_tail_byte_count_;

@@ -189,7 +189,7 @@ TEST_F(RouterTest, RecordsNothingUntilAnAssignmentNamesItsIncarnation) {
 }
 
 TEST_F(RouterTest, AManifestCountsTheIngressBytesAroundItsEpochUnlessSomeWereDropped) {
-  for (const int64_t time_ms : {3979, 3980, 5000, 8000, 8019, 8020}) {
+  for (const int64_t time_ms : {3989, 3990, 5000, 8000, 8009, 8010}) {
     source_.traffic.add_packet(time_ms * kMillisecondUs, 1, 100, pack_hops(kNoRouter, 2));
   }
   run_tick(8000);
