@@ -14,6 +14,7 @@ EPOCH = {
     "merged_byte_count": 5000,
     "table_space_coverage": 1,
     "offline_coverage": 1,
+    "best_total_coverage": 1,
     "is_offline_plan_converged": True,
     "unavoidable_regret": 0,
     "down_router_share": 0,

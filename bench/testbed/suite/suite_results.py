@@ -145,5 +145,15 @@ def format_results(summaries: dict[str, Summary], targets: list[Target]) -> str:
     epochs = list_epochs(summaries.values())
     converged_count = sum(epoch.fields["is_offline_plan_converged"] for epoch in epochs)
     lines.append(f"The offline plans converged in {converged_count} of {len(epochs)} epochs.")
+    regrets = [
+        epoch.missing_share - (1 - epoch.fields["best_total_coverage"])
+        for epoch in epochs
+        if not epoch.has_router_fault
+    ]
+    if regrets:
+        lines.append(
+            "Regret against the plan with the best total, without router faults: "
+            f"median {median(regrets):.3%}, worst {max(regrets):.3%}"
+        )
     lines += ["", f"{'target':<62} {'measured':>9} {'limit':>9} {'epochs':>7}"]
     return "\n".join(lines + [target.format_row() for target in targets])

@@ -76,8 +76,9 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
 
 // Those of the last report.
 OrderedJson describe_figures(const ObservedEpoch& epoch) {
-  const CoverageFigures figures =
-      epoch.reports.empty() ? CoverageFigures() : epoch.reports.back().figures;
+  static const CoverageFigures kNoFigures;
+  const CoverageFigures& figures =
+      epoch.reports.empty() ? kNoFigures : epoch.reports.back().figures;
   return {
       {"min_coverage", convert_to_json(figures.min_coverage)},
       {"min_listed_coverage", convert_to_json(figures.min_listed_coverage)},
@@ -110,6 +111,7 @@ OrderedJson describe_references(const OfflineResult& offline, const EpochVerdict
                                                 verdict.true_flow_count * verdict.sample_divisor);
   return {{"offline_coverage", coverage},
           {"offline_planned_coverage", offline.planned_coverage},
+          {"best_total_coverage", offline.best_total_coverage},
           {"is_offline_plan_converged", offline.is_converged},
           {"table_space_coverage", convert_to_json(verdict.table_space_coverage)},
           {"unavoidable_regret", std::max(0.0, early_shed_share - (1 - coverage))}};

@@ -79,6 +79,20 @@ class OfflineEpoch {
     return result;
   }
 
+  double compute_best_total_coverage() const {
+    const std::span<const RoutePeriod> periods = truth_.get_routes().get_periods();
+    const auto longest = std::ranges::max_element(periods, {}, [&](const RoutePeriod& period) {
+      return period.get_span().intersect(epoch_).get_length_us();
+    });
+    controller::Planner planner({.min_coverage_cap = 0});
+    const controller::PlanInput input =
+        make_plan_input(planner, scenario_.build_topology(longest - periods.begin()), true_demands_,
+                        scenario_.record_budgets);
+    const controller::DeadlineCheck is_expired =
+        make_deadline_check(CLOCK_THREAD_CPUTIME_ID, kFirstSolveLimitUs);
+    return planner.solve(input, is_expired, is_expired).evaluation.total_coverage;
+  }
+
   // A lower bound: it assumes that a surge is detected and answered at once, and counts only what
   // exceeds a router's whole budget before the mean delivery time of that version.
   double count_early_shed_flows() {
@@ -180,6 +194,7 @@ double estimate_needed_budget(const Topology& topology, std::span<const Demand> 
 OfflineResult compute_offline_result(const GroundTruth& truth, size_t epoch_index) {
   OfflineEpoch epoch(truth, epoch_index);
   OfflineResult result = epoch.plan_link_states();
+  result.best_total_coverage = epoch.compute_best_total_coverage();
   result.early_shed_flow_count = epoch.count_early_shed_flows();
   return result;
 }

@@ -17,6 +17,8 @@ struct OfflineResult {
   double coverage = 0;
   double planned_coverage = 0;  // The same if every flow followed a shortest path to its egress.
   bool is_converged = true;     // No solve reached its time limit.
+  // Of a plan that ignores the worst path, for the link state that lasts longest.
+  double best_total_coverage = 0;
   // The flows that a plan for the demands alone sheds before a version can answer a surge.
   double early_shed_flow_count = 0;
 };

@@ -56,6 +56,7 @@ TEST(OfflinePlan, KnowsTheSurgesOfItsEpoch) {
   EXPECT_EQ(compute_offline_result(truth, 0).coverage, 1);
   EXPECT_NEAR(compute_offline_result(truth, 1).coverage, 0.25, 0.01);
   EXPECT_NEAR(compute_offline_result(truth, 1).planned_coverage, 0.25, 0.01);
+  EXPECT_NEAR(compute_offline_result(truth, 1).best_total_coverage, 0.25, 0.01);
 }
 
 TEST(OfflinePlan, CountsWhatASurgeShedsBeforeTheMeanDeliveryTime) {
