@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/base/hash_ranges.h"
-#include "controller/planner/tuning.h"
 
 namespace flowstitch::controller {
 
@@ -21,7 +20,7 @@ void ModelTable::set_ranges(const std::map<Context, HashRanges>& ranges, int64_t
         !contains_hash(contexts_[record.hops].required_ranges, record.first_packet.position);
   }
   has_released_ranges_ = true;
-  if (priority_limit_ < kHashSpaceSize || TUNE("KEEP", 1) == 0) revoke_released_ranges();
+  if (priority_limit_ < kHashSpaceSize) revoke_released_ranges();
 }
 
 void ModelTable::revoke_released_ranges() {
@@ -41,20 +40,11 @@ void ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_fi
       !contains_hash(state.recorded_ranges, packet.position)) {
     return;
   }
-  const Record record{packet, hops, !contains_hash(state.required_ranges, packet.position),
-                      !is_first};
-  if (refuses_repeats_ && !is_first) return;
+  const Record record{packet, hops, !contains_hash(state.required_ranges, packet.position)};
   if (!record_keys_.insert(record.get_key()).second) return;
   records_.push_back(record);
   std::push_heap(records_.begin(), records_.end());
   if (records_.size() > record_budget_) revoke_released_ranges();
-  if (records_.size() > record_budget_ && TUNE("SHEDDUP", 0) != 0 &&
-      !std::exchange(refuses_repeats_, true)) {
-    std::erase_if(records_, [&](const Record& other) {
-      return other.is_repeat && record_keys_.erase(other.get_key()) > 0;
-    });
-    std::make_heap(records_.begin(), records_.end());
-  }
   if (records_.size() <= record_budget_) return;
   std::pop_heap(records_.begin(), records_.end());
   priority_limit_ = records_.back().first_packet.priority;
@@ -68,7 +58,6 @@ std::vector<uint32_t> ModelTable::close_epoch() {
     flow_indexes.push_back(record.first_packet.flow_index);
   }
   record_keys_.clear();
-  refuses_repeats_ = false;
   priority_limit_ = kHashSpaceSize;
   revoke_released_ranges();
   return flow_indexes;

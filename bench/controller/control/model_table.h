@@ -41,7 +41,6 @@ class ModelTable {
     ModelPacket first_packet;
     uint32_t hops = 0;
     bool is_optional = false;
-    bool is_repeat = false;
 
     uint64_t get_key() const { return uint64_t{hops} << 32 | first_packet.flow_index; }
     bool operator<(const Record& other) const {
@@ -57,7 +56,6 @@ class ModelTable {
   std::unordered_set<uint64_t> record_keys_;
   uint64_t priority_limit_ = kHashSpaceSize;
   bool has_released_ranges_ = false;
-  bool refuses_repeats_ = false;
 };
 
 }  // namespace flowstitch::controller

@@ -5,7 +5,6 @@
 
 #include "common/base/hash_ranges.h"
 #include "controller/estimation/context_join.h"
-#include "controller/planner/tuning.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -70,18 +69,16 @@ class TableForecaster {
     for (const TrafficEstimate& traffic : input_.traffic) {
       const EpochCounts remaining = count_for_former_owner(kept, traffic);
       const EpochCounts total = count_for_new_owner(gained, traffic);
-      forecast_.contexts.push_back(
-          {remaining, EpochCounts{std::max(total.open - remaining.open, 0.0),
-                                  std::max(total.next - remaining.next, 0.0)} *
-                          TUNE("MOVE", 1)});
+      forecast_.contexts.push_back({remaining,
+                                    {std::max(total.open - remaining.open, 0.0),
+                                     std::max(total.next - remaining.next, 0.0)}});
     }
     double record_count = 1;
     for (EpochCounts& counts : forecast_.committed_counts) {
       counts = {std::max(counts.open, 0.0), std::max(counts.next, 0.0)};
       record_count += counts.open;
     }
-    if (TUNE("DISTINCT", 1) != 0)
-      forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
+    forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
     return std::move(forecast_);
   }
 

@@ -9,7 +9,6 @@ namespace {
 
 // Bounds the size of assignments, and how many owners record one flow.
 constexpr size_t kMaxUnreleasedVersionCount = 8;
-constexpr size_t kMaxRecentVersionCount = 3;
 constexpr uint32_t kFirstHashKeyId = 1;
 constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
 
@@ -121,21 +120,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   proposal.request.may_defer = proposal.cause == VersionCause::kTopology &&
                                proposal.request.may_keep_ranges && !is_blocked &&
                                !config_.cuts_over_at_epoch_boundaries;
-  proposal.routes = routes;
-  if (proposal.cause == VersionCause::kTopology)
-    proposal.request.fallback = find_fallback(proposal);
   return proposal;
-}
-
-VersionPointer Leader::find_fallback(const Proposal& proposal) const {
-  if (std::ranges::count(proposal.request.modes, RouterMode::kFrozen) > 0) return nullptr;
-  for (const auto& [routes, version] : recent_versions_) {
-    if (routes->topology.links == proposal.routes->topology.links &&
-        exclude_same_routers(version->get_info(), proposal.info)) {
-      return version;
-    }
-  }
-  return nullptr;
 }
 
 void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
@@ -259,13 +244,7 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
       info.version(), info.cause(), convert_to_seconds(now_us - proposal.request.now_us),
       info.min_coverage(), info.total_coverage(), info.peak_utilization(), 100 * info.moved_share(),
       stored.compressed_tables().size());
-  VersionPointer version = encode_version(std::move(stored), std::move(*last_result_.tables));
-  publisher_.publish_version(version);
-  if (!recent_versions_.empty() && recent_versions_.front().first == proposal.routes) {
-    recent_versions_.pop_front();
-  }
-  recent_versions_.emplace_front(proposal.routes, version);
-  if (recent_versions_.size() > kMaxRecentVersionCount) recent_versions_.pop_back();
+  publisher_.publish_version(encode_version(std::move(stored), std::move(*last_result_.tables)));
   return cause;
 }
 

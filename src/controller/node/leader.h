@@ -13,7 +13,6 @@ struct Proposal {
   PlanRequest request;
   std::optional<VersionCause> cause;  // Absent unless a version is due whatever the load.
   pb::VersionInfo info;
-  RoutesPointer routes;
   VersionPointer predecessor;
 };
 
@@ -46,7 +45,6 @@ class Leader {
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
-  VersionPointer find_fallback(const Proposal& proposal) const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
   bool can_rotate_key(int64_t now_us, uint32_t key_id) const;
   std::optional<int64_t> choose_cutover_us(int64_t now_us) const;
@@ -62,8 +60,6 @@ class Leader {
   Publisher publisher_;
   Fencing fencing_;
   PlanResult last_result_;
-  // The last version for each of the latest sets of links, newest first.
-  std::deque<std::pair<RoutesPointer, VersionPointer>> recent_versions_;
 };
 
 }  // namespace flowstitch::controller

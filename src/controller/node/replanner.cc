@@ -12,7 +12,9 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
-#define kRoutineSolvesPerEpoch static_cast<int64_t>(TUNE("ROUTINE", 12))
+constexpr int64_t kRoutineSolvesPerEpoch = 12;
+// A gain below this share of the present loss is within the noise of the estimates.
+constexpr double kMinRelativeGain = 0.005;
 // Route changes are averaged over this many epochs to predict their future rate.
 constexpr double kRerouteMemoryEpochCount = 4;
 
@@ -95,7 +97,7 @@ DeadlineCheck Replanner::start_deadline(int64_t duration_us) const {
 
 // A solve has two main stages. A longer one would work on loads that a new report has replaced.
 DeadlineCheck Replanner::start_stage() const {
-  return start_deadline(get_report_interval_us(config_.timing) * TUNE("STAGE", 0.5));
+  return start_deadline(get_report_interval_us(config_.timing) / 2);
 }
 
 PlanInput Replanner::make_network(const PlanRequest& request,
@@ -115,12 +117,8 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
   // A rerouted flow is off its planned path until the next version arrives.
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
-  forecast.rerouted_flow_share = rerouted_share_ * (delivery_share + TUNE("EXPOSE", 0.1));
-  forecast.relative_error = kForecastError + TUNE("VOLATILE", 0.5) * rerouted_share_;
-  // While tables are short, plans change often, so that a move serves for less than the horizon.
-  forecast.extra_record_cost =
-      kExtraRecordCost +
-      std::min(1 - request.current->get_info().total_coverage(), TUNE("SCARCE", 0));
+  forecast.rerouted_flow_share = rerouted_share_ * delivery_share;
+  forecast.relative_error = kForecastError;
   return forecast;
 }
 
@@ -132,11 +130,8 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
   const ControlInput input{
-      make_network(request, traffic),
-      make_forecast(request, traffic),
-      held_ranges_.get_assignment(request.current),
-      held_ranges_.get_union(),
-      request.fallback ? &held_ranges_.get_assignment(request.fallback) : nullptr,
+      make_network(request, traffic), make_forecast(request, traffic),
+      held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
       !has_elapsed(request.now_us, last_lossless_us_, config_.timing.epoch_us)};
   PlanResult result = choose_plan(request, input);
   if (request.needs_version && !result.tables && !overlap_start_us_)
@@ -161,16 +156,11 @@ PlanResult Replanner::plan_first_version(const PlanInput& network) {
       VersionCause::kInitial);
 }
 
-void Replanner::track_route_changes(const PlanRequest& request, const PlanEvaluation& evaluation) {
+void Replanner::update_history(const PlanRequest& request, const PlanEvaluation& evaluation) {
   const auto elapsed_us = static_cast<double>(
       std::abs(request.now_us - std::exchange(last_update_us_, request.now_us)));
   const double elapsed_epochs = elapsed_us / static_cast<double>(config_.timing.epoch_us);
   rerouted_share_ *= std::exp(-elapsed_epochs / kRerouteMemoryEpochCount);
-  transient_loss_ *= std::exp(-elapsed_epochs / TUNE("FLAP", 0.1));
-  if (std::exchange(assessed_routes_, routes_) != routes_) {
-    transient_loss_ =
-        std::max(transient_loss_ + assessed_coverage_ - evaluation.total_coverage, 0.0);
-  }
   assessed_coverage_ = evaluation.total_coverage;
   if (assessed_coverage_ >= kFullCoverage &&
       request.now_us - traffic_start_us_.value_or(request.now_us) > request.delivery_us) {
@@ -184,31 +174,27 @@ void Replanner::track_route_changes(const PlanRequest& request, const PlanEvalua
   }
 }
 
-// A gain must exceed the noise in the estimate of the loss. Each unreleased version also leaves
-// less room for an urgent one, so the price doubles with each.
+// Each unreleased version leaves less room for an urgent one, so the price doubles with each.
 double Replanner::compute_version_cost(const PlanRequest& request) const {
-  const double cost = kVersionCost + TUNE("REL", 0.005) * (1 - assessed_coverage_);
-  return cost * std::pow(TUNE("GROWTH", 2), static_cast<double>(request.versions.size() - 1)) +
-         transient_loss_;
+  const double cost = kVersionCost + kMinRelativeGain * (1 - assessed_coverage_);
+  return std::ldexp(cost, static_cast<int>(request.versions.size()) - 1);
 }
 
 bool Replanner::is_solve_due(const PlanRequest& request, double current_cost) const {
   const double version_cost = compute_version_cost(request);
   if (current_cost <= version_cost) return false;
-  return (!is_converged_ && TUNE("CONTINUE", 1) != 0) ||
-         current_cost > least_cost_ + version_cost ||
+  return !is_converged_ || current_cost > least_cost_ + version_cost ||
          has_elapsed(request.now_us, last_solve_us_,
                      config_.timing.epoch_us / kRoutineSolvesPerEpoch);
 }
 
 PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput& input) {
   PlanAssessment current = planner_.assess_current_plan(input);
-  track_route_changes(request, current.evaluation);
+  update_history(request, current.evaluation);
   // Duplicates often cost fewer flows than their repair, and most links return within seconds.
   const bool is_repair_due =
-      overlap_start_us_ &&
-      (!request.may_defer || has_elapsed(request.now_us, *overlap_start_us_,
-                                         TUNE("DEFER", 0.5) * config_.timing.epoch_us));
+      overlap_start_us_ && (!request.may_defer || has_elapsed(request.now_us, *overlap_start_us_,
+                                                              config_.timing.epoch_us / 2));
   const bool must_change = !request.may_keep_ranges || has_unplanned_links_ || is_repair_due;
   least_cost_ = std::min(least_cost_, current.cost);
   if (!must_change && !is_solve_due(request, current.cost))
@@ -218,14 +204,6 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
   current = std::move(improvement.current);
   const double cost = improvement.plan.assessment.cost;
   const bool is_accepted = must_change || cost + compute_version_cost(request) < current.cost;
-  if (TUNE("TRACE", 0) != 0)
-    log_info(
-        "t={:.1f} n={} cost {:.5f} -> {:.5f} total {:.4f} min {:.3f} peak {:.2f} forced {} "
-        "accepted {} unplanned {:.3f}",
-        convert_to_seconds(request.now_us % (100 * config_.timing.epoch_us)),
-        request.versions.size(), current.cost, cost, current.evaluation.total_coverage,
-        current.evaluation.min_coverage, current.evaluation.peak_utilization, must_change,
-        is_accepted, input.forecast.rerouted_flow_share);
   last_solve_us_ = request.now_us;
   least_cost_ = is_accepted ? cost : current.cost;
   is_converged_ = improvement.is_converged;

@@ -32,11 +32,10 @@ struct PlanRequest {
   int64_t delivery_us = 0;  // How long an assignment takes to reach nearly all routers.
   std::vector<VersionPointer> versions;  // The unreleased ones, ascending.
   VersionPointer current;                // The version to start from, if any.
-  VersionPointer fallback;        // A recent version for the same links, as after a flap, if any.
-  std::vector<RouterMode> modes;  // Indexed by RouterId.
-  bool needs_version = false;     // Otherwise a plan is returned only if it pays for a version.
-  bool may_defer = false;         // Only a route change needs the version.
-  bool may_keep_ranges = false;   // The ranges of `current` agree with `modes`.
+  std::vector<RouterMode> modes;         // Indexed by RouterId.
+  bool needs_version = false;    // Otherwise a plan is returned only if it pays for a version.
+  bool may_defer = false;        // Only a route change needs the version.
+  bool may_keep_ranges = false;  // The ranges of `current` agree with `modes`.
 };
 
 struct PlanResult {
@@ -70,7 +69,7 @@ class Replanner {
   Forecast make_forecast(const PlanRequest& request,
                          std::span<const TrafficEstimate> traffic) const;
   PlanResult plan_first_version(const PlanInput& network);
-  void track_route_changes(const PlanRequest& request, const PlanEvaluation& evaluation);
+  void update_history(const PlanRequest& request, const PlanEvaluation& evaluation);
   double compute_version_cost(const PlanRequest& request) const;
   bool is_solve_due(const PlanRequest& request, double current_cost) const;
   PlanResult choose_plan(const PlanRequest& request, const ControlInput& input);
@@ -95,11 +94,9 @@ class Replanner {
   bool has_recent_fit_ = false;  // The traffic matrix was fitted since the last route change.
   double rerouted_share_ = 0;    // Per epoch, as a moving average.
   int64_t last_update_us_ = 0;
-  RoutesPointer assessed_routes_;
   double assessed_coverage_ = 1;
   std::optional<int64_t> traffic_start_us_;
   int64_t last_lossless_us_ = 0;
-  double transient_loss_ = 0;  // The coverage lost to route changes that may be undone soon.
   std::optional<int64_t> overlap_start_us_;  // Since when the current plan overlaps on the routes.
 
   int64_t last_solve_us_ = 0;

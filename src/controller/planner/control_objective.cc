@@ -163,10 +163,9 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) co
                                        ? compute_uncovered_share(paths_.planned_paths, masks)
                                        : compute_unowned_share(ranges);
   const double unplanned_path_gap = compute_uncovered_share(paths_.unplanned_paths, masks);
-  const double unplanned_gap_share =
-      TUNE("UNPLANNED", 1) * std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
+  const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
   assessment.cost += weigh_epochs(remaining_shares_) * (planned_gap_share + unplanned_gap_share);
-  if (unplanned_path_gap > 0) assessment.cost += TUNE("WALK", 1e-3);
+  if (unplanned_path_gap > 0) assessment.cost += kUncoveredWalkCost;
   assessment.cost += kWorstPathWeight * std::max(0.0, problem_.options.min_coverage_cap -
                                                           assessment.evaluation.min_coverage);
   return assessment;

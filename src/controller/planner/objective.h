@@ -2,7 +2,6 @@
 #pragma once
 
 #include "controller/planner/forecast.h"
-#include "controller/planner/tuning.h"
 
 namespace flowstitch::controller {
 
@@ -13,11 +12,19 @@ inline constexpr double kFullCoverage = 1 - 1e-6;
 // Without demands, flows are assumed to total this share of all record budgets.
 inline constexpr double kAssumedUtilization = 0.2;
 
-#define kNextEpochWeight TUNE("NEXT", 0.5)
-#define kWorstPathWeight TUNE("WORST", 0.03)
-#define kExtraRecordCost TUNE("EXTRA", 0.005)
-#define kForecastError TUNE("ERROR", 0.1)
-#define kVersionCost TUNE("VERSION", 1e-4)
+// The weights of the control objective, whose unit is the share of one epoch's flows. See
+// journal/control-objective.md for how results depend on each.
+
+// A later version can still help the next epoch, and a surge may be over by then.
+inline constexpr double kNextEpochWeight = 0.15;
+inline constexpr double kWorstPathWeight = 0.03;
+// For any plan that can leave a gap on an unplanned route, which lowers the bounds in reports.
+inline constexpr double kUncoveredWalkCost = 1e-3;
+inline constexpr double kExtraRecordCost = 0.005;
+// The standard deviation of a table's future load, relative to that load.
+inline constexpr double kForecastError = 0.1;
+// The least gain that is worth a version, or a further search.
+inline constexpr double kVersionCost = 1e-4;
 
 inline double weigh_epochs(EpochCounts counts) {
   return counts.open + kNextEpochWeight * counts.next;

@@ -1,11 +1,10 @@
 #include "controller/planner/online_planner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "common/base/invariant.h"
-#include "common/base/log.h"
-#include "common/base/time.h"
 #include "controller/planner/input_checks.h"
 #include "controller/planner/level_plan.h"
 #include "controller/planner/overlap.h"
@@ -16,6 +15,8 @@ namespace {
 
 // Under a pattern plan, a level plan must be solved from scratch, and rarely wins.
 constexpr uint32_t kSolvesPerLevelTrial = 4;
+// A plan with less than this share of another one's cost is better even if a surge ends early.
+constexpr double kDecisiveCostRatio = 0.5;
 
 // The unknown load of a transit router is a sum over its n edge neighbors, so its relative error is
 // sqrt(n) times smaller than theirs, and it needs that much less headroom.
@@ -28,34 +29,42 @@ void scale_budgets_by_certainty(std::span<const RouterId> edge_routers, PlanInpu
     }
   }
   for (size_t router = 0; router < neighbor_counts.size(); ++router) {
-    network.routers[router].record_budget *=
-        std::sqrt(std::max(neighbor_counts[router] * TUNE("TRANSIT", 1), 1.0));
+    network.routers[router].record_budget *= std::sqrt(std::max(neighbor_counts[router], 1.0));
   }
 }
 
-// Keeps the cheapest of the plans that it is given.
-class PlanSelection {
+}  // namespace
+
+// Keeps the cheapest valid plan of those that it is given.
+class OnlinePlanner::PlanSelection {
  public:
-  explicit PlanSelection(const ControlObjective& objective) : objective_(objective) {}
+  explicit PlanSelection(const ControlObjective& objective) : objective_(&objective) {}
 
   // Returns true if `ranges` is the new cheapest plan.
-  bool add_ranges(RangesByContext ranges, const char* name) {
-    restore_frozen_ranges(objective_.get_problem(), ranges);
-    PlanAssessment assessment = objective_.assess_ranges(ranges);
-    if (TUNE("TRACE", 0) != 0)
-      log_info(
-          "  {} cost {:.5f} total {:.4f} min {:.3f} peak {:.2f} moved {:.4f} overlap {} cpu {}",
-          name, assessment.cost, assessment.evaluation.total_coverage,
-          assessment.evaluation.min_coverage, assessment.evaluation.peak_utilization,
-          assessment.moved_share, assessment.evaluation.has_overlap,
-          read_clock_us(CLOCK_PROCESS_CPUTIME_ID) / 1000);
-    if (assessment.evaluation.has_overlap && !objective_.get_problem().options.allow_overlap) {
-      return false;
-    }
+  bool add_ranges(RangesByContext ranges) {
+    const PlanningProblem& problem = objective_->get_problem();
+    restore_frozen_ranges(problem, ranges);
+    PlanAssessment assessment = objective_->assess_ranges(ranges);
+    if (assessment.evaluation.has_overlap && !problem.options.allow_overlap) return false;
     if (has_plan() && assessment.cost >= assessment_.cost) return false;
     ranges_ = std::move(ranges);
     assessment_ = std::move(assessment);
     return true;
+  }
+
+  // Without allow_overlap, gives up protection against reroutes only while tables overflow.
+  void add_level_plans(const std::optional<VertexLevels>& current, const StageTimer& start_stage) {
+    const PlanningProblem& problem = objective_->get_problem();
+    const auto add_scope = [&](OrderScope scope) {
+      add_ranges(compute_level_ranges(problem, solve_levels(problem, objective_->get_cost_model(),
+                                                            scope, current, start_stage())));
+    };
+    add_scope(OrderScope::kAllTransit);
+    if (problem.options.allow_overlap) {
+      add_scope(OrderScope::kNone);
+    } else if (!has_lossless_plan()) {
+      add_scope(OrderScope::kRouted);
+    }
   }
 
   bool has_plan() const { return !ranges_.empty(); }
@@ -63,33 +72,16 @@ class PlanSelection {
     return has_plan() && !assessment_.has_overflow &&
            assessment_.evaluation.min_coverage >= kFullCoverage;
   }
+  double get_cost() const { return has_plan() ? assessment_.cost : HUGE_VAL; }
+  const ControlObjective& get_objective() const { return *objective_; }
   const RangesByContext& get_ranges() const { return ranges_; }
   const PlanAssessment& get_assessment() const { return assessment_; }
 
  private:
-  const ControlObjective& objective_;
+  const ControlObjective* objective_;
   RangesByContext ranges_;
   PlanAssessment assessment_;
 };
-
-// Gives up protection against reroutes only while tables overflow.
-void add_level_plans(const ControlObjective& objective, const std::optional<VertexLevels>& current,
-                     const StageTimer& start_stage, PlanSelection& selection) {
-  const PlanningProblem& problem = objective.get_problem();
-  const OrderScope relaxed_scope =
-      problem.options.allow_overlap ? OrderScope::kNone : OrderScope::kRouted;
-  for (const OrderScope scope : {OrderScope::kAllTransit, relaxed_scope}) {
-    if (selection.has_lossless_plan() && scope != OrderScope::kNone && TUNE("ROUTED", 1) != 2)
-      return;
-    if (scope == OrderScope::kRouted && TUNE("ROUTED", 1) == 0) return;
-    selection.add_ranges(
-        compute_level_ranges(problem, solve_levels(problem, objective.get_cost_model(), scope,
-                                                   current, start_stage())),
-        "level");
-  }
-}
-
-}  // namespace
 
 OnlinePlanner::OnlinePlanner(const PlannerOptions& options, size_t router_count,
                              std::vector<RouterId> edge_routers,
@@ -135,6 +127,32 @@ PlanAssessment OnlinePlanner::assess_current_plan(const ControlInput& input) {
       .assess_ranges(problem.current_ranges);
 }
 
+bool OnlinePlanner::add_pattern_plans(const PlanAssessment& current, const StageTimer& start_stage,
+                                      PlanSelection& selection) {
+  const ConflictGraph* conflicts = routes_.get_conflicts({});
+  if (conflicts == nullptr) return true;
+  const PlanningProblem& problem = selection.get_objective().get_problem();
+  bool has_earlier_repair = false;
+  if (!last_search_result_.empty()) {
+    RangesByContext earlier = index_ranges(get_graph(), last_search_result_);
+    clear_excluded_ranges(problem, earlier);
+    const bool is_cheapest =
+        earlier != problem.current_ranges && selection.add_ranges(std::move(earlier));
+    has_earlier_repair = is_cheapest && current.evaluation.has_overlap;
+  }
+
+  const bool starts_from_current = current.cost <= selection.get_cost() && !has_earlier_repair;
+  const PlanAssessment start = starts_from_current ? current : selection.get_assessment();
+  RangesByContext ranges =
+      search_slices(selection.get_objective(), *conflicts,
+                    starts_from_current ? problem.current_ranges : selection.get_ranges(),
+                    {solve_count_}, start_stage());
+  last_search_result_ = list_ranges(get_graph(), ranges);
+  selection.add_ranges(std::move(ranges));
+  const bool was_repair = start.evaluation.has_overlap && !options_.allow_overlap;
+  return !was_repair && start.cost - selection.get_cost() <= kVersionCost;
+}
+
 PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
                                             const StageTimer& start_stage) {
   check_plan_input(input.network);
@@ -146,49 +164,21 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
   if (++solve_count_ % kSolvesPerLevelTrial == 0 || levels || options_.allow_overlap) {
-    add_level_plans(objective, levels, start_stage, selection);
+    selection.add_level_plans(levels, start_stage);
   }
   // In a surge every delay loses flows, so a level plan that removes most of the cost is not held
   // back for a search. The next solve can still refine it.
   const bool are_levels_sufficient =
-      levels && selection.has_plan() &&
-      (selection.has_lossless_plan() ||
-       selection.get_assessment().cost < improvement.current.cost * TUNE("FAST", 0.5));
-  if (!are_levels_sufficient && TUNE("SEARCH", 1) != 0) {
-    PlanSelection level_selection = selection;
-    bool has_earlier_plan = false;
-    for (const RangeAssignment* earlier : {TUNE("FALLBACK", 1) != 0 ? input.fallback : nullptr,
-                                           &std::as_const(last_search_result_)}) {
-      if (earlier == nullptr || earlier->empty() || *earlier == input.current) continue;
-      RangesByContext ranges = index_ranges(get_graph(), *earlier);
-      clear_excluded_ranges(problem, ranges);
-      has_earlier_plan |= selection.add_ranges(std::move(ranges), "earlier");
-    }
-    if (const ConflictGraph* conflicts = routes_.get_conflicts({})) {
-      const bool is_current_best =
-          !selection.has_plan() ||
-          (improvement.current.cost <= selection.get_assessment().cost &&
-           !(improvement.current.evaluation.has_overlap && has_earlier_plan));
-      const PlanAssessment start =
-          is_current_best ? improvement.current : selection.get_assessment();
-      RangesByContext ranges = search_slices(
-          objective, *conflicts, is_current_best ? problem.current_ranges : selection.get_ranges(),
-          {solve_count_}, start_stage());
-      if (TUNE("CONTINUE", 1) != 0) last_search_result_ = list_ranges(get_graph(), ranges);
-      selection.add_ranges(std::move(ranges), "search");
-      improvement.is_converged =
-          !start.evaluation.has_overlap &&
-          start.cost - selection.get_assessment().cost <= TUNE("PROGRESS", 1e-4);
-      if (levels && input.is_overload_recent && level_selection.has_plan() &&
-          selection.get_assessment().cost >
-              TUNE("LEAVE", 0.5) * level_selection.get_assessment().cost) {
-        improvement.plan = {list_ranges(get_graph(), level_selection.get_ranges()),
-                            level_selection.get_assessment()};
-        return improvement;
-      }
-    }
+      levels && (selection.has_lossless_plan() ||
+                 selection.get_cost() < kDecisiveCostRatio * improvement.current.cost);
+  if (!are_levels_sufficient) {
+    PlanSelection extended = selection;
+    improvement.is_converged = add_pattern_plans(improvement.current, start_stage, extended);
+    // A pattern plan spends every free slot on moves, which a short surge does not repay.
+    const double max_ratio = levels && input.is_overload_recent ? kDecisiveCostRatio : 1;
+    if (extended.get_cost() < max_ratio * selection.get_cost()) selection = std::move(extended);
   }
-  if (!selection.has_plan()) add_level_plans(objective, levels, start_stage, selection);
+  if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);
   CHECK_INVARIANT(selection.has_plan(), "a level plan for {} routers has overlapping ranges",
                   input.network.routers.size());
   improvement.plan = {list_ranges(get_graph(), selection.get_ranges()), selection.get_assessment()};

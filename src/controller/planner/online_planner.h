@@ -14,8 +14,7 @@ struct ControlInput {
   PlanInput network;  // With the topology of the last OnlinePlanner::set_topology call.
   Forecast forecast;
   const RangeAssignment& current;
-  const RangeAssignment& held;                // The union of the unreleased versions.
-  const RangeAssignment* fallback = nullptr;  // An earlier plan for the same routes.
+  const RangeAssignment& held;      // The union of the unreleased versions.
   bool is_overload_recent = false;  // The plan in force lost nothing less than an epoch ago.
 };
 
@@ -53,8 +52,13 @@ class OnlinePlanner {
   PlanImprovement improve_plan(const ControlInput& input, const StageTimer& start_stage);
 
  private:
+  class PlanSelection;
+
   const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
   void update_model();
+  // Returns false if a further search may gain more.
+  bool add_pattern_plans(const PlanAssessment& current, const StageTimer& start_stage,
+                         PlanSelection& selection);
 
   PlannerOptions options_;
   std::vector<RouterId> edge_routers_;

@@ -61,7 +61,7 @@ CostModel make_steady_cost_model(const PlanningProblem& problem) {
 
 CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecast& forecast) {
   CostModel model{.contexts = std::vector<ContextForecast>(problem.graph.get_context_count()),
-                  .extra_record_cost = forecast.extra_record_cost};
+                  .extra_record_cost = kExtraRecordCost};
   for (size_t index = 0; index < forecast.contexts.size(); ++index) {
     const ContextId id = problem.graph.find_context(problem.input.loads[index].context);
     if (id != kNoContext) model.contexts[id] = forecast.contexts[index];

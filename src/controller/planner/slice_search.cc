@@ -8,6 +8,7 @@
 #include <numeric>
 #include <random>
 #include <set>
+#include <utility>
 
 #include "common/base/hash_ranges.h"
 #include "controller/planner/evaluation.h"
@@ -18,12 +19,13 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr double kSliceWidth = 1.0 / kSliceCount;
-#define kWorkPerVisit static_cast<size_t>(TUNE("WORK", 1e6))
+constexpr size_t kWorkPerVisit = 1'000'000;
+constexpr double kMinSweepGain = 1e-3;  // As a share of all flows.
 constexpr int kMaxSweepCount = 16;
 constexpr int kVisitsPerPathSearch = 32;
 constexpr size_t kPathsPerSearch = 256;
 // The worst path's weight is shared among the paths that are within about this much of it.
-#define kPathCoverageScale (TUNE("PATHSCALE", 2) * kSliceWidth)
+constexpr double kPathCoverageScale = 2 * kSliceWidth;
 // Keeps a hash owned where that costs nothing: a table sheds only if it really fills.
 constexpr float kMinOwnerWeight = 1e-9F;
 
@@ -62,7 +64,7 @@ class SliceSearch {
         if (index % kVisitsPerPathSearch == 0) add_worst_paths();
         visit_slice(slices[index], has_time ? kWorkPerVisit : 0);
       }
-      if (sweep_gain_ <= TUNE("STOP", 1e-3) * objective_.get_flow_count()) break;
+      if (sweep_gain_ <= kMinSweepGain * objective_.get_flow_count()) break;
     }
     return masks_;
   }
@@ -215,15 +217,12 @@ class SliceSearch {
     const std::vector<float> weights = compute_weights();
     Pattern owners = list_owners(slice_bit_);
     // Of two owners that a route change has put on one path, the one that gains less yields.
-    if (TUNE("REPAIR", 1) == 1)
-      std::ranges::sort(owners, std::greater{}, [&](ContextId id) { return weights[id]; });
-    else
-      std::ranges::sort(owners, {}, [&](ContextId id) { return problem_.flow_counts[id]; });
+    std::ranges::sort(owners, std::greater{}, [&](ContextId id) { return weights[id]; });
     improve_pattern(conflicts_, weights, owners, work_limit, random_(),
                     {[&](const Pattern& start) { toggle_contexts(list_toggles(start)); },
                      [&](const Pattern& toggles) { return try_toggles(toggles); }});
     repaired_slices_ |= slice_bit_;
-    if (work_limit == 0 || TUNE("REPLACE", 1) == 0) return;
+    if (work_limit == 0) return;
     try_replacement(find_heaviest_slice(weights), weights);
     try_replacement(find_cut_pattern(graph_, order_, weights), weights);
   }
@@ -258,13 +257,13 @@ RangesByContext search_slices(const ControlObjective& objective, const ConflictG
   const ContextGraph& graph = problem.graph;
   SliceSearch search(objective, conflicts, start, options);
   RangesByContext ranges = convert_to_ranges(graph, search.run_sweeps(is_expired));
-  if (TUNE("SPARE", 2) >= 1) assign_spare_ranges(problem, ranges);
+  assign_spare_ranges(problem, ranges);
   const auto is_down = [&](VertexId vertex) {
     return vertex < graph.get_link_count() && !graph.get_links()[vertex].is_up;
   };
   // A link that is down keeps the ranges that were planned for it, ready for its return.
   for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
-    if (problem.get_mode(id) == RouterMode::kExcluded || TUNE("SPARE", 2) < 2) continue;
+    if (problem.get_mode(id) == RouterMode::kExcluded) continue;
     if (is_down(graph.get_arc(id).tail) || is_down(graph.get_arc(id).head)) ranges[id] = start[id];
   }
   return ranges;

@@ -5,12 +5,11 @@
 #include <numeric>
 
 #include "controller/planner/route_cache.h"
-#include "controller/planner/tuning.h"
 
 namespace flowstitch::controller {
 namespace {
 
-#define kFitIterationCount TUNE("FIT", 3)
+constexpr int kFitIterationCount = 3;
 // Scaling cannot raise a zero, so each fit mixes in the prior, in which every pair has some flows.
 constexpr float kPriorWeight = 0.05F;
 constexpr float kMinPriorCount = 0.01F;
