@@ -162,8 +162,10 @@ void Replanner::update_history(const PlanRequest& request, const PlanEvaluation&
   const double elapsed_epochs = elapsed_us / static_cast<double>(config_.timing.epoch_us);
   rerouted_share_ *= std::exp(-elapsed_epochs / kRerouteMemoryEpochCount);
   assessed_coverage_ = evaluation.total_coverage;
-  if (assessed_coverage_ >= kFullCoverage &&
-      request.now_us - traffic_start_us_.value_or(request.now_us) > request.delivery_us) {
+  // The first reports give no rates yet, so every plan looks lossless then.
+  const int64_t traffic_age_us =
+      std::abs(request.now_us - traffic_start_us_.value_or(request.now_us));
+  if (assessed_coverage_ >= kFullCoverage && traffic_age_us > config_.timing.epoch_us / 4) {
     last_lossless_us_ = request.now_us;
   }
   if (!traffic_start_us_ && evaluation.peak_utilization > 0) traffic_start_us_ = request.now_us;

@@ -73,8 +73,10 @@ void Rollout::handle_report(int64_t now_us, RouterId router) {
       state.newest_version < delivery.newest_version) {
     return;
   }
-  delay_samples_us_.push_back(
-      std::min(std::abs(now_us - *delivery.first_send_us), config_.timing.epoch_us));
+  if (!delivery.is_first) {
+    delay_samples_us_.push_back(
+        std::min(std::abs(now_us - *delivery.first_send_us), config_.timing.epoch_us));
+  }
   if (delay_samples_us_.size() > kDelaySamplesPerRouter * deliveries_.size()) {
     delay_samples_us_.pop_front();
   }
@@ -101,7 +103,7 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
                (has_elapsed(now_us, *delivery.last_send_us, interval_us) &&
                 transport_.get_queued_bytes(destination) == 0)) {
       if (!delivery.first_send_us) {
-        delivery = {now_us, now_us, oldest_version, newest_version};
+        delivery = {now_us, now_us, oldest_version, newest_version, state.newest_version == 0};
       }
       delivery.last_send_us = now_us;
       transport_.send_message(destination,

@@ -57,6 +57,7 @@ class Rollout {
     std::optional<int64_t> first_send_us;
     uint32_t oldest_version = 0;
     uint32_t newest_version = 0;
+    bool is_first = false;  // The router may get its first version from a collector instead.
   };
 
   bool holds_version(RouterId router, const Version& version) const;
