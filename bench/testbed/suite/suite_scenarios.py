@@ -86,7 +86,7 @@ REAL_TOPOLOGY_SCENARIOS = [
 
 def list_real_topologies(program: Path, directory: Path) -> list[Path]:
     """Returns the large connected topologies in `directory`, nearest to the suite's size first."""
-    router_counts = {}
+    router_counts: dict[Path, int] = {}
     for path in sorted(directory.iterdir()):
         result = subprocess.run([program, "topology", path, "--format=json"], capture_output=True)
         if result.returncode != 0:
