@@ -51,3 +51,34 @@ owned every hash, and a router was forecast at four times its budget. Such a lin
 masks of the router's other links.
 
 Not tried: planning for the union of the present paths and those with all links up.
+
+The controller no longer uses this LP for re-solves; see [control-objective.md](control-objective.md). Commit 95260ff has the blocks.
+
+## Clp against the dense tableau on the large instances
+
+`LinearProgram` was reimplemented on `ClpSimplex` (warm starts, no scaling, the dual simplex after new rows) and linked into
+`planning_baselines`. Both ran side by side on a busy 32-core VM, once each, with 9 s and two threads.
+
+| Network | Tableau | Clp |
+|---|---|---|
+| dual-core | .9307 / .9910 | .9307 / .9910 |
+| flat-mesh | .6590 / .9511 | .6350 / .9525 |
+| rocketfuel-1239 | .7800 / .9888 | .8191 / .9871 |
+
+These runs started from 64 cuts. With the usual 32, the tableau reaches .8191 / .9871 on rocketfuel-1239; why it stopped early with 64
+was not found. The tableau stays for its 2.4 points on flat-mesh, the one instance that the time limit ends. That is a thin case
+from a single run.
+
+## The gap in total coverage
+
+The default plan is up to 3.4 points below the best total coverage. That is the price of the worst path rather than a weak search:
+
+| Network | Default | `--min-coverage-cap 0` |
+|---|---|---|
+| flat-mesh | .659 / .951 | 0 / .986 |
+| cogent-rings | .878 / .982 | .448 / .999 |
+| rocketfuel-1239 | .819 / .987 | 0 / .990 |
+
+The slice search's patterns were tried as first columns (b049b7b). They changed no converged result by more than 0.001, and on flat-mesh
+they took so much of the time that the minimum fell to .42. Two short slice searches remain as candidates of their own, for dense
+networks where the LP finds nothing in time.

@@ -116,3 +116,7 @@ A later full run missed 0.030% of the surge epoch, after three runs of 0.2.0 had
 change or the longer ticks. Six clusters then ran the first three epochs side by side. The code before both changes
 refused 0, 642 and 4,034 flows, and the code after them none. The margin was always this thin: the accepted plans
 forecast 0.96 to 0.97 for the fullest table.
+
+## Later
+
+The thresholds and the fast repeats of this entry were removed; see [control-objective.md](control-objective.md).
