@@ -7,6 +7,7 @@
 #include "collector/coverage/path_evaluation.h"
 #include "collector/coverage/summary_metrics.h"
 #include "common/base/hash_ranges.h"
+#include "common/batch/numeric_key.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -48,6 +49,16 @@ void add_figures(const CoverageTotals& totals, Json& object) {
   object["min_listed_coverage"] = totals.min_listed_coverage;
   object["unlisted_path_coverage"] = totals.unlisted_path_coverage;
   object["expected_coverage"] = totals.expected_coverage;
+}
+
+// Covers the fields that can change without a new manifest, so that equal revisions have equal
+// content.
+std::string format_revision(const pb::CoverageSummary& summary) {
+  uint64_t revision = mix_hash(summary.revision(), summary.is_final());
+  if (summary.byte_counts().has_merged_byte_count()) {
+    revision = mix_hash(revision, summary.byte_counts().merged_byte_count());
+  }
+  return fmt::format("{:016x}", revision);
 }
 
 Json describe_ranges(const HashRanges& ranges) {
@@ -101,7 +112,7 @@ Json describe_summary(const Deployment& deployment, const pb::CoverageSummary& s
       {"epoch", summary.epoch()},
       {"start_us", deployment.timing.get_start_us(summary.epoch())},
       {"end_us", deployment.timing.get_end_us(summary.epoch())},
-      {"revision", fmt::format("{:016x}", summary.revision())},
+      {"revision", format_revision(summary)},
       {"is_final", summary.is_final()},
       {"is_history_complete", incomplete_reason.empty()},
       {"incomplete_history_reason", incomplete_reason.empty() ? Json() : Json(incomplete_reason)},

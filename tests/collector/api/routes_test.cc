@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/console/coverage_text.h"
+#include "collector/api/coverage_json.h"
 #include "collector/api/coverage_routes.h"
 #include "collector/api/shard_retention.h"
 #include "common/api/openapi.h"
@@ -51,6 +52,21 @@ TEST_F(RoutesTest, ListsOnePathPerLineOnlyOnRequest) {
 ]})"));
   EXPECT_EQ(call_route("/v1/report", {{"epoch", std::to_string(kEpoch + 1)}}).status,
             kHttpNotFound);
+}
+
+TEST_F(RoutesTest, FinalityAndMergedBytesChangeTheRevision) {
+  pb::CoverageSummary summary;
+  const auto get_revision = [&] {
+    return describe_summary(deployment_, summary)["revision"].dump();
+  };
+  std::set<std::string> revisions = {get_revision()};
+  summary.set_is_final(true);
+  revisions.insert(get_revision());
+  for (const uint64_t byte_count : {0, 1}) {
+    summary.mutable_byte_counts()->set_merged_byte_count(byte_count);
+    revisions.insert(get_revision());
+  }
+  EXPECT_EQ(revisions.size(), 4);
 }
 
 TEST_F(RoutesTest, FiltersPaths) {
