@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
+#include <sched.h>
+#include <sys/mount.h>
 
 #include <fstream>
 #include <random>
 
+#include "common/base/error.h"
 #include "common/base/log.h"
 #include "router/sampling/flow_table.h"
 #include "router/sampling/part_splitter.h"
@@ -97,6 +100,35 @@ TEST(RecordStoreTest, CountsInPrivateMemoryIfTheFileCannotBeCreated) {
   FlowTable table(10, 10, directory.get_path() + "/missing/table");
   table.count_packet(table.insert_record({}, 0, {}, 1), {.ip_length = 100}, 0);
   EXPECT_EQ(table.sum_parts(0).bytes, 100);
+}
+
+// Affects only the calling process.
+bool mount_small_tmpfs(const std::string& path) {
+  return unshare(CLONE_NEWNS) == 0 &&
+         mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+         mount("tmpfs", path.c_str(), "tmpfs", 0, "size=256k") == 0;
+}
+
+TEST(RecordStoreTest, KeepsAllRecordsButDeletesItsFileWhenTheTmpfsFills) {
+  constexpr uint32_t kRecordCount = 20'000;
+  set_log_level(LogLevel::kOff);
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/table";
+  const auto byte_count = make_process_shared<std::optional<uint64_t>>();
+  const int status = run_in_child_process([&] {
+    if (!mount_small_tmpfs(directory.get_path())) return;
+    FlowTable table(kRecordCount, 10, path);
+    for (uint16_t flow = 0; flow < kRecordCount; ++flow) {
+      table.count_packet(table.insert_record({.src_port = flow}, 0, {flow}, 1), {.ip_length = 100},
+                         0);
+    }
+    *byte_count = 0;
+    table.visit_slots([&](SlotIndex slot) { **byte_count += table.sum_parts(slot).bytes; });
+    if (std::filesystem::exists(path)) throw Error("{} lacks records, but was not deleted", path);
+  });
+  ASSERT_EQ(status, 0);
+  if (!*byte_count) GTEST_SKIP() << "mounting a tmpfs needs CAP_SYS_ADMIN";
+  EXPECT_EQ(**byte_count, 100 * kRecordCount);
 }
 
 }  // namespace
