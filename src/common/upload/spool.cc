@@ -79,9 +79,15 @@ std::optional<SharedBytes> Spool::read_content(GroupId id, size_t object_index) 
   const Group& group = groups_.at(id);
   if (!group.contents.empty()) return group.contents[object_index];
   const auto& [info, offset] = group.objects[object_index];
+  std::weak_ptr<const SharedBytes>& mapped_content = group.mapped_contents[object_index];
+  if (const auto content = mapped_content.lock()) return SharedBytes(content, content->view());
   try {
     const SharedBytes file = disk_->map_file(get_group_path(id));
-    if (has_valid_content(file.view(), {info, offset})) return file.substr(offset, info.size);
+    if (has_valid_content(file.view(), {info, offset})) {
+      const auto content = std::make_shared<const SharedBytes>(file.substr(offset, info.size));
+      mapped_content = content;
+      return SharedBytes(content, content->view());
+    }
     log_error("{} in {} fails its checksum", format_object_id(info.id), get_group_path(id));
   } catch (const Error& error) {
     log_error("{}", error.what());

@@ -18,6 +18,9 @@ class Spool {
     std::vector<ObjectLocation> objects;
     std::vector<SharedBytes> contents;  // Empty once the file is written.
     uint64_t size = 0;
+    // By object index. Transfers to several collectors share a mapping, which is then resident
+    // once.
+    mutable std::map<size_t, std::weak_ptr<const SharedBytes>> mapped_contents;
   };
 
   // Loads the groups of earlier processes. Without `disk` and `executor` all stay in memory.
