@@ -1,6 +1,7 @@
 #include "collector/merge/part_prover.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "common/flow/part_overlap.h"
@@ -18,6 +19,27 @@ int get_min_ttl_decrease(const Context& first, const Context& second) {
   if (first != second) return first.next == kDiscardHop || second.next == kDiscardHop ? 0 : 1;
   // To cross a link again in the same direction, a packet must pass the routers at both ends.
   return is_router(first.previous) || is_router(first.next) ? 2 : 1;
+}
+
+// Two contexts name every router of a walk of up to three hops between them. If those differ, the
+// walk has no loop, and all its hops together take at most `path_delay_us`.
+int64_t get_max_hop_delay_us(const MergePart& first, const MergePart& second,
+                             int64_t path_delay_us) {
+  const auto is_plain = [](const MergePart& part) {
+    return part.ttl.is_exact() && part.ttl.label == 0 && part.context.next != kDiscardHop;
+  };
+  const int hop_count = std::abs(first.ttl.max - second.ttl.max);
+  if ((hop_count != 2 && hop_count != 3) || !is_plain(first) || !is_plain(second))
+    return path_delay_us;
+  const Context& start = first.ttl.max > second.ttl.max ? first.context : second.context;
+  const Context& end = first.ttl.max > second.ttl.max ? second.context : first.context;
+  const auto is_between = [&](RouterId hop) {
+    return is_router(hop) && hop != start.router && hop != end.router;
+  };
+  const int named_hop_count = start.next == end.previous ? 2 : 3;
+  const bool is_loop_free = start.router != end.router && is_between(start.next) &&
+                            is_between(end.previous) && named_hop_count == hop_count;
+  return is_loop_free ? (path_delay_us + hop_count - 1) / hop_count : path_delay_us;
 }
 
 }  // namespace
@@ -55,7 +77,7 @@ bool PartProver::are_disjoint_by_ttls(const MergePart& first, const MergePart& s
   return !may_share_packet(
       first, second,
       {.max_clock_difference_us = has_one_steady_clock ? 0 : error_sum_us,
-       .max_hop_delay_us = timing_.path_delay_us,
+       .max_hop_delay_us = get_max_hop_delay_us(first, second, timing_.path_delay_us),
        .min_ttl_decrease = get_min_ttl_decrease(first.context, second.context)});
 }
 

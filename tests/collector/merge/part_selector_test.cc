@@ -45,6 +45,21 @@ TEST(PartSelectorTest, NeedsOneHopDelayForEachStepByWhichTheTtlFalls) {
   EXPECT_EQ(find_least_gap_us(earlier, make_part(1, kUnknownTtl, 3, 0, 0)), 9 + 255 * 20);
 }
 
+TEST(PartSelectorTest, NeedsOnePathDelayIfTheContextsShowAWalkWithoutALoop) {
+  MergePart earlier = make_part(0, 60, 5, 100, 200);
+  earlier.context.next = 1;
+  const auto find_gap_to = [&](RouterId previous, RouterId router, uint8_t ttl) {
+    MergePart later = make_part(router, ttl, 3, 0, 0);
+    later.context.previous = previous;
+    return find_least_gap_us(earlier, later);
+  };
+  EXPECT_EQ(find_gap_to(1, 2, 58), 9 + 20);
+  EXPECT_EQ(find_gap_to(2, 3, 57), 9 + 21);
+  EXPECT_EQ(find_gap_to(1, 2, 57), 9 + 60);
+  EXPECT_EQ(find_gap_to(0, 2, 57), 9 + 60);
+  EXPECT_EQ(find_gap_to(kNoRouter, 2, 58), 9 + 40);
+}
+
 TEST(PartSelectorTest, AnEqualTtlProvesNothingForADiscardOrUnderALabel) {
   const MergePart earlier = make_part(0, 60, 5, 100, 200);
   MergePart later = make_part(1, 60, 3, 0, 0);

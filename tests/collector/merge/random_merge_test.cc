@@ -77,14 +77,20 @@ class RandomNetwork {
   void forward_packet(Observation packet, bool has_labels) {
     Context& context = packet.context = {.router = static_cast<RouterId>(draw_integer(2))};
     TtlRange& ttl = packet.ttl;
+    std::set<RouterId> slow_path;  // The routers since the last hop that took the whole path delay.
     for (int64_t hop_count = draw_integer(draw_integer(8) == 0 ? kMaxHopCount : 3); hop_count > 0;
          --hop_count) {
       const auto next_router = static_cast<RouterId>(draw_integer(kRouterCount));
       const bool reenters = next_router == context.router;
       context.next = reenters ? kNoRouter : next_router;
       observe_packet(packet);
+      const bool closes_loop = reenters || slow_path.contains(next_router);
+      if ((closes_loop || slow_path.empty()) && draw_integer(4) != 0) {
+        packet.time_us += kShortTiming.path_delay_us;
+        slow_path = {context.router};
+      }
+      if (!slow_path.empty()) slow_path.insert(next_router);
       context = {reenters ? kNoRouter : context.router, next_router};
-      packet.time_us += draw_integer(kShortTiming.path_delay_us + 1);
       if (hop_count == 1 && draw_integer(4) == 0) {
         context.next = kDiscardHop;
       } else if (has_labels) {
