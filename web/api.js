@@ -1,9 +1,35 @@
 const TOKEN_KEY = 'flowstitch-token';
-const HTTP_UNAUTHORIZED = 401;
-const DEFAULT_TIMEOUT_MS = 30000;
+export const HTTP_BAD_REQUEST = 400;
+export const HTTP_UNAUTHORIZED = 401;
+export const HTTP_NOT_FOUND = 404;
 
-/** @type {Map<string, AbortController>} */
-const pendingRequests = new Map();
+/** @typedef {{signal?: AbortSignal, body?: Blob, token?: string}} RequestOptions */
+
+export class ApiError extends Error {
+  /**
+   * @param {string} message
+   * @param {number} status
+   */
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export class ConnectionError extends Error {}
+
+/**
+ * @param {unknown} error
+ * @param {number} status
+ */
+export function hasStatus(error, status) {
+  return error instanceof ApiError && error.status === status;
+}
+
+/** @param {unknown} error */
+export function getErrorMessage(error) {
+  return error instanceof Error ? error.message : String(error);
+}
 
 export function hasToken() {
   return sessionStorage.getItem(TOKEN_KEY) !== null;
@@ -18,40 +44,45 @@ export function removeToken() {
   sessionStorage.removeItem(TOKEN_KEY);
 }
 
-/**
- * Aborts the pending request of the same `view`, so that a late response cannot replace a newer
- * one. Omits empty parameters. Removes a token that the collector refuses.
- * @template {keyof Responses} Route
- * @param {string} view
- * @param {Route} route
- * @param {Record<string, string>} parameters
- * @returns {Promise<Responses[Route]>}
- */
-export async function fetchJson(view, route, parameters, timeoutMs = DEFAULT_TIMEOUT_MS) {
-  pendingRequests.get(view)?.abort();
-  const controller = new AbortController();
-  pendingRequests.set(view, controller);
-  const timer = setTimeout(() => controller.abort(new Error('The request timed out')), timeoutMs);
-  try {
-    const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
-    const response = await fetch(`v1/${route}?${query}`, {
-      headers: {Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`},
-      signal: controller.signal,
-    });
-    if (response.status === HTTP_UNAUTHORIZED) removeToken();
-    const body = await response.json();
-    if (!response.ok) throw new Error(body.error);
-    return body;
-  } finally {
-    clearTimeout(timer);
-  }
+/** @returns {never} */
+function throwConnectionError() {
+  throw new ConnectionError('The collector does not answer.');
 }
 
 /**
- * Returns an empty string if a newer request aborted this one.
- * @param {unknown} error
+ * Omits empty parameters.
+ * @param {keyof Responses} route
+ * @param {TextRecord} parameters
+ * @param {RequestOptions} options
  */
-export function getErrorMessage(error) {
-  if (!(error instanceof Error)) return String(error);
-  return error.name === 'AbortError' ? '' : error.message;
+async function sendRequest(route, parameters, {signal, body, token}) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
+  const headers = {Authorization: `Bearer ${token ?? sessionStorage.getItem(TOKEN_KEY)}`};
+  const request = {method: body ? 'POST' : 'GET', headers, body, signal};
+  const response = await fetch(`v1/${route}?${query}`, request).catch(throwConnectionError);
+  if (response.ok) return response;
+  const {error} = await response.json().catch(() => ({error: `HTTP status ${response.status}`}));
+  throw new ApiError(error, response.status);
+}
+
+/**
+ * @template {keyof Responses} Route
+ * @param {Route} route
+ * @param {TextRecord} parameters
+ * @param {RequestOptions} options
+ * @returns {Promise<Responses[Route]>}
+ */
+export async function fetchJson(route, parameters, options) {
+  return (await sendRequest(route, parameters, options)).json().catch(throwConnectionError);
+}
+
+/**
+ * Rejects if the response is truncated.
+ * @param {keyof Responses} route
+ * @param {TextRecord} parameters
+ * @param {Blob} [body]
+ */
+export async function fetchCsv(route, parameters, body) {
+  const response = await sendRequest(route, {...parameters, format: 'csv'}, {body});
+  return response.blob().catch(throwConnectionError);
 }

@@ -1,7 +1,5 @@
 // Strings enter the page only as text nodes and attribute values, never as markup.
 
-/** @typedef {Node|string} Content */
-
 /** @param {string} id */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -10,6 +8,29 @@ export function getElement(id) {
 /** @param {string} id */
 export function getControl(id) {
   return /** @type {HTMLInputElement|HTMLSelectElement} */ (getElement(id));
+}
+
+/** @param {string[]} ids */
+export function readControls(ids) {
+  return Object.fromEntries(ids.map((id) => [id, getControl(id).value.trim()]));
+}
+
+/** @param {TextRecord} values By element id. */
+export function fillControls(values) {
+  for (const [id, value] of Object.entries(values)) {
+    if (getControl(id).value !== value) getControl(id).value = value;
+  }
+}
+
+/**
+ * @param {string} formId
+ * @param {() => void} handleSubmit
+ */
+export function addSubmitListener(formId, handleSubmit) {
+  getElement(formId).addEventListener('submit', (event) => {
+    event.preventDefault();
+    handleSubmit();
+  });
 }
 
 /**
@@ -31,6 +52,22 @@ export function createElement(tag, className, ...children) {
  */
 export function createMarker(colorClass, text) {
   return createElement('span', `marker ${colorClass}`, text);
+}
+
+/** @param {...Content} children */
+export function createNote(...children) {
+  return createElement('p', 'note', ...children);
+}
+
+/** @param {{name: string, label: string}[]} colorClasses */
+export function createLegend(colorClasses) {
+  const markers = colorClasses.map(({name, label}) => createMarker(name, label));
+  return createElement('p', 'legend note', ...markers);
+}
+
+/** @param {...Content} children */
+export function createScrollArea(...children) {
+  return createElement('div', 'scroll', ...children);
 }
 
 /**

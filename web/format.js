@@ -6,9 +6,11 @@ export const COVERAGE_CLASSES = [
   {minimum: 0, name: 'critical', label: '< 50%'},
 ];
 
+export const NO_DATA_TEXT = 'No data in this period.';
+
 const STEPS_PER_PERCENT = 1000;
 const ROUNDING_TOLERANCE = 1e-7;  // In steps; less than one hash.
-const BYTE_UNITS = ['B', 'kB', 'MB', 'GB', 'TB', 'PB', 'EB'];
+const UNIT_PREFIXES = ['', 'k', 'M', 'G', 'T', 'P', 'E'];
 
 /** @param {number|null} coverage */
 export function getCoverageClass(coverage) {
@@ -33,10 +35,32 @@ export function formatLoss(share) {
   return `${stepCount / STEPS_PER_PERCENT}%`;
 }
 
-/** @param {Totals} totals */
-export function formatTotals(totals) {
-  const minimum = formatCoverage(totals.min_coverage);
-  return `at least ${minimum} on every path, ${formatCoverage(totals.expected_coverage)} expected`;
+/** @param {number|null} share */
+export function formatMeasurement(share) {
+  return share === null ? 'not measured' : formatCoverage(share);
+}
+
+/** @param {Interval} interval */
+export function formatConfidenceInterval([lower, upper]) {
+  return `99% interval ${formatCoverage(lower)} to ${formatLoss(upper)}`;
+}
+
+/** @param {Coverage} coverage */
+export function formatCoverageFigures(coverage) {
+  const interval = coverage.measured_flow_coverage_interval;
+  return `Flow coverage ${formatMeasurement(coverage.measured_flow_coverage)}` +
+      (interval ? ` (${formatConfidenceInterval(interval)})` : '') +
+      `, byte coverage ${formatMeasurement(coverage.byte_coverage)}` +
+      `, at least ${formatCoverage(coverage.min_coverage)} on every path.`;
+}
+
+/** @param {SeriesPoint} period */
+export function formatPeriodCoverage(period) {
+  if (period.reported_epoch_count === 0) return NO_DATA_TEXT;
+  const missingCount = period.epoch_count - period.reported_epoch_count;
+  const missingText =
+      ` No report for ${formatCount(missingCount)} of ${formatCount(period.epoch_count)} epochs.`;
+  return formatCoverageFigures(period) + (missingCount > 0 ? missingText : '');
 }
 
 /** @param {number} count */
@@ -44,15 +68,33 @@ export function formatCount(count) {
   return count.toLocaleString('en-US');
 }
 
+/**
+ * @param {number} value
+ * @param {string} unit
+ */
+function formatQuantity(value, unit) {
+  const exponent = Math.floor(Math.log10(Math.max(value, 1)) / 3);
+  return `${Number((value / 1000 ** exponent).toFixed(2))} ${UNIT_PREFIXES[exponent]}${unit}`;
+}
+
 /** @param {number} bytes */
 export function formatBytes(bytes) {
-  const unitIndex = Math.floor(Math.log10(Math.max(bytes, 1)) / 3);
-  return `${(bytes / 1000 ** unitIndex).toFixed(unitIndex > 0 ? 1 : 0)} ${BYTE_UNITS[unitIndex]}`;
+  return formatQuantity(bytes, 'B');
+}
+
+/** @param {number|null} bitsPerSecond */
+export function formatRate(bitsPerSecond) {
+  return bitsPerSecond === null ? '–' : formatQuantity(bitsPerSecond, 'bit/s');
 }
 
 /** @param {number} timeUs */
 export function formatTime(timeUs) {
   return new Date(timeUs / 1000).toISOString().replace('T', ' ').replace(/\..*/, ' UTC');
+}
+
+/** @param {TimeRange} range */
+export function formatTimeRange(range) {
+  return `${formatTime(range.start_us)} to ${formatTime(range.end_us)}`;
 }
 
 /** @param {number} durationUs */

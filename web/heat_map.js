@@ -1,53 +1,92 @@
-import {createElement, createMarker, getElement} from './dom.js';
-import {COVERAGE_CLASSES, formatCoverage, getCoverageClass} from './format.js';
+import {createElement, createLegend, createNote} from './dom.js';
+import {clampIndex} from './focus.js';
+import {getState, updateState} from './state.js';
 
-const MIN_CANVAS_PIXELS = 1000;
-const CELL_SPACING_SHARE = 0.1;
-const DEFAULT_CAPTION = 'Rows are ingress routers. Select a cell to see its paths.';
+const MAX_LABEL_COUNT = 20;
+const MAX_GRIDLINE_COUNT = 64;
+const BYTES_PER_PIXEL = 4;
+const DEFAULT_CAPTION = 'Rows are ingress routers. Select a cell.';
 
-/**
- * @param {PairMatrix} matrix
- * @param {(ingress: string, egress: string) => void} selectPair
- */
-export function renderHeatMap(matrix, selectPair) {
-  const {routers} = matrix;
-  const canvas = drawMatrix(matrix);
-  const caption = createElement('p', 'note', DEFAULT_CAPTION);
-  /** @param {number} offset */
-  const getRouterIndex = (offset) => {
-    const index = Math.floor(offset / canvas.clientWidth * routers.length);
-    return Math.max(0, Math.min(index, routers.length - 1));
+/** @param {HeatMap} map */
+export function createHeatMap(map) {
+  const {routers} = map;
+  const cells = createElement('div', 'cells', drawCells(map));
+  cells.classList.toggle('has-gridlines', routers.length <= MAX_GRIDLINE_COUNT);
+  /** @param {number[]} cell */
+  const describeCell = ([row, column]) =>
+      `${routers[row]} → ${routers[column]}: ${map.describeCell(row, column)}`;
+  /** @param {MouseEvent} event */
+  const findCell = (event) => {
+    const {top, left, width} = cells.getBoundingClientRect();
+    return [event.clientY - top, event.clientX - left].map(
+        (offset) => clampIndex(Math.floor(offset / width * routers.length), routers.length));
   };
-  canvas.addEventListener('mousemove', (event) => {
-    const [row, column] = [event.offsetY, event.offsetX].map(getRouterIndex);
-    const coverage = matrix.min_coverage[row][column];
-    const text = coverage === null ? 'no path' : formatCoverage(coverage);
-    caption.textContent = `${routers[row]} → ${routers[column]}: ${text}`;
-  });
-  canvas.addEventListener('mouseleave', () => caption.replaceChildren(DEFAULT_CAPTION));
-  canvas.addEventListener('click', (event) => {
-    selectPair(routers[getRouterIndex(event.offsetY)], routers[getRouterIndex(event.offsetX)]);
-  });
-  const markers = COVERAGE_CLASSES.map(({name, label}) => createMarker(name, label));
-  const legend = createElement('div', 'legend note', ...markers, createMarker('absent', 'no path'));
-  getElement('heat-map').replaceChildren(canvas, caption, legend);
+  const selectedCell = ['ingress', 'egress'].map((name) => routers.indexOf(getState(name)));
+  if (selectedCell.some((index) => index >= 0)) cells.append(createOutline(selectedCell));
+  const captionText = selectedCell.includes(-1) ? DEFAULT_CAPTION : describeCell(selectedCell);
+  const caption = createNote(captionText);
+  cells.onmousemove = (event) => caption.replaceChildren(describeCell(findCell(event)));
+  cells.onmouseleave = () => caption.replaceChildren(captionText);
+  cells.onclick = (event) => {
+    const [ingress, egress] = findCell(event).map((index) => routers[index]);
+    updateState({ingress, egress, path: ''});
+  };
+  const grid = createElement(
+      'div', 'heat-map', createLabels(routers, 'left'), createLabels(routers, 'top'), cells);
+  grid.style.setProperty('--cell-size', `${100 / routers.length}%`);
+  return [grid, caption, createLegend(map.colorClasses)];
 }
 
-/** @param {PairMatrix} matrix */
-function drawMatrix(matrix) {
-  const cellPixels = Math.ceil(MIN_CANVAS_PIXELS / Math.max(matrix.routers.length, 1));
-  const filledPixels = cellPixels - Math.floor(cellPixels * CELL_SPACING_SHARE);
-  const canvas = createElement('canvas', '', 'Heat map of the coverage of each pair');
-  canvas.width = canvas.height = cellPixels * matrix.routers.length;
+/** @param {number} cellCount */
+function formatCellLength(cellCount) {
+  return `calc(${cellCount} * var(--cell-size))`;
+}
+
+/** @param {number[]} cell An index of -1 selects the whole axis. */
+function createOutline([row, column]) {
+  const outline = createElement('div', 'selection');
+  const size = formatCellLength(1);
+  if (row >= 0) Object.assign(outline.style, {top: formatCellLength(row), height: size});
+  if (column >= 0) Object.assign(outline.style, {left: formatCellLength(column), width: size});
+  return outline;
+}
+
+/**
+ * Labels every router, or equally spaced ones if they do not all fit.
+ * @param {string[]} routers
+ * @param {'left'|'top'} offsetProperty
+ */
+function createLabels(routers, offsetProperty) {
+  const axis = createElement('div', offsetProperty === 'top' ? 'row-labels' : 'column-labels');
+  const step = Math.ceil(routers.length / MAX_LABEL_COUNT);
+  for (let index = 0; index < routers.length; index += step) {
+    const label = createElement('small', '', routers[index]);
+    label.style[offsetProperty] = formatCellLength(index + 0.5);
+    axis.append(label);
+  }
+  return axis;
+}
+
+/**
+ * Draws one pixel per cell, which the style sheet scales.
+ * @param {HeatMap} map
+ */
+function drawCells({routers, colorClasses, getColorClass}) {
+  const canvas = createElement('canvas', '', 'Heat map of the pairs of routers');
+  canvas.width = canvas.height = Math.max(routers.length, 1);
   const style = getComputedStyle(document.documentElement);
-  const classNames = ['absent', ...COVERAGE_CLASSES.map(({name}) => name)];
-  const colors = new Map(classNames.map((name) => [name, style.getPropertyValue(`--${name}`)]));
-  const context = /** @type {CanvasRenderingContext2D} */ (canvas.getContext('2d'));
-  for (const [row, coverages] of matrix.min_coverage.entries()) {
-    for (const [column, coverage] of coverages.entries()) {
-      context.fillStyle = colors.get(getCoverageClass(coverage)) ?? '';
-      context.fillRect(column * cellPixels, row * cellPixels, filledPixels, filledPixels);
+  const colors = new Map(colorClasses.map(({name}) => {
+    const hexDigits = style.getPropertyValue(`--${name}`).trim().slice(1);
+    return [name, parseInt(`${hexDigits}ff`, 16)];
+  }));
+  const image = new ImageData(canvas.width, canvas.height);
+  const pixels = new DataView(image.data.buffer);
+  for (const row of routers.keys()) {
+    for (const column of routers.keys()) {
+      const offset = BYTES_PER_PIXEL * (row * routers.length + column);
+      pixels.setUint32(offset, colors.get(getColorClass(row, column)) ?? 0);
     }
   }
+  canvas.getContext('2d')?.putImageData(image, 0, 0);
   return canvas;
 }

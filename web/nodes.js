@@ -1,4 +1,4 @@
-import {createElement, createMarker, createSegment, createTable, getElement} from './dom.js';
+import {createElement, createMarker, createScrollArea, createSegment, createTable} from './dom.js';
 import {formatBytes, formatCount, formatIdentifier, formatTime} from './format.js';
 
 const HIGH_UTILIZATION = 0.9;
@@ -18,25 +18,22 @@ function getUtilization(table) {
 }
 
 /** @param {RouterTable[]} tables */
-export function renderUtilization(tables) {
-  tables.sort((left, right) => getUtilization(right) - getUtilization(left));
-  const rows = tables.map((table) => {
+export function createUtilization(tables) {
+  const sortedTables =
+      [...tables].sort((left, right) => getUtilization(right) - getUtilization(left));
+  const rows = sortedTables.map((table) => {
     const utilization = getUtilization(table);
     const loadClass = utilization < HIGH_UTILIZATION ? 'full' : 'low';
     const counts = `${formatCount(table.record_count)} / ${formatCount(table.record_budget)}`;
     const meter = createMeter(table.retained_share < 1 ? 'critical' : loadClass, utilization);
     return [table.router, meter, table.has_manifest ? counts : 'no manifest'];
   });
-  getElement('utilization').replaceChildren(createTable(['Router', '', 'Of budget'], rows, [2]));
+  return [createScrollArea(createTable(['Router', '', 'Of budget'], rows, [2]))];
 }
 
 /** @param {Controller|null} controller */
-export function renderRollout(controller) {
-  const panel = getElement('rollout');
-  if (controller === null) {
-    panel.replaceChildren(createMarker('critical', 'No controller has reported.'));
-    return;
-  }
+export function createRollout(controller) {
+  if (controller === null) return [createMarker('critical', 'No controller has reported.')];
   const {routers, versions} = controller;
   const leader = controller.is_current ?
       createMarker('full', `controller-${controller.leader_index} leads`) :
@@ -47,18 +44,19 @@ export function renderRollout(controller) {
     return [String(version), formatIdentifier(cause), meter, `${count} / ${routers.length}`];
   });
   const headings = ['Version', 'Cause', '', 'Acknowledged'];
-  panel.replaceChildren(leader, createTable(headings, versionRows.reverse(), [3]));
+  const area = createScrollArea(leader, createTable(headings, versionRows.reverse(), [3]));
   for (const {router, state, needed_budget: neededBudget} of routers) {
-    if (state !== 'active') panel.append(createElement('p', 'marker low', `${router} is ${state}`));
+    if (state !== 'active') area.append(createElement('p', 'marker low', `${router} is ${state}`));
     if (neededBudget > 0) {
       const text = `${router} needs ${formatCount(neededBudget)} records for full coverage`;
-      panel.append(createElement('p', 'marker medium', text));
+      area.append(createElement('p', 'marker medium', text));
     }
   }
+  return [area];
 }
 
 /** @param {Replica[]} replicas */
-export function renderReplicas(replicas) {
+export function createReplicaTable(replicas) {
   const rows = replicas.map((replica) => {
     const colorClass = REPLICA_CLASSES.get(replica.state) ?? 'critical';
     const state = createMarker(colorClass, formatIdentifier(replica.state));
@@ -67,5 +65,5 @@ export function renderReplicas(replicas) {
     return [`collector-${replica.collector}`, String(replica.shard), state, stored];
   });
   const headings = ['Replica', 'Shard', 'State', 'Stored'];
-  getElement('replicas').replaceChildren(createTable(headings, rows, [3]));
+  return [createScrollArea(createTable(headings, rows, [3]))];
 }

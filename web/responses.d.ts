@@ -1,23 +1,35 @@
 // The fields of API responses that the page reads. See docs/api.md.
 
 type Interval = [number, number];
+type FieldValue = string|number|string[]|null;
+
+interface TimeRange {
+  start_us: number;
+  end_us: number;
+}
+
+interface Coverage {
+  measured_flow_coverage: number|null;
+  measured_flow_coverage_interval?: Interval|null;
+  byte_coverage: number|null;
+  min_coverage: number;
+  expected_coverage: number;
+}
 
 interface Gap {
   router: string|null;
+  next_router?: string;
   reason: string;
   expected_loss: number;
   path_count: number;
   refused_flow_count: number;
 }
 
-interface Totals {
-  start_us: number;
-  end_us: number;
+interface Totals extends TimeRange, Coverage {
   is_final: boolean;
   record_count: number;
   peak_utilization: number;
-  min_coverage: number;
-  expected_coverage: number;
+  min_listed_coverage: number;
 }
 
 interface SeriesPoint extends Totals {
@@ -107,8 +119,45 @@ interface Replica {
 }
 
 interface SearchResult {
-  summary: {coverage: Period};
-  rows: Record<string, string|number|string[]|null>[];
+  summary: {coverage: Period, row_count?: number};
+  rows: Record<string, FieldValue>[];
+}
+
+interface Demand {
+  source: string;
+  target: string;
+  flows: number;
+  sample_count: number;
+}
+
+interface LinkLoad {
+  source: string;
+  target: string;
+  bytes: number;
+  mean_bps: number|null;
+  peak_bps: number;
+  incomplete_epoch_count: number;
+}
+
+interface Usage extends Coverage {
+  customer: string;
+  basis: string;
+  inbound_bytes: number;
+  outbound_bytes: number;
+  missing_epoch_count: number;
+}
+
+interface Bill extends Usage {
+  inbound_p95_bps: number;
+  outbound_p95_bps: number;
+  billable_bps: number;
+}
+
+interface BillingInterval extends Usage {
+  start: string;
+  is_partial: boolean;
+  inbound_bps: number;
+  outbound_bps: number;
 }
 
 interface Responses {
@@ -117,5 +166,10 @@ interface Responses {
   'report/pairs': PairMatrix;
   'report/routers': {routers: RouterTable[]};
   'status': {controller: Controller|null, replicas: Replica[]};
+  'replica': Replica;
   'flows': SearchResult;
+  'records': SearchResult;
+  'matrix': Demand[];
+  'links': LinkLoad[];
+  'billing': Bill[]|BillingInterval[];
 }

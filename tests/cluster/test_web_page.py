@@ -1,0 +1,342 @@
+"""The web page in Chromium, served by a cluster of two shards after a router's restart."""
+
+import csv
+import os
+import signal
+import time
+from collections import Counter
+
+import pytest
+from browser import PAGE_TIMEOUT_SECONDS, start_browser
+from cluster_support import wait_until
+from restarted_router import EDGE_ROUTERS, RESTARTED_ROUTER, run_restart_scenario
+from selenium.webdriver import ActionChains, Keys
+
+CUSTOMER = "<b>acme</b>"
+RESULTS = "#search-results"
+PHONE_WIDTH = 390
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("web")
+    with run_restart_scenario(directory, "--shards=2") as running_cluster:
+        start = running_cluster.description["start_us"] // 10**6
+        table_path = directory / "customers.csv"
+        table_path.write_text(
+            f"customer,prefix,from\n{CUSTOMER},0.0.0.0/0,{start}\nv6,::/0,{start}\n"
+        )
+        running_cluster.run_client("billing", "register", table_path)
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def flows(cluster):
+    return cluster.read_dump("flows")
+
+
+@pytest.fixture(scope="module")
+def page(cluster, tmp_path_factory):
+    home_directory = tmp_path_factory.mktemp("home")
+    with start_browser(home_directory, cluster.description["authority_path"]) as new_page:
+        new_page.open_url(cluster.api_urls[1] + "/?utm_source=chat")
+        new_page.sign_in(cluster.token)
+        yield new_page
+
+
+def format_epoch_start(cluster, epoch_offset):
+    time_us = (cluster.first_epoch + epoch_offset) * cluster.description["epoch_us"]
+    return time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(time_us // 10**6))
+
+
+@pytest.fixture(scope="module")
+def period(cluster):
+    return {"from": format_epoch_start(cluster, 0), "to": format_epoch_start(cluster, 2)}
+
+
+@pytest.fixture
+def open_view(cluster, page, period):
+    def open_state(**state):
+        page.open_url(cluster.api_urls[1], **(period | state))
+        page.wait_until_loaded()
+
+    return open_state
+
+
+def parse_count(text):
+    return float(text.replace(",", ""))
+
+
+def parse_percentage(text):
+    return float(text.removesuffix("%")) / 100
+
+
+def parse_rate(text):
+    number, unit = text.split()
+    return float(number) * {"bit/s": 1, "kbit/s": 1e3, "Mbit/s": 1e6}[unit]
+
+
+def parse_csv(text):
+    return list(csv.DictReader(text.splitlines()))
+
+
+def test_worst_epoch_shows_its_measured_coverage_and_its_gap_as_text(cluster, page, open_view):
+    open_view()
+    page.click_element("#timeline a", "worst epoch")
+    page.wait_until_loaded()
+    report = cluster.get_json("/v1/report", epoch=cluster.first_epoch + 1)
+    assert str(report["epoch"]) in page.get_text("#epoch-label")
+    label, value, note = page.get_text("#tiles > :first-child").splitlines()
+    assert label == "Measured flow coverage"
+    figures = [value, *note.removeprefix("99% interval ").split(" to ")]
+    expected = [report["measured_flow_coverage"], *report["measured_flow_coverage_interval"]]
+    assert list(map(parse_percentage, figures)) == pytest.approx(expected, abs=1e-5)
+    assert "Worst path\n0%" in page.get_text("#tiles .warning")
+    assert f"100% not recording at {RESTARTED_ROUTER}" in page.get_text("#paths")
+    for selector in ("#epoch-gaps", ".hops", "#utilization", "#ingress", ".row-labels"):
+        assert RESTARTED_ROUTER in page.get_text(selector)
+    assert page.count_elements("main img") == 0
+    page.click_element("#paths a", "Range values")
+    assert page.read_table(".path-details")[-1]["Ranges"] == f"[0, {2**32})"
+
+
+def test_bar_selects_the_losses_and_tables_of_its_epoch(cluster, page, open_view):
+    open_view()
+    assert RESTARTED_ROUTER in page.get_text("#period-gaps")
+    page.click_element(".column")
+    page.wait_until_loaded()
+    assert page.get_text("#period-gaps, #epoch-gaps").strip() == "No gaps reported."
+    byte_coverage = cluster.get_json("/v1/report", epoch=cluster.first_epoch)["byte_coverage"]
+    figures = map(parse_percentage, page.get_text("#tiles strong").splitlines()[:3])
+    assert list(figures) == pytest.approx([1, byte_coverage, 1], abs=1e-5)
+    for router in cluster.get_json("/v1/report/routers", epoch=cluster.first_epoch)["routers"]:
+        assert f"{router['record_count']:,} / 5,000" in page.get_text("#utilization")
+
+
+def test_nodes_of_both_shards_are_listed(page, open_view):
+    open_view()
+    page.wait_for_text("#rollout", "4 / 4")
+    states = Counter((row["Shard"], row["State"]) for row in page.read_table("#replicas"))
+    assert states == {("0", "healthy"): 3, ("1", "healthy"): 3}
+
+
+def test_heat_map_selects_and_marks_a_pair(cluster, page, open_view):
+    open_view(epoch=cluster.first_epoch)
+    canvas = page.find_element("#heat-map canvas")
+    offset = canvas.size["width"] // 3
+    ActionChains(page.browser).move_to_element_with_offset(
+        canvas, offset, -offset
+    ).click().perform()
+    page.wait_until_loaded()
+    names = page.get_text("#heat-map .column-labels small").splitlines()
+    assert sorted(names) == sorted(EDGE_ROUTERS)
+    assert [row["Path"] for row in page.read_table("#paths")] == [f"{names[0]} → core → {names[2]}"]
+    [position] = page.evaluate_all(".selection", "[element.offsetLeft, element.offsetTop]")
+    assert position == pytest.approx([2 * offset, 0], abs=3)
+
+
+def test_link_reproduces_the_view_on_another_collector(cluster, page, open_view, period):
+    open_view(view="search")
+    page.enter_text("#protocol", "udp\n")
+    page.wait_until_loaded()
+    rows = page.read_table(RESULTS)
+    page.click_element("#views a", "Coverage")
+    page.wait_until_loaded()
+    page.click_element(".column")
+    page.select_option("#ingress", "fra")
+    page.wait_until_loaded()
+    first_hops = page.get_text(".hops")
+    page.click_element("#paths tbody tr:nth-child(2)")
+    assert page.get_text(".hops") != first_hops
+    selector = "#tiles, #timeline, #epoch-gaps, #paths"
+    expected = page.get_text(selector)
+    page.open_url(page.browser.current_url.replace(cluster.api_urls[1], cluster.api_urls[3]))
+    page.sign_in(cluster.token)
+    page.wait_until_loaded()
+    assert page.get_text(selector) == expected
+    assert page.evaluate_all("#from, #to", "element.value") == list(period.values())
+    page.click_element("#views a", "Search")
+    page.wait_until_loaded()
+    assert page.read_table(RESULTS) == rows
+    assert {row["Protocol"] for row in rows} == {"udp"}
+
+
+def test_live_view_keeps_the_focus_and_names_its_epoch_in_the_link(page, open_view):
+    open_view(to="")
+    page.evaluate_all("#paths tr[tabindex='0']", "element.focus()")
+    ActionChains(page.browser).send_keys(Keys.DOWN).perform()
+    [path] = page.evaluate_all("tr:focus", "(element.id = 'former-row', element.dataset.key)")
+    wait_until(lambda: page.count_elements("#former-row") == 0, PAGE_TIMEOUT_SECONDS)
+    assert page.evaluate_all("tr:focus", "element.dataset.key") == [path]
+    assert page.count_elements(":is(.column, #paths tr)[tabindex='0']") == 2
+    [[label, url]] = page.evaluate_all("#epoch-label", "[element.textContent, location.href]")
+    assert f"epoch={label.split()[1]}" in url and page.get_text("#follow-latest") == ""
+    page.open_url(url)
+    page.wait_for_text("#follow-latest", "Follow latest")
+
+
+def test_new_selection_shows_a_loading_state_instead_of_old_paths(page, open_view):
+    open_view()
+    select_ingress = "element.value = 'ams', element.dispatchEvent(new Event('change'))"
+    for selector, action in [("#timeline a", "element.click()"), ("#ingress", select_ingress)]:
+        # No response can arrive during one script.
+        expression = f"({action}, document.getElementById('paths').innerText)"
+        assert page.evaluate_all(selector, expression) == ["Loading…"]
+        page.wait_until_loaded()
+
+
+def test_search_counts_pages_and_downloads_all_rows(page, open_view, flows):
+    open_view(view="search", to="")
+    sizes = sorted((flow["bytes"] for flow in flows), reverse=True)
+    absolute_period = page.get_text(RESULTS).split(".")[0]
+    page.click_element(f"{RESULTS} a", "Next")
+    page.wait_for_text(RESULTS, f"Rows 101 to 200 of {len(flows):,}")
+    assert page.get_text(RESULTS).startswith(absolute_period)
+    assert "epoch_count=" in page.browser.current_url
+    assert [parse_count(row["Bytes"]) for row in page.read_table(RESULTS)] == sizes[100:200]
+    open_view(view="search")  # Only a final period is downloaded in order.
+    rows = parse_csv(page.download_file(RESULTS, "flows.csv"))
+    assert [int(row["bytes"]) for row in rows] == sizes
+
+
+def test_address_link_and_pasted_time_refine_a_search(cluster, page, open_view, flows, period):
+    open_view(view="search", group_by="dst_addr", order_by="flows")
+    address = page.read_table(RESULTS)[0]["Destination"]
+    page.click_element(f"{RESULTS} td a")
+    matches = [flow for flow in flows if address in (flow["src_addr"], flow["dst_addr"])]
+    page.wait_until_loaded()
+    assert page.get_text(f"{RESULTS} b").endswith(f" of {len(matches):,}")
+    page.enter_text("#from", format_epoch_start(cluster, 1) + "\n")
+    page.wait_for_text(RESULTS, f"{format_epoch_start(cluster, 1)} to {period['to']}")
+    later_count = sum(flow["epoch"] > cluster.first_epoch for flow in matches)
+    assert page.get_text(f"{RESULTS} b").endswith(f" of {later_count:,}")
+    assert f"not recording at {RESTARTED_ROUTER}" in page.get_text(RESULTS)
+    page.enter_text("#address", "10.0.0.0/999\n")
+    page.wait_for_text(f"{RESULTS} .danger", "999")
+    assert page.count_elements(f"{RESULTS} tr") == 0
+
+
+def test_every_preset_applies_the_filter_expression(page, open_view, flows):
+    open_view(view="search")
+    page.enter_text("#filter", "bytes > 5k")
+    for label in page.evaluate_all("#search-preset option:not([hidden])", "element.text")[1:]:
+        page.select_option("#search-preset", label)
+        page.wait_until_loaded()
+        assert parse_count(page.read_table(RESULTS)[0]["Flows"]) > 0, label
+    [total] = page.read_table(RESULTS)
+    assert parse_count(total["Flows"]) == sum(flow["bytes"] > 5000 for flow in flows)
+
+
+def test_address_list_filters_and_is_required_after_a_reload(page, open_view, flows, tmp_path):
+    open_view(view="search", prefix_list="src_addr")
+    (tmp_path / "bots.txt").write_text(flows[0]["src_addr"] + "\n")
+    page.find_element("#prefix_file").send_keys(str(tmp_path / "bots.txt"))
+    page.click_element("#search .primary")
+    page.wait_until_loaded()
+    assert {row["Source"] for row in page.read_table(RESULTS)} == {flows[0]["src_addr"]}
+    page.open_url(page.browser.current_url)
+    page.wait_for_text(RESULTS, "needs the file bots.txt")
+
+
+def test_traffic_view_shows_the_rates_and_the_matrix(cluster, page, open_view, flows, period):
+    open_view(view="traffic")
+    page.find_element("#traffic-chart .plot").send_keys(Keys.HOME)
+    rate = page.get_text("#traffic-chart [role=status]").split("traffic ")[1].rstrip(". ")
+    byte_count = sum(flow["bytes"] for flow in flows if flow["epoch"] == cluster.first_epoch)
+    expected_rate = 8e6 * byte_count / cluster.description["epoch_us"]
+    assert parse_rate(rate) == pytest.approx(expected_rate, rel=0.005)
+    demands = cluster.get_json("/v1/matrix", **period)
+    assert [
+        (row["Ingress"], row["Egress"], parse_count(row["Flows per epoch"]))
+        for row in page.read_table("#demands")
+    ] == [(row["source"], row["target"], row["flows"]) for row in demands]
+    assert len(parse_csv(page.download_file("#demands", "demands.csv"))) == len(demands)
+    assert len(page.read_table("#links")) == 2 * len(EDGE_ROUTERS)
+
+
+def test_each_bill_has_its_chart_and_percentile(cluster, page, open_view, flows, period):
+    open_view(view="billing")
+    bills = cluster.get_json("/v1/billing", **period)
+    for bill, row in zip(bills, page.read_table("#bills"), strict=True):
+        assert parse_rate(row["Billable rate"]) == pytest.approx(bill["billable_bps"], rel=0.005)
+        page.click_element("#bills tbody tr", bill["customer"])
+        page.wait_for_text("#bill-chart h3", bill["customer"])
+        assert f"95th percentile: {row['Billable rate']}" in page.get_text("#bill-chart")
+    page.enter_text("#customer_filter", "ACME")
+    page.wait_for_text("#bill-chart h3", CUSTOMER)
+    intervals = parse_csv(page.download_file("#bill-chart", "intervals.csv"))
+    ipv4_bytes = sum(flow["bytes"] for flow in flows if "." in flow["dst_addr"])
+    assert sum(int(row["inbound_bytes"]) for row in intervals) == ipv4_bytes
+
+
+def test_period_without_data_says_so(page, open_view):
+    panels = {"coverage": "#timeline, #period-gaps", "search": RESULTS, "traffic": "#traffic-view"}
+    for view, selector in panels.items():
+        open_view(view=view, **{"from": "2020-01-01", "to": "2020-01-02"})
+        text = page.get_text(selector)
+        assert "No data" in text and "%" not in text and "gaps" not in text.lower()
+
+
+def test_every_view_fits_a_phone(cluster, page, open_view):
+    with page.emulate_phone(PHONE_WIDTH):
+        for view in ("search", "traffic", "billing", "coverage"):
+            open_view(view=view, epoch=cluster.first_epoch + 1, **{"from": "1h"})
+            assert page.evaluate_all("html", "element.scrollWidth") == [PHONE_WIDTH], view
+        assert min(page.evaluate_all(".column", "element.offsetWidth")) >= 16
+        overflow = "element.scrollWidth - element.clientWidth"
+        assert set(page.evaluate_all("#paths td, :is(#paths, #period-gaps) .scroll", overflow)) == {
+            0
+        }
+
+
+def test_wrong_and_revoked_tokens_lead_to_the_form(cluster, page):
+    page.open_url(cluster.api_urls[0])
+    token = cluster.run_client("token", "create", "analyst").strip()
+    for wrong_token, message in [("wrong", "token is wrong"), ("ab\u200bc", "Character 3")]:
+        page.enter_text("#token", wrong_token + "\n")
+        page.wait_for_text("#sign-in-error", message)
+        assert page.get_text("main") == ""
+    page.enter_text("#token", token)
+
+    def try_sign_in():  # The collector reads a new token within a second.
+        page.click_element("#sign-in button")
+        return page.get_text("main")
+
+    wait_until(try_sign_in, PAGE_TIMEOUT_SECONDS, poll_seconds=0.3)
+    page.wait_for_text("#replicas", "healthy")
+    cluster.run_client("token", "revoke", "analyst")
+    page.wait_for_text("#sign-in-error", "no longer valid")
+    assert page.get_text("main") == ""
+
+
+def test_paused_or_killed_collector_is_announced_with_links_to_the_others(cluster, page):
+    """Leaves collector 5 dead, so it is the last test."""
+    process_id = cluster.description["nodes"]["collector:5"]["process_id"]
+    page.open_url(cluster.api_urls[5], epoch=cluster.first_epoch)
+    page.sign_in(cluster.token)
+    page.wait_until_loaded()
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        page.wait_for_text("#banner", " s ago")
+        assert "healthy" not in page.get_text("#replicas") and "100%" in page.get_text("#tiles")
+        links = [f"{url}/#epoch={cluster.first_epoch}" for url in cluster.api_urls[:5]]
+        assert page.evaluate_all("#banner a", "element.href") == links
+        with page.emulate_phone(PHONE_WIDTH):
+            expression = "(scrollTo(0, 1000), [scrollY, element.getBoundingClientRect().top])"
+            [[scroll_offset, top]] = page.evaluate_all("#banner", expression)
+            assert scroll_offset == 1000 and 0 <= top < 100
+    finally:
+        os.kill(process_id, signal.SIGCONT)
+    page.wait_for_text("#replicas", "healthy")
+    assert page.get_text("#banner") == ""
+
+    dashboard_tab = page.browser.current_window_handle
+    page.browser.switch_to.new_window("tab")
+    page.open_url(cluster.api_urls[5])
+    os.kill(process_id, signal.SIGKILL)
+    page.enter_text("#token", "wrong\n")
+    page.wait_for_text("#sign-in-error", "The collector does not answer.")
+    assert page.get_text("main") == ""
+    page.browser.close()
+    page.browser.switch_to.window(dashboard_tab)
+    page.wait_for_text("#banner", "The collector does not answer.")

@@ -1,0 +1,58 @@
+import {getErrorMessage} from './api.js';
+import {createElement} from './dom.js';
+import {formatFragment, updateState} from './state.js';
+
+const OBJECT_URL_LIFETIME_MS = 60000;
+
+/**
+ * A link to the current state with `changes`.
+ * @param {string} text
+ * @param {TextRecord} changes
+ */
+export function createStateLink(text, changes, className = '') {
+  const link = createElement('a', className, text);
+  link.href = formatFragment(changes);
+  link.dataset.key = text;
+  link.addEventListener('click', (event) => {
+    if (event.ctrlKey || event.metaKey || event.shiftKey) return;
+    event.preventDefault();
+    updateState(changes);
+  });
+  return link;
+}
+
+/**
+ * @param {string} text
+ * @param {string} fileName
+ * @param {() => Promise<Blob>} fetchFile
+ */
+export function createDownloadButton(text, fileName, fetchFile) {
+  const button = createElement('button', 'download', text);
+  const message = createElement('span', 'danger');
+  button.dataset.key = text;
+  button.addEventListener('click', async () => {
+    button.disabled = true;
+    button.textContent = 'Downloading…';
+    message.textContent = '';
+    try {
+      saveFile(fileName, await fetchFile());
+    } catch (error) {
+      message.textContent = ` The download failed: ${getErrorMessage(error)}`;
+    }
+    button.disabled = false;
+    button.textContent = text;
+  });
+  return createElement('span', '', button, message);
+}
+
+/**
+ * @param {string} fileName
+ * @param {Blob} content
+ */
+function saveFile(fileName, content) {
+  const link = createElement('a', '');
+  link.href = URL.createObjectURL(content);
+  link.download = fileName;
+  link.click();
+  setTimeout(() => URL.revokeObjectURL(link.href), OBJECT_URL_LIFETIME_MS);
+}

@@ -1,0 +1,130 @@
+import {fetchJson, hasStatus, HTTP_NOT_FOUND} from './api.js';
+import {setKnownReplicas} from './connection.js';
+import {fillControls, getControl, getElement, readControls} from './dom.js';
+import {COVERAGE_CLASSES, formatCoverage, formatTime, getCoverageClass} from './format.js';
+import {createEpochGaps, createPeriodGaps} from './gaps.js';
+import {createHeatMap} from './heat_map.js';
+import {createReplicaTable, createRollout, createUtilization} from './nodes.js';
+import {Panel} from './panel.js';
+import {createPathList} from './paths.js';
+import {getPinnedEpoch, getState, getStates, setLiveEpoch, updateState} from './state.js';
+import {createTiles} from './tiles.js';
+import {createTimeline, getTimelinePointCount} from './timeline.js';
+
+const PATH_LIMIT = 50;
+const PAIR_IDS = ['ingress', 'egress'];
+
+const periodPanel = new Panel({'timeline': createTimeline, 'period-gaps': createPeriodGaps});
+const pairPanel = new Panel({'heat-map': createPairMap});
+const pathPanel = new Panel({paths: createPathList});
+const routerPanel = new Panel({utilization: createUtilization});
+const reportPanel = new Panel(
+    {'tiles': createTiles, 'epoch-gaps': createEpochGaps}, [pairPanel, pathPanel, routerPanel]);
+/** @type {Panel<Responses['status']>} */
+const statusPanel = new Panel({
+  rollout: ({controller}) => createRollout(controller),
+  replicas: ({replicas}) => createReplicaTable(replicas),
+});
+
+export function initializeCoverageView() {
+  getElement('follow-latest').addEventListener('click', () => updateState({epoch: '', scope: ''}));
+  getElement('scope').addEventListener('change', () => updateState(readControls(['scope'])));
+  for (const id of PAIR_IDS) {
+    const select = getControl(id);
+    select.addEventListener('change', () => updateState({[id]: select.value, path: ''}));
+  }
+}
+
+export async function refreshCoverageView() {
+  const epoch = getPinnedEpoch();
+  const period = {...getStates('from', 'to'), points: String(getTimelinePointCount())};
+  reportPanel.setSelection(epoch);
+  pairPanel.renderIfStateChanged();
+  pathPanel.setSelection([epoch, getStates(...PAIR_IDS)]);
+  periodPanel.setSelection(period);
+  renderControls();
+  const revision = String(Date.now());
+  loadStatus(revision);
+  periodPanel.loadData((signal) => fetchJson('coverage', period, {signal}), revision);
+  await reportPanel.loadData((signal) => fetchReport(epoch, signal), revision);
+  if (reportPanel.data === null) return;
+  if (getPinnedEpoch() === '') setLiveEpoch(String(reportPanel.data.epoch));
+  periodPanel.renderIfStateChanged();
+  renderControls();
+  loadEpochDetails(reportPanel.data);
+}
+
+export function loadStatus(revision = '') {
+  statusPanel.setSelection(null);
+  statusPanel.loadData(async (signal) => {
+    const status = await fetchJson('status', {replicas: 'true'}, {signal});
+    setKnownReplicas(status.replicas);
+    return status;
+  }, revision);
+}
+
+export function discardStatus() {
+  statusPanel.showError('Unknown until this collector answers again.');
+}
+
+function renderControls() {
+  const report = reportPanel.data;
+  const finality = report?.is_final ? 'final' : 'may be revised';
+  const details = report ? ` · ${formatTime(report.start_us)} · ${finality}` : '';
+  getElement('epoch-label').textContent = `Epoch ${getState('epoch')}${details}`;
+  getElement('follow-latest').hidden = getPinnedEpoch() === '';
+  getElement('period-gaps').hidden = getState('scope') === 'epoch';
+  getElement('epoch-gaps').hidden = getState('scope') !== 'epoch';
+  fillControls(getStates('scope', ...PAIR_IDS));
+}
+
+/**
+ * @param {string} epoch
+ * @param {AbortSignal} signal
+ */
+async function fetchReport(epoch, signal) {
+  try {
+    return await fetchJson('report', {epoch}, {signal});
+  } catch (error) {
+    if (!hasStatus(error, HTTP_NOT_FOUND)) throw error;
+    throw new Error(`No data: epoch ${epoch} has been deleted or has no report yet.`);
+  }
+}
+
+/** @param {EpochReport} report */
+function loadEpochDetails(report) {
+  const epoch = String(report.epoch);
+  const pathQuery = {epoch, ...getStates(...PAIR_IDS), limit: String(PATH_LIMIT), details: 'true'};
+  pathPanel.loadData((signal) => fetchJson('report', pathQuery, {signal}), report.revision);
+  pairPanel.loadData(async (signal) => {
+    const matrix = await fetchJson('report/pairs', {epoch}, {signal});
+    fillRouterOptions(matrix.routers);
+    return matrix;
+  }, report.revision);
+  routerPanel.loadData(
+      async (signal) => (await fetchJson('report/routers', {epoch}, {signal})).routers,
+      report.revision);
+}
+
+/** @param {string[]} routers */
+function fillRouterOptions(routers) {
+  for (const id of PAIR_IDS) {
+    if (getControl(id).childElementCount === routers.length + 1) continue;
+    const options = routers.map((router) => new Option(router, router));
+    getControl(id).replaceChildren(new Option(`Any ${id}`, ''), ...options);
+    getControl(id).value = getState(id);
+  }
+}
+
+/** @param {PairMatrix} matrix */
+function createPairMap({routers, min_coverage: coverages}) {
+  return createHeatMap({
+    routers,
+    colorClasses: [...COVERAGE_CLASSES, {name: 'absent', label: 'no path'}],
+    getColorClass: (row, column) => getCoverageClass(coverages[row][column]),
+    describeCell: (row, column) => {
+      const coverage = coverages[row][column];
+      return coverage === null ? 'no path' : `at least ${formatCoverage(coverage)}`;
+    },
+  });
+}

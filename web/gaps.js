@@ -1,0 +1,31 @@
+import {createNote, createScrollArea, createTable} from './dom.js';
+import {formatCount, formatIdentifier, formatLoss, NO_DATA_TEXT} from './format.js';
+
+const HEADINGS = ['Router', 'Reason', 'Loss of bound', 'Paths', 'Refused flows'];
+
+/** @param {EpochReport} report */
+export function createEpochGaps(report) {
+  return [createGapTable(report.gaps)];
+}
+
+/** @param {Period} period */
+export function createPeriodGaps(period) {
+  return [period.reported_epoch_count > 0 ? createGapTable(period.gaps) : createNote(NO_DATA_TEXT)];
+}
+
+/** @param {Gap[]} gaps */
+function createGapTable(gaps) {
+  if (gaps.length === 0) return createNote('No gaps reported.');
+  return createScrollArea(createTable(HEADINGS, gaps.map(listGapCells), [2, 3, 4]));
+}
+
+/** @param {Gap} gap */
+function listGapCells(gap) {
+  return [
+    (gap.router ?? '–') + (gap.next_router ? ` → ${gap.next_router}` : ''),
+    formatIdentifier(gap.reason),
+    formatLoss(gap.expected_loss),
+    formatCount(gap.path_count),
+    formatCount(gap.refused_flow_count),
+  ];
+}

@@ -1,0 +1,132 @@
+import {fetchCsv, fetchJson} from './api.js';
+import {createDownloadButton} from './controls.js';
+import {createNote, createScrollArea, createTable} from './dom.js';
+import * as format from './format.js';
+import {createHeatMap} from './heat_map.js';
+import {Panel} from './panel.js';
+import {getEpochParameters} from './period.js';
+import {createTimeSeriesChart} from './rate_chart.js';
+import {getStates} from './state.js';
+
+/** @typedef {TimeRange & {first_epoch: number, epoch_count: number}} EpochRange */
+
+const MAX_POINT_COUNT = 288;
+// The collector reads every router's manifest for each epoch of a matrix or of link loads.
+const MAX_COUNTER_EPOCH_COUNT = 60;
+const ROW_LIMIT = 50;
+const VOLUME_CLASS_COUNT = 4;
+const VOLUME_CLASS_RATIO = 4;
+
+const matrixPanel = new Panel({matrix: createMatrixMap, demands: createDemandTable});
+const linkPanel = new Panel({links: createLinkTable});
+const seriesPanel = new Panel({'traffic-chart': createTrafficChart}, [matrixPanel, linkPanel]);
+
+export async function refreshTrafficView() {
+  const period = getStates('from', 'to');
+  seriesPanel.setSelection(period);
+  matrixPanel.renderIfStateChanged();
+  await seriesPanel.loadData((signal) => fetchSeries(period, signal));
+  if (seriesPanel.data === null) return;
+  const range = getCounterRange(seriesPanel.data.summary.coverage);
+  const query = getEpochParameters(range);
+  const linkQuery = {...query, limit: String(ROW_LIMIT)};
+  matrixPanel.loadData(
+      async (signal) => ({range, rows: await fetchJson('matrix', query, {signal})}));
+  linkPanel.loadData(
+      async (signal) => ({range, rows: await fetchJson('links', linkQuery, {signal})}));
+}
+
+/** @param {EpochRange} range */
+function getEpochUs(range) {
+  return (range.end_us - range.start_us) / range.epoch_count;
+}
+
+/**
+ * @param {TextRecord} parameters
+ * @param {AbortSignal} signal
+ */
+async function fetchSeries(parameters, signal) {
+  const period = await fetchJson('coverage', {...parameters, points: '1'}, {signal});
+  if (period.reported_epoch_count === 0) throw new Error(format.NO_DATA_TEXT);
+  const intervalUs = Math.ceil(period.epoch_count / MAX_POINT_COUNT) * getEpochUs(period);
+  const query = {...getEpochParameters(period), interval: `${intervalUs / 1e6}s`, format: 'json'};
+  return fetchJson('flows', query, {signal});
+}
+
+/** @param {EpochRange} period */
+function getCounterRange(period) {
+  const epochCount = Math.min(period.epoch_count, MAX_COUNTER_EPOCH_COUNT);
+  return {
+    first_epoch: period.first_epoch + period.epoch_count - epochCount,
+    epoch_count: epochCount,
+    start_us: period.end_us - epochCount * getEpochUs(period),
+    end_us: period.end_us,
+  };
+}
+
+/** @param {SearchResult} result */
+function createTrafficChart(result) {
+  const note = createNote(format.formatPeriodCoverage(result.summary.coverage));
+  return [...createTimeSeriesChart(result), note];
+}
+
+/** @param {number} maxFlowCount */
+function listVolumeClasses(maxFlowCount) {
+  return Array.from({length: VOLUME_CLASS_COUNT}, (_, index) => {
+    const name = `volume-${index}`;
+    if (index === VOLUME_CLASS_COUNT - 1) return {name, minimum: 0, label: 'fewer'};
+    const minimum = Number((maxFlowCount / VOLUME_CLASS_RATIO ** (index + 1)).toPrecision(1));
+    return {name, minimum, label: `≥ ${format.formatCount(minimum)}`};
+  });
+}
+
+/** @param {{range: EpochRange, rows: Demand[]}} matrix The largest row is first. */
+function createMatrixMap({range, rows}) {
+  const routers = [...new Set(rows.flatMap(({source, target}) => [source, target]))];
+  routers.sort(new Intl.Collator('en', {numeric: true}).compare);
+  const indexes = Object.fromEntries(routers.map((router, index) => [router, index]));
+  const counts = routers.map(() => new Float64Array(routers.length));
+  for (const {source, target, flows} of rows) counts[indexes[source]][indexes[target]] = flows;
+  const classes = listVolumeClasses(rows[0]?.flows ?? 0);
+  const map = createHeatMap({
+    routers,
+    colorClasses: [...classes, {name: 'absent', label: 'no sampled flow'}],
+    getColorClass: (row, column) => {
+      const count = counts[row][column];
+      return classes.find(({minimum}) => count > 0 && count >= minimum)?.name ?? 'absent';
+    },
+    describeCell: (row, column) => `${format.formatCount(counts[row][column])} flows per epoch`,
+  });
+  return [createNote(format.formatTimeRange(range)), ...map];
+}
+
+/** @param {{range: EpochRange, rows: Demand[]}} matrix */
+function createDemandTable({range, rows}) {
+  const cells = rows.slice(0, ROW_LIMIT).map((row) => {
+    return [row.source, row.target, ...[row.flows, row.sample_count].map(format.formatCount)];
+  });
+  const headings = ['Ingress', 'Egress', 'Flows per epoch', 'Sampled flows'];
+  const fetchFile = () => fetchCsv('matrix', getEpochParameters(range));
+  return [
+    createScrollArea(createTable(headings, cells, [2, 3])),
+    createNote(createDownloadButton('Download all pairs as CSV', 'demands.csv', fetchFile)),
+  ];
+}
+
+/** @param {{range: EpochRange, rows: LinkLoad[]}} loads */
+function createLinkTable({range, rows}) {
+  const headings = ['Link', 'Bytes', 'Mean', 'Peak', 'Incomplete epochs'];
+  const table = createTable(headings, rows.map(listLinkCells), [1, 2, 3, 4]);
+  return [createNote(format.formatTimeRange(range)), createScrollArea(table)];
+}
+
+/** @param {LinkLoad} link */
+function listLinkCells(link) {
+  return [
+    `${link.source} → ${link.target}`,
+    format.formatBytes(link.bytes),
+    format.formatRate(link.mean_bps),
+    format.formatRate(link.peak_bps),
+    format.formatCount(link.incomplete_epoch_count),
+  ];
+}

@@ -1,0 +1,24 @@
+// Types that several modules share.
+
+type Content = Node|string;
+type TextRecord = Record<string, string>;
+
+interface RatePoint extends TimeRange {
+  /** Bits per second, by series. */
+  rates: number[];
+  note?: string;
+}
+
+interface HeatMap {
+  routers: string[];
+  /** Each name is also a CSS variable with a color of the form #rrggbb. */
+  colorClasses: {name: string, label: string}[];
+  getColorClass: (row: number, column: number) => string;
+  describeCell: (row: number, column: number) => string;
+}
+
+interface SearchRequest {
+  route: 'flows'|'records';
+  parameters: TextRecord;
+  body?: Blob;
+}
