@@ -38,8 +38,19 @@ path that surges in the last third of the epoch. All policies are in commit 1cc1
 
 ## Decision
 
-Shedding by hash is the default: its records are a uniform sample, and its report is tight. The reserve
-stays behind `--large-flow-share`, for operators who care most about bytes.
+Shedding by hash was the default up to release 0.3.0, because its records are a uniform sample and its report is
+tight. Bills suffer from it, so the target became to lose at most half as large a share of bytes as of flows, at up to
+twice the budget. The 10% reserve above misses that narrowly, with 26.8% against 52.4%. It admitted flows of four times
+the mean size. With the mean size as the limit, the percentages of lost bytes and of reported loss are:
+
+| Offered load | Flows lost | No reserve | 2% | 5% | 10% | 20% |
+|---|--:|--:|--:|--:|--:|--:|
+| 1.05 budgets | 4.8 | 4.2, 4.5 | 1.3, 5.6 | 1.3, 5.6 | 1.3, 5.6 | 1.3, 5.6 |
+| 1.5 budgets | 33.3 | 31.0, 33.4 | 17.5, 34.7 | 14.2, 36.7 | 11.1, 39.9 | 10.0, 44.2 |
+| 2 budgets | 50.0 | 53.7, 50.4 | 29.9, 51.4 | 25.3, 52.9 | 22.0, 55.5 | 17.9, 60.5 |
+
+The default is now 10%, the least of these that meets the target. Sampling at most once per 8 KiB bounds the work in
+a flood, and raised the loss at twice the budget from 21.8% to 22.0%.
 
 The threshold falls one record at a time, so the table stays exactly full. Only the top sixteenth of the
 priorities is kept in a heap, which is refilled by a scan of the table.

@@ -11,8 +11,7 @@ constexpr uint64_t kMinBytesPerPart =
     16;  // Less than any packet, so no record is limited at first.
 constexpr uint64_t kMaxBytesPerPart = uint64_t{1} << 48;
 // A flow is first split once it has one byte for each kRecordsPerSmallFlowByte records of the
-// table, or kMaxSmallFlowBytes. journal/counter-proofs.md compares the loss and the cost of other
-// values.
+// table, or kMaxSmallFlowBytes. journal/counter-proofs.md gives the reasons.
 constexpr uint64_t kRecordsPerSmallFlowByte = 4;
 constexpr uint64_t kMaxSmallFlowBytes = 8192;
 // Bounds the time that reclaiming adds to a packet.
