@@ -7,8 +7,8 @@
 namespace flowstitch::router {
 namespace {
 
-constexpr uint64_t kMinBytesPerPart =
-    16;  // Less than any packet, so no record is limited at first.
+// Less than any packet, so no record is limited at first.
+constexpr uint64_t kMinBytesPerPart = 16;
 constexpr uint64_t kMaxBytesPerPart = uint64_t{1} << 48;
 // A flow is first split once it has one byte for each kRecordsPerSmallFlowByte records of the
 // table, or kMaxSmallFlowBytes. journal/counter-proofs.md gives the reasons.
