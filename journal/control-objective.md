@@ -110,6 +110,14 @@ the work per slice changed results by about a point, in both directions.
 - The first plan loaded edge and transit routers alike. On suvara-realistic.toml the largest edge router was offered 2.8 times its budget
   until the second version. We found that on this shared scenario, but derived the remedy from the number of edge neighbors. The first epoch went
   from 0.14% to 0. A fixed factor of 4 overloaded the cores of a small hierarchy.
+- The model's routers all report at the same instant. With real processes the first plan saw only some routers' loads, moved 21% of the flows
+  and was undone 60 ms later. The controller now waits two report intervals. The same wait after a surge gave 0.4% to 1.8% in six runs on 16
+  routers, against 1.4% to 2.6% in three without it. It was not adopted, because it would delay the answer to every large surge.
+
+## Real processes
+
+The small rings case ran twice at de773a1 on a shared 32-core VM. Its epochs missed 3.8% to 7.1%. The offline plan misses 5.7% to 9.1%, and
+recording at the ingress 9.6% to 10.1%. Extra records were 16% to 51%. With `--allow-overlap`, the first epoch missed 1.85% and the others at most 0.22%.
 
 ## Open
 

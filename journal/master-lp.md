@@ -80,5 +80,5 @@ The default plan is up to 3.4 points below the best total coverage. That is the 
 | rocketfuel-1239 | .819 / .987 | 0 / .990 |
 
 The slice search's patterns were tried as first columns (b049b7b). They changed no converged result by more than 0.001, and on flat-mesh
-they took so much of the time that the minimum fell to .42. Two short slice searches remain as candidates of their own, for dense
-networks where the LP finds nothing in time.
+they took so much of the time that the minimum fell to .42. Two short slice searches as candidates of their own
+(453cbba) still gave .39 there, against .65 without them, and no gain on a dense network. They were removed.

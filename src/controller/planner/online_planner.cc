@@ -146,7 +146,7 @@ bool OnlinePlanner::add_pattern_plans(const PlanAssessment& current, const Stage
   RangesByContext ranges =
       search_slices(selection.get_objective(), *conflicts,
                     starts_from_current ? problem.current_ranges : selection.get_ranges(),
-                    {solve_count_}, start_stage());
+                    solve_count_, start_stage());
   last_search_result_ = list_ranges(get_graph(), ranges);
   selection.add_ranges(std::move(ranges));
   const bool was_repair = start.evaluation.has_overlap && !options_.allow_overlap;

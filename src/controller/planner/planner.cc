@@ -118,9 +118,20 @@ std::vector<LimitingRouter> rank_limiting_routers(const Candidate& candidate) {
   return routers;
 }
 
+// Only removes overlaps and fills gaps. A longer search would take its time from the LP.
+Candidate repair_start_plan(const PlanningProblem& problem, const ConflictGraph& conflicts) {
+  const Forecast forecast = make_steady_forecast(problem.input);
+  const PathSample no_paths;
+  const ControlObjective objective(problem, forecast, {}, problem.flow_counts, no_paths);
+  const RangesByContext ranges =
+      search_slices(objective, conflicts, problem.current_ranges, /*seed=*/0, [] { return true; });
+  return make_trimmed_candidate(
+      problem, ranges, compute_router_loads(problem, compute_widths(problem.graph, ranges)));
+}
+
 Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes) {
   const LevelPlan level_plan = solve_best_levels(problem);
-  RangesByContext ranges = compute_level_ranges(problem, level_plan.levels);
+  const RangesByContext ranges = compute_level_ranges(problem, level_plan.levels);
   Candidate best = make_trimmed_candidate(problem, ranges, level_plan.router_loads);
   if (best.evaluation.min_coverage >= kFullCoverage) return best;
   const ConflictGraph* conflicts = routes.get_conflicts(problem.deadline_check);
@@ -130,24 +141,9 @@ Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes
       best = std::move(candidate);
   };
 
-  // Slice searches give a plan where the LP is too large to finish.
-  const SliceMasks cuts = round_to_slices(ranges);
-  if (problem.has_current_ranges) ranges = problem.current_ranges;
-  const Forecast forecast = make_steady_forecast(problem.input);
-  const PathSample no_paths;
-  const ControlObjective objective(problem, forecast, {}, problem.flow_counts, no_paths);
-  for (const double worst_path_weight : {kWorstPathWeight, kMinCoverageWeight * kNextEpochWeight}) {
-    const auto has_time = [&] {
-      return !problem.is_expired() && !(problem.half_time_check && problem.half_time_check());
-    };
-    if (!has_time()) break;
-    int visit_count = 0;
-    ranges = search_slices(objective, *conflicts, ranges, {.worst_path_weight = worst_path_weight},
-                           [&] { return ++visit_count > kSliceCount || !has_time(); });
-    keep_better(make_trimmed_candidate(
-        problem, ranges, compute_router_loads(problem, compute_widths(problem.graph, ranges))));
-  }
-  if (std::optional<PatternPlan> plan = solve_patterns(problem, *conflicts, cuts)) {
+  if (problem.has_current_ranges) keep_better(repair_start_plan(problem, *conflicts));
+  if (std::optional<PatternPlan> plan =
+          solve_patterns(problem, *conflicts, round_to_slices(ranges))) {
     keep_better(make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices)));
   }
   return best;

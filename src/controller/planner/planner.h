@@ -87,7 +87,7 @@ class Planner {
 
   // Maximizes minimum path coverage, then total coverage, then surge headroom, within the budgets.
   // `is_half_expired` ends the first stage, so that time remains for the second.
-  // `start`, a plan for a similar input, only speeds up the search.
+  // `start`, a plan for a similar input, is repaired and kept if nothing better is found.
   Plan solve(const PlanInput& input, const DeadlineCheck& is_half_expired = {},
              const DeadlineCheck& is_expired = {}, const RangeAssignment& start = {});
 

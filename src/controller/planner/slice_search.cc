@@ -32,7 +32,7 @@ constexpr float kMinOwnerWeight = 1e-9F;
 class SliceSearch {
  public:
   SliceSearch(const ControlObjective& objective, const ConflictGraph& conflicts,
-              const RangesByContext& start, const SliceSearchOptions& options)
+              const RangesByContext& start, uint32_t seed)
       : objective_(objective),
         problem_(objective.get_problem()),
         graph_(problem_.graph),
@@ -44,8 +44,7 @@ class SliceSearch {
         path_weights_(conflicts.size()),
         spare_loads_(graph_.get_router_count()),
         retained_counts_(graph_.get_router_count()),
-        worst_path_weight_(options.worst_path_weight),
-        random_(options.seed) {
+        random_(seed) {
     for (ContextId id = masks_.size(); id < start.size(); ++id) {
       spare_loads_[graph_.get_router(id)].add_load(
           objective.compute_context_load(id, compute_hash_share(start[id]), 0), 1);
@@ -109,7 +108,7 @@ class SliceSearch {
       weight_sum += weight;
     }
     const double scale =
-        worst_path_weight_ / kNextEpochWeight * objective_.get_flow_count() / weight_sum;
+        kWorstPathWeight / kNextEpochWeight * objective_.get_flow_count() / weight_sum;
     for (double& weight : path_weights_) weight *= scale;
   }
 
@@ -244,18 +243,17 @@ class SliceSearch {
   uint64_t slice_bit_ = 0;        // Of the slice under search.
   uint64_t repaired_slices_ = 0;  // The others may still have overlaps.
   double sweep_gain_ = 0;
-  double worst_path_weight_;
   std::mt19937 random_;
 };
 
 }  // namespace
 
 RangesByContext search_slices(const ControlObjective& objective, const ConflictGraph& conflicts,
-                              const RangesByContext& start, const SliceSearchOptions& options,
+                              const RangesByContext& start, uint32_t seed,
                               const DeadlineCheck& is_expired) {
   const PlanningProblem& problem = objective.get_problem();
   const ContextGraph& graph = problem.graph;
-  SliceSearch search(objective, conflicts, start, options);
+  SliceSearch search(objective, conflicts, start, seed);
   RangesByContext ranges = convert_to_ranges(graph, search.run_sweeps(is_expired));
   assign_spare_ranges(problem, ranges);
   const auto is_down = [&](VertexId vertex) {

@@ -7,14 +7,9 @@
 
 namespace flowstitch::controller {
 
-struct SliceSearchOptions {
-  uint32_t seed = 0;
-  double worst_path_weight = kWorstPathWeight;
-};
-
 // Returns ranges without overlap. It removes the overlaps of `start` even after the deadline.
 RangesByContext search_slices(const ControlObjective& objective, const ConflictGraph& conflicts,
-                              const RangesByContext& start, const SliceSearchOptions& options,
+                              const RangesByContext& start, uint32_t seed,
                               const DeadlineCheck& is_expired);
 
 }  // namespace flowstitch::controller
