@@ -20,20 +20,6 @@ constexpr int64_t kPollTimeoutUs = 60 * kSecondUs;
 constexpr uint64_t kMaxFullListingPathCount = 100'000;
 constexpr int64_t kByteCoverageTimeoutUs = 2 * kSecondUs;  // For all epochs together.
 
-// `answer` has the revision of `known`.
-void update_report(ObservedReport& known, ObservedReport answer) {
-  answer.received_us = std::min(answer.received_us, known.received_us);
-  answer.max_byte_coverage = std::max(answer.max_byte_coverage, known.max_byte_coverage);
-  // A collector that has not merged the epoch yet gives no byte coverage.
-  if (!answer.figures.byte_coverage) answer.figures.byte_coverage = known.figures.byte_coverage;
-  if (known.listing < answer.listing) {
-    known = std::move(answer);
-  } else {
-    known.figures = answer.figures;
-    known.max_byte_coverage = answer.max_byte_coverage;
-  }
-}
-
 }  // namespace
 
 ApiMonitor::ApiMonitor(const Scenario& scenario, const Deployment& deployment, int64_t start_us,
@@ -146,8 +132,9 @@ void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_
   const auto known = std::ranges::find(reports, report->revision, &ObservedReport::revision);
   if (known == reports.end()) {
     reports.push_back(std::move(*report));
-  } else {
-    update_report(*known, std::move(*report));
+  } else if (known->listing < listing) {
+    report->received_us = std::min(report->received_us, known->received_us);
+    *known = std::move(*report);
   }
   std::ranges::stable_sort(reports, {}, &ObservedReport::received_us);
 }

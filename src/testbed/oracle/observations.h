@@ -44,8 +44,7 @@ struct ObservedReport {
   bool is_final = false;
   bool is_history_complete = true;
   uint64_t path_count = 0;
-  CoverageFigures figures;  // Of the latest answer: byte_coverage can change within a revision.
-  double max_byte_coverage = 0;  // Of all answers with this revision.
+  CoverageFigures figures;
   std::vector<Gap> gaps;
   Listing listing = Listing::kNone;
   std::vector<Claim> claims;            // Ascending by path_hash.

@@ -193,9 +193,9 @@ class ReportChecker {
     if (verdict_.sample_divisor > 1 || verdict_.true_byte_count == 0) return;
     const double byte_coverage =
         compute_share(verdict_.merged_byte_count, verdict_.true_byte_count);
-    if (report.max_byte_coverage > byte_coverage + kRoundingTolerance) {
+    if (report.figures.byte_coverage > byte_coverage + kRoundingTolerance) {
       violations_.add_violation("a report has byte_coverage {}, but the merged rows hold {}",
-                                report.max_byte_coverage, byte_coverage);
+                                *report.figures.byte_coverage, byte_coverage);
     }
   }
 

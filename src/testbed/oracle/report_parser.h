@@ -71,7 +71,6 @@ class ReportParser {
     report_.is_history_complete = summary.at("is_history_complete");
     report_.path_count = summary.at("path_count");
     report_.figures = parse_figures(summary);
-    report_.max_byte_coverage = report_.figures.byte_coverage.value_or(0);
     for (const Json& gap : summary.at("gaps")) {
       const Json& name = gap.at("router");
       const RouterId router = name.is_null() ? kNoRouter : find_router(name.get<std::string>());

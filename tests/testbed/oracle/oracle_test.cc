@@ -254,7 +254,7 @@ TEST_F(OracleTest, CatchesOverstatedMinimumCoverage) {
 }
 
 TEST_F(OracleTest, MeasuresBytesThatMergeGaveUpAndCatchesAHigherByteCoverage) {
-  get_report().max_byte_coverage = 1;
+  get_report().figures.byte_coverage = 1;
   add_removed_duplicate(/*version=*/2);
   EXPECT_EQ(join_violations(), "");
   EXPECT_EQ(run_oracle().merge_loss_byte_share, 0);
