@@ -50,9 +50,9 @@ One run each, without demands, on a 32-core VM that other work overloaded. "Befo
 
 Before, every epoch of all three had paths that no report covered, and rings-realistic also had
 counters above the truth, such as an excess of 5 packets and 5,738 bytes. Afterwards there was no
-violation. The guess that re-entry would double counters on the hierarchies was wrong. Their reports
-all stated an incomplete history, and merge then probably used no proof by routes. The oracle's unit tests
-inject each fault separately.
+violation. The guess that re-entry would double counters on the hierarchies was wrong. Probably
+the traffic off the routes made every history incomplete, so that merge used no proof by routes. The
+oracle's unit tests inject each fault separately.
 
 At 44bb599, all 30 random fault scenarios passed the oracle, and the true flow coverage was in the
 measured interval in 179 of 180 epochs. `bench/testbed/churn/run --epochs 50` gave a `min_coverage`

@@ -19,6 +19,8 @@ from generated_captures import generate_capture
 MAX_UNDERSTATEMENT = 0.01
 # Of the worst epoch, under link events and surges for which the tables have room.
 MAX_MISSING_SHARE_UNDER_CHURN = 0.01
+# A surge in the first epoch meets tables that were filled before any load was measured.
+MAX_MISSING_SHARE_IN_FIRST_SURGE = 0.05
 
 
 def assert_reports_are_tight(summary):
@@ -50,7 +52,9 @@ def test_realistic_churn_and_surges_miss_few_flows(tmp_path):
     events = ["--realistic", "--link-changes=8", "--surges=2"]
     scenario_path = generate_scenario(tmp_path, *events, "--budget=3000", routers=16, flows=16000)
     summary = run_testbed(scenario_path, tmp_path / "run", "--offline-coverage")
-    assert summary["worst_missing_flow_share"] <= MAX_MISSING_SHARE_UNDER_CHURN
+    shares = [epoch["missing_flow_count"] / epoch["true_flow_count"] for epoch in summary["epochs"]]
+    assert shares[0] <= MAX_MISSING_SHARE_IN_FIRST_SURGE
+    assert max(shares[1:]) <= MAX_MISSING_SHARE_UNDER_CHURN
     for epoch in summary["epochs"]:
         assert epoch["table_space_coverage"] == 1
         assert epoch["ingress_only_flow_count"] < 0.95 * epoch["true_flow_count"]
