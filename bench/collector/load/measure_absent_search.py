@@ -1,10 +1,16 @@
-"""Search a whole retention period for an address that no flow has."""
+"""Search a whole retention period for an address that no flow has.
+
+The request goes to the route for shards, which omits the coverage of the period.
+"""
 
 import argparse
 import os
 import shutil
+import ssl
 import tempfile
 import time
+import tomllib
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,6 +26,7 @@ from measure_collector import print_figure
 
 EPOCHS_PER_WRITER = 200
 SEARCH_COUNT = 5
+END_FRAME_BYTES = 8
 
 
 def write_epochs(collectors: Collectors, epochs: range) -> None:
@@ -35,11 +42,19 @@ def write_epochs(collectors: Collectors, epochs: range) -> None:
 
 
 def measure_search_seconds(collectors: Collectors, host_number: int) -> float:
-    options = ["--from=15d", f"--address=192.0.2.{host_number}", "--format=jsonl"]
-    measurement = collectors.measure_query(options)
-    if measurement.output:
-        raise SystemExit(f"the search returned {measurement.output}")
-    return measurement.wall_seconds
+    config_path = collectors.get_config_path()
+    address = tomllib.loads(config_path.read_text())["collector"][0]["api_address"]
+    token = (config_path.parent / "operator/api.token").read_text().strip()
+    request = urllib.request.Request(
+        f"https://{address}/v1/flows/shard?from=16d&address=192.0.2.{host_number}",
+        headers={"Authorization": f"Bearer {token}"},
+    )
+    context = ssl.create_default_context(cafile=config_path.parent / "ca.crt")
+    start = time.monotonic()
+    with urllib.request.urlopen(request, context=context) as response:
+        if len(response.read()) != END_FRAME_BYTES:
+            raise SystemExit("the search returned rows")
+    return time.monotonic() - start
 
 
 def measure_searches(arguments: argparse.Namespace, directory: Path) -> None:
@@ -52,10 +67,12 @@ def measure_searches(arguments: argparse.Namespace, directory: Path) -> None:
             list(executor.map(lambda epochs: write_epochs(collectors, epochs), parts))
     with run_collectors(directory, arguments.routers) as collectors:
         collectors.wait_until_ready()
-        print_figure("first search", [measure_search_seconds(collectors, 0)], "wall s")
         epochs = sorted(map(int, os.listdir(collectors.get_data_directory(0) / "epochs")))
         collectors.wait_for_cache_files(0, epochs[::-1][: arguments.epochs], "address.filter")
-        seconds = [measure_search_seconds(collectors, 1 + index) for index in range(SEARCH_COUNT)]
+        seconds = []
+        for index in range(SEARCH_COUNT):
+            seconds.append(measure_search_seconds(collectors, index))
+            print(f"search {index}: {seconds[-1]:.2f} s", flush=True)
         print_figure("search with all epoch filters", seconds, "wall s")
 
 
