@@ -3,7 +3,8 @@
 
 Other options go to `flowstitch testbed`. `--dump` enables the comparisons with the true flows.
 `--collector-option=--retention-days=DAYS` or `--collector-option=--retention-bytes=SIZE` allows
-old epochs to disappear, and needs `--no-check`.
+old epochs to disappear, and needs `--no-check`, as does a scenario with clock steps. With both
+`--no-check` and `--dump`, the scenario runs a second time to obtain the true flows.
 """
 
 import argparse
@@ -15,6 +16,7 @@ from history_check.checker import check_history
 from history_check.history import History, read_history, write_history
 from history_check.recorder import record_history
 
+HISTORY_FILE_NAME = "history.jsonl.gz"
 PRINTED_VIOLATION_COUNT = 3
 
 
@@ -29,6 +31,20 @@ def print_latencies(history: History) -> None:
         )
 
 
+def print_verdicts(history: History) -> int:
+    """Returns the number of violations."""
+    violation_count = 0
+    print_latencies(history)
+    for name, verdict in check_history(history).items():
+        print(
+            f"{name:20}{verdict.comparison_count:8} comparisons, {len(verdict.violations)} failed"
+        )
+        for violation in verdict.violations[:PRINTED_VIOLATION_COUNT]:
+            print(f"  {violation}")
+        violation_count += len(verdict.violations)
+    return violation_count
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--scenario", type=Path, help="omit it to check a recorded history again")
@@ -37,7 +53,7 @@ def main() -> int:
         "--program", type=Path, default=Path(__file__).parents[1] / "build/flowstitch"
     )
     arguments, testbed_options = parser.parse_known_args()
-    history_path = arguments.output / "history.jsonl.gz"
+    history_path = arguments.output / HISTORY_FILE_NAME
     violation_count = 0
     if arguments.scenario:
         history, summary = record_history(
@@ -49,14 +65,7 @@ def main() -> int:
             print(f"testbed violation: {violation}")
     else:
         history = read_history(history_path)
-    print_latencies(history)
-    for name, verdict in check_history(history).items():
-        print(
-            f"{name:20}{verdict.comparison_count:8} comparisons, {len(verdict.violations)} failed"
-        )
-        for violation in verdict.violations[:PRINTED_VIOLATION_COUNT]:
-            print(f"  {violation}")
-        violation_count += len(verdict.violations)
+    violation_count += print_verdicts(history)
     return 1 if violation_count else 0
 
 

@@ -2,9 +2,12 @@
 
 from copy import deepcopy
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from history_check import checker, history as model
+from history_check.scenario import read_scenario
+from history_check.truth import Routes
 
 EPOCH = 10
 SECOND_US = 1_000_000
@@ -13,9 +16,10 @@ FLOW.update(epoch=EPOCH, packets=2, bytes=100, first_us=10_400_000, last_us=10_5
 ROW = dict(FLOW, router="a", version=1, status="unique", merged_packets=2, merged_bytes=100)
 COVERAGE = dict(record_count=1, is_final=True, min_coverage=0, expected_coverage=0.5)
 NO_COVERAGE = dict(record_count=0, is_final=False, min_coverage=0, expected_coverage=0)
-REPORT = dict(COVERAGE, revision="1", manifest_count=2)
+REPORT = dict(COVERAGE, revision="1", manifest_count=2, unlisted_path_coverage=0)
+REPORT.update(measured_flow_coverage_interval=[0.85, 0.95], byte_coverage=0.5)
 REPORT.update(is_history_complete=True, paths=[dict(routers=["a"], coverage=1)])
-REPORT.update(gaps=[dict(router="b", refused_flow_count=5)])
+REPORT.update(gaps=[dict(router="b", reason="overflow", refused_flow_count=5)])
 ROUTERS = [
     dict(router="a", has_manifest=True, record_count=1, retained_share=1),
     dict(router="b", has_manifest=True, record_count=0, retained_share=0.5),
@@ -34,12 +38,16 @@ ROUND = [
     ("search", dict(rows=[ROW])),
     ("router_totals", dict(rows=[dict(router="a", flows=1)])),
     ("total", dict(rows=[dict(bytes=100)])),
+    ("epoch_total", dict(rows=[dict(bytes=100)])),
     *((kind, dict(rows=[GROUP])) for kind in TOP_KINDS),
     ("billing", [BILL]),
     ("epochs", EPOCHS),
     ("customers", [dict(customer="sample")]),
     ("versions", dict(versions=[dict(version=1, link_event_count=0)])),
+    ("token_read", []),
 ]
+TRUE_FLOW = dict(FLOW, paths=[["a"]], shortest_paths=[["a"]], is_planned=True)
+TRUE_EPOCH = dict(epoch=EPOCH, true_byte_count=200, true_flow_count=10, missing_flow_count=1)
 
 
 def build_history():
@@ -66,10 +74,12 @@ def build_history():
             )
     faults = [
         model.Fault("partition", "collector:2", 0, 12 * SECOND_US),
-        model.Fault("kill", "router:b", 10_200_000, 10_300_000),
+        model.Fault("kill", "router:b", 10_800_000, 10_900_000),
     ]
     setup = model.Setup(EPOCH, 1, SECOND_US, 1000, 1, 3, "64.0.0.0/3", [])
-    return model.History(setup, operations, faults, 99 * SECOND_US, [dict(FLOW, paths=[["a"]])])
+    return model.History(
+        setup, operations, faults, 99 * SECOND_US, [dict(TRUE_FLOW)], [dict(TRUE_EPOCH)]
+    )
 
 
 def set_field(kind, *path, value):
@@ -96,6 +106,27 @@ def add_fault(kind, node):
     return lambda history: history.faults.append(model.Fault(kind, node, 0, 12 * SECOND_US))
 
 
+def revoke_token(history):
+    history.operations.append(model.Operation("revoke_token", 0, SECOND_US, 200, None))
+
+
+def add_missing_flow(path, **report_fields):
+    """The flow precedes the outage of router b."""
+
+    def corrupt_history(history):
+        history.true_flows.append(dict(TRUE_FLOW, src_port=9, paths=[path], shortest_paths=[]))
+        history.recovery_us = history.list_answers("report")[-1].start_us
+        for report in history.list_answers("report"):
+            report.body.update(report_fields)
+
+    return corrupt_history
+
+
+def list_gaps(reason):
+    return [dict(router="b", reason=reason, refused_flow_count=5)]
+
+
+INTERVAL = ("report", "body", "measured_flow_coverage_interval")
 CORRUPTIONS = [
     ("monotonic_rows", set_field("flows", "body", "rows", value=[])),
     ("monotonic_rows", set_field("search", "body", "rows", value=[])),
@@ -129,6 +160,16 @@ CORRUPTIONS = [
     ("true_counters", set_field("flows", "body", "rows", 0, "packets", value=3)),
     ("true_counters", set_field("flows", "body", "rows", 0, "src_port", value=9)),
     ("claimed_coverage", set_field("flows", "body", "rows", value=[])),
+    ("claimed_coverage", add_missing_flow(["a", None], unlisted_path_coverage=1)),
+    ("measured_flows", set_field(*INTERVAL, value=[0.99, 1])),
+    ("measured_bytes", set_field("report", "body", "byte_coverage", value=0.51)),
+    ("measured_bytes", set_field("billing", "body", 0, "byte_coverage", value=0.51)),
+    ("measured_bytes", set_field("top", "body", "summary", "coverage", "byte_coverage", value=1)),
+    ("resumed_epochs", add_missing_flow(["b"], gaps=list_gaps("not_recording"))),
+    ("resumed_epochs", add_missing_flow(["b"], gaps=list_gaps("no_manifest"))),
+    ("tokens", revoke_token),
+    ("tokens", set_field("token_read", "kind", value="token_write")),
+    ("tokens", set_field("token_read", "status", value=401)),
     ("listed_paths", set_field("report", "body", "paths", value=[])),
     ("report_times", shift_reports(-SECOND_US)),
     ("report_times", shift_reports(30 * SECOND_US)),
@@ -143,7 +184,9 @@ CORRUPTIONS = [
 
 
 def test_consistent_history_exercises_and_passes_every_check():
-    verdicts = checker.check_history(build_history())
+    history = build_history()
+    add_missing_flow(["a", None])(history)  # No report claims this path.
+    verdicts = checker.check_history(history)
     assert verdicts.pop("deletion_order").comparison_count == 0
     assert verdicts.keys() == {name for name, _ in CORRUPTIONS}
     for name, verdict in verdicts.items():
@@ -164,7 +207,38 @@ def test_only_queries_require_the_quorum_of_another_shard():
     violations = checker.check_history(history)["refusals"].violations
     kinds = {violation.partition("(")[0] for violation in violations}
     expected = {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
-    assert kinds == expected.union(TOP_KINDS)
+    assert kinds == expected.union(TOP_KINDS, ["epoch_total"])
+
+
+@pytest.mark.parametrize("miss_count, is_plausible", [(2, True), (3, False)])
+def test_intervals_may_miss_the_truth_only_as_often_as_chance_explains(miss_count, is_plausible):
+    history = build_history()
+    report = history.list_answers("report")[0]
+    history.operations = [replace(report, epoch=epoch) for epoch in range(10)]
+    history.true_epochs = [
+        dict(TRUE_EPOCH, epoch=epoch, missing_flow_count=2 if epoch < miss_count else 1)
+        for epoch in range(10)
+    ]
+    assert ("measured_flows" not in list_failed_checks(history)) == is_plausible
+
+
+def test_a_wrong_clock_excuses_a_missing_report_but_no_missing_row():
+    history = build_history()
+    history.clock_steps = [model.Fault("clock_step", "collector:1", 0, 12 * SECOND_US)]
+    set_field("report", "status", value=404)(history)
+    assert list_failed_checks(history) == []
+    set_field("search", "body", "rows", value=[])(history)
+    assert "monotonic_rows" in list_failed_checks(history)
+
+
+def test_routes_tell_planned_paths_from_detours_and_reentries():
+    scenario = read_scenario(Path(checker.__file__).with_name("scenarios") / "crashes.toml")
+    before, after = Routes(scenario, 0), Routes(scenario, 1)
+    path = ("site0-edge3", "site0-core0", "site1-core0", "site1-edge1")
+    assert before.is_shortest(path) and not after.is_planned(path)
+    assert before.is_planned((*path[:3], None)) and not before.is_shortest((*path[:3], None))
+    assert not before.is_planned((*path[:2], None, *path[1:]))
+    assert not before.is_planned((*path[:2], "site0-core1", None))
 
 
 def build_retention_history():

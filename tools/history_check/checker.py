@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from . import content_checks, fault_checks, order_checks, retention_checks
+from . import content_checks, fault_checks, measurement_checks, order_checks, retention_checks
 from .history import History
 
 CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
@@ -23,11 +23,22 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     content_checks.check_true_counters,
     content_checks.check_claimed_coverage,
     content_checks.check_listed_paths,
+    measurement_checks.check_measured_flows,
+    measurement_checks.check_measured_bytes,
     fault_checks.check_report_times,
     fault_checks.check_refusals,
     fault_checks.check_gaps,
     fault_checks.check_overflow_gaps,
+    fault_checks.check_resumed_epochs,
+    fault_checks.check_tokens,
     fault_checks.check_statuses,
+    retention_checks.check_final_rows,
+    retention_checks.check_final_bills,
+)
+# All other checks also apply to the answers of a collector whose clock is wrong.
+CLOCK_DEPENDENT_CHECKS = (
+    order_checks.check_monotonic_reports,
+    fault_checks.check_report_times,
     retention_checks.check_final_rows,
     retention_checks.check_final_bills,
 )
@@ -41,7 +52,11 @@ class Verdict:
 
 def check_history(history: History) -> dict[str, Verdict]:
     verdicts = {}
-    inputs = dict.fromkeys(CHECKS, retention_checks.remove_withdrawn_answers(history))
+    retained = retention_checks.remove_withdrawn_answers(history)
+    inputs = dict.fromkeys(CHECKS, retained)
+    inputs |= dict.fromkeys(
+        CLOCK_DEPENDENT_CHECKS, fault_checks.remove_wrong_clock_answers(retained)
+    )
     inputs[retention_checks.check_deletion_order] = history
     for check, checked_history in inputs.items():
         results = list(check(checked_history))

@@ -7,10 +7,15 @@ import random
 import ssl
 import threading
 import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from .history import SAMPLE_CUSTOMER, SERVER_CUSTOMER, TOP_GROUP_COUNT, Operation, Row, Setup
+from .history import REVOCATION_DELAY_US
 from .prefixes import SERVER_PREFIX, get_customer_prefix, is_in_prefix
 
 REQUEST_TIMEOUT_SECONDS = 30
@@ -19,6 +24,7 @@ REPORT_POLL_SECONDS = 0.1
 ROUNDS_PER_EPOCH = 6
 REGISTRATIONS_PER_EPOCH = 2
 SEARCHED_ADDRESS_COUNT = 8
+VERSION_EPOCH_COUNT = 2000  # Half of them precede the run.
 LATEST_EPOCH_PROBABILITY = 0.6
 UNPRUNED_GROUP_COUNT = 1001  # The least `top` for which a collector aggregates every group.
 
@@ -36,8 +42,7 @@ class Clients:
         self._setup = setup
         self._hosts = [urlsplit(url).netloc for url in cluster["api_urls"]]
         self._tls_context = ssl.create_default_context(cafile=cluster["authority_path"])
-        token = Path(cluster["token_path"]).read_text().strip()
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "text/csv"}
+        self._token = Path(cluster["token_path"]).read_text().strip()
         self._reported_epochs: set[int] = set()
         self._round_ids = itertools.count(1)
         self._customer_indexes = itertools.count()
@@ -48,8 +53,15 @@ class Clients:
         )
 
     def send_request(
-        self, collector: int, kind: str, target: str, epoch: int = 0, body: str | None = None
+        self,
+        collector: int,
+        kind: str,
+        target: str,
+        epoch: int = 0,
+        body: str | None = None,
+        token: str = "",
     ) -> Operation:
+        headers = {"Authorization": f"Bearer {token or self._token}", "Content-Type": "text/csv"}
         method = "GET" if body is None else "POST"
         operation = Operation(kind, read_clock_us(), 0, 0, None, epoch, collector)
         operation.request = f"{method} {target} {body or ''}".strip()
@@ -57,7 +69,7 @@ class Clients:
         try:
             connection.connect()
             operation.start_us = read_clock_us()
-            connection.request(method, target, body, self._headers)
+            connection.request(method, target, body, headers)
             response = connection.getresponse()
             content = response.read()
             operation.end_us = read_clock_us()
@@ -106,6 +118,7 @@ class Clients:
             read_route("search", "flows", f"&format=json&address={argument}").argument = argument
         read_route("router_totals", "records", "&format=json&group_by=router")
         read_route("total", "flows", f"&format=json&total=true&dst_addr={SERVER_PREFIX}")
+        read_route("epoch_total", "flows", "&format=json&total=true")
         field = random.choice(("src_addr", "dst_addr"))
         counter = random.choice(("flows", "packets", "bytes"))
         selections = {
@@ -122,7 +135,43 @@ class Clients:
 
     def read_registries(self, collector: int) -> None:
         self.send_request(collector, "customers", "/v1/customers")
-        self.send_request(collector, "versions", "/v1/versions?from=1h")
+        period = f"epoch={self._setup.first_epoch - VERSION_EPOCH_COUNT // 2}"
+        target = f"/v1/versions?{period}&epoch_count={VERSION_EPOCH_COUNT}"
+        self.send_request(collector, "versions", target)
+
+    def read_all_epochs(self, includes_paths: bool) -> None:
+        for collector in range(len(self._hosts)):
+            for epoch in self._setup.list_epochs():
+                self.read_round(collector, epoch, includes_paths, includes_unpruned=True)
+            self.read_registries(collector)
+
+    @contextmanager
+    def start_loops(
+        self, is_small_network: bool, *further_loops: Callable[[], None]
+    ) -> Iterator[None]:
+        """Runs a reader, a writer and a poller for each collector until the context ends."""
+        loops = list(further_loops)
+        for collector in range(len(self._hosts)):
+            loops.append(partial(self.run_reader, collector, is_small_network))
+            loops.append(partial(self.run_writer, collector))
+            loops.append(partial(self.run_report_poller, collector))
+        with ThreadPoolExecutor(len(loops)) as pool:
+            tasks = [pool.submit(loop) for loop in loops]
+            try:
+                yield
+            finally:
+                self.stop_event.set()
+            for task in tasks:
+                task.result()
+
+    def run_token_client(self, token: str) -> None:
+        """Reads and tries to write with a read-only `token`."""
+        self.stop_event.wait(REVOCATION_DELAY_US / 1e6)  # A new token takes effect as late.
+        table = "customer,prefix\nread-only,192.0.2.0/24\n"
+        while not self._wait_randomly(ROUNDS_PER_EPOCH):
+            collector = random.randrange(len(self._hosts))
+            self.send_request(collector, "token_read", "/v1/customers", token=token)
+            self.send_request(collector, "token_write", "/v1/customers", body=table, token=token)
 
     def run_reader(self, collector: int, is_small_network: bool) -> None:
         setup = self._setup

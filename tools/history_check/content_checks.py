@@ -12,8 +12,22 @@ from .order_checks import Results
 from .prefixes import is_in_prefix
 
 COUNTER_FIELDS = ("packets", "bytes")
-QUERY_KINDS = {"flows", "records", "search", "router_totals", "total", "sample_top", "top"}
+QUERY_KINDS = {
+    "flows",
+    "records",
+    "search",
+    "router_totals",
+    "total",
+    "sample_top",
+    "top",
+    "epoch_total",
+}
 MAX_STANDARD_DEVIATIONS = 6
+
+
+def get_coverage(answer: Operation) -> Row:
+    coverage: Row = answer.body["summary"]["coverage"]
+    return coverage
 
 
 def check_equal_revisions(history: History) -> Results:
@@ -96,6 +110,15 @@ def check_pruned_groups(history: History) -> Results:
 def check_single_owner(history: History) -> Results:
     """No two routers record a flow under one version that was planned for the epoch's routes."""
     setup = history.setup
+    if setup.has_unplanned_paths and not history.true_flows:
+        return
+    # Skew and delay may put a packet into an adjacent epoch.
+    unplanned_flows = {
+        (flow["epoch"] + offset, get_flow_key(flow))
+        for flow in history.true_flows
+        if not flow["is_planned"]
+        for offset in (-1, 0, 1)
+    }
     event_counts = {
         row["version"]: row["link_event_count"]
         for listing in history.list_answers("versions")
@@ -103,13 +126,15 @@ def check_single_owner(history: History) -> Results:
     }
     for answer in history.list_answers("records"):
         start_us = setup.get_start_us(answer.epoch) - setup.clock_skew_us
+        start_us -= setup.get_max_transit_us()
         end_us = setup.get_end_us(answer.epoch) + setup.clock_skew_us
         event_count = bisect_left(setup.link_event_times_us, start_us)
         if event_count != bisect_left(setup.link_event_times_us, end_us):
             continue
         owners: dict[tuple[FlowKey, int], str] = {}
         for row in answer.body["rows"]:
-            if event_counts.get(row["version"]) == event_count:
+            is_planned = (answer.epoch, get_flow_key(row)) not in unplanned_flows
+            if is_planned and event_counts.get(row["version"]) == event_count:
                 owner = owners.setdefault((get_flow_key(row), row["version"]), row["router"])
                 yield None if owner == row["router"] else f"{answer}: {owner} also recorded {row}"
 
@@ -153,7 +178,8 @@ def check_true_counters(history: History) -> Results:
     run_limits: Counter[tuple[FlowKey, str]] = Counter()
     for flow in history.true_flows:
         first_epoch = (flow["first_us"] - setup.clock_skew_us) // setup.epoch_us
-        last_epoch = (flow["last_us"] + setup.clock_skew_us) // setup.epoch_us
+        last_us = flow["last_us"] + setup.clock_skew_us + setup.get_max_transit_us()
+        last_epoch = last_us // setup.epoch_us
         for name in COUNTER_FIELDS:
             run_limits[get_flow_key(flow), name] += flow[name]
             for epoch in range(first_epoch, last_epoch + 1):
@@ -178,7 +204,7 @@ def list_counted_flows(history: History) -> dict[int, list[Row]]:
     flows = defaultdict(list)
     for flow in history.true_flows:
         start_us = setup.get_start_us(flow["epoch"]) + setup.clock_skew_us
-        end_us = setup.get_end_us(flow["epoch"]) - setup.clock_skew_us
+        end_us = setup.get_end_us(flow["epoch"]) - setup.clock_skew_us - setup.path_delay_us
         if start_us < flow["first_us"] < end_us or start_us < flow["last_us"] < end_us:
             flows[flow["epoch"]].append(flow)
     return flows
@@ -196,6 +222,26 @@ def compare_coverage(answer: Operation, claim: Operation, shares: dict[FlowKey, 
         yield f"{answer} lacks {len(missing)} flows, but {claim} allows {limit:.0f}"
 
 
+def compute_claimed_shares(report: Row, flows: list[Row]) -> dict[FlowKey, float]:
+    """A flow is held to the least claim for its paths, or to `min_coverage` if they are unknown."""
+    listed_paths = {tuple(path["routers"]): path for path in report["paths"]}
+
+    def get_claim(flow: Row, routers: list[str]) -> float:
+        if (path := listed_paths.get(tuple(routers))) and any(
+            begin_us <= flow["last_us"] and flow["first_us"] < end_us
+            for begin_us, end_us in path.get("routed_intervals_us", [(0, math.inf)])
+        ):
+            return float(path["coverage"])
+        return float(report["unlisted_path_coverage"])
+
+    return {
+        get_flow_key(flow): min(
+            (get_claim(flow, path) for path in flow["paths"]), default=report["min_coverage"]
+        )
+        for flow in flows
+    }
+
+
 def check_claimed_coverage(history: History) -> Results:
     """An answer holds what its own summary and every earlier report claim."""
     counted_flows = list_counted_flows(history)
@@ -203,7 +249,7 @@ def check_claimed_coverage(history: History) -> Results:
     for answer in history.list_answers("flows"):
         if not (flows := counted_flows[answer.epoch]):
             continue
-        minimum = answer.body["summary"]["coverage"]["min_coverage"]
+        minimum = get_coverage(answer)["min_coverage"]
         yield from compare_coverage(answer, answer, {get_flow_key(flow): minimum for flow in flows})
         earlier_reports = {
             report.body["revision"]: report
@@ -211,19 +257,14 @@ def check_claimed_coverage(history: History) -> Results:
             if report.epoch == answer.epoch and report.end_us < answer.start_us
         }
         for report in earlier_reports.values():
-            coverages = {tuple(path["routers"]): path["coverage"] for path in report.body["paths"]}
-            shares = {
-                get_flow_key(flow): min(coverages.get(tuple(path), 0) for path in flow["paths"])
-                for flow in flows
-            }
-            yield from compare_coverage(answer, report, shares)
+            yield from compare_coverage(answer, report, compute_claimed_shares(report.body, flows))
 
 
 def check_listed_paths(history: History) -> Results:
-    """A report with a complete routing history lists every path that traffic took."""
+    """A report with a complete routing history lists every shortest path that traffic took."""
     true_paths: dict[int, set[tuple[str, ...]]] = defaultdict(set)
     for flow in history.true_flows:
-        true_paths[flow["epoch"]].update(tuple(path) for path in flow["paths"])
+        true_paths[flow["epoch"]].update(map(tuple, flow["shortest_paths"]))
     for report in history.list_answers("report"):
         if "paths" in report.body and report.body["is_history_complete"]:
             listed = {tuple(path["routers"]) for path in report.body["paths"]}

@@ -1,12 +1,23 @@
 """Checks of publication times, refusals and gaps against the injected faults."""
 
 from collections import Counter
+from dataclasses import replace
 
-from .history import History, Operation, get_shard
+from .content_checks import list_counted_flows
+from .history import REVOCATION_DELAY_US, History, Operation, get_flow_key, get_shard
 from .order_checks import Results
 
 REPORT_DEADLINE_US = 30_000_000
 REGISTRY_SHARD = 0
+TOKEN_STATUSES = {"token_read": 200, "token_write": 403}  # While the read-only token is valid.
+MAX_UNREAD_US = 250_000  # A killed router loses the packets in its capture queue.
+MAX_STARTUP_US = 1_000_000
+
+
+def remove_wrong_clock_answers(history: History) -> History:
+    """A collector with a wrong clock cannot know which epochs have ended or are final."""
+    operations = [item for item in history.operations if not history.has_wrong_clock(item)]
+    return replace(history, operations=operations)
 
 
 def check_report_times(history: History) -> Results:
@@ -20,7 +31,7 @@ def check_report_times(history: History) -> Results:
 
 
 def is_shard_required(operation: Operation, shard: int) -> bool:
-    if operation.kind in ("register", "customers"):
+    if operation.kind in ("register", "customers", *TOKEN_STATUSES):
         return shard == REGISTRY_SHARD
     if operation.kind in ("report", "routers", "versions"):
         return shard == get_shard(operation.collector)
@@ -31,7 +42,7 @@ def check_refusals(history: History) -> Results:
     """No request succeeds on a partitioned replica, or while a required shard has no quorum."""
     faults = [fault for fault in history.faults if fault.node.startswith("collector:")]
     for operation in history.operations:
-        if operation.kind == "saved":
+        if operation.collector < 0:
             continue
         faulty_collectors = {
             int(fault.node.removeprefix("collector:"))
@@ -78,9 +89,65 @@ def check_overflow_gaps(history: History) -> Results:
                 yield None if router in listed else f"{report} counts no refused flows of {router}"
 
 
+def check_resumed_epochs(history: History) -> Results:
+    """A killed router uploads its open epoch, and loses only the flows of its outage."""
+    setup = history.setup
+    faults = [
+        item for item in history.faults + history.clock_steps if item.node.startswith("router:")
+    ]
+    counted_flows = list_counted_flows(history)
+    for _, answers in history.list_stable_rounds():
+        report = answers.get("report")
+        if not report or report.start_us < history.recovery_us or "flows" not in answers:
+            continue
+        start_us, end_us = setup.get_start_us(report.epoch), setup.get_end_us(report.epoch)
+        gaps = {(f"router:{gap['router']}", gap["reason"]) for gap in report.body["gaps"]}
+        overlapping = [
+            fault
+            for fault in faults
+            if fault.start_us < end_us and start_us < fault.end_us + setup.epoch_us
+        ]
+        # After a longer outage or another fault, a router waits for a confirmed version.
+        if not overlapping or any(
+            fault.kind != "kill" or fault.end_us - fault.start_us > setup.epoch_us
+            for fault in overlapping
+        ):
+            continue
+        for fault in overlapping:
+            has_manifest = (fault.node, "no_manifest") not in gaps
+            yield None if has_manifest else f"{report} lacks the manifest after {fault}"
+        if {reason for _, reason in gaps} != {"not_recording"}:
+            continue
+        held = set(map(get_flow_key, answers["flows"].body["rows"]))
+        lead_us = MAX_UNREAD_US + setup.epoch_us // 100 + setup.get_max_transit_us()
+        for flow in counted_flows[report.epoch]:
+            if get_flow_key(flow) not in held:
+                is_in_outage = any(
+                    fault.start_us - lead_us < flow["last_us"]
+                    and flow["first_us"] < fault.end_us + MAX_STARTUP_US
+                    for fault in faults
+                )
+                yield None if is_in_outage else f"{answers['flows']} lacks {flow} outside an outage"
+
+
+def check_tokens(history: History) -> Results:
+    """A read-only token reads and never writes until its revocation, and is refused afterwards."""
+    revocations = history.list_answers("revoke_token")
+    for operation in history.operations:
+        if operation.kind in TOKEN_STATUSES and operation.status not in (0, 503):
+            allowed = {TOKEN_STATUSES[operation.kind]}
+            if any(item.end_us + REVOCATION_DELAY_US < operation.start_us for item in revocations):
+                allowed = {401}
+            elif any(item.start_us < operation.end_us for item in revocations):
+                allowed.add(401)
+            yield None if operation.status in allowed else f"{operation}: expected {allowed}"
+
+
 def check_statuses(history: History) -> Results:
     """Requests fail only in the documented ways, and none fails after recovery."""
     for operation in history.operations:
+        if operation.kind in TOKEN_STATUSES:
+            continue
         allowed = {200}
         if operation.start_us < history.recovery_us:
             allowed |= {0, 503, 404} if operation.kind in ("report", "routers") else {0, 503}

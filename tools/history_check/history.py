@@ -8,10 +8,11 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 REPLICAS_PER_SHARD = 3
 KEY_FIELDS = ("src_addr", "dst_addr", "src_port", "dst_port", "protocol")
 TOP_GROUP_COUNT = 10
+REVOCATION_DELAY_US = 2_000_000  # The documented second, and one for a busy host.
 SAMPLE_CUSTOMER = "sample"  # Holds Setup.sample_prefix.
 SERVER_CUSTOMER = "servers"  # Holds the prefix that operations of kind `total` filter by.
 
@@ -70,6 +71,13 @@ class Setup:
     sample_prefix: str
     link_event_times_us: list[int]
     retention_us: int | None = None  # For how long after its end an epoch must be served.
+    path_delay_us: int = 0
+    convergence_us: int = 0  # The longest time that a router takes to adopt a link event.
+    has_unplanned_paths: bool = False  # Some flows take detours or re-enter.
+
+    def get_max_transit_us(self) -> int:
+        """A packet may loop until the routes converge, between the two paths of a detour."""
+        return self.convergence_us + 2 * self.path_delay_us
 
     def may_be_expired(self, operation: Operation) -> bool:
         age_us = operation.end_us + self.clock_skew_us - self.get_end_us(operation.epoch)
@@ -92,9 +100,19 @@ class History:
     faults: list[Fault]
     recovery_us: int  # Operations that start later follow all traffic and faults.
     true_flows: list[Row] = field(default_factory=list)  # In the sample prefix; needs --dump.
+    true_epochs: list[Row] = field(default_factory=list)  # Totals, as in the testbed's summary.
+    clock_steps: list[Fault] = field(default_factory=list)  # Each includes the whole step.
 
     def list_answers(self, *kinds: str) -> list[Operation]:
         return [item for item in self.operations if item.kind in kinds and item.status == 200]
+
+    def has_wrong_clock(self, operation: Operation) -> bool:
+        return any(
+            step.node == f"collector:{operation.collector}"
+            and step.start_us < operation.end_us
+            and operation.start_us < step.end_us
+            for step in self.clock_steps
+        )
 
     def list_stable_rounds(self) -> Iterator[tuple[str, dict[str, Operation]]]:
         """Yields the revision and answers of each round that began and ended in one revision."""
@@ -118,6 +136,8 @@ def write_history(path: Path, history: History) -> None:
         "faults": [asdict(fault) for fault in history.faults],
         "recovery_us": history.recovery_us,
         "true_flows": history.true_flows,
+        "true_epochs": history.true_epochs,
+        "clock_steps": [asdict(step) for step in history.clock_steps],
     }
     with gzip.open(path, "wt", compresslevel=1) as output:
         for row in (header, *map(vars, history.operations)):
@@ -135,4 +155,6 @@ def read_history(path: Path) -> History:
             [Fault(**fault) for fault in header["faults"]],
             header["recovery_us"],
             header["true_flows"],
+            header["true_epochs"],
+            [Fault(**step) for step in header["clock_steps"]],
         )

@@ -1,22 +1,28 @@
 """Runs a scenario on the testbed and records the clients' history."""
 
-import csv
 import json
 import re
+import shutil
 import signal
 import subprocess
 import time
-import tomllib
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import datetime
+from functools import partial
 from pathlib import Path
 
 from .clients import Clients, read_clock_us
 from .history import Fault, History, Row, Setup
-from .prefixes import is_in_prefix, select_sample_prefix
+from .operator_actions import Operator, install_launcher
+from .prefixes import select_sample_prefix
+from .scenario import list_link_events, list_testbed_events, read_scenario, read_table
+from .scenario import write_testbed_scenario
+from .truth import read_true_flows
 
 FILE_POLL_SECONDS = 0.05
+PROGRAM_COPY_NAME = "flowstitch"
+TRUE_EPOCH_FIELDS = ("true_byte_count", "true_flow_count", "missing_flow_count")
 DAY_US = 86_400_000_000
 RETENTION_PATTERN = re.compile(r"--retention-(days|bytes)=(\S+)")
 FAULT_START_PATTERN = re.compile(r"^(\S+) info \S+ s: (\w+) of (\S+) begins$", re.MULTILINE)
@@ -33,22 +39,23 @@ def wait_for_json(path: Path, key: str, testbed: subprocess.Popen[bytes]) -> Row
     raise RuntimeError(f"the testbed exited with status {testbed.returncode} before writing {path}")
 
 
-def build_setup(scenario_directory: Path, scenario: Row, cluster: Row) -> Setup:
-    with (scenario_directory / scenario["demands"]).open() as demands:
-        flow_count = sum(float(row["flows"]) for row in csv.DictReader(demands))
+def build_setup(scenario: Row, cluster: Row) -> Setup:
+    flow_count = sum(float(row["flows"]) for row in read_table(scenario["demands"]))
+    network, traffic = scenario["network"], scenario["traffic"]
     return Setup(
         first_epoch=cluster["start_us"] // cluster["epoch_us"],
         epoch_count=scenario["epoch_count"],
         epoch_us=cluster["epoch_us"],
-        clock_skew_us=round(1000 * scenario.get("network", {}).get("clock_skew_ms", 0)),
+        clock_skew_us=round(1000 * network.get("clock_skew_ms", 0)),
         record_budget=scenario["record_budget"],
         collector_count=len(cluster["api_urls"]),
         sample_prefix=select_sample_prefix(flow_count),
-        link_event_times_us=sorted(
-            cluster["start_us"] + round(event["at"] * 1e6)
-            for event in scenario.get("event", [])
-            if event["kind"].startswith("link_")
-        ),
+        link_event_times_us=[
+            cluster["start_us"] + round(event["at"] * 1e6) for event in list_link_events(scenario)
+        ],
+        path_delay_us=round(1000 * network.get("path_delay_ms", 0)),
+        convergence_us=round(1e6 * max(network.get("convergence_seconds", [0]))),
+        has_unplanned_paths=any(traffic.get(key) for key in ("detour_share", "reentry_share")),
     )
 
 
@@ -63,7 +70,7 @@ def compute_retention_us(testbed_options: list[str], epoch_us: int) -> int | Non
 
 def list_faults(scenario: Row, start_us: int, testbed_log: str) -> list[Fault]:
     """The testbed logs a fault after applying it, and never ends it before the scheduled time."""
-    events = sorted(scenario.get("event", []), key=lambda event: float(event["at"]))
+    events = list_testbed_events(scenario)
     faults = []
     for timestamp, kind, node in FAULT_START_PATTERN.findall(testbed_log):
         if node.startswith(("router:", "collector:")):
@@ -78,57 +85,85 @@ def list_faults(scenario: Row, start_us: int, testbed_log: str) -> list[Fault]:
     return faults
 
 
-def read_true_flows(path: Path, prefix: str) -> list[Row]:
-    with path.open() as lines:
-        return [
-            row
-            for row in map(json.loads, lines)
-            if is_in_prefix(row["src_addr"], prefix) or is_in_prefix(row["dst_addr"], prefix)
-        ]
+@contextmanager
+def start_testbed(
+    program: Path, scenario_path: Path, run_directory: Path, options: list[str]
+) -> Iterator[subprocess.Popen[bytes]]:
+    """The testbed logs to a file with the name of `run_directory` and the suffix .log."""
+    command = [str(program), "testbed", str(scenario_path), f"--output={run_directory}", *options]
+    with (
+        run_directory.with_suffix(".log").open("w") as log,
+        subprocess.Popen(command, stdout=log, stderr=log) as testbed,
+    ):
+        try:
+            yield testbed
+        finally:
+            testbed.send_signal(signal.SIGINT)
+
+
+def list_true_epochs(summary: Row, setup: Setup, fields: tuple[str, ...]) -> list[Row]:
+    if summary.get("sample_divisor") != 1:
+        return []
+    return [
+        {"epoch": epoch, **{name: row[name] for name in fields}}
+        for epoch, row in zip(setup.list_epochs(), summary["epochs"])
+    ]
+
+
+def record_clients(
+    program: Path,
+    scenario: Row,
+    run_directory: Path,
+    testbed: subprocess.Popen[bytes],
+    has_dump: bool,
+) -> tuple[History, Row]:
+    cluster = wait_for_json(run_directory / "cluster.json", "start_us", testbed)
+    install_launcher(run_directory.with_name(PROGRAM_COPY_NAME), program)
+    setup = build_setup(scenario, cluster)
+    clients = Clients(cluster, setup)
+    with ExitStack() as cleanup:
+        operator = Operator(program, cluster, cleanup)
+        with clients.start_loops(
+            has_dump,
+            partial(clients.run_event_reader, run_directory / "router-events.jsonl"),
+            partial(clients.run_token_client, operator.create_token()),
+            partial(operator.apply_events, scenario["event"], clients.stop_event),
+        ):
+            summary = wait_for_json(run_directory / "summary.json", "epochs", testbed)
+        recovery_us = read_clock_us()
+        clients.read_all_epochs(has_dump)
+    log = run_directory.with_suffix(".log").read_text()
+    faults = list_faults(scenario, cluster["start_us"], log) + operator.faults
+    operations = clients.operations + operator.operations
+    history = History(setup, operations, faults, recovery_us, clock_steps=operator.clock_steps)
+    return history, summary
 
 
 def record_history(
     program: Path, scenario_path: Path, output_directory: Path, testbed_options: list[str]
 ) -> tuple[History, Row]:
     """Returns the history and the testbed's summary. `output_directory` must not exist."""
-    scenario = tomllib.loads(scenario_path.read_text())
-    if "budgets" in scenario or "clock" in scenario:
-        raise ValueError(f"{scenario_path}: the keys `budgets` and `clock` are unsupported")
+    scenario = read_scenario(scenario_path)
     output_directory.mkdir(parents=True)
-    run_directory, log_path = output_directory / "run", output_directory / "testbed.log"
+    scenario_path, run_directory = output_directory / "scenario.toml", output_directory / "run"
+    write_testbed_scenario(scenario_path, scenario)
+    program_copy = Path(shutil.copy(program, output_directory / PROGRAM_COPY_NAME))
     has_dump = "--dump" in testbed_options
-    command = [str(program), "testbed", str(scenario_path), f"--output={run_directory}"]
-    with log_path.open("w") as log:
-        testbed = subprocess.Popen(
-            [*command, "--keep-running", *testbed_options], stdout=log, stderr=log
-        )
-    try:
-        cluster = wait_for_json(run_directory / "cluster.json", "start_us", testbed)
-        setup = build_setup(scenario_path.parent, scenario, cluster)
-        setup.retention_us = compute_retention_us(testbed_options, setup.epoch_us)
-        clients = Clients(cluster, setup)
-        with ThreadPoolExecutor(1 + 3 * setup.collector_count) as pool:
-            tasks = [pool.submit(clients.run_event_reader, run_directory / "router-events.jsonl")]
-            for collector in range(setup.collector_count):
-                tasks.append(pool.submit(clients.run_reader, collector, has_dump))
-                tasks.append(pool.submit(clients.run_writer, collector))
-                tasks.append(pool.submit(clients.run_report_poller, collector))
-            try:
-                summary = wait_for_json(run_directory / "summary.json", "epochs", testbed)
-            finally:
-                clients.stop_event.set()
-            for task in tasks:
-                task.result()
-        recovery_us = read_clock_us()
-        for collector in range(setup.collector_count):
-            for epoch in setup.list_epochs():
-                clients.read_round(collector, epoch, has_dump, includes_unpruned=True)
-            clients.read_registries(collector)
-    finally:
-        testbed.send_signal(signal.SIGINT)
-        testbed.wait()
-    faults = list_faults(scenario, cluster["start_us"], log_path.read_text())
-    history = History(setup, clients.operations, faults, recovery_us)
+    needs_reference = has_dump and "--no-check" in testbed_options
+    options = [option for option in testbed_options if option != "--dump" or not needs_reference]
+    options.append("--keep-running")
+    with start_testbed(program_copy, scenario_path, run_directory, options) as testbed:
+        history, summary = record_clients(program, scenario, run_directory, testbed, has_dump)
+    setup = history.setup
+    setup.retention_us = compute_retention_us(testbed_options, setup.epoch_us)
+    history.true_epochs = list_true_epochs(summary, setup, TRUE_EPOCH_FIELDS)
+    if needs_reference:
+        # The traffic depends only on the scenario, so a second run can supply the truth.
+        run_directory = output_directory / "reference"
+        options = ["--dump", "--keep-running"]
+        with start_testbed(program, scenario_path, run_directory, options) as testbed:
+            reference = wait_for_json(run_directory / "summary.json", "epochs", testbed)
+        history.true_epochs = list_true_epochs(reference, setup, ("true_byte_count",))
     if has_dump:
-        history.true_flows = read_true_flows(run_directory / "truth.jsonl", setup.sample_prefix)
+        history.true_flows = read_true_flows(run_directory, scenario, setup)
     return history, summary

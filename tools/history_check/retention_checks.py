@@ -9,16 +9,11 @@ from collections import Counter
 from dataclasses import replace
 from typing import Any
 
-from .content_checks import QUERY_KINDS
-from .history import History, Operation, Row
+from .content_checks import QUERY_KINDS, get_coverage
+from .history import History, Operation
 from .order_checks import Results, count_records
 
 CLAIM_KINDS = (*QUERY_KINDS, "unpruned_top", "report", "routers")
-
-
-def get_coverage(answer: Operation) -> Row:
-    coverage: Row = answer.body["summary"]["coverage"]
-    return coverage
 
 
 def has_claim(answer: Operation) -> bool:
@@ -93,10 +88,13 @@ def list_final_answers(history: History) -> list[Operation]:
 
 
 def check_final_rows(history: History) -> Results:
-    """Without new inputs an epoch's rows stay equal, whatever its revision."""
+    """Without new inputs an epoch's rows stay equal, whatever its revision.
+
+    Only `ingress_routers` may still change, because the routing history can follow the records.
+    """
     first_answers: dict[tuple[Any, ...], tuple[list[str], Operation]] = {}
     for answer in list_final_answers(history):
-        rows = sorted(map(json.dumps, answer.body["rows"]))
+        rows = sorted(json.dumps(row | {"ingress_routers": None}) for row in answer.body["rows"])
         key = (answer.kind, answer.epoch, answer.argument)
         expected, first = first_answers.setdefault(key, (rows, answer))
         yield None if rows == expected else f"{answer} and {first} differ without a new batch"

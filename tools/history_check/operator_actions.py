@@ -1,0 +1,128 @@
+"""Applies the events that the testbed does not know to its running cluster."""
+
+import shlex
+import socket
+import subprocess
+import threading
+import tomllib
+from contextlib import ExitStack
+from pathlib import Path
+
+from .clients import read_clock_us
+from .history import REPLICAS_PER_SHARD, REVOCATION_DELAY_US, Fault, Operation, Row
+
+TOKEN_NAME = "analyst"
+OFFSET_FILE_NAME = "clock-offset-us"
+OFFSET_LEAD_SECONDS = 0.5  # The offset file is written this long before the node's restart.
+MAX_FAULT_LAG_US = 1_000_000
+LAUNCHER = """#!/bin/bash
+if [[ -f {offset_file} ]]; then
+  set -- "${{@/#--clock-offset-us=*/--clock-offset-us=$(<{offset_file})}}"
+fi
+exec {program} "$@"
+"""
+
+
+def install_launcher(path: Path, program: Path) -> None:
+    """The testbed restarts a node from its own `path`, in that node's working directory."""
+    path.unlink()
+    path.write_text(
+        LAUNCHER.format(offset_file=OFFSET_FILE_NAME, program=shlex.quote(str(program.resolve())))
+    )
+    path.chmod(0o755)
+
+
+class Operator:
+    """Registers the processes that it starts with `cleanup`."""
+
+    def __init__(self, program: Path, cluster: Row, cleanup: ExitStack) -> None:
+        self.operations: list[Operation] = []
+        self.faults: list[Fault] = []
+        self.clock_steps: list[Fault] = []
+        self._program = program
+        self._cluster = cluster
+        self._cleanup = cleanup
+        self._config_path = Path(cluster["config_path"])
+        self._config_option = f"--config={self._config_path}"
+
+    def create_token(self) -> str:
+        return self._run_command("token", "create", TOKEN_NAME, self._config_option).strip()
+
+    def apply_events(self, events: list[Row], stop_event: threading.Event) -> None:
+        actions = {
+            "revoke": self._revoke_node,
+            "revoke_token": self._revoke_token,
+            "add_shard": self._add_shard,
+        }
+        schedule = []
+        for event in events:
+            if event["kind"] == "clock_step":
+                seconds = event["at"] - OFFSET_LEAD_SECONDS
+                schedule.append((seconds, self._step_clock, event))
+                schedule.append((seconds + event["duration"], self._correct_clock, event))
+            elif event["kind"] in actions:
+                schedule.append((event["at"], actions[event["kind"]], event))
+        for seconds, action, event in sorted(schedule, key=lambda entry: float(entry[0])):
+            if stop_event.wait((self._get_time_us(seconds) - read_clock_us()) / 1e6):
+                raise RuntimeError(f"the run ended before the event {event}")
+            action(event)
+
+    def _get_time_us(self, seconds: float) -> int:
+        return int(self._cluster["start_us"]) + round(seconds * 1e6)
+
+    def _get_node_directory(self, event: Row) -> Path:
+        return Path(self._cluster["nodes"][event["node"]]["data_directory"]).parent
+
+    def _run_command(self, *arguments: str) -> str:
+        result = subprocess.run([self._program, *arguments], capture_output=True, text=True)
+        if result.returncode != 0:
+            raise RuntimeError(f"the command {arguments} failed: {result.stderr}")
+        return result.stdout
+
+    def _step_clock(self, event: Row) -> None:
+        offset_us = round(event["offset_seconds"] * 1e6)
+        (self._get_node_directory(event) / OFFSET_FILE_NAME).write_text(str(offset_us))
+        end_us = self._get_time_us(event["at"] + event["duration"]) + MAX_FAULT_LAG_US
+        self.clock_steps.append(Fault("clock_step", event["node"], read_clock_us(), end_us))
+
+    def _correct_clock(self, event: Row) -> None:
+        (self._get_node_directory(event) / OFFSET_FILE_NAME).unlink()
+
+    def _revoke_node(self, event: Row) -> None:
+        """To the other nodes, a revoked node is partitioned until it restarts with its new key."""
+        self._run_command("revoke", self._get_node_directory(event).name, self._config_option)
+        start_us = read_clock_us() + REVOCATION_DELAY_US
+        end_us = self._get_time_us(event["at"] + event["duration"])
+        self.faults.append(Fault("partition", event["node"], start_us, end_us))
+
+    def _revoke_token(self, event: Row) -> None:
+        start_us = read_clock_us()
+        self._run_command("token", "revoke", TOKEN_NAME, self._config_option)
+        self.operations.append(Operation(event["kind"], start_us, read_clock_us(), 200, None))
+
+    def _add_shard(self, event: Row) -> None:
+        directory = self._config_path.parent
+        options = [f"--shard-delay-seconds={event['delay_seconds']}", f"--output={directory}"]
+        hosts = ["127.0.0.1"] * REPLICAS_PER_SHARD
+        self._run_command("init", "--update", "--add-shard", *hosts, *options)
+        text = self._config_path.read_text()
+        collectors = list(enumerate(tomllib.loads(text)["collector"]))[-REPLICAS_PER_SHARD:]
+        # The ports after the testbed's may be in use.
+        for _, collector in collectors:
+            for key in ("address", "api_address"):
+                text = text.replace(collector[key], self._reserve_address())
+        self._config_path.write_text(text)
+        for index, _ in collectors:
+            name = f"collector-{index}"
+            command = [str(self._program), "collector", f"--index={index}", self._config_option]
+            command.append(f"--data-directory={directory.parent / 'nodes' / name}")
+            with (directory.parent / "logs" / f"{name}.log").open("w") as log:
+                process = self._cleanup.enter_context(subprocess.Popen(command, stderr=log))
+            self._cleanup.callback(process.kill)
+
+    def _reserve_address(self) -> str:
+        """A bound socket that does not listen keeps its port from other automatic selections."""
+        reservation = self._cleanup.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{reservation.getsockname()[1]}"
