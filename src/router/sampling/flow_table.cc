@@ -28,8 +28,9 @@ SlotIndex FlowTable::search_index(const FlowKey& key, ContextIndex context, Flow
   auto [position, tag] = start_probe(context, hash);
   // Most absent records take only this branch. A bucket fills from its first entry.
   const bool is_bucket_full = index_[position + kBucketSize - 1] != 0;
-  const bool has_tag = find_in_bucket({position, tag}) < slot_mask_;
-  if (!(is_bucket_full | has_tag)) return kNoSlot;
+  // For tag 0, an empty entry hides a matching one from find_in_bucket.
+  const bool may_have_tag = tag == 0 || find_in_bucket({position, tag}) < slot_mask_;
+  if (!(is_bucket_full | may_have_tag)) return kNoSlot;
   for (; index_[position] != 0; position = get_next_position(position)) {
     if ((index_[position] & get_tag_mask()) != tag) continue;
     const SlotIndex slot = (index_[position] & slot_mask_) - 1;

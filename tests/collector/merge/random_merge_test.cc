@@ -164,7 +164,7 @@ void check_epoch(RandomNetwork& network, Epoch epoch, std::map<FlowKey, Counters
 }
 
 TEST(RandomMergeTest, CountsNoPacketTwiceOnAnyWalk) {
-  for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+  for (uint64_t seed = 0; seed < 80 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     RandomNetwork network(seed);
     std::map<FlowKey, Counters> totals;

@@ -102,6 +102,15 @@ TEST(RecordStoreTest, CountsInPrivateMemoryIfTheFileCannotBeCreated) {
   EXPECT_EQ(table.sum_parts(0).bytes, 100);
 }
 
+// A large capacity leaves few tag bits, so every tag value occurs, including 0.
+TEST(FlowTableTest, FindsEveryRecordWithoutAPrediction) {
+  FlowTable table(1'000'000, 0);
+  for (uint16_t flow = 0; flow < 20'000; ++flow) {
+    const SlotIndex slot = table.insert_record({.src_port = flow}, 0, {flow}, 1);
+    ASSERT_EQ(table.find_slot({.src_port = flow}, 0, {flow}, kNoSlot), slot);
+  }
+}
+
 // Affects only the calling process.
 bool mount_small_tmpfs(const std::string& path) {
   return unshare(CLONE_NEWNS) == 0 &&
