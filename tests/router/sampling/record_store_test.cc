@@ -107,6 +107,7 @@ TEST(FlowTableTest, FindsEveryRecordWithoutAPrediction) {
   FlowTable table(1'000'000, 0);
   for (uint16_t flow = 0; flow < 20'000; ++flow) {
     const SlotIndex slot = table.insert_record({.src_port = flow}, 0, {flow}, 1);
+    table.count_packet(slot, {}, 0);
     ASSERT_EQ(table.find_slot({.src_port = flow}, 0, {flow}, kNoSlot), slot);
   }
 }
