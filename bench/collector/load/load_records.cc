@@ -35,6 +35,7 @@ struct ExpectedResults {
   IpAddress searched_address{};
   std::atomic<uint64_t> searched_flow_count = 0;
   std::atomic<uint64_t> byte_count = 0;
+  std::atomic<int64_t> encoding_cpu_us = 0;
 };
 
 std::vector<UploadObject> make_batches(const Deployment& deployment, const Workload& workload,
@@ -58,9 +59,11 @@ std::vector<UploadObject> make_batches(const Deployment& deployment, const Workl
                          .router = router,
                          .shard = shard};
     const ObjectId id{info.epoch, ObjectKind::kBatch, router, info.incarnation, info.sequence};
+    const int64_t start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
     batches.push_back({{id, SharedBytes(encode_batch(info, shards[shard]))},
                        shard,
                        static_cast<uint32_t>(shards[shard].size())});
+    expected.encoding_cpu_us += read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us;
   }
   return batches;
 }
@@ -85,10 +88,12 @@ void upload_batches(const Deployment& deployment, NodeRuntime& runtime,
 }
 
 void print_expected_results(const ExpectedResults& expected, uint64_t flow_count) {
-  fmt::print(R"({{"flows":{},"bytes":{},"searched_address":"{}","searched_flow_count":{}}})"
+  fmt::print(R"({{"flows":{},"bytes":{},"searched_address":"{}","searched_flow_count":{},)"
+             R"("encoding_cpu_us":{}}})"
              "\n",
              flow_count, expected.byte_count.load(),
-             format_ip_address(expected.searched_address, 4), expected.searched_flow_count.load());
+             format_ip_address(expected.searched_address, 4), expected.searched_flow_count.load(),
+             expected.encoding_cpu_us.load());
 }
 
 void upload_epoch(const Deployment& deployment, const Workload& workload,

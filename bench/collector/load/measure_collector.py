@@ -37,13 +37,15 @@ def merge_epoch(collectors: Collectors, epoch: int, expected: dict[str, Any]) ->
 
 
 def measure_ingest(arguments: argparse.Namespace, collectors: Collectors, last_epoch: int) -> None:
-    rates, peer_rates, peer_sizes = [], [], []
+    rates, total_rates, peer_rates, peer_sizes = [], [], [], []
     first_epoch = last_epoch - arguments.repeats
     uploads = collectors.upload_epochs(arguments.seed, first_epoch)
     for epoch in range(first_epoch, last_epoch + 1):
         before = read_cpu_seconds(collectors.process_id)
-        flow_count = merge_epoch(collectors, epoch, next(uploads))["flows"]
-        rates.append(flow_count / (read_cpu_seconds(collectors.process_id) - before) / 1e6)
+        upload = merge_epoch(collectors, epoch, next(uploads))
+        flow_count, cpu_seconds = upload["flows"], read_cpu_seconds(collectors.process_id) - before
+        rates.append(flow_count / cpu_seconds / 1e6)
+        total_rates.append(flow_count / (cpu_seconds * 1e6 + upload["encoding_cpu_us"]))
         if arguments.peer:
             directory = collectors.directory / f"nfcapd-{epoch}"
             workload = [arguments.seed, epoch, arguments.routers]
@@ -58,6 +60,7 @@ def measure_ingest(arguments: argparse.Namespace, collectors: Collectors, last_e
     print(f"storage: {collectors.get_stored_bytes() / flow_count / len(rates):.2f} bytes/flow")
     print(f"first epoch, with a TLS handshake per router: {rates[0]:.2f} M records/CPU s")
     print_figure("ingest and merge", rates[1:], "M records/CPU s")
+    print_figure("with the routers' sorting and compression", total_rates[1:], "M records/CPU s")
 
 
 def compare_query(
