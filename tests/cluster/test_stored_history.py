@@ -74,6 +74,12 @@ def shard(tmp_path):
         yield stored_shard
 
 
+def test_replica_with_a_slow_clock_hides_no_epoch(shard):
+    shard.restart_replica(1, clock_offset_us=-2 * 3600 * 10**6)
+    shard.wait_until_healthy()
+    shard.assert_history_is_served(1)
+
+
 def test_clock_step_is_named_and_deletes_nothing(shard):
     shard.restart_replica(1, clock_offset_us=CLOCK_STEP_US)
     shard.wait_until_healthy()

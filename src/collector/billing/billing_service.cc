@@ -136,9 +136,21 @@ pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, i
 
 std::vector<Statement> BillingService::compute_statements(const StatementRequest& request,
                                                           const std::stop_token& cancellation) {
-  const auto registry = read_registry();
-  StatementBuilder builder(*registry, timing_, request);
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestUpdateTimeoutUs;
+  while (true) {
+    if (auto statements = try_compute_statements(request, deadline_us, cancellation)) {
+      return *std::move(statements);
+    }
+  }
+}
+
+// Totals omit accounts without traffic, so only a registry that is at least as new can tell those
+// from unknown accounts. Returns nothing if a registration has outdated the one that was read.
+std::optional<std::vector<Statement>> BillingService::try_compute_statements(
+    const StatementRequest& request, int64_t deadline_us, const std::stop_token& cancellation) {
+  const auto registry = read_registry();
+  const size_t assignment_count = registry->get_prefix_assignment_count();
+  StatementBuilder builder(*registry, timing_, request);
   for (const EpochRange& day : split_by_day(request.range, timing_)) {
     std::vector<TotalsCursor> cursors;
     for (uint16_t shard = 0; shard < context_.deployment.get_shard_count(); ++shard) {
@@ -152,7 +164,11 @@ std::vector<Statement> BillingService::compute_statements(const StatementRequest
       if (cancellation.stop_requested()) throw UnavailableError("the request was cancelled");
       shard_totals.resize(context_.deployment.get_shard_count(epoch));
       for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
-        shard_totals[shard] = cursors[shard].read_totals(epoch);
+        const pb::EpochTotals* totals = shard_totals[shard] = cursors[shard].read_totals(epoch);
+        if (totals != nullptr && totals->prefix_assignment_count() > assignment_count &&
+            read_registry()->get_prefix_assignment_count() > assignment_count) {
+          return std::nullopt;
+        }
       }
       builder.add_epoch(epoch, shard_totals);
     }

@@ -102,7 +102,7 @@ bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table, pb::EpochT
   merge_service_.read_epochs(epoch, epoch);  // Only a merged epoch has a byte coverage.
   const PeriodCoverage coverage = coverage_.get_period_coverage({epoch, epoch});
   const int64_t age_us = context_.get_time_us() - context_.deployment.timing.get_end_us(epoch);
-  if (coverage.expected_coverage == 0 && age_us < kReportDeadlineUs) return false;
+  if (!coverage.first_reported_epoch && age_us < kReportDeadlineUs) return false;
   totals.set_min_coverage(coverage.min_coverage);
   totals.set_expected_coverage(coverage.expected_coverage);
   if (coverage.measured_flow_coverage) {

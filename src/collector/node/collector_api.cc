@@ -35,10 +35,18 @@ CoverageConfig make_coverage_config(const Deployment& deployment, uint16_t shard
           get_usable_core_count(kMaxReportThreadCount), is_router_active};
 }
 
+// Periods end with the last ended epoch, so a clock that is behind both peers' would hide epochs.
+int64_t read_api_time_us(const NodeRuntime& runtime,
+                         const std::function<ReplicaHealth()>& get_replica_health) {
+  const ReplicaHealth health = get_replica_health();
+  const bool has_both_peers = health.reachable_peer_count == kReplicaCount - 1;
+  return std::max(runtime.get_time_us(), has_both_peers ? health.open_epoch_start_us : 0);
+}
+
 class CollectorApi : public StateMachine {
  public:
   CollectorApi(const Deployment& deployment, uint16_t index, NodeRuntime& runtime,
-               ObjectStore& store)
+               ObjectStore& store, const std::function<ReplicaHealth()>& get_replica_health)
       : self_{Role::kCollector, index},
         token_(load_api_token(deployment.get_node_directory(self_))),
         peers_(deployment, token_, std::bind_front(&NodeRuntime::is_partitioned, &runtime)),
@@ -48,7 +56,7 @@ class CollectorApi : public StateMachine {
                  index,
                  store,
                  history_builder_,
-                 std::bind_front(&NodeRuntime::get_time_us, &runtime),
+                 std::bind_front(read_api_time_us, std::cref(runtime), get_replica_health),
                  std::bind_front(&PeerClients::call_shard, &peers_)},
         retention_monitor_(context_),
         reports_(make_coverage_config(deployment, context_.get_local_shard()), store,
@@ -123,7 +131,7 @@ class CollectorApi : public StateMachine {
 std::unique_ptr<StateMachine> start_collector_api(
     const Deployment& deployment, uint16_t index, NodeRuntime& runtime, ObjectStore& store,
     const VersionService& versions, std::function<ReplicaHealth()> get_replica_health) {
-  auto api = std::make_unique<CollectorApi>(deployment, index, runtime, store);
+  auto api = std::make_unique<CollectorApi>(deployment, index, runtime, store, get_replica_health);
   api->start_server(versions, std::move(get_replica_health));
   return api;
 }

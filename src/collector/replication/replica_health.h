@@ -15,6 +15,7 @@ struct ReplicaHealth {
   uint64_t max_bytes = UINT64_MAX;
   std::string write_error;            // Empty unless the last write failed.
   Epoch first_continuous_epoch = 0;   // See LocalStore::find_first_continuous_epoch.
+  int64_t open_epoch_start_us = 0;    // By PeerStates::get_shard_clock.
   bool hides_present = false;         // Retention is ahead of the clock, so uploads wait.
   std::set<NodeId> outdated_writers;  // Their deployment.toml lacks a shard.
 };

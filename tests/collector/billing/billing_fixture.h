@@ -36,8 +36,11 @@ class BillingTest : public testing::Test {
                     sink(test.send_request(request, shard));
                   }} {}
 
-    PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override {
-      return test.coverage_;
+    PeriodCoverage get_period_coverage(const EpochRange& range) const override {
+      if (const auto action = std::exchange(test.concurrent_action_, {})) action();
+      PeriodCoverage coverage = test.coverage_;
+      coverage.first_reported_epoch = range.first;
+      return coverage;
     }
     Epoch find_first_retained_epoch(Epoch first) const override {
       return std::max(first, test.first_retained_epoch_);
@@ -128,6 +131,7 @@ class BillingTest : public testing::Test {
   int64_t now_us_ = kJanuaryUs + 60 * kSecondUs;
   PeriodCoverage coverage_{1, 1};
   Epoch first_retained_epoch_ = kFirstTimedEpoch;  // Of the other shard.
+  std::function<void()> concurrent_action_;        // Runs once, while totals are being computed.
   uint16_t sequence_ = 0;
   std::array<Shard, 2> shards_{Shard(*this, 0), Shard(*this, kReplicaCount)};
 };

@@ -218,5 +218,23 @@ TEST_F(BillingTest, BillsPortsFromCountersWhateverTheCoverageOfFlows) {
             "a,prefix,0,0,0,0.0,0.25,1\na,port,600,300,80,0.0,0.25,1\n");
 }
 
+TEST_F(BillingTest, ARegistrationDuringARequestLeavesNoEpochMissing) {
+  register_table(
+      "customer,prefix,from\nbusy,10.0.0.0/24,2027-01-01\nidle,10.0.1.0/24,2027-01-01\n");
+  add_flows(0, 100);
+  concurrent_action_ = [&] {
+    register_table("customer,prefix,from\nnew,10.0.2.0/24,2027-01-01\n");
+  };
+  EXPECT_EQ(read_columns({"customer", "outbound_bytes", "missing_epoch_count"}),
+            "busy,200,0\nidle,0,0\nnew,0,0\n");
+}
+
+TEST_F(BillingTest, BillsAReportedEpochWhoseBoundIsZero) {
+  register_table("customer,prefix,from\nacme,10.0.0.0/24,2027-01-01\n");
+  add_flows(0, 100);
+  coverage_ = {0, 0};
+  EXPECT_EQ(read_columns({"outbound_bytes", "missing_epoch_count"}), "200,0\n");
+}
+
 }  // namespace
 }  // namespace flowstitch::collector
