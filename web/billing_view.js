@@ -80,16 +80,27 @@ function createBillTable(allBills) {
   return [pager, createScrollArea(table)];
 }
 
+/** @param {Usage} usage Its `byte_coverage` omits the epochs whose true bytes are unknown. */
+function describeOmittedEpochs({byte_coverage: coverage, unmeasured_epoch_count: count}) {
+  if (coverage === null || count === 0) return '';
+  return ` (${format.formatCount(count)} ${count === 1 ? 'epoch' : 'epochs'} not measured)`;
+}
+
+/** @param {number|null} share */
+function createCoverageMarker(share, suffix = '') {
+  return createMarker(format.getCoverageClass(share), format.formatMeasurement(share) + suffix);
+}
+
 /** @param {Bill} bill */
 function listBillCells(bill) {
-  const coverages = [bill.measured_flow_coverage, bill.byte_coverage, bill.min_coverage];
   return [
     bill.customer,
     bill.basis,
     ...[bill.billable_bps, bill.inbound_p95_bps, bill.outbound_p95_bps].map(format.formatRate),
     ...[bill.inbound_bytes, bill.outbound_bytes].map(format.formatBytes),
-    ...coverages.map(
-        (share) => createMarker(format.getCoverageClass(share), format.formatMeasurement(share))),
+    createCoverageMarker(bill.measured_flow_coverage),
+    createCoverageMarker(bill.byte_coverage, describeOmittedEpochs(bill)),
+    createCoverageMarker(bill.min_coverage),
     format.formatCount(bill.missing_epoch_count),
   ];
 }
@@ -114,6 +125,7 @@ function convertToRatePoint(interval) {
     start_us: startUs,
     end_us: startUs + INTERVAL_US,
     rates: [interval.inbound_bps, interval.outbound_bps],
-    note: format.formatCoverageFigures(interval) + (interval.is_partial ? ' Partial.' : ''),
+    note: format.formatCoverageFigures(interval, describeOmittedEpochs(interval)) +
+        (interval.is_partial ? ' Partial.' : ''),
   };
 }

@@ -46,11 +46,11 @@ export function formatConfidenceInterval([lower, upper]) {
 }
 
 /** @param {Coverage} coverage */
-export function formatCoverageFigures(coverage) {
+export function formatCoverageFigures(coverage, byteCoverageSuffix = '') {
   const interval = coverage.measured_flow_coverage_interval;
   return `Flow coverage ${formatMeasurement(coverage.measured_flow_coverage)}` +
       (interval ? ` (${formatConfidenceInterval(interval)})` : '') +
-      `, byte coverage ${formatMeasurement(coverage.byte_coverage)}` +
+      `, byte coverage ${formatMeasurement(coverage.byte_coverage)}${byteCoverageSuffix}` +
       `, at least ${formatCoverage(coverage.min_coverage)} on every path.`;
 }
 

@@ -145,6 +145,7 @@ interface Usage extends Coverage {
   inbound_bytes: number;
   outbound_bytes: number;
   missing_epoch_count: number;
+  unmeasured_epoch_count: number;
 }
 
 interface Bill extends Usage {

@@ -13,8 +13,7 @@ from collector_processes import CollectorProcesses
 from collectors import EPOCH_SECONDS
 
 ROUTER_COUNT = 400
-RETENTION_DAYS = 2
-EPOCH_COUNT = RETENTION_DAYS * 86_400 // EPOCH_SECONDS + 60  # The first hour has expired.
+EPOCH_COUNT = 2 * 86_400 // EPOCH_SECONDS
 GAP_COUNT = 20
 
 
@@ -30,11 +29,14 @@ def collectors(tmp_path_factory, first_epoch):
     first, *others = map(processes.get_data_directory, range(3))
     sizes = map(str, [first_epoch, EPOCH_COUNT, ROUTER_COUNT, GAP_COUNT])
     subprocess.run([PROGRAM.with_name("write_summaries"), first, *sizes], check=True)
+    # What retention leaves behind. It would not delete files that were written just now.
+    (first / "first-retained-epoch").mkdir()
+    (first / f"first-retained-epoch/{first_epoch}").touch()
     for other in others:
-        shutil.copytree(first / "epochs", other / "epochs", copy_function=os.link)
+        shutil.copytree(first, other, copy_function=os.link)
     with ExitStack() as stack:
         for index in range(3):
-            stack.enter_context(processes.run_replica(index, f"--retention-days={RETENTION_DAYS}"))
+            stack.enter_context(processes.run_replica(index))
         wait_until(lambda: processes.try_client("coverage", "--from=5m"), 60, poll_seconds=0.2)
         yield processes
 
@@ -78,8 +80,8 @@ def test_a_past_day_can_be_selected(page, url):
 
 
 def test_link_to_a_deleted_epoch_says_so_and_leads_to_the_latest(page, url, first_epoch):
-    page.open_url(url, epoch=first_epoch)
-    page.wait_for_text("#tiles", f"epoch {first_epoch} has been deleted")
+    page.open_url(url, epoch=first_epoch - 1)
+    page.wait_for_text("#tiles", f"epoch {first_epoch - 1} has been deleted")
     page.wait_until_loaded()
     assert page.count_elements("#paths tr") == 0 and page.count_elements(".bar") > 0
     page.click_element("#follow-latest")

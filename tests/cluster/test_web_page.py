@@ -259,6 +259,8 @@ def test_each_bill_has_its_chart_and_percentile(cluster, page, open_view, flows,
     bills = cluster.get_json("/v1/billing", **period)
     for bill, row in zip(bills, page.read_table("#bills"), strict=True):
         assert parse_rate(row["Billable rate"]) == pytest.approx(bill["billable_bps"], rel=0.005)
+        assert bill["byte_coverage"] is None or bill["unmeasured_epoch_count"] > 0
+        assert "not measured" in row["Byte coverage"]
         page.click_element("#bills tbody tr", bill["customer"])
         page.wait_for_text("#bill-chart h3", bill["customer"])
         assert f"95th percentile: {row['Billable rate']}" in page.get_text("#bill-chart")
