@@ -1,6 +1,6 @@
 """Follows the procedures of docs/deployment.md for retiring and renaming a router."""
 
-from live_cluster import get_current_epoch, list_paths, requires_namespaces, start_live_cluster
+from live_cluster import list_paths, requires_namespaces, start_live_cluster
 
 
 @requires_namespaces
@@ -19,7 +19,7 @@ def test_retired_router_leaves_no_gap_and_renamed_router_keeps_its_history(tmp_p
                 pass
             cluster.wait_for_report(bool)
 
-        restart_epoch = get_current_epoch()
+        restart_epoch = cluster.get_current_epoch()
         report = cluster.wait_for_report(
             lambda report: report["epoch"] > restart_epoch
             and report["is_final"]
