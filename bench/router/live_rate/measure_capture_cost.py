@@ -155,8 +155,9 @@ def main() -> None:
                         measure_router(cluster, WORKLOADS[name], int(threads)),
                         flush=True,
                     )
+        # Without tcx the router leaves an empty qdisc, which would slow the other meters.
         for interface in ("input", "output"):
-            subprocess.run(["tc", "qdisc", "del", "dev", interface, "clsact"], check=True)
+            subprocess.run(["tc", "qdisc", "del", "dev", interface, "clsact"], capture_output=True)
         for name, threads in cases:
             if name in PEER_COMMANDS:
                 print(name, threads, measure_peer(name, int(threads)), flush=True)
