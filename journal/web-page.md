@@ -42,3 +42,5 @@ so the machine's load is the likely cause.
 - A test expected `--retention-days` to delete epochs with old numbers. Retention also measures the time
   since an epoch was written, so the test now starts from the marker that retention leaves.
 - Chromium ignored the preference for its download directory. The tests give it a home directory instead.
+- The page expected status 404 for every deleted epoch. If the collector's own shard deleted it, the report
+  instead has a `no_manifest` gap for each router. The page now compares it with the oldest stored epoch.

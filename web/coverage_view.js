@@ -84,11 +84,15 @@ function renderControls() {
  */
 async function fetchReport(epoch, signal) {
   try {
-    return await fetchJson('report', {epoch}, {signal});
+    const report = await fetchJson('report', {epoch}, {signal});
+    if (epoch === '' || report.manifest_count > 0) return report;
+    // The API reports an epoch that its own shard has deleted as one without any manifest.
+    const {oldest_us: oldestUs} = await fetchJson('replica', {}, {signal});
+    if (oldestUs === null || report.start_us >= oldestUs) return report;
   } catch (error) {
     if (!hasStatus(error, HTTP_NOT_FOUND)) throw error;
-    throw new Error(`No data: epoch ${epoch} has been deleted or has no report yet.`);
   }
+  throw new Error(`No data: epoch ${epoch} has been deleted or has not been recorded.`);
 }
 
 /** @param {EpochReport} report */

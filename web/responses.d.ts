@@ -116,6 +116,7 @@ interface Replica {
   state: string;
   error: string|null;
   stored_bytes?: number;
+  oldest_us: number|null;
 }
 
 interface SearchResult {
