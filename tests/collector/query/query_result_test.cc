@@ -48,9 +48,11 @@ class QueryResultTest : public testing::TestWithParam<uint16_t> {
             make_single_part_record(flow.key, flow.context, flow.counters, flow.tcp_flags));
         records.back().version = flow.version;
         const int64_t second_us = time_us + (index % 8 == 0 ? kSecondUs : 0);
-        if (index % 4 == 0)
+        if (index % 4 == 0) {
           records.push_back(
               make_single_part_record(flow.key, {.router = 2}, {1, 40, second_us, second_us}));
+          records.back().parts[0].ttl = {.min = 63, .max = 63};  // One hop later.
+        }
         if (index % 8 == 0) {
           flow.counters = {flow.counters.packets + 1, flow.counters.bytes + 40, time_us, second_us};
           flow.status = RecordStatus::kJoined;

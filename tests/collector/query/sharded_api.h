@@ -16,7 +16,7 @@ namespace flowstitch::collector {
 inline FlowRecord make_single_part_record(const FlowKey& key, const Context& context,
                                           const Counters& counters, uint8_t tcp_flags = 0) {
   FlowRecord record{.key = key, .context = context, .tcp_flags = tcp_flags, .version = 7};
-  record.parts[0] = {counters};
+  record.parts[0] = {counters, {.min = 64, .max = 64}};
   return record;
 }
 
