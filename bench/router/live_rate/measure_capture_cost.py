@@ -124,7 +124,8 @@ def measure_peer(name: str, thread_count: int) -> str:
         time.sleep(2)
         if peer.poll() is not None:
             raise SystemExit(Path(f"{name}.log").read_text())
-        return send_traffic(peer, Workload(), thread_count)[1]
+        _, figures = send_traffic(peer, Workload(), thread_count)
+    return figures
 
 
 def main() -> None:

@@ -82,7 +82,7 @@ void RecordResolver::expire_arrivals(int64_t expiry_us) {
 // Returns false if the packet belongs to no flow, or has been reported as a drop.
 bool RecordResolver::read_packet(const CaptureRecord& record, int64_t time_us,
                                  CapturedPacket& packet) {
-  // A host outside could forge an endpoint's address to choose the key under which it is billed.
+  // A host outside could forge an endpoint's address to hide a packet or to choose its key.
   static const TunnelEndpoints kNoEndpoints;
   packet.time_us = time_us;
   packet.input = monitor_.find_role(record.input_index, time_us);
@@ -91,7 +91,9 @@ bool RecordResolver::read_packet(const CaptureRecord& record, int64_t time_us,
   const CopyStatus status =
       copy_record(record, is_from_outside ? kNoEndpoints : endpoints_, packet);
   if (status == CopyStatus::kTruncated) drop_packet(packet);
-  return status == CopyStatus::kCopied && !endpoints_.is_tunnel_packet(packet.get_ip_bytes());
+  if (status != CopyStatus::kCopied) return false;
+  return (is_from_outside && packet.input.is_captured()) ||
+         !endpoints_.is_tunnel_packet(packet.get_ip_bytes());
 }
 
 bool RecordResolver::check_interface(int interface_index, int64_t time_us) {

@@ -102,6 +102,12 @@ TEST_F(LiveSource, IgnoresTunnelPacketsOnlyBetweenTwoEndpoints) {
   EXPECT_EQ(read_totals(), Totals{});
 }
 
+TEST_F(LiveSource, RecordsAPacketFromOutsideThatHasTheAddressesOfATunnel) {
+  open_source();
+  source_->set_tunnel_endpoints({get_address_bytes("2001::2"), get_address_bytes("2001::1")});
+  expect_working_capture();
+}
+
 TEST_F(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {
   use_ipv4();
   run_ip("link add out1 type vxlan id 1 remote 192.0.2.2 dstport 4789");
