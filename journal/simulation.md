@@ -24,3 +24,9 @@ One seed of the last kind seemed to involve no rotation, because the version's c
 
 With the fixes (`2020c73`) and no change to the seeds, faults or checkers, seeds 0 to 99,999 pass:
 `seq 0 250 99750 | xargs -P 32 -I{} build/simulate {} 250`, in under nine minutes.
+
+## Seeds are not regression tests
+
+The test `PassesTheRegressionSeeds` ran six seeds that had exposed these bugs: 1859, 9190, 10347, 10355, 10480
+and 15462. A seed reproduces a schedule only with the same code, because any added message or fault shifts
+the later random draws. The seeds no longer replayed their original schedules, so we deleted the test.

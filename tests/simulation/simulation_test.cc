@@ -53,13 +53,6 @@ TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
   run_seeds(kStorageSeedCount, Profile::kClockSteps, {"deletion_by_age", "fault_clock_step"});
 }
 
-// journal/simulation.md describes the bugs that these seeds exposed.
-TEST_F(SimulationTest, PassesTheRegressionSeeds) {
-  for (const uint64_t seed : {1859, 10347, 10355, 10480, 9190, 15462}) {
-    EXPECT_TRUE(run_simulation(seed).violations.empty()) << "seed " << seed;
-  }
-}
-
 TEST_F(SimulationTest, IsDeterministic) {
   for (uint64_t seed = 0; seed < 5; ++seed) {
     EXPECT_EQ(run_simulation(seed).counters, run_simulation(seed).counters);
