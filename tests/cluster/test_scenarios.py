@@ -48,6 +48,13 @@ def test_shared_scenario_passes_the_independent_checker(name, tmp_path):
         assert verdict["worst_missing_flow_share"] <= MAX_MISSING_SHARE_UNDER_CHURN
 
 
+@requires_shared
+def test_shared_steady_scenario_misses_no_flow_with_default_options(tmp_path):
+    epochs = run_testbed(SHARED / "data/scenarios/small-steady.toml", tmp_path)["epochs"]
+    assert all(epoch["true_flow_count"] > 0 for epoch in epochs)
+    assert [epoch["missing_flow_count"] for epoch in epochs] == [0, 0, 0]
+
+
 def test_realistic_churn_and_surges_miss_few_flows(tmp_path):
     events = ["--realistic", "--link-changes=8", "--surges=2"]
     scenario_path = generate_scenario(tmp_path, *events, "--budget=3000", routers=16, flows=16000)

@@ -261,6 +261,37 @@ TEST_F(ControllerTest, NewLeaderFinishesRollout) {
   EXPECT_EQ(cluster_->list_versions().size(), 2);
 }
 
+TEST_F(ControllerTest, NewLeaderMovesAlmostNothingUnderUnchangedLoad) {
+  // The configured demands lack this load, so each leader must measure it. The larger flow count
+  // exceeds the tables on its paths.
+  for (const double flow_count : {250'000, 700'000}) {
+    SCOPED_TRACE(flow_count);
+    const ControllerConfig config = make_config();
+    std::vector<Demand> demands = config.demands;
+    demands[0].flow_count = flow_count;
+    cluster_ = std::make_unique<ModelCluster>(config, demands);
+    cluster_->run_epochs(2);
+    const auto measure_shed_count_per_epoch = [&](double epoch_count) {
+      const double initial_count = cluster_->sum_shed_counts();
+      run_without_gaps(epoch_count);
+      return (cluster_->sum_shed_counts() - initial_count) / epoch_count;
+    };
+    const double former_shed_count = measure_shed_count_per_epoch(1);
+    const size_t former_version_count = cluster_->list_versions().size();
+    ASSERT_GT(former_version_count, 1);
+
+    const NodeId former_leader = cluster_->get_leader();
+    cluster_->set_partitioned(former_leader, true);
+    EXPECT_LT(measure_shed_count_per_epoch(2), former_shed_count + 0.005 * flow_count);
+    ASSERT_NE(cluster_->get_leader(), former_leader);
+    double moved_share = 0;
+    for (const pb::VersionInfo& version : cluster_->list_versions()) {
+      if (version.version() > former_version_count) moved_share += version.moved_share();
+    }
+    EXPECT_LT(moved_share, 0.02);
+  }
+}
+
 TEST_F(ControllerTest, SendsNoVersionBeforeCollectorsSaveIt) {
   partition_role(Role::kCollector, true);
   request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
