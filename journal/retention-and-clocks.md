@@ -54,6 +54,23 @@ which at the time failed in the basic profile too.
 After run 2 we first exempted evicted future epochs in the checker, because no report covers them. Run 3 showed that
 the same gap let an object count as saved with one copy. We removed the exemption and made replicas refuse those epochs.
 
+## Omitting records that arrived before their epoch
+
+Records that all clocks together dated in the future are added to the real epoch when it arrives. We considered
+omitting an object whose arrival, computed as the wall time minus its measured age, precedes its epoch. Fences follow that rule.
+We did not build it, for these reasons:
+
+- After a wrong backward step of two hours, every correct object appears to have arrived two hours early. The rule
+  would hide the whole history. Ignoring a fence hides no saved record.
+- A log of the steps does not help. In one history the clocks are right, run two hours ahead for a minute, and are
+  right again. In another they are two hours behind, are right for a minute, and fall behind again. Every node reads
+  the same wall and monotonic times in both. That minute's records must be omitted in the first history, and are the
+  only correctly dated ones in the second.
+- Ages are kept per epoch, for its newest object, so the first real upload erases the evidence. They also exclude each
+  replica's own downtime, so replicas with equal digests could omit different objects.
+
+Only the third is a matter of implementation. Choosing between the two recordings needs a trusted time source or an operator.
+
 ## Not solved
 
 - Records that all clocks together dated in the future keep their wrong times. Nothing distinguishes them from correct records
