@@ -115,6 +115,7 @@ bool FaultInjector::may_lose_data(const Host& host) {
     }
   }
   damaged_replica_ = host.id.index;
+  cluster_.storage_checker.observe_data_loss();
   return true;
 }
 

@@ -119,8 +119,10 @@ void StorageChecker::check_read(const ObservedRead& read,
 }
 
 // A replica whose clock was set back after it lost its disk cannot know that the epoch had begun.
-bool StorageChecker::is_required(const ObservedRead& read, const ObservedObject& object) {
-  return object.acknowledged_us < read.start_us && read.clock_step_us >= object.max_clock_step_us &&
+bool StorageChecker::is_required(const ObservedRead& read, const ObservedObject& object) const {
+  const bool may_be_unknown =
+      read.clock_step_us < object.max_clock_step_us && last_data_loss_us_ >= object.first_sync_us;
+  return object.acknowledged_us < read.start_us && !may_be_unknown &&
          (object.synced_replicas & ~object.deleting_replicas).count() >= kQuorumSize;
 }
 
@@ -144,7 +146,8 @@ void StorageChecker::check_withdrawn_epochs(uint16_t shard, Epoch first_served_e
   // of convergence requires that the replicas remove it.
   if (std::ranges::count(limits, UINT64_MAX, &collector::MaintenanceOptions::retention_bytes) <
           kQuorumSize ||
-      first_served_epoch >= timing_.get_epoch(now_us)) {
+      (first_served_epoch >= timing_.get_epoch(now_us) &&
+       now_us - start_us_ >= limits[0].retention_us)) {
     return;
   }
   const auto [begin, end] =

@@ -40,6 +40,8 @@ class StorageChecker {
   void observe_sync(uint16_t collector_index, const StoredObject& object, int64_t clock_step_us);
   // Without `shard`, on every shard that has received the object.
   void observe_acknowledgement(const ObjectId& id, std::optional<uint16_t> shard = {});
+  // A collector's disk is about to be wiped, restored from a backup or corrupted.
+  void observe_data_loss() { last_data_loss_us_ = scheduler_.get_time_us(); }
   // `used_bytes` is the size of the store before the deletion.
   void check_deletion(uint16_t collector_index, Epoch epoch, uint64_t used_bytes);
   void check_read(const ObservedRead& read, std::span<const EpochSnapshotPointer> snapshots);
@@ -55,7 +57,7 @@ class StorageChecker {
   };
   using Objects = std::map<ObjectId, ObservedObject>;
 
-  static bool is_required(const ObservedRead& read, const ObservedObject& object);
+  bool is_required(const ObservedRead& read, const ObservedObject& object) const;
   int64_t find_origin_us(uint16_t shard, Epoch epoch) const;
   void check_withdrawn_epochs(uint16_t shard, Epoch first_served_epoch);
 
@@ -64,6 +66,8 @@ class StorageChecker {
   const StorageSetup& setup_;
   Checker& checker_;
   std::vector<Objects> shards_;
+  int64_t start_us_ = scheduler_.get_time_us();
+  int64_t last_data_loss_us_ = INT64_MIN;
 };
 
 }  // namespace flowstitch::simulation
