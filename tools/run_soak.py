@@ -85,11 +85,14 @@ def write_scenario(arguments: argparse.Namespace) -> Path:
     subprocess.run(command, check=True)
 
     def replace_restart(event: re.Match[str]) -> str:
-        return f'kind = "pause"\nnode = "{event[1]}"' if is_long_lived(event[1]) else event[0]
+        kind, node = event.groups()
+        if node.startswith("etcd"):
+            kind = "kill"  # The testbed ends the whole run if it cannot replace a wiped member.
+        return f'kind = "{"pause" if is_long_lived(node) else kind}"\nnode = "{node}"'
 
     path: Path = arguments.output / "scenario.toml"
     path.write_text(
-        re.sub(r'kind = "(?:kill|wipe)"\nnode = "(.*)"', replace_restart, path.read_text())
+        re.sub(r'kind = "(kill|wipe)"\nnode = "(.*)"', replace_restart, path.read_text())
     )
     return path
 
@@ -171,6 +174,8 @@ def run_cluster(arguments: argparse.Namespace) -> None:
         finally:
             stop_event.set()
             testbed.send_signal(signal.SIGINT)
+    if not (run_directory / "summary.json").exists():
+        sys.exit(f"the testbed exited early with status {testbed.returncode}; see {log.name}")
     for (name, status), count in sorted(clients.result().items()):
         print(f"`{name}` exited {count} times with status {status}")
 

@@ -13,7 +13,7 @@ TEXT_COMMANDS = [
     "billing register customers.csv",
     "billing customers",
     "billing",
-    "billing --customer acme --intervals --format csv",
+    "billing --customer servers --intervals --format csv",
     "query --from 2h --address 64.0.0.7",
     "query --from 5m --port 23 --group-by src_addr --distinct dst_addr --limit 10",
     "query --tcp-flags syn,!ack --group-by src_addr --distinct dst_addr --top 20",
@@ -37,7 +37,7 @@ REDEFINED_SUFFIXES = ("_bps", "expected_coverage", "revision")
 
 def run_commands(program, cluster, epochs, port):
     """Returns each command's result. `port` is that of a local UDP socket for the export."""
-    (cluster.directory / "customers.csv").write_text("customer,prefix\nacme,198.51.100.0/24\n")
+    (cluster.directory / "customers.csv").write_text("customer,prefix\nservers,128.0.0.0/2\n")
     (cluster.directory / "bots.txt").write_text("64.0.0.0/12\n")
     start, end = (epoch * cluster.epoch_seconds for epoch in (epochs.start, epochs.stop))
     values = dict(epoch=epochs.start, period=f"--from {start} --to {end}", port=port)

@@ -38,7 +38,6 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
 # All other checks also apply to the answers of a collector whose clock is wrong.
 CLOCK_DEPENDENT_CHECKS = (
     order_checks.check_monotonic_reports,
-    fault_checks.check_report_times,
     retention_checks.check_final_rows,
     retention_checks.check_final_bills,
 )

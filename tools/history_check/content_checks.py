@@ -30,6 +30,10 @@ def get_coverage(answer: Operation) -> Row:
     return coverage
 
 
+def format_rows(answer: Operation, **replacements: Any) -> list[str]:
+    return sorted(json.dumps(row | replacements) for row in answer.body["rows"])
+
+
 def check_equal_revisions(history: History) -> Results:
     first_answers: dict[tuple[Any, ...], tuple[Any, Operation]] = {}
 
@@ -45,8 +49,13 @@ def check_equal_revisions(history: History) -> Results:
             yield compare_content(report, report.body["revision"], name, content)
     for revision, answers in history.list_stable_rounds():
         for kind in answers.keys() & QUERY_KINDS:
-            rows = sorted(map(json.dumps, answers[kind].body["rows"]))
-            yield compare_content(answers[kind], revision, "rows", rows)
+            answer = answers[kind]
+            yield compare_content(
+                answer, revision, "rows", format_rows(answer, ingress_routers=None)
+            )
+            # Without the epoch's own routing history, an earlier epoch's determines this field.
+            if "report" in answers and answers["report"].body["is_history_complete"]:
+                yield compare_content(answer, revision, "ingress_routers", format_rows(answer))
 
 
 def check_merged_rows(history: History) -> Results:

@@ -21,7 +21,13 @@ def remove_wrong_clock_answers(history: History) -> History:
 
 
 def check_report_times(history: History) -> Results:
-    reports = history.list_answers("report")
+    """Only a collector whose clock is wrong may publish a report before its epoch's end."""
+    reports = [
+        report
+        for report in history.list_answers("report")
+        if report.end_us >= history.setup.get_end_us(report.epoch)
+        or not history.has_wrong_clock(report)
+    ]
     for epoch in history.setup.list_epochs():
         end_us = history.setup.get_end_us(epoch)
         delays_us = [report.end_us - end_us for report in reports if report.epoch == epoch]

@@ -4,12 +4,11 @@ A *withdrawn* answer claims nothing about an epoch that is older than Setup.rete
 answers, including every one that claims coverage, remain subject to all other checks.
 """
 
-import json
 from collections import Counter
 from dataclasses import replace
 from typing import Any
 
-from .content_checks import QUERY_KINDS, get_coverage
+from .content_checks import QUERY_KINDS, format_rows, get_coverage
 from .history import History, Operation
 from .order_checks import Results, count_records
 
@@ -94,7 +93,7 @@ def check_final_rows(history: History) -> Results:
     """
     first_answers: dict[tuple[Any, ...], tuple[list[str], Operation]] = {}
     for answer in list_final_answers(history):
-        rows = sorted(json.dumps(row | {"ingress_routers": None}) for row in answer.body["rows"])
+        rows = format_rows(answer, ingress_routers=None)
         key = (answer.kind, answer.epoch, answer.argument)
         expected, first = first_answers.setdefault(key, (rows, answer))
         yield None if rows == expected else f"{answer} and {first} differ without a new batch"
