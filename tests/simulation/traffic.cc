@@ -191,10 +191,12 @@ void Traffic::forward_packet(PacketInFlight packet) {
   arrival.context = reenters ? Context{kNoRouter, router} : Context{router, next};
   --arrival.ttl;
   // Each hop takes half of what is left of the path delay. Only a packet in a loop, which passes a
-  // router more often than a detour and a re-entry explain, outlasts it.
+  // router more often than a detour and a re-entry explain, outlasts it. Any three of its hops
+  // may form a path without a loop, so they stay within the path delay together.
   const bool is_looping = std::ranges::count(packet.path, router) > 3;
-  const int64_t elapsed_us = is_looping ? 0 : scheduler_.get_time_us() - truth.time_us;
-  scheduler_.schedule_event(std::max<int64_t>(timing_.path_delay_us - elapsed_us, 0) / 2,
+  const int64_t remaining_us =
+      std::max<int64_t>(truth.time_us + timing_.path_delay_us - scheduler_.get_time_us(), 0);
+  scheduler_.schedule_event(is_looping ? timing_.path_delay_us / 3 : remaining_us / 2,
                             [this, packet = std::move(packet)] { forward_packet(packet); });
 }
 
