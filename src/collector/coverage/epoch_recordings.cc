@@ -86,6 +86,24 @@ int64_t measure_union_us(const auto& periods) {
   return static_cast<int64_t>(count_hashes(normalize_ranges(std::move(intervals))));
 }
 
+// A router's processes run one after another, so their periods overlap only if its clock passed
+// the same time twice. Either process may have had the correct time.
+bool has_repeated_period(const std::vector<DecodedManifest>& manifests) {
+  std::vector<std::pair<int64_t, int64_t>> intervals_us;
+  for (const DecodedManifest& decoded : manifests) {
+    const auto& periods = decoded.manifest.periods();
+    if (periods.empty()) continue;
+    int64_t end_us = 0;
+    for (const auto& period : periods) end_us = std::max(end_us, period.end_us());
+    intervals_us.emplace_back(periods[0].begin_us(), end_us);
+  }
+  std::ranges::sort(intervals_us);
+  const auto has_overlap = [](const auto& earlier, const auto& later) {
+    return later.first < earlier.second;
+  };
+  return std::ranges::adjacent_find(intervals_us, has_overlap) != intervals_us.end();
+}
+
 // Whether a router with this gap may have forwarded packets that its manifests do not show.
 bool hides_contexts(pb::Gap::Reason reason) {
   return reason != pb::Gap::OVERFLOW && reason != pb::Gap::HASH_KEY &&
@@ -164,9 +182,10 @@ class RecordingsReader {
   void add_manifests(RouterId router, const std::vector<DecodedManifest>& manifests) {
     int64_t idle_us = config_.timing.epoch_us;
     PeriodsByContext periods_by_context;
+    const bool is_repeated = has_repeated_period(manifests);
     for (const DecodedManifest& decoded : manifests) {
       idle_us -= measure_union_us(decoded.manifest.periods());
-      const auto exclusion = find_exclusion(decoded);
+      const auto exclusion = find_exclusion(decoded, is_repeated);
       if (exclusion) find_or_add_gap(router, *exclusion);
       add_totals(router, decoded.manifest);
       add_drops(router, decoded.manifest, pb::Gap::CAPTURE_DROP);
@@ -178,7 +197,7 @@ class RecordingsReader {
       }
     }
     add_contexts(periods_by_context, recordings_.routers[router]);
-    if (idle_us > 0 || manifests.size() > 1) {
+    if (!is_repeated && (idle_us > 0 || manifests.size() > 1)) {
       find_or_add_gap(router, pb::Gap::NOT_RECORDING)
           .set_duration_us(std::max<int64_t>(idle_us, 0));
     }
@@ -198,7 +217,8 @@ class RecordingsReader {
     }
   }
 
-  std::optional<pb::Gap::Reason> find_exclusion(const DecodedManifest& decoded) const {
+  std::optional<pb::Gap::Reason> find_exclusion(const DecodedManifest& decoded,
+                                                bool is_repeated) const {
     for (const pb::BatchReference& batch : decoded.manifest.batches()) {
       ObjectId batch_id = decoded.id;
       batch_id.kind = ObjectKind::kBatch;
@@ -208,7 +228,7 @@ class RecordingsReader {
         return pb::Gap::MISSING_BATCH;
       }
     }
-    if (decoded.manifest.clock_error_us() > config_.timing.clock_error_us) {
+    if (is_repeated || decoded.manifest.clock_error_us() > config_.timing.clock_error_us) {
       return pb::Gap::CLOCK_ERROR;
     }
     if (decoded.manifest.hash_key_id() != hash_key_id_) return pb::Gap::HASH_KEY;

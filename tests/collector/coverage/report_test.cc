@@ -89,6 +89,20 @@ TEST_F(ReportTest, ExcludesAClockOutsideItsBound) {
   expect_gap(1, pb::Gap::CLOCK_ERROR);
 }
 
+TEST_F(ReportTest, ExcludesARouterThatRecordedAPeriodTwice) {
+  inputs.add_period(inputs.add_manifest(1), 1, 10, 11, {});
+  expect_gap(1, pb::Gap::CLOCK_ERROR);
+}
+
+TEST_F(ReportTest, ClaimsNothingForAnEpochThatAllRoutersRecordedTwice) {
+  inputs.manifests.merge(std::multimap(inputs.manifests));
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(get_min_coverage(summary), 0);
+  EXPECT_EQ(summary.expected_coverage(), 0);
+  EXPECT_EQ(summary.gaps_size(), 3);
+  for (const pb::Gap& gap : summary.gaps()) EXPECT_EQ(gap.reason(), pb::Gap::CLOCK_ERROR);
+}
+
 TEST_F(ReportTest, NeverAddsRangesOfDifferentHashKeys) {
   transit_manifest.set_hash_key_id(2);
   expect_gap(1, pb::Gap::HASH_KEY);
