@@ -59,6 +59,7 @@ struct EpochInputs {
     manifest.set_retained_share(1);
     manifest.set_hash_key_id(1);
     manifest.set_record_budget(100);
+    manifest.mutable_measurement();
     manifest.set_clock_error_us(timing.clock_error_us);
     return manifest;
   }

@@ -1,4 +1,5 @@
-// Writes small batches directly into a collector's data directory, which is far faster than uploads:
+// Writes small batches directly into a collector's data directory, which is far faster than
+// uploads:
 //   write_epochs DATA_DIRECTORY FIRST_EPOCH EPOCH_COUNT ROUTER_COUNT
 // Every address lies in 10.0.0.0/8.
 #include <random>
@@ -13,7 +14,9 @@ namespace {
 constexpr size_t kRecordsPerSmallBatch = 4;
 
 ObjectRecord make_small_batch(Epoch epoch, RouterId router, std::mt19937& random) {
-  const auto draw_address = [&] { return convert_to_address(4, 10 << 24 | random() >> 8).get_bytes(); };
+  const auto draw_address = [&] {
+    return convert_to_address(4, 10 << 24 | random() >> 8).get_bytes();
+  };
   const int64_t time_us = Timing().get_start_us(epoch) + kSecondUs;
   std::vector<FlowRecord> records(kRecordsPerSmallBatch);
   for (FlowRecord& record : records) {
@@ -22,7 +25,8 @@ ObjectRecord make_small_batch(Epoch epoch, RouterId router, std::mt19937& random
     record.parts[0] = {Counters{1, 40, time_us, time_us}};
   }
   std::string content = encode_batch({.epoch = epoch, .incarnation = 1, .router = router}, records);
-  const ObjectInfo info{{epoch, ObjectKind::kBatch, router, 1}, compute_checksum(content),
+  const ObjectInfo info{{epoch, ObjectKind::kBatch, router, 1},
+                        compute_checksum(content),
                         static_cast<uint32_t>(content.size())};
   return {info, SharedBytes(std::move(content))};
 }

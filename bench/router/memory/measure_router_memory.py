@@ -81,7 +81,7 @@ def measure_router(cluster: Cluster) -> None:
     sleep_until((first_epoch + EPOCH_COUNT) * EPOCH_SECONDS)
     for epoch in range(first_epoch, first_epoch + EPOCH_COUNT):
         wait_until(
-            lambda: fetch_report(epoch).get("record_count", 0) > 0.99 * RECORD_BUDGET,
+            lambda: int(fetch_report(epoch).get("record_count", 0)) > 0.99 * RECORD_BUDGET,
             f"full table in epoch {epoch}",
         )
     bpf_mib, mapped_mib = read_bpf_mib(cluster.router.pid)

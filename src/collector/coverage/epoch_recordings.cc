@@ -19,6 +19,7 @@ namespace {
 struct DecodedManifest {
   ObjectId id;
   pb::Manifest manifest;
+  bool has_measurement = false;
 };
 
 uint32_t get_context_key(const Context& context) {
@@ -31,6 +32,7 @@ using PeriodsByContext = std::map<uint32_t, std::vector<AssignedPeriod>>;
 DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object) {
   DecodedManifest decoded{object.id, parse_proto<pb::Manifest>(object.content.view())};
   pb::Manifest& manifest = decoded.manifest;
+  decoded.has_measurement = manifest.has_measurement();
   manifest.clear_measurement();
   const auto is_within_epoch = [&](const auto& period) {
     return timing.get_start_us(object.id.epoch) <= period.begin_us() &&
@@ -187,6 +189,7 @@ class RecordingsReader {
       idle_us -= measure_union_us(decoded.manifest.periods());
       const auto exclusion = find_exclusion(decoded, is_repeated);
       if (exclusion) find_or_add_gap(router, *exclusion);
+      if (!decoded.has_measurement) recordings_.routers[router].omits_discards = true;
       add_totals(router, decoded.manifest);
       add_drops(router, decoded.manifest, pb::Gap::CAPTURE_DROP);
       add_drops(router, decoded.manifest, pb::Gap::ADDRESS_REWRITE);

@@ -16,6 +16,7 @@ struct RouterRecording {
   bool is_active = false;  // By the configuration, or because it has a manifest.
   // Whether observed_hops has every context that carried a packet in the epoch.
   bool has_observed_all = false;
+  bool omits_discards = false;          // A manifest is from a release before 0.4.
   std::vector<uint32_t> observed_hops;  // Results of pack_hops.
   uint64_t record_count = 0;
   uint32_t record_budget = 0;

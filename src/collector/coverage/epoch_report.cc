@@ -107,7 +107,14 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   const std::set<RouterId> routers_without_batches = find_routers_without_batches(recordings_);
   const bool has_all_batches = routers_without_batches.empty();
   summary_.set_revision(has_all_batches ? compute_report_revision(snapshot) : snapshot.digest);
-  summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot));
+  const bool has_earlier_release =
+      std::ranges::any_of(recordings_.routers, &RouterRecording::omits_discards);
+  // Merge needs the routing history for the batches of an earlier release.
+  const bool awaits_history =
+      has_earlier_release && std::ranges::none_of(snapshot.objects, [](const StoredObject& object) {
+        return object.id.kind == ObjectKind::kRoutingHistory;
+      });
+  summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot) && !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);
   add_router_totals(recordings_, summary_);
   summary_.mutable_gaps()->Assign(recordings_.gaps.begin(), recordings_.gaps.end());
@@ -116,9 +123,16 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   const AuditSample sample(timing_, snapshot, config.router_count, routers_without_batches);
   add_measurements(snapshot, sample);
   evaluate_paths(sample);
+  // Routers discard packets while routes converge, and those of an earlier release do not say so.
+  const bool has_unseen_discards =
+      has_earlier_release && (!history->is_complete() || history->states.size() > 1);
+  for (RouterRecording& router : recordings_.routers) {
+    if (has_unseen_discards && router.omits_discards) router.has_observed_all = false;
+  }
   const NetworkBound bound = compute_network_bound(get_walk_inputs());
   summary_.set_unlisted_path_coverage(bound.coverage);
   add_network_gaps(bound, summary_);
+  if (has_unseen_discards) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
   const double min_coverage = get_min_coverage(summary_);
   CHECK_INVARIANT(min_coverage == 1 || (min_coverage >= 0 && summary_.gaps_size() > 0),
                   "epoch {} has min_coverage {} and {} gaps", snapshot.epoch, min_coverage,

@@ -137,6 +137,21 @@ TEST_F(ReportTest, IsFinalAndKeepsItsBoundWithoutARoutingHistory) {
   EXPECT_EQ(summary.gaps().at(0).reason(), pb::Gap::INCOMPLETE_HISTORY);
 }
 
+TEST_F(ReportTest, RouterOfAnEarlierReleaseBoundsNoUnlistedPathDuringALinkEvent) {
+  transit_manifest.clear_measurement();
+  inputs.add_link_event(kSecondUs, {0, 1, 1, false});
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(summary.min_listed_coverage(), 1);
+  EXPECT_EQ(summary.unlisted_path_coverage(), 0);
+  EXPECT_EQ(summary.gaps().rbegin()->reason(), pb::Gap::DISCARD);
+}
+
+TEST_F(ReportTest, EpochWithAnEarlierReleaseAwaitsItsRoutingHistory) {
+  transit_manifest.clear_measurement();
+  inputs.has_history = false;
+  EXPECT_FALSE(publish_summary().is_final());
+}
+
 TEST_F(ReportTest, ReportsTheUnownedRemainderOfDiscardedTraffic) {
   add_traffic({0, 1}, kDiscardHop);
   const pb::CoverageSummary summary = publish_summary();
