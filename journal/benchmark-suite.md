@@ -60,3 +60,14 @@ One run each, on a 32-core VM that other work overloaded. None had a violation.
 
 In the last run, reading the reports and checking one in three of 33 million flows per epoch took 171 s.
 The offline plans took about eight minutes more. The design target at full size has not been run.
+
+## The reporting set
+
+It ran once, at 667b807, with a seed that was drawn after the controller's last change. The results are
+in [docs/benchmark-suite.md](../docs/benchmark-suite.md#results). That build still had a flow table bug
+that gave about one flow in 1,000 an extra record.
+
+The 14 scenarios took 10 min 49 s and 207 CPU minutes. Their replay needed about 14 cores on average,
+and other work took about 10 more. The assumption that this average fits 32 cores was too simple: all
+5,300 routers close their epochs at the same moment, and the replay lagged by 3 to 18 s. Giving the
+runs different epoch boundaries should help, and has not been tried.

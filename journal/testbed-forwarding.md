@@ -38,13 +38,16 @@ no link events. Twelve million flows per epoch need 1.6 million packets per seco
 
 One run each, without demands, on a 32-core VM that other work overloaded. "Before" is the change of
 979c1df without any fix, in a partly unoptimized build. "After" is a release build of 4173e5c.
+44bb599 has the fixes with the former control loop, and 667b807 the final control loop.
 
 | Scenario | | Worst epoch's flows missing | Bytes missing | Given up by merge | `min_coverage` is 1 | Replay lag |
 |---|---|--:|--:|--:|--:|--:|
 | small-realistic | before | 1.63% | 3.06% | 1.90% | 0 of 6 | 0 |
 | | at 44bb599 | 0.08% | 0.20% | 0.20% | 5 of 6 | 0 |
+| | at 667b807 | 1.28% | 0.16% | 0.15% | 5 of 6 | 0 |
 | suvara-realistic | before | 1.81% | 2.04% | 0.46% | 0 of 6 | 7.7 s |
 | | after | 0.70% | 0.13% | 0.12% | 4 of 6 | 3.4 s |
+| | at 667b807 | 0.58% | 0.07% | 0.07% | 4 of 6 | 0.8 s |
 | rings-realistic | before | 13.3% | 10.3% | 0.53% | 0 of 6 | 14.5 s |
 | | after | 2.79% | 1.32% | 0.96% | 0 of 6 | 6.5 s |
 
@@ -58,6 +61,11 @@ At 44bb599, all 30 random fault scenarios passed the oracle, and the true flow c
 measured interval in 179 of 180 epochs. `bench/testbed/churn/run --epochs 50` gave a `min_coverage`
 of 1 in 50 of 50 epochs, both with the feed and without it. The simulation passed 400 basic seeds and
 60 each with storage faults and clock steps.
+
+At 667b807, 30 further fault scenarios passed, with 180 of 180 epochs in the interval, and
+`min_coverage` was 1 in 80 of 80 epochs with and without the feed. Apart from the re-entering share,
+`byte_coverage` was 0.7 points below the truth in the median of those 4 s epochs, and 3.15 at worst.
+The guard interval is 0.75% of such an epoch. On suvara-realistic it was 0.09 to 0.31 points below.
 
 ## Paths that are shortest at another time
 
