@@ -10,7 +10,7 @@ import subprocess
 import urllib.request
 
 import pytest
-from cluster_support import REPOSITORY
+from cluster_support import REPOSITORY, generate_scenario, start_cluster, wait_until
 
 RULES_PATH = REPOSITORY / "packaging/prometheus/alerts.yml"
 END_MINUTE = 65
@@ -83,14 +83,27 @@ def run_promtool(*arguments, input_text=None):
 
 
 @pytest.fixture(scope="module")
-def scrapes(cluster):
-    """The text of /metrics by instance name."""
+def scrapes(tmp_path_factory):
+    """The text of /metrics by instance name. Flow coverage is exported only during traffic."""
+    directory = tmp_path_factory.mktemp("metrics")
+    scenario_path = generate_scenario(directory, "--epochs=30", routers=4)
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    return {
-        name: opener.open(node["metrics_url"] + "/metrics", timeout=60).read().decode()
-        for name, node in cluster.description["nodes"].items()
-        if "metrics_url" in node
-    }
+    with start_cluster(scenario_path, directory / "run") as cluster:
+
+        def scrape_nodes():
+            texts = {
+                name: opener.open(node["metrics_url"] + "/metrics", timeout=60).read().decode()
+                for name, node in cluster.description["nodes"].items()
+                if "metrics_url" in node
+            }
+            is_measured = all(
+                f"coverage_{unit}_ratio" in texts[f"collector:{index}"]
+                for unit in ("flows", "bytes")
+                for index in range(3)
+            )
+            return is_measured and texts
+
+        return wait_until(scrape_nodes, poll_seconds=0.5)
 
 
 @pytest.fixture(scope="module")

@@ -26,9 +26,9 @@ def test_adding_a_router_renewing_certificates_and_replacing_a_collector_lose_no
         first_epoch = cluster.get_current_epoch()
         flows = cluster.send_flows(10_000)
         reports = cluster.wait_for_epochs(first_epoch, has_no_router_gap)
-        assert min(report["min_coverage"] for report in reports) < 1  # Router c is not deployed.
+        assert cluster.query_flows(reports) == flows  # Router c is not deployed, so it is external.
 
-        cluster.write_inputs(["a", "b", "c"])
+        cluster.write_inputs(["a", "b", "c"], [("a", "b"), ("b", "c")])
         cluster.run_init("--update", cluster.topology_option)
         cluster.run_init("--renew-certificates")
         for name in sorted(cluster.processes):  # The order of a rolling upgrade.
