@@ -127,3 +127,9 @@ recording at the ingress 9.6% to 10.1%. Extra records were 16% to 51%. With `--a
 - The surge epoch of suvara-realistic.toml misses about 0.3% in the model with either loop, now that repeats no longer shorten a delivery.
 - Regret is often negative, and that flatters the controller. The offline plan maximizes the worst path first, and the controller
   does not.
+
+## A gap in an idle network
+
+The objective returned a cost of 0 when no traffic was measured, and no solve was due before the first traffic.
+An edge router that was added while it was unreachable therefore got no ranges afterwards. The test of the
+procedure for adding a router found it. The worst path's term now applies without traffic too.

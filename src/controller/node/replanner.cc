@@ -188,7 +188,7 @@ bool Replanner::is_solve_due(const PlanRequest& request, double current_cost) co
   // Routers report at different times, and a rate needs two reports. A plan for the loads of only
   // some routers would have to be undone.
   const int64_t startup_us = 2 * get_report_interval_us(config_.timing);
-  if (!has_elapsed(request.now_us, traffic_start_us_.value_or(request.now_us), startup_us)) {
+  if (traffic_start_us_ && !has_elapsed(request.now_us, *traffic_start_us_, startup_us)) {
     return false;
   }
   return !is_converged_ || current_cost > least_cost_ + version_cost ||

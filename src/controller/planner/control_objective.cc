@@ -131,6 +131,8 @@ PlanEvaluation ControlObjective::evaluate_steady_epoch(const RangesByContext& ra
 PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) const {
   const SliceMasks masks = round_to_slices(ranges);
   PlanAssessment assessment{.evaluation = evaluate_steady_epoch(ranges, masks)};
+  assessment.cost = kWorstPathWeight * std::max(0.0, problem_.options.min_coverage_cap -
+                                                         assessment.evaluation.min_coverage);
   if (problem_.total_flow_count < 1) return assessment;
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
 
@@ -166,8 +168,6 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) co
   const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
   assessment.cost += weigh_epochs(remaining_shares_) * (planned_gap_share + unplanned_gap_share);
   if (unplanned_path_gap > 0) assessment.cost += kUncoveredWalkCost;
-  assessment.cost += kWorstPathWeight * std::max(0.0, problem_.options.min_coverage_cap -
-                                                          assessment.evaluation.min_coverage);
   return assessment;
 }
 

@@ -163,7 +163,8 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
 
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
-  if (++solve_count_ % kSolvesPerLevelTrial == 0 || levels || options_.allow_overlap) {
+  if (++solve_count_ % kSolvesPerLevelTrial == 0 || levels || options_.allow_overlap ||
+      problem.total_flow_count < 1) {
     selection.add_level_plans(levels, start_stage);
   }
   // In a surge every delay loses flows, so a level plan that removes most of the cost is not held
