@@ -24,3 +24,11 @@ separate cores. The third run of b0b926c exceeded its 70 s limit while the host 
 | Re-solve after a surge, median ms | 20, 19, 19 | 92, 91 |
 
 The former ingest headline of 4 times nfcapd left out the routers' encoding. With it the ratio is 1.4 to 1.7.
+
+Live capture with 16 forwarding cores and all flows owned, in three alternating runs of 8ad5df5 and 0da812d:
+
+| Measure | 0.3.0 | 0.4.0 |
+|---|--:|--:|
+| Forwarding rate against no capture | 0.40, 0.40, 0.38 | 0.89, 0.91, 0.92 |
+| Packets recorded | 98.6%, 99.0%, 98.3% | 99.85%, 99.98%, 100% |
+| Process ns per packet | 208, 181, 203 | 79, 77, 70 |

@@ -111,8 +111,9 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
       std::ranges::any_of(recordings_.routers, &RouterRecording::omits_discards);
   // Merge needs the routing history for the batches of an earlier release.
   const bool awaits_history =
-      has_earlier_release && std::ranges::none_of(snapshot.objects, [](const StoredObject& object) {
-        return object.id.kind == ObjectKind::kRoutingHistory;
+      has_earlier_release &&
+      std::ranges::none_of(snapshot.objects, [&](const StoredObject& object) {
+        return object.id.kind == ObjectKind::kRoutingHistory && object.id.epoch == snapshot.epoch;
       });
   summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot) && !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);

@@ -44,8 +44,8 @@ TEST(AddressListTest, ReadsEveryNotationOfOneNetwork) {
            "registry|ZZ|ipv4|203.0.113.0|256|20270108|assigned\n",
            "| Note | CIDR |\n|---|---|\n| bot #1 | 203.0.113.0/24 |\n",
            "note,prefix\n\"two\nlines\",203.0.113.0/24\nwithdrawn,\n",
-           "{\"cidr\":\"203.0.113.0/"
-           "24\",\"sblid\":\"SBL1\"}\n{\"type\":\"metadata\",\"size\":24}\n",
+           ("{\"cidr\":\"203.0.113.0/24\",\"sblid\":\"SBL1\"}\n"
+            "{\"type\":\"metadata\",\"size\":24}\n"),
            R"([{"start": "203.0.113.0", "end": "203.0.113.255"}])",
            "\uFEFF{\n\"prefixes\": [\"203.0.113.0/24\"]\n}",
        }) {
@@ -57,8 +57,8 @@ TEST(AddressListTest, ReadsEveryNotationOfOneAddress) {
   for (const char* text : {"::ffff:203.0.113.10", "::FFFF:cb00:710a", "203[.]0[.]113[.]10",
                            "203.0.113.10:443", "203.0.113.10\t5\n", "203.0.113.10 command server\n",
                            "203.0.113.10#seen\n", "source.ip,port\n203.0.113.10,31\n",
-                           "####\n\"first_seen_utc\",\"dst_ip\",\"dst_port\"\n\"2027-01-08 "
-                           "12:56:10\",\"203.0.113.10\",\"22\"\n"}) {
+                           ("####\n\"first_seen_utc\",\"dst_ip\",\"dst_port\"\n"
+                            "\"2027-01-08 12:56:10\",\"203.0.113.10\",\"22\"\n")}) {
     EXPECT_EQ(read_list(text), "203.0.113.10") << text;
   }
 }
