@@ -61,7 +61,7 @@ void TrafficMeter::count_packets(std::span<const ParsedPacket> packets, const Fl
       ports[packet.output_port].egress += count;
     }
     const bool is_interior =
-        static_cast<uint64_t>(packet.time_us - interior_start_us) < interior_us;
+        static_cast<uint64_t>(packet.time_us) - interior_start_us < interior_us;
     if (!is_interior) [[unlikely]] {
       count_boundary_packet(packet, context);
     }
