@@ -28,7 +28,8 @@ void reconcile_direction(std::span<TrafficEstimate> traffic, RouterId Context::*
   for (TrafficEstimate& entry : traffic) {
     const LinkRates& rates = links[pack_hops(entry.context.*outward, entry.context.router)];
     if (rates.inner_rate > 0 && rates.edge_rate > kMinEdgeShare * rates.outer_rate) {
-      entry.new_flow_rate *= rates.outer_rate / rates.inner_rate;
+      // An idle link's inner_rate decays toward 0, so outer_rate / inner_rate could overflow.
+      entry.new_flow_rate = entry.new_flow_rate / rates.inner_rate * rates.outer_rate;
     }
   }
 }

@@ -86,5 +86,13 @@ TEST(TableForecastTest, DividesEachEpochAtTheRelease) {
   EXPECT_NEAR(forecast.contexts[0].move_counts.open, 500, 1e-6);
 }
 
+TEST(AccessLinkTest, RatesStayFiniteWhenTrafficReturnsAfterALongIdleTime) {
+  std::vector<TrafficEstimate> traffic = {
+      {{kNoRouter, 0, 1}, 1000}, {{0, 1, 2}, 1e-320}, {{0, 1, 3}, 0}};
+  reconcile_access_links(traffic);
+  EXPECT_EQ(traffic[1].new_flow_rate, 1000);
+  EXPECT_EQ(traffic[2].new_flow_rate, 0);
+}
+
 }  // namespace
 }  // namespace flowstitch::controller
