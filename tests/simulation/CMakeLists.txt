@@ -11,3 +11,4 @@ target_link_libraries(simulate PRIVATE simulation)
 
 add_unit_test(simulation simulation_test.cc)
 target_link_libraries(simulation_test PRIVATE simulation)
+set_tests_properties(simulation PROPERTIES COST 1000)  # The longest test starts first.
