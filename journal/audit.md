@@ -1,62 +1,84 @@
-# Audits
+# Audit of release 0.4.0
 
-## Release 0.1.0
+## Problem
 
-journal/history-check.md has the evidence for each promise to clients, and journal/simulation.md the
-simulation's findings.
+Release 0.4.0 replaced the merge rules, the coverage bounds, the controller, live capture and retention at
+once. This audit was written separately from that code. [history-check.md](history-check.md#release-040) has its
+history checks and the upgrade. All runs shared one 32-core VM with other work, at load averages from 10 to over 2,000.
 
-| Check | Result |
+## Soak
+
+`tools/run_soak.py --output DIRECTORY` runs 16 routers with epochs of 2 s, a fault and a link change every other
+epoch, retention, and a client. A restart would hide a leak, so some nodes of each role are only paused and
+partitioned. The tool compares each resource's medians in the second and the last quarter.
+
+**No run has passed, and none lasted an hour.**
+
+| Commit | Minutes | Result |
+|---|--:|---|
+| `4173e5c` | 8 | The testbed could not replace a wiped etcd member within 60 s, for an unknown reason. The tool now kills members instead. |
+| `bc06d73` | 48 | 1,440 epochs and 720 faults. **All three controllers exited** in minute 47. |
+| `667b807` | 46 | One controller exited with the same error in minute 44. We stopped the run. |
+
+| Largest increase at `bc06d73` | Second quarter | Last quarter | Verdict |
+|---|--:|--:|---|
+| A collector's anonymous memory | 171 MB | 268 MB | **Grows** |
+| Its descriptors | 63 | 63 | Flat |
+| Its disk | 84 MB | 86 MB | Flat |
+| A collector's mappings | 343 | 334 | Flat |
+| A controller's anonymous memory | 5.5 MB | 6.5 MB | Flat |
+| A router's anonymous memory | 3.8 MB | 4.2 MB | Flat |
+| etcd's database | 1.0 MB | 1.4 MB | Flat |
+| etcd's anonymous memory | 56 MB | 63 MB | Just above the limit |
+| Report delay, as the testbed sees it | 0.43 s | 3.17 s | **Grows** |
+
+- **The controllers** each exited with `flow_count is -nan`, within 4 s of a link failure. By the code, the
+  rates of an unused access link decay to denormal numbers in about 360 epochs. When its traffic returns,
+  `reconcile_access_links` divides by them. No other test runs that many epochs. `2a90df1` fixes that division; no soak has run since.
+- **The collector's memory** also grew in the run at `667b807`, from 190 MB after six minutes to 258 MB after 30. The
+  cause is unknown. The request rate is not constant, as the next item explains, so it need not be a leak.
+- **The report delay** is an artifact. The testbed keeps polling every past epoch, and a deleted one took 14 ms.
+  In minute 35 at `667b807`, it measured 2.8 s, while a client that polled only the latest epoch measured 0.29 to 0.34 s.
+- 92 of 1,492 queries failed. One collector logged 87 times that retention had deleted a query's first epoch, as documented.
+
+## Changed tests
+
+The review covered the changed fault tests, oracle checks and simulation checkers since `95260ff`. The retention
+tests and the oracle are as strict as before, or follow an intended change. These were looser:
+
+| Change | Outcome |
 |---|---|
-| Minimal Debian 12 root file system, ordinary user with sudo, no other files | `scripts/package` installed its packages and built. `scripts/demo` took 23 to 27 s on two cores. The installed package ran `generate` and `testbed` outside the checkout. |
-| 13 invalid invocations: missing, binary and endless files, and wrong options | Each gave status 2 and named the cause. |
-| 30 random fault scenarios at `2020c73` | No violation by the oracle or the independent checker. In nine, a report understated coverage by more than 1% beyond the down routers' records; the most was 19%. |
-| cpp-httplib 0.11 | It buffers request headers without limit before the token is checked. The API now cuts a connection at 64 KiB. The optional metrics listener has no such limit. |
-| Retention with several shards | A query could lack a deleted shard's flows and claim full coverage. Fixed for queries and billing. |
-| ASan and UBSan | All unit and simulation tests pass. |
-| TSan, on a cluster with faults and in the query and billing tests | One report, on a static object inside the uninstrumented cpp-httplib library. It is probably that object's one-time initialization, whose guard TSan cannot see. |
-| TSan, unit tests of the threaded modules | `net`, `api`, `merge`, `coverage` and `billing` pass. `query` was stopped unfinished after 100 s. |
-| clang-tidy 14 | It cannot parse GCC 12's ranges library, so CI uses version 16. |
+| The simulation excused any object that one replica had synced while its clock was ahead, and any retention boundary in the future. | Narrowed in `daa08eb` |
+| New random draws made the six regression seeds replay other schedules. | The test was deleted. |
+| A test that a new leader moves few flows, and the steady shared scenario, were removed. | Restored in `4734886` |
+| The random merge and planner tests halved their seeds. | The merge test has 80 again. |
+| A new churn test's limit rose from 1% to 5% after it failed. | It is now an expected failure between the two. |
 
-### Not done then
+## Simulation
 
-- The systemd units never ran under systemd. The procedures of docs/deployment.md ran as plain processes,
-  and the rolling upgrade restarted the same build.
-- The code was not read against the documentation of OpenSSL, eBPF and IPFIX line by line. IPFIX was
-  checked against nfcapd, and etcd against a real cluster.
-- The nine understatements were not examined one by one. Coverage takes the least value over the epoch,
-  which is loose when ranges move away from a table that has overflowed.
+| Profile | Seeds at `b0b926c` | Failures |
+|---|--:|---|
+| `basic` | 27,500 | None |
+| `storage` | 27,250 | 11544 counts one packet twice. 13282 leaves 0.002% unassigned after the faults. |
+| `clock-steps` | 27,000 | 12912, 13290 and 19589 acknowledge a version with one copy. 3338, 7562 and 12836 hide an epoch that wrong clocks dated in the past. 5137 omits a saved batch after a backward step, two size limits and an old disk. |
 
-## Release 0.2.0
+These nine seeds are open. An earlier run of 3,000 `clock-steps` seeds at `9387b1c` had three failures, of which two were traced:
 
-[library-audit.md](library-audit.md) has the reading against library documentation,
-[design-review.md](design-review.md) the design review, and [understatement.md](understatement.md) the understatements.
+- Seed 2943 counted a packet twice, which looked like a fault of merge. But the simulator had given the last three hops of
+  a looping packet 1.5 path delays, against the assumptions. `49c1a31` corrects that. Seed 11544 also follows link
+  changes, but has not been traced.
+- In seed 2660, a collector saved a version again in an epoch that both peers had deleted, and took that for a
+  quorum. The peers had copies 0.4 s later.
 
-| Check | Result |
-|---|---|
-| 100,000 simulation seeds | All passed, before the three fixes below. |
-| ASan and UBSan | The new scalar parser read four bytes beyond a capture that ends with its IPv4 header. Fixed. |
-| History check, upgrade from 0.1.0 | Equal revisions had different rows, and bills were not recomputed. The rules' version is now part of both. A collector that still runs 0.1.0 serves the new bills beside its old rows. |
-| History check, skewed clocks | A published report became 404 on another replica. Requests now wait out the clock error. |
-| History check, retention | The oldest epoch's counters rise when its predecessor is deleted. Not fixed. Keeping one more epoch than answers show would fix it. |
+## Limits that remain wrong results under default settings
 
-The history check found the last three only with a path delay of 150 ms. The testbed's default of 0 turns off the
-merge rule for mixed routes, and halves the missing bytes of `small-churn.toml` (0.047% against 0.112%).
+The documents now state each of these.
 
-TSan and the clean root file system were not repeated, and the Suvara-scale history check preceded the fixes.
+- A sender that alternates its TTLs lowers its flows' bytes and its prefix bill. Release 0.3.0 counted them in full.
+- Address translation at a transit router can count a packet under two keys.
+- Records that all clocks dated in the future are added to that epoch when it arrives.
+- A small loss on a link can leave flows missing although the bound is 1.
+- While routers of two releases mix, epochs held as little as 58% of a prefix's bytes.
+- A power loss can make the export repeat part of an epoch.
 
-## Release 0.3.0
-
-[history-check.md](history-check.md) has the 19 runs of the history check, and [operator-trials.md](operator-trials.md)
-the trials of the units, alerts and export. The checks below ran on `f8f28fb`, or later.
-
-| Check | Result |
-|---|---|
-| Retention | An epoch is now served only while its predecessor is retained. The first version still protected two epochs, so the shortest retention saved no billing totals; review caught it. |
-| 100,000 simulation seeds | All passed. |
-| 30 random fault scenarios | No violation by the oracle or the independent checker. Eleven [understate](understatement.md). |
-| TSan, unit tests of the eight threaded modules | No report. |
-| TSan, a cluster with faults | Two kinds of report, both in uninstrumented libraries. One is cpp-httplib's static object, as before. The other matches OpenSSL's cache of certificate extensions, which its source guards with an acquire load that TSan cannot see. |
-| Minimal Debian 12 root file system, ordinary user with sudo | `scripts/demo` took 27 s after the build. Four browser tests failed, because Chromium had no sandbox without user namespaces. They pass with `chromium-sandbox`, now a test package. |
-| Missing, binary, empty and 5 GB files for 15 command arguments | Each gave status 2 and named the cause. |
-| 56 resaved forms of a links file | No harmless form changed the result. |
-| Timing against 0.2.0 | An address search takes 1 to 5 CPU ms more, of about 32. Its profile is flat, and the cause was not found. |
+Packets from outside with the addresses of two tunnel endpoints went unrecorded without a gap; `36c52f7` fixes that.

@@ -40,7 +40,11 @@ every collector. "Earlier" below means that one operation ended before the other
 | Coverage is published within 30 s | `report_times` | The first report arrives between 0 and 30 s after the epoch's end. |
 | A report never claims what is not held | `claimed_records` | Later queries return at least the reported records. |
 | | `claimed_coverage`* | Later searches lack no flow of a path with coverage 1, and at most six standard deviations more than partial coverage allows. Likewise for an answer's own summary. |
-| Every path is reported | `listed_paths`* | With a complete history, every true path is listed. |
+| Every shortest path is reported | `listed_paths`* | With a complete history, each one is listed. `claimed_coverage` holds detours, loops, discards and re-entries to `unlisted_path_coverage`. |
+| The measured interval contains the truth | `measured_flows` | No interval lies above the true coverage, and those after recovery contain it, except as often as chance explains. |
+| `byte_coverage` is a lower bound | `measured_bytes` | No report, search or bill states more than its round's rows hold. |
+| A crashed router keeps its open epoch | `resumed_epochs` | Its manifest arrives. With the truth, every missing flow overlaps the outage. |
+| A revoked key or token stops working | `tokens`, `refusals`, `gaps` | A read-only token never writes, and gets 401 after its revocation. A revoked node is treated as partitioned. |
 | A faulty router is an explicit gap | `gaps` | Every revision lists each router that was down, paused or is still cut off. |
 | Bills are the merged flows' bytes | `billing` | In a stable round, billed bytes equal queried bytes, unless the row declares a missing epoch before recovery. |
 | Retention changes no counter | `final_rows` | Final answers that follow the last batch of their epoch and its predecessor are equal, whatever their revisions. |
@@ -53,9 +57,11 @@ every collector. "Earlier" below means that one operation ended before the other
 With a retention limit, an answer is exempt from the other checks only if it claims no coverage and no
 record, and its epoch is older than the limit. `/v1/epochs` states no coverage, so it may count fewer
 records of such an epoch. An answer that claims anything must thus hold every earlier row. The oracle
-cannot check a run with deletions, so these runs have no truth.
+cannot check a run with deletions, so a second run of the scenario supplies the truth.
 
-`tests/tools/test_history_check.py` corrupts a consistent history in 50 ways, at least one per check.
+A collector whose clock is stepped may misjudge which epochs have ended or are final. All other checks apply to it.
+
+`tests/tools/test_history_check.py` corrupts a consistent history in 60 ways, at least one per check.
 The tool prints each check's number of comparisons, which shows what a run did not exercise.
 
 Row comparisons cover one prefix, with about 800 flows per epoch outside surges. The truth is the
@@ -70,7 +76,7 @@ Paths are relative to `tests/`.
 | Promise | Evidence |
 |---|---|
 | Released ranges are recorded until the epoch ends or the table fills; erased records are not claimed | `router/router_test.cc`. Indirectly, `claimed_coverage` in `release`; no client can observe an erasure. |
-| A packet on a mix of old and new routes counts once | `history/history_test.cc`, `merge/random_merge_test.cc`, the convergence benchmark. **None from the testbed**, whose routes change at once. |
+| A packet on a mix of old and new routes counts once | `history/history_test.cc`, `merge/random_merge_test.cc`, the convergence benchmark, and `true_counters` in the scenario `loops` |
 | The batch encoder preserves every record | `batch/batch_test.cc`; `saved_batches`, `true_counters` and `claimed_coverage` |
 | The shortest retention applies; a deleted epoch is uncovered, stays deleted, and keeps its bill | `collector/replication_test.cc`, `api/routes_test.cc`, `billing/billing_test.cc`, `cluster/test_shard_retention.py`, `cluster/test_collector_faults.py`, `merge/merge_service_test.cc` |
 | Totals are saved within four epochs without a request | **No automated test**; only the trial of finding 6. The clients' own requests save totals, so the history cannot show it. |
@@ -82,7 +88,7 @@ Paths are relative to `tests/`.
 | Recording and reporting need no leader; a share moves only after a fence | The scenarios `no-leader` and `fence` |
 | Draining and key rotation miss no flow | `cluster/test_controller.py` |
 | Adding a router, renewing certificates and replacing a collector lose nothing | `cluster/test_operations.py` |
-| A rolling upgrade keeps answers right | `cluster/test_stored_release.py` for stored data. **No automated test mixes releases**; see finding 3. |
+| A rolling upgrade keeps answers right | `cluster/test_stored_release.py` for stored data; `tools/check_live_history` mixes releases |
 | A clock beyond its bound lowers the claim | `cluster/test_scenarios.py` |
 | The packet path does not allocate; refused flows are counted within 2%, their packets exactly | `router/sampler_test.cc`, the oracle. Resident memory has only benchmarks. |
 | Plans are disjoint on every path and within budgets | `planner/planner_test.cc`; `single_owner` |
@@ -99,14 +105,17 @@ Paths are relative to `tests/`.
 
 ```sh
 scenarios=tools/history_check/scenarios
-for name in wipes fence feed surge no-leader release ring; do
+for name in wipes fence feed surge no-leader release ring loops crashes new-shard revocation; do
   tools/check_history.py --scenario $scenarios/$name.toml --output /tmp/history/$name --dump
 done
 tools/check_history.py --scenario $scenarios/shards.toml --output /tmp/history/shards --dump --shards=2
-for limit in days=0.00014 bytes=600000 bytes=1; do
+for limit in days=0.00014 bytes=900000 bytes=1; do
   tools/check_history.py --scenario $scenarios/retention.toml --output /tmp/history/$limit \
-    --no-check --collector-option=--retention-$limit
+    --dump --no-check --collector-option=--retention-$limit
 done
+tools/check_history.py --scenario $scenarios/clock-steps.toml --output /tmp/history/clocks --dump --no-check
+tools/check_live_history --output /tmp/history/live    # FRR and live capture; needs root
+tools/check_live_history --output /tmp/history/upgrade --upgrade-from OLD_PROGRAM
 tools/check_history.py --output /tmp/history/feed    # checks a recorded history again
 ```
 
@@ -299,6 +308,48 @@ One request for a report waited 22 s on the paused collector; the next slowest t
 | 4 | Partitioned 0.2 s before, for 25 s | 1.25 s | 3.43 s | 0.24% |
 | 5 | No quorum: one killed 0.25 s after, for 6 s; another paused 0.4 s after, for 8 s | 8.56 s | 10.50 s | 0.37% |
 | 6 | | 1.52 s | 2.51 s | 0 |
+
+## Release 0.4.0
+
+The replay ring's layout changed, so the upgrade runs on three FRR routers with live capture, while a link flaps
+every 6.5 s on average. It also runs 21 commands from the documents of 0.3.0 before and after, with both clients.
+Clock steps take effect at a restart; only the simulation steps a running node's clock.
+
+| Commit | Runs | Result |
+|---|---|---|
+| `4173e5c` | Six small runs | Findings 9 to 11 |
+| `bc06d73` | `suvara-realistic` with faults on every role and three revocations | Passed, with 22,882 requests |
+| | Two upgrades from 0.3.0 | Findings 13 and 14 |
+| `b0b926c` | The Suvara run with another seed | Passed, with 20,432 requests. The worst epoch missed 1.03%, and the slowest report took 7.2 s while the replay lagged by 6.5 s. |
+| | 17 small runs, and FRR under faults | Finding 12 in retention on two shards; the others passed |
+| | Two upgrades | Findings 13 and 14 again |
+| `3fcb301` | 17 small runs, and FRR under faults | Passed |
+| | Two upgrades | Only finding 13, in 5 of 110 epochs |
+| `2a90df1` | 13 small runs, without clock steps, size limits or retention on two shards | Passed |
+
+No run lost a saved record or overcounted a flow, and no upgrade changed the bytes of an epoch that 0.3.0 had completed.
+
+9. **A bill that overlapped a registration had missing epochs** for every idle customer, because its totals were newer
+   than its registry. Fixed in `39d1d1d`, as are the next two.
+10. **An epoch in which every router restarted was billed as 0 for 30 s.**
+11. **A collector whose clock was two hours behind answered with empty bills.**
+12. **A deleted epoch became missing for idle customers, permanently.** No bytes changed. Probably two concurrent
+    backdated registrations changed their order after the epoch's last totals were computed. **Open**; it occurred in
+    two of the three runs after `39d1d1d`.
+13. **Upgraded collectors claimed coverage 1 although routers of 0.3.0 had discarded flows.** Since `b0b926c`, such an
+    epoch has the bound 0 if it has a link event. **The claim remains wrong if the feed misses the event**, as it did for
+    97 s in one run. The cause in the last two runs is presumed to be the same. Release 0.3.0 overstates such epochs too.
+14. **Rows and bills of those routers rose after their epoch was final**, when the routing history arrived. The first
+    fix mistook an earlier epoch's history for this one's. `3fcb301` has the second.
+
+These checks were relaxed because they demanded more than the documents promise. The author of the check made these changes.
+
+- `ingress_routers` may change until the epoch's routing history arrives.
+- During an upgrade, an old collector may lag behind a new one in publishing or billing an epoch, and its own
+  `min_coverage` is not checked. Coverage figures and rates may differ between the releases.
+
+`equal_revisions` also failed on `byte_coverage` and `is_final`, which the documents then allowed to change within a
+revision. The revision now includes both, so the check stayed as it was.
 
 ## Mistakes in the check itself
 

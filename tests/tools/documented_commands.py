@@ -31,8 +31,8 @@ DATA_COMMANDS = [
     "billing {period} --customer sample --intervals --format csv",
     "coverage --epoch {epoch} --format json",
 ]
-# Release 0.4.0 changed the definition of these: rates of partial intervals, and coverage weights.
-REDEFINED_SUFFIXES = ("_bps", "expected_coverage", "revision")
+# Release 0.4.0 redefined the rates of partial intervals, and the coverage figures and their causes.
+REDEFINED_SUFFIXES = ("_bps", "_coverage", "gaps", "paths", "is_final", "revision")
 
 
 def run_commands(program, cluster, epochs, port):
@@ -71,5 +71,6 @@ def list_differences(expected_results, results):
             ]
             for name in tables[0][0]:
                 before, after = (sorted(str(row.get(name)) for row in rows) for rows in tables)
-                if before != after and not name.endswith(REDEFINED_SUFFIXES):
+                may_change = name.endswith(REDEFINED_SUFFIXES) and name in tables[1][0]
+                if before != after and not may_change:
                     yield f"`{command}` changed {name} from {before[:3]} to {after[:3]}"
