@@ -325,7 +325,7 @@ Clock steps take effect at a restart; only the simulation steps a running node's
 | | Two upgrades | Findings 13 and 14 again |
 | `3fcb301` | 17 small runs, and FRR under faults | Passed |
 | | Two upgrades | Only finding 13, in 5 of 110 epochs |
-| `2a90df1` | 13 small runs, without clock steps, size limits or retention on two shards | Passed |
+| `2a90df1` | 14 small runs, without clock steps or size limits | Passed |
 
 No run lost a saved record or overcounted a flow, and no upgrade changed the bytes of an epoch that 0.3.0 had completed.
 
@@ -335,7 +335,7 @@ No run lost a saved record or overcounted a flow, and no upgrade changed the byt
 11. **A collector whose clock was two hours behind answered with empty bills.**
 12. **A deleted epoch became missing for idle customers, permanently.** No bytes changed. Probably two concurrent
     backdated registrations changed their order after the epoch's last totals were computed. **Open**; it occurred in
-    two of the three runs after `39d1d1d`.
+    two of the four runs after `39d1d1d`.
 13. **Upgraded collectors claimed coverage 1 although routers of 0.3.0 had discarded flows.** Since `b0b926c`, such an
     epoch has the bound 0 if it has a link event. **The claim remains wrong if the feed misses the event**, as it did for
     97 s in one run. The cause in the last two runs is presumed to be the same. Release 0.3.0 overstates such epochs too.
