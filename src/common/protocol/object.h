@@ -18,6 +18,7 @@ enum class ObjectKind : uint8_t {
   kFence = 5,           // Controller.
   kCustomer = 6,        // Collector.
   kBillingTotals = 7,   // Collector.
+  kMisdatedList = 8,    // Collector.
 };
 
 // Lower epoch numbers are not periods of time but partitions that are exempt from retention:
