@@ -21,3 +21,16 @@ flows, so their counts add up.
 
 In a testbed run with 8,367 matching flows, of which 1,013 were sampled, the four shares had intervals
 of 6 to 9 points in width.
+
+## A transit router named as the ingress
+
+The cluster test failed once, with a core router among the ingress routers. The first version took the
+previous hop of a flow's first observation as its ingress. That is right if that router was down or sent
+the packet itself, and wrong in two other cases:
+
+- The packet passed the earlier routers just before an epoch boundary, so they list it in the previous epoch.
+- The earlier routers' buffers were full, so they list fewer flows than a quiet egress. An attack causes exactly this,
+  and the traffic matrix had the same error at both ends of a path.
+
+A flow now counts for an end only if the lists prove that end, with the weight of the lists that the proof needs.
+The coverage estimate keeps the larger sample, because it needs no end.

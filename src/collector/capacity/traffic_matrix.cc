@@ -17,10 +17,10 @@ void TrafficMatrix::add_epoch(Epoch epoch, std::span<const AuditFlow> flows,
     if (flow.is_from_router || std::max(flow.ingress, flow.egress) >= routers.size()) continue;
     flow_count_ += flow.weight;
     // Part of the path of any other flow may lie in the next epoch, so its egress is unknown.
-    if (!flow.is_interior) continue;
-    interior_flow_count_ += flow.weight;
+    if (!flow.is_interior || flow.pair_weight == 0) continue;
+    interior_flow_count_ += flow.pair_weight;
     PairSum& sum = sums_[{flow.ingress, flow.egress}];
-    sum.flow_count += flow.weight;
+    sum.flow_count += flow.pair_weight;
     ++sum.sample_count;
   }
 }

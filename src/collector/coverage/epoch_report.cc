@@ -193,7 +193,7 @@ void EpochReport::evaluate_paths(const AuditSample& sample) {
   run_tasks(totals.size(), {thread_count_}, [&](size_t index, size_t /*thread_index*/) {
     std::vector<double> pair_weights(egresses_.size(), min_weight);
     for (const AuditFlow* flow : flows_by_egress[edge_routers[index]]) {
-      pair_weights[flow->ingress] += flow->weight;
+      pair_weights[flow->ingress] += flow->pair_weight;
     }
     totals[index] = evaluate_egress(edge_routers[index], pair_weights);
   });

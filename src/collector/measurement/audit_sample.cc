@@ -25,6 +25,11 @@ struct Observation {
   bool is_interior = false;
 };
 
+struct PathEnd {
+  RouterId router = kNoRouter;
+  double weight = 0;  // The inverse of the probability that the lists show this end, or 0.
+};
+
 using Observations = std::span<const Observation>;  // Those of one flow.
 using RouterManifests = std::vector<std::pair<RouterId, pb::MeasuredManifest>>;
 
@@ -138,14 +143,21 @@ class AuditSample::Builder {
       }
     }
     const Observation& first_hop = find_first_hop(observations);
-    const Context& last_hop = find_last_hop(observations).context;
+    const Observation& last_hop = find_last_hop(observations);
+    const bool has_interior_packet = interior_level != kNoLevel;
+    const PathEnd ingress =
+        find_path_end(first_hop, first_hop.context.previous, has_interior_packet);
+    const PathEnd egress = find_path_end(last_hop, last_hop.context.next, has_interior_packet);
     AuditFlow flow{
         .fingerprint = first_hop.fingerprint,
         .weight = std::exp2(min_level),
-        .ingress = find_endpoint(first_hop.context.router, first_hop.context.previous),
-        .egress = find_endpoint(last_hop.router, last_hop.next),
+        .ingress = ingress.router,
+        .egress = egress.router,
+        .ingress_weight = ingress.weight,
+        .pair_weight =
+            ingress.weight > 0 && egress.weight > 0 ? std::max(ingress.weight, egress.weight) : 0,
         .ingress_port = first_hop.input_port,
-        .is_discarded = last_hop.next == kDiscardHop,
+        .is_discarded = last_hop.context.next == kDiscardHop,
         .is_interior = interior_level == min_level,
         .is_recorded = std::ranges::binary_search(record_fingerprints_, first_hop.fingerprint)};
     flow.is_from_router = is_complete_[flow.ingress] && is_unseen_by(flow.ingress, observations);
@@ -159,8 +171,17 @@ class AuditSample::Builder {
     }
   }
 
-  RouterId find_endpoint(RouterId router, RouterId adjacent_hop) const {
-    return adjacent_hop < min_levels_.size() ? adjacent_hop : router;
+  // `outermost` is a flow's first or last observation. An adjacent router that lacks the flow is
+  // the end of the path only if it would have listed a flow that it forwarded.
+  PathEnd find_path_end(const Observation& outermost, RouterId adjacent_hop,
+                        bool has_interior_packet) const {
+    if (adjacent_hop >= min_levels_.size()) {
+      return {outermost.context.router, std::exp2(outermost.min_level)};
+    }
+    const uint8_t min_level = std::max(outermost.min_level, min_levels_[adjacent_hop]);
+    const bool is_known =
+        outermost.level >= min_level && (has_interior_packet || !is_complete_[adjacent_hop]);
+    return {adjacent_hop, is_known ? std::exp2(min_level) : 0};
   }
 
   bool has_unread_manifest(const Context& context) const {

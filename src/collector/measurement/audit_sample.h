@@ -23,6 +23,10 @@ struct AuditFlow {
   // behind it.
   RouterId ingress = kNoRouter;
   RouterId egress = kNoRouter;
+  // The weights for estimates by `ingress`, and by both ends. They are 0 if such an end is only a
+  // guess, because its router had a smaller sample or may have seen the flow in an adjacent epoch.
+  double ingress_weight = 0;
+  double pair_weight = 0;
   uint32_t ingress_port = 0;  // For AuditSample::get_port_name.
   bool is_discarded = false;  // `egress` discarded it, and no router delivered it.
   bool is_interior = false;   // It was seen more than a guard interval from both epoch boundaries.

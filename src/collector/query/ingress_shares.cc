@@ -70,13 +70,14 @@ class IngressCounter {
     read_fingerprints(reader, rows, fingerprints);
     std::vector<const AuditFlow*> flows;
     for (const uint64_t fingerprint : std::span(fingerprints).first(rows.size())) {
-      if (const AuditFlow* flow = sample->find_flow(fingerprint)) flows.push_back(flow);
+      const AuditFlow* flow = sample->find_flow(fingerprint);
+      if (flow && flow->ingress_weight > 0) flows.push_back(flow);
     }
     const std::lock_guard lock(mutex_);
     counts_.matching_flow_count += rows.size();
     for (const AuditFlow* flow : flows) {
       counts_.estimates[{flow->ingress, sample->get_port_name(flow->ingress_port)}].add_estimate(
-          {1, flow->weight, compute_added_variance(*flow)});
+          {1, flow->ingress_weight, compute_added_variance(*flow)});
     }
   }
 
@@ -94,7 +95,7 @@ class IngressCounter {
     const bool is_tracked =
         row_counts_.size() < kMaxTrackedFlowCount || row_counts_.contains(flow.fingerprint);
     const double earlier_row_count = is_tracked ? row_counts_[flow.fingerprint]++ : 0;
-    return (2 * earlier_row_count + 1) * flow.weight * (flow.weight - 1);
+    return (2 * earlier_row_count + 1) * flow.ingress_weight * (flow.ingress_weight - 1);
   }
 
   SampleCache samples_;

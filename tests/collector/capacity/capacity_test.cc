@@ -37,8 +37,8 @@ TEST(TrafficMatrixTest, AveragesWeightsOverCountedTimeAndListsIdleEdgeRouters) {
                                           {.name = "core", .is_edge = false},
                                           {.name = "retired", .retired_epoch = 1}}};
   const std::vector<AuditFlow> flows{
-      {.weight = 256, .ingress = 0, .egress = 1, .is_interior = true},
-      {.weight = 256, .ingress = 0, .egress = 1, .is_interior = true},
+      {.weight = 256, .ingress = 0, .egress = 1, .pair_weight = 256, .is_interior = true},
+      {.weight = 256, .ingress = 0, .egress = 1, .pair_weight = 256, .is_interior = true},
       {.weight = 256, .ingress = 0, .egress = 3},
       {.ingress = 3, .egress = 1, .is_from_router = true}};
   TrafficMatrix matrix(deployment);

@@ -83,6 +83,37 @@ TEST(AuditSample, AFullBufferThinsOnlyTheFlowsThatNoOtherRouterSamples) {
   EXPECT_TRUE(sample.get_lost_flow_counts().empty());
 }
 
+TEST(AuditSample, FullBuffersUpstreamDoNotMakeATransitRouterTheIngress) {
+  constexpr size_t kSurgeFlowCount = 2 * router::AuditBuffer::kCapacity;
+  constexpr size_t kTransitFlowCount = 4000;
+  MeasuredNetwork network(kSampledRouterCount, 0);
+  network.add_flows(kSurgeFlowCount, {.path = {0, 1, 3}});
+  network.add_flows(kTransitFlowCount, {.path = {0, 1, 2}});
+  network.add_flows(1000, {.path = {2, 1, 0}});
+  const AuditSample sample = read_sample(network.make_inputs());
+  std::array<double, kSampledRouterCount> ingress_counts{};
+  std::array<double, kSampledRouterCount> egress_counts{};
+  for (const AuditFlow& flow : sample.get_flows()) {
+    ingress_counts.at(flow.ingress) += flow.ingress_weight;
+    egress_counts.at(flow.egress) += flow.pair_weight;
+  }
+  EXPECT_NEAR(ingress_counts[0], kSurgeFlowCount + kTransitFlowCount, 1000);
+  EXPECT_EQ(ingress_counts[1], 0);
+  EXPECT_EQ(ingress_counts[2], 1000);
+  EXPECT_EQ(egress_counts[1], 0);
+  EXPECT_NEAR(egress_counts[2], kTransitFlowCount, 500);
+}
+
+TEST(AuditSample, AFlowThatEnteredInThePreviousEpochHasNoKnownIngress) {
+  MeasuredNetwork network(kSampledRouterCount, 0);
+  const uint64_t fingerprint = network.add_flows(1, {.path = {0, 1, 2}, .offset_us = 5});
+  EpochInputs inputs = MeasuredNetwork(kSampledRouterCount, 0).make_inputs();
+  inputs.manifests.find(2)->second = network.make_inputs().manifests.find(2)->second;
+  const AuditSample sample = read_sample(inputs);
+  EXPECT_EQ(sample.find_flow(fingerprint)->ingress_weight, 0);
+  EXPECT_EQ(sample.find_flow(fingerprint)->pair_weight, 0);
+}
+
 TEST(AuditSample, IgnoresManifestsWithoutAConsistentMeasurement) {
   MeasuredNetwork network(kSampledRouterCount, 0);
   for (const RouterId router : {0, 1, 2, 3}) network.add_flows(1, {.path = {router}});
