@@ -4,6 +4,9 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
+#include <filesystem>
+
+#include "common/base/boot_id.h"
 #include "common/base/file.h"
 #include "common/batch/byte_io.h"
 
@@ -18,6 +21,25 @@ struct Entry {
 
 uint64_t hash_key(const FlowKey& key) { return XXH3_64bits(&key, sizeof key); }
 
+struct ReservationHeader {
+  uint64_t boot_id_hash = 0;
+  uint64_t synced_log_size = 0;  // The reserved entries follow these bytes of the log.
+};
+
+uint64_t hash_boot_id() {
+  const std::string boot_id = read_boot_id();
+  return XXH3_64bits(boot_id.data(), boot_id.size());
+}
+
+std::string encode_entries(std::span<const FlowRow> rows) {
+  std::string entries;
+  entries.reserve(rows.size() * sizeof(Entry));
+  for (const FlowRow& row : rows) {
+    append_value(Entry{hash_key(row.key), row.counters.packets, row.counters.bytes}, entries);
+  }
+  return entries;
+}
+
 }  // namespace
 
 struct ExportLog::Index {
@@ -26,9 +48,11 @@ struct ExportLog::Index {
 
 ExportLog::ExportLog(const std::string& path)
     : path_(path),
+      reservation_path_(path + ".reserved"),
       descriptor_(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)),
       index_(std::make_unique<Index>()) {
   check_result(descriptor_.get() >= 0);
+  recover_reservation();
   const std::string content = read_file(path, SIZE_MAX);
   const size_t entry_count = content.size() / sizeof(Entry);  // Ignores a torn last entry.
   size_ = static_cast<off_t>(entry_count * sizeof(Entry));
@@ -59,12 +83,34 @@ std::vector<FlowRow> ExportLog::subtract_exported(std::span<const FlowRow> rows)
   return remainders;
 }
 
-void ExportLog::append_rows(std::span<const FlowRow> rows) {
-  std::string entries;
-  entries.reserve(rows.size() * sizeof(Entry));
-  for (const FlowRow& row : rows) {
-    append_value(Entry{hash_key(row.key), row.counters.packets, row.counters.bytes}, entries);
+// Within one boot, the page cache has kept every entry of the log, even those of a killed process.
+void ExportLog::recover_reservation() {
+  if (!std::filesystem::exists(reservation_path_)) return;
+  const std::string content = read_file(reservation_path_);
+  if (content.size() < sizeof(ReservationHeader)) throw Error("{} is truncated", reservation_path_);
+  const auto header = load_value<ReservationHeader>(content.data(), 0);
+  if (header.boot_id_hash != hash_boot_id()) {
+    size_ = static_cast<off_t>(header.synced_log_size);
+    write_entries(std::string_view(content).substr(sizeof header));
   }
+  release_reservation();
+}
+
+void ExportLog::reserve_rows(std::span<const FlowRow> rows) {
+  sync_file();
+  std::string header;
+  append_value(ReservationHeader{hash_boot_id(), static_cast<uint64_t>(size_)}, header);
+  write_file(reservation_path_, header + encode_entries(rows), 0600);
+}
+
+void ExportLog::release_reservation() {
+  sync_file();
+  std::filesystem::remove(reservation_path_);
+}
+
+void ExportLog::append_rows(std::span<const FlowRow> rows) { write_entries(encode_entries(rows)); }
+
+void ExportLog::write_entries(std::string_view entries) {
   size_before_append_ = size_;
   size_ += std::ssize(entries);
   errno = ENOSPC;  // The cause of a short write, which sets no error number.

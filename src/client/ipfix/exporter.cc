@@ -8,6 +8,8 @@ namespace {
 
 // A collector that restarts cannot decode records until it has the templates again.
 constexpr int64_t kTemplateIntervalUs = kSecondUs;
+// A reservation takes four syncs, and a power loss omits its unsent rows.
+constexpr size_t kReservedRowCount = 32'768;
 
 }  // namespace
 
@@ -19,14 +21,36 @@ Exporter::Exporter(FlowSource& source, Destination& destination, uint32_t observ
       check_interruption_(std::move(check_interruption)) {}
 
 void Exporter::export_epoch(Epoch epoch, ExportLog* log) {
-  source_.read_flows(epoch, [&](std::span<const FlowRow> rows) {
-    if (log == nullptr) {
-      send_rows(rows, nullptr);
-    } else {
-      send_rows(log->subtract_exported(rows), log);
-    }
-  });
+  if (log == nullptr) {
+    source_.read_flows(epoch, [&](std::span<const FlowRow> rows) { send_rows(rows, nullptr); });
+  } else {
+    export_remainder(epoch, *log);
+  }
   log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch);
+}
+
+void Exporter::export_remainder(Epoch epoch, ExportLog& log) {
+  std::vector<FlowRow> queued_rows;
+  const auto send_queued_rows = [&] {
+    log.reserve_rows(queued_rows);
+    send_rows(queued_rows, &log);
+    destination_.sync_messages();
+    queued_rows.clear();
+  };
+  try {
+    source_.read_flows(epoch, [&](std::span<const FlowRow> rows) {
+      check_interruption_();
+      for (const FlowRow& row : log.subtract_exported(rows)) {
+        queued_rows.push_back(row);
+        if (queued_rows.size() == kReservedRowCount) send_queued_rows();
+      }
+    });
+    if (!queued_rows.empty()) send_queued_rows();
+  } catch (const Error&) {
+    log.release_reservation();  // An orderly shutdown of the machine must omit no row.
+    throw;
+  }
+  log.release_reservation();
 }
 
 void Exporter::export_changes(ExportState& state, std::span<const EpochRevision> epochs,
@@ -40,8 +64,6 @@ void Exporter::export_changes(ExportState& state, std::span<const EpochRevision>
         state.mark_exported(start_us, "");
         ExportLog log(state.get_log_path(start_us));
         export_epoch(epoch, &log);
-        destination_.sync_messages();
-        log.sync_file();
         state.mark_exported(start_us, revision);
       }
       if (is_complete) state.finalize_epoch(start_us);

@@ -45,6 +45,7 @@ class Exporter {
                       int64_t final_before_us);
 
  private:
+  void export_remainder(Epoch epoch, ExportLog& log);
   void send_rows(std::span<const FlowRow> rows, ExportLog* log);
 
   FlowSource& source_;

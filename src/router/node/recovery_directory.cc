@@ -10,6 +10,7 @@
 #include <fstream>
 #include <iterator>
 
+#include "common/base/boot_id.h"
 #include "common/base/directory_lock.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
@@ -23,7 +24,6 @@ namespace fs = std::filesystem;
 constexpr const char* kDirectoryPrefix = "flowstitch-router-";
 constexpr const char* kOwnerFileName = "owner";
 constexpr const char* kReferenceFileName = "recovery-directory";
-constexpr const char* kBootIdPath = "/proc/sys/kernel/random/boot_id";
 
 std::string read_if_present(const fs::path& path) {
   std::ifstream file(path);
@@ -88,7 +88,7 @@ RecoveryDirectory::RecoveryDirectory(const std::string& memory_directory,
   try {
     const fs::path data_path = fs::canonical(data_directory);
     const std::string owner =
-        fmt::format("{}\n{}\n{}", data_path.string(), identity, read_file(kBootIdPath));
+        fmt::format("{}\n{}\n{}", data_path.string(), identity, read_boot_id());
     fs::create_directories(memory_directory);
     fs::path path = find_directory_and_remove_abandoned(memory_directory, data_path, owner);
     if (path.empty()) path = create_recovery_directory(memory_directory, data_path, owner);

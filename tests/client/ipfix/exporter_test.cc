@@ -5,12 +5,16 @@
 
 #include <algorithm>
 
+#include "common/base/file.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch::client {
 namespace {
 
 using BytesByPort = std::map<uint64_t, uint64_t>;
+
+// The exporter has no handler for it, so it leaves the files as SIGKILL does.
+struct ProcessKill {};
 
 uint64_t take_integer(std::string_view& bytes, size_t size) {
   uint64_t value = 0;
@@ -39,7 +43,10 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
   }
 
   void send_message(std::string_view message) override {
-    if (remaining_message_count_-- == 0) throw UnavailableError("connection lost");
+    if (remaining_message_count_-- == 0) {
+      if (is_killed_at_failure_) throw ProcessKill();
+      throw UnavailableError("connection lost");
+    }
     const size_t size = message.size();
     EXPECT_LE(size, 1452);
     EXPECT_EQ(take_integer(message, 2), 10);
@@ -75,12 +82,27 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
     Exporter(*this, *this, 1, [] {}).export_changes(state, epochs, final_before_us);
   }
 
+  void kill_during_export() {
+    is_killed_at_failure_ = true;
+    remaining_message_count_ = 5;
+    EXPECT_THROW(export_revision("a"), ProcessKill);
+  }
+
+  void change_boot_id() {
+    const std::string path = directory_.get_path() + "/300.log.reserved";
+    if (!std::filesystem::exists(path)) return;
+    std::string reservation = read_file(path);
+    reservation[0] ^= 1;
+    write_file(path, reservation);
+  }
+
   TemporaryDirectory directory_;
   BytesByPort flows_;
   BytesByPort received_;
   BytesByPort synced_;
   std::map<uint64_t, std::vector<std::pair<uint64_t, uint64_t>>> templates_;
   bool is_complete_ = false;
+  bool is_killed_at_failure_ = false;
   int read_count_ = 0;
   int remaining_message_count_ = -1;
 };
@@ -91,6 +113,33 @@ TEST_F(ExporterTest, ResumesWithinAnEpochWithoutLossOrRepetition) {
     EXPECT_THROW(export_revision("a"), UnavailableError);
   }
   EXPECT_GT(received_.size(), 100);
+  export_revision("a");
+  EXPECT_EQ(received_, flows_);
+}
+
+TEST_F(ExporterTest, AKilledProcessLosesOnlyOneMessage) {
+  kill_during_export();
+  export_revision("a");
+  EXPECT_GT(received_.size(), flows_.size() - 30);
+  EXPECT_TRUE(std::ranges::includes(flows_, received_));
+}
+
+TEST_F(ExporterTest, APowerLossRepeatsNothingAndOmitsOnlyReservedRows) {
+  for (uint64_t port = 0; port < 40'000; ++port) flows_[port] = 100;
+  kill_during_export();
+  const size_t sent_count = received_.size();
+  ASSERT_GT(sent_count, 0);
+  write_file(directory_.get_path() + "/300.log", "");  // No entry had been synced.
+  change_boot_id();
+  export_revision("a");
+  EXPECT_EQ(received_.size(), sent_count + 40'000 - 32'768);
+  EXPECT_TRUE(std::ranges::includes(flows_, received_));
+}
+
+TEST_F(ExporterTest, ARebootAfterAnOrderlyStopOmitsNothing) {
+  remaining_message_count_ = 5;
+  EXPECT_THROW(export_revision("a"), UnavailableError);
+  change_boot_id();
   export_revision("a");
   EXPECT_EQ(received_, flows_);
 }
