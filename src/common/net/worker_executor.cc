@@ -1,5 +1,9 @@
 #include "common/net/worker_executor.h"
 
+#include <string>
+
+#include "common/base/error.h"
+
 namespace flowstitch {
 
 WorkerExecutor::WorkerExecutor(NodeRuntime& runtime)
@@ -14,6 +18,10 @@ void WorkerExecutor::submit_task(std::function<void()> task,
       task();
       runtime.post_task(
           [&runtime, handle_completion] { handle_completion(runtime.get_time_us()); });
+    } catch (const InputError& error) {
+      // A task's input is the node's own state, which a restart replaces. The exit status of an
+      // InputError would keep the service manager from restarting the node.
+      runtime.post_task([message = std::string(error.what())] { throw Error("{}", message); });
     } catch (...) {
       runtime.post_task([error = std::current_exception()] { std::rethrow_exception(error); });
     }

@@ -6,8 +6,10 @@
 #include <fstream>
 #include <thread>
 
+#include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/config/secrets.h"
+#include "common/net/worker_executor.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch {
@@ -130,6 +132,19 @@ TEST_F(NodeRuntimeTest, RejectsServerWithCertificateOfAnotherNode) {
   std::swap(swapped.collectors[0], swapped.collectors[1]);
   EchoServer server(swapped, {Role::kCollector, 1});
   EXPECT_FALSE(EchoClient(deployment_).request_echo("x", kSecondUs / 2));
+}
+
+TEST_F(NodeRuntimeTest, ATasksInputErrorEndsTheNodeAsARestartableFailure) {
+  NodeRuntime runtime(deployment_, kRouter, {});
+  WorkerExecutor executor(runtime);
+  executor.submit_task([] { throw InputError("flow_count is nan"); }, [](int64_t) {});
+  try {
+    runtime.run({}, kSecondUs);
+    ADD_FAILURE() << "the node ignored the task's exception";
+  } catch (const Error& error) {
+    EXPECT_STREQ(error.what(), "flow_count is nan");
+    EXPECT_EQ(dynamic_cast<const InputError*>(&error), nullptr);
+  }
 }
 
 struct PartitionedHost : Host {
