@@ -100,6 +100,12 @@ ApiResponse make_unpublished_response(Epoch epoch) {
           .status = kHttpNotFound};
 }
 
+// Call it after the read too: a read of an epoch that is withdrawn meanwhile finds no object.
+bool is_withdrawn(const CoverageSources& sources, Epoch epoch) {
+  return epoch < std::max(sources.get_first_retained_epoch(),
+                          sources.context.store.get_first_served_epoch());
+}
+
 ApiResponse make_deleted_response(Epoch epoch) {
   return {.body = format_error_body(fmt::format("epoch {} is not retained by every shard", epoch)),
           .status = kHttpNotFound};
@@ -108,8 +114,9 @@ ApiResponse make_deleted_response(Epoch epoch) {
 ApiResponse serve_epoch(const CoverageSources& sources, ReportHandler handler,
                         const ApiRequest& request) {
   const Epoch epoch = select_epoch(sources, request);
-  if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
+  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
   const EpochReportPointer report = sources.reports.get_report(epoch);
+  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
   if (!report) return make_unpublished_response(epoch);
   return handler(sources, report, request);
 }
@@ -120,8 +127,9 @@ ApiResponse serve_report(const CoverageSources& sources, const ApiRequest& reque
     return serve_epoch(sources, serve_paths, request);
   }
   const Epoch epoch = select_epoch(sources, request);
-  if (epoch < sources.get_first_retained_epoch()) return make_deleted_response(epoch);
+  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
   const CoverageSummaryPointer summary = sources.summaries.get_summary(epoch);
+  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
   if (!summary) return make_unpublished_response(epoch);
   return {format_json(describe_summary(sources.context.deployment, *summary))};
 }
@@ -149,7 +157,8 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
             {"limit", "Only this many paths, by ascending coverage", "integer"},
             {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
            std::bind_front(serve_report, sources),
-           "The report, with one path per line. Status 404 until it is published"},
+           "The report, with one path per line. Status 404 until it is published, and once "
+           "retention has withdrawn it"},
           {"GET",
            "/v1/report/pairs",
            "Coverage of each ingress-egress pair in one epoch",
@@ -165,7 +174,7 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 }
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
-  const Epoch first = find_first_retained_epoch(range.first);
+  const Epoch first = find_first_retained_epoch(skip_expiring_epochs(context_, range.first));
   const CoveragePeriod period = periods_.read_period({first, range.last}, {kQueryMergeWait});
   const CoverageTotals totals = sum_figures(period.get_epochs(), range.get_epoch_count());
   PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),

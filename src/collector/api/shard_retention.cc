@@ -14,13 +14,27 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int64_t kRetentionPollsPerEpoch = 4;
+constexpr Epoch kMinExpiringEpochCount = 2;
+
+// The first epoch that every shard serves, because its predecessor is protected too.
+Epoch get_first_protected_epoch(const ApiContext& context) {
+  return context.deployment.timing.get_epoch(context.get_time_us()) - kProtectedEpochCount + 1;
+}
+
+Json fetch_replica_description(const ApiContext& context, uint16_t shard) {
+  return Json::parse(context.fetch_from_shard(shard, {.path = "/v1/replica"}));
+}
+
+// Releases up to 0.3.0 omit the field.
+Epoch get_first_continuous_epoch(const Json& replica) {
+  return replica.value("first_continuous_epoch", Epoch{0});
+}
 
 // Returns the first epoch of `range` that `shard` holds, or the one after `range`.
 Epoch find_first_held_epoch(const ApiContext& context, uint16_t shard, EpochRange range) {
   const Timing& timing = context.deployment.timing;
-  const Json replica = Json::parse(context.fetch_from_shard(shard, {.path = "/v1/replica"}));
-  const Epoch first_continuous = replica.value("first_continuous_epoch", Epoch{0});
-  range.first = std::clamp(first_continuous, range.first, range.last + 1);
+  const Json replica = fetch_replica_description(context, shard);
+  range.first = std::clamp(get_first_continuous_epoch(replica), range.first, range.last + 1);
   if (const Json& oldest_us = replica.at("oldest_us"); !oldest_us.is_null()) {
     range.last = std::min(range.last, timing.get_epoch(oldest_us) - 1);
   }
@@ -71,9 +85,7 @@ ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes
 
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
   check_shard_existed(context, first);
-  // The first epoch that every shard serves, because its predecessor is protected too.
-  const Epoch first_protected =
-      context.deployment.timing.get_epoch(context.get_time_us()) - kProtectedEpochCount + 1;
+  const Epoch first_protected = get_first_protected_epoch(context);
   for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
     const Epoch first_needed = std::max(first, get_first_shard_epoch(context, shard));
     if (shard == context.get_local_shard() || first_needed >= first_protected) continue;
@@ -82,6 +94,25 @@ Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
     if (first_held > first_needed) first = first_held;
   }
   return first;
+}
+
+Epoch skip_expiring_epochs(const ApiContext& context, Epoch first) {
+  check_shard_existed(context, first);
+  const Epoch first_protected = get_first_protected_epoch(context);
+  Epoch boundary = 0;  // The latest first served epoch of a shard that has withdrawn any.
+  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
+    const Epoch first_needed =
+        std::max({first, kFirstTimedEpoch, get_first_shard_epoch(context, shard)});
+    if (first_needed >= first_protected) continue;
+    const Epoch first_served =
+        shard == context.get_local_shard()
+            ? context.store.get_first_served_epoch()
+            : get_first_continuous_epoch(fetch_replica_description(context, shard));
+    if (first_served > first_needed) boundary = std::max(boundary, first_served);
+  }
+  if (boundary == 0 || boundary >= first_protected) return first;
+  const Epoch expiring_count = (first_protected - boundary) * kExpiringEpochPercent / 100;
+  return std::min(boundary + std::max(expiring_count, kMinExpiringEpochCount), first_protected);
 }
 
 void check_epoch_retained(const ApiContext& context, const CoverageProvider& coverage,

@@ -9,12 +9,20 @@
 
 namespace flowstitch::collector {
 
+// A query does not count on this share of the retained period. Collectors extend their age limit by
+// the same share.
+inline constexpr int kExpiringEpochPercent = 1;
+
 // On a shard that was added later, makes `routes` throw UnavailableError for earlier epochs, so
 // that clients ask an older shard. Requests with the flag `local_shard` are exempt.
 ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes);
 
 // Implements CoverageProvider::find_first_retained_epoch. Throws as the routes above do.
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first);
+
+// If a shard has withdrawn `first`, the epochs that follow are about to be withdrawn too. Returns
+// the first epoch from `first` on that is likely to be served until a query ends.
+Epoch skip_expiring_epochs(const ApiContext& context, Epoch first);
 
 // Throws UnavailableError unless every shard still holds `epoch`, and hence all later epochs.
 void check_epoch_retained(const ApiContext& context, const CoverageProvider& coverage, Epoch epoch);

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "collector/api/shard_retention.h"
 #include "collector/node/collector_api.h"
 #include "collector/replication/replicated_store.h"
 #include "common/base/heap.h"
@@ -22,6 +23,7 @@ constexpr size_t kMinConnectionThreadCount = 2;  // One would only add handovers
 MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& options,
                                                uint64_t used_bytes) {
   MaintenanceOptions maintenance = options.maintenance;
+  maintenance.retention_us += maintenance.retention_us / 100 * kExpiringEpochPercent;
   if (maintenance.retention_bytes == UINT64_MAX) {
     maintenance.retention_bytes = compute_default_retention_bytes(
         std::filesystem::space(options.node.data_directory).capacity, used_bytes);

@@ -129,6 +129,30 @@ TEST_F(RoutesTest, OmitsEpochsThatAnotherShardHasDeleted) {
   }
 }
 
+TEST_F(RoutesTest, HasNoReportForAnEpochThatItsOwnShardHasWithdrawn) {
+  store.set_first_served_epoch(kEpoch + 1);
+  for (const char* path : {"/v1/report", "/v1/report/pairs", "/v1/report/routers"}) {
+    EXPECT_EQ(call_route(path, {{"epoch", std::to_string(kEpoch)}}).status, kHttpNotFound) << path;
+  }
+}
+
+TEST_F(RoutesTest, APeriodThatRetentionHasCutDoesNotCountOnItsOldestEpochs) {
+  deployment_.collectors.resize(size_t{2} * kReplicaCount);
+  Epoch first_remote_epoch = kFirstTimedEpoch;
+  context_.call_shard = [&](uint16_t /*shard*/, const ApiRequest&, const ByteSink& sink) {
+    sink(Json{{"first_continuous_epoch", first_remote_epoch}}.dump());
+  };
+  now_us = kTiming.get_start_us(kEpoch + 1002);
+  EXPECT_EQ(skip_expiring_epochs(context_, kEpoch - 5), kEpoch - 5);
+  store.set_first_served_epoch(kEpoch);
+  EXPECT_EQ(skip_expiring_epochs(context_, kEpoch), kEpoch);
+  EXPECT_EQ(skip_expiring_epochs(context_, kEpoch - 5), kEpoch + 10);
+  first_remote_epoch = kEpoch + 950;
+  EXPECT_EQ(skip_expiring_epochs(context_, kEpoch), kEpoch + 952);
+  first_remote_epoch = kEpoch + 999;  // The last two ended epochs never expire.
+  EXPECT_EQ(skip_expiring_epochs(context_, kEpoch), kEpoch + 1000);
+}
+
 TEST_F(RoutesTest, ConfirmsAnotherShardsDeletionByAQuorumRead) {
   deployment_.collectors.resize(size_t{2} * kReplicaCount);
   now_us = kTiming.get_start_us(kEpoch + 100);
