@@ -28,6 +28,13 @@ bool is_destination(const ShardLayout& layout, const ObjectInfo& info, uint16_t 
   return info.shard == kAllShards || info.shard == shard;
 }
 
+// An added shard needs the batches of the epoch before its first one, to find the packets that both
+// epochs have. If only the older shard held such a batch, those packets would be counted on both.
+bool must_follow_added_shard(const ShardLayout& layout, const ObjectId& id, uint16_t shard) {
+  return id.kind == ObjectKind::kBatch && layout.first_epochs[shard] <= id.epoch &&
+         layout.get_shard_count(id.epoch + 1) > layout.get_shard_count(id.epoch);
+}
+
 }  // namespace
 
 Uploader::Uploader(const UploaderOptions& options, Transport& transport,
@@ -131,8 +138,11 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
     const ObjectInfo& info = objects[index].info;
     Upload& upload = uploads_[info.id] = {group_id, index, info};
     for (uint16_t collector = 0; collector < collectors_.size(); ++collector) {
-      if (is_destination(options_.shards, info, collector / kReplicaCount)) {
-        upload.replies[collector] = {};
+      const uint16_t shard = collector / kReplicaCount;
+      if (!is_destination(options_.shards, info, shard)) continue;
+      upload.replies[collector] = {};
+      if (must_follow_added_shard(options_.shards, info.id, shard)) {
+        upload.postponed_collectors.insert(collector);
       }
     }
     if (info.id.kind == ObjectKind::kManifest) {
@@ -177,8 +187,10 @@ void Uploader::remove_group(Spool::GroupId group_id) {
 }
 
 void Uploader::enqueue_upload(const Upload& upload) {
-  for (const auto& [index, reply] : upload.replies)
-    collectors_[index].queued.insert(upload.info.id);
+  for (const auto& [index, reply] : upload.replies) {
+    if (!upload.postponed_collectors.contains(index))
+      collectors_[index].queued.insert(upload.info.id);
+  }
 }
 
 void Uploader::cancel_transfer(Collector& collector, const Upload& upload) {
@@ -201,6 +213,14 @@ void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
     refusal_counts[index / kReplicaCount] += reply.is_refusal;
   }
   const auto is_quorum = [](const auto& entry) { return entry.second >= kQuorumSize; };
+  const auto is_quorum_or_postponed = [&](const auto& entry) {
+    return is_quorum(entry) || upload.postponed_collectors.contains(entry.first * kReplicaCount);
+  };
+  if (std::ranges::all_of(acknowledgement_counts, is_quorum_or_postponed)) {
+    for (const uint16_t index : std::exchange(upload.postponed_collectors, {})) {
+      collectors_[index].queued.insert(upload.info.id);
+    }
+  }
   if (std::ranges::all_of(acknowledgement_counts, is_quorum)) {
     finish_upload(now_us, upload, "");
   } else if (std::ranges::any_of(refusal_counts, is_quorum)) {

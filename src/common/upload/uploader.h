@@ -64,6 +64,8 @@ class Uploader final : public StateMachine {
     size_t object_index = 0;
     ObjectInfo info;
     std::map<uint16_t, Reply> replies;  // By collector index.
+    // Indexes of the collectors that receive the object only after every other shard has saved it.
+    std::set<uint16_t> postponed_collectors;
     bool has_result = false;
   };
 

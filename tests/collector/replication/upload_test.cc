@@ -126,6 +126,19 @@ TEST_F(UploadTest, ARouterThatLacksAnAddedShardIsNamedAndThenRefused) {
   EXPECT_EQ(get_process(0).replica->get_health().outdated_writers, std::set{kRouter});
 }
 
+TEST_F(UploadTest, TheLastEpochBeforeAnAddedShardWaitsForThatShard) {
+  shards_.first_epochs.push_back(kEpoch + 1);
+  start_all_replicas();
+  start_writer(kRouter, {kTiming, shards_});
+  upload_objects({batch_});
+  run_for(kSecondUs);
+  EXPECT_EQ(read_quorum(0), Contents());
+  for (const uint16_t index : {3, 4, 5}) start_replica(index);
+  run_for(2 * kSecondUs);
+  EXPECT_EQ(get_result(batch_), true);
+  EXPECT_EQ(read_quorum(0), get_contents({batch_}));
+}
+
 TEST_F(UploadTest, RoleLimitsWhatAWriterMayUpload) {
   const NodeId other_router{Role::kRouter, 8};
   start_writer(other_router);
