@@ -47,6 +47,7 @@ class MemoryDisk final : public Disk {
     if (has_sync_failure_) throw Error("cannot sync {}: input/output error", path);
     File& file = get_file(path);
     file.synced_size = file.content.size();
+    file.has_durable_name = true;
   }
 
   void remove_path(const std::string& path) override {
@@ -62,12 +63,13 @@ class MemoryDisk final : public Disk {
   // as zeros. `draw_up_to(n)` returns a number in [0, n].
   void lose_unsynced_data(const std::function<size_t(size_t)>& draw_up_to) {
     std::erase_if(files_, [&](const auto& entry) {
-      return entry.second.synced_size == 0 && draw_up_to(1) == 0;
+      return !entry.second.has_durable_name && draw_up_to(1) == 0;
     });
     for (auto& [path, file] : files_) {
       const size_t kept_size = draw_up_to(file.content.size() - file.synced_size);
       std::string content(file.content.view().substr(0, file.synced_size + draw_up_to(kept_size)));
       file.synced_size += kept_size;
+      file.has_durable_name = true;
       content.resize(file.synced_size);
       file.content = SharedBytes(std::move(content));
     }
@@ -88,6 +90,7 @@ class MemoryDisk final : public Disk {
   struct File {
     SharedBytes content;
     size_t synced_size = 0;
+    bool has_durable_name = false;
   };
   using Files = std::map<std::string, File>;
 

@@ -289,13 +289,12 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
 void LocalStore::set_first_retained_epoch(Epoch first) {
   first_retained_epoch_ = first;
   first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), first);
-  for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch);
-       entry != epoch_bytes_.end() && entry->first < first;) {
-    remove_epoch((entry++)->first);
+  std::vector<Epoch> epochs;
+  for (const auto& [epoch, bytes] : epoch_bytes_) {
+    if (epoch >= first) break;
+    if (epoch >= kFirstTimedEpoch) epochs.push_back(epoch);
   }
-  // The marker keeps the next catch-up from fetching the deleted epochs again. It follows the
-  // deletion, which must work on a full disk.
-  write_retention_marker(disk_, {first, first_undeleted_epoch_});
+  mark_and_remove_epochs(epochs);
 }
 
 void LocalStore::evict_future_epoch(Epoch epoch) {
@@ -305,8 +304,21 @@ void LocalStore::evict_future_epoch(Epoch epoch) {
     evicted_end_ = epoch + 1;
   }
   first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), epoch + 1);
-  remove_epoch(epoch);
-  write_retention_marker(disk_, {first_retained_epoch_, first_undeleted_epoch_});
+  mark_and_remove_epochs({epoch});
+}
+
+// Without the marker, a restarted replica takes a deleted epoch for an empty one, and merges its
+// successor without it. So the marker comes first, unless the disk is too full for it.
+void LocalStore::mark_and_remove_epochs(const std::vector<Epoch>& epochs) {
+  const RetentionMarker marker{first_retained_epoch_, first_undeleted_epoch_};
+  bool is_marked = true;
+  try {
+    write_retention_marker(disk_, marker);
+  } catch (const Error&) {
+    is_marked = false;
+  }
+  for (const Epoch epoch : epochs) remove_epoch(epoch);
+  if (!is_marked) write_retention_marker(disk_, marker);
 }
 
 void LocalStore::admit_epochs_before(Epoch end) {

@@ -100,6 +100,7 @@ class LocalStore {
                          std::optional<OpenSegment>& slot);
   std::optional<Epoch> take_unindexed_epoch();
   void measure_resized_epochs();
+  void mark_and_remove_epochs(const std::vector<Epoch>& epochs);
   void remove_epoch(Epoch epoch);
   void limit_loaded_indexes(Epoch used_epoch);
 

@@ -87,8 +87,12 @@ void Replica::advance_read(int64_t now_us, QuorumRead& read) {
   for (SyncSession& session : read.sessions) session.advance_sync(now_us);
 }
 
-// A peer cannot confirm the epochs that it has deleted, so those need the other peer.
+// A peer cannot confirm the epochs that it has deleted, so those need the other peer. A read omits
+// the withdrawn epochs, but a write needs its second copy even in one of those.
 bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) const {
+  if (read.written_id && is_expired(read.written_id->epoch, session.get_first_shared_epoch())) {
+    return false;
+  }
   return session.is_finished() && !lacks_served_epochs(store_, read.first, read.last) &&
          !has_served_epoch_before(store_, read.first, read.last, session.get_first_shared_epoch());
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <set>
 
 namespace flowstitch::collector {
 namespace {
@@ -26,16 +27,21 @@ RetentionMarker read_retention_marker(Disk& disk) {
   return marker;
 }
 
+// The former files are removed last, so that a crash never leaves the directory empty.
 void write_retention_marker(Disk& disk, const RetentionMarker& marker) {
-  const auto create_file = [&](std::string_view prefix, Epoch epoch) {
-    const std::string path = fmt::format("{}/{}{}", kMarkerDirectory, prefix, epoch);
-    disk.append_to_file(path, {});
-    disk.sync_file(path);
-  };
-  disk.remove_path(kMarkerDirectory);
-  create_file("", marker.first_retained_epoch);
+  std::set<std::string> names{std::to_string(marker.first_retained_epoch)};
   if (marker.first_undeleted_epoch > marker.first_retained_epoch) {
-    create_file(kUndeletedPrefix, marker.first_undeleted_epoch);
+    names.insert(fmt::format("{}{}", kUndeletedPrefix, marker.first_undeleted_epoch));
+  }
+  const auto get_path = [](const std::string& name) {
+    return fmt::format("{}/{}", kMarkerDirectory, name);
+  };
+  for (const std::string& name : names) {
+    disk.append_to_file(get_path(name), {});
+    disk.sync_file(get_path(name));
+  }
+  for (const std::string& name : disk.list_directory(kMarkerDirectory)) {
+    if (!names.contains(name)) disk.remove_path(get_path(name));
   }
 }
 

@@ -115,6 +115,53 @@ TEST_F(RetentionTest, TwoSizeLimitsWithdrawAllButTheLastTwoEpochs) {
   }
 }
 
+TEST_F(RetentionTest, AWriteToAnEpochThatBothPeersHaveDeletedFails) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  for (const uint16_t index : {0, 1}) start_replica(index, {.retention_bytes = 1});
+  run_for(kSecondUs);
+  std::string error;
+  get_process(2).replica->write_quorum(
+      now_us_, {{kEpoch - 8, ObjectKind::kVersion}, SharedBytes("version")},
+      [&](int64_t, const QuorumResult& result) { error = result.error; });
+  run_for(3 * kSecondUs);
+  EXPECT_TRUE(error.starts_with("no quorum")) << error;
+}
+
+// Stops working at its first deletion of an epoch, just after that has taken effect.
+class DiskThatFailsAtDeletion final : public Disk {
+ public:
+  struct PowerLoss {};
+
+  explicit DiskThatFailsAtDeletion(MemoryDisk& disk) : disk_(disk) {}
+
+  std::vector<std::string> list_directory(const std::string& path) override {
+    return disk_.list_directory(path);
+  }
+  uint64_t get_used_bytes(const std::string& path) override { return disk_.get_used_bytes(path); }
+  SharedBytes map_file(const std::string& path) override { return disk_.map_file(path); }
+  void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
+    disk_.append_to_file(path, parts);
+  }
+  void sync_file(const std::string& path) override { disk_.sync_file(path); }
+  void remove_path(const std::string& path) override {
+    disk_.remove_path(path);
+    if (path.starts_with("epochs/")) throw PowerLoss();
+  }
+
+ private:
+  MemoryDisk& disk_;
+};
+
+TEST_F(RetentionTest, ADeletionThatAPowerLossInterruptsIsRemembered) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  stop_replica(0);
+  DiskThatFailsAtDeletion disk(get_disk(0));
+  EXPECT_THROW(LocalStore(disk).set_first_retained_epoch(kEpoch - 8),
+               DiskThatFailsAtDeletion::PowerLoss);
+  get_disk(0).lose_unsynced_data([](size_t) { return 0; });
+  EXPECT_EQ(LocalStore(get_disk(0)).get_first_retained_epoch(), kEpoch - 8);
+}
+
 TEST_F(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
   EXPECT_EQ(compute_default_retention_bytes(1000, 10), 900);
   EXPECT_EQ(compute_default_retention_bytes(1000, 950), 950);
