@@ -22,7 +22,10 @@ class ObservedDisk final : public Disk {
   void remove_path(const std::string& path) override {
     const Epoch epoch = std::strtoull(path.substr(path.rfind('/') + 1).c_str(), nullptr, 10);
     if (path == collector::get_epoch_directory(epoch)) {
-      cluster_.storage_checker.check_deletion(host_.id.index, epoch, get_used_bytes("epochs"));
+      cluster_.storage_checker.check_deletion(
+          host_.id.index, epoch,
+          cluster_.local_stores.at(host_.id.index)->get_first_retained_epoch(),
+          get_used_bytes("epochs"));
       observed_sizes_.erase(observed_sizes_.lower_bound(path + '/'),
                             observed_sizes_.lower_bound(path + '0'));
     }

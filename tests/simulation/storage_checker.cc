@@ -66,12 +66,16 @@ void StorageChecker::observe_acknowledgement(const ObjectId& id, std::optional<u
   }
 }
 
-void StorageChecker::check_deletion(uint16_t collector_index, Epoch epoch, uint64_t used_bytes) {
+void StorageChecker::check_deletion(uint16_t collector_index, Epoch epoch,
+                                    Epoch first_retained_epoch, uint64_t used_bytes) {
   const collector::MaintenanceOptions& limits = setup_.limits[collector_index];
   const bool is_full = used_bytes > limits.retention_bytes;
   checker_.increment_counter(is_full ? "deletion_by_size" : "deletion_by_age");
+  // The boundary also passes the epochs that a wiped replica has not restored yet. They have no
+  // directory to remove.
+  const Epoch first = epoch < first_retained_epoch ? kFirstTimedEpoch : epoch;
   for (auto [entry, end] =
-           select_objects(shards_[collector_index / kReplicaCount], epoch, epoch + 1);
+           select_objects(shards_[collector_index / kReplicaCount], first, epoch + 1);
        entry != end; ++entry) {
     ObservedObject& object = entry->second;
     if (!object.synced_replicas.test(collector_index % kReplicaCount)) continue;
@@ -150,14 +154,23 @@ void StorageChecker::check_withdrawn_epochs(uint16_t shard, Epoch first_served_e
        now_us - start_us_ >= limits[0].retention_us)) {
     return;
   }
-  const auto [begin, end] =
-      select_objects(shards_[shard], setup_.shards.first_epochs[shard], first_served_epoch);
-  if (begin == end) return;
-  const Epoch epoch = std::prev(end)->first.epoch;
-  if (now_us - find_origin_us(shard, epoch) < limits[0].retention_us) {
-    checker_.add_violation(
-        Property::kRetention,
-        fmt::format("shard {} hides epoch {} before its retention age", shard, epoch));
+  // Epochs expire in order. One that a wrong clock fills after a later epoch has expired is expired
+  // too, provided that its period is older than the retention.
+  const int64_t expiry_us = now_us - limits[0].retention_us;
+  const Objects& objects = shards_[shard];
+  bool has_expired_successor = false;
+  for (auto end = objects.end(); end != objects.begin();) {
+    const Epoch epoch = std::prev(end)->first.epoch;
+    if (epoch < setup_.shards.first_epochs[shard]) return;
+    end = objects.lower_bound({epoch});
+    if (find_origin_us(shard, epoch) <= expiry_us) {
+      has_expired_successor = true;
+    } else if (epoch < first_served_epoch &&
+               (!has_expired_successor || timing_.get_end_us(epoch) > expiry_us)) {
+      checker_.add_violation(
+          Property::kRetention,
+          fmt::format("shard {} hides epoch {} before its retention age", shard, epoch));
+    }
   }
 }
 
