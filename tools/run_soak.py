@@ -86,8 +86,6 @@ def write_scenario(arguments: argparse.Namespace) -> Path:
 
     def replace_restart(event: re.Match[str]) -> str:
         kind, node = event.groups()
-        if node.startswith("etcd"):
-            kind = "kill"  # The testbed ends the whole run if it cannot replace a wiped member.
         return f'kind = "{"pause" if is_long_lived(node) else kind}"\nnode = "{node}"'
 
     path: Path = arguments.output / "scenario.toml"
@@ -139,9 +137,12 @@ def run_clients(
 
     def run_client(*command: str) -> int:
         options = [*command, f"--config={cluster['config_path']}"]
-        status = subprocess.run([arguments.program, *options], capture_output=True).returncode
-        call_counts[command[0], status] += 1
-        return status
+        result = subprocess.run([arguments.program, *options], capture_output=True, text=True)
+        call_counts[command[0], result.returncode] += 1
+        if result.returncode != 0:
+            with (arguments.output / "client-errors.log").open("a") as log:
+                print(f"{time.time():.1f} {command[0]}: {result.stderr.strip()}", file=log)
+        return result.returncode
 
     while run_client("billing", "register", str(customers_path)) != 0:
         if stop_event.wait(CLIENT_INTERVAL_SECONDS):

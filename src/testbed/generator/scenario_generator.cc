@@ -36,6 +36,9 @@ constexpr double kEventMargin = 0.25;  // Between the ends of the run and any ev
 constexpr double kMinEventDuration = 0.05;
 constexpr double kMaxEventDuration = 1.4;
 constexpr double kRecoveryDuration = 0.6;  // Between two faults of one replicated service.
+// etcd admits the replacement of a wiped member only after the other members have been connected
+// for 5 s. Until the replacement has joined, a second wipe destroys the quorum permanently.
+constexpr int64_t kEtcdReplacementUs = 20 * kSecondUs;
 
 constexpr double kWeightChangeShare = 0.2;
 constexpr size_t kMaxAttemptsPerFault = 100;
@@ -88,7 +91,10 @@ class EventGenerator {
       const FaultKind kind = kKinds[random_.draw_index(kKinds.size())];
       const std::string node = fmt::format("{}:{}", get_role_name(role), draw_member(role));
       const TimeSpan span = draw_span();
-      if (try_reserve_span(role == ProcessRole::kRouter ? node : get_role_name(role), span)) {
+      TimeSpan outage = span;
+      if (role == ProcessRole::kEtcd && kind == FaultKind::kWipe)
+        outage.end_us += kEtcdReplacementUs;
+      if (try_reserve_span(role == ProcessRole::kRouter ? node : get_role_name(role), outage)) {
         return add_timed_event(span, get_kind_name(kind),
                                fmt::format("node = {}\n", quote_string(node)));
       }

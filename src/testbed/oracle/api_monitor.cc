@@ -16,6 +16,8 @@ constexpr int64_t kPollIntervalUs = 50 * kMillisecondUs;
 constexpr int64_t kMaxPollIntervalUs = 5 * kSecondUs;
 constexpr int64_t kAgePerPollInterval = 40;  // Older epochs are polled less often.
 constexpr int64_t kPollLeadUs = kSecondUs;   // Before an epoch's end or a fault of the leader.
+// Otherwise the request rate would grow in proportion to the length of the run.
+constexpr int64_t kAgePerFinalPollInterval = 8;
 constexpr int64_t kPollTimeoutUs = 60 * kSecondUs;
 constexpr uint64_t kMaxFullListingPathCount = 100'000;
 constexpr int64_t kByteCoverageTimeoutUs = 2 * kSecondUs;  // For all epochs together.
@@ -114,14 +116,22 @@ void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_
                              Listing listing) {
   std::optional<ObservedReport> report = client.read_report(
       deployment_.timing.get_epoch(start_us_) + epoch_index, listing, keeps_json_);
-  if (!report) return;
-  report->received_us -= start_us_;
+  const int64_t age_us = get_time_us() - scenario_.get_epoch_span(epoch_index).end_us;
 
   const std::lock_guard lock(mutex_);
   EpochState& epoch = epochs_[epoch_index];
   CollectorView& view = epoch.views[collector_index];
+  if (!report) {
+    const bool is_withdrawn = !view.revision.empty() && age_us > kReportDeadlineUs;
+    if (is_withdrawn) view.next_poll_us = INT64_MAX;
+    return;
+  }
+  report->received_us -= start_us_;
   view.revision = report->revision;
-  if (report->is_final) view.next_poll_us = report->received_us + kMaxPollIntervalUs;
+  if (report->is_final) {
+    view.next_poll_us =
+        report->received_us + std::max(kMaxPollIntervalUs, age_us / kAgePerFinalPollInterval);
+  }
   if (!epoch.is_complete && is_report_complete(scenario_, epoch_index, *report)) {
     epoch.is_complete = true;
     const int64_t delay_us = report->received_us - scenario_.get_epoch_span(epoch_index).end_us;
