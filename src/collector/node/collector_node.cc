@@ -19,6 +19,8 @@ constexpr int64_t kCollectorTickUs = 20 * kMillisecondUs;
 // For decryption and, as many again, for writing. See journal/parallel-ingest.md.
 constexpr size_t kMaxIngestThreadCount = 6;
 constexpr size_t kMinConnectionThreadCount = 2;  // One would only add handovers.
+// One for each thread of a merge or a query. See journal/soak.md.
+constexpr int kHeapArenaCount = 8;
 
 MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& options,
                                                uint64_t used_bytes) {
@@ -37,6 +39,7 @@ MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& optio
 
 void run_collector(const CollectorNodeOptions& options) {
   retain_freed_memory();
+  limit_heap_arenas(kHeapArenaCount);
   const Deployment deployment = load_deployment(options.node.config_path);
   const Timing& timing = deployment.timing;
   const size_t thread_count = (get_usable_core_count(2 * kMaxIngestThreadCount) + 1) / 2;

@@ -107,10 +107,12 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
   // the flag for that when it has a file, so the file sets the flag's field, SkipClientSANVerify.
   // With --config-file, etcd 3.4 serves the JSON gateway only if the file enables it.
   // A member keeps its log in memory until a snapshot: by default 100,000 entries, or gigabytes.
+  // It then still keeps 5,000 entries for slow peers, a field for which etcd 3.4 has no flag.
   write_file(
       deployment.get_etcd_config_path(member_index),
       fmt::format("name: etcd-{0}\ndata-dir: data\nlogger: zap\nlog-level: warn\n"
-                  "enable-grpc-gateway: true\npre-vote: true\nsnapshot-count: 1000\n"
+                  "enable-grpc-gateway: true\npre-vote: true\n"
+                  "snapshot-count: 100\nSnapshotCatchUpEntries: 100\n"
                   "auto-compaction-mode: revision\nauto-compaction-retention: '100'\n"
                   "listen-client-urls: {1}\nadvertise-client-urls: https://{2}\n"
                   "listen-peer-urls: {3}\ninitial-advertise-peer-urls: https://{4}\n"
