@@ -2,7 +2,7 @@
 
 Usage: live_traffic.py serve ADDRESS
        live_traffic.py send ADDRESS FIRST_PORT SECONDS
-       live_traffic.py burst ADDRESS FLOWS PACKETS_PER_FLOW PACKET_BYTES TTL [SECONDS]
+       live_traffic.py burst ADDRESS FLOWS PACKETS_PER_FLOW PACKET_BYTES TTL [SECONDS [TTL_STEP]]
 """
 
 import json
@@ -65,14 +65,23 @@ def send_flows(address: str, first_port: int, seconds: float) -> None:
 
 
 def send_bursts(
-    address: str, flow_count: int, burst_count: int, packet_bytes: int, ttl: int, seconds: int = 0
+    address: str,
+    flow_count: int,
+    burst_count: int,
+    packet_bytes: int,
+    ttl: int,
+    seconds: int = 0,
+    ttl_step: int = 0,
 ) -> None:
-    """Each burst has one datagram, which may be fragmented, for each port from 1."""
+    """Each burst has one datagram, which may be fragmented, for each port from 1.
+
+    The TTL of every second burst is lower by `ttl_step`.
+    """
     start_time = time.monotonic()
     with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
         udp_socket.setsockopt(socket.IPPROTO_IP, IP_MTU_DISCOVER, 0)
-        udp_socket.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, ttl)
         for index in range(burst_count):
+            udp_socket.setsockopt(socket.IPPROTO_IP, socket.IP_TTL, ttl - index % 2 * ttl_step)
             time.sleep(max(0, start_time + seconds * index / burst_count - time.monotonic()))
             for port in range(1, flow_count + 1):
                 udp_socket.sendto(bytes(packet_bytes - UDP_HEADER_BYTES), (address, port))

@@ -36,6 +36,7 @@ class Case:
     commands: str = ""
     packet_bytes: int = 100
     ttl: int = 64
+    ttl_step: int = 0
     discarding_router: str | None = None
     is_exact: bool = True
     uses_known_links: bool = True
@@ -59,6 +60,11 @@ CASES = {
     "vxlan_link": Case("a ip route add DST via 10.4.1.2"),
     "vxlan_external": Case("a ip route add DST via 10.4.2.2"),
     "vxlan_unknown_link": Case("a ip route add DST via 10.4.3.2", uses_known_links=False),
+    "alternating_ttl": Case(ttl_step=30),
+    "transit_nat": Case("b nft add rule ip t nat ip daddr DST snat to 10.0.1.1"),
+    "alternating_ttl_in_loop": Case(
+        "c ip route add DST via 10.0.1.1", ttl=16, ttl_step=2, is_exact=False
+    ),
     "two_router_loop": Case("c ip route add DST via 10.0.1.1", ttl=16),
     "three_router_loop": Case("c ip route add DST via 10.4.1.1", ttl=16),
     "five_router_loop": Case(
@@ -85,6 +91,8 @@ a ip route add 10.0.3.0/24 via 10.0.4.1
 d ip route add 10.0.4.0/24 via 10.0.3.2
 c nft add table ip t
 c nft add chain ip t forward { type filter hook forward priority 0 ; }
+b nft add table ip t
+b nft add chain ip t nat { type nat hook postrouting priority 100 ; }
 scrubber ip route add default via 10.3.0.1"""
 
 
@@ -112,6 +120,7 @@ def send_case(cluster, name):
     time.sleep(-time.time() % EPOCH_SECONDS + GUARD_SECONDS)
     first_epoch = cluster.get_current_epoch()
     arguments = [FLOW_COUNT, PACKETS_PER_FLOW, CASES[name].packet_bytes, CASES[name].ttl]
+    arguments += [0, CASES[name].ttl_step]
     cluster.network.run_command("client", *TRAFFIC_COMMAND, "burst", DESTINATIONS[name], *arguments)
     return range(first_epoch, cluster.get_current_epoch() + 1)
 
@@ -189,6 +198,15 @@ def test_no_counter_is_too_high_and_no_flow_is_missing_at_full_coverage(results,
 def test_coverage_is_full(results, name):
     for report in results[name][0]:
         assert report["min_coverage"] == 1, report["gaps"]
+
+
+def test_translated_packets_have_records_but_no_rows(results):
+    reports, flows, records = results["transit_nat"]
+    translated = [row for row in records if row["src_addr"] == "10.0.1.1" and row["protocol"] == 17]
+    assert {row["previous"] for row in translated} == {"(translated)", "b"}
+    assert len(reports) > 1 or not [
+        row for row in flows if row["src_addr"] == "10.0.1.1" and row["protocol"] == 17
+    ]
 
 
 def test_three_routers_share_the_shortest_path(results):

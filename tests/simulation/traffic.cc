@@ -41,13 +41,15 @@ FlowId get_flow_id(const FlowKey& key) {
 }
 
 void CaptureQueue::add_packet(int64_t time_us, const PacketArrival& arrival) {
-  const auto& [context, flow, size, ttl] = arrival;
+  const auto& [context, flow, size, ttl, identification] = arrival;
+  constexpr size_t kIdentificationOffset = 5;
   constexpr size_t kTtlOffset = 8;
   constexpr size_t kProtocolOffset = 9;
   constexpr size_t kSourceOffset = 12;
   QueuedPacket entry{{time_us, nullptr, sizeof entry.header, router::kLinkTypeRawIp,
                       context.previous, context.next},
                      {0x45, 0, static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size)}};
+  entry.header[kIdentificationOffset] = identification;
   entry.header[kTtlOffset] = ttl;
   entry.header[kProtocolOffset] = 17;
   std::memcpy(&entry.header[kSourceOffset], &flow, sizeof flow);
@@ -154,7 +156,9 @@ void Traffic::send_packet(FlowId flow) {
   auto& [source, target, policy, packets] = flows_[flow];
   const auto size = static_cast<uint16_t>(scheduler_.draw_integer(28, 1500));
   packets.push_back({scheduler_.get_time_us(), size});
-  forward_packet({{{kNoRouter, source}, flow, size, kInitialTtl}, packets.size() - 1, policy});
+  const auto identification = static_cast<uint8_t>(packets.size());
+  forward_packet(
+      {{{kNoRouter, source}, flow, size, kInitialTtl, identification}, packets.size() - 1, policy});
 }
 
 RouterId Traffic::select_next_hop(FlowId flow, RouterId router, RouterId destination) const {

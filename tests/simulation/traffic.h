@@ -31,6 +31,7 @@ struct PacketArrival {
   FlowId flow = 0;
   uint16_t size = 0;
   uint8_t ttl = 0;
+  uint8_t identification = 0;
 };
 
 // Where a flow leaves the shortest paths. Each member is kNoRouter if the flow has no such router.

@@ -54,14 +54,16 @@ FlowRecord record_flow(std::vector<Observation> observations) {
   std::ranges::sort(observations, {}, &Observation::time_us);
   router::FlowTable table(1, kMaxPartCount);
   router::PartSplitter splitter(Timing{});
+  const std::array<uint8_t, 20> header = {0x45};  // Without an identity.
+  const router::Packet frame{.data = header.data(), .size = header.size()};
   const router::SlotIndex slot = table.insert_record({}, 0, {}, 1);
   for (const Observation& observation : observations) {
     const router::ParsedPacket packet{.ip_length = 1000, .ttl = observation.ttl};
     const auto offset_us = static_cast<uint32_t>(observation.time_us);
     if (&observation != observations.data()) {
-      splitter.count_packet(table, slot, packet, offset_us);
+      splitter.count_packet(table, slot, {packet, frame, offset_us});
     } else {
-      router::PartSplitter::start_record(table, slot, packet, offset_us, router::kFirstHeadStage);
+      splitter.start_record(table, slot, {packet, frame, offset_us}, router::kFirstHeadStage);
     }
   }
   FlowRecord record;

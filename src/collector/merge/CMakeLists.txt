@@ -1,2 +1,2 @@
 add_module(MODULES collector/history common/batch PACKAGES libxxhash absl_flat_hash_map
-           TEST_MODULES common/config)
+           TEST_MODULES common/config router/sampling)

@@ -42,7 +42,9 @@ class EpochMerger {
         options_(options),
         start_us_(timing.get_start_us(input.get_epoch())),
         selector_(timing, input.get_epoch(),
-                  input.is_legacy() ? add_cache(may_share_path) : PathPredicate()),
+                  input.is_legacy() ? add_cache(may_share_path) : PathPredicate(),
+                  {.current = has_batch_with_ttls(input.get_batches()),
+                   .previous = has_batch_with_ttls(input.get_previous_batches())}),
         changes_(input.get_batches().size()) {}
 
   std::string merge_batches() {

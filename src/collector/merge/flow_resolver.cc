@@ -1,6 +1,7 @@
 #include "collector/merge/flow_resolver.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "common/base/invariant.h"
 
@@ -39,17 +40,19 @@ void FlowResolver::write_changes() {
   }
   const Contribution& primary =
       *std::ranges::max_element(contributions_, {}, [](const Contribution& contribution) {
-        return std::pair(contribution.counted.bytes, contribution.counted.packets);
+        return std::tuple(contribution.counted.bytes, contribution.counted.packets,
+                          !contribution.is_translated);
       });
   const auto status = contributor_count == 1 ? RecordStatus::kUnique : RecordStatus::kJoined;
   for (const Contribution& contribution : contributions_) {
     changes_[contribution.record.batch_index].states[contribution.record.row] =
         RecordState{.status = contribution.counted.packets == 0 ? RecordStatus::kDuplicate : status,
-                    .is_secondary = &contribution != &primary,
+                    .is_secondary = &contribution != &primary || primary.is_translated,
                     .removed_parts = contribution.removed_parts}
             .pack();
   }
 
+  if (primary.is_translated) return;  // The packets belong to the flow with their original key.
   if (contributor_count == 0) {
     flow.counters = {0, 0, primary.recorded.first_us, primary.recorded.last_us};
   }
@@ -82,6 +85,7 @@ void FlowResolver::resolve_flow(RecordGroup group) {
   for (Contribution& contribution : contributions_) {
     for (size_t index = 0; index < contribution.part_count; ++index, ++part) {
       add_counters(*part, contribution.recorded);
+      contribution.is_translated = contribution.is_translated && part->is_translated;
       if (part->is_counted) {
         add_counters(*part, contribution.counted);
       } else {

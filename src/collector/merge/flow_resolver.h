@@ -33,6 +33,7 @@ class FlowResolver {
     uint8_t tcp_flags = 0;
     size_t part_count = 0;
     uint32_t removed_parts = 0;
+    bool is_translated = true;  // All of its parts are.
     Counters recorded;
     Counters counted;
   };

@@ -24,12 +24,14 @@ std::span<const StoredObject> MergeInput::get_previous_batches() const {
   return get_objects(previous_snapshot, ObjectKind::kBatch);
 }
 
-bool MergeInput::is_legacy() const {
-  const auto has_ttls = [](const StoredObject& batch) {
+bool has_batch_with_ttls(std::span<const StoredObject> batches) {
+  return std::ranges::any_of(batches, [](const StoredObject& batch) {
     return BatchReader(batch.content.view()).has_ttls();
-  };
-  return std::ranges::none_of(get_batches(), has_ttls) &&
-         std::ranges::none_of(get_previous_batches(), has_ttls);
+  });
+}
+
+bool MergeInput::is_legacy() const {
+  return !has_batch_with_ttls(get_batches()) && !has_batch_with_ttls(get_previous_batches());
 }
 
 uint64_t MergeInput::compute_revision() const {

@@ -10,6 +10,9 @@ namespace flowstitch::collector {
 // Empty if `snapshot` is null.
 std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind);
 
+// Throws CorruptDataError.
+bool has_batch_with_ttls(std::span<const StoredObject> batches);
+
 // The saved objects that determine the merged flows of one epoch.
 struct MergeInput {
   EpochSnapshotPointer snapshot;

@@ -63,6 +63,13 @@ bool PartProver::are_disjoint(const MergePart& first, const MergePart& second) c
   return is_legacy() ? are_disjoint_by_routes(first, second) : are_disjoint_by_ttls(first, second);
 }
 
+bool PartProver::may_follow_translation(const MergePart& translation, const MergePart& part) const {
+  return may_precede(translation, part,
+                     {.max_clock_difference_us = sum_clock_errors_us(translation, part),
+                      .max_hop_delay_us = timing_.path_delay_us,
+                      .min_ttl_decrease = 0});
+}
+
 int64_t PartProver::sum_clock_errors_us(const MergePart& first, const MergePart& second) const {
   return std::max(first.clock_error_us, timing_.clock_error_us) +
          std::max(second.clock_error_us, timing_.clock_error_us);
@@ -78,7 +85,8 @@ bool PartProver::are_disjoint_by_ttls(const MergePart& first, const MergePart& s
       first, second,
       {.max_clock_difference_us = has_one_steady_clock ? 0 : error_sum_us,
        .max_hop_delay_us = get_max_hop_delay_us(first, second, timing_.path_delay_us),
-       .min_ttl_decrease = get_min_ttl_decrease(first.context, second.context)});
+       .min_ttl_decrease = get_min_ttl_decrease(first.context, second.context),
+       .uses_lookback = has_one_steady_clock && first.context == second.context});
 }
 
 bool PartProver::are_disjoint_by_routes(const MergePart& first, const MergePart& second) const {

@@ -14,7 +14,9 @@ struct MergePart : RecordPart {
   Context context;
   uint64_t incarnation = 0;
   int64_t clock_error_us = 0;  // As its router reported it.
-  bool is_counted = false;     // The result of PartSelector::select_parts.
+  // The results of PartSelector::select_parts.
+  bool is_counted = false;
+  bool is_translated = false;  // Its packets may have entered the network with another key.
 };
 
 // As RouteProof::may_share_path.
@@ -33,6 +35,8 @@ class PartProver {
   bool is_clock_unusable(int64_t clock_error_us) const;
 
   bool are_disjoint(const MergePart& first, const MergePart& second) const;
+  // Whether `part` may hold a packet of the translation record that has the part `translation`.
+  bool may_follow_translation(const MergePart& translation, const MergePart& part) const;
 
  private:
   int64_t sum_clock_errors_us(const MergePart& first, const MergePart& second) const;

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <tuple>
 
+#include "common/flow/translation.h"
+
 namespace flowstitch::collector {
 namespace {
 
@@ -18,19 +20,36 @@ IndependentSetSolver::VertexSet get_rank_bit(size_t rank) {
 
 }  // namespace
 
-PartSelector::PartSelector(const Timing& timing, Epoch epoch, PathPredicate legacy_paths)
-    : timing_(timing), epoch_(epoch), prover_(timing, epoch, std::move(legacy_paths)) {}
+PartSelector::PartSelector(const Timing& timing, Epoch epoch, PathPredicate legacy_paths,
+                           UpgradedEpochs upgraded)
+    : timing_(timing),
+      epoch_(epoch),
+      upgraded_(upgraded),
+      prover_(timing, epoch, std::move(legacy_paths)) {}
 
 void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts) {
   find_eligible_parts(previous_parts, epoch_ - 1, previous_eligible_);
   find_eligible_parts(parts, epoch_, candidates_);
+  mark_translated_parts(parts, parts);
+  mark_translated_parts(parts, previous_parts);
   std::erase_if(candidates_, [&](const MergePart* part) {
-    return !std::ranges::all_of(previous_eligible_, [&](const MergePart* previous) {
-      return prover_.are_disjoint(*part, *previous);
-    });
+    return part->is_translated ||
+           !std::ranges::all_of(previous_eligible_, [&](const MergePart* previous) {
+             return prover_.are_disjoint(*part, *previous);
+           });
   });
   for (MergePart& part : parts) part.is_counted = false;
   mark_best_set(candidates_);
+}
+
+void PartSelector::mark_translated_parts(std::span<MergePart> parts,
+                                         std::span<const MergePart> possible_translations) const {
+  for (const MergePart& translation : possible_translations) {
+    if (!is_translation(translation.context)) continue;
+    for (MergePart& part : parts) {
+      part.is_translated = part.is_translated || prover_.may_follow_translation(translation, part);
+    }
+  }
 }
 
 void PartSelector::find_eligible_parts(std::span<MergePart> parts, Epoch epoch,
@@ -38,11 +57,36 @@ void PartSelector::find_eligible_parts(std::span<MergePart> parts, Epoch epoch,
   eligible.clear();
   bool has_all_ttls = true;
   for (MergePart& part : parts) {
-    if (prover_.is_clock_unusable(part.clock_error_us)) continue;
+    if (prover_.is_clock_unusable(part.clock_error_us) || is_translation(part.context)) continue;
     eligible.push_back(&part);
     has_all_ttls = has_all_ttls && part.ttl.is_known();
   }
-  if (has_all_ttls && eligible.size() > 1) prefer_first_pass(epoch, eligible);
+  if (eligible.size() <= 1 || prover_.is_legacy()) return;
+  if (has_all_ttls) return prefer_first_pass(epoch, eligible);
+  // Any other epoch may have been merged by the legacy rules, for which all parts are eligible.
+  if (epoch == epoch_ ? upgraded_.current : upgraded_.previous) prefer_last_owner(epoch, eligible);
+}
+
+// Without TTLs, a former owner's part conflicts with most of the next epoch, in which the new owner
+// may have just one part. So it is not eligible if the flow appears to continue. Of several owners
+// that record until the end, the one that started last is the new one.
+void PartSelector::prefer_last_owner(Epoch epoch, PartPointers& eligible) const {
+  constexpr int64_t kIdleTimeoutsPerEpoch = 8;
+  const int64_t end_us = timing_.get_end_us(epoch);
+  const int64_t last_us = std::ranges::max(eligible, {}, &MergePart::last_us)->last_us;
+  if (last_us < end_us - timing_.epoch_us / kIdleTimeoutsPerEpoch) return;
+  const auto rank_owner = [&](const MergePart* part) {
+    Counters record;
+    for (const MergePart* other : eligible) {
+      if (other->context == part->context) add_counters(*other, record);
+    }
+    return std::pair(part->last_us >= last_us - timing_.get_guard_us(), record.first_us);
+  };
+  MergePart continuation = *std::ranges::max(eligible, {}, rank_owner);
+  continuation.first_us = continuation.last_us = end_us;
+  std::erase_if(eligible, [&](const MergePart* part) {
+    return part->context != continuation.context && !prover_.are_disjoint(*part, continuation);
+  });
 }
 
 // If every packet of a flow is observed twice, the second observations at the end of each epoch
@@ -54,15 +98,17 @@ void PartSelector::prefer_first_pass(Epoch epoch, PartPointers& eligible) {
   uint8_t max_ttl = 0;
   for (const MergePart* part : eligible) max_ttl = std::max(max_ttl, part->ttl.max);
   first_pass_.clear();
-  bool has_later_pass_at_end = false;
   for (MergePart* part : eligible) {
-    if (part->ttl.max == max_ttl) {
-      first_pass_.push_back(part);
-    } else if (part->last_us >= end_us - guard_us) {
-      has_later_pass_at_end = true;
-    }
+    if (part->ttl.max == max_ttl) first_pass_.push_back(part);
   }
-  if (!has_later_pass_at_end) return;
+  const auto is_later_pass_at_end = [&](const MergePart* part) {
+    const auto is_disjoint = [&](const MergePart* first) {
+      return prover_.are_disjoint(*first, *part);
+    };
+    return part->ttl.max < max_ttl && part->last_us >= end_us - guard_us &&
+           !std::ranges::all_of(first_pass_, is_disjoint);
+  };
+  if (std::ranges::none_of(eligible, is_later_pass_at_end)) return;
 
   const Counters first_pass = mark_best_set(first_pass_);
   const int64_t duration_us = std::max({end_us - first_pass.first_us, guard_us, int64_t{1}});

@@ -10,11 +10,18 @@
 
 namespace flowstitch::collector {
 
+// Whether a router of release 0.4 or later has a batch in each epoch.
+struct UpgradedEpochs {
+  bool current = true;
+  bool previous = true;
+};
+
 // Not thread-safe.
 class PartSelector {
  public:
   // `legacy_paths` is as for PartProver.
-  PartSelector(const Timing& timing, Epoch epoch, PathPredicate legacy_paths = {});
+  PartSelector(const Timing& timing, Epoch epoch, PathPredicate legacy_paths = {},
+               UpgradedEpochs upgraded = {});
 
   const PartProver& get_prover() const { return prover_; }
 
@@ -26,15 +33,19 @@ class PartSelector {
  private:
   using PartPointers = std::vector<MergePart*>;
 
+  void mark_translated_parts(std::span<MergePart> parts,
+                             std::span<const MergePart> possible_translations) const;
   // The parts that `epoch` may count, whatever the epoch before it holds.
   void find_eligible_parts(std::span<MergePart> parts, Epoch epoch, PartPointers& eligible);
   void prefer_first_pass(Epoch epoch, PartPointers& eligible);
+  void prefer_last_owner(Epoch epoch, PartPointers& eligible) const;
   // Sets is_counted in each of `candidates`, reorders them and returns the sum of the counted ones.
   Counters mark_best_set(PartPointers& candidates);
   void mark_exact_best_set(std::span<MergePart* const> candidates);
 
   Timing timing_;
   Epoch epoch_;
+  UpgradedEpochs upgraded_;
   PartProver prover_;
   IndependentSetSolver solver_;
   std::vector<IndependentSetSolver::Vertex> vertices_;

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "common/flow/translation.h"
+
 namespace flowstitch::collector {
 namespace {
 
-TtlClass classify_record(TtlRange ttl, RouterId next) {
-  if (!ttl.is_exact()) return kSelfConflictingClass;
-  return ttl.label != 0 || next == kDiscardHop ? kUnprovenClass : ttl.max;
+TtlClass classify_record(TtlRange ttl, const Context& context) {
+  if (!ttl.is_exact() || is_translation(context)) return kSelfConflictingClass;
+  return ttl.label != 0 || context.next == kDiscardHop ? kUnprovenClass : ttl.max;
 }
 
 }  // namespace
@@ -25,7 +27,7 @@ std::vector<TtlClass> compute_ttl_classes(const BatchReader& batch, const PartPr
     batch.get_column(BatchColumn::kHops).read_range(begin, count, hops.data());
     for (uint32_t index = 0; index < count; ++index) {
       const Context context = unpack_hops(kNoRouter, static_cast<uint32_t>(hops[index]));
-      classes[begin + index] = classify_record(unpack_ttl(ttls[index]), context.next);
+      classes[begin + index] = classify_record(unpack_ttl(ttls[index]), context);
     }
   }
   return classes;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "collector/history/earlier_history.h"
+#include "common/flow/translation.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -26,6 +27,7 @@ EpochHistoryPointer IngressResolver::get_history(Epoch epoch) {
 }
 
 std::vector<RouterId> IngressResolver::find_ingress_routers(Epoch epoch, const Context& context) {
+  if (is_translation(context)) return {};
   // A discarded packet arrived on the same paths as one that leaves the network at its router.
   const RouterId next = context.next == kDiscardHop ? kNoRouter : context.next;
   return get_history(epoch)->find_ingress_routers({context.previous, context.router, next});

@@ -102,7 +102,7 @@ class BatchEncoder {
         columns[static_cast<size_t>(column)][index] = value;
       };
       const RecordPart total = record.sum_parts();
-      ttls[index] = pack_ttl(total.ttl);
+      ttls[index] = pack_ttl(total);
       part_counts[index] = static_cast<uint8_t>(record.parts.size());
       set_value(BatchColumn::kTcpFlags, record.tcp_flags);
       set_value(BatchColumn::kVersion, record.version);

@@ -73,7 +73,9 @@ void BatchReader::assign_values(uint32_t row, const auto& get_value, FlowRecord&
                       static_cast<int64_t>(first_us), last_us}};
   allocate_part_views();
   if (!has_ttls()) return read_legacy_parts(row, record.parts);
-  record.parts[0].ttl = unpack_ttl(get_ttls().get_value(row));
+  const uint64_t ttl_bits = get_ttls().get_value(row);
+  record.parts[0].ttl = unpack_ttl(ttl_bits);
+  record.parts[0].lookback_level = unpack_lookback_level(ttl_bits);
   read_parts(row, record.parts);
 }
 

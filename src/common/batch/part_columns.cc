@@ -11,7 +11,7 @@ void PartColumnsBuilder::add_part(size_t candidate, const RecordPart& part,
   bytes_.push_back(part.bytes);
   offsets_us_.push_back(part.first_us - record_first_us);
   durations_us_.push_back(part.last_us - part.first_us);
-  ttls_.push_back(pack_ttl(part.ttl));
+  ttls_.push_back(pack_ttl(part));
 }
 
 void PartColumnsBuilder::append_to(std::string& output) {
@@ -32,9 +32,11 @@ PartColumns::PartColumns(ByteCursor& cursor, uint32_t candidate_count)
 RecordPart PartColumns::read_part(uint32_t index, int64_t record_first_us) const {
   const uint64_t first_us = record_first_us + offsets_us_.get_value(index);
   const uint64_t last_us = first_us + durations_us_.get_value(index);
+  const uint64_t ttl_bits = ttls_.get_value(index);
   return {{packets_.get_value(index), bytes_.get_value(index), static_cast<int64_t>(first_us),
            static_cast<int64_t>(last_us)},
-          unpack_ttl(ttls_.get_value(index))};
+          unpack_ttl(ttl_bits),
+          unpack_lookback_level(ttl_bits)};
 }
 
 LegacyPartColumns::LegacyPartColumns(ByteCursor& cursor, uint32_t record_count)

@@ -1,6 +1,7 @@
 // The sections of a batch that divide records into parts. See docs/formats/batch.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 #include <vector>
@@ -11,7 +12,12 @@
 namespace flowstitch {
 
 // The value of a TTL column.
-inline uint32_t pack_ttl(TtlRange ttl) { return ttl.label << 16 | ttl.max << 8 | ttl.min; }
+inline uint32_t pack_ttl(const RecordPart& part) {
+  return part.lookback_level << 24 | part.ttl.label << 16 | part.ttl.max << 8 | part.ttl.min;
+}
+inline uint8_t unpack_lookback_level(uint64_t bits) {
+  return std::min<uint64_t>(bits >> 24, kMaxLookbackLevel);
+}
 inline TtlRange unpack_ttl(uint64_t bits) {
   return {static_cast<uint8_t>(bits), static_cast<uint8_t>(bits >> 8),
           static_cast<uint8_t>(bits >> 16)};

@@ -16,7 +16,8 @@ int count_label_hops(TtlRange earlier, TtlRange later) {
   return earlier.max == later.min ? label_decrease : std::max(label_decrease, hops_since_push);
 }
 
-// Returns 0 if no packet can have a TTL of `earlier` and then one of `later`.
+}  // namespace
+
 int compute_max_hop_count(TtlRange earlier, TtlRange later, int min_ttl_decrease) {
   if (!earlier.is_known() || !later.is_known()) return kMaxTtl;
   const int decrease = earlier.max - later.min;
@@ -26,11 +27,13 @@ int compute_max_hop_count(TtlRange earlier, TtlRange later, int min_ttl_decrease
   return std::max(decrease + count_label_hops(earlier, later) + unseen_hop_count, 1);
 }
 
-}  // namespace
-
 bool may_precede(const RecordPart& earlier, const RecordPart& later, const TransitBounds& bounds) {
   if (later.last_us < earlier.first_us - bounds.max_clock_difference_us) return false;
   const int hop_count = compute_max_hop_count(earlier.ttl, later.ttl, bounds.min_ttl_decrease);
+  if (bounds.uses_lookback && earlier.lookback_level > 0 &&
+      hop_count <= (1 << later.lookback_level) / 2) {
+    return false;
+  }
   const int64_t max_delay_us = bounds.max_clock_difference_us + hop_count * bounds.max_hop_delay_us;
   return hop_count > 0 && later.first_us - earlier.last_us <= max_delay_us;
 }

@@ -15,7 +15,12 @@ struct TransitBounds {
   // The IP TTL of a packet without labels falls by at least this much. 0 also means that one hop
   // between the two observations may not have lowered it.
   int min_ttl_decrease = 1;
+  // One process counted both parts on one context, so their lookback levels apply.
+  bool uses_lookback = false;
 };
+
+// Returns 0 if no packet can have a TTL of `earlier` and then one of `later`.
+int compute_max_hop_count(TtlRange earlier, TtlRange later, int min_ttl_decrease);
 
 // False only if no packet of `earlier` can be observed again for `later`.
 bool may_precede(const RecordPart& earlier, const RecordPart& later, const TransitBounds& bounds);

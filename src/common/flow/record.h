@@ -65,9 +65,21 @@ inline TtlRange unite_ttls(TtlRange first, TtlRange second) {
 // Some of the packets of a record, none of them twice.
 struct RecordPart : Counters {
   TtlRange ttl;
+  // Above 0 in a checked part. Its router has found that each packet differs from those of the
+  // context's checked parts that are later, or up to 2^(lookback_level - 1) hop delays earlier.
+  uint8_t lookback_level = 0;
 
   bool operator==(const RecordPart&) const = default;
 };
+
+inline constexpr uint8_t kMaxLookbackLevel = 10;
+
+// Adds `part` to `total`, which must have packets.
+inline void join_part(const RecordPart& part, RecordPart& total) {
+  add_counters(part, total);
+  total.ttl = unite_ttls(total.ttl, part.ttl);
+  total.lookback_level = std::min(total.lookback_level, part.lookback_level);
+}
 
 inline constexpr size_t kMaxPartCount = 24;
 
@@ -82,10 +94,7 @@ struct FlowRecord {
 
   RecordPart sum_parts() const {
     RecordPart total = parts.front();
-    for (size_t index = 1; index < parts.size(); ++index) {
-      add_counters(parts[index], total);
-      total.ttl = unite_ttls(total.ttl, parts[index].ttl);
-    }
+    for (size_t index = 1; index < parts.size(); ++index) join_part(parts[index], total);
     return total;
   }
   bool operator==(const FlowRecord&) const = default;

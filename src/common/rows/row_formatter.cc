@@ -10,6 +10,7 @@
 #include "common/api/json_text.h"
 #include "common/api/time_range.h"
 #include "common/flow/address.h"
+#include "common/flow/translation.h"
 #include "common/formats/csv_field.h"
 
 namespace flowstitch {
@@ -47,6 +48,7 @@ RowFormatter::RowFormatter(RowFormatOptions options) : options_(std::move(option
   for (const std::string& name : options_.router_names) router_texts_.push_back(escape_text(name));
   no_router_text_ = is_table ? "-" : is_json() ? "null" : "";
   discard_text_ = escape_text(std::string(kDiscardHopName));
+  translation_text_ = escape_text("(translated)");
   // Three router fields and a list of all routers, each with room for separators and escapes.
   for (const std::string& text : router_texts_) max_row_size_ += 4 * (text.size() + 1);
   max_row_size_ += (options_.fields.size() + 1) * kMaxCellSize;
@@ -149,6 +151,8 @@ inline char* RowFormatter::write_field(Field field, const FlowRow& row, uint64_t
     case Field::kDstAddr:
       return write_address(field, row.key, output);
     case Field::kPrevious:
+      return write_text(value == kTranslationHop ? translation_text_ : get_router_text(value),
+                        output);
     case Field::kRouter:
     case Field::kNext:
       return write_text(get_router_text(value), output);

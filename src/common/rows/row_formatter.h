@@ -72,6 +72,7 @@ class RowFormatter {
   std::vector<std::string> router_texts_;
   std::string no_router_text_;
   std::string discard_text_;
+  std::string translation_text_;
   std::vector<OutputColumn> columns_;
   std::string header_;
   size_t max_row_size_ = 0;

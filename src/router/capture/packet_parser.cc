@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cstring>
-#include <tuple>
 
 #include "router/capture/byte_view.h"
 #include "router/capture/ip_layout.h"
@@ -102,7 +101,7 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
   key.ip_version = layout.ip_version;
   parsed.ip_length = compute_ip_length(header, layout, packet.uncaptured_size);
   parsed.ttl = label_ttl << 8 | header[layout.ttl_offset];
-  parsed.tcp_flags = 0;
+  parsed.tcp_flags = parsed.frame_offset = 0;
   parsed.copy_metadata(packet);
   const size_t unpadded_size = std::clamp<size_t>(parsed.ip_length, layout.min_size, header.size());
   const ByteView payload = skip_bytes(header.first(unpadded_size), layout.header_size);
@@ -131,9 +130,11 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
     parsed[index].key.ip_version = 0;
   }
   if (parsed_count < packets.size()) {
-    std::ignore = std::remove_if(parsed, parsed + packets.size(), [](const ParsedPacket& packet) {
-      return packet.key.ip_version == 0;
-    });
+    for (size_t index = 0, kept_count = 0; index < packets.size(); ++index) {
+      if (parsed[index].key.ip_version == 0) continue;
+      parsed[index].frame_offset = index - kept_count;
+      parsed[kept_count++] = parsed[index];
+    }
   }
   status_counts[static_cast<size_t>(ParseStatus::kParsed)] += parsed_count;
   return parsed_count;

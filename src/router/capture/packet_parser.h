@@ -29,6 +29,7 @@ struct alignas(64) ParsedPacket {
   FlowKey key;  // The ports are 0 in a non-first fragment, and if they were not captured.
   uint32_t ip_length = 0;  // As declared in the IP header, or by the frame if that is 0.
   uint8_t tcp_flags = 0;
+  uint8_t frame_offset = 0;  // In a batch, the index of its frame minus its own index.
   // The IP TTL or hop limit, plus 256 times the TTL of the top MPLS label, if there is one.
   uint16_t ttl = 0;
   int64_t time_us = 0;

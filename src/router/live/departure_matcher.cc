@@ -23,14 +23,15 @@ void DepartureMatcher::add_arrival(const CapturedPacket& packet) {
   waiting_times_us_[index] = packet.time_us;
 }
 
-void DepartureMatcher::add_departure(const CapturedPacket& packet, const InterfaceRole& output) {
+bool DepartureMatcher::add_departure(const CapturedPacket& packet, const InterfaceRole& output) {
   const Departure departure{compute_packet_fingerprint(packet.get_ip_bytes()), packet.time_us,
                             output};
   if (const auto index = match_arrival(departure, false)) {
     report_arrival(*index);
-  } else if (departures_.size() < kCapacity) {
-    departures_.push_back(departure);
+    return true;
   }
+  if (departures_.size() < kCapacity) departures_.push_back(departure);
+  return false;
 }
 
 bool DepartureMatcher::report_next_arrival(int64_t expiry_us) {

@@ -27,7 +27,8 @@ class DepartureMatcher {
 
   // Each of these three reports at most one arrival. Records of different CPUs come in any order.
   void add_arrival(const CapturedPacket& packet);
-  void add_departure(const CapturedPacket& packet, const InterfaceRole& output);
+  // Returns false if no arrival matches yet.
+  bool add_departure(const CapturedPacket& packet, const InterfaceRole& output);
   // Reports an arrival from before `expiry_us`, as discarded unless it has left. Returns false if
   // there is none.
   bool report_next_arrival(int64_t expiry_us);

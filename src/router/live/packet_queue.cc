@@ -9,7 +9,8 @@
 namespace flowstitch::router {
 
 bool PacketQueue::add_packet(const CapturedPacket& packet, InterfaceRole output) {
-  CHECK_INVARIANT(!is_full(), "the packet queue has {} runs", runs_.size());
+  CHECK_INVARIANT(runs_.size() + kMaxRunsPerPacket <= kMaxRunCount, "the packet queue has {} runs",
+                  runs_.size());
   const ByteView ip_bytes = packet.get_ip_bytes();
   const IpPayload payload = find_ip_payload(ip_bytes);
   const bool is_ingress = !is_router(packet.input.neighbor);
@@ -30,15 +31,17 @@ bool PacketQueue::add_packet(const CapturedPacket& packet, InterfaceRole output)
   }
   const std::optional<Segments> segments = compute_segments(ip_bytes, *packet.aggregate);
   if (!segments) return false;
-  if (segments->count > 1) add_segments(packet, output, segments->count - 1, segments->ip_size);
-  add_segments(packet, output, 1, segments->last_ip_size);
+  if (segments->count > 1) add_segments(packet, output, 0, segments->count - 1, segments->ip_size);
+  add_segments(packet, output, segments->count - 1, 1, segments->last_ip_size);
   return true;
 }
 
 void PacketQueue::add_segments(const CapturedPacket& packet, const InterfaceRole& output,
-                               uint32_t count, uint32_t ip_size) {
+                               uint32_t first_index, uint32_t count, uint32_t ip_size) {
   runs_.push_back({packet, output, count});
-  set_ip_size(runs_.back().packet.get_ip_bytes(), ip_size);
+  const std::span<uint8_t> headers = runs_.back().packet.get_ip_bytes();
+  set_ip_size(headers, ip_size);
+  advance_segment_identity(headers, first_index, *packet.aggregate);
 }
 
 // All IPv4 fragments of a protocol without ports have one key. Whoever fragmented the datagram, its
@@ -60,7 +63,8 @@ void PacketQueue::extend_first_fragment(ByteView fragment) {
 
 size_t PacketQueue::read_packets(std::span<Packet> packets) {
   size_t packet_count = 0;
-  while (packet_count < packets.size() && has_packets()) {
+  size_t segment_count = 0;
+  while (packet_count < packets.size() && segment_count < kMaxSegmentsPerRead && has_packets()) {
     auto& [packet, output, count] = runs_[run_index_];
     packets[packet_count++] = {.time_us = packet.time_us,
                                .data = packet.bytes.data(),
@@ -70,7 +74,13 @@ size_t PacketQueue::read_packets(std::span<Packet> packets) {
                                .next = output.neighbor,
                                .input_port = packet.input.port,
                                .output_port = output.port};
-    if (--count == 0) ++run_index_;
+    if (--count == 0) {
+      ++run_index_;
+      continue;
+    }
+    segment_bytes_[segment_count] = packet.bytes;
+    packets[packet_count - 1].data = segment_bytes_[segment_count++].data();
+    advance_segment_identity(packet.get_ip_bytes(), 1, *packet.aggregate);
   }
   return packet_count;
 }

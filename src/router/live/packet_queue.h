@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -15,33 +16,37 @@ class PacketQueue {
  public:
   PacketQueue() { runs_.reserve(kMaxRunCount); }
 
-  bool is_full() const { return runs_.size() + kMaxRunsPerPacket > kMaxRunCount; }
+  // False if there is room for two packets.
+  bool is_full() const { return runs_.size() + kMaxRunsPerPacket * 2 > kMaxRunCount; }
   bool has_packets() const { return run_index_ < runs_.size(); }
 
-  // Requires !is_full(). Returns false for an aggregate whose segments are unknown.
+  // Requires room for it. Returns false for an aggregate whose segments are unknown.
   bool add_packet(const CapturedPacket& packet, InterfaceRole output);
 
-  // Fills a prefix of `packets` and returns its length. Their data stays valid until clear().
+  // Fills a prefix of `packets` and returns its length. Their data stays valid until the next
+  // call of this function or of clear().
   size_t read_packets(std::span<Packet> packets);
   void clear();
 
  private:
   static constexpr size_t kMaxRunCount = 256;
   static constexpr size_t kMaxRunsPerPacket = 2;
+  static constexpr size_t kMaxSegmentsPerRead = 128;
 
-  // Packets with equal headers: one packet, or the full segments of an aggregate.
+  // One packet, or the full segments of an aggregate.
   struct Run {
     CapturedPacket packet;
     InterfaceRole output;
     uint32_t count = 1;
   };
 
-  void add_segments(const CapturedPacket& packet, const InterfaceRole& output, uint32_t count,
-                    uint32_t ip_size);
+  void add_segments(const CapturedPacket& packet, const InterfaceRole& output, uint32_t first_index,
+                    uint32_t count, uint32_t ip_size);
   void extend_first_fragment(ByteView fragment);
 
   std::vector<Run> runs_;
   size_t run_index_ = 0;
+  std::array<decltype(CapturedPacket::bytes), kMaxSegmentsPerRead> segment_bytes_{};
 };
 
 }  // namespace flowstitch::router

@@ -3,10 +3,26 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/flow/translation.h"
 #include "router/capture/ip_layout.h"
 #include "router/capture/ip_payload.h"
+#include "router/capture/packet_parser.h"
 
 namespace flowstitch::router {
+namespace {
+
+FlowKey parse_flow_key(ByteView ip_bytes) {
+  ParsedPacket parsed;
+  parse_packet({.data = ip_bytes.data(), .size = static_cast<uint16_t>(ip_bytes.size())}, parsed);
+  return parsed.key;
+}
+
+void set_ip_ttl(CapturedPacket& packet, uint8_t ttl) {
+  const std::span<uint8_t> header = packet.get_ip_bytes();
+  header[kIpLayouts[header[0]].ttl_offset] = ttl;
+}
+
+}  // namespace
 
 RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints& endpoints,
                                PacketQueue& queue, DropHandler handle_drop,
@@ -33,10 +49,14 @@ void RecordResolver::add_record(const CaptureRecord& record, int output_index, i
                               check_interface(record.input_index, time_us);
   if (!is_input_known || !check_interface(output_index, time_us)) return drop_packet(packet);
   const InterfaceRole output = monitor_.find_role(output_index, time_us);
-  if ((record.flags & kRecordIsDeparture) != 0) {
-    matcher_.add_departure(packet, output);
-  } else {
-    queue_packet(packet, output);
+  if ((record.flags & kRecordIsDeparture) == 0) return queue_packet(packet, output);
+  // A packet that was both queued and translated matches no arrival.
+  if (!matcher_.add_departure(packet, output) && has_translated_ &&
+      is_router(packet.input.neighbor) && is_router(output.neighbor) &&
+      !is_multicast(packet.get_ip_bytes()) &&
+      find_ip_payload(packet.get_ip_bytes()).fragment_offset == 0) {
+    queue_translation(packet);
+    report_unknown_rewrite(time_us);
   }
 }
 
@@ -56,21 +76,32 @@ void RecordResolver::add_rewritten_packet(const CaptureRecord& arrival,
   // After NAT at the ingress, the whole path sees the translated key.
   const bool uses_sent_key =
       !is_router(received.input.neighbor) && get_ip_size(sent_bytes) == get_ip_size(received_bytes);
-  const bool keeps_key = uses_sent_key || std::ranges::equal(get_ip_addresses(sent_bytes),
-                                                             get_ip_addresses(received_bytes));
+  const bool keeps_key =
+      uses_sent_key || parse_flow_key(sent_bytes) == parse_flow_key(received_bytes);
   CapturedPacket recorded = uses_sent_key ? sent : received;
   const uint8_t ttl = get_ip_ttl(received_bytes);
   const bool hides_hop = received.get_outer_ttl() == 0 && get_ip_ttl(sent_bytes) >= ttl;
   recorded.set_outer_ttl(hides_hop ? ttl : received.get_outer_ttl());
-  const std::span<uint8_t> header = recorded.get_ip_bytes();
-  header[kIpLayouts[header[0]].ttl_offset] = ttl;
-  queue_packet(recorded, output);
-  if (!(is_sent_known && keeps_key) && is_router(output.neighbor)) {
-    handle_drop_({.begin_us = time_us,
-                  .end_us = time_us + 1,
-                  .packet_count = 1,
-                  .is_address_rewrite = true});
+  set_ip_ttl(recorded, ttl);
+  if ((is_sent_known && keeps_key) || !is_router(output.neighbor)) {
+    return queue_packet(recorded, output);
   }
+  // No later router sees the original key, so its path ends here.
+  queue_packet(recorded, {InterfaceRole::Kind::kCaptured, kNoRouter});
+  if (!is_sent_known) return report_unknown_rewrite(time_us);
+  queue_translation(sent);
+}
+
+void RecordResolver::queue_translation(CapturedPacket sent) {
+  has_translated_ = true;
+  sent.input = {InterfaceRole::Kind::kCaptured, kTranslationHop};
+  sent.set_outer_ttl(0);
+  queue_packet(sent, {InterfaceRole::Kind::kCaptured, kNoRouter});
+}
+
+void RecordResolver::report_unknown_rewrite(int64_t time_us) {
+  handle_drop_(
+      {.begin_us = time_us, .end_us = time_us + 1, .packet_count = 1, .is_address_rewrite = true});
 }
 
 void RecordResolver::expire_arrivals(int64_t expiry_us) {

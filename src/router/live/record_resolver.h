@@ -32,13 +32,16 @@ class RecordResolver {
   bool read_packet(const CaptureRecord& record, int64_t time_us, CapturedPacket& packet);
   bool check_interface(int interface_index, int64_t time_us);
   void queue_packet(const CapturedPacket& packet, const InterfaceRole& output);
+  void queue_translation(CapturedPacket sent);
   void drop_packet(const CapturedPacket& packet);
+  void report_unknown_rewrite(int64_t time_us);
 
   InterfaceMonitor& monitor_;
   const TunnelEndpoints& endpoints_;
   PacketQueue& queue_;
   const DropHandler handle_drop_;
   DepartureMatcher matcher_;
+  bool has_translated_ = false;
 };
 
 }  // namespace flowstitch::router

@@ -9,6 +9,7 @@
 #include "router/capture/ip_layout.h"
 #include "router/capture/ip_payload.h"
 #include "router/capture/link_layer.h"
+#include "router/capture/packet_identity.h"
 
 namespace flowstitch::router {
 namespace {
@@ -68,6 +69,13 @@ uint32_t get_jumbo_header_size(ByteView headers) {
   return is_jumbogram ? kJumboHeaderSize : 0;
 }
 
+void add_to_big_endian(std::span<uint8_t> field, uint64_t addend) {
+  for (size_t index = field.size(); index-- > 0; addend >>= 8) {
+    addend += field[index];
+    field[index] = static_cast<uint8_t>(addend);
+  }
+}
+
 }  // namespace
 
 std::optional<Segments> compute_segments(ByteView headers, const CaptureAggregate& aggregate) {
@@ -84,6 +92,24 @@ std::optional<Segments> compute_segments(ByteView headers, const CaptureAggregat
   const uint32_t count = std::max((payload_size + segment_size - 1) / segment_size, 1U);
   return Segments{count, repeated_size + segment_size,
                   repeated_size + payload_size - (count - 1) * segment_size};
+}
+
+void advance_segment_identity(std::span<uint8_t> headers, uint32_t segment_count,
+                              const CaptureAggregate& aggregate) {
+  const IpPayload payload = find_ip_payload(headers);
+  const std::span<uint8_t> transport = headers.last(payload.bytes.size());
+  const std::span<uint8_t> identification =
+      headers.subspan(kIpv4IdentificationOffset, headers[0] >> 4 == 4 ? 2 : 0);
+  if (payload.protocol == IPPROTO_TCP && transport.size() >= kTcpSequenceOffset + kWordBytes) {
+    add_to_big_endian(identification, segment_count);
+    add_to_big_endian(transport.subspan(kTcpSequenceOffset, kWordBytes),
+                      uint64_t{segment_count} * aggregate.segment_size);
+    return;
+  }
+  std::ranges::fill(identification, 0);
+  if (payload.protocol == IPPROTO_UDP && transport.size() >= kUdpChecksumOffset + 2) {
+    std::ranges::fill(transport.subspan(kUdpChecksumOffset, 2), 0);
+  }
 }
 
 void set_ip_size(std::span<uint8_t> headers, uint32_t ip_size) {

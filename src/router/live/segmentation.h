@@ -22,6 +22,11 @@ struct Segments {
 // unknown.
 std::optional<Segments> compute_segments(ByteView headers, const CaptureAggregate& aggregate);
 
+// Gives `headers` the PacketIdentity of the segment that is `segment_count` later in `aggregate`.
+// That is known only for TCP, so other segments get none.
+void advance_segment_identity(std::span<uint8_t> headers, uint32_t segment_count,
+                              const CaptureAggregate& aggregate);
+
 // Sets the length field of the IP header at `headers`.
 void set_ip_size(std::span<uint8_t> headers, uint32_t ip_size);
 

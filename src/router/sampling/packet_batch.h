@@ -21,9 +21,15 @@ struct PacketBatch {
   void remove_packet(size_t index) {
     --size;
     parsed[index] = parsed[size];
+    parsed[index].frame_offset += size - index;
     hashes[index] = hashes[size];
   }
 
+  const Packet& get_frame(size_t index) const {
+    return first_frame[index + parsed[index].frame_offset];
+  }
+
+  const Packet* first_frame = nullptr;
   size_t size = 0;
   std::array<ParsedPacket, kCapacity> parsed{};
   std::array<FlowHash, kCapacity> hashes{};

@@ -29,17 +29,25 @@ struct StagedPart : RecordPart {
 // The parts of one record, in the order in which they were started.
 using PartList = std::vector<StagedPart>;
 
+// An IP TTL of 0 would mean an unknown one in a TtlRange.
+inline uint16_t get_part_ttl(const ParsedPacket& packet) {
+  return packet.ttl + (static_cast<uint8_t>(packet.ttl) == 0);
+}
+
 // A StagedPart in 24 bytes. Bit fields would take three times the instructions per packet.
 class PackedPart {
  public:
   PackedPart() = default;
   // A part without packets. `ttl` is as in ParsedPacket.
-  PackedPart(uint16_t ttl, PartStage stage)
-      : first_us_(UINT32_MAX), volume_(stage), state_(uint64_t{ttl} << kTtlShift) {}
+  PackedPart(uint16_t ttl, PartStage stage, uint8_t lookback_level = 0)
+      : first_us_(UINT32_MAX),
+        volume_(lookback_level << kLookbackShift | stage),
+        state_(uint64_t{ttl} << kTtlShift) {}
   explicit PackedPart(const StagedPart& part)
       : first_us_(static_cast<uint32_t>(part.first_us)),
         last_us_(static_cast<uint32_t>(part.last_us)),
-        volume_(part.bytes << kByteShift | (part.ttl.max - part.ttl.min) << kTtlShift | part.stage),
+        volume_(part.bytes << kByteShift | (part.ttl.max - part.ttl.min) << kTtlShift |
+                part.lookback_level << kLookbackShift | part.stage),
         state_(part.packets << kPacketShift | (part.ttl.label << 8 | part.ttl.max) << kTtlShift) {}
 
   uint32_t get_first_us() const { return first_us_; }
@@ -47,14 +55,21 @@ class PackedPart {
   uint64_t get_byte_count() const { return volume_ >> kByteShift; }
   uint64_t get_packet_count() const { return state_ >> kPacketShift; }
   uint16_t get_max_ttl() const { return static_cast<uint16_t>(state_ >> kTtlShift); }
-  PartStage get_stage() const { return static_cast<PartStage>(volume_); }
+  TtlRange get_ttl_range() const {
+    const auto max_ttl = static_cast<uint8_t>(get_max_ttl());
+    return {static_cast<uint8_t>(max_ttl - (volume_ >> kTtlShift)), max_ttl,
+            static_cast<uint8_t>(get_max_ttl() >> 8)};
+  }
+  PartStage get_stage() const { return volume_ % (1 << kLookbackShift); }
+  // Equals the stage unless the part is checked or requests checks.
+  uint8_t get_mode() const { return static_cast<uint8_t>(volume_); }
+  bool needs_checks() const { return get_lookback_field() != 0; }
+  bool is_checked() const { return get_lookback_level() > 0; }
   uint8_t get_tcp_flags() const { return static_cast<uint8_t>(state_); }
 
   StagedPart unpack() const {
-    const auto max_ttl = static_cast<uint8_t>(get_max_ttl());
-    const TtlRange ttl{static_cast<uint8_t>(max_ttl - (volume_ >> kTtlShift)), max_ttl,
-                       static_cast<uint8_t>(get_max_ttl() >> 8)};
-    return {{{get_packet_count(), get_byte_count(), first_us_, last_us_}, ttl}, get_stage()};
+    const Counters counters{get_packet_count(), get_byte_count(), first_us_, last_us_};
+    return {{counters, get_ttl_range(), get_lookback_level()}, get_stage()};
   }
 
   // The window grows first, so it covers the counters wherever the process is killed.
@@ -68,17 +83,36 @@ class PackedPart {
   }
   void add_tcp_flags(uint8_t tcp_flags) { state_ |= tcp_flags; }
   void set_stage(PartStage stage) { volume_ = volume_ - get_stage() + stage; }
+  // Must precede add_packet for a packet with this level.
+  void limit_lookback_level(uint8_t level) {
+    set_lookback_field(std::min(get_lookback_level(), level));
+  }
+  // Has no effect on a checked part.
+  void request_checks(bool is_requested) {
+    if (!is_checked()) set_lookback_field(is_requested ? kChecksRequested : 0);
+  }
   void clear_packet_count() { store_in_order(state_, 0); }
 
  private:
+  static constexpr uint8_t kChecksRequested = 15;  // Instead of a lookback level of 0.
+  static constexpr int kLookbackShift = 4;
   static constexpr int kTtlShift = 8;
   static constexpr int kByteShift = 16;
   static constexpr int kPacketShift = 24;
 
+  uint8_t get_lookback_field() const { return get_mode() >> kLookbackShift; }
+  uint8_t get_lookback_level() const {
+    return get_lookback_field() == kChecksRequested ? 0 : get_lookback_field();
+  }
+  void set_lookback_field(uint8_t value) {
+    store_in_order(volume_, volume_ - get_mode() + (value << kLookbackShift | get_stage()));
+  }
+
   uint32_t first_us_ = 0;
   uint32_t last_us_ = 0;
-  uint64_t volume_ = 0;  // From the lowest bit: the stage, max minus min TTL, the byte count.
-  uint64_t state_ = 0;   // From the lowest bit: the TCP flags, get_max_ttl(), the packet count.
+  // From the lowest bit: the stage, the lookback level, max minus min TTL, the byte count.
+  uint64_t volume_ = 0;
+  uint64_t state_ = 0;  // From the lowest bit: the TCP flags, get_max_ttl(), the packet count.
 };
 
 }  // namespace flowstitch::router

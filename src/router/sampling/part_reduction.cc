@@ -1,6 +1,7 @@
 #include "router/sampling/part_reduction.h"
 
 #include <algorithm>
+#include <functional>
 #include <optional>
 #include <span>
 #include <utility>
@@ -65,8 +66,14 @@ std::optional<PartPair> find_cheapest_join(std::span<const StagedPart> parts,
                                            const TransitBounds& bounds) {
   std::optional<PartPair> cheapest;
   double least_cost = 0;
+  const bool has_several_ttls =
+      std::ranges::adjacent_find(parts, std::not_fn(have_one_ttl)) != parts.end();
   const auto consider_pair = [&](size_t older, size_t newer) {
-    const double cost = estimate_join_cost(parts[older], parts[newer], bounds);
+    constexpr double kLostCheckFactor = 1e6;
+    const bool loses_check = has_several_ttls && (parts[older].lookback_level == 0) !=
+                                                     (parts[newer].lookback_level == 0);
+    const double cost = estimate_join_cost(parts[older], parts[newer], bounds) *
+                        (loses_check ? kLostCheckFactor : 1);
     if (cheapest && cost >= least_cost) return;
     cheapest = {older, newer};
     least_cost = cost;
@@ -92,8 +99,7 @@ size_t find_smallest_part(std::span<const StagedPart> parts) {
 
 void join_parts(PartList& parts, PartPair pair) {
   StagedPart& joined = parts[pair.newer];
-  add_counters(parts[pair.older], joined);
-  joined.ttl = unite_ttls(parts[pair.older].ttl, joined.ttl);
+  join_part(parts[pair.older], joined);
   if (!joined.ttl.is_exact()) joined.stage = kEndedStage;
   parts.erase(parts.begin() + static_cast<ptrdiff_t>(pair.older));
 }

@@ -18,13 +18,24 @@ constexpr uint64_t kMaxSmallFlowBytes = 8192;
 constexpr int kMaxVisitsPerBatch = 32;
 // The bytes per part double once this many sampled records in a row deserve all their parts.
 constexpr int kMaxFailedVisitCount = 12;
+// A record with this many parts, whose newest one has just started, may be a flood of random TTLs.
+constexpr size_t kMinFloodPartCount = 8;
+
+bool has_just_started(const PackedPart& part, uint32_t offset_us) {
+  return int64_t{offset_us} - part.get_first_us() < kMillisecondUs;
+}
 
 }  // namespace
 
 // Merge needs a gap of two clock errors, plus one path delay for each step by which the TTL is
 // lower. The third clock error allows for the actual offset between the two routers' clocks.
 PartSplitter::PartSplitter(const Timing& timing)
-    : timing_(timing), guard_us_(timing.get_guard_us()) {
+    : timing_(timing),
+      guard_us_(timing.get_guard_us()),
+      bounds_{.max_clock_difference_us = 2 * timing.clock_error_us,
+              .max_hop_delay_us = timing.path_delay_us,
+              .uses_lookback = true},
+      bytes_per_part_(kMinBytesPerPart) {
   int64_t previous_end_us = 0;
   for (PartStage stage = 0; stage < kHeadStageCount; ++stage) {
     const int64_t hop_count = (1 << stage) / 2;
@@ -35,11 +46,11 @@ PartSplitter::PartSplitter(const Timing& timing)
   limits_[kBodyStage].max_duration_us = INT64_MAX;
   limits_[kSmallFlowStage] = limits_[kFirstHeadStage];
   parts_.reserve(kMaxPartCount + 1);
-  start_epoch();
 }
 
-void PartSplitter::start_epoch() {
-  bounds_ = {2 * timing_.clock_error_us, timing_.path_delay_us};
+void PartSplitter::start_epoch(int64_t start_us, const RecordStore& records) {
+  checker_.start_epoch(start_us, records);
+  bounds_.max_clock_difference_us = 2 * timing_.clock_error_us;
   bytes_per_part_ = kMinBytesPerPart;
 }
 
@@ -56,27 +67,51 @@ void PartSplitter::raise_clock_error(int64_t error_us) {
   bounds_.max_clock_difference_us = std::max(bounds_.max_clock_difference_us, 2 * error_us);
 }
 
-void PartSplitter::count_packet(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
-                                uint32_t offset_us) {
-  const uint16_t ttl = get_part_ttl(packet);
-  records.get_newest_part(slot).add_tcp_flags(packet.tcp_flags);
-  size_t open_part_count = 0;
-  PackedPart* open_part = records.find_part(slot, [&](const PackedPart& part) {
-    open_part_count += part.get_stage() != kEndedStage;
-    return part.get_stage() != kEndedStage && part.get_max_ttl() == ttl;
-  });
-  PartStage stage = kFirstHeadStage;
-  if (open_part != nullptr) {
-    if (!ends_before(*open_part, offset_us) || !reclaim_parts(records, slot)) {
-      return open_part->add_packet(packet, offset_us);
-    }
-    stage = choose_next_stage(*open_part, offset_us);
-  } else if (skips_new_ttl(records.get_newest_part(slot), open_part_count, offset_us)) {
-    ++uncounted_packet_count_;
-    return;
+void PartSplitter::count_packet(RecordStore& records, SlotIndex slot, const CountedPacket& packet) {
+  PackedPart& newest_part = records.get_newest_part(slot);
+  newest_part.add_tcp_flags(packet.parsed.tcp_flags);
+  if (newest_part.get_max_ttl() == get_part_ttl(packet.parsed) && !newest_part.needs_checks()) {
+    return count_in_part(records, slot, packet, 0);
   }
-  PackedPart new_part(ttl, stage);
-  new_part.add_packet(packet, offset_us);
+  const IdentityChecker::Result check = checker_.check_later_packet(records, slot, packet, bounds_);
+  count_in_part(records, slot, packet, check.lookback_level);
+  newest_part.request_checks(check.requests_checks);
+}
+
+void PartSplitter::count_in_part(RecordStore& records, SlotIndex slot, const CountedPacket& packet,
+                                 uint8_t lookback_level) {
+  const uint16_t ttl = get_part_ttl(packet.parsed);
+  const uint32_t offset_us = packet.offset_us;
+  size_t open_part_count = 0;
+  const PackedPart* run_part = nullptr;  // The newest open part with this TTL, checked or not.
+  PackedPart* open_part = records.find_part(slot, [&](const PackedPart& part) {
+    if (part.get_stage() == kEndedStage) return false;
+    ++open_part_count;
+    if (part.get_max_ttl() != ttl) return false;
+    if (run_part == nullptr) run_part = &part;
+    return part.is_checked() == (lookback_level > 0);
+  });
+  const auto has_ended = [&](const PackedPart& part) {
+    return ends_before(part, limits_[part.get_stage()], offset_us);
+  };
+  if (open_part != nullptr && (!has_ended(*open_part) || !reclaim_parts(records, slot))) {
+    open_part->limit_lookback_level(lookback_level);
+    return open_part->add_packet(packet.parsed, offset_us);
+  }
+  PartStage stage = kFirstHeadStage;
+  if (run_part != nullptr) {
+    stage = has_ended(*run_part) ? choose_next_stage(*run_part, offset_us) : run_part->get_stage();
+  }
+  PackedPart new_part(ttl, stage, lookback_level);
+  new_part.add_packet(packet.parsed, offset_us);
+  if (open_part == nullptr) {
+    if (try_join_newest_part(records, slot, new_part)) return;
+    if (run_part == nullptr &&
+        skips_new_ttl(records.get_newest_part(slot), open_part_count, offset_us)) {
+      ++uncounted_packet_count_;
+      return;
+    }
+  }
   add_part(records, slot, open_part, new_part);
 }
 
@@ -103,14 +138,31 @@ PartStage PartSplitter::choose_next_stage(const PackedPart& part, uint32_t offse
                                 head_ends_us_.begin());
 }
 
-// A flood with random TTLs would otherwise rewrite its record for each packet. Some packets must
-// still start parts, or a few rare TTLs could keep out the one that has most of the bytes.
+// A flood with random TTLs would otherwise rewrite its record for each packet.
+bool PartSplitter::try_join_newest_part(RecordStore& records, SlotIndex slot,
+                                        const PackedPart& part) const {
+  const PackedPart& newest_part = records.get_newest_part(slot);
+  if (!part.is_checked() || !newest_part.is_checked() ||
+      records.get_part_count(slot) < kMinFloodPartCount ||
+      !has_just_started(newest_part, part.get_first_us())) {
+    return false;
+  }
+  StagedPart joined = newest_part.unpack();
+  const StagedPart added = part.unpack();
+  if (joined.ttl.label != added.ttl.label || may_share_packet(joined, added, bounds_)) return false;
+  join_part(added, joined);
+  joined.stage = kEndedStage;
+  records.replace_newest_part(slot, PackedPart(joined));
+  return true;
+}
+
+// The same for unchecked packets. Some must still start parts, or a few rare TTLs could keep out
+// the one that has most of the bytes.
 bool PartSplitter::skips_new_ttl(const PackedPart& newest_part, size_t open_part_count,
                                  uint32_t offset_us) {
-  constexpr size_t kMinOpenPartCount = 8;
   constexpr uint64_t kPacketsPerNewPart = 64;
-  const bool is_flood = open_part_count >= kMinOpenPartCount &&
-                        int64_t{offset_us} - newest_part.get_first_us() < kMillisecondUs;
+  const bool is_flood =
+      open_part_count >= kMinFloodPartCount && has_just_started(newest_part, offset_us);
   return is_flood && ++new_ttl_count_ % kPacketsPerNewPart != 0;
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/base/time.h"
 #include "common/flow/part_overlap.h"
+#include "router/sampling/identity_checker.h"
 #include "router/sampling/record_store.h"
 
 namespace flowstitch::router {
@@ -12,7 +13,7 @@ namespace flowstitch::router {
 // Assigns each packet to a part of its record, so that merge can prove most bytes to be counted
 // once. docs/merge.md gives the reasons for the rules:
 //
-// - Packets with different TTLs go to different parts.
+// - Packets with different TTLs go to different parts, and so do checked and unchecked ones.
 // - A run of packets, which begins with the record, after an idle gap or at a cutover, starts with
 //   head parts of growing length. Another router may have counted the packets of some of them.
 // - When the pool is full, the records with the fewest bytes per part give up parts.
@@ -22,7 +23,8 @@ class PartSplitter {
  public:
   explicit PartSplitter(const Timing& timing);
 
-  void start_epoch();
+  // `records` is new or recovered.
+  void start_epoch(int64_t start_us, const RecordStore& records);
   // Must be called for every few hundred packets at most. It renews their allowance for reclaiming
   // parts. A table with a low `expected_record_count` can afford to split smaller flows.
   void start_batch(uint32_t expected_record_count);
@@ -30,24 +32,26 @@ class PartSplitter {
   void raise_clock_error(int64_t error_us);
 
   // Counts the first packet of a new record, whose first part gets `stage`.
-  static void start_record(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
-                           uint32_t offset_us, PartStage stage) {
-    PackedPart& part = records.get_newest_part(slot) = PackedPart(get_part_ttl(packet), stage);
+  void start_record(RecordStore& records, SlotIndex slot, const CountedPacket& packet,
+                    PartStage stage) {
+    const uint8_t level = checker_.check_first_packet(records.get_context(slot), packet, bounds_);
+    PackedPart& part = records.get_newest_part(slot);
+    part = PackedPart(get_part_ttl(packet.parsed), stage, level);
     order_stores();
-    part.add_packet(packet, offset_us);
+    part.add_packet(packet.parsed, packet.offset_us);
   }
 
   // Counts a later packet and returns true if it belongs to `newest_part`, as most do.
   bool try_count_packet(PackedPart& newest_part, const ParsedPacket& packet,
                         uint32_t offset_us) const {
-    if (newest_part.get_max_ttl() != packet.ttl || ends_before(newest_part, offset_us)) [[unlikely]]
+    if (newest_part.get_max_ttl() != packet.ttl ||
+        ends_before(newest_part, limits_[newest_part.get_mode()], offset_us)) [[unlikely]]
       return false;
     newest_part.add_packet(packet, offset_us);
     return true;
   }
   // Counts any later packet.
-  void count_packet(RecordStore& records, SlotIndex slot, const ParsedPacket& packet,
-                    uint32_t offset_us);
+  void count_packet(RecordStore& records, SlotIndex slot, const CountedPacket& packet);
 
   // The packets, since construction, that are in no part because they may repeat other packets and
   // there was no room to keep them apart.
@@ -63,11 +67,6 @@ class PartSplitter {
     int64_t max_duration_us = INT64_MIN;
   };
 
-  // An IP TTL of 0 would mean an unknown one in a TtlRange.
-  static uint16_t get_part_ttl(const ParsedPacket& packet) {
-    return packet.ttl + (static_cast<uint8_t>(packet.ttl) == 0);
-  }
-
   // Neither function branches, because each single condition is unpredictable.
   bool is_idle_gap(const PackedPart& part, uint32_t offset_us) const {
     const int64_t gap_us = int64_t{offset_us} - part.get_last_us();
@@ -77,18 +76,20 @@ class PartSplitter {
         gap_us * (part.get_packet_count() - 1) > kMinIdleGapRatio * duration_us;
     return exceeds_guard & exceeds_mean;
   }
-  bool ends_before(const PackedPart& part, uint32_t offset_us) const {
-    const StageLimits& limits = limits_[part.get_stage() % limits_.size()];
+  bool ends_before(const PackedPart& part, const StageLimits& limits, uint32_t offset_us) const {
     const bool is_large = part.get_byte_count() >= limits.min_bytes;
     const bool is_old = int64_t{offset_us} - part.get_first_us() > limits.max_duration_us;
     const bool is_idle = is_idle_gap(part, offset_us);
     return is_large & (is_old | is_idle);
   }
 
+  void count_in_part(RecordStore& records, SlotIndex slot, const CountedPacket& packet,
+                     uint8_t lookback_level);
   // `ended_part` is the record's open part with the same TTL, or null.
   void add_part(RecordStore& records, SlotIndex slot, PackedPart* ended_part,
                 const PackedPart& new_part);
   PartStage choose_next_stage(const PackedPart& part, uint32_t offset_us) const;
+  bool try_join_newest_part(RecordStore& records, SlotIndex slot, const PackedPart& part) const;
   bool skips_new_ttl(const PackedPart& newest_part, size_t open_part_count, uint32_t offset_us);
   // Frees parts of other records than `excluded_slot`. Returns false if the pool is still full.
   bool reclaim_parts(RecordStore& records, SlotIndex excluded_slot);
@@ -98,8 +99,9 @@ class PartSplitter {
   Timing timing_;
   int64_t guard_us_;
   std::array<int64_t, kHeadStageCount> head_ends_us_{};  // From the start of the run.
-  std::array<StageLimits, 16> limits_;                   // By PartStage.
+  std::array<StageLimits, 256> limits_;  // By PartStage, or by PackedPart::get_mode.
   TransitBounds bounds_;
+  IdentityChecker checker_;
   PartList parts_;               // Of the record that is being changed.
   uint64_t bytes_per_part_ = 0;  // A record may have one pooled part for each such number of bytes.
   int remaining_visit_count_ = 0;  // For reclaim_parts, in this batch.

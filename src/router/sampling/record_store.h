@@ -97,6 +97,9 @@ class RecordStore {
   // Ends the newest part and adds `part`. The pool must not be full, and the record must have fewer
   // than kMaxPartCount parts.
   void append_part(SlotIndex slot, const PackedPart& part);
+  void replace_newest_part(SlotIndex slot, const PackedPart& part) {
+    replace_parts(slot, details_[slot].link, part);
+  }
 
   // Frees the memory of the slots from `slot` on. No record may be added or erased afterwards, and
   // get_record_count() does not change.

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "common/flow/translation.h"
+
 namespace flowstitch::router {
 namespace {
 
@@ -42,7 +44,7 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
   previous_record_count_ = previous_records.get_record_count();
   shedder_.start_epoch(table_);
-  splitter_.start_epoch();
+  splitter_.start_epoch(start_us, table_);
   std::swap(recent_flows_, epoch_flows_);
   epoch_flows_.clear();
   for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
@@ -109,6 +111,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
     find_contexts(get_upcoming_quarter(2));
+    record_translations();
     meter_.set_context_count(contexts_.get_context_count());
     meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
                        packet_contexts_.data());
@@ -154,6 +157,36 @@ inline size_t Sampler::find_known_contexts(size_t index, size_t end) {
     packet_contexts_[index] = context;
   }
   return index;
+}
+
+void Sampler::record_translations() {
+  const ContextIndex context = contexts_.find_context(pack_hops(kTranslationHop, kNoRouter));
+  if (context == kNoContext) return;
+  traffic_[context].is_observed = false;
+  for (size_t index = batch_.size; index-- > 0;) {
+    if (packet_contexts_[index] != context) continue;
+    record_translation(get_counted_packet(index), context, batch_.hashes[index]);
+    batch_.remove_packet(index);
+    packet_contexts_[index] = packet_contexts_[batch_.size];
+  }
+}
+
+// Merge needs a window and TTLs that span all packets, so the record has one part. Without the
+// record it could count them twice, so a full table sheds it after 15 of 16 other records.
+void Sampler::record_translation(const CountedPacket& packet, ContextIndex context, FlowHash hash) {
+  constexpr uint32_t kPriorityDivisor = 16;
+  hash.priority /= kPriorityDivisor;
+  const SlotIndex slot = table_.find_slot(packet.parsed.key, context, hash, kNoSlot);
+  if (slot == kNoSlot) {
+    const uint32_t version = selection_.get_newest_version();
+    if (version != 0) admit_flow(packet, context, hash, version);
+    return;
+  }
+  PackedPart added(get_part_ttl(packet.parsed), kEndedStage);
+  added.add_packet(packet.parsed, packet.offset_us);
+  StagedPart joined = table_.get_newest_part(slot).unpack();
+  join_part(added.unpack(), joined);
+  table_.replace_newest_part(slot, PackedPart(joined));
 }
 
 // Both tests depend on the hash, so a branch on them would often be mispredicted.
@@ -231,31 +264,35 @@ void Sampler::record_deferred_packets() {
   splitter_.start_batch(std::max(previous_record_count_, get_record_count()));
   for (const size_t index : deferred_.get_indexes()) {
     const ContextIndex context = packet_contexts_[index];
-    const ParsedPacket& packet = batch_.parsed[index];
+    const CountedPacket packet = get_counted_packet(index);
     const FlowHash hash = batch_.hashes[index];
-    const auto offset_us = static_cast<uint32_t>(packet.time_us - epoch_start_us_);
-    const SlotIndex slot = table_.find_slot(packet.key, context, hash, predicted_slots_[index]);
+    const SlotIndex slot =
+        table_.find_slot(packet.parsed.key, context, hash, predicted_slots_[index]);
     if (slot != kNoSlot) {
-      splitter_.count_packet(table_, slot, packet, offset_us);
-    } else if (shedder_.offer_packet(packet, hash)) {
-      admit_flow(packet, context, hash, offset_us);
+      splitter_.count_packet(table_, slot, packet);
     } else {
-      shedder_.count_refusal(hash, 1, packet.ip_length);
+      admit_flow(packet, context, hash, selection_.find_owning_version(context, hash.position));
     }
   }
 }
 
-void Sampler::admit_flow(const ParsedPacket& packet, ContextIndex context, FlowHash hash,
-                         uint32_t offset_us) {
-  const uint32_t version = selection_.find_owning_version(context, hash.position);
-  const SlotIndex slot = shedder_.admit_flow(table_, packet, context, hash, version);
-  if (slot == kNoSlot) return shedder_.count_refusal(hash, 1, packet.ip_length);
+inline CountedPacket Sampler::get_counted_packet(size_t index) const {
+  const ParsedPacket& packet = batch_.parsed[index];
+  return {packet, batch_.get_frame(index), static_cast<uint32_t>(packet.time_us - epoch_start_us_)};
+}
+
+void Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
+                         uint32_t version) {
+  const SlotIndex slot = shedder_.offer_packet(packet.parsed, hash)
+                             ? shedder_.admit_flow(table_, packet.parsed, context, hash, version)
+                             : kNoSlot;
+  if (slot == kNoSlot) return shedder_.count_refusal(hash, 1, packet.parsed.ip_length);
   optional_record_count_ += release_times_us_.contains(version);
   const bool may_overlap_previous_epoch =
-      offset_us <= max_early_offset_us_ &&
+      packet.offset_us <= max_early_offset_us_ &&
       recently_gained_.contains_position(context, hash.position);
-  PartSplitter::start_record(table_, slot, packet, offset_us,
-                             may_overlap_previous_epoch ? kFirstHeadStage : kSmallFlowStage);
+  splitter_.start_record(table_, slot, packet,
+                         may_overlap_previous_epoch ? kFirstHeadStage : kSmallFlowStage);
 }
 
 }  // namespace flowstitch::router

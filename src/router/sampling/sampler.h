@@ -121,6 +121,9 @@ class Sampler {
   void find_contexts(std::span<const Packet> upcoming_packets);
   // Returns the first index from `index` on whose packet is late or has an unknown context.
   size_t find_known_contexts(size_t index, size_t end);
+  // Records the packets of translation records, and removes them from `batch_`.
+  void record_translations();
+  void record_translation(const CountedPacket& packet, ContextIndex context, FlowHash hash);
   void classify_packets();
   void remove_unowned_packets();
   void predict_slots();
@@ -128,8 +131,10 @@ class Sampler {
   // Counts the packets that continue the newest part of a record, and defers the others.
   void record_selected_packets(std::span<const Packet> upcoming_packets);
   void record_deferred_packets();
-  void admit_flow(const ParsedPacket& packet, ContextIndex context, FlowHash hash,
-                  uint32_t offset_us);
+  CountedPacket get_counted_packet(size_t index) const;
+  // For a packet whose flow has no record.
+  void admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
+                  uint32_t version);
 
   FlowHasher hasher_;
   PacketBatch batch_;

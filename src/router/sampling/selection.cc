@@ -5,7 +5,7 @@
 namespace flowstitch::router {
 
 Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTable& contexts) {
-  if (!versions.empty()) sole_version_ = versions.back()->number;
+  if (!versions.empty()) sole_version_ = newest_version_ = versions.back()->number;
   RangesByHops granted;
   for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
     for (const auto& [hops, ranges] : subtract_context_ranges((*version)->ranges, granted)) {

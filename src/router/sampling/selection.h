@@ -33,7 +33,9 @@ class Selection {
 
   // Returns the newest version that grants `position` to `context`, or 0 if none does.
   uint32_t find_version(ContextIndex context, uint32_t position) const;
-  // The same for a position that `context` is known to own.
+  // 0 without versions.
+  uint32_t get_newest_version() const { return newest_version_; }
+  // As find_version, for a position that `context` is known to own.
   uint32_t find_owning_version(ContextIndex context, uint32_t position) const {
     return sole_version_ != 0 ? sole_version_ : find_version(context, position);
   }
@@ -60,6 +62,7 @@ class Selection {
   Bitmap partly_owned_;                     // By slice. Includes the wholly owned ones.
   Bitmap wholly_owned_;
   size_t row_count_ = 0;
+  uint32_t newest_version_ = 0;
   uint32_t sole_version_ = 0;  // The version of all grants, or 0 if they differ.
   int slice_shift_ = 0;        // A slice has 2^slice_shift_ positions.
 };

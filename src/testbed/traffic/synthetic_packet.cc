@@ -72,7 +72,8 @@ Header& construct_header(HeaderBuffer& buffer, uint16_t offset) {
   return *std::construct_at(reinterpret_cast<Header*>(buffer.data() + offset));
 }
 
-uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, HeaderBuffer& buffer) {
+uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, uint16_t identification,
+                         HeaderBuffer& buffer) {
   if (key.ip_version == 6) {
     auto& header = construct_header<ip6_hdr>(buffer, 0);
     header.ip6_vfc = 6 << 4;
@@ -86,6 +87,7 @@ uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, HeaderBuffer& b
   header.version = 4;
   header.ihl = sizeof(header) / 4;
   header.tot_len = htons(ip_length);
+  header.id = htons(identification);
   header.protocol = key.protocol;
   memcpy(&header.saddr, key.src_addr.data(), sizeof(header.saddr));
   memcpy(&header.daddr, key.dst_addr.data(), sizeof(header.daddr));
@@ -132,8 +134,8 @@ std::optional<uint64_t> SyntheticKeys::find_flow_id(const FlowKey& key) const {
 }
 
 uint16_t write_packet_headers(const FlowKey& key, uint16_t ip_length, uint8_t tcp_flags,
-                              HeaderBuffer& buffer) {
-  const uint16_t offset = write_ip_header(key, ip_length, buffer);
+                              uint32_t sequence, HeaderBuffer& buffer) {
+  const uint16_t offset = write_ip_header(key, ip_length, sequence, buffer);
   if (key.protocol == IPPROTO_UDP) {
     auto& header = construct_header<udphdr>(buffer, offset);
     header.uh_sport = htons(key.src_port);
@@ -144,6 +146,7 @@ uint16_t write_packet_headers(const FlowKey& key, uint16_t ip_length, uint8_t tc
   auto& header = construct_header<tcphdr>(buffer, offset);
   header.th_sport = htons(key.src_port);
   header.th_dport = htons(key.dst_port);
+  header.th_seq = htonl(sequence);
   header.th_off = sizeof(header) / 4;
   header.th_flags = tcp_flags;
   return offset + sizeof(header);

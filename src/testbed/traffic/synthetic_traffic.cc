@@ -143,9 +143,10 @@ class SyntheticSchedule final : public PacketSchedule {
     }
     for (size_t index = 0; index < batch.size(); ++index) {
       const DuePacket& due = batch[index];
+      const int64_t time_us = slice_begin_us_ + due.offset_us;
       const uint16_t size = write_packet_headers(keys_.make_key(due.flow_id), due.length,
-                                                 due.tcp_flags, headers_[index]);
-      packets_[index] = {slice_begin_us_ + due.offset_us, headers_[index].data(), size};
+                                                 due.tcp_flags, time_us, headers_[index]);
+      packets_[index] = {time_us, headers_[index].data(), size};
     }
     consume({packets_.data(), batch.size()}, {selectors_.data(), batch.size()});
   }

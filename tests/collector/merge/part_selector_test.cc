@@ -100,6 +100,22 @@ TEST(PartSelectorTest, CountsTheFirstPassOfAFlowThatIsAlwaysObservedTwiceInFull)
   EXPECT_EQ(sum_counted_bytes(parts), 102);
 }
 
+TEST(PartSelectorTest, AFormerOwnerWithoutTtlsDoesNotDisqualifyTheNextEpoch) {
+  for (const int64_t former_end_us : {7000, 9999}) {
+    const auto make_move = [&](int64_t start_us) {
+      return std::vector{make_part(0, kUnknownTtl, 70, start_us, start_us + former_end_us),
+                         make_part(1, 60, 30, start_us + 7000, start_us + 9990)};
+    };
+    EXPECT_EQ(sum_counted_bytes(make_move(0)), 30);
+    std::vector parts = {make_part(1, 60, 100, 0, 9999)};
+    std::vector previous_parts = make_move(-10'000);
+    EXPECT_EQ(sum_counted_bytes(parts, previous_parts), 100);
+    PartSelector(kSelectorTiming, kSelectorEpoch, {}, {.previous = false})
+        .select_parts(parts, previous_parts);
+    EXPECT_FALSE(parts[0].is_counted) << "the legacy rules may have counted the former owner";
+  }
+}
+
 TEST(PartSelectorTest, WidensTheGapForAClockBeyondItsBound) {
   MergePart later = make_part(1, 59, 7, 300, 400);
   later.clock_error_us = 93;

@@ -40,6 +40,7 @@ std::vector<FlowRecord> generate_records(size_t count, uint64_t seed) {
       part.first_us = Timing().get_start_us(kInfo.epoch) + random() % 50'000'000;
       part.last_us = part.first_us + random() % 10'000'000;
       part.ttl = unpack_ttl(random());
+      part.lookback_level = part.ttl.min % (kMaxLookbackLevel + 1);
     }
   }
   return records;

@@ -1,4 +1,5 @@
 // What the live source reports for packets that the kernel does not simply forward.
+#include "common/flow/translation.h"
 #include "tests/router/live/live_fixture.h"
 
 namespace flowstitch::router {
@@ -124,7 +125,7 @@ TEST_F(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {
   EXPECT_TRUE(source_->get_local_tunnel_endpoints()->empty());
 }
 
-TEST_F(LiveSource, NatIsAGapExceptAtTheIngress) {
+TEST_F(LiveSource, NatEndsTheOriginalFlowExceptAtTheIngress) {
   use_ipv4();
   if (!try_shell("nft 'add table ip t; add chain ip t c { type filter hook forward priority 0; }; "
                  "add rule ip t c ip saddr set 192.0.2.9'")) {
@@ -134,13 +135,18 @@ TEST_F(LiveSource, NatIsAGapExceptAtTheIngress) {
   previous_ = kUpstream;
   open_source();
   send_ip_packet(packet);
-  EXPECT_EQ(read_packets().at(0).key, key_);
-  EXPECT_TRUE(source_->take_drops().at(0).is_address_rewrite);
+  const std::vector<ParsedPacket> packets = read_packets();
+  ASSERT_EQ(packets.size(), 2);
+  EXPECT_EQ(packets[0].key, key_);
+  EXPECT_EQ(packets[0].hops, pack_hops(kUpstream, kNoRouter));
+  key_ = make_key("192.0.2.9", "192.0.2.2");
+  EXPECT_EQ(packets[1].key, key_);
+  EXPECT_EQ(packets[1].hops, pack_hops(kTranslationHop, kNoRouter));
+  EXPECT_TRUE(source_->take_drops().empty());
 
   previous_ = kNoRouter;
   open_source();
   send_ip_packet(packet);
-  key_ = make_key("192.0.2.9", "192.0.2.2");
   EXPECT_EQ(read_totals(), (Totals{1, 100}));
 }
 
@@ -163,14 +169,17 @@ TEST_F(LiveSource, ReadsPastTheSrv6HeadersOfAnEndpoint) {
 
 // Minimal kernels lack the features of the following tests. scripts/test-debian-kernel runs them.
 
-TEST_F(LiveSource, Srv6EncapsulationIsAGapUntilItsSourceIsAnEndpoint) {
+TEST_F(LiveSource, Srv6EncapsulationIsATranslationUntilItsSourceIsAnEndpoint) {
   if (!try_shell("ip route add 2001::5 encap seg6 mode encap segs 2001::2 dev out0")) GTEST_SKIP();
   std::ofstream("/proc/sys/net/ipv6/conf/all/seg6_enabled") << 1;
   run_ip("address add 2001::7 dev out0 nodad");
   key_ = make_key("2001::1", "2001::5");
   open_source();
   send_packet(100);
-  EXPECT_EQ(read_totals(), (Totals{1, 100, 0, 1, true}));
+  const std::vector<ParsedPacket> packets = read_packets();
+  ASSERT_EQ(packets.size(), 2);
+  EXPECT_EQ(packets[0].key, key_);
+  EXPECT_EQ(packets[1].hops, pack_hops(kTranslationHop, kNoRouter));
   source_->set_tunnel_endpoints(source_->get_local_tunnel_endpoints().value());
   expect_working_capture();
 }

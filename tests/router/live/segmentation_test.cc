@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "router/capture/packet_identity.h"
 #include "tests/support/frame_builder.h"
 
 namespace flowstitch::router {
@@ -39,6 +40,18 @@ TEST(Segmentation, TheKernelLocatesTheTcpHeaderInAUdpTunnel) {
   const Segments segments = compute_segments(headers, {90 + 3000, 1000, 70}).value();
   EXPECT_EQ(segments.count, 3);
   EXPECT_EQ(segments.ip_size, 1090);
+}
+
+TEST(Segmentation, OnlyTcpSegmentsHaveAnIdentity) {
+  const auto read_fourth_identity = [](uint8_t protocol) {
+    Frame headers = build_ip_headers({.protocol = protocol}, 5000);
+    store_big_endian_16(headers, kIpv4IdentificationOffset, 255);
+    store_big_endian_16(headers, 20 + kUdpChecksumOffset, 65'000);  // Also in the sequence number.
+    advance_segment_identity(headers, 3, {5000, 1000});
+    return read_packet_identity({.data = headers.data(), .size = 40});
+  };
+  EXPECT_EQ(read_fourth_identity(IPPROTO_TCP), (PacketIdentity{258, 68'000}));
+  EXPECT_EQ(read_fourth_identity(IPPROTO_UDP), PacketIdentity{});
 }
 
 TEST(Segmentation, UnknownHeadersAreNotGuessed) {

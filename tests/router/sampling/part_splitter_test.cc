@@ -17,15 +17,20 @@ class SplitTable {
  public:
   explicit SplitTable(uint32_t pool_capacity = 1000) : table_(1000, pool_capacity) {}
 
-  void add_packet(uint16_t flow, int64_t time_ms, uint16_t ttl = 64, uint32_t ip_length = 1000) {
-    const ParsedPacket packet{.key = {.src_port = flow}, .ip_length = ip_length, .ttl = ttl};
+  void add_packet(uint16_t flow, int64_t time_ms, uint16_t ttl = 64, uint32_t ip_length = 1000,
+                  uint8_t identification = 0) {
     const auto offset_us = static_cast<uint32_t>(time_ms * kMillisecondUs);
+    const ParsedPacket parsed{
+        .key = {.src_port = flow}, .ip_length = ip_length, .ttl = ttl, .time_us = offset_us};
+    const std::array<uint8_t, 20> header = {0x45, 0, 0, 0, 0, identification};
+    const Packet frame{.data = header.data(), .size = header.size()};
+    const CountedPacket packet{parsed, frame, offset_us};
     splitter.start_batch(0);
     if (const SlotIndex slot = find_slot(flow); slot != kNoSlot) {
-      return splitter.count_packet(table_, slot, packet, offset_us);
+      return splitter.count_packet(table_, slot, packet);
     }
-    const SlotIndex slot = table_.insert_record(packet.key, 0, {flow}, 1);
-    PartSplitter::start_record(table_, slot, packet, offset_us, kSmallFlowStage);
+    const SlotIndex slot = table_.insert_record(parsed.key, 0, {flow}, 1);
+    splitter.start_record(table_, slot, packet, kSmallFlowStage);
   }
 
   FlowRecord read_record(uint16_t flow) const {
@@ -140,7 +145,7 @@ TEST(PartSplitterTest, NoPartHoldsALoopingPacketTwiceInAnyOrderOfArrival) {
   };
   std::mt19937 random(1);
   for (const uint32_t pool_capacity : {1, 20, 500, 10'000}) {
-    constexpr uint16_t kFlowCount = 200;
+    constexpr uint16_t kFlowCount = 400;
     SplitTable table(pool_capacity);
     for (uint16_t flow = 0; flow < kFlowCount; ++flow) {
       std::vector<Pass> passes;
@@ -156,8 +161,10 @@ TEST(PartSplitterTest, NoPartHoldsALoopingPacketTwiceInAnyOrderOfArrival) {
       }
       std::ranges::shuffle(passes, random);
       if (flow % 2 == 0) std::ranges::sort(passes, {}, &Pass::time_ms);
-      for (const Pass& pass : passes)
-        table.add_packet(flow, pass.time_ms, pass.ttl, pass.ip_length);
+      for (const Pass& pass : passes) {
+        const uint8_t identification = flow % 4 < 2 ? 0 : std::bit_width(pass.ip_length);
+        table.add_packet(flow, pass.time_ms, pass.ttl, pass.ip_length, identification);
+      }
     }
     for (uint16_t flow = 0; flow < kFlowCount; ++flow) {
       const FlowRecord record = table.read_record(flow);

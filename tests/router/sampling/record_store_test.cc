@@ -20,12 +20,14 @@ constexpr uint32_t kStorePoolCapacity = 20;
 
 // Packet `index` belongs to long flow index % kLongFlowCount. Nearly each one starts a new part,
 // and a further record is replaced after each. The size of a packet identifies its flow.
-[[noreturn]] void change_table_forever(FlowTable& table, std::atomic<uint32_t>& packet_count) {
-  PartSplitter splitter(Timing{});
+[[noreturn]] void change_table_forever(FlowTable& table, PartSplitter& splitter,
+                                       std::atomic<uint32_t>& packet_count) {
+  const std::array<uint8_t, 20> header = {0x45};
+  const Packet frame{.data = header.data(), .size = header.size()};
   const auto start_record = [&](uint16_t flow, uint32_t offset_us) {
     const ParsedPacket packet{.key = {.src_port = flow}, .ip_length = 100U + flow, .ttl = 64};
     const SlotIndex slot = table.insert_record(packet.key, 0, {flow}, flow);
-    PartSplitter::start_record(table, slot, packet, offset_us, kFirstHeadStage);
+    splitter.start_record(table, slot, {packet, frame, offset_us}, kFirstHeadStage);
     return slot;
   };
   for (uint32_t index = 0;; packet_count = ++index) {
@@ -36,7 +38,7 @@ constexpr uint32_t kStorePoolCapacity = 20;
     }
     splitter.start_batch(0);
     table.get_newest_part(flow).set_stage(index % 3 == 0 ? kGainedRangeStage : kEndedStage);
-    splitter.count_packet(table, flow, {.ip_length = 100U + flow, .ttl = 64}, index);
+    splitter.count_packet(table, flow, {{.ip_length = 100U + flow, .ttl = 64}, frame, index});
     table.erase_record(start_record(kLongFlowCount + index % 1000, index));
   }
 }
@@ -70,8 +72,9 @@ TEST(RecordStoreTest, AKillDuringAnyChangeLosesAndRepeatsNoPacket) {
     *packet_count = 0;
     const int status = run_in_child_process([&] {
       FlowTable table(kLongFlowCount + 1, kStorePoolCapacity, path);
+      PartSplitter splitter(Timing{});
       schedule_own_kill(delay_ns);
-      change_table_forever(table, *packet_count);
+      change_table_forever(table, splitter, *packet_count);
     });
     ASSERT_EQ(status, SIGKILL);
     check_recovered_records(RecordStore(path, 1), *packet_count);

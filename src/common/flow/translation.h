@@ -1,0 +1,15 @@
+// A transit router that changes the key of a packet, as NAT does, ends the original flow. It also
+// saves a translation record with the new key, whatever its hash, so that merge does not count the
+// packet again in a later router's record. See docs/merge.md.
+#pragma once
+
+#include "common/base/context.h"
+
+namespace flowstitch {
+
+// The previous hop of a translation record. Its next hop is kNoRouter.
+inline constexpr RouterId kTranslationHop = kDiscardHop;
+
+inline bool is_translation(const Context& context) { return context.previous == kTranslationHop; }
+
+}  // namespace flowstitch

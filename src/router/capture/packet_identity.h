@@ -1,0 +1,24 @@
+// The header fields that tell the packets of one flow apart, and that forwarding does not change.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "router/capture/packet_source.h"
+
+namespace flowstitch::router {
+
+// Two passes of one packet agree in at least one identifier, so a firewall may rewrite the other.
+// The value 0 stands for an absent identifier.
+using PacketIdentity = std::array<uint64_t, 2>;
+
+inline constexpr size_t kIpv4IdentificationOffset = 4;
+inline constexpr size_t kTcpSequenceOffset = 4;
+inline constexpr size_t kUdpChecksumOffset = 6;
+
+// The identifiers are the IPv4 identification, and the sum of TCP's sequence and acknowledgment
+// numbers. A packet with neither is identified by its UDP checksum, or by 8 bytes of its ICMP or
+// ESP header. parse_packet must accept `packet`.
+PacketIdentity read_packet_identity(const Packet& packet);
+
+}  // namespace flowstitch::router

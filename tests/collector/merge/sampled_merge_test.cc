@@ -1,0 +1,170 @@
+// Merges the records that real samplers make of flows with varying TTLs or translated addresses.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "collector/merge/epoch_merger.h"
+#include "common/flow/translation.h"
+#include "router/sampling/sampler.h"
+#include "tests/collector/merge/merged_rows.h"
+#include "tests/support/frame_builder.h"
+#include "tests/support/memory_object_store.h"
+#include "tests/support/record_builder.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr Timing kSampledTiming;
+constexpr Epoch kSampledEpoch = 30'000'000;
+constexpr FlowKey kUdpKey{.src_addr = {10, 0, 0, 1}, .dst_port = 9, .protocol = IPPROTO_UDP};
+constexpr Context kTransitContext{0, 1, 2};
+
+struct Pass {
+  int64_t offset_us = 0;  // From the start of kSampledEpoch, and less than two epochs.
+  int ttl = 0;
+  int identification = 0;
+  Context context = kTransitContext;
+  FlowKey key = kUdpKey;
+};
+
+void sample_pass(const Pass& pass, router::Sampler& sampler) {
+  Frame frame = build_ip_headers(pass.key, 1000);
+  store_big_endian_16(frame, 4, pass.identification);
+  frame[8] = pass.ttl;
+  // The empty frame shifts the index of the packet in its batch.
+  const std::array<router::Packet, 2> packets = {
+      {{},
+       {kSampledTiming.get_start_us(kSampledEpoch) + pass.offset_us, frame.data(),
+        static_cast<uint16_t>(frame.size()), router::kLinkTypeRawIp, pass.context.previous,
+        pass.context.next}}};
+  sampler.process_packets(packets);
+}
+
+// The router owns all hashes on the contexts of its forwarded packets.
+void record_passes(RouterId router, const std::vector<Pass>& passes, ObjectStore& store) {
+  router::RouterVersion version{.number = 1};
+  for (const Pass& pass : passes) {
+    if (is_translation(pass.context)) continue;
+    version.ranges[pack_hops(pass.context.previous, pass.context.next)] = {{0, kHashSpaceSize}};
+  }
+  router::Sampler sampler({.router = router, .record_budget = 1000}, {});
+  sampler.set_versions(std::array{std::make_shared<const router::RouterVersion>(version)});
+  for (const Epoch index : {0, 1}) {
+    sampler.start_epoch(kSampledTiming.get_start_us(kSampledEpoch + index));
+    for (const Pass& pass : passes) {
+      if (kSampledTiming.get_epoch(pass.offset_us) == index) sample_pass(pass, sampler);
+    }
+    std::vector<FlowRecord> records;
+    sampler.visit_records([&](const FlowRecord& record) { records.push_back(record); });
+    save_batches(store, {.epoch = kSampledEpoch + index}, records);
+  }
+}
+
+// The merged packets of each key that has a row in either epoch.
+std::map<FlowKey, uint64_t> merge_passes(std::vector<Pass> passes) {
+  std::ranges::stable_sort(passes, {}, &Pass::offset_us);
+  std::map<RouterId, std::vector<Pass>> passes_by_router;
+  for (const Pass& pass : passes) passes_by_router[pass.context.router].push_back(pass);
+  MemoryObjectStore store;
+  for (const auto& [router, own_passes] : passes_by_router)
+    record_passes(router, own_passes, store);
+  std::map<FlowKey, uint64_t> packet_counts;
+  for (const EpochDigest& entry : store.list_local_epochs(0, INT64_MAX)) {
+    const MergeInput input{store.read_local(entry.epoch), store.read_local(entry.epoch - 1)};
+    const MergedEpoch merged(input, SharedBytes(merge_epoch(input, kSampledTiming, {})));
+    for (const FlowRow& row : read_rows(merged, RowKind::kFlows))
+      packet_counts[row.key] += row.counters.packets;
+  }
+  return packet_counts;
+}
+
+// 1,000 packets within 5 s of the boundary between the epochs.
+std::vector<Pass> generate_passes(const std::function<int(int index)>& get_ttl) {
+  std::vector<Pass> passes;
+  for (int index = 0; index < 1000; ++index)
+    passes.push_back({55 * kSecondUs + 10 * kMillisecondUs * index, get_ttl(index), 1 + index});
+  return passes;
+}
+
+TEST(SampledMergeTest, CountsAFlowWithAlternatingTtlsExactly) {
+  for (const int other_ttl : {62, 30, 128, 255}) {
+    for (const int run_length : {1, 7, 150, 499}) {
+      const auto get_ttl = [&](int index) { return index / run_length % 2 == 0 ? 64 : other_ttl; };
+      EXPECT_EQ(merge_passes(generate_passes(get_ttl))[kUdpKey], 1000)
+          << other_ttl << " " << run_length;
+    }
+  }
+}
+
+TEST(SampledMergeTest, CountsRepeatedTraceroutesAndRandomTtlsExactly) {
+  EXPECT_EQ(merge_passes(generate_passes([](int index) { return 1 + index % 30; }))[kUdpKey], 1000);
+  std::mt19937 random(1);
+  std::vector<Pass> passes = generate_passes([&](int) { return 30 + random() % 200; });
+  EXPECT_EQ(merge_passes(passes)[kUdpKey], 1000);
+  for (Pass& pass : passes) pass.offset_us /= 1000;
+  EXPECT_EQ(merge_passes(passes)[kUdpKey], 1000);
+}
+
+TEST(SampledMergeTest, CountsALoopingFlowWithAlternatingTtlsOnce) {
+  for (const int64_t lap_us : {int64_t{0}, kMillisecondUs, 2 * kSampledTiming.path_delay_us}) {
+    std::vector<Pass> passes;
+    for (const Pass& pass : generate_passes([](int index) { return 64 - index % 2 * 2; })) {
+      for (int lap = 0; lap < 2; ++lap)
+        passes.push_back({pass.offset_us + lap * lap_us, pass.ttl - 2 * lap, pass.identification});
+    }
+    const uint64_t packet_count = merge_passes(passes)[kUdpKey];
+    EXPECT_LE(packet_count, 1000) << lap_us;
+    EXPECT_GE(packet_count, 990) << lap_us;
+  }
+}
+
+TEST(SampledMergeTest, KeepsTheMostFrequentTtlOfIndistinguishablePackets) {
+  for (const int identification : {0, 7}) {
+    std::vector<Pass> passes = generate_passes([](int index) { return index % 10 == 0 ? 64 : 60; });
+    for (Pass& pass : passes) {
+      pass.offset_us -= 10 * kSecondUs;
+      pass.identification = identification;
+    }
+    EXPECT_EQ(merge_passes(passes)[kUdpKey], 900) << identification;
+  }
+}
+
+TEST(SampledMergeTest, CountsNoPassTwiceThatTheHistoryHasEvicted) {
+  constexpr int kPacketCount = 60'000;
+  std::vector<Pass> passes = {{0, 60, UINT16_MAX}};
+  for (int index = 1; index < kPacketCount; ++index) {
+    passes.push_back({index, 64, index});
+    passes.push_back({kPacketCount + index, 60, index});
+  }
+  EXPECT_EQ(merge_passes(passes)[kUdpKey], kPacketCount);
+}
+
+TEST(SampledMergeTest, CountsTranslatedPacketsUnderTheirOriginalKeyOnly) {
+  FlowKey translated_key = kUdpKey;
+  translated_key.src_port = 5000;
+  for (const bool has_later_owner : {false, true}) {
+    std::vector<Pass> passes;
+    for (const Pass& pass : generate_passes([](int index) { return index < 600 ? 50 : 64; })) {
+      const int64_t time_us = pass.offset_us;
+      passes.push_back({time_us, pass.ttl, 0, {0, 1, kNoRouter}});
+      passes.push_back({time_us, pass.ttl - 1, 0, {kTranslationHop, 1, kNoRouter}, translated_key});
+      if (!has_later_owner) continue;
+      passes.push_back({time_us + kSampledTiming.path_delay_us,
+                        pass.ttl - 1,
+                        0,
+                        {1, 2, kNoRouter},
+                        translated_key});
+    }
+    EXPECT_EQ(merge_passes(passes), (std::map<FlowKey, uint64_t>{{kUdpKey, 1000}}));
+  }
+}
+
+TEST(SampledMergeTest, KeepsAFlowWhoseTranslationALaterRouterReverts) {
+  const std::vector<Pass> passes = {{0, 64, 0, {0, 1, kNoRouter}},
+                                    {0, 62, 0, {kTranslationHop, 2, kNoRouter}},
+                                    {0, 62, 0, {2, 3, kNoRouter}}};
+  EXPECT_EQ(merge_passes(passes)[kUdpKey], 1);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
