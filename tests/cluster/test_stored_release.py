@@ -26,6 +26,6 @@ def test_stored_data_opens_whole(release_directory, tmp_path):
     expected = parse_json_lines((release_directory / "flows.jsonl").read_text())
     assert select_fields(flows, expected[0]) == select_fields(expected, expected[0])
     assert coverage["is_final"] and coverage["min_listed_coverage"] == 1
-    # That data set has a link failure, and its routers did not record discarded packets.
-    assert coverage["min_coverage"] == (0 if release_directory.name == "release-0.2.0" else 1)
+    # Earlier routers did not record discarded packets.
+    assert coverage["min_coverage"] == (0 if release_directory.name < "release-0.4.0" else 1)
     assert statement["inbound_bytes"] == sum(row["bytes"] for row in expected)

@@ -106,6 +106,14 @@ bool has_repeated_period(const std::vector<DecodedManifest>& manifests) {
   return std::ranges::adjacent_find(intervals_us, has_overlap) != intervals_us.end();
 }
 
+// A resumed epoch states the time without a process as a drop, which is a NOT_RECORDING gap.
+bool is_outage(const pb::Manifest& manifest, const pb::DropPeriod& drop) {
+  return drop.packet_count() == 0 &&
+         std::ranges::none_of(manifest.periods(), [&](const auto& period) {
+           return period.begin_us() < drop.end_us() && drop.begin_us() < period.end_us();
+         });
+}
+
 // Whether a router with this gap may have forwarded packets that its manifests do not show.
 bool hides_contexts(pb::Gap::Reason reason) {
   return reason != pb::Gap::OVERFLOW && reason != pb::Gap::HASH_KEY &&
@@ -189,7 +197,10 @@ class RecordingsReader {
       idle_us -= measure_union_us(decoded.manifest.periods());
       const auto exclusion = find_exclusion(decoded, is_repeated);
       if (exclusion) find_or_add_gap(router, *exclusion);
-      if (!decoded.has_measurement) recordings_.routers[router].omits_discards = true;
+      if (!decoded.has_measurement) {
+        recordings_.routers[router].omits_discards = true;
+        recordings_.routers[router].has_observed_all = false;
+      }
       add_totals(router, decoded.manifest);
       add_drops(router, decoded.manifest, pb::Gap::CAPTURE_DROP);
       add_drops(router, decoded.manifest, pb::Gap::ADDRESS_REWRITE);
@@ -255,7 +266,8 @@ class RecordingsReader {
   void add_drops(RouterId router, const pb::Manifest& manifest, pb::Gap::Reason reason) {
     std::vector<pb::DropPeriod> drops;
     std::ranges::copy_if(manifest.drops(), std::back_inserter(drops), [&](const auto& drop) {
-      return drop.is_address_rewrite() == (reason == pb::Gap::ADDRESS_REWRITE);
+      return drop.is_address_rewrite() == (reason == pb::Gap::ADDRESS_REWRITE) &&
+             !is_outage(manifest, drop);
     });
     if (drops.empty()) return;
     pb::Gap& gap = find_or_add_gap(router, reason);

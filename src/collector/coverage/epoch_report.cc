@@ -124,16 +124,10 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   const AuditSample sample(timing_, snapshot, config.router_count, routers_without_batches);
   add_measurements(snapshot, sample);
   evaluate_paths(sample);
-  // Routers discard packets while routes converge, and those of an earlier release do not say so.
-  const bool has_unseen_discards =
-      has_earlier_release && (!history->is_complete() || history->states.size() > 1);
-  for (RouterRecording& router : recordings_.routers) {
-    if (has_unseen_discards && router.omits_discards) router.has_observed_all = false;
-  }
   const NetworkBound bound = compute_network_bound(get_walk_inputs());
   summary_.set_unlisted_path_coverage(bound.coverage);
   add_network_gaps(bound, summary_);
-  if (has_unseen_discards) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
+  if (has_earlier_release) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
   const double min_coverage = get_min_coverage(summary_);
   CHECK_INVARIANT(min_coverage == 1 || (min_coverage >= 0 && summary_.gaps_size() > 0),
                   "epoch {} has min_coverage {} and {} gaps", snapshot.epoch, min_coverage,
