@@ -11,4 +11,12 @@ target_link_libraries(simulate PRIVATE simulation)
 
 add_unit_test(simulation simulation_test.cc)
 target_link_libraries(simulation_test PRIVATE simulation)
-set_tests_properties(simulation PROPERTIES COST 1000)  # The longest test starts first.
+
+# These are the longest tests, so they start first, and on two cores. A seed makes over a million
+# allocations and can be replayed, so AddressSanitizer need not record their stacks.
+set(basic_profile_test SimulationTest.KeepsEveryPromiseUnderRandomFaults)
+set(sanitizer_options ASAN_OPTIONS=malloc_context_size=2)
+add_test(NAME simulation_basic COMMAND simulation_test --gtest_filter=${basic_profile_test})
+set_tests_properties(simulation_basic PROPERTIES COST 1000 ENVIRONMENT ${sanitizer_options})
+set_tests_properties(simulation PROPERTIES COST 1000 ENVIRONMENT
+                     "${sanitizer_options};GTEST_FILTER=-${basic_profile_test}")

@@ -30,6 +30,8 @@ Fiber::Fiber(std::function<void()> body)
   context_.uc_stack = {.ss_sp = stack_.get(), .ss_size = kStackBytes};
   context_.uc_link = &caller_context_;
   makecontext(&context_, run_body, 0);
+  // Only makecontext needs it. AddressSanitizer would clear this stack's shadow at every switch.
+  context_.uc_stack = {};
 }
 
 Fiber::~Fiber() {
