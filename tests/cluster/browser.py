@@ -113,6 +113,7 @@ class Page:
             raise
 
     def wait_until_loaded(self):
+        self.wait_for_text("#views", "Coverage")  # A page that has not started has no text.
         self.wait_for_text("main", "Loading…", is_present=False)
 
     def click_element(self, selector, text=""):

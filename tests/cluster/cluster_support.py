@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
@@ -46,9 +47,16 @@ def append_table(scenario_path, table_name, **values):
         stream.write(f"\n[[{table_name}]]\n" + "".join(lines))
 
 
+def remove_etcd_data(output_directory):
+    """Each member preallocates 128 MB, which would add up to 9 GB over all tests."""
+    for directory in output_directory.glob("nodes/etcd-*/data"):
+        shutil.rmtree(directory, ignore_errors=True)
+
+
 def run_testbed(scenario_path, output_directory, *options):
     """Runs a scenario that must keep every promise, and returns its summary."""
     run_flowstitch("testbed", scenario_path, "--output", output_directory, *options)
+    remove_etcd_data(output_directory)
     return json.loads((output_directory / "summary.json").read_text())
 
 
@@ -126,6 +134,7 @@ def start_testbed(scenario_path, output_directory, *options):
             yield process
         finally:
             process.send_signal(signal.SIGINT)
+    remove_etcd_data(output_directory)
 
 
 @contextmanager

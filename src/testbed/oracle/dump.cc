@@ -31,7 +31,7 @@ class DumpWriter {
   }
 
   void write_truth() const {
-    fmt::ostream file = open_file("truth");
+    fmt::buffered_file file = open_file("truth");
     for (size_t index = 0; index < truth_.get_scenario().epoch_count; ++index) {
       truth_.get_traffic().visit_flows(index, [&](uint64_t flow_id) {
         const TrafficFlow flow = truth_.get_traffic().get_flow(flow_id);
@@ -49,7 +49,7 @@ class DumpWriter {
   }
 
   void write_rows(const EpochRowReader& read_rows, RowKind kind) const {
-    fmt::ostream file = open_file(kind == RowKind::kFlows ? "flows" : "records");
+    fmt::buffered_file file = open_file(kind == RowKind::kFlows ? "flows" : "records");
     for (size_t index = 0; index < truth_.get_scenario().epoch_count; ++index) {
       read_rows(index, kind, [&](std::span<const FlowRow> rows) {
         for (const FlowRow& row : rows) {
@@ -62,7 +62,7 @@ class DumpWriter {
   }
 
   void write_observations(const Observations& observations) const {
-    fmt::ostream saved_file = open_file("saved");
+    fmt::buffered_file saved_file = open_file("saved");
     for (const auto& [batch, record_count] : observations.saved_record_counts) {
       saved_file.print("{{\"router\":{},\"epoch\":{},\"batch\":\"{}\",\"record_count\":{}}}\n",
                        quoted_names_[batch.router], first_epoch_ + batch.epoch_index, batch.name,
@@ -70,7 +70,7 @@ class DumpWriter {
     }
     saved_file.close();
 
-    fmt::ostream version_file = open_file("versions");
+    fmt::buffered_file version_file = open_file("versions");
     for (const auto& [number, version] : observations.versions) {
       version_file.print(
           "{{\"version\":{},\"link_event_count\":{},\"cause\":\"{}\",\"send_us\":{}}}\n", number,
@@ -78,7 +78,7 @@ class DumpWriter {
     }
     version_file.close();
 
-    fmt::ostream report_file = open_file("reports");
+    fmt::buffered_file report_file = open_file("reports");
     for (const ObservedEpoch& epoch : observations.epochs) {
       for (const ObservedReport& report : epoch.reports) {
         // A report that was revised before its paths were read has only its summary.
@@ -91,8 +91,9 @@ class DumpWriter {
   }
 
  private:
-  fmt::ostream open_file(std::string_view name) const {
-    return fmt::output_file(fmt::format("{}/{}.jsonl", directory_, name));
+  // The destructor of fmt::ostream would throw on a full disk, and so end the process.
+  fmt::buffered_file open_file(std::string_view name) const {
+    return {fmt::format("{}/{}.jsonl", directory_, name), "w"};
   }
 
   std::string format_paths(const std::vector<RouterPath>& paths) const {
