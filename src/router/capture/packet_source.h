@@ -57,6 +57,11 @@ class PacketSource {
   // Returns the drops detected since the previous call.
   virtual std::vector<CaptureDrop> take_drops() = 0;
 
+  // True if so many packets are queued that the reader must not wait for anything.
+  virtual bool is_congested() const { return false; }
+  // The greatest used share of the queue since the previous call.
+  virtual double take_peak_queue_share() { return 0; }
+
   // The names of the external ports, by PortIndex; that of kNoPort is empty. They never change.
   virtual std::vector<std::string> get_port_names() const { return {""}; }
 

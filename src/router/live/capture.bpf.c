@@ -1,8 +1,7 @@
 // Two tc filters. The ingress filter appends the headers of each IP packet to the ring of its CPU.
 // The kernel forwards a packet before that CPU receives the next one, so the egress filter only
-// adds the output interface to the last record. Neither changes a packet or its verdict.
-//
-// Filters run with software interrupts disabled, so each ring has one writer at a time.
+// adds the output interface to the last record. Neither changes a packet or its verdict. A
+// tracepoint program removes that output again if the interface refuses the packet.
 
 // The libbpf headers need the types of the kernel headers.
 // clang-format off
@@ -13,19 +12,37 @@
 #include <linux/ip.h>
 #include <linux/ipv6.h>
 #include <linux/pkt_cls.h>
+#include <linux/tcp.h>
+#include <linux/udp.h>
 
 #include <bpf/bpf_endian.h>
 #include <bpf/bpf_helpers.h>
 #include <bpf/bpf_core_read.h>
 // clang-format on
 
-#include "router/live/capture_record.h"
+#include "router/live/ring_writer.bpf.h"
 
 // The kernel lets only programs with a GPL-compatible license read its structures.
 const char kLicense[] SEC("license") = "Dual BSD/GPL";
 
 // libbpf replaces the offsets of these fields by those of the running kernel.
+struct net {
+  __u64 net_cookie;
+} __attribute__((preserve_access_index));
+
+typedef struct {
+  struct net* net;
+} __attribute__((preserve_access_index)) possible_net_t;
+
+struct net_device {
+  unsigned long state;
+  int ifindex;
+  possible_net_t nd_net;
+} __attribute__((preserve_access_index));
+
 struct sk_buff {
+  struct net_device* dev;
+  int skb_iif;
   unsigned char* head;
   unsigned char* data;
   unsigned int end;
@@ -37,6 +54,15 @@ struct skb_shared_info {
   unsigned int gso_type;
 } __attribute__((preserve_access_index));
 
+// libbpf replaces this value too.
+enum skb_drop_reason { SKB_DROP_REASON_NOT_SPECIFIED };
+
+// The kernel's __LINK_STATE_* bits.
+enum {
+  kLinkIsStarted = 1 << 0,
+  kLinkHasNoCarrier = 1 << 2,
+};
+
 // The kernel's SKB_GSO_* bits.
 enum {
   kGsoTcp = 1 << 0 | 1 << 4,
@@ -45,94 +71,17 @@ enum {
 };
 
 enum {
-  // These end after the ports or the TCP flags, and leave no padding in the record.
-  kIpv4UdpBytes = 28,
-  kIpv4TcpBytes = 36,
-  kIpv6UdpBytes = 44,
-  kIpv6TcpBytes = 60,
   kShortCaptureBytes = 124,  // Enough unless there are IPv6 extension headers or a tunnel.
 
   kIpv4WithoutOptions = 0x45,
   kIpv4FragmentBits = 0x3FFF,
+  kIpv4DontFragmentBit = 0x4000,
   kFirstIpv4MulticastByte = 224,
   kIpv6MulticastByte = 0xFF,
+  kPortsSize = 4,
+  kTcpFlagsOffset = 13,
   kMaxLinkHeaderBytes = 0xFF,
-
-  // Reading the clock takes longer than the rest of a filter. While readings are less than
-  // kBusyIntervalUs apart, each one also stamps the next kTimeReuseCount arrivals of its timer
-  // tick.
-  kBusyIntervalUs = 200,
-  kTimeReuseCount = 15,
 };
-
-const volatile __u64 kRingMask = 0;  // The loader sets this and the sizes of the maps.
-
-// Both maps are indexed by CPU.
-struct {
-  __uint(type, BPF_MAP_TYPE_ARRAY);
-  __uint(map_flags, BPF_F_MMAPABLE);
-  __uint(key_size, sizeof(__u32));
-} ring_states SEC(".maps"), rings SEC(".maps");
-
-struct Ring {
-  struct CaptureRingState* state;
-  __u8* bytes;
-};
-
-static __always_inline int find_ring(struct Ring* ring) {
-  const __u32 cpu = bpf_get_smp_processor_id();
-  ring->state = bpf_map_lookup_elem(&ring_states, &cpu);
-  if (!ring->state) return 0;
-  ring->bytes = bpf_map_lookup_elem(&rings, &cpu);
-  return ring->bytes != 0;
-}
-
-static __always_inline struct CaptureRecord* get_record(struct Ring ring, __u64 position) {
-  return (struct CaptureRecord*)(ring.bytes + (position & kRingMask));
-}
-
-static __always_inline __u64 load_read_position(struct Ring ring) {
-  return *(volatile __u64*)&ring.state->read_position;
-}
-
-static __always_inline void count_drop(struct Ring ring, const struct __sk_buff* packet) {
-  const __u32 segment_count = packet->gso_segs;
-  ring.state->drop_count += segment_count > 1 ? segment_count : 1;
-}
-
-// Returns the next record if the ring has room for one of any size.
-static __always_inline struct CaptureRecord* reserve_record(struct Ring ring) {
-  const __u64 position = ring.state->write_position;
-  const __u64 end = position + get_record_size(kMaxCapturedBytes, kRecordIsAggregate);
-  return end - load_read_position(ring) > kRingMask ? 0 : get_record(ring, position);
-}
-
-static __always_inline void publish_record(struct Ring ring, const struct CaptureRecord* record) {
-  const __u64 end =
-      ring.state->write_position + get_record_size(record->captured_size, record->flags);
-#ifdef HOST_x86_64  // Its stores become visible in program order.
-  asm volatile("" ::: "memory");
-  *(volatile __u64*)&ring.state->write_position = end;
-#else
-  __sync_lock_test_and_set(&ring.state->write_position, end);
-#endif
-}
-
-static __always_inline __u64 read_boot_time_us(void) { return bpf_ktime_get_boot_ns() / 1000; }
-
-static __always_inline __u64 get_arrival_time_us(struct CaptureRingState* state) {
-  const __u64 tick = bpf_jiffies64();
-  if (state->remaining_time_uses > 0 && tick == state->tick) {
-    --state->remaining_time_uses;
-    return state->boot_time_us;
-  }
-  const __u64 time_us = read_boot_time_us();
-  state->remaining_time_uses =
-      time_us - state->boot_time_us < kBusyIntervalUs ? kTimeReuseCount : 0;
-  state->boot_time_us = time_us;
-  state->tick = tick;
-  return time_us;
-}
 
 // The part of a packet, from its network header on, that a filter can read without a call.
 struct LinearBytes {
@@ -145,41 +94,86 @@ static __always_inline struct LinearBytes get_linear_bytes(const struct __sk_buf
   return (struct LinearBytes){(__u8*)(long)packet->data + offset, (__u8*)(long)packet->data_end};
 }
 
-// `size` is a constant, and 4 more than a multiple of 8.
-static __always_inline int copy_words(struct CaptureRecord* record, struct LinearBytes bytes,
-                                      int size) {
-  if (bytes.begin + size > bytes.end) return 0;
-  __u8* output = (__u8*)(record + 1);
-  *(__u32*)output = *(const __u32*)bytes.begin;
+static __always_inline int is_tcp_or_udp(__u8 protocol) {
+  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP;
+}
+
+// True if TCP or UDP ports follow the addresses.
+static __always_inline int has_ipv4_ports(const struct iphdr* header) {
+  return *(const __u8*)header == kIpv4WithoutOptions &&
+         !(header->frag_off & bpf_htons(kIpv4FragmentBits)) && is_tcp_or_udp(header->protocol);
+}
+
+// Returns 0 unless `bytes`, which contain `key`, have the needed part of the TCP or UDP header.
+static __always_inline int copy_key_and_transport_fields(struct CompactRecord* record,
+                                                         const void* key, int key_size, int is_tcp,
+                                                         struct LinearBytes bytes) {
+  const __u8* header = (const __u8*)key + key_size - kPortsSize;
+  __u32* words = (__u32*)(record + 1);
+  if (IS_UNLIKELY(header + sizeof(struct udphdr) > bytes.end)) return 0;
 #pragma unroll
-  for (int offset = 4; offset < size; offset += 8) {
-    *(__u64*)(output + offset) = *(const __u64*)(bytes.begin + offset);
+  for (int index = 0; index < key_size / 4; ++index) words[index] = ((const __u32*)key)[index];
+  if (!is_tcp) {
+    record->udp_checksum = ((const struct udphdr*)header)->check;
+    return 1;
   }
-  record->captured_size = size;
-  record->flags = 0;
+  if (IS_UNLIKELY(header + kTcpFlagsOffset + 1 > bytes.end)) return 0;
+  const struct tcphdr* tcp = (const struct tcphdr*)header;
+  words[key_size / 4] = bpf_htonl(bpf_ntohl(tcp->seq) + bpf_ntohl(tcp->ack_seq));
+  record->tcp_flags = header[kTcpFlagsOffset];
   return 1;
 }
 
-// Returns 0 unless the packet fits a record without flags.
-static __always_inline int copy_common_headers(struct CaptureRecord* record,
-                                               struct LinearBytes bytes, __u32 protocol) {
-  if (protocol == bpf_htons(ETH_P_IP)) {
-    const struct iphdr* header = (const struct iphdr*)bytes.begin;
-    if (bytes.begin + sizeof(*header) > bytes.end || bytes.begin[0] != kIpv4WithoutOptions ||
-        (header->frag_off & bpf_htons(kIpv4FragmentBits)) ||
-        *(const __u8*)&header->daddr >= kFirstIpv4MulticastByte) {
-      return 0;
-    }
-    if (header->protocol == IPPROTO_TCP) return copy_words(record, bytes, kIpv4TcpBytes);
-    return header->protocol == IPPROTO_UDP && copy_words(record, bytes, kIpv4UdpBytes);
-  }
-  const struct ipv6hdr* header = (const struct ipv6hdr*)bytes.begin;
-  if (protocol != bpf_htons(ETH_P_IPV6) || bytes.begin + sizeof(*header) > bytes.end ||
-      *(const __u8*)&header->daddr == kIpv6MulticastByte) {
+// This function and the next return the record's kind, or 0 if the packet does not fit it.
+static __always_inline __u32 copy_ipv4_fields(struct CompactRecord* record,
+                                              struct LinearBytes bytes) {
+  const struct iphdr* header = (const struct iphdr*)bytes.begin;
+  if (IS_UNLIKELY(bytes.begin + sizeof(*header) > bytes.end || !has_ipv4_ports(header) ||
+                  *(const __u8*)&header->daddr >= kFirstIpv4MulticastByte)) {
     return 0;
   }
-  if (header->nexthdr == IPPROTO_TCP) return copy_words(record, bytes, kIpv6TcpBytes);
-  return header->nexthdr == IPPROTO_UDP && copy_words(record, bytes, kIpv6UdpBytes);
+  const int is_tcp = header->protocol == IPPROTO_TCP;
+  if (!copy_key_and_transport_fields(record, &header->saddr, kIpv4KeySize, is_tcp, bytes)) return 0;
+  record->length = header->tot_len;
+  record->identification = header->id;
+  record->ttl = header->ttl;
+  const int may_fragment = !(header->frag_off & bpf_htons(kIpv4DontFragmentBit));
+  return (may_fragment ? kIpv4Record : kIpv4DontFragmentRecord) | is_tcp * kTcpKindBit;
+}
+
+static __always_inline __u32 copy_ipv6_fields(struct CompactRecord* record,
+                                              struct LinearBytes bytes) {
+  const struct ipv6hdr* header = (const struct ipv6hdr*)bytes.begin;
+  if (IS_UNLIKELY(bytes.begin + sizeof(*header) > bytes.end || header->version != 6 ||
+                  !is_tcp_or_udp(header->nexthdr) ||
+                  *(const __u8*)&header->daddr == kIpv6MulticastByte)) {
+    return 0;
+  }
+  const int is_tcp = header->nexthdr == IPPROTO_TCP;
+  if (!copy_key_and_transport_fields(record, &header->saddr, kIpv6KeySize, is_tcp, bytes)) return 0;
+  record->length = header->payload_len;
+  record->ttl = header->hop_limit;
+  return kIpv6Record | is_tcp * kTcpKindBit;
+}
+
+// Returns the record's size, or 0 if the packet does not fit it.
+static __always_inline __u32 write_compact_record(struct CompactRecord* record,
+                                                  const struct __sk_buff* packet, __u64 offset) {
+  const __u32 input_index = packet->ifindex;
+  const __u32 protocol = packet->protocol;
+  if (IS_UNLIKELY(packet->pkt_type != PACKET_HOST || packet->gso_size != 0 ||
+                  input_index > kMaxCompactInterfaceIndex ||
+                  protocol == bpf_htons(ETH_P_MPLS_UC))) {
+    return 0;
+  }
+  const struct LinearBytes bytes = get_linear_bytes(packet, offset);
+  const int is_ipv4 = protocol == bpf_htons(ETH_P_IP);
+  const __u32 kind = is_ipv4 ? copy_ipv4_fields(record, bytes) : copy_ipv6_fields(record, bytes);
+  if (IS_UNLIKELY(kind == 0)) return 0;
+  record->kind = kind;
+  record->input_index = input_index;
+  record->output_index = kNoOutput;
+  return get_compact_record_size(kind);
 }
 
 // Returns 0 for a datagram with UDP fragmentation offload, which has arrived as one packet.
@@ -199,8 +193,10 @@ static __always_inline int describe_aggregate(struct __sk_buff* packet, __u32 of
   return !(type & kGsoUdpFragments);
 }
 
-static __always_inline int copy_any_headers(struct CaptureRecord* record, struct __sk_buff* packet,
-                                            __u32 offset, __u32 flags) {
+// Sets all but the interfaces. Returns the record's size, or 0 if the packet is unreadable.
+static __always_inline __u32 write_general_record(struct CaptureRecord* record,
+                                                  struct __sk_buff* packet, __u32 offset,
+                                                  __u32 flags) {
   const __u32 protocol = packet->protocol;
   struct CaptureAggregate aggregate = {};
   if (packet->gso_size && describe_aggregate(packet, offset, &aggregate))
@@ -217,93 +213,137 @@ static __always_inline int copy_any_headers(struct CaptureRecord* record, struct
   if (size > 1 && bpf_skb_load_bytes(packet, offset, record + 1, size) != 0) return 0;
   *(struct CaptureAggregate*)((__u8*)(record + 1) + size) = aggregate;
   record->captured_size = size;
-  record->flags = flags | kRecordIsUncommon;
-  return 1;
+  record->flags = flags;
+  record->kind = kGeneralRecord;
+  return get_record_size(size, flags);
 }
 
 // A packet with a VLAN tag passes the filters of its VLAN interface too.
 static __always_inline int is_captured(const struct __sk_buff* packet) {
   enum { kVlanIdMask = 0xFFF };
   const __u32 protocol = packet->protocol;
-  if (packet->vlan_present && (packet->vlan_tci & kVlanIdMask)) return 0;
+  if (IS_UNLIKELY(packet->vlan_present) && (packet->vlan_tci & kVlanIdMask)) return 0;
   return protocol == bpf_htons(ETH_P_IP) || protocol == bpf_htons(ETH_P_IPV6) ||
          protocol == bpf_htons(ETH_P_MPLS_UC);
 }
 
-static __always_inline int copy_arrival(struct CaptureRecord* record, struct __sk_buff* packet,
-                                        __u64 offset) {
+static __always_inline __u32 write_general_arrival(struct CaptureRecord* record,
+                                                   struct __sk_buff* packet, __u64 offset) {
   const __u32 type = packet->pkt_type;
-  if (type == PACKET_HOST && packet->gso_size == 0 &&
-      copy_common_headers(record, get_linear_bytes(packet, offset), packet->protocol)) {
-    return 1;
-  }
   const int is_for_other_host = type == PACKET_OTHERHOST || type == PACKET_BROADCAST;
-  return copy_any_headers(record, packet, offset, is_for_other_host ? kRecordIsForOtherHost : 0);
+  record->input_index = packet->ifindex;
+  record->output_index = kNoOutput;
+  return write_general_record(record, packet, offset,
+                              is_for_other_host ? kRecordIsForOtherHost : 0);
 }
 
 static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offset) {
   struct Ring ring;
   if (!find_ring(&ring)) return;
-  ring.state->arrival_address = 0;
-  if (!is_captured(packet)) return;
-  struct CaptureRecord* record = reserve_record(ring);
-  if (!record || !copy_arrival(record, packet, offset)) return count_drop(ring, packet);
-  record->boot_time_us = get_arrival_time_us(ring.state);
-  record->input_index = packet->ifindex;
-  record->output_index = kNoOutput;
+  ring.state->arrival_address = ring.state->departure_address = 0;
+#ifdef ONLY_LOOKUPS
+  return;
+#endif
+  if (IS_UNLIKELY(!is_captured(packet))) return;
+  if (is_ring_full(ring)) return count_drop(ring, packet);
+  stamp_arrival(ring);
+  void* record = get_next_record(ring);
+  __u32 size = write_compact_record(record, packet, offset);
+  if (IS_UNLIKELY(size == 0)) size = write_general_arrival(record, packet, offset);
+  if (IS_UNLIKELY(size == 0)) return count_drop(ring, packet);
   ring.state->arrival_address = (__u64)packet;
   ring.state->arrival_position = ring.state->write_position;
-  publish_record(ring, record);
+  ring.state->arrival_offset = ring.state->write_offset;
+  publish_record(ring, size);
 }
 
-// True if an unlabeled packet has other addresses than on its arrival, or no lower TTL.
-static __always_inline int is_rewritten(const struct CaptureRecord* arrival,
-                                        struct LinearBytes bytes, __u32 protocol) {
-  const __u8* original = (const __u8*)(arrival + 1);
-  if (arrival->flags & kRecordHasLabels) return 0;
-  if (protocol == bpf_htons(ETH_P_IP)) {
-    const int offset = __builtin_offsetof(struct iphdr, saddr);
-    if (bytes.begin + sizeof(struct iphdr) > bytes.end) return 0;
-    return *(const __u64*)(bytes.begin + offset) != *(const __u64*)(original + offset) ||
-           ((const struct iphdr*)bytes.begin)->ttl >= ((const struct iphdr*)original)->ttl;
-  }
-  if (protocol != bpf_htons(ETH_P_IPV6) || bytes.begin + sizeof(struct ipv6hdr) > bytes.end)
-    return 0;
-  __u64 difference = 0;
+// `key` holds the addresses, and the ports if `has_ports` is set.
+static __always_inline int has_other_key(const __u32* arrival_key, const void* key, int size,
+                                         int has_ports, struct LinearBytes bytes) {
+  const int ports_index = (size - kPortsSize) / 4;
+  __u32 difference = 0;
 #pragma unroll
-  for (int offset = __builtin_offsetof(struct ipv6hdr, saddr); offset < sizeof(struct ipv6hdr);
-       offset += 8) {
-    difference |= *(const __u64*)(bytes.begin + offset) ^ *(const __u64*)(original + offset);
+  for (int index = 0; index < ports_index; ++index) {
+    difference |= ((const __u32*)key)[index] ^ arrival_key[index];
   }
-  return difference != 0 || ((const struct ipv6hdr*)bytes.begin)->hop_limit >=
-                                ((const struct ipv6hdr*)original)->hop_limit;
+  if (has_ports && !IS_UNLIKELY((const __u8*)key + size > bytes.end)) {
+    difference |= ((const __u32*)key)[ports_index] ^ arrival_key[ports_index];
+  }
+  return IS_UNLIKELY(difference != 0);
+}
+
+// True if an unlabeled packet has other addresses or ports than on its arrival, or no lower TTL.
+static __always_inline int is_rewritten(const void* arrival_key, int has_ports, __u8 arrival_ttl,
+                                        const struct __sk_buff* packet, __u64 offset) {
+  const struct LinearBytes bytes = get_linear_bytes(packet, offset);
+  const __u32 protocol = packet->protocol;
+  if (protocol == bpf_htons(ETH_P_IP)) {
+    const struct iphdr* header = (const struct iphdr*)bytes.begin;
+    if (IS_UNLIKELY(bytes.begin + sizeof(*header) > bytes.end)) return 0;
+    return IS_UNLIKELY(header->ttl >= arrival_ttl) ||
+           has_other_key(arrival_key, &header->saddr, kIpv4KeySize, has_ports, bytes);
+  }
+  const struct ipv6hdr* header = (const struct ipv6hdr*)bytes.begin;
+  if (protocol != bpf_htons(ETH_P_IPV6) || bytes.begin + sizeof(*header) > bytes.end) return 0;
+  return IS_UNLIKELY(header->hop_limit >= arrival_ttl) ||
+         has_other_key(arrival_key, &header->saddr, kIpv6KeySize, has_ports, bytes);
+}
+
+// This function and the next return the new `output_index` of `arrival`.
+static __always_inline int complete_compact_arrival(struct CompactRecord* arrival,
+                                                    const struct __sk_buff* packet, __u64 offset) {
+  int output_index = packet->ifindex;
+  if (IS_UNLIKELY(output_index > kMaxCompactInterfaceIndex ||
+                  is_rewritten(arrival + 1, 1, arrival->ttl, packet, offset))) {
+    output_index = kOutputInNextRecord;
+  }
+  arrival->output_index = output_index;
+  return output_index;
+}
+
+static __always_inline int complete_general_arrival(struct CaptureRecord* arrival,
+                                                    const struct __sk_buff* packet, __u64 offset) {
+  const struct iphdr* ipv4 = (const struct iphdr*)(arrival + 1);
+  const struct ipv6hdr* ipv6 = (const struct ipv6hdr*)(arrival + 1);
+  const void* key = ipv4->version == 4 ? (const void*)&ipv4->saddr : &ipv6->saddr;
+  const __u8 ttl = ipv4->version == 4 ? ipv4->ttl : ipv6->hop_limit;
+  const int has_ports = ipv4->version == 4 ? has_ipv4_ports(ipv4) : is_tcp_or_udp(ipv6->nexthdr);
+  const int needs_record =
+      !(arrival->flags & kRecordHasLabels) && is_rewritten(key, has_ports, ttl, packet, offset);
+  return arrival->output_index = needs_record ? kOutputInNextRecord : packet->ifindex;
 }
 
 static __always_inline void capture_departure(struct __sk_buff* packet, __u64 offset) {
   struct Ring ring;
   // A packet that this host originated, or that a tunnel interface encapsulated, has no input.
-  if (packet->ingress_ifindex == 0 || !is_captured(packet) || !find_ring(&ring)) return;
-  struct CaptureRecord* arrival = get_record(ring, ring.state->arrival_position);
-  __u32 flags = kRecordIsDeparture;
-  if (ring.state->arrival_address == (__u64)packet &&
-      load_read_position(ring) <= ring.state->arrival_position) {
+  if (IS_UNLIKELY(packet->ingress_ifindex == 0 || !is_captured(packet)) || !find_ring(&ring))
+    return;
+#ifdef ONLY_LOOKUPS
+  return;
+#endif
+  __u32 flags = kRecordIsRewrite;
+  if (IS_UNLIKELY(ring.state->arrival_address != (__u64)packet ||
+                  load_read_position(ring) > ring.state->arrival_position)) {
+    if (is_ring_full(ring)) return;  // The arrival has been counted, as a record or as a drop.
+    append_clock_record(ring);
+    flags = kRecordIsDeparture;
+  } else {
     ring.state->arrival_address = 0;
-    if (!is_rewritten(arrival, get_linear_bytes(packet, offset), packet->protocol)) {
-      arrival->output_index = packet->ifindex;
+    struct CompactRecord* arrival = get_record(ring, ring.state->arrival_offset);
+    const int output_index = IS_UNLIKELY(arrival->kind == kGeneralRecord)
+                                 ? complete_general_arrival((void*)arrival, packet, offset)
+                                 : complete_compact_arrival(arrival, packet, offset);
+    if (!IS_UNLIKELY(output_index == kOutputInNextRecord)) {
+      ring.state->departure_input_index = packet->ingress_ifindex;
+      ring.state->departure_address = (__u64)packet;
       return;
     }
-    flags = kRecordIsRewrite;
   }
-  struct CaptureRecord* record = reserve_record(ring);
-  if (!record || !copy_any_headers(record, packet, offset, flags)) {
-    if (flags == kRecordIsRewrite) count_drop(ring, packet);
-    return;  // The arrival has been counted, as a record or as a drop.
-  }
-  record->boot_time_us = read_boot_time_us();
-  record->input_index = packet->ingress_ifindex;
-  record->output_index = packet->ifindex;
-  if (flags == kRecordIsRewrite) arrival->output_index = kOutputInNextRecord;
-  publish_record(ring, record);
+  struct CaptureRecord* record = get_next_record(ring);
+  *record =
+      (struct CaptureRecord){kGeneralRecord, flags, 0, packet->ingress_ifindex, packet->ifindex};
+  publish_record(ring,
+                 write_general_record(record, packet, offset, flags) ?: get_record_size(0, 0));
 }
 
 // The link header of a layer 3 interface is usually empty, but that of GRE is the outer header.
@@ -313,11 +353,15 @@ static __always_inline __u64 read_link_header_size(const struct __sk_buff* packe
   return (network_header - BPF_CORE_READ(buffer, data)) & kMaxLinkHeaderBytes;
 }
 
+#ifdef ONLY_EGRESS
+#define capture_departure capture_arrival
+#else
 SEC("tc")
 int capture_ethernet_ingress(struct __sk_buff* packet) {
   capture_arrival(packet, ETH_HLEN);
   return TC_ACT_UNSPEC;
 }
+#endif
 
 SEC("tc")
 int capture_ethernet_egress(struct __sk_buff* packet) {
@@ -335,4 +379,39 @@ SEC("tc")
 int capture_layer3_egress(struct __sk_buff* packet) {
   capture_departure(packet, read_link_header_size(packet));
   return TC_ACT_UNSPEC;
+}
+
+// Many drivers also release the packets that they have sent through kfree_skb, without a reason.
+static __always_inline int is_transmission_failure(const struct net_device* device, __u32 reason) {
+  return reason != bpf_core_enum_value(enum skb_drop_reason, SKB_DROP_REASON_NOT_SPECIFIED) ||
+         (device->state & (kLinkIsStarted | kLinkHasNoCarrier)) != kLinkIsStarted;
+}
+
+// Runs for each packet that the host drops, in any namespace. The address alone does not identify
+// a packet, because the kernel reuses it, and a veth passes the same sk_buff to its peer.
+SEC("tp_btf/kfree_skb")
+int capture_output_drop(const __u64* arguments) {
+  const struct sk_buff* buffer = (const struct sk_buff*)arguments[0];
+  struct Ring ring;
+  if (!find_ring(&ring)) return 0;
+  // A filter may interrupt this program. It then changes the address, which is compared afterwards.
+  struct CompactRecord* arrival = get_record(ring, ring.state->arrival_offset);
+  asm volatile("" ::: "memory");
+  if (ring.state->departure_address != (__u64)buffer ||
+      ring.state->departure_input_index != buffer->skb_iif ||
+      load_read_position(ring) > ring.state->arrival_position) {
+    return 0;
+  }
+  const struct net_device* device = buffer->dev;
+  if (device->nd_net.net->net_cookie != kSettings.namespace_cookie ||
+      !is_transmission_failure(device, arguments[2])) {
+    return 0;
+  }
+  if (arrival->kind == kGeneralRecord) {
+    struct CaptureRecord* record = (struct CaptureRecord*)arrival;
+    if (record->output_index == device->ifindex) record->output_index = kNoOutput;
+  } else if (arrival->output_index == device->ifindex) {
+    arrival->output_index = kNoOutput;
+  }
+  return 0;
 }

@@ -1,14 +1,15 @@
 #include "router/live/capture_program.h"
 
 #include <bpf/libbpf.h>
+#include <sys/socket.h>
 
 #include <algorithm>
-#include <bit>
 #include <cerrno>
 #include <cstring>
 #include <string>
 
 #include "common/base/error.h"
+#include "common/base/file_descriptor.h"
 
 asm(".pushsection .rodata\n"
     ".balign 8\n"
@@ -21,22 +22,38 @@ extern "C" const char kCaptureObjectBegin[], kCaptureObjectEnd[];
 namespace flowstitch::router {
 namespace {
 
-constexpr uint64_t kDefaultRingBytes = 1 << 20;
-constexpr uint64_t kMinRingBytes = 4 << 10;
+constexpr uint64_t kDefaultRingBytes = 768 << 10;
+constexpr uint64_t kMinRingBytes = 4 << 10;    // Every size is a multiple of this.
 constexpr uint64_t kMaxRingBytes = 256 << 20;  // The verifier refuses greater offsets.
+
+uint64_t read_namespace_cookie() {
+  const FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  uint64_t cookie = 0;
+  socklen_t size = sizeof(cookie);
+  if (getsockopt(descriptor.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) != 0) {
+    throw Error("cannot identify the network namespace: {}; live capture needs Linux 6.1 or later",
+                strerror(errno));
+  }
+  return cookie;
+}
 
 }  // namespace
 
 CaptureProgram::CaptureProgram(std::optional<uint32_t> buffer_kib)
-    : object_(nullptr, bpf_object__close) {
+    : object_(nullptr, bpf_object__close), drop_tracepoint_(nullptr, bpf_link__destroy) {
   libbpf_set_print(nullptr);  // It prints a warning for each absent filter and existing qdisc.
   const int cpu_count = libbpf_num_possible_cpus();
   if (cpu_count <= 0) throw Error("cannot count the CPUs: {}", strerror(-cpu_count));
   const uint64_t requested_size =
       buffer_kib ? (uint64_t{*buffer_kib} << 10) / cpu_count : kDefaultRingBytes;
   const uint64_t ring_size =
-      std::bit_ceil(std::clamp(requested_size, kMinRingBytes, kMaxRingBytes));
+      std::clamp(requested_size + kMinRingBytes - 1, kMinRingBytes, kMaxRingBytes) / kMinRingBytes *
+      kMinRingBytes;
   load_object(cpu_count, ring_size);
+  drop_tracepoint_.reset(
+      bpf_program__attach(bpf_object__find_program_by_name(object_.get(), "capture_output_drop")));
+  if (!drop_tracepoint_)
+    throw Error("cannot attach to the kfree_skb tracepoint: {}", strerror(errno));
   ring_states_ = map_bpf_array(bpf_object__find_map_fd_by_name(object_.get(), "ring_states"), 0,
                                cpu_count * sizeof(CaptureRingState));
   const int rings_descriptor = bpf_object__find_map_fd_by_name(object_.get(), "rings");
@@ -55,11 +72,11 @@ void CaptureProgram::load_object(uint32_t cpu_count, uint32_t ring_size) {
     return bpf_map__set_max_entries(map, cpu_count) == 0 &&
            bpf_map__set_value_size(map, value_size) == 0;
   };
-  const uint64_t ring_mask = ring_size - 1;
+  const CaptureSettings settings{ring_size - 1, read_namespace_cookie()};
   bpf_map* constants = bpf_object__find_map_by_name(object_.get(), ".rodata");
   if (resize_map("ring_states", sizeof(CaptureRingState)) &&
       resize_map("rings", ring_size + kRingOverhangBytes) &&
-      bpf_map__set_initial_value(constants, &ring_mask, sizeof(ring_mask)) == 0 &&
+      bpf_map__set_initial_value(constants, &settings, sizeof(settings)) == 0 &&
       bpf_object__load(object_.get()) == 0) {
     return;
   }

@@ -5,37 +5,74 @@
 
 enum {
   kMaxCapturedBytes = 256,
-  kRecordAlignment = 8,
+  kRecordAlignment = 4,
   // A record that starts near the end of a ring continues into this many further bytes.
   kRingOverhangBytes = 4096,
 };
 
-// A record without flags is the arrival of one unicast TCP or UDP packet with a plain IP header.
+// The first field of every record.
 enum {
-  kRecordIsUncommon = 1,  // Set in every other record.
-  kRecordHasLabels = 2,   // The captured bytes start with an MPLS label stack.
-  kRecordIsAggregate = 4,
-  kRecordIsForOtherHost = 8,  // By its link address, which may also be the broadcast address.
-  // A packet that left while it was not the latest arrival of the CPU.
-  kRecordIsDeparture = 16,
-  // The packet of the preceding record, which left with other addresses or without a lower TTL.
-  kRecordIsRewrite = 32,
+  kClockRecord = 0,
+  kGeneralRecord = 1,  // A CaptureRecord. The following kinds are CompactRecords.
+  kIpv6Record = 2,
+  kIpv4Record = 4,
+  kIpv4DontFragmentRecord = 6,
+  kTcpKindBit = 1,  // Without it, a CompactRecord describes a UDP packet.
 };
 
-// Values of CaptureRecord::output_index that are no interface.
+// Values of `output_index` that are no interface.
 enum {
   kNoOutput = 0,
   kOutputInNextRecord = -1,  // Which has kRecordIsRewrite.
 };
 
-// Followed by `captured_size` bytes of the packet after its link header, by a CaptureAggregate if
-// the flags say so, and by padding.
-struct __attribute__((packed, aligned(4))) CaptureRecord {
-  __u64 boot_time_us;  // CLOCK_BOOTTIME. At a high packet rate it may be one timer tick too early.
-  __s32 input_index;
-  __s32 output_index;  // Changes when the packet leaves, while this is the last record of its ring.
+// The time of the following records. At a high packet rate it may be one timer tick too early.
+struct __attribute__((packed, aligned(4))) ClockRecord {
+  __u32 kind;
+  __u64 boot_time_us;  // CLOCK_BOOTTIME.
+};
+
+// The arrival of one unicast TCP or UDP packet with a plain IP header. Followed by its key: the two
+// addresses and the two ports, as in the packet. For TCP, the big-endian sum of the sequence and
+// acknowledgment numbers comes last.
+struct CompactRecord {
+  __u32 kind : 3;
+  __u32 input_index : 14;
+  __s32 output_index : 15;  // Changes while this is the last arrival of its ring.
+  __be16 length;            // The field of the IP header.
+  __be16 identification;    // Only for IPv4.
+  __be16 udp_checksum;
+  __u8 ttl;
+  __u8 tcp_flags;
+};
+
+enum {
+  kMaxCompactInterfaceIndex = (1 << 14) - 1,
+  kIpv4KeySize = 12,
+  kIpv6KeySize = 36,
+  kSequenceSumSize = 4,
+};
+
+// Bits of CaptureRecord::flags.
+enum {
+  kRecordHasLabels = 1,  // The captured bytes start with an MPLS label stack.
+  kRecordIsAggregate = 2,
+  kRecordIsForOtherHost = 4,  // By its link address, which may also be the broadcast address.
+  // A packet that left while it was not the latest arrival of the CPU.
+  kRecordIsDeparture = 8,
+  // The packet of the preceding record, which left with another key, without a lower TTL, or
+  // through an interface whose index does not fit that record.
+  kRecordIsRewrite = 16,
+};
+
+// Any packet. Followed by `captured_size` bytes of it after its link header, by a CaptureAggregate
+// if the flags say so, and by padding.
+struct CaptureRecord {
+  __u8 kind : 3;
+  __u8 flags;
   __u16 captured_size;
-  __u16 flags;
+  __s32 input_index;
+  __s32 output_index;  // Changes like that of a CompactRecord.
 };
 
 // Describes a packet that GRO or GSO has made of several segments.
@@ -45,20 +82,36 @@ struct CaptureAggregate {
   __u16 inner_tcp_offset;  // In the captured bytes of a UDP tunnel's packet; otherwise 0.
 };
 
-// The state of one CPU's ring. Positions count bytes and never wrap.
+// The state of one CPU's ring. A position counts bytes and never wraps. An offset is a position
+// modulo the ring's size.
 struct CaptureRingState {
   // Written by that CPU.
   __u64 write_position;
-  __u64 drop_count;
-  __u64 arrival_address;  // Of the sk_buff of the last record, until it leaves; otherwise 0.
+  __u64 arrival_address;    // Of the sk_buff of the last arrival, until it leaves; otherwise 0.
+  __u64 departure_address;  // The same from then on, if the record names its output.
   __u64 arrival_position;
-  __u64 boot_time_us;  // The latest reading of the clock, and the timer tick at that time.
+  __u64 boot_time_us;  // Of the last ClockRecord, and the timer tick at that time.
   __u64 tick;
-  __u64 remaining_time_uses;
+  __u32 remaining_time_uses;
+  __u32 write_offset;
+  __u32 arrival_offset;
+  __u32 departure_input_index;  // Of that sk_buff. It differs from the record's in a VRF.
+  __u64 drop_count;
 
   // Written by the process. Processors fetch cache lines in pairs.
   __u64 read_position __attribute__((aligned(128)));
 };
+
+// The constants of the eBPF programs, which the loader sets.
+struct CaptureSettings {
+  __u64 max_ring_offset;
+  __u64 namespace_cookie;  // SO_NETNS_COOKIE of the captured interfaces.
+};
+
+static inline __u32 get_compact_record_size(__u32 kind) {
+  return sizeof(struct CompactRecord) + (kind < kIpv4Record ? kIpv6KeySize : kIpv4KeySize) +
+         ((kind & kTcpKindBit) ? kSequenceSumSize : 0);
+}
 
 static inline __u32 get_record_size(__u32 captured_size, __u32 flags) {
   const __u32 aggregate_size = (flags & kRecordIsAggregate) ? sizeof(struct CaptureAggregate) : 0;

@@ -22,16 +22,20 @@ std::shared_ptr<uint8_t> map_bpf_array(int descriptor, size_t offset, size_t siz
 }
 
 CaptureRing::Cursor CaptureRing::create_cursor() {
-  const uint64_t end_position =
-      std::atomic_ref(state_.write_position).load(std::memory_order_acquire);
+  const uint64_t end_position = load_write_position();
   CHECK_INVARIANT(end_position - position_ <= size_,
                   "the ring of CPU {} is read at {} and written at {}", cpu_, position_,
                   end_position);
-  if (!bytes_ && end_position > 0) {
+  if (!bytes_) {
     const size_t element_size = size_ + kRingOverhangBytes;
     bytes_ = map_bpf_array(rings_descriptor_, cpu_ * element_size, element_size);
   }
-  return {bytes_.get(), size_ - 1, position_, end_position};
+  return {bytes_.get() + position_ % size_,
+          bytes_.get() + size_,
+          size_,
+          position_,
+          end_position,
+          boot_time_us_};
 }
 
 }  // namespace flowstitch::router

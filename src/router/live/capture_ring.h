@@ -1,7 +1,8 @@
 #pragma once
 
-#include <algorithm>
+#include <array>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -23,53 +24,69 @@ class CaptureRing {
  public:
   // Iterates over the records that were published when it was created.
   struct Cursor {
-    const uint8_t* bytes = nullptr;
-    uint64_t mask = 0;
+    const uint8_t* record = nullptr;
+    const uint8_t* ring_end = nullptr;
+    uint64_t ring_size = 0;
     uint64_t position = 0;
     uint64_t end_position = 0;
+    int64_t boot_time_us = 0;  // Of the last ClockRecord before `record`.
 
     bool has_record() const { return position < end_position; }
-    const CaptureRecord& get_record() const {
-      return *reinterpret_cast<const CaptureRecord*>(bytes + (position & mask));
+    template <typename Record>
+    const Record& get_record() const {
+      return *reinterpret_cast<const Record*>(record);
     }
-    // The kernel may be changing this field.
-    int load_output_index() const {
-      const uint8_t* field = bytes + (position & mask) + offsetof(CaptureRecord, output_index);
-      return __atomic_load_n(reinterpret_cast<const int*>(field), __ATOMIC_RELAXED);
+    // Its kind is valid for every record. The kernel may be changing the output index.
+    CompactRecord load_compact_record() const {
+      const auto* words = reinterpret_cast<const uint32_t*>(record);
+      return std::bit_cast<CompactRecord>(
+          std::array{__atomic_load_n(words, __ATOMIC_RELAXED), words[1], words[2]});
     }
-    Cursor get_successor() const {
-      constexpr size_t kPrefetchDistance = 2048;
-      __builtin_prefetch(bytes + (std::min(position + kPrefetchDistance, end_position) & mask));
-      const CaptureRecord& record = get_record();
-      return {bytes, mask, position + get_record_size(record.captured_size, record.flags),
-              end_position};
+    void skip_record(size_t size) {
+      constexpr size_t kPrefetchDistance = 1024;
+      if (position + kPrefetchDistance < end_position)
+        __builtin_prefetch(record + kPrefetchDistance);
+      position += size;
+      record += size;
+      if (record >= ring_end) [[unlikely]]
+        record -= ring_size;
     }
   };
 
-  // `state` and `rings_descriptor` must outlive the ring. `size` is a power of two.
+  // `state` and `rings_descriptor` must outlive the ring.
   CaptureRing(CaptureRingState& state, int rings_descriptor, size_t cpu, size_t size)
       : state_(state), rings_descriptor_(rings_descriptor), cpu_(cpu), size_(size) {}
 
-  // Starts at the first unread record. Maps the ring once it has one. Throws Error.
+  // Starts at the first unread record. The first call maps the ring. Throws Error.
   Cursor create_cursor();
-  // Marks the records before `cursor` as read. They stay valid until release_records.
-  void consume_records(const Cursor& cursor) { position_ = cursor.position; }
-  void release_records() {
+  // Lets the kernel overwrite the records before `cursor`.
+  void release_records(const Cursor& cursor) {
+    if (cursor.position == position_) return;
+    position_ = cursor.position;
+    boot_time_us_ = cursor.boot_time_us;
     std::atomic_ref(state_.read_position).store(position_, std::memory_order_release);
   }
 
+  double load_used_share() const {
+    return static_cast<double>(load_write_position() - position_) / static_cast<double>(size_);
+  }
   // Packets that the filters could not queue, since they were loaded.
   uint64_t load_drop_count() const {
     return std::atomic_ref(state_.drop_count).load(std::memory_order_relaxed);
   }
 
  private:
+  uint64_t load_write_position() const {
+    return std::atomic_ref(state_.write_position).load(std::memory_order_acquire);
+  }
+
   CaptureRingState& state_;
   int rings_descriptor_;
   size_t cpu_;
   size_t size_;
   std::shared_ptr<uint8_t> bytes_;
   uint64_t position_ = 0;
+  int64_t boot_time_us_ = 0;
 };
 
 }  // namespace flowstitch::router

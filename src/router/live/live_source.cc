@@ -1,10 +1,12 @@
 #include "router/live/live_source.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "common/base/time.h"
 #include "router/live/clock_origin.h"
+#include "router/live/expanded_record.h"
 #include "router/live/record_resolver.h"
 
 namespace flowstitch::router {
@@ -15,6 +17,8 @@ namespace {
 constexpr int64_t kKernelDelayUs = 10 * kMillisecondUs;
 // A packet that has not left after this time counts as discarded.
 constexpr int64_t kDepartureTimeoutUs = 100 * kMillisecondUs;
+// The rest of a ring is for a pause of the process.
+constexpr double kCongestedRingShare = 0.25;
 
 class LiveSource : public PacketSource {
  public:
@@ -25,7 +29,6 @@ class LiveSource : public PacketSource {
                   options.handle_late_departure) {}
 
   size_t read_packets(std::span<Packet> packets, int64_t limit_us) override {
-    if (CaptureRing* ring = std::exchange(borrowed_ring_, nullptr)) ring->release_records();
     if (queue_.has_packets()) return queue_.read_packets(packets);
     queue_.clear();
     // Queued packets may have used interfaces that the monitor does not know yet.
@@ -46,6 +49,14 @@ class LiveSource : public PacketSource {
 
   std::vector<CaptureDrop> take_drops() override { return std::exchange(drops_, {}); }
 
+  bool is_congested() const override {
+    return std::ranges::any_of(program_.get_rings(), [](const CaptureRing& ring) {
+      return ring.load_used_share() > kCongestedRingShare;
+    });
+  }
+
+  double take_peak_queue_share() override { return std::exchange(peak_ring_share_, 0); }
+
   std::vector<std::string> get_port_names() const override { return monitor_.get_map().port_names; }
 
   std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const override {
@@ -65,66 +76,88 @@ class LiveSource : public PacketSource {
     for (size_t attempt = 0; attempt < rings.size(); ++attempt) {
       ring_index_ = (ring_index_ + 1) % rings.size();
       CaptureRing& ring = rings[ring_index_];
+      const double used_share = ring.load_used_share();
+      if (used_share == 0) continue;
+      peak_ring_share_ = std::max(peak_ring_share_, used_share);
       size_t packet_count = read_ring(ring, packets, limit_us);
       packet_count += queue_.read_packets(packets.subspan(packet_count));
-      if (packet_count > 0) {
-        borrowed_ring_ = &ring;
-        return packet_count;
-      }
-      ring.release_records();
+      if (packet_count > 0) return packet_count;
     }
     return 0;
   }
 
-  // Points `packets` at the common records, and gives all others to the resolver.
+  // Fills `packets` from the records that state their context, and gives all others to the
+  // resolver.
   size_t read_ring(CaptureRing& ring, std::span<Packet> packets, int64_t limit_us) {
     const int64_t boot_us = boot_us_;
     const int64_t watermark_us = watermark_us_;
+    const size_t max_packet_count = std::min(packets.size(), expanded_records_.size());
     size_t packet_count = 0;
     CaptureRing::Cursor cursor = ring.create_cursor();
-    while (cursor.has_record() && packet_count < packets.size()) {
-      const CaptureRecord& record = cursor.get_record();
-      // A record that appears behind the watermark was still in the filter at that time.
-      const int64_t time_us =
-          std::max(watermark_us, boot_us + static_cast<int64_t>(record.boot_time_us));
-      if (time_us >= limit_us) break;
-      const InterfaceRole input = monitor_.find_role(record.input_index, time_us);
-      const InterfaceRole output = monitor_.find_role(cursor.load_output_index(), time_us);
-      const ByteView bytes = get_captured_bytes(record);
-      if (record.flags == 0 && input.is_captured() && output.is_captured() &&
-          !endpoints_.has_source(bytes)) [[likely]] {
-        packets[packet_count++] = {.time_us = time_us,
-                                   .data = bytes.data(),
-                                   .size = record.captured_size,
-                                   .previous = input.neighbor,
-                                   .next = output.neighbor,
-                                   .input_port = input.port,
-                                   .output_port = output.port};
-        cursor = cursor.get_successor();
-      } else {
-        const uint64_t position = resolve_record(cursor, time_us);
-        if (std::exchange(cursor.position, position) == position) break;
+    while (cursor.has_record() && packet_count < max_packet_count) {
+      const CompactRecord record = cursor.load_compact_record();
+      if (record.kind == kClockRecord) {
+        cursor.boot_time_us = static_cast<int64_t>(cursor.get_record<ClockRecord>().boot_time_us);
+        cursor.skip_record(sizeof(ClockRecord));
+        continue;
       }
+      // A record that appears behind the watermark was still in the filter at that time.
+      const int64_t time_us = std::max(watermark_us, boot_us + cursor.boot_time_us);
+      if (time_us >= limit_us) break;
+      ExpandedRecord& expanded = expanded_records_[packet_count];
+      size_t size = 0;
+      if (record.kind == kGeneralRecord) [[unlikely]] {
+        const auto& general = cursor.get_record<CaptureRecord>();
+        size = resolve_record(general, cursor,
+                              get_record_size(general.captured_size, general.flags), time_us);
+      } else {
+        expanded.expand_record(record, cursor.record + sizeof(record));
+        size = get_compact_record_size(record.kind);
+        if (describe_packet(expanded.header, time_us, packets[packet_count])) [[likely]] {
+          ++packet_count;
+        } else {
+          size = resolve_record(expanded.header, cursor, size, time_us);
+        }
+      }
+      if (size == 0) break;
+      cursor.skip_record(size);
     }
-    ring.consume_records(cursor);
+    ring.release_records(cursor);
     return packet_count;
   }
 
-  // Returns the position of the next unread record, which is that of `cursor` if it must wait.
-  [[gnu::noinline]] uint64_t resolve_record(CaptureRing::Cursor cursor, int64_t time_us) {
-    if (queue_.is_full()) return cursor.position;
-    const int output_index = cursor.load_output_index();
-    const CaptureRing::Cursor successor = cursor.get_successor();
+  // Returns false if the packet needs the resolver.
+  bool describe_packet(const CaptureRecord& record, int64_t time_us, Packet& packet) {
+    const InterfaceRole input = monitor_.find_role(record.input_index, time_us);
+    const InterfaceRole output = monitor_.find_role(record.output_index, time_us);
+    const ByteView bytes = get_captured_bytes(record);
+    packet = {.time_us = time_us,
+              .data = bytes.data(),
+              .size = record.captured_size,
+              .previous = input.neighbor,
+              .next = output.neighbor,
+              .input_port = input.port,
+              .output_port = output.port};
+    return input.is_captured() && output.is_captured() && !endpoints_.has_source(bytes);
+  }
+
+  // `record` has `size` bytes at `cursor`. Returns the number of bytes read, or 0 if it must wait.
+  [[gnu::noinline]] size_t resolve_record(const CaptureRecord& record, CaptureRing::Cursor cursor,
+                                          size_t size, int64_t time_us) {
+    if (queue_.is_full()) return 0;
+    const int output_index = __atomic_load_n(&record.output_index, __ATOMIC_RELAXED);
+    cursor.skip_record(size);
     if (output_index == kOutputInNextRecord) {
-      if (!successor.has_record()) return cursor.position;
-      resolver_.add_rewritten_packet(cursor.get_record(), successor.get_record(), time_us);
-      return successor.get_successor().position;
+      if (!cursor.has_record()) return 0;
+      const auto& departure = cursor.get_record<CaptureRecord>();
+      resolver_.add_rewritten_packet(record, departure, time_us);
+      return size + get_record_size(departure.captured_size, departure.flags);
     }
     const bool may_be_in_transit =
-        output_index == kNoOutput && !successor.has_record() && time_us >= get_settled_us();
-    if (may_be_in_transit) return cursor.position;
-    resolver_.add_record(cursor.get_record(), output_index, time_us);
-    return successor.position;
+        output_index == kNoOutput && !cursor.has_record() && time_us >= get_settled_us();
+    if (may_be_in_transit) return 0;
+    resolver_.add_record(record, output_index, time_us);
+    return size;
   }
 
   void add_drop(const CaptureDrop& drop) {
@@ -157,8 +190,9 @@ class LiveSource : public PacketSource {
   RecordResolver resolver_;
 
   size_t ring_index_ = 0;
-  CaptureRing* borrowed_ring_ = nullptr;  // The caller's packets point into it.
-  bool is_reading_ = false;               // The latest read_packets call returned packets.
+  double peak_ring_share_ = 0;
+  std::array<ExpandedRecord, 256> expanded_records_{};  // The caller's packets point into them.
+  bool is_reading_ = false;  // The latest read_packets call returned packets.
 
   int64_t boot_us_ = read_clock_origin_us(CLOCK_BOOTTIME);
   int64_t checked_us_ = read_clock_us();  // Loss in the kernel before this time has been reported.

@@ -30,6 +30,50 @@ TEST_F(LiveSource, CountsTheSegmentsOfAGsoPacket) {
   EXPECT_EQ(read_totals(), (Totals{41, 41 * 60 + 40 * 200 + 1}));
 }
 
+TEST_F(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
+  use_ipv4();
+  open_source(4);
+  for (const uint8_t protocol : {IPPROTO_TCP, IPPROTO_UDP, IPPROTO_TCP}) {
+    for (const FlowKey& key : {make_key("198.51.100.1", "192.0.2.2", protocol),
+                               make_key("2001::1", "2001::2", protocol)}) {
+      Frame frame = build_packet(key, 300);
+      frame[key.ip_version == 4 ? 33 : 53] = 0x91;  // The TCP flags.
+      ParsedPacket expected;
+      parse_packet({.data = frame.data(), .size = 300}, expected);
+      for (int index = 0; index < 60; ++index) send_ip_packet(frame);
+      const std::vector<ParsedPacket> packets = read_packets();
+      ASSERT_EQ(packets.size(), 60);
+      for (const ParsedPacket& packet : packets) {
+        ASSERT_EQ(std::tie(packet.key, packet.ip_length, packet.tcp_flags, packet.ttl),
+                  std::tie(key, expected.ip_length, expected.tcp_flags, expected.ttl));
+      }
+    }
+  }
+}
+
+TEST_F(LiveSource, CapturesOnAnInterfaceWithALargeIndex) {
+  run_ip("link del out0\nlink add out0 index 70000 type veth peer name peer0 index 70001");
+  route_to_output("out0");
+  previous_ = kUpstream;
+  open_source();
+  expect_working_capture();
+}
+
+TEST_F(LiveSource, APacketThatTheOutputQueueRefusesIsDiscarded) {
+  run_shell("tc qdisc add dev out0 root bfifo limit 200");
+  open_source();
+  send_packet(100);
+  send_packet(300);
+  EXPECT_EQ(read_totals(), (Totals{1, 100, 1}));
+}
+
+TEST_F(LiveSource, APacketForALinkWithoutACarrierIsDiscarded) {
+  open_source();
+  run_ip("link set peer0 down\nneighbor replace 2001::2 lladdr 02:00:00:00:00:09 dev out0");
+  send_packet(100);
+  EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1}));
+}
+
 TEST_F(LiveSource, KeepsPacketsFromTheLimitOnQueued) {
   open_source();
   send_packet(100);

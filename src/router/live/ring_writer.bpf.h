@@ -1,0 +1,113 @@
+// The writing end of the CPUs' rings, for capture.bpf.c. Filters run with software interrupts
+// disabled, so each ring has one writer at a time.
+#pragma once
+
+// The libbpf headers need the types of the kernel headers.
+// clang-format off
+#include <linux/bpf.h>
+
+#include <bpf/bpf_helpers.h>
+// clang-format on
+
+#include "router/live/capture_record.h"
+
+#define IS_UNLIKELY(condition) __builtin_expect(!!(condition), 0)
+
+#ifndef TIME_REUSE_COUNT
+#define TIME_REUSE_COUNT 15
+#endif
+
+enum {
+  // Reading the clock takes longer than the rest of a filter. While readings are less than
+  // kBusyIntervalUs apart, each one also stamps the next kTimeReuseCount arrivals of its timer
+  // tick.
+  kBusyIntervalUs = 200 * (TIME_REUSE_COUNT + 1) / 16,
+  kTimeReuseCount = TIME_REUSE_COUNT,
+};
+
+const volatile struct CaptureSettings kSettings = {};
+
+// Both maps are indexed by CPU. The loader sets their sizes.
+struct {
+  __uint(type, BPF_MAP_TYPE_ARRAY);
+  __uint(map_flags, BPF_F_MMAPABLE);
+  __uint(key_size, sizeof(__u32));
+} ring_states SEC(".maps"), rings SEC(".maps");
+
+struct Ring {
+  struct CaptureRingState* state;
+  __u8* bytes;
+};
+
+static __always_inline int find_ring(struct Ring* ring) {
+  const __u32 cpu = bpf_get_smp_processor_id();
+  ring->state = bpf_map_lookup_elem(&ring_states, &cpu);
+  if (IS_UNLIKELY(!ring->state)) return 0;
+  ring->bytes = bpf_map_lookup_elem(&rings, &cpu);
+  return !IS_UNLIKELY(!ring->bytes);
+}
+
+static __always_inline void* get_record(struct Ring ring, __u64 offset) {
+  barrier_var(offset);  // Keeps the following bounds check, which only the verifier needs.
+  if (IS_UNLIKELY(offset > kSettings.max_ring_offset)) offset = 0;
+  return ring.bytes + offset;
+}
+
+static __always_inline void* get_next_record(struct Ring ring) {
+  return get_record(ring, ring.state->write_offset);
+}
+
+static __always_inline __u64 load_read_position(struct Ring ring) {
+  return *(volatile __u64*)&ring.state->read_position;
+}
+
+// True unless a ClockRecord, a record of any size, and one with kRecordIsRewrite fit.
+static __always_inline int is_ring_full(struct Ring ring) {
+  const __u64 end = ring.state->write_position + sizeof(struct ClockRecord) +
+                    2 * get_record_size(kMaxCapturedBytes, kRecordIsAggregate);
+  return IS_UNLIKELY(end - load_read_position(ring) > kSettings.max_ring_offset);
+}
+
+static __always_inline void publish_record(struct Ring ring, __u32 size) {
+  __u32 offset = ring.state->write_offset + size;
+  if (IS_UNLIKELY(offset > kSettings.max_ring_offset)) offset -= kSettings.max_ring_offset + 1;
+  ring.state->write_offset = offset;
+  const __u64 end = ring.state->write_position + size;
+#ifdef HOST_x86_64  // Its stores become visible in program order.
+  asm volatile("" ::: "memory");
+  *(volatile __u64*)&ring.state->write_position = end;
+#else
+  __sync_lock_test_and_set(&ring.state->write_position, end);
+#endif
+}
+
+static __always_inline void append_clock_record(struct Ring ring) {
+  struct CaptureRingState* state = ring.state;
+  struct ClockRecord* record = get_next_record(ring);
+#ifdef CLAIMED_BYTES
+  if (state->write_position + 2 * CLAIMED_BYTES - load_read_position(ring) <
+      kSettings.max_ring_offset) {
+#pragma unroll
+    for (int offset = 64; offset <= CLAIMED_BYTES; offset += 64)
+      ((volatile __u8*)record)[offset] = 0;
+  }
+#endif
+  const __u64 time_us = bpf_ktime_get_boot_ns() / 1000;
+  state->remaining_time_uses =
+      time_us - state->boot_time_us < kBusyIntervalUs ? kTimeReuseCount : 0;
+  state->boot_time_us = time_us;
+  state->tick = bpf_jiffies64();
+  *record = (struct ClockRecord){kClockRecord, time_us};
+  publish_record(ring, sizeof(*record));
+}
+
+static __always_inline void stamp_arrival(struct Ring ring) {
+  if (IS_UNLIKELY(ring.state->remaining_time_uses-- == 0 || bpf_jiffies64() != ring.state->tick)) {
+    append_clock_record(ring);
+  }
+}
+
+static __always_inline void count_drop(struct Ring ring, const struct __sk_buff* packet) {
+  const __u32 segment_count = packet->gso_segs;
+  ring.state->drop_count += segment_count > 1 ? segment_count : 1;
+}
