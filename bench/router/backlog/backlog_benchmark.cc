@@ -21,6 +21,7 @@ constexpr Timing kTiming{.epoch_us = kSecondUs};
 constexpr Epoch kEpochCount = 5;
 constexpr int64_t kPacketsPerUs = 7;
 constexpr int64_t kTickUs = 5 * kMillisecondUs;
+constexpr int64_t kCongestedBacklogUs = 16 * kMillisecondUs;  // A quarter of 28 capture rings.
 constexpr uint32_t kRecordBudget = 150'000;
 constexpr int kRetainedHeapBytes = 128 << 10;  // As with live capture.
 
@@ -51,6 +52,9 @@ class TimedSource : public PacketSource {
   }
   int64_t get_watermark_us() const override { return next_index_ / kPacketsPerUs; }
   std::vector<CaptureDrop> take_drops() override { return {}; }
+  bool is_congested() const override {
+    return read_clock_us() - get_watermark_us() > kCongestedBacklogUs;
+  }
 
   int64_t max_backlog_us = 0;
 
@@ -113,7 +117,7 @@ void measure_backlog(const Workload& workload) {
   Router router({.sampler = {.record_budget = kRecordBudget},
                  .timing = kTiming,
                  .recovery_directory = directory.get_path(),
-                 .max_batches_per_tick = 1},
+                 .uses_encoder_thread = true},
                 std::move(environment), start_us);
   const int64_t duration_us = kTiming.get_start_us(kEpochCount);
   for (int64_t now_us = start_us; now_us < start_us + duration_us; now_us = read_clock_us()) {

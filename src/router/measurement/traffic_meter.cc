@@ -1,26 +1,78 @@
 #include "router/measurement/traffic_meter.h"
 
 #include <algorithm>
+#include <utility>
 
+#include "common/base/error.h"
 #include "common/protocol/manifest.pb.h"
 
 namespace flowstitch::router {
+namespace {
 
-TrafficMeter::TrafficMeter(const MeasurementOptions& options, size_t max_context_count)
-    : options_(options), audit_(options.audit_level), ports_(options.port_names.size()) {
-  contexts_.reserve(max_context_count);  // Its pages become resident only when they are used.
+constexpr uint64_t kMeterFormat = 0x0000'0001'544D'5346;  // "FSMT" and version 1, little-endian.
+
+}  // namespace
+
+MeasurementOptions read_measurement_options(const Timing& timing, const pb::Measurement& settings) {
+  MeasurementOptions options{timing, settings.audit_list().initial_level()};
+  for (const pb::PortMeasurement& port : settings.ports())
+    options.port_names.push_back(port.name());
+  return options;
 }
 
-void TrafficMeter::start_epoch(int64_t start_us) {
+TrafficMeter::TrafficMeter(const MeasurementOptions& options, size_t max_context_count)
+    : options_(options), audit_(options.audit_level), max_context_count_(max_context_count) {
+  use_memory({compute_size(max_context_count), {}}, 0);
+}
+
+void TrafficMeter::start_epoch(int64_t start_us, const std::string& path) {
   const bool is_consecutive = start_us == start_us_ + options_.timing.epoch_us;
   previous_tail_byte_count_ = is_consecutive ? tail_byte_count_ : std::nullopt;
   start_us_ = start_us;
   head_byte_count_ = tail_byte_count_ = 0;
   if (!is_consecutive) head_byte_count_.reset();
   add_drop(INT64_MIN, last_drop_end_us_);
-  std::ranges::fill(contexts_, ContextCounters{});
-  std::ranges::fill(ports_, PortCounters{});
-  audit_.clear();
+  // A file is sparse, and the next process may allow more contexts.
+  use_memory({compute_size(path.empty() ? max_context_count_ : UINT16_MAX), path}, 0);
+  get_header().format = kMeterFormat;
+}
+
+void TrafficMeter::resume_epoch(int64_t start_us, const std::string& path, size_t context_count) {
+  TableMemory memory(path);
+  memory.allocate_at(memory.data());
+  const auto& header = *reinterpret_cast<const Header*>(memory.data());
+  const size_t used_context_count = std::max<size_t>(context_count, header.context_count);
+  if (header.format != kMeterFormat || memory.size() < compute_size(UINT16_MAX) ||
+      used_context_count > UINT16_MAX) {
+    throw Error("{} has the format {:#x}, {} bytes and {} contexts; expected the format {:#x}",
+                path, header.format, memory.size(), used_context_count, kMeterFormat);
+  }
+  start_us_ = start_us;
+  tail_byte_count_ = 0;
+  use_memory(std::move(memory), context_count);
+  add_contexts(used_context_count);
+  std::ranges::fill(contexts_.subspan(context_count), ContextCounters{});
+  contexts_ = contexts_.first(context_count);
+}
+
+size_t TrafficMeter::compute_size(size_t context_count) const {
+  return sizeof(Header) + options_.port_names.size() * sizeof(PortCounters) +
+         context_count * sizeof(ContextCounters);
+}
+
+void TrafficMeter::use_memory(TableMemory memory, size_t context_count) {
+  memory_ = std::move(memory);
+  memory_.allocate_prefix(compute_size(0));
+  ports_ = {reinterpret_cast<PortCounters*>(&get_header() + 1), options_.port_names.size()};
+  contexts_ = {};
+  audit_.use_storage(get_header().audit, context_count);
+}
+
+void TrafficMeter::add_contexts(size_t context_count) {
+  memory_.allocate_prefix(compute_size(context_count));
+  get_header().context_count = context_count;
+  order_stores();
+  contexts_ = {reinterpret_cast<ContextCounters*>(memory_.data() + compute_size(0)), context_count};
 }
 
 void TrafficMeter::set_process_start(int64_t time_us) {
@@ -80,10 +132,19 @@ void TrafficMeter::count_boundary_packet(const ParsedPacket& packet, ContextCoun
   }
 }
 
-void TrafficMeter::write_measurement(std::span<const uint32_t> context_hops,
-                                     pb::Measurement& measurement) const {
+void TrafficMeter::write_settings(pb::Measurement& measurement) const {
+  measurement.Clear();
   measurement.set_begin_us(std::max(start_us_, process_start_us_));
   measurement.set_end_us(std::min(start_us_ + options_.timing.epoch_us, process_end_us_));
+  for (size_t index = 1; index < ports_.size(); ++index) {
+    measurement.add_ports()->set_name(options_.port_names[index]);
+  }
+  measurement.mutable_audit_list()->set_initial_level(audit_.get_initial_level());
+}
+
+void TrafficMeter::write_measurement(std::span<const uint32_t> context_hops,
+                                     pb::Measurement& measurement) const {
+  write_settings(measurement);
   std::vector<uint32_t> message_indexes;
   for (size_t index = 0; index < contexts_.size(); ++index) {
     message_indexes.push_back(measurement.contexts_size());
@@ -96,8 +157,7 @@ void TrafficMeter::write_measurement(std::span<const uint32_t> context_hops,
     message.set_boundary_packet_count(context.boundary_packet_count);
   }
   for (size_t index = 1; index < ports_.size(); ++index) {
-    pb::PortMeasurement& message = *measurement.add_ports();
-    message.set_name(options_.port_names[index]);
+    pb::PortMeasurement& message = *measurement.mutable_ports(static_cast<int>(index) - 1);
     message.set_ingress_packet_count(ports_[index].ingress[0]);
     message.set_ingress_byte_count(ports_[index].ingress[1]);
     message.set_egress_packet_count(ports_[index].egress[0]);

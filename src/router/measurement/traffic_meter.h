@@ -8,6 +8,7 @@
 
 #include "common/base/time.h"
 #include "router/measurement/audit_buffer.h"
+#include "router/memory/table_memory.h"
 
 namespace flowstitch::pb {
 class Measurement;
@@ -21,14 +22,21 @@ struct MeasurementOptions {
   std::vector<std::string> port_names = {""};  // By PortIndex.
 };
 
+// The inverse of TrafficMeter::write_settings.
+MeasurementOptions read_measurement_options(const Timing& timing, const pb::Measurement& settings);
+
 // Measures all traffic of the open epoch, whether or not the router records it: exact counters per
-// context and per named port, and the audit sample. Only the constructor and write_measurement
-// allocate.
+// context and per named port, and the audit sample. add_packets does not allocate. The layout of
+// its file is in docs/formats/router-recovery.md.
 class TrafficMeter {
  public:
   TrafficMeter(const MeasurementOptions& options, size_t max_context_count);
 
-  void start_epoch(int64_t start_us);
+  // `path` is as for TableMemory.
+  void start_epoch(int64_t start_us, const std::string& path = {});
+  // Continues the file of an earlier process that had the same options, without the contexts from
+  // `context_count` on. Throws Error if the file is missing or invalid.
+  void resume_epoch(int64_t start_us, const std::string& path, size_t context_count);
   // The process sees the packets between these two times only.
   void set_process_start(int64_t time_us);
   void set_process_end(int64_t time_us) { process_end_us_ = time_us; }
@@ -37,7 +45,7 @@ class TrafficMeter {
 
   // Context indexes must be less than the greatest `context_count` so far.
   void set_context_count(size_t context_count) {
-    if (context_count > contexts_.size()) contexts_.resize(context_count);
+    if (context_count > contexts_.size()) add_contexts(context_count);
   }
   // `hashes` and `context_indexes` have one element per packet.
   void add_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
@@ -55,6 +63,8 @@ class TrafficMeter {
   bool is_audited(FlowHash hash) const {
     return get_audit_level(hash) >= audit_.get_initial_level();
   }
+  // Sets the times, the names of the ports and the initial audit level.
+  void write_settings(pb::Measurement& measurement) const;
   // Sets all fields except the fingerprints of records. `context_hops` has a result
   // of pack_hops for each context index.
   void write_measurement(std::span<const uint32_t> context_hops,
@@ -74,6 +84,17 @@ class TrafficMeter {
     Count egress{};
   };
 
+  // Followed by the counters of all ports, and then by those of the contexts.
+  struct alignas(TableMemory::kAlignment) Header {
+    uint64_t format;
+    uint64_t context_count;
+    AuditBuffer::Storage audit;
+  };
+
+  size_t compute_size(size_t context_count) const;
+  void use_memory(TableMemory memory, size_t context_count);
+  void add_contexts(size_t context_count);
+  Header& get_header() { return *reinterpret_cast<Header*>(memory_.data()); }
   template <bool has_named_ports>
   void count_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
                      const uint16_t* context_indexes);
@@ -86,8 +107,10 @@ class TrafficMeter {
 
   MeasurementOptions options_;
   AuditBuffer audit_;
-  std::vector<ContextCounters> contexts_;
-  std::vector<PortCounters> ports_;
+  size_t max_context_count_;
+  TableMemory memory_;
+  std::span<ContextCounters> contexts_;
+  std::span<PortCounters> ports_;
   int64_t start_us_ = INT64_MIN;
   int64_t process_start_us_ = INT64_MIN;
   int64_t process_end_us_ = INT64_MAX;

@@ -113,8 +113,7 @@ void EpochEncoder::release_encoded_slots() {
 
 void EpochEncoder::set_following_byte_count(uint64_t byte_count) {
   state_.checkpoint.mutable_manifest()->mutable_measurement()->set_following_byte_count(byte_count);
-  // A checkpoint must list either all or none of the batches of the planned slots.
-  if (planned_batches_.empty()) state_.files.save_checkpoint(state_.checkpoint);
+  state_.files.save_checkpoint(state_.checkpoint);
 }
 
 std::vector<UploadObject> EpochEncoder::list_objects() const {

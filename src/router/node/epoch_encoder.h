@@ -30,7 +30,7 @@ class EpochEncoder {
 
   // Must not be complete.
   void encode_next_batch();
-  // Sets Measurement.following_byte_count.
+  // Sets Measurement.following_byte_count. Must be complete.
   void set_following_byte_count(uint64_t byte_count);
 
   // The batches, followed by the manifest. Must be complete. A later process that recovers the

@@ -1,59 +1,74 @@
 #include "router/node/epoch_exporter.h"
 
+#include <chrono>
 #include <utility>
 
 namespace flowstitch::router {
+namespace {
+
+constexpr auto kMemoryPollInterval = std::chrono::milliseconds(1);
+
+bool wait_for_result(const std::future<void>& future, std::chrono::milliseconds timeout) {
+  return future.wait_for(timeout) == std::future_status::ready;
+}
+
+}  // namespace
 
 void EpochExporter::add_closed_epoch(EpochState state) {
   upload_all_epochs();
-  encoders_.emplace_back(options_, std::move(state));
+  start_encoding(std::move(state));
   awaits_measurement_ = true;
 }
 
-uint32_t EpochExporter::add_recovered_epoch(EpochState state) {
-  return encoders_.emplace_back(options_, std::move(state)).get_record_count();
+uint32_t EpochExporter::start_encoding(EpochState state) {
+  ClosedEpoch& epoch = epochs_.emplace_back(options_, std::move(state));
+  const uint32_t record_count = epoch.encoder.get_record_count();
+  const bool needs_thread = uses_threads_ && !epoch.encoder.is_complete();
+  epoch.encoding = std::async(needs_thread ? std::launch::async : std::launch::deferred, [&epoch] {
+    while (!epoch.encoder.is_complete()) {
+      epoch.encoder.encode_next_batch();
+      epoch.memory_bytes = epoch.encoder.get_memory_bytes();
+    }
+    epoch.memory_bytes = 0;
+  });
+  if (!needs_thread) epoch.encoding.wait();
+  return record_count;
 }
 
 void EpochExporter::finish_measurement(std::optional<uint64_t> following_byte_count) {
-  if (std::exchange(awaits_measurement_, false) && following_byte_count) {
-    encoders_.back().set_following_byte_count(*following_byte_count);
+  if (std::exchange(awaits_measurement_, false)) {
+    epochs_.back().following_byte_count = following_byte_count;
   }
 }
 
-void EpochExporter::encode_batches(size_t max_batch_count) {
-  for (EpochEncoder& encoder : encoders_) {
-    for (; max_batch_count > 0 && !encoder.is_complete(); --max_batch_count) {
-      encoder.encode_next_batch();
-    }
-  }
-}
-
-void EpochExporter::limit_memory(size_t max_bytes) {
-  for (EpochEncoder& encoder : encoders_) {
-    while (!encoder.is_complete() && encoder.get_memory_bytes() * encoders_.size() > max_bytes) {
-      encoder.encode_next_batch();
+void EpochExporter::limit_memory(size_t max_bytes, const PacketSource& source) const {
+  for (const ClosedEpoch& epoch : epochs_) {
+    while (epoch.memory_bytes * epochs_.size() > max_bytes && !source.is_congested() &&
+           !wait_for_result(epoch.encoding, kMemoryPollInterval)) {
     }
   }
 }
 
 void EpochExporter::upload_ended_epochs(int64_t time_us) {
-  while (!awaits_measurement_ && !encoders_.empty() && encoders_.front().is_complete() &&
-         options_.timing.get_end_us(encoders_.front().get_epoch()) <= time_us) {
+  while (!awaits_measurement_ && !epochs_.empty() &&
+         wait_for_result(epochs_.front().encoding, {}) &&
+         options_.timing.get_end_us(epochs_.front().encoder.get_epoch()) <= time_us) {
     upload_oldest_epoch();
   }
 }
 
 void EpochExporter::upload_all_epochs() {
-  encode_batches(SIZE_MAX);
-  while (!encoders_.empty()) upload_oldest_epoch();
+  while (!epochs_.empty()) upload_oldest_epoch();
   awaits_measurement_ = false;
 }
 
 void EpochExporter::upload_oldest_epoch() {
-  const EpochEncoder& encoder = encoders_.front();
+  auto& [encoder, following_byte_count, memory_bytes, encoding] = epochs_.front();
+  encoding.get();
+  if (following_byte_count) encoder.set_following_byte_count(*following_byte_count);
   handle_upload_(encoder.list_objects(),
                  [files = encoder.get_files()]() mutable { files.remove_all(); });
-  encoders_.pop_front();
+  epochs_.pop_front();
 }
 
 }  // namespace flowstitch::router

@@ -1,16 +1,18 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
+#include <future>
 #include <optional>
 #include <vector>
 
+#include "router/capture/packet_source.h"
 #include "router/node/epoch_encoder.h"
 
 namespace flowstitch::router {
 
-// Holds closed epochs until they are encoded and may be uploaded. The caller spreads the encoding
-// over its reads of the capture queue, so that no single pause is longer than one batch takes.
+// Holds closed epochs until they are encoded and may be uploaded.
 class EpochExporter {
  public:
   // Receives the batches, if any, and then the manifest of an epoch. It must call `remove_files`,
@@ -18,30 +20,43 @@ class EpochExporter {
   using UploadHandler =
       std::function<void(std::vector<UploadObject> objects, std::function<void()> remove_files)>;
 
-  EpochExporter(const ExportOptions& options, UploadHandler handle_upload)
-      : options_(options), handle_upload_(std::move(handle_upload)) {}
+  // Without `uses_threads`, the call that adds an epoch also encodes it.
+  EpochExporter(const ExportOptions& options, bool uses_threads, UploadHandler handle_upload)
+      : options_(options), uses_threads_(uses_threads), handle_upload_(std::move(handle_upload)) {}
 
   // Uploads all earlier epochs first. This one is not uploaded before finish_measurement.
   void add_closed_epoch(EpochState state);
   // Returns the epoch's record count.
-  uint32_t add_recovered_epoch(EpochState state);
+  uint32_t add_recovered_epoch(EpochState state) { return start_encoding(std::move(state)); }
   // `following_byte_count` is TrafficMeter::get_head_byte_count of the next epoch, after its head.
   void finish_measurement(std::optional<uint64_t> following_byte_count);
 
-  void encode_batches(size_t max_batch_count);
-  // Encodes until the closed epochs take at most `max_bytes` of memory, or nothing is left.
-  void limit_memory(size_t max_bytes);
+  // Waits until the closed epochs take at most `max_bytes` of memory, or all are encoded, or
+  // `source` is congested.
+  void limit_memory(size_t max_bytes, const PacketSource& source) const;
 
   // Uploads the epochs that are encoded, measured, and end no later than `time_us`.
   void upload_ended_epochs(int64_t time_us);
   void upload_all_epochs();
 
  private:
+  struct ClosedEpoch {
+    ClosedEpoch(const ExportOptions& options, EpochState state)
+        : encoder(options, std::move(state)), memory_bytes(encoder.get_memory_bytes()) {}
+
+    EpochEncoder encoder;  // Belongs to the thread of `encoding` until that is ready.
+    std::optional<uint64_t> following_byte_count;
+    std::atomic<size_t> memory_bytes;  // Of the encoder; 0 once it is complete.
+    std::future<void> encoding;  // The last member, because its destructor waits for the thread.
+  };
+
+  uint32_t start_encoding(EpochState state);
   void upload_oldest_epoch();
 
   ExportOptions options_;
+  bool uses_threads_;
   UploadHandler handle_upload_;
-  std::deque<EpochEncoder> encoders_;  // There are several only after a recovery.
+  std::deque<ClosedEpoch> epochs_;  // There are several only after a recovery.
   bool awaits_measurement_ = false;
 };
 

@@ -29,10 +29,6 @@ EpochFiles EpochFiles::create_in(const std::string& recovery_directory) {
   return no_files;
 }
 
-std::string EpochFiles::get_table_path() const {
-  return has_directory() ? directory_ + "/table" : std::string();
-}
-
 std::string EpochFiles::get_batch_path(uint32_t sequence) const {
   return fmt::format("{}/batch-{}", directory_, sequence);
 }

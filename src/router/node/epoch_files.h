@@ -22,8 +22,9 @@ class EpochFiles {
   static EpochFiles create_in(const std::string& recovery_directory);
 
   bool has_directory() const { return !directory_.empty(); }
-  // Empty if there are no files.
-  std::string get_table_path() const;
+  // Both are empty if there are no files.
+  std::string get_table_path() const { return has_directory() ? directory_ + "/table" : ""; }
+  std::string get_meter_path() const { return has_directory() ? directory_ + "/meter" : ""; }
 
   void save_checkpoint(const pb::EpochCheckpoint& checkpoint);
   // The result shares its memory with the file.

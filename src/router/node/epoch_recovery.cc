@@ -19,8 +19,18 @@ void end_periods_at(int64_t time_us, google::protobuf::RepeatedPtrField<Period>&
   }
 }
 
+void recover_measurement(const Timing& timing, EpochState& state) {
+  const pb::Measurement& settings = state.checkpoint.manifest().measurement();
+  TrafficMeter meter(read_measurement_options(timing, settings), 0);
+  meter.resume_epoch(timing.get_start_us(state.checkpoint.epoch()), state.files.get_meter_path(),
+                     state.checkpoint.context_hops_size());
+  meter.set_process_start(settings.begin_us());
+  meter.set_process_end(state.records->get_status().processed_us);
+  write_measurement(meter, *state.records, state.checkpoint);
+}
+
 // Throws Error.
-EpochState load_epoch(const EpochFiles& files) {
+EpochState load_epoch(const Timing& timing, const EpochFiles& files) {
   EpochState state{files.load_checkpoint(), files};
   pb::Manifest& manifest = *state.checkpoint.mutable_manifest();
   for (const pb::BatchReference& batch : manifest.batches()) {
@@ -38,19 +48,21 @@ EpochState load_epoch(const EpochFiles& files) {
   end_periods_at(status.processed_us, *manifest.mutable_periods());
   end_periods_at(status.processed_us, *manifest.mutable_drops());
   write_overflow(status, manifest);
+  recover_measurement(timing, state);
   return state;
 }
 
 }  // namespace
 
-std::vector<EpochState> recover_epochs(const std::string& recovery_directory) {
+std::vector<EpochState> recover_epochs(const Timing& timing,
+                                       const std::string& recovery_directory) {
   std::vector<EpochState> epochs;
   if (recovery_directory.empty()) return epochs;
   for (const auto& entry : std::filesystem::directory_iterator(recovery_directory)) {
     if (!entry.is_directory()) continue;
     EpochFiles files(entry.path());
     try {
-      EpochState state = load_epoch(files);
+      EpochState state = load_epoch(timing, files);
       if (state.checkpoint.is_closed() || state.checkpoint.manifest().periods_size() > 0) {
         epochs.push_back(std::move(state));
         continue;

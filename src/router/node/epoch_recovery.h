@@ -4,12 +4,13 @@
 #include <string>
 #include <vector>
 
+#include "common/base/time.h"
 #include "router/node/epoch_files.h"
 
 namespace flowstitch::router {
 
 // Returns the epochs in ascending order. The manifest of an open one describes it up to the time to
 // which its table is complete. Deletes those that are invalid, and open ones without recording.
-std::vector<EpochState> recover_epochs(const std::string& recovery_directory);
+std::vector<EpochState> recover_epochs(const Timing& timing, const std::string& recovery_directory);
 
 }  // namespace flowstitch::router

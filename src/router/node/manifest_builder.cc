@@ -12,21 +12,20 @@ namespace {
 
 constexpr size_t kMaxDropCount = 256;  // Further drops widen the last one.
 
-void write_measurement(const Sampler& sampler, pb::Measurement& measurement) {
-  std::vector<uint32_t> context_hops;
-  sampler.visit_contexts(
-      [&](uint32_t hops, const ContextTraffic& /*traffic*/) { context_hops.push_back(hops); });
-  const TrafficMeter& meter = sampler.get_meter();
-  meter.write_measurement(context_hops, measurement);
-  const FlowTable& table = sampler.get_table();
-  table.visit_slots([&](SlotIndex slot) {
-    if (!meter.is_audited(table.get_hash(slot))) return;
+}  // namespace
+
+void write_measurement(const TrafficMeter& meter, const RecordStore& records,
+                       pb::EpochCheckpoint& checkpoint) {
+  pb::Measurement& measurement = *checkpoint.mutable_manifest()->mutable_measurement();
+  const auto& context_hops = checkpoint.context_hops();
+  meter.write_measurement({context_hops.data(), static_cast<size_t>(context_hops.size())},
+                          measurement);
+  records.visit_slots([&](SlotIndex slot) {
+    if (!meter.is_audited(records.get_hash(slot))) return;
     measurement.mutable_audit_list()->add_record_fingerprints(
-        compute_flow_fingerprint(table.get_key(slot)));
+        compute_flow_fingerprint(records.get_key(slot)));
   });
 }
-
-}  // namespace
 
 void write_overflow(const TableStatus& status, pb::Manifest& manifest) {
   manifest.set_retained_share(static_cast<double>(status.priority_threshold) / kHashSpaceSize);
@@ -109,6 +108,7 @@ pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler
   write_periods(epoch, manifest);
   write_drops(epoch, manifest);
   write_overflow(sampler.get_table().get_status(), manifest);
+  sampler.get_meter().write_settings(*manifest.mutable_measurement());
 
   int64_t clock_error_us = std::max(timing_.clock_error_us, earlier_.clock_error_us());
   for (const auto& entry : clock_errors_us_)
@@ -126,7 +126,6 @@ pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler
 pb::Manifest ManifestBuilder::finish_epoch(Epoch epoch, const Sampler& sampler,
                                            uint32_t hash_key_id) {
   pb::Manifest manifest = describe_epoch(epoch, sampler, hash_key_id);
-  write_measurement(sampler, *manifest.mutable_measurement());
   forget_epoch(epoch);
   return manifest;
 }

@@ -7,11 +7,15 @@
 #include "common/base/time.h"
 #include "common/protocol/manifest.pb.h"
 #include "router/capture/packet_source.h"
+#include "router/node/checkpoint.pb.h"
 #include "router/sampling/assignment.h"
 #include "router/sampling/sampler.h"
 
 namespace flowstitch::router {
 
+// Sets the measurement of the checkpoint's manifest.
+void write_measurement(const TrafficMeter& meter, const RecordStore& records,
+                       pb::EpochCheckpoint& checkpoint);
 // Sets retained_share and the counts of refusals.
 void write_overflow(const TableStatus& status, pb::Manifest& manifest);
 
@@ -38,10 +42,10 @@ class ManifestBuilder {
 
   // Rises whenever a period, a drop or the clock error changes.
   uint64_t get_revision() const { return revision_; }
-  // Returns the manifest without batches and measurement, as if no period ended before the epoch
-  // does.
+  // Returns the manifest without batches and with only the settings of the measurement, as if no
+  // period ended before the epoch does.
   pb::Manifest describe_epoch(Epoch epoch, const Sampler& sampler, uint32_t hash_key_id) const;
-  // The same with the measurement. Forgets what only concerns this or earlier epochs.
+  // The same, but forgets what only concerns this or earlier epochs.
   pb::Manifest finish_epoch(Epoch epoch, const Sampler& sampler, uint32_t hash_key_id);
 
  private:

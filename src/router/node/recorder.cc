@@ -42,16 +42,30 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
   hash_key_id_ = initial_key.id;
   sampler_.set_hash_key(initial_key.bytes);
   if (recovered) {
-    for (const uint32_t hops : recovered->checkpoint.context_hops()) sampler_.add_context(hops);
-    manifest_.resume_epoch(recovered->checkpoint.manifest());
-    files_ = std::move(recovered->files);
-    sampler_.start_epoch(timing_.get_start_us(epoch_), std::move(*recovered->records));
+    resume_epoch(std::move(*recovered));
   } else {
     open_new_epoch();
+    sampler_.get_meter().set_process_start(start_us);
   }
-  sampler_.get_meter().set_process_start(start_us);
   // The first checkpoint replaces the recovered one, so it must have the assignment already.
   apply_assignment(std::move(assignment));
+}
+
+void Recorder::resume_epoch(EpochState state) {
+  const pb::EpochCheckpoint& checkpoint = state.checkpoint;
+  for (const uint32_t hops : checkpoint.context_hops()) sampler_.add_context(hops);
+  manifest_.resume_epoch(checkpoint.manifest());
+  files_ = std::move(state.files);
+  TrafficMeter& meter = sampler_.get_meter();
+  meter.resume_epoch(timing_.get_start_us(epoch_), files_.get_meter_path(),
+                     checkpoint.context_hops_size());
+  meter.set_process_start(checkpoint.manifest().measurement().begin_us());
+  // The measurement spans the outage, so the manifest must state that it lacks those packets.
+  const int64_t outage_begin_us = state.records->get_status().processed_us;
+  if (outage_begin_us < processed_us_) add_drop({outage_begin_us, processed_us_});
+  meter.add_drop(INT64_MIN,
+                 processed_us_);  // The bytes of the head and the tail are not in the file.
+  sampler_.start_epoch(timing_.get_start_us(epoch_), std::move(*state.records));
 }
 
 void Recorder::schedule_assignment(int64_t effective_us, RouterAssignment assignment) {
@@ -122,12 +136,13 @@ void Recorder::read_source() {
   }
 }
 
-// The closed and the open epoch together take little more memory than one full table.
+// The closed and the open epoch together take little more memory than one full table, unless
+// waiting for the encoder could lose packets.
 void Recorder::reserve_slots(size_t count) {
   const FlowTable& table = sampler_.get_table();
   if (!table.has_free_slots(count)) revoke_released_versions();
   const size_t unused_count = table.get_capacity() - table.get_used_slot_count();
-  exporter_.limit_memory((unused_count + kExtraSlotCount) * RecordStore::kBytesPerSlot);
+  exporter_.limit_memory((unused_count + kExtraSlotCount) * RecordStore::kBytesPerSlot, source_);
 }
 
 void Recorder::add_drop(const CaptureDrop& drop) {
@@ -157,6 +172,7 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
 
 RecordStore Recorder::open_new_epoch() {
   files_ = EpochFiles::create_in(recovery_directory_);
+  sampler_.get_meter().start_epoch(timing_.get_start_us(epoch_), files_.get_meter_path());
   const uint32_t record_budget = sampler_.get_table().get_capacity();
   return sampler_.start_epoch(timing_.get_start_us(epoch_),
                               create_record_store(record_budget, files_.get_table_path()));
@@ -189,7 +205,9 @@ void Recorder::update_checkpoint() {
 
 EpochState Recorder::finish_epoch() {
   handle_epoch_end_(epoch_, sampler_);
-  return {make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_id_)), files_};
+  EpochState state{make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_id_)), files_};
+  write_measurement(sampler_.get_meter(), sampler_.get_table(), state.checkpoint);
+  return state;
 }
 
 void Recorder::finish_previous_measurement() {

@@ -75,6 +75,7 @@ class Recorder {
     RangesByHops gained;
   };
 
+  void resume_epoch(EpochState state);
   int64_t get_next_boundary_us() const;
   void read_source();
   void reserve_slots(size_t count);

@@ -1,5 +1,8 @@
 #include "router/node/router.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "common/base/heap.h"
 #include "common/base/log.h"
 #include "common/protocol/control.h"
@@ -34,7 +37,7 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       environment_(std::move(environment)),
       hash_keys_(environment_.load_hash_keys()),
       exporter_({options.sampler.router, options.timing, options.shard_seed, options.shards},
-                std::bind_front(&Router::upload_epoch, this)),
+                options.uses_encoder_thread, std::bind_front(&Router::upload_epoch, this)),
       recorder_(make_recorder_options(options, environment_.source), environment_.source, exporter_,
                 std::bind_front(&Router::finish_epoch, this)),
       now_us_(now_us),
@@ -51,7 +54,7 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
 
 void Router::recover_and_start(int64_t now_us) {
   const Epoch epoch = options_.timing.get_epoch(now_us);
-  std::vector<EpochState> recovered = recover_epochs(options_.recovery_directory);
+  std::vector<EpochState> recovered = recover_epochs(options_.timing, options_.recovery_directory);
   std::optional<RouterAssignment> assignment;
   if (!recovered.empty()) assignment = restore_assignment(recovered.back(), epoch);
   const NumberedHashKey key = assignment ? assignment->get_key(epoch) : get_newest_key(hash_keys_);
@@ -92,7 +95,11 @@ bool Router::can_resume(const EpochState& state, uint32_t hash_key_id, int64_t n
   const pb::EpochCheckpoint& checkpoint = state.checkpoint;
   if (checkpoint.is_closed() || checkpoint.epoch() != options_.timing.get_epoch(now_us))
     return false;
+  const MeasurementOptions measurement =
+      read_measurement_options(options_.timing, checkpoint.manifest().measurement());
   const bool has_same_configuration =
+      measurement.audit_level == options_.sampler.measurement.audit_level &&
+      measurement.port_names == environment_.source.get_port_names() &&
       state.records->get_capacity() == options_.sampler.record_budget &&
       checkpoint.context_hops_size() <= options_.sampler.max_context_count &&
       checkpoint.manifest().hash_key_id() == hash_key_id;
@@ -135,7 +142,7 @@ void Router::handle_tick(int64_t now_us) {
   check_clock(now_us);
   adopt_deferred_assignment();
   recorder_.process_packets(now_us);
-  exporter_.encode_batches(options_.max_batches_per_tick);
+  peak_queue_share_ = std::max(peak_queue_share_, environment_.source.take_peak_queue_share());
   // With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so
   // that a process that starts later cannot record in it again.
   exporter_.upload_ended_epochs(now_us + options_.timing.clock_error_us - clock_error_us_);
@@ -203,6 +210,7 @@ void Router::adopt_assignment(int64_t effective_us, RouterAssignment assignment)
 
 void Router::finish_epoch(Epoch epoch, const Sampler& sampler) {
   totals_.add_epoch(sampler);
+  previous_peak_queue_share_ = std::exchange(peak_queue_share_, 0);
   if (sampler.get_retained_share() < 1) {
     log_warning("epoch {}: the table of {} records was full, and about {:.0f} flows were refused",
                 epoch, options_.sampler.record_budget, sampler.get_refusals().flow_count);
@@ -258,6 +266,9 @@ void Router::collect_metrics(Metrics& metrics) const {
                      static_cast<double>(assignment_.get_newest_version())});
   metrics.push_back({"router_clock_error_seconds", "Bound on the clock's offset",
                      convert_to_seconds(clock_error_us_)});
+  metrics.push_back({"router_capture_buffer_peak_share",
+                     "Greatest used share of a capture ring in the open and the preceding epoch",
+                     std::max(peak_queue_share_, previous_peak_queue_share_)});
   metrics.push_back({"router_capture_lag_seconds",
                      "Age of the oldest packet that may be unprocessed",
                      convert_to_seconds(latest_us_ - recorder_.get_processed_us())});

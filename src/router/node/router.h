@@ -22,7 +22,9 @@ struct RouterOptions {
   uint16_t controller_count = 1;
   StopRecord previous_stop;        // The last argument of save_stop_record on this router.
   std::string recovery_directory;  // If empty, a crash loses the epochs that are not in the spool.
-  size_t max_batches_per_tick = SIZE_MAX;  // Unless the open epoch needs their memory sooner.
+  // Without it, the end of an epoch stalls capture for up to 0.1 s (journal/epoch-end.md). Off by
+  // default, because a simulation must be deterministic.
+  bool uses_encoder_thread = false;
 };
 
 // The references must outlive the router.
@@ -89,6 +91,8 @@ class Router final : public StateMachine {
   RouterAssignment assignment_;
   std::optional<DeferredAssignment> deferred_;
   ClosedEpochTotals totals_;
+  double peak_queue_share_ = 0;  // In the open epoch, and in the preceding one.
+  double previous_peak_queue_share_ = 0;
   bool is_confirmed_ = false;  // A message has named this incarnation.
   Epoch first_epoch_ = 0;      // In which this process may record.
   uint64_t report_sequence_ = 0;

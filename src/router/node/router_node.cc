@@ -11,7 +11,9 @@
 namespace flowstitch::router {
 namespace {
 
-constexpr int64_t kBatchEncodingUs = 5 * kMillisecondUs;
+// A source that is read less often queues enough packets, and a thread would delay its uploads by a
+// tick.
+constexpr int64_t kMaxEncodingUs = 100 * kMillisecondUs;
 
 RouterOptions get_router_options(const RouterNodeOptions& options, const Deployment& deployment,
                                  RouterId router, int64_t now_us) {
@@ -57,6 +59,9 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   std::optional<EventLog> event_log;
   if (!options.event_log_path.empty()) event_log.emplace(options.event_log_path, options.name);
   NodeRuntime runtime(deployment, self, options.node.runtime);
+  // Packets queue while the spool and the recovery files are read, which shortens a restart's gap.
+  const Capture capture = open_capture(deployment, self.index, runtime.get_time_us());
+  const int64_t start_us = runtime.get_time_us();
 
   const auto log_result = [&](int64_t /*now_us*/, const UploadResult& result) {
     if (event_log && result.is_saved && result.id.kind == ObjectKind::kBatch) {
@@ -69,7 +74,6 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
                                    uint64_t{options.spool_mib} << 20},
                    runtime.get_transport(), log_result, disk.get(), &executor);
 
-  const Capture capture = open_capture(deployment, self.index, runtime.get_time_us());
   RouterEnvironment environment{
       .transport = runtime.get_transport(),
       .source = *capture.source,
@@ -85,12 +89,10 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
           [&](std::function<void()> task) {
             executor.submit_task(std::move(task), [](int64_t /*now_us*/) {});
           }};
-  const int64_t now_us = runtime.get_time_us();
-  RouterOptions router_options = get_router_options(options, deployment, self.index, now_us);
+  RouterOptions router_options = get_router_options(options, deployment, self.index, start_us);
   router_options.recovery_directory = recovery_directory.get_path();
-  router_options.max_batches_per_tick =
-      std::max<int64_t>(capture.tick_interval_us / kBatchEncodingUs, 1);
-  Router router(router_options, std::move(environment), now_us);
+  router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;
+  Router router(router_options, std::move(environment), start_us);
   runtime.run({&router, &*uploader}, capture.tick_interval_us);
 
   router.stop_recording(runtime.get_time_us());

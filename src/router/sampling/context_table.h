@@ -5,8 +5,8 @@
 #include <cstdint>
 #include <vector>
 
+#include "router/memory/zeroed_array.h"
 #include "router/sampling/flow_table.h"
-#include "router/sampling/zeroed_array.h"
 
 namespace flowstitch::router {
 

@@ -4,7 +4,7 @@
 #include <bit>
 #include <cstdint>
 
-#include "router/sampling/zeroed_array.h"
+#include "router/memory/zeroed_array.h"
 
 namespace flowstitch::router {
 

@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <string>
 
+#include "router/memory/zeroed_array.h"
 #include "router/sampling/record_store.h"
-#include "router/sampling/zeroed_array.h"
 
 namespace flowstitch::router {
 

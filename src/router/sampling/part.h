@@ -7,7 +7,7 @@
 
 #include "common/flow/record.h"
 #include "router/capture/packet_parser.h"
-#include "router/sampling/table_memory.h"
+#include "router/memory/table_memory.h"
 
 namespace flowstitch::router {
 

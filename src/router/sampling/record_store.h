@@ -5,8 +5,8 @@
 #include <string>
 
 #include "common/flow/flow_hash.h"
+#include "router/memory/table_memory.h"
 #include "router/sampling/part.h"
-#include "router/sampling/table_memory.h"
 
 namespace flowstitch::router {
 

@@ -40,7 +40,6 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
 
 RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_start_us_ = earliest_us_ = start_us;
-  meter_.start_epoch(start_us);
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
   previous_record_count_ = previous_records.get_record_count();
   shedder_.start_epoch(table_);

@@ -40,9 +40,12 @@ class Sampler {
   Sampler(const SamplerOptions& options, const HashKey& hash_key);
 
   // Counts in `records` from now on, and returns the records of the previous epoch. `records` has
-  // the capacity record_budget, and is either new or recovered. The versions stay.
+  // the capacity record_budget, and is either new or recovered. The versions stay. The caller
+  // starts the epoch of get_meter().
   RecordStore start_epoch(int64_t start_us, RecordStore records);
+  // Starts both in the process's own memory.
   void start_epoch(int64_t start_us) {
+    meter_.start_epoch(start_us);
     start_epoch(start_us, create_record_store(table_.get_capacity()));
   }
   // Gives the next ContextIndex to `hops`, unless it has one or max_context_count is reached.

@@ -4,10 +4,12 @@
 
 #include <cmath>
 #include <random>
+#include <set>
 
 #include "common/base/file.h"
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
+#include "common/batch/flow_fingerprint.h"
 #include "common/protocol/range_table.h"
 #include "router/node/router.h"
 #include "tests/router/sampling/test_traffic.h"
@@ -41,6 +43,8 @@ HashRanges get_version_ranges(uint32_t version) {
 }
 
 // Every third flow passes the router twice.
+size_t get_pass_count(uint32_t flow) { return flow % 3 == 0 ? 2 : 1; }
+
 class LoopingSource : public PacketSource {
  public:
   LoopingSource() {
@@ -56,7 +60,7 @@ class LoopingSource : public PacketSource {
     size_t count = 0;
     for (; next_us < limit_us && count + 2 <= packets.size(); next_us += kPacketIntervalUs) {
       const uint32_t flow = get_flow_at(next_us);
-      for (size_t pass = 0; pass < (flow % 3 == 0 ? 2 : 1); ++pass) {
+      for (size_t pass = 0; pass < get_pass_count(flow); ++pass) {
         (packets[count++] = traffic_.packets[size_t{2} * flow + pass]).time_us = next_us;
       }
     }
@@ -111,10 +115,11 @@ class CrashTest : public testing::Test, public Transport {
   // Runs in the child. `*clock_us_` is the time of the last complete tick.
   void run_router(int64_t kill_tick_us, int64_t kill_delay_ns) {
     const int64_t start_us = source_.next_us = *clock_us_;
-    const RouterOptions options{.sampler = {.record_budget = kCrashBudget},
-                                .timing = kCrashTiming,
-                                .incarnation = static_cast<uint64_t>(start_us),
-                                .recovery_directory = recovery_.get_path()};
+    const RouterOptions options{
+        .sampler = {.record_budget = kCrashBudget, .measurement = {.audit_level = 0}},
+        .timing = kCrashTiming,
+        .incarnation = static_cast<uint64_t>(start_us),
+        .recovery_directory = recovery_.get_path()};
     RouterEnvironment environment{*this, source_,
                                   [] {
                                     return std::map<uint32_t, HashKey>{{1, kTestHashKey}};
@@ -187,6 +192,30 @@ class CrashTest : public testing::Test, public Transport {
     }
   }
 
+  static void check_measurement(Epoch epoch, const pb::Manifest& manifest) {
+    const pb::Measurement& measurement = manifest.measurement();
+    const auto& fingerprints = measurement.audit_list().fingerprints();
+    const std::set<uint64_t> sample(fingerprints.begin(), fingerprints.end());
+    uint64_t sent_count = 0;
+    uint64_t claimed_count = 0;
+    for (int64_t time_us = kCrashTiming.get_start_us(epoch);
+         time_us < kCrashTiming.get_end_us(epoch); time_us += kPacketIntervalUs) {
+      const auto contains_time = [&](const auto& period) {
+        return period.begin_us() <= time_us && time_us < period.end_us();
+      };
+      const uint32_t flow = get_flow_at(time_us);
+      sent_count += get_pass_count(flow);
+      const bool is_measured =
+          contains_time(measurement) && std::ranges::none_of(manifest.drops(), contains_time);
+      ASSERT_EQ(is_measured, std::ranges::any_of(manifest.periods(), contains_time)) << time_us;
+      if (!is_measured) continue;
+      claimed_count += get_pass_count(flow);
+      ASSERT_TRUE(sample.contains(compute_flow_fingerprint(make_flow_key(flow)))) << time_us;
+    }
+    EXPECT_GE(measurement.contexts().at(0).packet_count(), claimed_count);
+    EXPECT_LE(measurement.contexts(0).packet_count(), sent_count);
+  }
+
   TemporaryDirectory recovery_{"/dev/shm"};
   TemporaryDirectory spool_{"/dev/shm"};
   LoopingSource source_;
@@ -215,6 +244,7 @@ TEST_F(CrashTest, LosesOnlyTheOutagesAndKeepsEveryClaimAndTheBudget) {
     const auto manifest =
         parse_proto<pb::Manifest>(read_file(get_object_path(epoch, ObjectKind::kManifest, 0)));
     check_counters(epoch, manifest);
+    check_measurement(epoch, manifest);
     overflow_count += manifest.retained_share() < 1;
   }
   EXPECT_GT(overflow_count, 0);

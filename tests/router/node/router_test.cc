@@ -2,12 +2,14 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
 #include <utility>
 
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
 #include "common/batch/shard.h"
 #include "common/protocol/range_table.h"
+#include "router/node/epoch_recovery.h"
 #include "tests/router/sampling/test_traffic.h"
 #include "tests/support/temporary_directory.h"
 
@@ -34,8 +36,10 @@ class QueueSource : public PacketSource {
   }
   int64_t get_watermark_us() const override { return std::min(limit_us_, stall_us); }
   std::vector<CaptureDrop> take_drops() override { return std::exchange(drops, {}); }
+  std::vector<std::string> get_port_names() const override { return port_names; }
 
   TestTraffic traffic;
+  std::vector<std::string> port_names = {"", "east"};
   std::vector<CaptureDrop> drops;
   int64_t stall_us = INT64_MAX;
 
@@ -67,7 +71,7 @@ class RouterTest : public testing::Test, public Transport {
         .shards = kShardCount,
         .previous_stop = previous_stop,
         .recovery_directory = recovery_directory_.get_path(),
-        .max_batches_per_tick = max_batches_per_tick_};
+        .uses_encoder_thread = uses_encoder_thread_};
     const RouterEnvironment environment{
         *this,
         source_,
@@ -163,7 +167,7 @@ class RouterTest : public testing::Test, public Transport {
 
   TemporaryDirectory recovery_directory_{"/dev/shm"};
   uint32_t record_budget_ = 100;
-  size_t max_batches_per_tick_ = SIZE_MAX;
+  bool uses_encoder_thread_ = false;
   QueueSource source_;
   std::map<uint32_t, HashKey> keys_ = {{1, kTestHashKey}, {2, {2}}};
   pb::HashKeySchedule key_schedule_;
@@ -365,6 +369,7 @@ TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsVersionsAndHashKey
   run_tick(4000);
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {1, 1500, 3000}, {1, 3500, 4000}}));
   EXPECT_EQ(get_manifest(0).hash_key_id(), 1);
+  EXPECT_EQ(get_manifest(0).measurement().contexts().at(0).packet_count(), 200);
   ASSERT_EQ(get_records(0).size(), 100);
   for (const FlowRecord& record : get_records(0)) EXPECT_EQ(record.sum_parts().packets, 2);
 }
@@ -382,20 +387,55 @@ TEST_F(RouterTest, ExportsACrashedTableWithAnotherBudgetAndGetsOnlyTheRest) {
   EXPECT_EQ(get_records(1).size(), 20);
 }
 
-TEST_F(RouterTest, EncodesOneBatchPerTickAndContinuesAfterCrashes) {
+TEST_F(RouterTest, KeepsThePortCountersOfACrashedProcessUnderTheirNames) {
+  const auto add_port_packets = [&](int64_t time_ms, uint32_t count) {
+    add_packets({time_ms}, count);
+    for (Packet& packet : source_.traffic.packets) packet.input_port = 1;
+    run_tick(time_ms + 100);
+  };
+  send_versions(0, {{1, kLowerHalf}});
+  add_port_packets(100, 1);
+  start_router(500, {});
+  add_port_packets(600, 20);
+  source_.port_names[1] = "west";
+  start_router(1000, {});
+  add_port_packets(1100, 300);
+  start_router(4500, {});
+  run_tick(4600);
+  std::map<std::string, Numbers> ports;
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    const pb::Measurement measurement = get_manifest(index).measurement();
+    ports[measurement.ports().at(0).name()] = {
+        measurement.begin_us(), measurement.end_us(),
+        static_cast<int64_t>(measurement.ports(0).ingress_packet_count())};
+  }
+  EXPECT_EQ(ports["east"], (Numbers{0, 700'000, 21}));
+  EXPECT_EQ(ports["west"], (Numbers{1'000'000, 1'200'000, 300}));
+}
+
+TEST_F(RouterTest, AThreadContinuesTheEncodingOfCrashedProcesses) {
   record_budget_ = 2 * kMaxBatchRecordCount + 1000;  // Two ranges of slots, with two shards each.
-  max_batches_per_tick_ = 1;
+  uses_encoder_thread_ = true;
   start_router(0, {});
   send_versions(0, {{1, get_all_hashes()}});
   add_packets({100}, record_budget_);
-  run_tick(4100);
-  start_router(4200, {});
-  for (const int64_t time_ms : {4200, 4300, 4400}) run_tick(time_ms);
+  run_tick(3900);
+  router_.reset();
+  for (const int batch_count : {1, 3}) {
+    EpochEncoder encoder({0, kTiming, 0, kShardCount},
+                         std::move(recover_epochs(kTiming, recovery_directory_.get_path()).at(0)));
+    for (int index = 0; index < batch_count; ++index) encoder.encode_next_batch();
+    ASSERT_FALSE(encoder.is_complete());
+  }
   start_router(4500, {});
-  run_tick(4500);
-  EXPECT_TRUE(epochs_.empty());
-  run_tick(4600);
-  EXPECT_EQ(get_records(0).size(), record_budget_);
+  send_versions(4500, {{1, get_all_hashes()}});
+  add_packets({4550}, record_budget_);
+  while (epochs_.empty()) {
+    run_tick(4600);
+    std::this_thread::yield();
+  }
+  router_->stop_recording(5 * kSecondUs);
+  for (const size_t index : {0, 1}) EXPECT_EQ(get_records(index).size(), record_budget_);
 }
 
 TEST_F(RouterTest, ADropAppearsInEveryEpochThatItOverlaps) {

@@ -1,4 +1,4 @@
-#include "router/sampling/resident_memory.h"
+#include "router/memory/resident_memory.h"
 
 #include <sys/mman.h>
 #include <unistd.h>

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "common/base/file_descriptor.h"
-#include "router/sampling/zeroed_array.h"
+#include "router/memory/zeroed_array.h"
 
 namespace flowstitch::router {
 
@@ -29,6 +29,7 @@ class TableMemory {
  public:
   static constexpr size_t kAlignment = 64;
 
+  TableMemory() = default;
   // Creates the file `path`, unless that is empty. If the file system refuses it or later runs out
   // of space, the memory stays usable, and the file is deleted with a warning.
   TableMemory(size_t size, const std::string& path);
@@ -43,6 +44,9 @@ class TableMemory {
     const size_t block = (static_cast<const std::byte*>(address) - data_) / kBlockSize;
     if (mapping_ && !is_allocated_[block]) [[unlikely]]
       allocate_block(block);
+  }
+  void allocate_prefix(size_t size) {
+    for (size_t offset = 0; offset < size; offset += kBlockSize) allocate_at(data_ + offset);
   }
   // Frees most of the range, which must not be accessed again.
   void release_range(const void* begin, const void* end);

@@ -1,4 +1,4 @@
-#include "router/sampling/table_memory.h"
+#include "router/memory/table_memory.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
