@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
+from urllib.request import ProxyHandler, build_opener
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[3] / "build"
 PROGRAM = os.environ.get("FLOWSTITCH", BUILD_DIRECTORY / "flowstitch")
@@ -22,6 +23,7 @@ CONFIG_OPTION = "--config=deployment/deployment.toml"
 RECORD_BUDGET = 150_000
 PACKET_BYTES = 64
 WAIT_TIMEOUT_SECONDS = 60
+METRICS_ADDRESS = "127.0.0.1:9900"
 INPUT_MAC_ADDRESS = "02:00:00:00:00:01"
 
 
@@ -40,7 +42,7 @@ def create_network() -> None:
         raise SystemExit("the network namespace is in use; start the benchmark's run script")
     for setting in ("ipv4/ip_forward", "ipv6/conf/all/forwarding"):
         Path("/proc/sys/net", setting).write_text("1")
-    commands = ["link set lo up"]
+    commands = ["link set lo up", "route add blackhole 172.16.4.0/24"]
     for name, peer in [("input", "source"), ("plain-in", "plain-source")]:
         commands += [
             f"link add {name} up address {INPUT_MAC_ADDRESS} type veth peer name {peer}",
@@ -80,7 +82,9 @@ def stop_process(process: subprocess.Popen[bytes]) -> None:
     process.wait()
 
 
-def start_cluster(cleanup: ExitStack, epoch_seconds: int) -> Cluster:
+def start_cluster(
+    cleanup: ExitStack, epoch_seconds: int, keeps_controller: bool = False
+) -> Cluster:
     """Return once the router records."""
 
     def start_node(name: str, *arguments: str) -> subprocess.Popen[bytes]:
@@ -107,10 +111,11 @@ def start_cluster(cleanup: ExitStack, epoch_seconds: int) -> Cluster:
     events_path = Path("events.jsonl")
     options = ["--interfaces=interfaces.csv", "--trust-clock", f"--event-log={events_path}"]
     memory_directory = cleanup.enter_context(TemporaryDirectory(dir="/dev/shm"))
-    options.append(f"--memory-directory={memory_directory}")
+    options += [f"--memory-directory={memory_directory}", f"--metrics-address={METRICS_ADDRESS}"]
     router = start_node("router", "router", "--name=a", *options)
     wait_until(lambda: events_path.exists() and "recording" in events_path.read_text(), "recording")
-    controller.kill()  # It would narrow the router's ranges until the flows fit.
+    if not keeps_controller:
+        controller.kill()  # It would narrow the router's ranges until the flows fit.
     return Cluster(router, collectors)
 
 
@@ -130,6 +135,13 @@ def fetch_report(epoch: int) -> dict[str, Any]:
     except subprocess.CalledProcessError:
         return {}
     return dict(json.loads(output))
+
+
+def fetch_router_metrics() -> dict[str, float]:
+    with build_opener(ProxyHandler({})).open(f"http://{METRICS_ADDRESS}/metrics") as response:
+        lines = response.read().decode().splitlines()
+    samples = [line.rsplit(" ", 1) for line in lines if line.startswith("flowstitch_router_")]
+    return {name.removeprefix("flowstitch_router_"): float(value) for name, value in samples}
 
 
 def sleep_until(unix_time: float) -> None:

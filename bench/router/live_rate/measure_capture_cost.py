@@ -1,14 +1,19 @@
 """Saturate kernel forwarding, and print the CPU time that each flow meter adds per packet.
 
 `kernel_ns` is the extra time of the forwarding CPUs, and `process_ns` that of the meter.
-`ratio` compares the forwarding rate with that of a path without capture. The environment
-variable EPOCH_SECONDS sets the length of an epoch; each case takes two.
+`ratio` compares the forwarding rate with that of a path without capture. `read` is the share of
+the packets that the router read, and `counted` the share that its records or refusals hold.
+`coverage` is the least of the path through this router alone, and `ring` the greatest used share
+of a capture ring. The environment variable EPOCH_SECONDS sets the length of an epoch, at least
+3; each case takes two.
 """
 
 import argparse
+import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import tempfile
 import time
@@ -19,10 +24,13 @@ from pathlib import Path
 from collectors import read_cpu_seconds
 from live_router import (
     BUILD_DIRECTORY,
+    CONFIG_OPTION,
     PACKET_BYTES,
+    PROGRAM,
     Cluster,
     create_network,
     fetch_report,
+    fetch_router_metrics,
     fetch_total,
     read_peak_mib,
     sleep_until,
@@ -34,7 +42,7 @@ from live_router import (
 EPOCH_SECONDS = int(os.environ.get("EPOCH_SECONDS", 3))
 SENDING_SECONDS = EPOCH_SECONDS + 1.8  # Includes the end of an epoch.
 PAUSE_SECONDS = 0.05
-EXTERNAL_NETWORK, NEIGHBOR_NETWORK = 2, 3
+EXTERNAL_NETWORK, NEIGHBOR_NETWORK, BLACKHOLE_NETWORK = 2, 3, 4
 PMACCT_CONFIG = """plugins: print
 aggregate: src_host,dst_host,src_port,dst_port,proto
 print_output_file: pmacct.csv
@@ -54,17 +62,23 @@ class Workload:
     flow_count: int = 140_000
     ip_version: int = 4
     network: int = EXTERNAL_NETWORK  # The router owns all flows that stay outside its network.
-    slice_ms: int = 100
+    protocol: int = socket.IPPROTO_UDP
+    slice_ms: int = 0  # If set, the senders alternate with the path without capture.
     pauses_reader: bool = False
+    changes_versions: bool = False
 
 
 WORKLOADS = {
-    "all-owned": Workload(),
+    "alternating": Workload(network=NEIGHBOR_NETWORK, slice_ms=100),
     "quarter-owned": Workload(network=NEIGHBOR_NETWORK),
+    "all-owned": Workload(),
+    "tcp": Workload(protocol=socket.IPPROTO_TCP),
     "ipv6": Workload(ip_version=6),
     "one-flow": Workload(flow_count=1),
-    "paused-reader": Workload(slice_ms=0, pauses_reader=True),
+    "paused-reader": Workload(pauses_reader=True),
     "one-packet-flows": Workload(flow_count=0),
+    "blackhole": Workload(network=BLACKHOLE_NETWORK),
+    "version-changes": Workload(changes_versions=True),
 }
 
 
@@ -80,7 +94,7 @@ def send_traffic(
 ) -> tuple[int, str]:
     """Return the number of packets on the captured path, and the measured figures."""
     arguments = [thread_count, SENDING_SECONDS, workload.slice_ms]
-    arguments += [workload.flow_count, workload.ip_version, workload.network]
+    arguments += [workload.flow_count, workload.ip_version, workload.network, workload.protocol]
     initial_cpu_ns = read_tree_cpu_ns(meter.pid)
     command = map(str, [BUILD_DIRECTORY / "send_packets", *arguments])
     with subprocess.Popen(list(command), stdout=subprocess.PIPE) as sender:
@@ -89,6 +103,11 @@ def send_traffic(
             meter.send_signal(signal.SIGSTOP)
             time.sleep(PAUSE_SECONDS)
             meter.send_signal(signal.SIGCONT)
+        drain_options = itertools.cycle([[], ["--return"]])
+        while workload.changes_versions and sender.poll() is None:
+            time.sleep(0.3)
+            drain_command = [str(PROGRAM), "drain", "a", "--timeout=1", CONFIG_OPTION]
+            subprocess.run(drain_command + next(drain_options), capture_output=True)
         (count, sending_us), (plain_count, plain_us) = json.loads(sender.communicate()[0])
     process_ns = (read_tree_cpu_ns(meter.pid) - initial_cpu_ns) / count
     packet_ns = 1000 * sending_us / count
@@ -102,18 +121,30 @@ def send_traffic(
 def measure_router(cluster: Cluster, workload: Workload, thread_count: int) -> str:
     first_epoch = int(time.time() - 0.8) // EPOCH_SECONDS + 1
     sleep_until(first_epoch * EPOCH_SECONDS + 0.8)
+    initial_metrics = fetch_router_metrics()
     sent_count, figures = send_traffic(cluster.router, workload, thread_count)
+    time.sleep(0.2)
+    metrics = fetch_router_metrics()
+    read_count = metrics["packets_total"] - initial_metrics["packets_total"]
+    figures += (
+        f" read={read_count / sent_count:.8g} ring={metrics['capture_buffer_peak_share']:.2f}"
+    )
+    figures += f" mib={read_peak_mib(cluster.router.pid):.0f}"
+    if workload.changes_versions:
+        return f"{figures} versions={metrics['version'] - initial_metrics['version']:.0f}"
     sleep_until((first_epoch + 2) * EPOCH_SECONDS + 0.3)
-    counted, reasons = 0, set()
+    counted, reasons, coverages = 0, set(), []
     for epoch in (first_epoch, first_epoch + 1):
         wait_until(lambda: bool(fetch_report(epoch).get("record_count")), f"records of {epoch}")
-        gaps = [gap for gap in fetch_report(epoch)["gaps"] if gap["router"] == "a"]
+        report = fetch_report(epoch)
+        coverages += [path["coverage"] for path in report["paths"] if path["routers"] == ["a"]]
+        gaps = [gap for gap in report["gaps"] if gap["router"] == "a"]
         counted += fetch_total(epoch)["packets"]
         counted += sum(gap.get("refused_byte_count", 0) for gap in gaps) // PACKET_BYTES
         reasons |= {gap["reason"] for gap in gaps}
     if counted > sent_count:
         raise SystemExit(f"the router counted {counted} of {sent_count} packets")
-    figures += f" counted={counted / sent_count:.7g} mib={read_peak_mib(cluster.router.pid):.0f}"
+    figures += f" counted={counted / sent_count:.8g} coverage={min(coverages):.3g}"
     return " ".join([figures, *sorted(reasons)])
 
 
@@ -145,17 +176,15 @@ def main() -> None:
             parser.error(f"unknown case {name}:{threads}")
     create_network()
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
-        with ExitStack() as cleanup:
-            cluster = start_cluster(cleanup, EPOCH_SECONDS)
-            time.sleep(1.5)  # The first epoch is partial.
-            for name, threads in cases:
-                if name in WORKLOADS:
-                    print(
-                        name,
-                        threads,
-                        measure_router(cluster, WORKLOADS[name], int(threads)),
-                        flush=True,
-                    )
+        router_cases = [(name, int(threads)) for name, threads in cases if name in WORKLOADS]
+        for changes_versions, group in itertools.groupby(
+            router_cases, lambda case: WORKLOADS[case[0]].changes_versions
+        ):
+            with chdir(tempfile.mkdtemp(dir=directory)), ExitStack() as cleanup:
+                cluster = start_cluster(cleanup, EPOCH_SECONDS, keeps_controller=changes_versions)
+                time.sleep(1.5)  # The first epoch is partial.
+                for name, count in group:
+                    print(name, count, measure_router(cluster, WORKLOADS[name], count), flush=True)
         # Without tcx the router leaves an empty qdisc, which would slow the other meters.
         for interface in ("input", "output"):
             subprocess.run(["tc", "qdisc", "del", "dev", interface, "clsact"], capture_output=True)

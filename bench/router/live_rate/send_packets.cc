@@ -1,4 +1,4 @@
-// Sends UDP packets as fast as possible, alternately into a captured and a plain forwarding path,
+// Sends packets as fast as possible, alternately into a captured and a plain forwarding path,
 // and prints each path's packet count and sending time as JSON. Alternation removes the drift of
 // the machine's speed, which is greater than the cost of capture.
 #include <linux/if_packet.h>
@@ -31,6 +31,7 @@ struct Options {
   uint32_t flow_count = 0;  // 0 makes every packet a new flow.
   uint8_t ip_version = 4;
   uint8_t network_index = 0;  // Of the captured path's destination. The plain path's is 0.
+  uint8_t protocol = IPPROTO_UDP;
 };
 
 struct PathTotals {
@@ -38,8 +39,9 @@ struct PathTotals {
   std::atomic<int64_t> sending_us;
 };
 
-Frame build_frame(uint8_t ip_version, uint8_t network_index) {
-  FlowKey key{{10, 0, 0, 1}, {172, 16, network_index, 1}, 0, 0, IPPROTO_UDP, ip_version};
+Frame build_frame(const Options& options, uint8_t network_index) {
+  const uint8_t ip_version = options.ip_version;
+  FlowKey key{{10, 0, 0, 1}, {172, 16, network_index, 1}, 0, 0, options.protocol, ip_version};
   if (ip_version == 6) {
     key.src_addr = {0x20, 1, 0x0D, 0xB8, 1, 0, 0, 1};
     key.dst_addr = {0x20, 1, 0x0D, 0xB8, 0, network_index, 0, 1};
@@ -89,9 +91,8 @@ class PathSender {
 
 void send_packets(const Options& options, int thread_index, std::array<PathTotals, 2>& totals) {
   std::mt19937 random(thread_index);
-  std::array senders = {
-      PathSender("source", build_frame(options.ip_version, options.network_index)),
-      PathSender("plain-source", build_frame(options.ip_version, 0))};
+  std::array senders = {PathSender("source", build_frame(options, options.network_index)),
+                        PathSender("plain-source", build_frame(options, 0))};
   for (int64_t time_us = read_clock_us(); time_us < options.end_us;) {
     const size_t path = options.slice_us == 0 ? 0 : time_us / options.slice_us % 2;
     totals[path].packet_count += senders[path].send_batch(options, random);
@@ -105,9 +106,10 @@ void send_packets(const Options& options, int thread_index, std::array<PathTotal
 
 int main(int argument_count, char** arguments) {
   using namespace flowstitch;
-  if (argument_count != 7) {
-    fmt::print(stderr,
-               "Usage: send_packets THREADS SECONDS SLICE_MS FLOWS IP_VERSION NETWORK_INDEX\n");
+  if (argument_count != 8) {
+    fmt::print(
+        stderr,
+        "Usage: send_packets THREADS SECONDS SLICE_MS FLOWS IP_VERSION NETWORK_INDEX PROTOCOL\n");
     return 2;
   }
   const Options options{std::stoi(arguments[1]),
@@ -115,7 +117,8 @@ int main(int argument_count, char** arguments) {
                         std::stoi(arguments[3]) * kMillisecondUs,
                         static_cast<uint32_t>(std::stoi(arguments[4])),
                         static_cast<uint8_t>(std::stoi(arguments[5])),
-                        static_cast<uint8_t>(std::stoi(arguments[6]))};
+                        static_cast<uint8_t>(std::stoi(arguments[6])),
+                        static_cast<uint8_t>(std::stoi(arguments[7]))};
   std::array<PathTotals, 2> totals{};
   std::vector<std::jthread> threads(options.thread_count);
   for (int index = 0; index < options.thread_count; ++index) {
