@@ -2,6 +2,7 @@
 
 import json
 import os
+import socket
 import subprocess
 import sys
 import time
@@ -117,12 +118,22 @@ class LiveCluster:
 
     def wait_for_merged_report(self, epoch):
         return self.wait_for_report(
-            lambda report: report["byte_coverage"] is not None, f"--epoch={epoch}"
+            lambda report: report["is_final"] and report["byte_coverage"] is not None, f"--epoch={epoch}"
         )
 
     def wait_for_recording(self, names):
         logs = [self.directory / f"router-{name}" / "log" for name in names]
         poll_until(lambda: all("recording under" in log.read_text() for log in logs))
+
+    def wait_for_tunnel_endpoints(self, router_count, addresses):
+        def count_informed_routers():
+            paths = self.directory.glob("flowstitch-router-*/tunnel-endpoints-1")
+            return sum(
+                all(socket.inet_aton(address) in path.read_bytes() for address in addresses)
+                for path in paths
+            )
+
+        poll_until(lambda: count_informed_routers() == router_count)
 
     def wait_for_full_coverage(self, path):
         self.network.wait_for_route(path)

@@ -37,10 +37,7 @@ def run_epoch(network, epoch, link_states):
 
 
 def measure_epoch(cluster, epoch):
-    report = cluster.wait_for_report(
-        lambda report: report["is_final"] and report["byte_coverage"] is not None,
-        f"--epoch={epoch}",
-    )
+    report = cluster.wait_for_merged_report(epoch)
     flows = [row for row in cluster.query_rows([report]) if row["src_addr"] == CLIENT_ADDRESS]
     customer_bytes = [0] * (FLOW_COUNT // FLOWS_PER_CUSTOMER)
     for flow in flows:

@@ -137,6 +137,8 @@ def results(tmp_path_factory):
         for router in ROUTERS:
             cluster.start_router(router)
         cluster.wait_for_recording(ROUTERS)
+        endpoints = [remote for ends in TUNNELS.values() for _, _, remote in ends]
+        cluster.wait_for_tunnel_endpoints(len(ROUTERS), endpoints)
         # The first plan divides the flows among a, b and c. Measured loads would not require that.
         cluster.processes["controller-0"].send_signal(signal.SIGSTOP)
         time.sleep(GUARD_SECONDS)
