@@ -118,7 +118,8 @@ class LiveCluster:
 
     def wait_for_merged_report(self, epoch):
         return self.wait_for_report(
-            lambda report: report["is_final"] and report["byte_coverage"] is not None, f"--epoch={epoch}"
+            lambda report: report["is_final"] and report["byte_coverage"] is not None,
+            f"--epoch={epoch}",
         )
 
     def wait_for_recording(self, names):

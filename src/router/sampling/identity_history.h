@@ -3,7 +3,7 @@
 #include <array>
 #include <cstdint>
 
-#include "router/sampling/zeroed_array.h"
+#include "router/memory/zeroed_array.h"
 
 namespace flowstitch::router {
 

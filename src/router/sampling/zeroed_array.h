@@ -1,1 +1,0 @@
-#include "router/memory/zeroed_array.h"
