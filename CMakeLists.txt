@@ -13,7 +13,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(FLOWSTITCH_SANITIZERS)
-  add_compile_options(-Og -g1 -fsanitize=${FLOWSTITCH_SANITIZERS} -fno-sanitize-recover=all)
+  add_compile_options(-O1 -g1 -fsanitize=${FLOWSTITCH_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FLOWSTITCH_SANITIZERS})
 endif()
 

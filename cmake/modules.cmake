@@ -3,7 +3,8 @@ add_custom_target(unit_tests)
 function(add_unit_test name)
   add_executable(${name}_test ${ARGN})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
-  target_compile_options(${name}_test PRIVATE -Og)  # Assertions take long to optimize.
+  # Assertions take long to optimize, so tests use the level that each compiler builds fastest.
+  target_compile_options(${name}_test PRIVATE $<IF:$<CXX_COMPILER_ID:GNU>,-Og,-O0>)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main)
   add_dependencies(unit_tests ${name}_test)
   add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})

@@ -18,7 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       for (const router::Packet& packet : std::span(packets).first(count)) {
         frame_byte_count += packet.size;
         if (packet.time_us < 0 || frame_byte_count > size) abort();
-        ParsedPacket parsed;
+        router::ParsedPacket parsed;
         router::parse_packet(packet, parsed);
       }
     }

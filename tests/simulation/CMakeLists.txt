@@ -6,6 +6,10 @@ target_link_libraries(simulation PUBLIC flowstitch_collector_coverage flowstitch
                       flowstitch_collector_replication flowstitch_collector_versions
                       flowstitch_controller_node flowstitch_feed flowstitch_router_node)
 
+if(FLOWSTITCH_SANITIZERS MATCHES address)
+  target_compile_definitions(simulation PRIVATE HAS_ADDRESS_SANITIZER)
+endif()
+
 add_executable(simulate simulate_main.cc)
 target_link_libraries(simulate PRIVATE simulation)
 

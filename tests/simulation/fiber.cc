@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#ifdef __SANITIZE_ADDRESS__
+#ifdef HAS_ADDRESS_SANITIZER
 #include <sanitizer/common_interface_defs.h>
 #endif
 
@@ -14,7 +14,7 @@ constexpr size_t kStackBytes = size_t{1} << 20;
 thread_local Fiber* starting_fiber = nullptr;
 
 // AddressSanitizer must be told of each change of stack.
-#ifdef __SANITIZE_ADDRESS__
+#ifdef HAS_ADDRESS_SANITIZER
 constexpr auto start_switch = __sanitizer_start_switch_fiber;
 constexpr auto finish_switch = __sanitizer_finish_switch_fiber;
 #else

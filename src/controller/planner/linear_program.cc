@@ -20,7 +20,7 @@ double draw_perturbation(std::minstd_rand& random) {
 }
 
 // Nearly all of the solver's time is spent here.
-#if defined(__x86_64__) && !defined(__SANITIZE_THREAD__)
+#if defined(__x86_64__) && !defined(HAS_THREAD_SANITIZER)
 [[gnu::target_clones("avx2", "default")]]
 #endif
 void subtract_multiple(std::span<double> target, double factor, std::span<const double> source) {
