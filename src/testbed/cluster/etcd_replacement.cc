@@ -11,6 +11,8 @@ namespace flowstitch::testbed {
 namespace {
 
 constexpr int64_t kTimeoutUs = 60 * kSecondUs;
+// If the wiped member was the leader, a peer forwards the change to it and then waits for ever.
+constexpr int64_t kRequestTimeoutUs = 3 * kSecondUs;
 constexpr int64_t kRetryIntervalUs = 250 * kMillisecondUs;
 
 nlohmann::json call_member_api(HttpClient& client, const std::string& method,
@@ -23,8 +25,9 @@ nlohmann::json call_member_api(HttpClient& client, const std::string& method,
 
 void send_replacement_requests(const Deployment& deployment, size_t member_index,
                                size_t peer_index) {
-  HttpClient client({deployment.etcd_members[peer_index].client_address,
-                     deployment.get_etcd_tls_files(deployment.get_operator_directory())});
+  HttpClient client({.address = deployment.etcd_members[peer_index].client_address,
+                     .tls = deployment.get_etcd_tls_files(deployment.get_operator_directory()),
+                     .read_timeout_us = kRequestTimeoutUs});
   const auto urls = nlohmann::json::array(
       {"https://" + format_address(deployment.etcd_members[member_index].peer_address)});
   const nlohmann::json listing = call_member_api(client, "list", nlohmann::json::object());
