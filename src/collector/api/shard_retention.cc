@@ -14,7 +14,8 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int64_t kRetentionPollsPerEpoch = 4;
-constexpr Epoch kMinExpiringEpochCount = 2;
+// However short the retention is, a query has this long before it can lose a covered epoch.
+constexpr int64_t kMinQueryDurationUs = 60 * kSecondUs;
 
 // The first epoch that every shard serves, because its predecessor is protected too.
 Epoch get_first_protected_epoch(const ApiContext& context) {
@@ -112,7 +113,8 @@ Epoch skip_expiring_epochs(const ApiContext& context, Epoch first) {
   }
   if (boundary == 0 || boundary >= first_protected) return first;
   const Epoch expiring_count = (first_protected - boundary) * kExpiringEpochPercent / 100;
-  return std::min(boundary + std::max(expiring_count, kMinExpiringEpochCount), first_protected);
+  const Epoch min_count = context.deployment.timing.get_epoch(kMinQueryDurationUs - 1) + 2;
+  return std::min(boundary + std::max(expiring_count, min_count), first_protected);
 }
 
 void check_epoch_retained(const ApiContext& context, const CoverageProvider& coverage,
