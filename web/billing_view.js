@@ -80,8 +80,8 @@ function createBillTable(allBills) {
   return [pager, createScrollArea(table)];
 }
 
-/** @param {Usage} usage Its `byte_coverage` omits the epochs whose true bytes are unknown. */
-function describeOmittedEpochs({byte_coverage: coverage, unmeasured_epoch_count: count}) {
+/** @param {Usage} usage Its `partial_byte_coverage` omits the epochs whose bytes are unknown. */
+function describeOmittedEpochs({partial_byte_coverage: coverage, unmeasured_epoch_count: count}) {
   if (coverage === null || count === 0) return '';
   return ` (${format.formatCount(count)} ${count === 1 ? 'epoch' : 'epochs'} not measured)`;
 }
@@ -99,7 +99,7 @@ function listBillCells(bill) {
     ...[bill.billable_bps, bill.inbound_p95_bps, bill.outbound_p95_bps].map(format.formatRate),
     ...[bill.inbound_bytes, bill.outbound_bytes].map(format.formatBytes),
     createCoverageMarker(bill.measured_flow_coverage),
-    createCoverageMarker(bill.byte_coverage, describeOmittedEpochs(bill)),
+    createCoverageMarker(bill.partial_byte_coverage, describeOmittedEpochs(bill)),
     createCoverageMarker(bill.min_coverage),
     format.formatCount(bill.missing_epoch_count),
   ];
@@ -121,11 +121,12 @@ function createBillChart({bill, query, intervals}) {
 /** @param {BillingInterval} interval */
 function convertToRatePoint(interval) {
   const startUs = 1000 * Date.parse(interval.start);
+  const figures = {...interval, byte_coverage: interval.partial_byte_coverage};
   return {
     start_us: startUs,
     end_us: startUs + INTERVAL_US,
     rates: [interval.inbound_bps, interval.outbound_bps],
-    note: format.formatCoverageFigures(interval, describeOmittedEpochs(interval)) +
+    note: format.formatCoverageFigures(figures, describeOmittedEpochs(interval)) +
         (interval.is_partial ? ' Partial.' : ''),
   };
 }

@@ -36,6 +36,7 @@ interface SeriesPoint extends Totals {
   first_epoch: number;
   epoch_count: number;
   reported_epoch_count: number;
+  pre_deployment_epoch_count: number;
   worst_epoch: number|null;
 }
 
@@ -147,6 +148,7 @@ interface Usage extends Coverage {
   outbound_bytes: number;
   missing_epoch_count: number;
   unmeasured_epoch_count: number;
+  partial_byte_coverage: number|null;
 }
 
 interface Bill extends Usage {

@@ -21,11 +21,12 @@ const char* get_basis_name(Basis basis) { return basis == Basis::kPrefix ? "pref
 }  // namespace
 
 ApiResponse format_statements(std::span<const Statement> statements, TableFormat format) {
-  TableWriter writer({"customer", "inbound_bytes", "outbound_bytes", "inbound_p95_bps",
-                      "outbound_p95_bps", "billable_bps", "interval_count", "min_coverage",
-                      "expected_coverage", "missing_epoch_count", "basis", "partial_interval_count",
-                      "measured_flow_coverage", "byte_coverage", "unmeasured_epoch_count"},
-                     format);
+  TableWriter writer(
+      {"customer", "inbound_bytes", "outbound_bytes", "inbound_p95_bps", "outbound_p95_bps",
+       "billable_bps", "interval_count", "min_coverage", "expected_coverage", "missing_epoch_count",
+       "basis", "partial_interval_count", "measured_flow_coverage", "byte_coverage",
+       "unmeasured_epoch_count", "partial_byte_coverage"},
+      format);
   for (const Statement& statement : statements) {
     const Usage& usage = statement.usage;
     const uint64_t inbound_bps = statement.inbound_rates.compute_95th_percentile();
@@ -35,19 +36,20 @@ ApiResponse format_statements(std::span<const Statement> statements, TableFormat
                     statement.inbound_rates.get_rate_count(), truncate_coverage(usage.min_coverage),
                     truncate_coverage(usage.get_expected_coverage()), usage.missing_epoch_count,
                     get_basis_name(statement.account.basis), statement.partial_interval_count,
-                    truncate_coverage(usage.flow_coverage.get_share()),
-                    truncate_coverage(usage.byte_coverage.get_share()),
-                    usage.epoch_count - usage.byte_coverage.epoch_count});
+                    truncate_coverage(usage.get_flow_coverage()),
+                    truncate_coverage(usage.get_byte_coverage()),
+                    usage.epoch_count - usage.byte_coverage.epoch_count,
+                    truncate_coverage(usage.byte_coverage.get_share())});
   }
   return writer.take_response();
 }
 
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format) {
-  TableWriter writer(
-      {"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage", "expected_coverage",
-       "epoch_count", "missing_epoch_count", "basis", "seconds", "is_partial", "inbound_bps",
-       "outbound_bps", "measured_flow_coverage", "byte_coverage", "unmeasured_epoch_count"},
-      format);
+  TableWriter writer({"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage",
+                      "expected_coverage", "epoch_count", "missing_epoch_count", "basis", "seconds",
+                      "is_partial", "inbound_bps", "outbound_bps", "measured_flow_coverage",
+                      "byte_coverage", "unmeasured_epoch_count", "partial_byte_coverage"},
+                     format);
   for (const Statement& statement : statements) {
     for (const BillingInterval& interval : statement.intervals) {
       const Usage& usage = interval.usage;
@@ -59,9 +61,10 @@ ApiResponse format_intervals(std::span<const Statement> statements, TableFormat 
                       convert_to_seconds(interval.recorded_us), interval.is_partial,
                       interval.compute_bits_per_second(usage.bytes.inbound),
                       interval.compute_bits_per_second(usage.bytes.outbound),
-                      truncate_coverage(usage.flow_coverage.get_share()),
-                      truncate_coverage(usage.byte_coverage.get_share()),
-                      usage.epoch_count - usage.byte_coverage.epoch_count});
+                      truncate_coverage(usage.get_flow_coverage()),
+                      truncate_coverage(usage.get_byte_coverage()),
+                      usage.epoch_count - usage.byte_coverage.epoch_count,
+                      truncate_coverage(usage.byte_coverage.get_share())});
     }
   }
   return writer.take_response();

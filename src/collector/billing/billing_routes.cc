@@ -8,11 +8,13 @@
 #include "collector/billing/registration_table.h"
 #include "common/api/json_text.h"
 #include "common/base/error.h"
+#include "common/base/heap.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kMaxPeriodDays = 366;
+constexpr size_t kMinTrimmedTableBytes = size_t{1} << 20;
 
 // Without other parameters the period is the current calendar month.
 EpochRange parse_period(ApiRequest request, const Timing& timing, int64_t now_us) {
@@ -87,6 +89,8 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
                                 {"port_count", table.registration.port_assignments_size()}};
   result["changed_count"] = service.add_registration(std::move(table.registration));
   result["ignored_columns"] = table.ignored_columns;
+  // Each request's thread may use another arena, which would keep these buffers for ever.
+  if (request.body.size() >= kMinTrimmedTableBytes) trim_heap(0);
   return {format_json(result) + "\n"};
 }
 

@@ -13,6 +13,7 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kRequestUpdateTimeoutUs = 20 * kSecondUs;
+constexpr Epoch kRecentBillingEpochCount = 8;
 constexpr ThreadOptions kLowPriority{.nice_increment = 15};
 
 // Iterates over one shard's totals of one day, with one list in memory at a time.
@@ -66,9 +67,14 @@ void BillingService::update_totals(Epoch last, const std::function<bool()>& shou
   store_.evict_headers_before(epochs.front().epoch);
   const auto registry = read_registry();
   AccountTable table(*registry);
-  const auto days = split_by_day({epochs.front().epoch, epochs.back().epoch}, timing_);
-  for (auto day = days.rbegin(); day != days.rend() && !should_stop(); ++day) {
-    updater_.update_totals(*day, table, should_stop);
+  const Epoch first = epochs.front().epoch;
+  const Epoch first_recent = std::max(first, epochs.back().epoch - kRecentBillingEpochCount);
+  // An old epoch that is unavailable must not delay the totals of new ones.
+  for (const EpochRange& range :
+       {EpochRange{first_recent, epochs.back().epoch}, EpochRange{first, first_recent - 1}}) {
+    for (const EpochRange& day : split_by_day(range, timing_)) {
+      if (!should_stop()) updater_.update_totals(day, table, should_stop);
+    }
   }
 }
 
@@ -93,6 +99,8 @@ size_t BillingService::add_registration(pb::Registration registration) {
                                    registration.SerializeAsString()));
   check_customer_names(*before, after);
   check_final_totals(*before, after);
+  const std::vector<uint64_t>& head_ids = before->get_version().head_ids;
+  registration.mutable_predecessor_ids()->Assign(head_ids.begin(), head_ids.end());
   store_.append_registration(registration);
   return changed_count;
 }
@@ -149,8 +157,7 @@ std::vector<Statement> BillingService::compute_statements(const StatementRequest
 std::optional<std::vector<Statement>> BillingService::try_compute_statements(
     const StatementRequest& request, int64_t deadline_us, const std::stop_token& cancellation) {
   const auto registry = read_registry();
-  const size_t assignment_count = registry->get_prefix_assignment_count();
-  StatementBuilder builder(*registry, timing_, request);
+  StatementBuilder builder(*registry, timing_, request, has_earlier_epochs(request.range.first));
   for (const EpochRange& day : split_by_day(request.range, timing_)) {
     std::vector<TotalsCursor> cursors;
     for (uint16_t shard = 0; shard < context_.deployment.get_shard_count(); ++shard) {
@@ -165,8 +172,8 @@ std::optional<std::vector<Statement>> BillingService::try_compute_statements(
       shard_totals.resize(context_.deployment.get_shard_count(epoch));
       for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
         const pb::EpochTotals* totals = shard_totals[shard] = cursors[shard].read_totals(epoch);
-        if (totals != nullptr && totals->prefix_assignment_count() > assignment_count &&
-            read_registry()->get_prefix_assignment_count() > assignment_count) {
+        if (totals != nullptr && !registry->includes_version(get_registry_version(*totals)) &&
+            read_registry()->includes_version(get_registry_version(*totals))) {
           return std::nullopt;
         }
       }
@@ -174,6 +181,13 @@ std::optional<std::vector<Statement>> BillingService::try_compute_statements(
     }
   }
   return builder.take_statements();
+}
+
+// Whether this replica has flows before `epoch`, or totals of an earlier day.
+bool BillingService::has_earlier_epochs(Epoch epoch) const {
+  const auto day = static_cast<Epoch>(std::max<int64_t>(timing_.get_start_us(epoch) / kDayUs, 1));
+  return !context_.store.list_local_epochs(kPermanentEpoch + 1, day - 1).empty() ||
+         !context_.store.list_local_epochs(kFirstTimedEpoch, epoch - 1).empty();
 }
 
 pb::EpochTotalsList BillingService::fetch_totals(uint16_t shard, const EpochRange& range,

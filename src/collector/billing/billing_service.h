@@ -40,6 +40,7 @@ class BillingService {
   std::optional<std::vector<Statement>> try_compute_statements(const StatementRequest& request,
                                                                int64_t deadline_us,
                                                                const std::stop_token& cancellation);
+  bool has_earlier_epochs(Epoch epoch) const;
   pb::EpochTotalsList fetch_totals(uint16_t shard, const EpochRange& range, int64_t timeout_us);
   void check_final_totals(const Registry& before, const Registry& after);
   void run_background_updates(const std::stop_token& stop_token);

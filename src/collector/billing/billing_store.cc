@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "common/protocol/message.h"
+#include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -28,6 +29,18 @@ Proto parse_object(const StoredObject& object) {
                 proto.GetTypeName(), proto.format_version(), kBillingFormatVersion);
   }
   return proto;
+}
+
+// A Registration message with only the entry that describes `object`.
+std::string encode_registration_entry(const StoredObject& object) {
+  const auto registration = parse_object<pb::Registration>(object);
+  const std::string id = encode_object_id(object.id);
+  pb::Registration message;
+  pb::RegistrationEntry& entry = *message.add_entries();
+  entry.set_id(XXH3_64bits(id.data(), id.size()));
+  entry.set_prefix_assignment_count(registration.prefix_assignments_size());
+  *entry.mutable_predecessor_ids() = registration.predecessor_ids();
+  return message.SerializeAsString();
 }
 
 TotalsHeader make_header(const pb::EpochTotals& totals) {
@@ -65,8 +78,8 @@ std::shared_ptr<const Registry> BillingStore::read_registry() {
   std::string registrations;
   std::vector<ObjectId> ids;
   for (const StoredObject& object : objects) {
-    parse_object<pb::Registration>(object);  // Checks the format version.
     registrations += object.content.view();
+    registrations += encode_registration_entry(object);
     ids.push_back(object.id);
   }
   registry_ = std::make_shared<const Registry>(SharedBytes(std::move(registrations)));
@@ -94,6 +107,24 @@ SavedTotals BillingStore::read_totals(const EpochRange& range) {
   return saved;
 }
 
+std::shared_ptr<const DayHeaders> BillingStore::read_day_headers(Epoch epoch) {
+  const Epoch day = get_day(timing_, epoch);
+  const std::vector<EpochDigest> digests = store_.read_quorum_digests(day, day);
+  const uint64_t digest = digests.empty() ? 0 : digests[0].digest;
+  std::unique_lock lock(header_mutex_);
+  const auto cached = day_headers_.find(day);
+  if (cached != day_headers_.end() && cached->second->digest == digest) return cached->second;
+  lock.unlock();
+  const SavedTotals saved = read_totals(
+      {get_last_epoch_of_day(timing_, day - 1) + 1, get_last_epoch_of_day(timing_, day)});
+  const auto headers = std::make_shared<DayHeaders>(DayHeaders{digest, saved.next_sequence});
+  for (const auto& [saved_epoch, totals] : saved.by_epoch) {
+    headers->by_epoch[saved_epoch] = totals.header;
+  }
+  lock.lock();
+  return day_headers_[day] = headers;
+}
+
 void BillingStore::write_totals(const pb::EpochTotals& totals, uint32_t sequence) {
   write_object(get_day(timing_, totals.epoch()), ObjectKind::kBillingTotals, sequence,
                totals.SerializeAsString());
@@ -102,18 +133,19 @@ void BillingStore::write_totals(const pb::EpochTotals& totals, uint32_t sequence
 void BillingStore::evict_headers_before(Epoch epoch) {
   const std::scoped_lock lock(header_mutex_);
   headers_.erase(headers_.begin(), headers_.lower_bound({get_day(timing_, epoch)}));
+  // The oldest day stays for find_first_billed_epoch.
+  const auto end = day_headers_.lower_bound(get_day(timing_, epoch));
+  if (end != day_headers_.begin()) day_headers_.erase(std::next(day_headers_.begin()), end);
 }
 
 std::optional<Epoch> BillingStore::find_first_billed_epoch() {
   const auto local_days = store_.list_local_epochs(kPermanentEpoch + 1, kFirstTimedEpoch - 1);
-  const auto days = store_.read_quorum(
+  const auto days = store_.read_quorum_digests(
       kPermanentEpoch + 1, local_days.empty() ? kFirstTimedEpoch - 1 : local_days.front().epoch);
   if (days.empty()) return std::nullopt;
-  const Epoch day = days.front()->epoch;
-  const EpochRange range{get_last_epoch_of_day(timing_, day - 1) + 1,
-                         get_last_epoch_of_day(timing_, day)};
-  const SavedTotals saved = read_totals(range);
-  return saved.by_epoch.empty() ? range.first : saved.by_epoch.begin()->first;
+  const Epoch first = get_last_epoch_of_day(timing_, days.front().epoch - 1) + 1;
+  const auto headers = read_day_headers(first);
+  return headers->by_epoch.empty() ? first : headers->by_epoch.begin()->first;
 }
 
 // Concurrent writers may use one sequence number. The object id then decides, on every replica.

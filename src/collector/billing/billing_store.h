@@ -40,6 +40,13 @@ struct SavedTotals {
   uint32_t next_sequence = 0;              // A write with this number replaces them.
 };
 
+// The SavedTotals of one day without their contents.
+struct DayHeaders {
+  uint64_t digest = 0;  // Of the day's partition.
+  uint32_t next_sequence = 0;
+  std::map<Epoch, TotalsHeader> by_epoch;
+};
+
 // Thread-safe. Every read and write uses a quorum and may throw UnavailableError.
 class BillingStore {
  public:
@@ -51,6 +58,8 @@ class BillingStore {
 
   // `range` must lie within one day. Parses only objects whose headers are not cached.
   SavedTotals read_totals(const EpochRange& range);
+  // For the day of `epoch`. Maps no file while that day's totals are unchanged.
+  std::shared_ptr<const DayHeaders> read_day_headers(Epoch epoch);
   void write_totals(const pb::EpochTotals& totals, uint32_t sequence);
   // Discards the cached headers of the days before that of `epoch`.
   void evict_headers_before(Epoch epoch);
@@ -70,6 +79,7 @@ class BillingStore {
   std::shared_ptr<const Registry> registry_;
   std::mutex header_mutex_;
   std::map<ObjectId, TotalsHeader> headers_;
+  std::map<Epoch, std::shared_ptr<const DayHeaders>> day_headers_;  // By partition.
 };
 
 }  // namespace flowstitch::collector

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <unordered_map>
 
 #include "common/base/error.h"
 
@@ -76,7 +77,9 @@ void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
   totals.set_flow_count(flows.get_flow_count());
   totals.set_byte_count(byte_count);
   totals.set_prefix_digest(table.get_digest(Basis::kPrefix));
-  totals.set_prefix_assignment_count(table.get_registry().get_prefix_assignment_count());
+  const RegistryVersion& version = table.get_registry().get_version();
+  totals.set_prefix_assignment_count(version.prefix_assignment_count);
+  totals.mutable_registration_ids()->Assign(version.head_ids.begin(), version.head_ids.end());
 }
 
 void add_port_totals(std::span<const RouterCounters> routers, const AccountTable& table,
@@ -103,12 +106,21 @@ struct TotalsReader::Index {
 };
 
 struct TotalsReader::EarlierTable {
-  EarlierTable(const Registry& current, size_t count)
-      : prefix_assignment_count(count), registry(current.get_registrations(), count) {}
+  EarlierTable(const Registry& current, RegistryVersion earlier_version)
+      : version(std::move(earlier_version)), registry(current.restore_version(version)) {
+    std::unordered_map<std::string_view, AccountId> ids;
+    for (const Account& account : registry.get_accounts())
+      ids.emplace(account.customer, ids.size());
+    for (const Account& account : current.get_accounts()) {
+      const auto entry = ids.find(account.customer);
+      account_ids.push_back(entry == ids.end() ? kNoAccount : entry->second);
+    }
+  }
 
-  size_t prefix_assignment_count;
+  RegistryVersion version;
   Registry registry;
   AccountTable table{registry};
+  std::vector<AccountId> account_ids;  // In `registry`, by those of the current registry.
 };
 
 TotalsReader::TotalsReader(AccountTable& table)
@@ -131,9 +143,9 @@ void TotalsReader::set_totals(const pb::EpochTotals* totals, int64_t start_us) {
   for (const pb::PortTotals& port : totals->ports()) index_->ports[port.account_key()] = &port;
 
   if (is_dense || totals->prefix_digest() == table_.get_digest(Basis::kPrefix)) return;
-  if (!earlier_ || earlier_->prefix_assignment_count != totals->prefix_assignment_count()) {
-    earlier_ =
-        std::make_unique<EarlierTable>(table_.get_registry(), totals->prefix_assignment_count());
+  if (RegistryVersion version = get_registry_version(*totals);
+      !earlier_ || earlier_->version != version) {
+    earlier_ = std::make_unique<EarlierTable>(table_.get_registry(), std::move(version));
   }
   earlier_->table.set_time(start_us);
 }
@@ -162,10 +174,10 @@ const pb::PortTotals* TotalsReader::find_port_totals(AccountId account) const {
 // True if the writer of the sparse totals knew the account with its present key.
 bool TotalsReader::was_account_known(AccountId account) const {
   if (totals_->prefix_digest() == table_.get_digest(Basis::kPrefix)) return true;
-  const auto accounts = earlier_->registry.get_accounts();
+  const AccountId earlier_id = earlier_->account_ids[account];
   return earlier_->table.get_digest(Basis::kPrefix) == totals_->prefix_digest() &&
-         account < accounts.size() && earlier_->table.has_resources(account) &&
-         earlier_->table.get_key(account) == table_.get_key(account);
+         earlier_id != kNoAccount && earlier_->table.has_resources(earlier_id) &&
+         earlier_->table.get_key(earlier_id) == table_.get_key(account);
 }
 
 }  // namespace flowstitch::collector

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <tuple>
 #include <unordered_map>
 
@@ -59,17 +60,25 @@ struct Registry::Row {
   AccountId owner;
 };
 
-Registry::Registry(SharedBytes registrations, size_t max_prefix_assignment_count)
-    : registrations_(std::move(registrations)) {
+RegistryVersion get_registry_version(const pb::EpochTotals& totals) {
+  return {{totals.registration_ids().begin(), totals.registration_ids().end()},
+          totals.prefix_assignment_count()};
+}
+
+Registry::Registry(SharedBytes registrations) : registrations_(std::move(registrations)) {
   auto registration = parse_proto<pb::Registration>(registrations_.view());
-  auto& prefix_assignments = get_assignments(registration, Basis::kPrefix);
-  prefix_assignment_count_ =
-      std::min<size_t>(prefix_assignments.size(), max_prefix_assignment_count);
-  prefix_assignments.erase(prefix_assignments.begin() + static_cast<int>(prefix_assignment_count_),
-                           prefix_assignments.end());
+  std::set<uint64_t> head_ids;
+  for (const pb::RegistrationEntry& entry : registration.entries()) {
+    registration_ids_.push_back(entry.id());
+    head_ids.insert(entry.id());
+    for (const uint64_t id : entry.predecessor_ids()) head_ids.erase(id);
+  }
+  std::ranges::sort(registration_ids_);
+  version_ = {{head_ids.begin(), head_ids.end()},
+              static_cast<size_t>(registration.prefix_assignments_size())};
 
   std::vector<ResourceId> ids;
-  ids.reserve(prefix_assignment_count_ + registration.port_assignments_size());
+  ids.reserve(version_.prefix_assignment_count + registration.port_assignments_size());
   std::vector<Row> rows;
   for (const Basis basis : kBases) {
     std::unordered_map<std::string_view, AccountId> account_ids{{"", kNoAccount}};
@@ -90,6 +99,33 @@ Registry::Registry(SharedBytes registrations, size_t max_prefix_assignment_count
   std::ranges::stable_sort(transfers_by_time_, {}, &Transfer::time_us);
   index_prefixes(4);
   index_prefixes(6);
+}
+
+bool Registry::includes_version(const RegistryVersion& version) const {
+  return version.prefix_assignment_count <= version_.prefix_assignment_count &&
+         std::ranges::includes(registration_ids_, version.head_ids);
+}
+
+Registry Registry::restore_version(const RegistryVersion& version) const {
+  auto all = parse_proto<pb::Registration>(registrations_.view());
+  auto& rows = *all.mutable_prefix_assignments();
+  // A registration follows its predecessors, so one backward pass finds all of them.
+  std::set<uint64_t> ids(version.head_ids.begin(), version.head_ids.end());
+  int end = rows.size();
+  for (int index = all.entries_size(); index-- > 0 && !ids.empty();) {
+    const pb::RegistrationEntry& entry = all.entries(index);
+    const int row_count = static_cast<int>(std::min<int64_t>(entry.prefix_assignment_count(), end));
+    end -= row_count;
+    if (ids.contains(entry.id())) {
+      ids.insert(entry.predecessor_ids().begin(), entry.predecessor_ids().end());
+    } else {
+      rows.DeleteSubrange(end, row_count);
+    }
+  }
+  while (static_cast<size_t>(rows.size()) > version.prefix_assignment_count) rows.RemoveLast();
+  pb::Registration selection;
+  selection.mutable_prefix_assignments()->Swap(&rows);
+  return Registry(SharedBytes(selection.SerializeAsString()));
 }
 
 std::span<const Registry::Transfer> Registry::get_transfers(const ResourceId& id) const {

@@ -51,6 +51,19 @@ ResourceId make_resource_id(Basis basis, const pb::CustomerAssignment& assignmen
 google::protobuf::RepeatedPtrField<pb::CustomerAssignment>& get_assignments(
     pb::Registration& registration, Basis basis);
 
+// Identifies a set of registrations. A count alone cannot, because a concurrent registration may
+// later appear before one that was already read.
+struct RegistryVersion {
+  // The registrations that are no other one's predecessor, sorted. There is usually one.
+  std::vector<uint64_t> head_ids;
+  size_t prefix_assignment_count = 0;
+
+  bool operator==(const RegistryVersion&) const = default;
+};
+
+// That of the registry with which the sparse `totals` were computed.
+RegistryVersion get_registry_version(const pb::EpochTotals& totals);
+
 // Immutable and thread-safe. For one resource, a later assignment overrides earlier ones during its
 // own period.
 class Registry {
@@ -71,15 +84,18 @@ class Registry {
     AccountId owner = kNoAccount;
   };
 
-  // `registrations` is a concatenation of serialized Registration messages, of whose prefix
-  // assignments the first `max_prefix_assignment_count` apply. Throws InputError.
-  explicit Registry(SharedBytes registrations, size_t max_prefix_assignment_count = SIZE_MAX);
+  // `registrations` is a concatenation of serialized Registration messages. Throws InputError.
+  explicit Registry(SharedBytes registrations);
 
   const SharedBytes& get_registrations() const { return registrations_; }
-  size_t get_prefix_assignment_count() const { return prefix_assignment_count_; }
+  const RegistryVersion& get_version() const { return version_; }
+  // Whether this registry has every prefix assignment of `version`.
+  bool includes_version(const RegistryVersion& version) const;
+  // A registry of only those prefix assignments.
+  Registry restore_version(const RegistryVersion& version) const;
 
   // Prefix accounts come first, in the order of registration. They therefore have the same ids in
-  // every registry with further registrations.
+  // every registry with further registrations at the end.
   std::span<const Account> get_accounts() const { return accounts_; }
   std::span<const Resource> get_resources() const { return resources_; }  // Sorted by id.
   std::span<const Transfer> get_transfers_by_time() const { return transfers_by_time_; }
@@ -100,7 +116,8 @@ class Registry {
   void add_boundary(const NumericAddress& address, uint32_t prefix);
 
   SharedBytes registrations_;
-  size_t prefix_assignment_count_ = 0;
+  RegistryVersion version_;
+  std::vector<uint64_t> registration_ids_;  // Sorted.
   std::vector<Account> accounts_;
   std::vector<Resource> resources_;
   std::vector<Transfer> transfers_by_resource_;

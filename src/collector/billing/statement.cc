@@ -55,8 +55,10 @@ uint64_t BillingInterval::compute_bits_per_second(uint64_t bytes) const {
 }
 
 StatementBuilder::StatementBuilder(const Registry& registry, const Timing& timing,
-                                   const StatementRequest& request)
-    : timing_(timing), lists_intervals_(request.lists_intervals), reader_(registry) {
+                                   const StatementRequest& request, bool has_earlier_epochs)
+    : timing_(timing),
+      lists_intervals_(request.lists_intervals),
+      reader_(registry, has_earlier_epochs) {
   const auto accounts = registry.get_accounts();
   if (request.customer &&
       std::ranges::count(accounts, *request.customer, &Account::customer) == 0) {

@@ -59,7 +59,9 @@ struct StatementRequest {
 class StatementBuilder {
  public:
   // Throws InputError for an unknown customer, or if the result would exceed its size limit.
-  StatementBuilder(const Registry& registry, const Timing& timing, const StatementRequest& request);
+  // `has_earlier_epochs` says that the deployment began before the requested range.
+  StatementBuilder(const Registry& registry, const Timing& timing, const StatementRequest& request,
+                   bool has_earlier_epochs);
 
   // Call for each epoch of the range, ascending. See UsageReader::set_epoch.
   void add_epoch(Epoch epoch, std::span<const pb::EpochTotals* const> shard_totals);

@@ -17,8 +17,8 @@ void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
                                   const std::function<bool()>& should_stop) {
   const auto epochs = context_.store.list_local_epochs(range.first - 1, range.last);
   if (epochs.empty()) return;
-  const SavedTotals saved = store_.read_totals(range);
-  for (size_t index = epochs.size(); index-- > 0 && !should_stop();) {
+  std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(range.first);
+  for (size_t index = 0; index < epochs.size() && !should_stop(); ++index) {
     const auto [epoch, digest] = epochs[index];
     table.set_time(context_.deployment.timing.get_start_us(epoch));
     if (epoch < range.first || !(table.has_accounts(Basis::kPrefix) || has_port_accounts(table))) {
@@ -28,8 +28,8 @@ void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
     // The predecessor of the oldest served epoch is retained, but not listed.
     const uint64_t previous_digest =
         has_previous ? epochs[index - 1].digest : context_.store.read_local(epoch - 1)->digest;
-    const auto entry = saved.by_epoch.find(epoch);
-    const TotalsHeader* header = entry == saved.by_epoch.end() ? nullptr : &entry->second.header;
+    const auto entry = saved->by_epoch.find(epoch);
+    const TotalsHeader* header = entry == saved->by_epoch.end() ? nullptr : &entry->second;
     if (header != nullptr && !header->awaits_byte_coverage &&
         has_same_inputs(*header, digest, previous_digest, table)) {
       continue;
@@ -42,7 +42,7 @@ void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
       if (header != nullptr) throw;
       store_.read_totals({epoch, epoch});  // Throws if the whole shard is unavailable.
     }
-    if (totals) store_.write_totals(*totals, saved.next_sequence);
+    if (totals) store_.write_totals(*totals, saved->next_sequence);
   }
 }
 

@@ -20,7 +20,8 @@ class TotalsUpdater {
                 MergeService& merge_service, BillingStore& store)
       : context_(context), coverage_(coverage), merge_service_(merge_service), store_(store) {}
 
-  // Recomputes the outdated totals of `range`, newest first, until `should_stop` returns true.
+  // Recomputes the outdated totals of `range` until `should_stop` returns true. The oldest come
+  // first, because retention deletes their flows first.
   // Skips an unavailable epoch that has no totals. `range` must have ended and lie within one day.
   // Changes the time of `table`.
   void update_totals(const EpochRange& range, AccountTable& table,

@@ -34,6 +34,18 @@ void Usage::add_usage(const Usage& other) {
   epoch_count += other.epoch_count;
   missing_epoch_count += other.missing_epoch_count;
   recorded_epoch_count += other.recorded_epoch_count;
+  lost_epoch_count += other.lost_epoch_count;
+}
+
+std::optional<double> Usage::get_flow_coverage() const {
+  const std::optional<double> share = flow_coverage.get_share();
+  if (!share) return std::nullopt;
+  const double billed_count = epoch_count - missing_epoch_count;
+  return *share * billed_count / (billed_count + lost_epoch_count);
+}
+
+std::optional<double> Usage::get_byte_coverage() const {
+  return byte_coverage.epoch_count == epoch_count ? byte_coverage.get_share() : std::nullopt;
 }
 
 void UsageReader::set_epoch(int64_t start_us,
@@ -48,6 +60,7 @@ void UsageReader::set_epoch(int64_t start_us,
   uint64_t byte_count = 0;
   for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
     shard_readers_[shard].set_totals(shard_totals[shard], start_us);
+    has_deployment_begun_ |= shard_totals[shard] != nullptr;
     const pb::EpochTotals& totals =
         shard_totals[shard] != nullptr ? *shard_totals[shard] : pb::EpochTotals::default_instance();
     flow_coverage = std::min(flow_coverage, totals.measured_flow_coverage());
@@ -75,6 +88,7 @@ Usage UsageReader::get_prefix_usage(AccountId account) const {
     } else {
       usage.min_coverage = 0;
       usage.missing_epoch_count = 1;
+      usage.lost_epoch_count = has_deployment_begun_ ? 1 : 0;
     }
   }
   if (usage.missing_epoch_count == 0) {

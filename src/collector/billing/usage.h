@@ -29,15 +29,23 @@ struct Usage {
   uint32_t epoch_count = 0;
   uint32_t missing_epoch_count = 0;   // Epochs for which a shard or a port has no totals.
   uint32_t recorded_epoch_count = 0;  // Epochs in which anything was recording for this account.
+  uint32_t lost_epoch_count =
+      0;  // The missing epochs of a prefix account since the deployment began.
 
   void add_usage(const Usage& other);
   double get_expected_coverage() const { return coverage_sum / epoch_count; }
+  // A lost epoch counts with coverage 0 and the mean weight.
+  std::optional<double> get_flow_coverage() const;
+  // A lower bound for all epochs, so it is empty unless each of them was measured.
+  std::optional<double> get_byte_coverage() const;
 };
 
 // Combines the totals of all shards, one epoch after another. Not thread-safe.
 class UsageReader {
  public:
-  explicit UsageReader(const Registry& registry) : table_(registry) {}
+  // Unless `has_deployment_begun`, it begins with the first epoch that has totals.
+  UsageReader(const Registry& registry, bool has_deployment_begun)
+      : table_(registry), has_deployment_begun_(has_deployment_begun) {}
 
   // `shard_totals` has one entry per shard, null if it has no totals. The entries must stay valid
   // until the next call.
@@ -51,6 +59,7 @@ class UsageReader {
   Usage get_port_usage(AccountId account) const;
 
   AccountTable table_;
+  bool has_deployment_begun_;
   std::deque<TotalsReader> shard_readers_;
   MeasuredShare flow_coverage_;
   MeasuredShare byte_coverage_;

@@ -19,7 +19,7 @@ TEST_F(BillingTest, AttributesBytesByLongestPrefixOverAllShards) {
   EXPECT_EQ(read_statements(),
             "=narrow,0,3000,0,400,400,1,0.5,0.75,0\nwide,3000,600,400,80,400,1,0.5,0.75,0\n");
   EXPECT_EQ(read_rows("/v1/billing", {{"customer", "=narrow"}}),
-            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1\n");
+            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1,\n");
 }
 
 TEST_F(BillingTest, FollowsEffectiveDatesAndMarksEpochsWithoutTotals) {
@@ -134,6 +134,69 @@ TEST_F(BillingTest, WeightsMeasuredCoverageByTraffic) {
   coverage_.measured_flow_coverage = 0.25;
   coverage_.byte_coverage = 0.5;
   EXPECT_EQ(read_columns(columns), "0.4,0.8,0\n");
+}
+
+TEST_F(BillingTest, ClaimsNoCoverageForUnmeasuredAndMissingEpochs) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  const std::vector<std::string> columns{"measured_flow_coverage", "byte_coverage",
+                                         "partial_byte_coverage", "unmeasured_epoch_count"};
+  // The deployment begins in the second minute.
+  coverage_.measured_flow_coverage = coverage_.byte_coverage = 1;
+  add_flows(1, 300);
+  now_us_ += 60 * kSecondUs;
+  EXPECT_EQ(read_columns(columns), "1.0,null,1.0,1\n");
+  EXPECT_EQ(read_columns(columns, {{"from", "1m"}}), "1.0,1.0,1.0,0\n");
+  coverage_.byte_coverage.reset();
+  add_flows(2, 300);
+  now_us_ += 60 * kSecondUs;
+  EXPECT_EQ(read_columns(columns, {{"from", "2m"}}), "1.0,null,1.0,1\n");
+  add_flows(4, 300);
+  now_us_ += 120 * kSecondUs;
+  EXPECT_EQ(read_columns(columns), "0.75,null,1.0,4\n");
+  EXPECT_EQ(read_columns(columns, {{"from", "2m"}}), "0.5,null,null,2\n");
+}
+
+// Both registrations read the same predecessor, and one arrives after the totals became final.
+TEST_F(BillingTest, AConcurrentRegistrationLeavesNoFinalEpochMissingForIdleCustomers) {
+  register_table("customer,prefix,from\nbusy,10.0.0.0/8,2027-01-01\nidle,11.0.0.0/8,2027-01-01\n");
+  register_table("customer,prefix,from\nsecond,12.0.0.0/8,2027-01-01\n");
+  MemoryObjectStore& store = shards_[0].store;
+  StoredObject concurrent =
+      std::ranges::max(store.read_local(kPermanentEpoch)->objects, {},
+                       [](const StoredObject& object) { return object.id.sequence; });
+  register_table("customer,prefix,from\nthird,13.0.0.0/8,2027-01-01\n");
+  add_flows(0, 300);
+  read_statements();
+  delete_epochs(1);
+
+  auto registration = parse_proto<pb::Registration>(concurrent.content.view());
+  registration.mutable_prefix_assignments(0)->set_customer("late");
+  registration.mutable_prefix_assignments(0)->set_resource("14.0.0.0/8");
+  concurrent.id.incarnation = 0;  // It precedes the other one with its sequence number.
+  store.write_quorum({concurrent.id, SharedBytes(registration.SerializeAsString())});
+  const std::vector<std::string> columns{"customer", "missing_epoch_count"};
+  EXPECT_EQ(read_columns(columns), "busy,0\nidle,0\nlate,1\nsecond,0\nthird,0\n");
+
+  // These totals name two registrations, and those after the next one name only that.
+  add_flows(1, 300);
+  now_us_ += 60 * kSecondUs;
+  read_statements();
+  delete_epochs(2);
+  register_table("customer,prefix,from\nzulu,15.0.0.0/8,2027-01-01\n");
+  EXPECT_EQ(read_columns(columns), "busy,0\nidle,0\nlate,1\nsecond,0\nthird,0\nzulu,2\n");
+  EXPECT_EQ(shards_[1].billing.read_registry()->get_version().head_ids.size(), 1);
+}
+
+TEST_F(BillingTest, RecomputesTheEpochsThatExpireNextBeforeOtherOldOnes) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  for (int minute = 0; minute < 30; ++minute) add_flow(0, minute, "10.0.0.1", "1.1.1.1", 300);
+  BillingStore store(shards_[0].store, kTiming);
+  shards_[0].billing.update_totals(
+      kFirstEpoch + 29, [&] { return store.read_day_headers(kFirstEpoch)->by_epoch.size() == 12; });
+  const auto headers = store.read_day_headers(kFirstEpoch);
+  for (const Epoch offset : {0, 15, 29}) {
+    EXPECT_EQ(headers->by_epoch.contains(kFirstEpoch + offset), offset != 15) << offset;
+  }
 }
 
 TEST_F(BillingTest, TellsAnIdleCustomerFromOneThatFinalTotalsDoNotKnow) {
