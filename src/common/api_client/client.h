@@ -1,6 +1,9 @@
 #pragma once
 
 #include <atomic>
+#include <map>
+#include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -9,7 +12,11 @@
 
 namespace flowstitch {
 
-// A client of the collectors' HTTP API that fails over between them. Thread-safe.
+class HttpClient;
+struct HttpClientOptions;
+
+// A client of the collectors' HTTP API that fails over between them, and reuses its connections.
+// Thread-safe.
 class ApiClient {
  public:
   ApiClient(std::vector<Address> addresses, std::string authority_path, std::string token)
@@ -26,13 +33,19 @@ class ApiClient {
   std::string fetch(const ApiRequest& request) const;
 
  private:
-  void send_request(const Address& address, int64_t connect_timeout_us, const ApiRequest& request,
+  std::shared_ptr<HttpClient> take_connection(size_t address_index,
+                                              const HttpClientOptions& options) const;
+  void keep_connection(size_t address_index, std::shared_ptr<HttpClient> client) const;
+  void send_request(size_t address_index, int64_t connect_timeout_us, const ApiRequest& request,
                     const ByteSink& sink) const;
 
   std::vector<Address> addresses_;
   std::string authority_path_;
   std::string token_;
   mutable std::atomic<size_t> preferred_index_ = 0;  // The collector that answered last.
+  mutable std::mutex mutex_;
+  mutable std::map<size_t, std::vector<std::shared_ptr<HttpClient>>>
+      idle_clients_;  // By address index.
 };
 
 }  // namespace flowstitch

@@ -33,11 +33,14 @@ class HttpClient::Implementation {
   }
 
   HttpResponse send_request(const HttpRequest& request, const HttpBodySink& sink) {
-    description_ = fmt::format("{} https://{}{}", request.method, format_address(options_.address),
-                               request.path);
-    if (!std::exchange(is_reusable_, false) || has_server_closed()) open_connection();
-    write_request(request);
-    return read_response(sink);
+    return exchange_messages(request, sink, options_.read_timeout_us);
+  }
+
+  bool has_open_connection() { return is_reusable_ && !is_aborted_ && !has_server_closed(); }
+
+  void probe_connection(const std::string& path) {
+    check_key_not_revoked();
+    exchange_messages({.path = path}, {}, options_.connect_timeout_us);
   }
 
   void abort_requests() {
@@ -49,6 +52,15 @@ class HttpClient::Implementation {
 
  private:
   static constexpr size_t kReadBytes = size_t{64} << 10;
+
+  HttpResponse exchange_messages(const HttpRequest& request, const HttpBodySink& sink,
+                                 int64_t timeout_us) {
+    description_ = fmt::format("{} https://{}{}", request.method, format_address(options_.address),
+                               request.path);
+    if (!std::exchange(is_reusable_, false) || has_server_closed()) open_connection();
+    write_request(request, timeout_us);
+    return read_response(sink, timeout_us);
+  }
 
   // Calls start_operation(handler) and waits for the asynchronous operation that it starts.
   template <typename Start>
@@ -91,6 +103,10 @@ class HttpClient::Implementation {
     run_operation(options_.connect_timeout_us, [&](auto handler) {
       stream_->async_handshake(asio::ssl::stream_base::client, handler);
     });
+    check_key_not_revoked();
+  }
+
+  void check_key_not_revoked() {
     const AccessList access = load_access_list(get_access_list_path(options_.tls.authority_path));
     if (access.revoked_keys.contains(
             compute_key_digest(SSL_get0_peer_certificate(stream_->native_handle())))) {
@@ -99,7 +115,7 @@ class HttpClient::Implementation {
   }
 
   // An Accept header would make etcd log a warning for each request.
-  void write_request(const HttpRequest& request) {
+  void write_request(const HttpRequest& request, int64_t timeout_us) {
     http::request<http::span_body<const char>> message;
     message.method_string(request.method);
     message.target(format_target(request.path, request.parameters));
@@ -110,16 +126,15 @@ class HttpClient::Implementation {
     if (!request.body.empty()) message.set(http::field::content_type, request.content_type);
     message.body() = {request.body.data(), request.body.size()};
     message.prepare_payload();
-    run_operation(options_.read_timeout_us,
-                  [&](auto handler) { http::async_write(*stream_, message, handler); });
+    run_operation(timeout_us, [&](auto handler) { http::async_write(*stream_, message, handler); });
   }
 
-  HttpResponse read_response(const HttpBodySink& sink) {
+  HttpResponse read_response(const HttpBodySink& sink, int64_t timeout_us) {
     http::response_parser<http::string_body> parser;
     parser.body_limit(UINT64_MAX);
     auto& message = parser.get();
     while (!parser.is_done()) {
-      run_operation(options_.read_timeout_us, [&](auto handler) {
+      run_operation(timeout_us, [&](auto handler) {
         http::async_read_some(*stream_, buffer_, parser, handler);
       });
       if (sink && message.result() == http::status::ok && !message.body().empty()) {
@@ -152,6 +167,12 @@ HttpClient::~HttpClient() = default;
 
 HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBodySink& sink) {
   return implementation_->send_request(request, sink);
+}
+
+bool HttpClient::has_open_connection() { return implementation_->has_open_connection(); }
+
+void HttpClient::probe_connection(const std::string& path) {
+  implementation_->probe_connection(path);
 }
 
 void HttpClient::abort_requests() { implementation_->abort_requests(); }

@@ -36,6 +36,13 @@ class HttpClient {
   // UnavailableError if the connection fails, times out or ends before the response is complete.
   HttpResponse send_request(const HttpRequest& request, const HttpBodySink& sink = {});
 
+  // Whether the next request can use the connection of the previous one.
+  bool has_open_connection();
+  // Checks the open connection as a handshake would: the server's key must not be revoked, and it
+  // must answer a GET of `path`, with any status, within connect_timeout_us. Throws
+  // UnavailableError.
+  void probe_connection(const std::string& path);
+
   // Makes the running send_request and all later ones fail. Thread-safe.
   void abort_requests();
 

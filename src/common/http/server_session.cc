@@ -15,6 +15,8 @@ namespace {
 
 constexpr uint32_t kMaxHeaderBytes = 64 << 10;
 constexpr int64_t kRequestReadTimeoutUs = 10 * kSecondUs;
+// After an authenticated request. Collectors call each other more often, and so keep a connection.
+constexpr int64_t kKeepAliveTimeoutUs = 90 * kSecondUs;
 constexpr int64_t kResponseWriteTimeoutUs = 300 * kSecondUs;  // A client may feed a slow program.
 
 class DisconnectionError : public Error {
@@ -130,9 +132,9 @@ class StreamExchange final : public HttpExchange {
   bool is_authenticated_ = false;
 };
 
-void start_idle_timeout(ServerSession& session) {
+void start_idle_timeout(ServerSession& session, int64_t timeout_us = kRequestReadTimeoutUs) {
   session.idle_since_us = read_clock_us(CLOCK_MONOTONIC);
-  session.deadline_us = session.idle_since_us + kRequestReadTimeoutUs;
+  session.deadline_us = session.idle_since_us + timeout_us;
 }
 
 template <typename Stream>
@@ -142,7 +144,7 @@ void serve_stream(ServerSession& session, Stream& stream, const HttpHandler& han
     StreamExchange<Stream> exchange(session, stream, buffer);
     handler(exchange);
     if (!exchange.is_connection_reusable()) return;
-    start_idle_timeout(session);
+    start_idle_timeout(session, kKeepAliveTimeoutUs);
   }
 }
 

@@ -92,6 +92,28 @@ TEST_F(ServerTest, ClientRejectsAServerWhoseKeyIsRevoked) {
   EXPECT_EQ(fetch_from({revoked, start_echo_server()}), "body");
 }
 
+TEST_F(ServerTest, ReusesAConnectionUntilItsServerStopsOrIsRevoked) {
+  // Each connection has its own thread.
+  const auto count_requests = [](const ApiRequest&) {
+    thread_local int request_count = 0;
+    return ApiResponse{std::to_string(++request_count)};
+  };
+  const ApiClient client({start_server(count_requests), start_server(count_requests)},
+                         deployment_.get_authority_path(), kToken);
+  // On a busy machine, a probe can time out and cause a new connection.
+  const auto is_connection_reused = [&] {
+    for (int attempt = 0; attempt < 10; ++attempt) {
+      if (client.fetch(request_) != "1") return true;
+    }
+    return false;
+  };
+  EXPECT_TRUE(is_connection_reused());
+  servers_.front().reset();
+  EXPECT_TRUE(is_connection_reused());
+  replace_node_key(deployment_, "collector-0");
+  EXPECT_THROW(client.fetch(request_), UnavailableError);
+}
+
 TEST_F(ServerTest, CancellingARequestCancelsItsHandler) {
   std::stop_source cancellation;
   std::promise<bool> was_cancelled;
