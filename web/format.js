@@ -57,10 +57,13 @@ export function formatCoverageFigures(coverage, byteCoverageSuffix = '') {
 /** @param {SeriesPoint} period */
 export function formatPeriodCoverage(period) {
   if (period.reported_epoch_count === 0) return NO_DATA_TEXT;
+  const earlyCount = period.pre_deployment_epoch_count;
+  const earlyText = ` The first ${formatCount(earlyCount)} of them precede the deployment.`;
   const missingCount = period.epoch_count - period.reported_epoch_count;
   const missingText =
       ` No report for ${formatCount(missingCount)} of ${formatCount(period.epoch_count)} epochs.`;
-  return formatCoverageFigures(period) + (missingCount > 0 ? missingText : '');
+  return formatCoverageFigures(period) + (missingCount > 0 ? missingText : '') +
+      (earlyCount > 0 ? earlyText : '');
 }
 
 /** @param {number} count */

@@ -33,6 +33,7 @@ async function fetchPage(signal) {
   const query = {
     ...parameters,
     ...(epochs.epoch ? epochs : getStates('from', 'to')),
+    skip_unmerged: epochs.epoch || getState('to') ? '' : 'true',
     format: 'json'
   };
   // The API has no pages for time series and ingress shares.

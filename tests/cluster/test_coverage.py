@@ -61,6 +61,19 @@ def test_a_paused_edge_router_leaves_an_estimate_but_no_bounds(run):
     assert report["measured_flow_coverage"] == pytest.approx(true_coverage, abs=0.06)
 
 
+def test_epochs_before_the_deployment_lower_the_bounds_but_not_the_estimate(run):
+    end_seconds = (run.first_epoch + 2) * EPOCH_SECONDS
+    period = run.get_json("/v1/coverage", to=end_seconds, **{"from": "1d"})
+    assert period["pre_deployment_epoch_count"] > 0.99 * period["epoch_count"]
+    assert period["min_coverage"] == 0
+    start_seconds = (period["first_epoch"] + period["pre_deployment_epoch_count"]) * EPOCH_SECONDS
+    deployed = run.get_json("/v1/coverage", to=end_seconds, **{"from": start_seconds})
+    assert deployed["series"][0]["reported_epoch_count"] == 1
+    assert period["measured_flow_coverage"] == deployed["measured_flow_coverage"] > 0
+    query = run_flowstitch("query", "--from=1d", "--limit=1", "--config", run.config_path)
+    assert "precede the deployment" in query.stderr
+
+
 def test_commands_lead_with_the_measured_figures(run):
     read_merged_report(run, 2)
     options = ["--epoch", run.first_epoch + 2, "--config", run.config_path]

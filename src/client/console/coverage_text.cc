@@ -113,11 +113,24 @@ std::string format_paths(const Json& paths) {
   return paths.empty() ? "" : "\n" + format_text_table("><<", rows);
 }
 
+// Why some epochs of `period` have no report.
+std::string format_unreported_causes(const Json& period) {
+  std::string text;
+  if (const uint64_t count = period.value("pre_deployment_epoch_count", uint64_t{0}); count > 0) {
+    text += fmt::format("; {} precede the deployment", count);
+  }
+  if (const uint64_t count = period.value("pending_epoch_count", uint64_t{0}); count > 0) {
+    text += fmt::format("; {} are still being computed", count);
+  }
+  return text;
+}
+
 std::string format_period_heading(const Json& period) {
-  return fmt::format("Period        {} to {}, {} of {} epochs reported\n{}",
+  return fmt::format("Period        {} to {}, {} of {} epochs reported{}\n{}",
                      format_time(period.at("start_us")), format_time(period.at("end_us")),
                      get_count_text(period, "reported_epoch_count"),
-                     get_count_text(period, "epoch_count"), format_totals(period));
+                     get_count_text(period, "epoch_count"), format_unreported_causes(period),
+                     format_totals(period));
 }
 
 std::string format_gap_line(const Json& gap) {
@@ -181,7 +194,8 @@ std::string format_query_summary(const std::string& summary_json) {
   const uint64_t unreported_count = coverage.at("epoch_count").get<uint64_t>() -
                                     coverage.at("reported_epoch_count").get<uint64_t>();
   if (unreported_count > 0) {
-    text += fmt::format("Gap: {} epoch(s) have no report\n", unreported_count);
+    text += fmt::format("Gap: {} epoch(s) have no report{}\n", unreported_count,
+                        format_unreported_causes(coverage));
   }
   const Json& gaps = coverage.at("gaps");
   const size_t listed_count = std::min(gaps.size(), kMaxListedGapCount);

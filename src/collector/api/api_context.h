@@ -22,6 +22,10 @@ struct ApiContext {
   // Sends `request` to a replica of `shard` and passes the response body to `sink`. Fails over to
   // another replica until the first byte has been passed. Throws as ApiRoute::handle does.
   std::function<void(uint16_t shard, const ApiRequest& request, const ByteSink& sink)> call_shard;
+  // Returns the first non-empty response body that another replica of this shard gives to a GET
+  // within a short timeout, or else an empty string.
+  std::function<std::string(const ApiRequest& request)> fetch_from_peer_replica =
+      [](const ApiRequest&) { return std::string(); };
 
   uint16_t get_local_shard() const { return collector_index / kReplicaCount; }
 

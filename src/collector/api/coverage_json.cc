@@ -129,13 +129,13 @@ Json describe_summary(const Deployment& deployment, const pb::CoverageSummary& s
 Json describe_period_totals(const Timing& timing, const EpochRange& range,
                             const CoveragePeriod& period) {
   const uint64_t epoch_count = range.get_epoch_count();
-  const std::span<const EpochFigures> epochs = period.find_epochs(range);
-  const CoverageTotals totals = sum_figures(epochs, epoch_count);
+  const CoverageTotals totals = period.sum_range(range);
   Json result = {{"start_us", timing.get_start_us(range.first)},
                  {"end_us", timing.get_start_us(range.first + epoch_count)},
                  {"first_epoch", range.first},
                  {"epoch_count", epoch_count},
-                 {"reported_epoch_count", epochs.size()},
+                 {"reported_epoch_count", period.find_epochs(range).size()},
+                 {"pre_deployment_epoch_count", period.count_pre_deployment_epochs(range)},
                  {"worst_epoch", describe_optional(totals.worst_epoch)},
                  {"is_final", period.is_final(range)}};
   add_figures(totals, result);
@@ -145,6 +145,7 @@ Json describe_period_totals(const Timing& timing, const EpochRange& range,
 Json describe_period(const Deployment& deployment, const EpochRange& range,
                      const CoveragePeriod& period) {
   Json result = describe_period_totals(deployment.timing, range, period);
+  result["pending_epoch_count"] = period.get_pending_epoch_count();
   std::vector<PeriodGap> gaps = period.rank_gaps();
   result["gap_count"] = gaps.size();
   gaps.resize(std::min(gaps.size(), kMaxPeriodGapCount));

@@ -65,24 +65,12 @@ uint64_t count_cluster_bytes(const ApiContext& context, MergeService& merge_serv
   return byte_count;
 }
 
-pb::CoverageSummaryList PeerSummaryClient::fetch_summaries(const EpochRange& range) {
+pb::CoverageSummaryList fetch_peer_summaries(const ApiContext& context, const EpochRange& range,
+                                             SummaryUnit unit) {
   ApiRequest request{.path = kSummariesPath};
   set_epoch_range(request, range);
-  const size_t first_replica = preferred_replica_;
-  for (size_t offset = 0; offset < kReplicaCount; ++offset) {
-    const size_t replica = (first_replica + offset) % kReplicaCount;
-    const size_t peer_index = collector_index_ - collector_index_ % kReplicaCount + replica;
-    if (peer_index == collector_index_) continue;
-    try {
-      auto list = parse_proto<pb::CoverageSummaryList>(fetch_from_replica_(peer_index, request));
-      if (list.summaries().empty()) continue;
-      preferred_replica_ = replica;
-      return list;
-    } catch (const Error&) {
-      continue;  // The replica is down, or its release lacks the route.
-    }
-  }
-  return {};
+  if (unit == SummaryUnit::kBlock) request.parameters.emplace("blocks", "true");
+  return parse_proto<pb::CoverageSummaryList>(context.fetch_from_peer_replica(request));
 }
 
 ApiRoutes make_coverage_peer_routes(const ApiContext& context, MergeService& merge_service,
@@ -94,7 +82,8 @@ ApiRoutes make_coverage_peer_routes(const ApiContext& context, MergeService& mer
   };
   const auto serve_summaries = [&](const ApiRequest& request) {
     const EpochRange range = parse_peer_range(context, request, kMaxFetchedSummaryCount);
-    return ApiResponse{.body = periods.list_cached_summaries(range).SerializeAsString(),
+    const auto unit = request.get_flag("blocks") ? SummaryUnit::kBlock : SummaryUnit::kEpoch;
+    return ApiResponse{.body = periods.list_cached_summaries(range, unit).SerializeAsString(),
                        .content_type = kProtobufType};
   };
   return {{"GET", kMergedBytesPath, "For other collectors: this shard's merged bytes in one epoch",
@@ -102,7 +91,8 @@ ApiRoutes make_coverage_peer_routes(const ApiContext& context, MergeService& mer
           {"GET",
            kSummariesPath,
            "For other collectors: this replica's cached coverage summaries",
-           add_time_range_parameters(),
+           add_time_range_parameters(
+               {{"blocks", "Return the sums of blocks of 64 epochs instead", "boolean"}}),
            serve_summaries,
            "A CoverageSummaryList message",
            {kProtobufType}}};

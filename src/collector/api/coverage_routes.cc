@@ -176,7 +176,7 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
   const Epoch first = find_first_retained_epoch(skip_expiring_epochs(context_, range.first));
   const CoveragePeriod period = periods_.read_period({first, range.last}, {kQueryMergeWait});
-  const CoverageTotals totals = sum_figures(period.get_epochs(), range.get_epoch_count());
+  const CoverageTotals totals = period.sum_range(range);
   PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),
                           .expected_coverage = totals.expected_coverage,
                           .json = format_json(describe_period(context_.deployment, range, period)),

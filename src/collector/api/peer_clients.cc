@@ -11,9 +11,10 @@ constexpr int64_t kReplicaTimeoutUs = kSecondUs;
 
 }  // namespace
 
-PeerClients::PeerClients(const Deployment& deployment, std::string token,
+PeerClients::PeerClients(const Deployment& deployment, uint16_t collector_index, std::string token,
                          std::function<bool()> is_partitioned)
     : deployment_(deployment),
+      collector_index_(collector_index),
       token_(std::move(token)),
       is_partitioned_(std::move(is_partitioned)) {
   for (size_t shard = 0; shard < deployment.get_shard_count(); ++shard) {
@@ -43,6 +44,24 @@ std::string PeerClients::fetch_from_replica(uint16_t collector_index,
       {.path = request.path, .parameters = {request.parameters.begin(), request.parameters.end()}});
   if (response.status != kHttpOk) throw Error("{}", parse_error_body(response.body));
   return std::move(response.body);
+}
+
+std::string PeerClients::fetch_from_peer_replica(const ApiRequest& request) const {
+  const size_t first_replica = preferred_replica_;
+  for (size_t offset = 0; offset < kReplicaCount; ++offset) {
+    const size_t replica = (first_replica + offset) % kReplicaCount;
+    const size_t peer_index = collector_index_ - collector_index_ % kReplicaCount + replica;
+    if (peer_index == collector_index_) continue;
+    try {
+      std::string body = fetch_from_replica(peer_index, request);
+      if (body.empty()) continue;
+      preferred_replica_ = replica;
+      return body;
+    } catch (const Error&) {
+      continue;  // The replica is down, or its release lacks the route.
+    }
+  }
+  return {};
 }
 
 void PeerClients::check_partition() const {

@@ -5,6 +5,7 @@
 
 #include "common/base/error.h"
 #include "common/base/log.h"
+#include "common/base/parallel.h"
 #include "common/base/sleep.h"
 #include "common/protocol/retention.h"
 
@@ -66,6 +67,15 @@ void check_shard_existed(const ApiContext& context, Epoch first) {
       shard_epoch);
 }
 
+// Calls `find_epoch` for all shards at once, and returns the greatest result or 0.
+Epoch find_latest_shard_epoch(const ApiContext& context,
+                              const std::function<Epoch(uint16_t shard)>& find_epoch) {
+  std::vector<Epoch> epochs(context.deployment.get_shard_count());
+  run_tasks(epochs.size(), {epochs.size()},
+            [&](size_t shard, size_t /*thread_index*/) { epochs[shard] = find_epoch(shard); });
+  return epochs.empty() ? 0 : std::ranges::max(epochs);
+}
+
 }  // namespace
 
 ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes) {
@@ -87,30 +97,32 @@ ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
   check_shard_existed(context, first);
   const Epoch first_protected = get_first_protected_epoch(context);
-  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
+  if (first >= first_protected) return first;
+  const Epoch boundary = find_latest_shard_epoch(context, [&](uint16_t shard) -> Epoch {
     const Epoch first_needed = std::max(first, get_first_shard_epoch(context, shard));
-    if (shard == context.get_local_shard() || first_needed >= first_protected) continue;
+    if (shard == context.get_local_shard() || first_needed >= first_protected) return 0;
     const Epoch first_held =
         find_first_held_epoch(context, shard, {first_needed, first_protected - 1});
-    if (first_held > first_needed) first = first_held;
-  }
-  return first;
+    return first_held > first_needed ? first_held : 0;
+  });
+  return std::max(first, boundary);
 }
 
 Epoch skip_expiring_epochs(const ApiContext& context, Epoch first) {
   check_shard_existed(context, first);
   const Epoch first_protected = get_first_protected_epoch(context);
-  Epoch boundary = 0;  // The latest first served epoch of a shard that has withdrawn any.
-  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
+  if (first >= first_protected) return first;
+  // The latest first served epoch of a shard that has withdrawn any.
+  const Epoch boundary = find_latest_shard_epoch(context, [&](uint16_t shard) -> Epoch {
     const Epoch first_needed =
         std::max({first, kFirstTimedEpoch, get_first_shard_epoch(context, shard)});
-    if (first_needed >= first_protected) continue;
+    if (first_needed >= first_protected) return 0;
     const Epoch first_served =
         shard == context.get_local_shard()
             ? context.store.get_first_served_epoch()
             : get_first_continuous_epoch(fetch_replica_description(context, shard));
-    if (first_served > first_needed) boundary = std::max(boundary, first_served);
-  }
+    return first_served > first_needed ? first_served : 0;
+  });
   if (boundary == 0 || boundary >= first_protected) return first;
   const Epoch expiring_count = (first_protected - boundary) * kExpiringEpochPercent / 100;
   const Epoch min_count = context.deployment.timing.get_epoch(kMinQueryDurationUs - 1) + 2;

@@ -80,7 +80,8 @@ EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
   }
 }
 
-CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count) {
+CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count,
+                           uint64_t pre_deployment_count) {
   CoverageTotals totals;
   if (epochs.empty()) return totals;
   if (epochs.size() == epoch_count) {
@@ -96,7 +97,7 @@ CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_
     totals.expected_coverage += epoch.expected_coverage;
   }
   totals.expected_coverage /= static_cast<double>(epoch_count);
-  totals.flow_coverage = sum_flow_coverage(epochs, epoch_count);
+  totals.flow_coverage = sum_flow_coverage(epochs, epoch_count - pre_deployment_count);
   totals.worst_epoch = std::ranges::min_element(epochs, {}, [](const EpochFigures& epoch) {
                          return std::pair(estimate_held_share(epoch), epoch.expected_coverage);
                        })->epoch;
@@ -111,6 +112,24 @@ void CoveragePeriod::add_summary(const pb::CoverageSummary& summary) {
 void CoveragePeriod::add_period(const CoveragePeriod& period) {
   epochs_.insert(epochs_.end(), period.epochs_.begin(), period.epochs_.end());
   for (const auto& [key, gap] : period.gaps_) add_gap(gap.total, gap.epoch_count);
+  pending_epoch_count_ += period.pending_epoch_count_;
+}
+
+void CoveragePeriod::add_block(const pb::CoverageBlock& block) {
+  for (const pb::CoverageSummary& summary : block.summaries()) add_summary(summary);
+  for (int index = 0; index < block.gaps_size(); ++index) {
+    add_gap(block.gaps(index), block.gap_epoch_counts(index));
+  }
+}
+
+uint64_t CoveragePeriod::count_pre_deployment_epochs(const EpochRange& range) const {
+  return std::min(std::max(first_deployment_epoch_, range.first) - range.first,
+                  range.get_epoch_count());
+}
+
+CoverageTotals CoveragePeriod::sum_range(const EpochRange& range) const {
+  return sum_figures(find_epochs(range), range.get_epoch_count(),
+                     count_pre_deployment_epochs(range));
 }
 
 std::span<const EpochFigures> CoveragePeriod::find_epochs(const EpochRange& range) const {

@@ -45,8 +45,10 @@ struct CoverageTotals {
   double get_min_coverage() const { return std::min(min_listed_coverage, unlisted_path_coverage); }
 };
 
-// `epochs` are the reported ones among `epoch_count` consecutive epochs, ascending.
-CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count);
+// `epochs` are the reported ones among `epoch_count` consecutive epochs, ascending. The first
+// `pre_deployment_count` of all lower the bounds, but not the measured flow coverage.
+CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count,
+                           uint64_t pre_deployment_count = 0);
 
 struct PeriodGap {
   pb::Gap total;  // Its path_count is the greatest of any epoch, and the other fields are sums.
@@ -56,14 +58,22 @@ struct PeriodGap {
 // The reported epochs of a period, ascending, and the sums of their gaps.
 class CoveragePeriod {
  public:
-  // Both append later epochs.
+  // These append later epochs.
   void add_summary(const pb::CoverageSummary& summary);
   void add_period(const CoveragePeriod& period);
+  void add_block(const pb::CoverageBlock& block);
+  // The oldest epoch that the deployment ever stored, if retention has not deleted it.
+  void set_first_deployment_epoch(Epoch epoch) { first_deployment_epoch_ = epoch; }
+  // Counts a stored epoch that is omitted because its report has not been computed yet.
+  void add_pending_epoch() { ++pending_epoch_count_; }
   // No input is awaited for earlier epochs.
   void set_first_awaited_epoch(Epoch epoch) { first_awaited_epoch_ = epoch; }
 
   std::span<const EpochFigures> get_epochs() const { return epochs_; }
   std::span<const EpochFigures> find_epochs(const EpochRange& range) const;
+  uint64_t count_pre_deployment_epochs(const EpochRange& range) const;
+  uint64_t get_pending_epoch_count() const { return pending_epoch_count_; }
+  CoverageTotals sum_range(const EpochRange& range) const;
   // Whether no input is awaited for any epoch of `range`, reported or not.
   bool is_final(const EpochRange& range) const;
   // By descending expected loss.
@@ -75,6 +85,8 @@ class CoveragePeriod {
   std::vector<EpochFigures> epochs_;
   std::map<std::tuple<uint32_t, pb::Gap::Reason, uint32_t>, PeriodGap> gaps_;
   Epoch first_awaited_epoch_ = 0;
+  Epoch first_deployment_epoch_ = 0;
+  uint64_t pending_epoch_count_ = 0;
 };
 
 }  // namespace flowstitch::collector

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <atomic>
 #include <chrono>
 #include <utility>
 
@@ -16,10 +17,14 @@ using Deadline = std::chrono::steady_clock::time_point;
 constexpr Epoch kBlockEpochCount = 64;
 static_assert(kMaxFetchedSummaryCount % kBlockEpochCount == 0);
 constexpr size_t kReaderThreadCount = 4;
-// Fewer summaries are computed in less time than an unresponsive replica would cost.
+constexpr uint32_t kCoverageBlockFormatVersion = 1;
+// Fewer summaries of recent epochs are computed, because an unresponsive replica would delay them.
 constexpr ptrdiff_t kMinFetchedSummaryCount = 4;
 // The time that one call spends on summaries that it can do without.
 constexpr std::chrono::milliseconds kOptionalWorkDuration{500};
+// The time, summed over its threads, for which a request for a long period computes old reports.
+constexpr int64_t kLongPeriodReportBudgetUs = 2 * kSecondUs;
+constexpr int64_t kUnlimitedBudgetUs = INT64_MAX / 2;  // A backward clock step adds to a budget.
 
 // The aligned range of `length` epochs that contains `epoch`.
 EpochRange get_aligned_range(Epoch epoch, Epoch length = kBlockEpochCount) {
@@ -37,36 +42,77 @@ std::vector<std::span<const EpochDigest>> split_epochs(std::span<const EpochDige
   return parts;
 }
 
+pb::CoverageBlock encode_block(uint64_t digest, std::span<const CoverageSummaryPointer> summaries,
+                               const CoveragePeriod& period) {
+  pb::CoverageBlock block;
+  block.set_format_version(kCoverageBlockFormatVersion);
+  block.set_digest(digest);
+  for (const CoverageSummaryPointer& summary : summaries) {
+    (*block.add_summaries() = *summary).clear_gaps();
+  }
+  for (const auto& [total, epoch_count] : period.rank_gaps()) {
+    *block.add_gaps() = total;
+    block.add_gap_epoch_counts(epoch_count);
+  }
+  return block;
+}
+
 }  // namespace
 
 // Sums blocks within a range of at most kMaxFetchedSummaryCount epochs. Not thread-safe.
 class PeriodService::Reader {
  public:
   Reader(PeriodService& service, const EpochRange& range, const MergeWait& wait,
-         Deadline optional_work_deadline)
+         Deadline optional_work_deadline, std::atomic<int64_t>& report_budget_us)
       : service_(service),
         range_(range),
         wait_(wait),
-        optional_work_deadline_(optional_work_deadline) {}
+        first_awaited_epoch_(service.summaries_.get_first_awaited_epoch()),
+        optional_work_deadline_(optional_work_deadline),
+        report_budget_us_(report_budget_us) {}
 
-  // `epochs` are those of one block. If `is_optional`, returns nullptr instead of computing a
-  // report after the deadline.
-  std::shared_ptr<const Block> read_block(Digests epochs, bool is_optional) {
-    const auto block = std::make_shared<Block>(Block{service_.compute_block_digest(epochs)});
-    const std::vector<CoverageSummaryPointer> known = find_summaries(epochs);
-    bool is_settled = true;
-    for (size_t index = 0; index < epochs.size(); ++index) {
-      if (is_optional && !has_current_rules(known[index]) && !has_time()) return nullptr;
-      const CoverageSummaryPointer summary = complete_summary(epochs[index].epoch, known[index]);
-      is_settled = is_settled && has_current_rules(summary) && !awaits_merged_bytes(*summary);
-      if (summary) block->period.add_summary(*summary);
-    }
+  // `epochs` are those of one block, or of its part within the range.
+  BlockPointer read_block(Digests epochs) {
+    if (BlockPointer block = service_.find_block(epochs)) return block;
     const EpochRange block_range = get_aligned_range(epochs[0].epoch);
-    if (is_settled && range_.first <= block_range.first && block_range.last <= range_.last) {
-      const std::lock_guard lock(service_.mutex_);
-      service_.blocks_[block_range.first] = block;
+    const bool is_whole = range_.first <= block_range.first && block_range.last <= range_.last;
+    std::vector<CoverageSummaryPointer> summaries = find_local_summaries(epochs);
+    if (is_whole && is_worth_fetching(epochs, summaries)) {
+      if (BlockPointer block = find_peer_block(epochs)) return block;
     }
+    add_peer_summaries(epochs, summaries);
+    const auto block = std::make_shared<Block>(Block{service_.compute_block_digest(epochs)});
+    for (size_t index = 0; index < epochs.size(); ++index) {
+      const Epoch epoch = epochs[index].epoch;
+      if (!summaries[index] && epoch < first_awaited_epoch_ && report_budget_us_ <= 0) {
+        block->period.add_pending_epoch();
+        continue;
+      }
+      summaries[index] = complete_summary(epoch, summaries[index]);
+      if (summaries[index]) block->period.add_summary(*summaries[index]);
+    }
+    if (is_whole && are_settled(summaries)) service_.keep_block(epochs, block);
     return block;
+  }
+
+  // Sums the block from summaries, so that this replica has those too. Returns false instead of
+  // computing a report after the deadline.
+  bool prepare_block(Digests epochs) {
+    const auto block = std::make_shared<Block>(Block{service_.compute_block_digest(epochs), true});
+    std::vector<CoverageSummaryPointer> summaries = find_local_summaries(epochs);
+    add_peer_summaries(epochs, summaries);
+    for (size_t index = 0; index < epochs.size(); ++index) {
+      if (!has_current_rules(summaries[index]) && !has_time()) return false;
+      summaries[index] = complete_summary(epochs[index].epoch, summaries[index]);
+    }
+    if (!are_settled(summaries)) return true;
+    for (const CoverageSummaryPointer& summary : summaries) block->period.add_summary(*summary);
+    service_.keep_block(epochs, block);
+    if (range_.last < first_awaited_epoch_) {
+      service_.summaries_.get_cache().save_block(
+          epochs.back().epoch, encode_block(block->digest, summaries, block->period));
+    }
+    return true;
   }
 
  private:
@@ -76,38 +122,62 @@ class PeriodService::Reader {
     return summary && service_.reports_.has_current_rules(*summary);
   }
 
+  bool are_settled(std::span<const CoverageSummaryPointer> summaries) const {
+    return std::ranges::all_of(summaries, [&](const CoverageSummaryPointer& summary) {
+      return has_current_rules(summary) && !awaits_merged_bytes(*summary);
+    });
+  }
+
   // For each epoch, a summary of exactly its objects, or nullptr.
-  std::vector<CoverageSummaryPointer> find_summaries(Digests epochs) {
-    SummaryCache& cache = service_.summaries_.get_cache();
+  std::vector<CoverageSummaryPointer> find_local_summaries(Digests epochs) {
     std::vector<CoverageSummaryPointer> summaries;
     for (const auto& [epoch, digest] : epochs) {
-      const CoverageSummaryPointer summary = cache.find_summary(epoch);
+      const CoverageSummaryPointer summary = service_.summaries_.get_cache().find_summary(epoch);
       summaries.push_back(summary && summary->snapshot_digest() == digest ? summary : nullptr);
-    }
-    if (std::ranges::count(summaries, CoverageSummaryPointer()) >= kMinFetchedSummaryCount) {
-      fetch_summaries();
-    }
-    for (size_t index = 0; index < epochs.size(); ++index) {
-      const CoverageSummaryPointer& fetched = peer_summaries_[epochs[index].epoch];
-      if (!summaries[index] && fetched && fetched->snapshot_digest() == epochs[index].digest) {
-        cache.add_summary(summaries[index] = fetched);
-      }
     }
     return summaries;
   }
 
-  void fetch_summaries() {
-    if (std::exchange(has_fetched_, true)) return;
+  bool is_worth_fetching(Digests epochs, std::span<const CoverageSummaryPointer> summaries) const {
+    return std::ranges::count(summaries, CoverageSummaryPointer()) >=
+           (epochs.back().epoch < first_awaited_epoch_ ? 1 : kMinFetchedSummaryCount);
+  }
+
+  pb::CoverageSummaryList fetch_list(const EpochRange& range, SummaryUnit unit) {
     const auto start_time = std::chrono::steady_clock::now();
-    pb::CoverageSummaryList list = service_.fetch_peer_summaries_(range_);
+    pb::CoverageSummaryList list = service_.fetch_peer_summaries_(range, unit);
     // Otherwise a replica that times out would leave no time to compute anything.
-    if (list.summaries().empty()) {
+    if (list.summaries().empty() && list.blocks().empty()) {
       optional_work_deadline_ += std::chrono::steady_clock::now() - start_time;
     }
+    return list;
+  }
+
+  BlockPointer find_peer_block(Digests epochs) {
+    if (!peer_blocks_) peer_blocks_ = fetch_list(range_, SummaryUnit::kBlock);
+    for (const pb::CoverageBlock& message : peer_blocks_->blocks()) {
+      if (BlockPointer block = service_.adopt_block(epochs, message, /*is_prepared=*/false)) {
+        return block;
+      }
+    }
+    return nullptr;
+  }
+
+  void add_peer_summaries(Digests epochs, std::vector<CoverageSummaryPointer>& summaries) {
+    if (!may_peers_have_summaries_ || !is_worth_fetching(epochs, summaries)) return;
+    pb::CoverageSummaryList list =
+        fetch_list({epochs.front().epoch, epochs.back().epoch}, SummaryUnit::kEpoch);
+    may_peers_have_summaries_ = !list.summaries().empty();
     for (pb::CoverageSummary& summary : *list.mutable_summaries()) {
-      if (summary.format_version() > kCoverageSummaryFormatVersion) continue;
-      CoverageSummaryPointer& entry = peer_summaries_[summary.epoch()];
-      entry = std::make_shared<pb::CoverageSummary>(std::move(summary));
+      const auto index = static_cast<size_t>(
+          std::ranges::find(epochs, summary.epoch(), &EpochDigest::epoch) - epochs.begin());
+      if (index == epochs.size() || summaries[index] ||
+          summary.snapshot_digest() != epochs[index].digest ||
+          summary.format_version() > kCoverageSummaryFormatVersion) {
+        continue;
+      }
+      summaries[index] = std::make_shared<pb::CoverageSummary>(std::move(summary));
+      service_.summaries_.get_cache().add_summary(summaries[index]);
     }
   }
 
@@ -115,15 +185,22 @@ class PeriodService::Reader {
   // is time to replace it.
   CoverageSummaryPointer complete_summary(Epoch epoch, const CoverageSummaryPointer& known) {
     if (has_current_rules(known)) return service_.summaries_.update_merged_bytes(known, wait_);
-    return known && !has_time() ? known : service_.summaries_.get_summary(epoch, wait_);
+    if (known && !has_time()) return known;
+    const int64_t start_us = service_.reports_.get_time_us();
+    CoverageSummaryPointer summary = service_.summaries_.get_summary(epoch, wait_);
+    if (epoch < first_awaited_epoch_)
+      report_budget_us_ -= service_.reports_.get_time_us() - start_us;
+    return summary;
   }
 
   PeriodService& service_;
   const EpochRange range_;
   const MergeWait wait_;
+  const Epoch first_awaited_epoch_;
   Deadline optional_work_deadline_;
-  bool has_fetched_ = false;
-  std::map<Epoch, CoverageSummaryPointer> peer_summaries_;
+  std::atomic<int64_t>& report_budget_us_;
+  std::optional<pb::CoverageSummaryList> peer_blocks_;
+  bool may_peers_have_summaries_ = true;
 };
 
 PeriodService::PeriodService(ReportService& reports, SummaryService& summaries, ObjectStore& store,
@@ -139,6 +216,14 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
   range.last = std::min(range.last, reports_.get_open_epoch() - 1);
   if (range.get_epoch_count() == 0) return period;
   const std::vector<EpochDigest> digests = store_.read_quorum_digests(range.first, range.last);
+  if (!digests.empty()) {
+    const auto earlier = store_.list_local_epochs(kFirstTimedEpoch, digests[0].epoch - 1);
+    if (store_.get_first_served_epoch() == kFirstTimedEpoch) {
+      period.set_first_deployment_epoch((earlier.empty() ? digests : earlier)[0].epoch);
+    }
+  }
+  std::atomic<int64_t> report_budget_us =
+      digests.size() > kMaxFetchedSummaryCount ? kLongPeriodReportBudgetUs : kUnlimitedBudgetUs;
   const std::vector<Digests> parts = split_epochs(digests, kMaxFetchedSummaryCount);
   std::vector<CoveragePeriod> part_periods(parts.size());
   const Deadline deadline = std::chrono::steady_clock::now() + kOptionalWorkDuration;
@@ -146,20 +231,27 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
     const EpochRange aligned = get_aligned_range(parts[index][0].epoch, kMaxFetchedSummaryCount);
     const EpochRange part_range{std::max(range.first, aligned.first),
                                 std::min(range.last, aligned.last)};
-    Reader reader(*this, part_range, wait, deadline);
+    Reader reader(*this, part_range, wait, deadline, report_budget_us);
     for (const Digests epochs : split_epochs(parts[index], kBlockEpochCount)) {
-      std::shared_ptr<const Block> block = find_block(epochs);
-      if (!block) block = reader.read_block(epochs, /*is_optional=*/false);
-      part_periods[index].add_period(block->period);
+      part_periods[index].add_period(reader.read_block(epochs)->period);
     }
   });
   for (const CoveragePeriod& part : part_periods) period.add_period(part);
   return period;
 }
 
-pb::CoverageSummaryList PeriodService::list_cached_summaries(const EpochRange& range) {
+pb::CoverageSummaryList PeriodService::list_cached_summaries(const EpochRange& range,
+                                                             SummaryUnit unit) {
   pb::CoverageSummaryList list;
-  for (const auto& [epoch, digest] : store_.list_local_epochs(range.first, range.last)) {
+  const std::vector<EpochDigest> digests = store_.list_local_epochs(range.first, range.last);
+  if (unit == SummaryUnit::kBlock) {
+    for (const Digests epochs : split_epochs(digests, kBlockEpochCount)) {
+      pb::CoverageBlock block = summaries_.get_cache().read_block(epochs.back().epoch);
+      if (!block.summaries().empty()) *list.add_blocks() = std::move(block);
+    }
+    return list;
+  }
+  for (const auto& [epoch, digest] : digests) {
     if (const CoverageSummaryPointer summary = summaries_.get_cache().find_summary(epoch)) {
       *list.add_summaries() = *summary;
     }
@@ -171,18 +263,24 @@ void PeriodService::prepare_blocks() {
   const std::vector<EpochDigest> digests =
       store_.list_local_epochs(kFirstTimedEpoch, summaries_.get_first_awaited_epoch() - 1);
   if (digests.empty()) return;
+  summaries_.get_cache().evict_summaries_before(digests[0].epoch);
   {
     const std::lock_guard lock(mutex_);
     blocks_.erase(blocks_.begin(), blocks_.lower_bound(get_aligned_range(digests[0].epoch).first));
   }
   const std::vector<Digests> blocks = split_epochs(digests, kBlockEpochCount);
   const MergeWait wait{kOptionalWorkDuration};
+  std::atomic<int64_t> report_budget_us = kUnlimitedBudgetUs;
   for (auto epochs = blocks.rbegin(); epochs != blocks.rend(); ++epochs) {
     const EpochRange range = get_aligned_range(epochs->front().epoch);
-    if (range.first > next_prepared_epoch_ || find_block(*epochs)) continue;
-    if (std::chrono::steady_clock::now() > wait.deadline) return;
+    if (range.first > next_prepared_epoch_) continue;
+    if (const BlockPointer block = find_block(*epochs); block && block->is_prepared) continue;
+    if (std::chrono::steady_clock::now() > wait.deadline ||
+        summaries_.get_cache().has_save_backlog()) {
+      return;
+    }
     next_prepared_epoch_ = range.first - 1;  // A block that fails must not hold up the others.
-    if (!Reader(*this, range, wait, wait.deadline).read_block(*epochs, /*is_optional=*/true)) {
+    if (!Reader(*this, range, wait, wait.deadline, report_budget_us).prepare_block(*epochs)) {
       next_prepared_epoch_ = range.first;
       return;
     }
@@ -197,11 +295,36 @@ uint64_t PeriodService::compute_block_digest(Digests epochs) const {
                               previous.empty() ? 0 : previous[0].digest);
 }
 
-std::shared_ptr<const PeriodService::Block> PeriodService::find_block(Digests epochs) {
+PeriodService::BlockPointer PeriodService::find_block(Digests epochs) {
   const uint64_t digest = compute_block_digest(epochs);
+  {
+    const std::lock_guard lock(mutex_);
+    const auto entry = blocks_.find(get_aligned_range(epochs[0].epoch).first);
+    if (entry != blocks_.end() && entry->second->digest == digest) return entry->second;
+  }
+  return adopt_block(epochs, summaries_.get_cache().read_block(epochs.back().epoch),
+                     /*is_prepared=*/true);
+}
+
+PeriodService::BlockPointer PeriodService::adopt_block(Digests epochs,
+                                                       const pb::CoverageBlock& message,
+                                                       bool is_prepared) {
+  const bool is_current =
+      message.format_version() == kCoverageBlockFormatVersion &&
+      message.digest() == compute_block_digest(epochs) &&
+      message.gaps_size() == message.gap_epoch_counts_size() &&
+      std::all_of(message.summaries().begin(), message.summaries().end(),
+                  [&](const auto& summary) { return reports_.has_current_rules(summary); });
+  if (!is_current) return nullptr;
+  const auto block = std::make_shared<Block>(Block{message.digest(), is_prepared});
+  block->period.add_block(message);
+  keep_block(epochs, block);
+  return block;
+}
+
+void PeriodService::keep_block(Digests epochs, const BlockPointer& block) {
   const std::lock_guard lock(mutex_);
-  const auto entry = blocks_.find(get_aligned_range(epochs[0].epoch).first);
-  return entry != blocks_.end() && entry->second->digest == digest ? entry->second : nullptr;
+  blocks_[get_aligned_range(epochs[0].epoch).first] = block;
 }
 
 }  // namespace flowstitch::collector

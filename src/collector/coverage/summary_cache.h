@@ -26,12 +26,23 @@ class SummaryCache {
   // Does not wait for the disk.
   void add_summary(const CoverageSummaryPointer& summary);
 
+  // Frees the memory of the summaries that retention has deleted.
+  void evict_summaries_before(Epoch epoch);
+
   // Writes a limited number of the unsaved summaries, newest first. Logs failures.
   void save_summaries();
+  // Whether the next call of save_summaries reaches its limit.
+  bool has_save_backlog();
+
+  // A block's file lies in the directory of its last epoch. A missing or corrupt file gives an
+  // empty block, and a failed write is logged.
+  pb::CoverageBlock read_block(Epoch last_epoch) const;
+  void save_block(Epoch last_epoch, const pb::CoverageBlock& block) const;
 
  private:
   // The caller holds mutex_.
   void insert_summary(const CoverageSummaryPointer& summary);
+  void evict_oldest_summary();
 
   ObjectStore& store_;
   std::mutex mutex_;

@@ -16,6 +16,7 @@ namespace {
 constexpr size_t kMaxMergeThreadCount = 8;
 constexpr int kMergeNiceIncrement = 8;
 constexpr size_t kEpochsPerRead = 64;
+constexpr const char* kOverlayFileSuffix = "/merge.overlay";
 // Each thread frees its buffers into another arena, so free memory would grow without a limit.
 constexpr size_t kMaxFreeHeapBytes = size_t{768} << 20;
 
@@ -91,7 +92,11 @@ void MergeService::prepare_epoch(Epoch epoch) {
 }
 
 std::string MergeService::get_overlay_path(Epoch epoch) {
-  return store_.get_cache_directory(epoch) + "/merge.overlay";
+  return store_.get_cache_directory(epoch) + kOverlayFileSuffix;
+}
+
+bool MergeService::has_overlay_file(Epoch epoch) {
+  return access((store_.get_cache_path(epoch) + kOverlayFileSuffix).c_str(), R_OK) == 0;
 }
 
 MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay) {

@@ -49,7 +49,7 @@ class CollectorApi : public StateMachine {
                ObjectStore& store, const std::function<ReplicaHealth()>& get_replica_health)
       : self_{Role::kCollector, index},
         token_(load_api_token(deployment.get_node_directory(self_))),
-        peers_(deployment, token_, std::bind_front(&NodeRuntime::is_partitioned, &runtime)),
+        peers_(deployment, index, token_, std::bind_front(&NodeRuntime::is_partitioned, &runtime)),
         history_builder_(deployment.timing, load_initial_topology(deployment),
                          list_edge_flags(deployment)),
         context_{deployment,
@@ -57,7 +57,8 @@ class CollectorApi : public StateMachine {
                  store,
                  history_builder_,
                  std::bind_front(read_api_time_us, std::cref(runtime), get_replica_health),
-                 std::bind_front(&PeerClients::call_shard, &peers_)},
+                 std::bind_front(&PeerClients::call_shard, &peers_),
+                 std::bind_front(&PeerClients::fetch_from_peer_replica, &peers_)},
         retention_monitor_(context_),
         reports_(make_coverage_config(deployment, context_.get_local_shard()), store,
                  history_builder_, context_.get_time_us),
@@ -67,9 +68,8 @@ class CollectorApi : public StateMachine {
         summaries_(
             reports_, store,
             std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
-        peer_summaries_(index, std::bind_front(&PeerClients::fetch_from_replica, &peers_)),
         periods_(reports_, summaries_, store,
-                 std::bind_front(&PeerSummaryClient::fetch_summaries, &peer_summaries_)),
+                 std::bind_front(fetch_peer_summaries, std::cref(context_))),
         billing_(context_, coverage_, merge_service_) {
     billing_.start_background_updates();
   }
@@ -118,7 +118,6 @@ class CollectorApi : public StateMachine {
   BackgroundMerger background_merger_;
   std::jthread epoch_cache_updater_;
   SummaryService summaries_;
-  PeerSummaryClient peer_summaries_;
   PeriodService periods_;
   ClusterCoverage coverage_{context_, periods_};
   CoverageRefresher coverage_refresher_{reports_, summaries_, periods_};

@@ -98,8 +98,9 @@ ScanSummary Aggregator::scan_groups(const ApiRequest& request, bool stops_at_ove
     skip_epoch = make_totals_adder(scanner_.get_store(), layout_.get_grouping(), writers);
   }
   ScanSummary summary{scanner_.scan_shards(request, add_rows, make_decoder, skip_epoch)};
-  run_tasks(writers.size(), scanner_.get_limits().threads,
-            [&](size_t index, size_t /*thread_index*/) { writers[index].flush_buffers(); });
+  run_tasks(
+      writers.size(), scanner_.get_limits().threads,
+      [&](size_t index, size_t /*thread_index*/) { GroupWriter::flush_buffers(writers, index); });
   check_overflow();
   summary.has_all_groups = !table.has_overflowed();
   for (const GroupFrameReader& reader : frame_readers) summary.add_summary(reader.get_summary());

@@ -3,6 +3,8 @@
 #include <exception>
 #include <mutex>
 
+#include "collector/query/peer_filters.h"
+
 namespace flowstitch::collector {
 
 ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_service,
@@ -10,7 +12,8 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
                                std::vector<uint16_t> remote_shards)
     : context_(context),
       limits_(std::move(limits)),
-      local_scanner_{context.store, merge_service, limits_.threads},
+      local_scanner_{context.store, merge_service, limits_.threads,
+                     std::bind_front(fetch_absent_epochs, std::cref(context))},
       shard_request_(std::move(request)),
       query_(std::move(query)),
       remote_shards_(std::move(remote_shards)) {

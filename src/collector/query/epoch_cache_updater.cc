@@ -15,6 +15,8 @@ constexpr int kCacheUpdateNiceIncrement = 15;
 constexpr int64_t kCacheUpdatesPerEpoch = 4;
 // So many failures in one update have a common cause, such as a lost quorum or a full disk.
 constexpr int kMaxCacheFailureCount = 8;
+// Otherwise the merges of a replica that is catching up would delay the next filters for hours.
+constexpr int64_t kMaxTotalsUpdateUs = 60 * kSecondUs;
 
 }  // namespace
 
@@ -53,8 +55,14 @@ void EpochCacheUpdater::update_files(const std::stop_token& stop) {
   // All filters come first, because they need no merge.
   for (const auto ensure_file :
        {&EpochCacheUpdater::ensure_filter, &EpochCacheUpdater::ensure_totals}) {
+    const int64_t deadline_us = ensure_file == &EpochCacheUpdater::ensure_totals
+                                    ? read_clock_us(CLOCK_MONOTONIC) + kMaxTotalsUpdateUs
+                                    : INT64_MAX;
     for (const EpochIdentity& identity : due_epochs) {
-      if (stop.stop_requested() || failure_count == kMaxCacheFailureCount) return;
+      if (stop.stop_requested() || failure_count == kMaxCacheFailureCount ||
+          read_clock_us(CLOCK_MONOTONIC) > deadline_us) {
+        return;
+      }
       try {
         (this->*ensure_file)(identity);
         states_[identity.epoch].has_files = ++file_counts[identity.epoch] == 2;

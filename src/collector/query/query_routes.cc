@@ -11,6 +11,7 @@
 #include "collector/query/ingress_resolver.h"
 #include "collector/query/ingress_shares.h"
 #include "collector/query/ordered_result.h"
+#include "collector/query/peer_filters.h"
 #include "collector/query/request/query_parser.h"
 #include "collector/query/request/request_body.h"
 #include "collector/query/result_writer.h"
@@ -22,6 +23,7 @@ namespace {
 
 constexpr size_t kMaxQueryThreadCount = 8;
 constexpr int kQueryNiceIncrement = 10;
+constexpr const char* kSkipUnmergedParameter = "skip_unmerged";
 
 // By ResultFormat.
 constexpr std::array kContentTypes = {"application/x-ndjson", "application/json",
@@ -110,8 +112,18 @@ struct QueryEndpoint {
     writer.write_end();
   }
 
-  ApiResponse handle_query(const ApiRequest& request) const {
+  // The shards merge an epoch at about the same time, so the local one stands for all.
+  void remove_unmerged_end(EpochRange& range) const {
+    const Epoch open_epoch = context.deployment.timing.get_epoch(context.get_time_us());
+    if (range.first == range.last || range.last + 1 != open_epoch) return;
+    const std::vector<EpochStatus> statuses = merge_service.read_statuses(range.last, range.last);
+    if (statuses.empty() || !statuses[0].flow_count) --range.last;
+  }
+
+  ApiResponse handle_query(ApiRequest request) const {
     Query query = parse_query(request, kind, context.deployment, context.get_time_us());
+    if (request.get_flag(kSkipUnmergedParameter)) remove_unmerged_end(query.source.range);
+    request.parameters.erase(kSkipUnmergedParameter);  // The other shards get the resulting range.
     const PeriodCoverage coverage = coverage_provider.get_period_coverage(query.source.range);
     std::vector<uint16_t> remote_shards;
     for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
@@ -166,7 +178,11 @@ void add_endpoint_routes(const QueryEndpoint& endpoint, const std::string& path,
        "boolean"});
   route.parameters.push_back(
       {kAsTableSizeParameter, "Size of the AS table at the end of the body", "integer"});
-  add_route_methods(route, routes);
+  ApiRoute client_route = route;
+  client_route.parameters.push_back({kSkipUnmergedParameter,
+                                     "Omit the last ended epoch instead of waiting for its merge",
+                                     "boolean"});
+  add_route_methods(std::move(client_route), routes);
 
   route.path += kShardPathSuffix;
   route.summary = "One shard's share of " + path + ", for other collectors";
@@ -185,7 +201,7 @@ ApiRoutes make_query_routes(const ApiContext& context, const CoverageProvider& c
                             MergeService& merge_service, const QueryLimits& limits) {
   // With one limiter for both, two collectors that wait for each other's shard would deadlock.
   const QueryLimits shard_limits{limits.threads, limits.group_memory_bytes};
-  ApiRoutes routes = {make_epoch_route(context, merge_service)};
+  ApiRoutes routes = {make_epoch_route(context, merge_service), make_absent_epochs_route(context)};
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kFlows},
                       "/v1/flows", "Search merged flows: one row per flow and epoch", routes);
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kRecords},

@@ -64,7 +64,8 @@ struct LineNetwork {
   ReportService reports{{kTiming, 3}, store, history_builder, get_time_us};
   std::function<uint64_t()> count_merged_bytes = [] { return 0; };
   SummaryService summaries{reports, store, [this](auto&&...) { return count_merged_bytes(); }};
-  PeriodService periods{reports, summaries, store, [](auto) { return pb::CoverageSummaryList(); }};
+  PeriodService periods{reports, summaries, store,
+                        [](auto, auto) { return pb::CoverageSummaryList(); }};
 };
 
 }  // namespace flowstitch::collector

@@ -9,6 +9,10 @@
 namespace flowstitch::collector {
 namespace {
 
+pb::CoverageSummaryList fetch_no_summaries(const EpochRange& /*range*/, SummaryUnit /*unit*/) {
+  return {};
+}
+
 // The services of another process.
 struct RestartedServices {
   RestartedServices(LineNetwork& network, ObjectStore& store, PeerSummaryFunction fetch_summaries)
@@ -89,7 +93,7 @@ TEST_F(PeriodTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
   save_late_manifest(kEpoch - 3, store);
   store.remove_epoch(kSavedRange.first);
 
-  RestartedServices restarted(*this, store, {});
+  RestartedServices restarted(*this, store, fetch_no_summaries);
   const CoveragePeriod period = restarted.periods.read_period(kSavedRange);
   ASSERT_EQ(period.get_epochs().size(), 7);
   for (const EpochFigures& epoch : period.get_epochs()) {
@@ -104,14 +108,75 @@ TEST_F(PeriodTest, AReplacedReplicaCopiesTheSummariesThatMatchItsObjects) {
   MemoryObjectStore restored_store;
   save_epochs_without_manifests(restored_store);
   save_late_manifest(kEpoch - 100, restored_store);
-  int fetch_count = 0;
-  RestartedServices replaced(*this, restored_store, [&](const EpochRange& range) {
+  std::atomic<int> fetch_count = 0;
+  RestartedServices replaced(*this, restored_store, [&](const EpochRange& range, SummaryUnit unit) {
     ++fetch_count;
-    return periods.list_cached_summaries(range);
+    return periods.list_cached_summaries(range, unit);
   });
   EXPECT_EQ(read_record_count(replaced.periods), 5);
   EXPECT_EQ(get_report_count(replaced.reports), 1);
-  EXPECT_EQ(fetch_count, 1);
+  EXPECT_EQ(fetch_count, 4);  // The blocks, which have not been saved, and the summaries of each.
+}
+
+TEST_F(PeriodTest, SavedBlocksReplaceTheSummariesUntilAnEpochChanges) {
+  constexpr EpochRange kBlock{kEpoch - 128, kEpoch - 65};
+  save_epochs_without_manifests(store);
+  periods.read_period(kRange);
+  while (periods.list_cached_summaries(kBlock, SummaryUnit::kBlock).blocks().empty()) {
+    periods.prepare_blocks();
+  }
+  const auto list_gaps = [&](PeriodService& service) {
+    std::vector<std::pair<std::string, uint64_t>> gaps;
+    for (const auto& [total, epoch_count] : service.read_period(kBlock).rank_gaps()) {
+      gaps.emplace_back(total.SerializeAsString(), epoch_count);
+    }
+    return gaps;
+  };
+  // No summary has a file, and the peer offers only its blocks.
+  const auto fetch_blocks = [&](const EpochRange& range, SummaryUnit /*unit*/) {
+    return periods.list_cached_summaries(range, SummaryUnit::kBlock);
+  };
+  MemoryObjectStore restored_store;
+  save_epochs_without_manifests(restored_store);
+  RestartedServices restarted(*this, store, fetch_no_summaries);
+  RestartedServices replaced(*this, restored_store, fetch_blocks);
+  ASSERT_FALSE(list_gaps(periods).empty());
+  for (RestartedServices* services : {&restarted, &replaced}) {
+    EXPECT_EQ(list_gaps(services->periods), list_gaps(periods));
+    EXPECT_EQ(get_report_count(services->reports), 0);
+  }
+  for (ObjectStore* changed : {&store, &restored_store}) save_late_manifest(kEpoch - 100, *changed);
+  for (RestartedServices* services : {&restarted, &replaced}) {
+    EXPECT_EQ(services->periods.read_period(kBlock).sum_range(kBlock).record_count, 5);
+  }
+}
+
+TEST_F(PeriodTest, ALongPeriodCountsTheReportsThatItHasNoTimeForAsPending) {
+  constexpr EpochRange kLongRange{kEpoch - 1200, kEpoch - 100};
+  for (Epoch epoch = kLongRange.first; epoch <= kLongRange.last; ++epoch) {
+    store.write_quorum({{epoch, ObjectKind::kBatch}});
+  }
+  get_time_us = [this] { return now_us += 100 * kMillisecondUs; };
+  RestartedServices restored(*this, store, fetch_no_summaries);
+  const CoveragePeriod period = restored.periods.read_period(kLongRange);
+  EXPECT_GT(period.get_pending_epoch_count(), 1000);
+  EXPECT_EQ(period.get_epochs().size() + period.get_pending_epoch_count(),
+            kLongRange.get_epoch_count());
+  EXPECT_LT(restored.periods.read_period(kLongRange).get_pending_epoch_count(),
+            period.get_pending_epoch_count());
+  EXPECT_EQ(restored.periods.read_period({kEpoch - 200, kEpoch}).get_pending_epoch_count(), 0);
+}
+
+TEST_F(PeriodTest, TellsEpochsBeforeTheDeploymentFromLostAndDeletedOnes) {
+  const auto count_early_epochs = [&](const EpochRange& range) {
+    return periods.read_period(range).count_pre_deployment_epochs(range);
+  };
+  inputs.save_objects(store);
+  save_late_manifest(kEpoch - 5, store);
+  EXPECT_EQ(count_early_epochs({kEpoch - 8, kEpoch}), 3);
+  EXPECT_EQ(count_early_epochs({kEpoch - 3, kEpoch}), 0);
+  store.set_first_served_epoch(kEpoch - 4);
+  EXPECT_EQ(count_early_epochs({kEpoch - 8, kEpoch}), 0);
 }
 
 TEST_F(PeriodTest, BecomesFinalAlthoughManifestsOrWholeEpochsNeverArrive) {
@@ -166,6 +231,7 @@ TEST(CoverageTotals, WeightsEpochsByFlowsAndCountsUnreportedOnesAsMissing) {
   EXPECT_DOUBLE_EQ(sum_figures(epochs, 2).flow_coverage->lower_limit, 0.8);
   EXPECT_EQ(sum_figures(epochs, 2).byte_coverage, 0.8);
   EXPECT_DOUBLE_EQ(sum_figures(epochs, 3).flow_coverage->coverage, 0.6);
+  EXPECT_DOUBLE_EQ(sum_figures(epochs, 9, 7).flow_coverage->coverage, 0.9);
   EXPECT_EQ(sum_figures(epochs, 3).byte_coverage, std::nullopt);
 }
 

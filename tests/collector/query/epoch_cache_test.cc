@@ -73,6 +73,43 @@ TEST_F(EpochCacheTest, SearchSkipsOnlyEpochsWhoseCurrentFilterLacksTheAddress) {
   EXPECT_FALSE(remove_overlay(kFirst + 5));
 }
 
+TEST_F(EpochCacheTest, SearchWithoutFiltersMergesOnlyTheEpochsThatHaveTheAddress) {
+  for (uint32_t index = 0; index < 20; ++index) save_flow(kFirst + index, index, 0);
+  EXPECT_EQ(search_epochs("10.0.0.1"), "epoch\n30000001\n");
+  for (Epoch offset = 0; offset < 20; ++offset)
+    EXPECT_EQ(remove_overlay(kFirst + offset), offset == 1);
+}
+
+TEST_F(EpochCacheTest, SearchUsesThePeerFiltersThatDescribeTheSameObjects) {
+  ShardedApi peer(1);
+  for (uint32_t index = 0; index < 20; ++index) {
+    const Epoch epoch = kFirst + index;
+    peer.save_records(epoch,
+                      {make_single_part_record(make_flow_key(index), {.router = 0}, {1, 40})});
+    const EpochSnapshotPointer snapshot = peer.get_store(0).read_local(epoch);
+    for (StoredObject object : snapshot->objects) {
+      if (index == 5) object.content = {};  // A search that opens this batch fails.
+      store_.write_quorum(object);
+    }
+  }
+  peer.update_epoch_caches();
+  save_flow(kFirst + 10, 1, 1);  // The peer lacks this batch.
+  EXPECT_THROW(search_epochs("10.0.0.1"), UnavailableError);
+  api_.peer_replica = &peer;
+  EXPECT_EQ(search_epochs("10.0.0.1"), "epoch\n30000001\n30000010\n");
+}
+
+TEST_F(EpochCacheTest, SkipUnmergedOmitsOnlyTheLastEndedEpochUntilItIsMerged) {
+  for (const Epoch offset : {0, 1}) save_flow(kFirst + offset, offset, 0);
+  const auto count_flows = [&](const char* skips_unmerged) {
+    return api_.fetch("/v1/flows",
+                      {{"total", "true"}, {"fields", "flows"}, {"skip_unmerged", skips_unmerged}});
+  };
+  EXPECT_EQ(count_flows("true"), "{\"flows\":1}\n");
+  EXPECT_EQ(count_flows("false"), "{\"flows\":2}\n");
+  EXPECT_EQ(count_flows("true"), "{\"flows\":2}\n");
+}
+
 TEST_F(EpochCacheTest, SavedTotalsReplaceTheScanUntilAnEpochOrItsPredecessorChanges) {
   for (uint32_t index = 0; index < 6; ++index) save_flow(kFirst + index, index, 0);
   api_.update_epoch_caches();

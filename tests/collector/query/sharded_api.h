@@ -71,6 +71,7 @@ class ShardedApi {
   MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
 
   std::stop_source cancellation;
+  ShardedApi* peer_replica = nullptr;  // Another replica of shard 0.
   std::function<void(uint16_t shard, const ApiRequest& request)> observe_request;
   std::optional<uint16_t> unavailable_shard;
   std::optional<uint16_t> expiring_shard;  // Deletes kFirstEpoch once its coverage has been read.
@@ -87,7 +88,12 @@ class ShardedApi {
                   store,
                   history_builder,
                   [] { return Timing().get_start_us(kFirstEpoch + kEpochCount); },
-                  std::bind_front(&ShardedApi::call_shard, &api)},
+                  std::bind_front(&ShardedApi::call_shard, &api),
+                  [&api](const ApiRequest& request) {
+                    return api.peer_replica
+                               ? api.peer_replica->fetch(request.path, request.parameters)
+                               : "";
+                  }},
           routes(make_query_routes(context, *this, merge_service, limits)) {}
 
     PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override {

@@ -35,10 +35,7 @@ void save_epoch_totals(ObjectStore& store, MergeService& merge_service, Epoch ep
   if (identities.empty()) return;
   EpochTotalsFile file{.identity = identities[0]};
   const auto add_rows = [&](FieldReader& reader, RowSelection rows, size_t /*thread_index*/) {
-    const GroupTotals part = sum_rows(reader, rows);
-    file.totals.flow_count += part.flow_count;
-    file.totals.packets += part.packets;
-    file.totals.bytes += part.bytes;
+    file.totals += sum_rows(reader, rows);
     return true;
   };
   ShardScanner{store, merge_service}.scan_rows({.range = {epoch, epoch}}, {}, add_rows);

@@ -13,6 +13,13 @@ struct GroupTotals {
   uint64_t flow_count;
   uint64_t packets;
   uint64_t bytes;
+
+  GroupTotals& operator+=(const GroupTotals& other) {
+    flow_count += other.flow_count;
+    packets += other.packets;
+    bytes += other.bytes;
+    return *this;
+  }
 };
 
 GroupTotals sum_rows(FieldReader& reader, RowSelection rows);

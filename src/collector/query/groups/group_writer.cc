@@ -81,10 +81,7 @@ void GroupWriter::add_to_dense_totals(FieldReader& reader, RowSelection rows) {
   reader.read_values(Field::kPackets, rows, packets);
   reader.read_values(Field::kBytes, rows, bytes);
   for (size_t index = 0; index < rows.size(); ++index) {
-    GroupTotals& totals = dense_totals_[static_cast<uint16_t>(keys[index])];
-    ++totals.flow_count;
-    totals.packets += packets[index];
-    totals.bytes += bytes[index];
+    dense_totals_[static_cast<uint16_t>(keys[index])] += {1, packets[index], bytes[index]};
   }
 }
 
@@ -98,12 +95,18 @@ void GroupWriter::flush_stripe(size_t stripe) {
   buffer.entry_count = 0;
 }
 
-void GroupWriter::flush_buffers() {
-  for (size_t key = 0; key < dense_totals_.size(); ++key) {
-    add_totals(key, dense_totals_[key]);
+void GroupWriter::flush_buffers(std::span<GroupWriter> writers, size_t writer_index) {
+  GroupWriter& writer = writers[writer_index];
+  const size_t key_count = writer.has_dense_key_ ? size_t{1} << kMaxDenseKeyWidth : 0;
+  const size_t end = key_count * (writer_index + 1) / writers.size();
+  for (size_t key = key_count * writer_index / writers.size(); key < end; ++key) {
+    GroupTotals totals{};
+    for (const GroupWriter& source : writers) {
+      if (!source.dense_totals_.empty()) totals += source.dense_totals_[key];
+    }
+    writer.add_totals(key, totals);
   }
-  dense_totals_.clear();
-  for (size_t stripe = 0; stripe < buffers_.size(); ++stripe) flush_stripe(stripe);
+  for (size_t stripe = 0; stripe < GroupTable::kStripeCount; ++stripe) writer.flush_stripe(stripe);
 }
 
 }  // namespace flowstitch::collector

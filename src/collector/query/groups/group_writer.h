@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 #include <vector>
 
 #include "collector/query/groups/group_table.h"
@@ -15,8 +16,9 @@ class GroupWriter {
   void add_rows(FieldReader& reader, RowSelection rows);
   // See GroupLayout::append_entry.
   void add_totals(uint64_t key_value, const GroupTotals& totals);
-  // Must follow the last addition.
-  void flush_buffers();
+  // Call it for each of the table's `writers` after the last addition to any. The calls may run at
+  // once, because each adds up other keys of the writers' dense totals.
+  static void flush_buffers(std::span<GroupWriter> writers, size_t writer_index);
 
  private:
   struct StripeBuffer {

@@ -4,8 +4,8 @@
 #include <atomic>
 #include <numeric>
 
+#include "collector/query/scan/address_pruning.h"
 #include "collector/query/scan/batch_filter.h"
-#include "collector/query/scan/epoch_filter.h"
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
@@ -16,18 +16,26 @@ constexpr uint64_t kMinFilteredEpochCount = 8;
 
 using PeriodParts = std::vector<std::pair<Epoch, Epoch>>;
 
-// The parts of `range` to read, which hold exactly the epochs that `skip_epoch` does not skip.
+// The parts of `range` to read. They omit the epochs that `skip_epoch` skips, or else those that
+// are known to lack `addresses`.
 PeriodParts find_scanned_parts(const ShardScanner& scanner, const EpochRange& range,
                                const EpochSkipper& skip_epoch,
+                               std::span<const NumericAddress> addresses,
                                const std::stop_token& cancellation) {
-  if (!skip_epoch) return scanner.merge_service.split_period(range.first, range.last);
+  if (!skip_epoch && (addresses.empty() || range.get_epoch_count() < kMinFilteredEpochCount)) {
+    return scanner.merge_service.split_period(range.first, range.last);
+  }
   const std::vector<EpochIdentity> epochs =
       read_epoch_identities(scanner.store, range.first, range.last);
   std::vector<uint8_t> is_skipped(epochs.size());
-  run_tasks(epochs.size(), scanner.threads, [&](size_t index, size_t thread_index) {
-    check_not_cancelled(cancellation);
-    is_skipped[index] = skip_epoch(epochs[index], thread_index);
-  });
+  if (skip_epoch) {
+    run_tasks(epochs.size(), scanner.threads, [&](size_t index, size_t thread_index) {
+      check_not_cancelled(cancellation);
+      is_skipped[index] = skip_epoch(epochs[index], thread_index);
+    });
+  } else {
+    is_skipped = mark_epochs_without_addresses(scanner, epochs, addresses, cancellation);
+  }
   PeriodParts runs;
   for (size_t index = 0; index < epochs.size(); ++index) {
     if (is_skipped[index]) continue;
@@ -64,15 +72,8 @@ std::vector<BatchReference> find_candidate_batches(std::span<const MergedEpochPo
 
 uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token& cancellation,
                                  const SelectionHandler& handle_rows,
-                                 EpochSkipper skip_epoch) const {
+                                 const EpochSkipper& skip_epoch) const {
   const std::vector<NumericAddress> addresses = list_required_addresses(source.filter);
-  if (!skip_epoch && !addresses.empty() &&
-      source.range.get_epoch_count() >= kMinFilteredEpochCount) {
-    skip_epoch = [&](const EpochIdentity& identity, size_t /*thread_index*/) {
-      return search_epoch_filter(store, {identity.epoch, identity.digest}, addresses) ==
-             EpochFilterResult::kAbsent;
-    };
-  }
   uint64_t revision = 0;
   std::atomic<bool> is_finished = false;
   const auto scan_batch = [&](const BatchReference& reference, size_t thread_index) {
@@ -84,7 +85,7 @@ uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token&
     });
   };
   for (const auto& [first, last] :
-       find_scanned_parts(*this, source.range, skip_epoch, cancellation)) {
+       find_scanned_parts(*this, source.range, skip_epoch, addresses, cancellation)) {
     if (is_finished) break;
     const std::vector<MergedEpochPointer> epochs =
         merge_service.read_epochs(first, last, cancellation);

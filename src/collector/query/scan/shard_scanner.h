@@ -27,16 +27,22 @@ using SelectionHandler =
 // Called on several threads at once. Returns true if the epoch needs no scan.
 using EpochSkipper = std::function<bool(const EpochIdentity& epoch, size_t thread_index)>;
 
+// The epochs of `range` that have none of `addresses` by another replica's epoch filters.
+using PeerFilterSearch = std::function<std::vector<EpochDigest>(
+    const EpochRange& range, std::span<const NumericAddress> addresses)>;
+
 // Reads this collector's shard.
 struct ShardScanner {
   ObjectStore& store;
   MergeService& merge_service;
   ThreadOptions threads;
+  PeerFilterSearch search_peer_filters;  // May be empty.
 
   // Passes the rows of `source` to `handle_rows`, and returns a hash of the revisions of the
   // scanned epochs. Throws UnavailableError, also within one batch of a cancellation.
   uint64_t scan_rows(const RowSource& source, const std::stop_token& cancellation,
-                     const SelectionHandler& handle_rows, EpochSkipper skip_epoch = {}) const;
+                     const SelectionHandler& handle_rows,
+                     const EpochSkipper& skip_epoch = {}) const;
 };
 
 }  // namespace flowstitch::collector
