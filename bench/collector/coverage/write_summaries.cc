@@ -1,6 +1,6 @@
 // Writes epochs with synthetic coverage summaries directly into a collector's data directory:
 //   write_summaries DATA_DIRECTORY FIRST_EPOCH EPOCH_COUNT ROUTER_COUNT GAP_COUNT
-// A period's coverage reads no object, so each epoch has only one.
+// A period's coverage reads no object, so an empty epoch gets only one.
 #include "collector/coverage/epoch_report.h"
 #include "collector/coverage/summary_cache.h"
 #include "collector/replication/local_store.h"
@@ -42,7 +42,7 @@ void write_summaries(const std::vector<std::string>& arguments) {
     const ObjectInfo info{{epoch, ObjectKind::kManifest},
                           compute_checksum(content.view()),
                           static_cast<uint32_t>(content.size())};
-    store.write_objects({{info, content}});
+    if (store.select_epochs(epoch, epoch).empty()) store.write_objects({{info, content}});
     store.write_index_files();
     pb::CoverageSummary summary =
         make_summary(store.select_epochs(epoch, epoch).at(0), std::stoul(arguments.at(3)),

@@ -1,13 +1,16 @@
 """Runs the collectors of a new deployment as processes, and measures their CPU time."""
 
 import ctypes
+import http.client
 import json
 import resource
 import socket
+import ssl
 import subprocess
 import time
+import tomllib
 from collections.abc import Generator, Iterable, Iterator, Sequence
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -83,6 +86,26 @@ def run_process(command: Sequence[object], log_path: Path) -> Iterator[int]:
                 process.terminate()
 
 
+class ApiConnection:
+    """One connection to replica 0, whereas the command-line clients would fail over."""
+
+    def __init__(self, config_path: Path) -> None:
+        address = tomllib.loads(config_path.read_text())["collector"][0]["api_address"]
+        context = ssl.create_default_context(cafile=config_path.parent / "ca.crt")
+        self.connection = http.client.HTTPSConnection(address, context=context)
+        self.token = (config_path.parent / "operator/api.token").read_text().strip()
+
+    def measure_request(self, target: str) -> Measurement:
+        """The result has no CPU time."""
+        start = time.monotonic()
+        self.connection.request("GET", target, headers={"Authorization": f"Bearer {self.token}"})
+        response = self.connection.getresponse()
+        body = response.read().decode()
+        if response.status != http.client.OK:
+            raise SystemExit(f"{target} gave status {response.status}: {body}")
+        return Measurement(body, 0, time.monotonic() - start)
+
+
 @dataclass
 class Collectors:
     """Measurements describe replica 0, which is also the one that clients ask."""
@@ -144,6 +167,19 @@ class Collectors:
                 if time.monotonic() > deadline:
                     raise SystemExit(f"{path} was not written")
                 time.sleep(0.2)
+
+    def measure_request(self, target: str) -> Measurement:
+        return ApiConnection(self.get_config_path()).measure_request(target)
+
+    def wait_until_healthy(self) -> None:
+        """Wait for replica 0 without any request that would fill its caches."""
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            with suppress(OSError):  # It does not listen yet.
+                if json.loads(self.measure_request("/v1/replica").output)["state"] == "healthy":
+                    return
+            time.sleep(0.02)
+        raise SystemExit("replica 0 did not become healthy")
 
     def wait_until_ready(self) -> None:
         command = [str(PROGRAM), "query", f"--config={self.get_config_path()}", "--limit=1"]

@@ -1,12 +1,18 @@
 """Loads flows into DuckDB with integer addresses, and times queries on them."""
 
 import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import takewhile
 from pathlib import Path
 
 from collectors import Measurement, measure_command
 
 FLOW_FIELDS = "epoch,src_addr,dst_addr,dst_port,packets,bytes"
+CSV_OPTIONS = ["-csv", "-noheader"]
 # An address is one 128-bit column in the first table, and two 64-bit columns in the second.
 TABLE_LAYOUTS = (
     {"table": "wide", "source": "src", "destination": "dst"},
@@ -29,7 +35,7 @@ class DuckDbPeer:
         return self.directory / "flows.duckdb"
 
     def run_statements(self, *statements: str) -> Measurement:
-        options = ["-csv", "-noheader", self.get_database_path()]
+        options = [*CSV_OPTIONS, self.get_database_path()]
         return measure_command([self.program, *options, *statements])
 
     def load_flows(self, csv_path: Path) -> None:
@@ -54,20 +60,28 @@ class DuckDbPeer:
         )
 
     def measure_new_process(self, statement: str) -> Measurement:
-        return self.run_statements(f"SET threads = {self.thread_count}", statement)
+        return self.run_statements("-readonly", f"SET threads = {self.thread_count}", statement)
 
-    def measure_repetition_seconds(self, statement: str) -> float:
-        """The time of the second execution in one process, whose buffer pool has the table."""
-        timed_statement = [statement, "SELECT epoch(now())"]
-        output = self.run_statements(
-            f"SET threads = {self.thread_count}", *timed_statement * 2
-        ).output
-        first_end, second_end = (float(line) for line in output.split() if "," not in line)
-        return second_end - first_end
+    @contextmanager
+    def open_session(self) -> Iterator[Callable[[str], Measurement]]:
+        """Yield a function that times a statement in one process, which keeps its buffer pool."""
+        command = [str(self.program), *CSV_OPTIONS, "-readonly", str(self.get_database_path())]
+        pipe = subprocess.PIPE
+        with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as process:
 
-    def choose_statement(self, template: str) -> str:
-        """Fill in the table layout with which the query is faster."""
-        if "{source}" not in template:
-            return template.format(**TABLE_LAYOUTS[0])
-        statements = [template.format(**layout) for layout in TABLE_LAYOUTS]
-        return min(statements, key=lambda text: self.measure_new_process(text).wall_seconds)
+            def measure_statement(statement: str) -> Measurement:
+                start = time.monotonic()
+                print(f"{statement};\n.print end", file=process.stdin, flush=True)
+                output = "".join(takewhile(lambda line: line != "end\n", process.stdout or ()))
+                return Measurement(output, 0, time.monotonic() - start)
+
+            measure_statement(f"SET threads = {self.thread_count}")
+            yield measure_statement
+
+
+def choose_statement(template: str, measure_statement: Callable[[str], Measurement]) -> str:
+    """Fill in the table layout with which the query is faster, in the better of two runs."""
+    statements = {template.format(**layout) for layout in TABLE_LAYOUTS}
+    return min(
+        statements, key=lambda text: min(measure_statement(text).wall_seconds for _ in range(2))
+    )

@@ -9,32 +9,35 @@ import time
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
+from urllib.parse import urlencode
 
 from collectors import (
     EPOCH_SECONDS,
     LOADER,
     PROGRAM,
     REPLICA_COUNT,
+    ApiConnection,
     Collectors,
     measure_command,
     read_cpu_seconds,
 )
-from duckdb_peer import FLOW_FIELDS, DuckDbPeer
+from duckdb_peer import FLOW_FIELDS, DuckDbPeer, choose_statement
 
 PERIOD_OPTIONS = ["--from=1d", "--format=csv"]
 COUNTERS = "count(*), sum(packets), sum(bytes) b FROM {table}"
 # The options of `flowstitch query`, and the same query in SQL without its key columns.
 QUERIES = {
     "total": ("--total", f"SELECT {COUNTERS}"),
-    "filtered": ("--total --filter bytes>100", f"SELECT {COUNTERS} WHERE bytes > 100"),
+    "filtered": ("--total --filter=bytes>100", f"SELECT {COUNTERS} WHERE bytes > 100"),
     "epochs": (
-        "--group-by epoch --order-by bytes",
+        "--group-by=epoch --order-by=bytes",
         f"SELECT {COUNTERS} GROUP BY epoch ORDER BY b DESC",
     ),
     **{
         name: (
-            f"--group-by {fields} --top 10",
+            f"--group-by={fields} --top=10",
             f"SELECT {COUNTERS} GROUP BY {keys} ORDER BY b DESC LIMIT 10",
         )
         for name, fields, keys in [
@@ -44,7 +47,7 @@ QUERIES = {
         ]
     },
     "distinct": (
-        "--group-by src_addr --distinct dst_addr --top 10",
+        "--group-by=src_addr --distinct=dst_addr --top=10",
         "SELECT count(DISTINCT ({destination})) d, "
         + COUNTERS
         + " GROUP BY {source} ORDER BY d DESC LIMIT 10",
@@ -91,23 +94,39 @@ def load_peer(peer: DuckDbPeer, collectors: Collectors) -> None:
         peer.load_flows(Path(file.name))
 
 
+def convert_to_target(options: list[str]) -> str:
+    """The API request that equals these options of `flowstitch query`."""
+    pairs = (option.removeprefix("--").partition("=") for option in options)
+    return "/v1/flows?" + urlencode(
+        [(name.replace("-", "_"), value or "true") for name, _, value in pairs]
+    )
+
+
 def compare_query(name: str, repeats: int, collectors: Collectors, peer: DuckDbPeer | None) -> None:
+    """Time both systems with a new process per query, and in a session that stays open."""
     query, template = QUERIES[name]
     fields = ("distinct," if "--distinct" in query else "") + "flows,packets,bytes"
-    options = [*PERIOD_OPTIONS, *query.split(), "--fields", fields]
-    collectors.measure_query(options)
-    statement = peer.choose_statement(template) if peer else ""
+    options = [*PERIOD_OPTIONS, *query.split(), f"--fields={fields}"]
+    connection = ApiConnection(collectors.get_config_path())
+    clients = {
+        "command": partial(collectors.measure_query, options),
+        "session": partial(connection.measure_request, convert_to_target(options)),
+    }
     seconds = defaultdict(list)
-    for _ in range(repeats):
-        result = collectors.measure_query(options)
-        seconds["flowstitch"].append(result.wall_seconds)
+    with ExitStack() as stack:
+        rows = clients["command"]().output.split()[1:]
+        clients["session"]()
         if peer:
-            expected = peer.measure_new_process(statement)
-            seconds["DuckDB"].append(expected.wall_seconds)
-            if result.output.split()[1:] != expected.output.split():
-                raise SystemExit(f"{name}: got {result.output}, but DuckDB has {expected.output}")
-    if peer:
-        seconds["repeated"].append(peer.measure_repetition_seconds(statement))
+            measure_statement = stack.enter_context(peer.open_session())
+            statement = choose_statement(template, measure_statement)
+            clients["DuckDB command"] = partial(peer.measure_new_process, statement)
+            clients["DuckDB session"] = partial(measure_statement, statement)
+        for _ in range(repeats):
+            for label, measure_client in clients.items():
+                result = measure_client()
+                if result.output.removeprefix(fields).split() != rows:
+                    raise SystemExit(f"{name}: {label} gave {result.output}, expected {rows}")
+                seconds[label].append(result.wall_seconds)
     figures = (
         f"{label} {statistics.median(values):.3f} ({min(values):.3f}-{max(values):.3f})"
         for label, values in seconds.items()

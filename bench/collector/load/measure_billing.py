@@ -58,9 +58,9 @@ def check_billed_bytes(collectors: Collectors, epochs: range) -> None:
         raise SystemExit("the billed bytes differ from the queried bytes")
 
 
-def read_resident_mib(process_id: int) -> int:
+def read_resident_mib(process_id: int, field: str) -> int:
     status = Path(f"/proc/{process_id}/status").read_text()
-    return int(status.split("VmRSS:")[1].split()[0]) // 1024
+    return int(status.split(f"{field}:")[1].split()[0]) // 1024
 
 
 def measure_partitions_mb(collectors: Collectors, partitions: range) -> float:
@@ -92,7 +92,8 @@ def main() -> None:
             print(
                 f"{len(epochs)} epochs: registration {registration.wall_seconds:.2f} s,",
                 f"bill {read_complete_bill(collectors, epochs).wall_seconds:.2f} s,",
-                f"resident {read_resident_mib(collectors.process_id)} MiB,",
+                f"heap {read_resident_mib(collectors.process_id, 'RssAnon')} MiB,",
+                f"with mapped files {read_resident_mib(collectors.process_id, 'VmRSS')} MiB,",
                 f"registrations {measure_partitions_mb(collectors, range(1)):.1f} MB,",
                 f"totals {measure_partitions_mb(collectors, range(1, FIRST_TIMED_EPOCH)):.1f} MB",
             )
