@@ -78,3 +78,10 @@ def test_added_shard_needs_three_hosts(tmp_path):
     assert "each shard needs exactly 3" in result.stderr
     result = run_init(tmp_path, None, "--update", "--add-shard=c3,c4,c5")
     assert "Added collector 3 at c3:7415" in result.stdout
+
+
+@pytest.mark.parametrize(("delay_ms", "timeout_ms"), [(10, 1000), (400, 8000)])
+def test_election_timeout_of_etcd_follows_the_path_delay(tmp_path, delay_ms, timeout_ms):
+    run_init(tmp_path, "a,b,1", "--path-delay-ms", delay_ms)
+    configs = [path.read_text() for path in (tmp_path / "output").rglob("etcd*.y*ml")]
+    assert configs and all(f"election-timeout: {timeout_ms}\n" in text for text in configs)
