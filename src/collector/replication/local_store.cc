@@ -289,12 +289,14 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
 void LocalStore::set_first_retained_epoch(Epoch first) {
   first_retained_epoch_ = first;
   first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), first);
-  std::vector<Epoch> epochs;
-  for (const auto& [epoch, bytes] : epoch_bytes_) {
-    if (epoch >= first) break;
-    if (epoch >= kFirstTimedEpoch) epochs.push_back(epoch);
+  mark_and_remove_epochs([this] { remove_unretained_epochs(); });
+}
+
+void LocalStore::remove_unretained_epochs() {
+  for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch);
+       entry != epoch_bytes_.end() && entry->first < first_retained_epoch_;) {
+    remove_epoch((entry++)->first);
   }
-  mark_and_remove_epochs(epochs);
 }
 
 void LocalStore::evict_future_epoch(Epoch epoch) {
@@ -304,12 +306,12 @@ void LocalStore::evict_future_epoch(Epoch epoch) {
     evicted_end_ = epoch + 1;
   }
   first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), epoch + 1);
-  mark_and_remove_epochs({epoch});
+  mark_and_remove_epochs([&] { remove_epoch(epoch); });
 }
 
 // Without the marker, a restarted replica takes a deleted epoch for an empty one, and merges its
 // successor without it. So the marker comes first, unless the disk is too full for it.
-void LocalStore::mark_and_remove_epochs(const std::vector<Epoch>& epochs) {
+void LocalStore::mark_and_remove_epochs(const std::function<void()>& remove_epochs) {
   const RetentionMarker marker{first_retained_epoch_, first_undeleted_epoch_};
   bool is_marked = true;
   try {
@@ -317,7 +319,7 @@ void LocalStore::mark_and_remove_epochs(const std::vector<Epoch>& epochs) {
   } catch (const Error&) {
     is_marked = false;
   }
-  for (const Epoch epoch : epochs) remove_epoch(epoch);
+  remove_epochs();
   if (!is_marked) write_retention_marker(disk_, marker);
 }
 

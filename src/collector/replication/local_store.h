@@ -80,6 +80,8 @@ class LocalStore {
   std::vector<EpochUsage> measure_epochs();
   // Deletes the timed epochs before `first`, or accepts those from `first` on again.
   void set_first_retained_epoch(Epoch first);
+  // Completes a deletion that a crash has interrupted.
+  void remove_unretained_epochs();
   // Deletes `epoch`, which must be the first stored one from the last admit_epochs_before on.
   void evict_future_epoch(Epoch epoch);
   // Accepts objects again for the evicted epochs before `end`.
@@ -100,7 +102,7 @@ class LocalStore {
                          std::optional<OpenSegment>& slot);
   std::optional<Epoch> take_unindexed_epoch();
   void measure_resized_epochs();
-  void mark_and_remove_epochs(const std::vector<Epoch>& epochs);
+  void mark_and_remove_epochs(const std::function<void()>& remove_epochs);
   void remove_epoch(Epoch epoch);
   void limit_loaded_indexes(Epoch used_epoch);
 

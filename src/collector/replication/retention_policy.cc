@@ -28,6 +28,9 @@ uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_
 void RetentionPolicy::apply_limits(const ShardClock& clock) {
   store_.admit_epochs_before(get_first_future_epoch(clock));
   reopen_present_epochs(clock);
+  if (!hides_present(store_.get_first_retained_epoch(), clock.open_epoch)) {
+    store_.remove_unretained_epochs();
+  }
   const std::vector<EpochUsage> epochs = store_.measure_epochs();
   apply_age_limit(clock, epochs);
   const auto first_retained =

@@ -152,14 +152,17 @@ class DiskThatFailsAtDeletion final : public Disk {
   MemoryDisk& disk_;
 };
 
-TEST_F(RetentionTest, ADeletionThatAPowerLossInterruptsIsRemembered) {
+TEST_F(RetentionTest, ADeletionThatAPowerLossInterruptsIsCompleted) {
   upload_epochs(kEpoch - 9, kEpoch - 1);
   stop_replica(0);
   DiskThatFailsAtDeletion disk(get_disk(0));
-  EXPECT_THROW(LocalStore(disk).set_first_retained_epoch(kEpoch - 8),
+  EXPECT_THROW(LocalStore(disk).set_first_retained_epoch(kEpoch - 7),
                DiskThatFailsAtDeletion::PowerLoss);
   get_disk(0).lose_unsynced_data([](size_t) { return 0; });
-  EXPECT_EQ(LocalStore(get_disk(0)).get_first_retained_epoch(), kEpoch - 8);
+  start_replica(0);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 7);
+  run_for(kSecondUs);
+  EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 8)), 0);
 }
 
 TEST_F(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
