@@ -1,2 +1,2 @@
-add_module(MODULES collector/billing collector/capacity collector/query collector/replication
-                   common/net)
+add_module(MODULES collector/billing collector/capacity collector/misdating collector/query
+                   collector/replication common/net)

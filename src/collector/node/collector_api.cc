@@ -11,6 +11,7 @@
 #include "collector/capacity/capacity_routes.h"
 #include "collector/coverage/coverage_refresher.h"
 #include "collector/merge/background_merger.h"
+#include "collector/node/misdated_queries.h"
 #include "collector/query/epoch_cache_updater.h"
 #include "collector/query/query_routes.h"
 #include "common/api/openapi.h"
@@ -46,7 +47,8 @@ int64_t read_api_time_us(const NodeRuntime& runtime,
 class CollectorApi : public StateMachine {
  public:
   CollectorApi(const Deployment& deployment, uint16_t index, NodeRuntime& runtime,
-               ObjectStore& store, const std::function<ReplicaHealth()>& get_replica_health)
+               ObjectStore& store, ObjectStore& misdated_store,
+               const std::function<ReplicaHealth()>& get_replica_health)
       : self_{Role::kCollector, index},
         token_(load_api_token(deployment.get_node_directory(self_))),
         peers_(deployment, index, token_, std::bind_front(&NodeRuntime::is_partitioned, &runtime)),
@@ -70,7 +72,8 @@ class CollectorApi : public StateMachine {
             std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
         periods_(reports_, summaries_, store,
                  std::bind_front(fetch_peer_summaries, std::cref(context_))),
-        billing_(context_, coverage_, merge_service_) {
+        billing_(context_, coverage_, merge_service_),
+        misdated_queries_(context_, misdated_store) {
     billing_.start_background_updates();
   }
 
@@ -86,7 +89,8 @@ class CollectorApi : public StateMachine {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
         make_coverage_peer_routes(context_, merge_service_, periods_),
-        make_query_routes(context_, coverage_, merge_service_),
+        misdated_queries_.take_flagged_requests(
+            make_query_routes(context_, coverage_, merge_service_)),
         make_billing_routes(context_, billing_),
         refuse_epochs_before_shard(context_, make_capacity_routes(context_)),
     };
@@ -122,6 +126,7 @@ class CollectorApi : public StateMachine {
   ClusterCoverage coverage_{context_, periods_};
   CoverageRefresher coverage_refresher_{reports_, summaries_, periods_};
   BillingService billing_;
+  MisdatedQueries misdated_queries_;
   std::optional<ApiServer> server_;  // Last, because its threads use the other members.
 };
 
@@ -129,8 +134,10 @@ class CollectorApi : public StateMachine {
 
 std::unique_ptr<StateMachine> start_collector_api(
     const Deployment& deployment, uint16_t index, NodeRuntime& runtime, ObjectStore& store,
-    const VersionService& versions, std::function<ReplicaHealth()> get_replica_health) {
-  auto api = std::make_unique<CollectorApi>(deployment, index, runtime, store, get_replica_health);
+    ObjectStore& misdated_store, const VersionService& versions,
+    std::function<ReplicaHealth()> get_replica_health) {
+  auto api = std::make_unique<CollectorApi>(deployment, index, runtime, store, misdated_store,
+                                            get_replica_health);
   api->start_server(versions, std::move(get_replica_health));
   return api;
 }

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "collector/api/shard_retention.h"
+#include "collector/misdating/misdating_detector.h"
 #include "collector/node/collector_api.h"
 #include "collector/replication/replicated_store.h"
 #include "common/base/heap.h"
@@ -35,6 +36,11 @@ MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& optio
   return maintenance;
 }
 
+// Returns 0 unless a peer's clock has been compared with this replica's.
+Epoch get_shard_open_epoch(const Timing& timing, const ReplicaHealth& health) {
+  return health.reachable_peer_count == 0 ? 0 : timing.get_epoch(health.open_epoch_start_us);
+}
+
 }  // namespace
 
 void run_collector(const CollectorNodeOptions& options) {
@@ -60,13 +66,21 @@ void run_collector(const CollectorNodeOptions& options) {
     runtime.post_task([&runtime, task = std::move(task)] { task(runtime.get_time_us()); });
   });
   VersionService versions(timing, runtime.get_transport(), store, version_executor);
+  StoreView dated_store(store, Dating::kCorrect);
+  StoreView misdated_store(store, Dating::kMisdated);
+  const std::jthread misdating_detector = start_misdating_detector(
+      store, [&](Epoch epoch) { return local_store.read_inventory(epoch).second; }, timing,
+      [&] { return get_shard_open_epoch(timing, replica.get_health()); });
   std::unique_ptr<StateMachine> api;
-  const absl::Cleanup release_blocked_threads = [&] {
+  const absl::Cleanup stop_threads = [&] {
     store.close();
-    version_executor.stop();
+    // Their tasks use objects that are destroyed before the executors.
+    for (WorkerExecutor* executor : {&version_executor, &write_executor, &scrub_executor}) {
+      executor->stop();
+    }
   };
-  api = start_collector_api(deployment, options.index, runtime, store, versions,
-                            std::bind_front(&Replica::get_health, &replica));
+  api = start_collector_api(deployment, options.index, runtime, dated_store, misdated_store,
+                            versions, std::bind_front(&Replica::get_health, &replica));
   runtime.post_task([&] { store.open(); });
   runtime.run({&replica, &versions, api.get()}, kCollectorTickUs);
 

@@ -208,6 +208,8 @@ std::vector<ApiParameter> get_query_parameters() {
           {"limit", "Stop after this many rows", "integer"},
           {"offset", "Skip this many rows of the order", "integer"},
           {"count", "Also count all matching rows or groups, whatever the limit", "boolean"},
+          {"misdated", "Search the records that a wrong clock dated in this period instead",
+           "boolean"},
           {"fields", "Fields of the result, in order", "array"},
           {"format", "table, csv, jsonl, json or binary"},
       });

@@ -1,0 +1,40 @@
+#include "collector/misdating/misdated_list.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <string_view>
+
+#include "common/base/error.h"
+#include "common/protocol/object_ids.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr std::string_view kListHeader = "flowstitch misdated 1\n";
+
+}  // namespace
+
+StoredObject make_misdated_list(std::span<const ObjectId> ids) {
+  std::string content = std::string(kListHeader) + encode_object_ids(ids);
+  const ObjectId id{.epoch = ids.front().epoch,
+                    .kind = ObjectKind::kMisdatedList,
+                    .incarnation = XXH3_64bits(content.data(), content.size())};
+  return {id, SharedBytes(std::move(content))};
+}
+
+std::set<ObjectId> read_misdated_ids(const EpochSnapshot& snapshot) {
+  const auto get_kind = [](const StoredObject& object) { return object.id.kind; };
+  std::set<ObjectId> ids;
+  for (const StoredObject& list :
+       std::ranges::equal_range(snapshot.objects, ObjectKind::kMisdatedList, {}, get_kind)) {
+    const std::string_view content = list.content.view();
+    if (!content.starts_with(kListHeader)) {
+      throw Error("{} is not a misdated list of version 1", format_object_id(list.id));
+    }
+    for (const ObjectId& id : decode_object_ids(content.substr(kListHeader.size()))) ids.insert(id);
+  }
+  return ids;
+}
+
+}  // namespace flowstitch::collector

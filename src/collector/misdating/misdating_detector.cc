@@ -1,0 +1,172 @@
+#include "collector/misdating/misdating_detector.h"
+
+#include <algorithm>
+
+#include "collector/misdating/misdated_list.h"
+#include "common/base/error.h"
+#include "common/base/log.h"
+#include "common/base/sleep.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kChecksPerEpoch = 4;
+constexpr Epoch kComingEpochCount = 2;  // Checked before they begin.
+constexpr Epoch kUploadEpochCount = 2;  // The last ended epochs, whose uploads may be under way.
+// A starting replica checks every stored epoch, and each check loads an index.
+constexpr size_t kMaxCheckedEpochCount = 32;
+
+bool is_recorded_by_router(const ObjectId& id) {
+  return id.kind == ObjectKind::kBatch || id.kind == ObjectKind::kManifest;
+}
+
+std::set<RouterProcess> find_router_processes(const std::vector<ObjectId>& ids) {
+  std::set<RouterProcess> processes;
+  for (const ObjectId& id : ids) {
+    if (is_recorded_by_router(id)) processes.emplace(id.source, id.incarnation);
+  }
+  return processes;
+}
+
+std::vector<ObjectId> read_saved_ids(ObjectStore& store, Epoch epoch) {
+  std::vector<ObjectId> ids;
+  for (const EpochSnapshotPointer& snapshot : store.read_retained(epoch, epoch)) {
+    for (const StoredObject& object : snapshot->objects) ids.push_back(object.id);
+  }
+  return ids;
+}
+
+}  // namespace
+
+void MisdatingDetector::check_epochs(Epoch open_epoch) {
+  if (open_epoch < open_epoch_ || open_epoch > open_epoch_ + kComingEpochCount) {
+    first_steady_epoch_ = open_epoch;
+  }
+  open_epoch_ = open_epoch;
+  processes_.clear();
+  for (const auto& [epoch, digest] :
+       store_.list_local_epochs(open_epoch + 1, open_epoch + kComingEpochCount)) {
+    check_coming_epoch(epoch);
+  }
+  check_changed_epochs();
+}
+
+// Records of an epoch that has not begun mean that the clock was set back. If that step was the
+// wrong one, it landed within the recorded history. If it undid a step forward, the clock now
+// approaches the records from an empty epoch, and has been steady for longer than they took to
+// record.
+void MisdatingDetector::check_coming_epoch(Epoch epoch) {
+  const auto is_batch = [](const ObjectId& id) { return id.kind == ObjectKind::kBatch; };
+  if (open_epoch_ - first_steady_epoch_ <= store_.list_local_epochs(epoch, INT64_MAX).size() ||
+      read_processes(epoch).empty() ||
+      std::ranges::any_of(read_saved_ids(store_, epoch - 1), is_batch)) {
+    return;
+  }
+  list_as_misdated(epoch, [](const ObjectId& id) {
+    return is_recorded_by_router(id) || id.kind == ObjectKind::kRoutingHistory;
+  });
+}
+
+void MisdatingDetector::check_changed_epochs() {
+  const std::vector<EpochDigest> epochs =
+      store_.list_local_epochs(kFirstTimedEpoch, get_last_uploaded_epoch());
+  if (epochs.empty()) return;
+  checked_digests_.erase(checked_digests_.begin(), checked_digests_.lower_bound(epochs[0].epoch));
+  size_t checked_count = 0;
+  for (size_t index = epochs.size() - 1; index-- > 0 && checked_count < kMaxCheckedEpochCount;) {
+    const Epoch epoch = epochs[index].epoch;
+    // A late upload for the next epoch can complete an enclosure.
+    const uint64_t digest = epochs[index].digest + epochs[index + 1].digest;
+    if (checked_digests_[epoch] == digest) continue;
+    ++checked_count;
+    if (check_ended_epoch(epoch)) checked_digests_[epoch] = digest;
+  }
+}
+
+// A router runs one process at a time. So if one process has recorded the epochs before, during and
+// after all those of another, the other one's clock was on an excursion.
+bool MisdatingDetector::check_ended_epoch(Epoch epoch) {
+  const std::set<RouterProcess> local_processes = find_router_processes(list_local_ids_(epoch));
+  if (std::ranges::adjacent_find(local_processes, {}, &RouterProcess::first) ==
+      local_processes.end()) {
+    return true;
+  }
+  bool is_decided = true;
+  std::set<RouterProcess> enclosed_processes;
+  const std::set<RouterProcess>& processes = read_processes(epoch);
+  for (const RouterProcess& inner : processes) {
+    for (auto outer = processes.lower_bound({inner.first, 0});
+         outer != processes.end() && outer->first == inner.first; ++outer) {
+      if (*outer == inner) continue;
+      const Enclosure enclosure = find_enclosure(epoch, inner, *outer);
+      if (enclosure == Enclosure::kUndecided) is_decided = false;
+      if (enclosure == Enclosure::kEnclosed) enclosed_processes.insert(inner);
+    }
+  }
+  if (enclosed_processes.empty()) return is_decided;
+  list_as_misdated(epoch, [&](const ObjectId& id) {
+    return is_recorded_by_router(id) && enclosed_processes.contains({id.source, id.incarnation});
+  });
+  return is_decided;
+}
+
+MisdatingDetector::Enclosure MisdatingDetector::find_enclosure(Epoch epoch,
+                                                               const RouterProcess& inner,
+                                                               const RouterProcess& outer) {
+  const auto has_both = [&](Epoch other_epoch) {
+    const std::set<RouterProcess>& processes = read_processes(other_epoch);
+    return processes.contains(inner) && processes.contains(outer);
+  };
+  Epoch later_epoch = epoch + 1;
+  while (later_epoch <= get_last_uploaded_epoch() && has_both(later_epoch)) ++later_epoch;
+  if (later_epoch > get_last_uploaded_epoch()) return Enclosure::kUndecided;
+  if (!read_processes(later_epoch).contains(outer)) return Enclosure::kNotEnclosed;
+  Epoch earlier_epoch = epoch - 1;
+  while (has_both(earlier_epoch)) --earlier_epoch;
+  return read_processes(earlier_epoch).contains(outer) ? Enclosure::kEnclosed
+                                                       : Enclosure::kNotEnclosed;
+}
+
+Epoch MisdatingDetector::get_last_uploaded_epoch() const {
+  return open_epoch_ - kUploadEpochCount - 1;
+}
+
+const std::set<RouterProcess>& MisdatingDetector::read_processes(Epoch epoch) {
+  if (!processes_.contains(epoch)) {
+    processes_.emplace(epoch, find_router_processes(read_saved_ids(store_, epoch)));
+  }
+  return processes_.at(epoch);
+}
+
+void MisdatingDetector::list_as_misdated(Epoch epoch,
+                                         const std::function<bool(const ObjectId&)>& is_misdated) {
+  std::vector<ObjectId> ids = read_saved_ids(store_, epoch);
+  std::erase_if(ids, std::not_fn(is_misdated));
+  if (ids.empty()) return;
+  store_.write_quorum(make_misdated_list(ids));
+  log_warning(
+      "a wrong clock dated {} objects in epoch {}; answers and bills omit them, and `query "
+      "--misdated` searches them",
+      ids.size(), epoch);
+}
+
+std::jthread start_misdating_detector(ObjectStore& store, LocalIdLister list_local_ids,
+                                      const Timing& timing, std::function<Epoch()> get_open_epoch) {
+  const std::chrono::microseconds interval(timing.epoch_us / kChecksPerEpoch);
+  return std::jthread([&store, interval, list_local_ids = std::move(list_local_ids),
+                       get_open_epoch = std::move(get_open_epoch)](const std::stop_token& stop) {
+    MisdatingDetector detector(store, list_local_ids);
+    while (sleep_unless_stopped(stop, interval)) {
+      try {
+        const Epoch open_epoch = get_open_epoch();
+        if (open_epoch > kFirstTimedEpoch) detector.check_epochs(open_epoch);
+      } catch (const UnavailableError&) {
+        continue;  // /v1/status shows the loss of the quorum.
+      } catch (const std::exception& error) {
+        log_warning("cannot check for misdated records: {}", error.what());
+      }
+    }
+  });
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,53 @@
+// After a clock step is undone, an epoch can hold two recordings: its own, and one that a wrong
+// clock dated. docs/retention.md describes how they are told apart.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "collector/misdating/store_view.h"
+
+namespace flowstitch::collector {
+
+using RouterProcess = std::pair<uint16_t, uint64_t>;  // The router and its incarnation.
+// Lists one replica's objects of an epoch without reading them.
+using LocalIdLister = std::function<std::vector<ObjectId>(Epoch)>;
+
+// Writes misdated lists. Not thread-safe.
+class MisdatingDetector {
+ public:
+  MisdatingDetector(ObjectStore& store, LocalIdLister list_local_ids)
+      : store_(store, Dating::kCorrect), list_local_ids_(std::move(list_local_ids)) {}
+
+  // Call it at least once per epoch. Throws UnavailableError; a later call repeats the work.
+  void check_epochs(Epoch open_epoch);
+
+ private:
+  enum class Enclosure { kNotEnclosed, kUndecided, kEnclosed };
+
+  void check_coming_epoch(Epoch epoch);
+  void check_changed_epochs();
+  // Returns false if the epoch must be checked again later.
+  bool check_ended_epoch(Epoch epoch);
+  Enclosure find_enclosure(Epoch epoch, const RouterProcess& inner, const RouterProcess& outer);
+  Epoch get_last_uploaded_epoch() const;
+  const std::set<RouterProcess>& read_processes(Epoch epoch);
+  void list_as_misdated(Epoch epoch, const std::function<bool(const ObjectId&)>& is_misdated);
+
+  StoreView store_;
+  const LocalIdLister list_local_ids_;
+  Epoch open_epoch_ = 0;
+  Epoch first_steady_epoch_ = 0;  // The clock has not stepped since this epoch was open.
+  std::map<Epoch, uint64_t> checked_digests_;
+  std::map<Epoch, std::set<RouterProcess>> processes_;  // The quorum reads of one check_epochs.
+};
+
+// Runs a detector until the thread is destroyed. `get_open_epoch` returns 0 while it is unknown.
+std::jthread start_misdating_detector(ObjectStore& store, LocalIdLister list_local_ids,
+                                      const Timing& timing, std::function<Epoch()> get_open_epoch);
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,49 @@
+#include "collector/misdating/store_view.h"
+
+#include <filesystem>
+
+#include "collector/misdating/misdated_list.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr const char* kMisdatedCacheSuffix = "/misdated";
+
+}  // namespace
+
+std::vector<EpochSnapshotPointer> StoreView::read_retained(Epoch first, Epoch last) {
+  std::vector<EpochSnapshotPointer> snapshots = store_.read_retained(first, last);
+  for (EpochSnapshotPointer& snapshot : snapshots) snapshot = select_objects(snapshot);
+  std::erase_if(snapshots, [](const auto& snapshot) { return snapshot->objects.empty(); });
+  return snapshots;
+}
+
+std::string StoreView::get_cache_directory(Epoch epoch) {
+  std::string path = store_.get_cache_directory(epoch);
+  if (dating_ == Dating::kCorrect) return path;
+  path += kMisdatedCacheSuffix;
+  std::error_code error;  // The caller's write reports it.
+  std::filesystem::create_directory(path, error);
+  return path;
+}
+
+std::string StoreView::get_cache_path(Epoch epoch) {
+  return store_.get_cache_path(epoch) + (dating_ == Dating::kCorrect ? "" : kMisdatedCacheSuffix);
+}
+
+EpochSnapshotPointer StoreView::select_objects(const EpochSnapshotPointer& snapshot) const {
+  const std::set<ObjectId> misdated_ids = read_misdated_ids(*snapshot);
+  if (misdated_ids.empty() && dating_ == Dating::kCorrect) return snapshot;
+  auto selected = std::make_shared<EpochSnapshot>(*snapshot);
+  std::erase_if(selected->objects, [&](const StoredObject& object) {
+    return misdated_ids.contains(object.id) != (dating_ == Dating::kMisdated);
+  });
+  // Reports and bills take the snapshot with fewer objects for the older one. So the last list is
+  // repeated for each omitted object.
+  if (dating_ == Dating::kCorrect) {
+    selected->objects.resize(snapshot->objects.size(), snapshot->objects.back());
+  }
+  return selected;
+}
+
+}  // namespace flowstitch::collector

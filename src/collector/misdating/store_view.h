@@ -1,0 +1,38 @@
+#pragma once
+
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+enum class Dating { kCorrect, kMisdated };
+
+// The objects of a store that its misdated lists name, or all the others. Digests are those of the
+// whole store, so they change whenever either part does.
+class StoreView final : public ObjectStore {
+ public:
+  StoreView(ObjectStore& store, Dating dating) : store_(store), dating_(dating) {}
+
+  Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
+  std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
+    return store_.list_local_epochs(first, last);
+  }
+  EpochSnapshotPointer read_local(Epoch epoch) override {
+    return select_objects(store_.read_local(epoch));
+  }
+  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override;
+  std::vector<EpochDigest> read_quorum_digests(Epoch first, Epoch last) override {
+    return store_.read_quorum_digests(first, last);
+  }
+  void write_quorum(const StoredObject& object) override { store_.write_quorum(object); }
+  void report_corruption(const ObjectId& id) override { store_.report_corruption(id); }
+  std::string get_cache_directory(Epoch epoch) override;
+  std::string get_cache_path(Epoch epoch) override;
+
+ private:
+  EpochSnapshotPointer select_objects(const EpochSnapshotPointer& snapshot) const;
+
+  ObjectStore& store_;
+  const Dating dating_;
+};
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,100 @@
+#include <gtest/gtest.h>
+
+#include "collector/misdating/misdating_detector.h"
+#include "tests/support/memory_object_store.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr Epoch kEpoch = 1'000'000;
+
+using Incarnations = std::set<uint64_t>;
+
+// Epochs are given as offsets from kEpoch. One router records them.
+class MisdatingTest : public testing::Test {
+ protected:
+  // The clock runs from the start of `first` to the end of `last`.
+  void record_epochs(uint64_t incarnation, Epoch first, Epoch last) {
+    for (Epoch epoch = kEpoch + first; epoch <= kEpoch + last; ++epoch) {
+      detector_.check_epochs(epoch);
+      for (const ObjectKind kind : {ObjectKind::kBatch, ObjectKind::kManifest}) {
+        store_.write_quorum({{epoch, kind, 0, incarnation}, SharedBytes("content")});
+      }
+    }
+  }
+
+  Incarnations read_incarnations(Epoch offset, Dating dating = Dating::kCorrect) {
+    Incarnations incarnations;
+    const EpochSnapshotPointer snapshot = StoreView(store_, dating).read_local(kEpoch + offset);
+    for (const auto& [id, content] : snapshot->objects) {
+      if (id.kind != ObjectKind::kMisdatedList) incarnations.insert(id.incarnation);
+    }
+    return incarnations;
+  }
+
+  size_t count_misdated_epochs() {
+    return StoreView(store_, Dating::kMisdated).read_retained(0, INT64_MAX).size();
+  }
+
+  std::vector<ObjectId> list_ids(Epoch epoch) {
+    std::vector<ObjectId> ids;
+    const EpochSnapshotPointer snapshot = store_.read_local(epoch);
+    for (const StoredObject& object : snapshot->objects) ids.push_back(object.id);
+    return ids;
+  }
+
+  MemoryObjectStore store_;
+  MisdatingDetector detector_{store_, [this](Epoch epoch) { return list_ids(epoch); }};
+};
+
+TEST_F(MisdatingTest, FutureRecordsAreSeparatedBeforeTheirEpochArrives) {
+  record_epochs(1, 0, 4);
+  record_epochs(1, 30, 32);
+  record_epochs(2, 8, 29);
+  for (const Epoch offset : {30, 31, 32}) {
+    record_epochs(2, offset, offset);
+    EXPECT_EQ(read_incarnations(offset), Incarnations{2});
+    EXPECT_EQ(read_incarnations(offset, Dating::kMisdated), Incarnations{1});
+  }
+  record_epochs(2, 33, 40);
+  EXPECT_EQ(count_misdated_epochs(), 3);
+}
+
+TEST_F(MisdatingTest, RecordsOfASmallForwardStepAreSeparatedAfterwards) {
+  record_epochs(1, 0, 4);
+  record_epochs(1, 9, 11);
+  record_epochs(2, 8, 15);
+  for (const Epoch offset : {9, 10, 11}) EXPECT_EQ(read_incarnations(offset), Incarnations{2});
+}
+
+TEST_F(MisdatingTest, ABackwardStepHidesNothingAndItsRecordsAreSeparatedOnceItIsUndone) {
+  record_epochs(1, 0, 20);
+  record_epochs(2, 5, 17);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+  const size_t object_count = store_.read_local(kEpoch + 5)->objects.size();
+  record_epochs(2, 34, 34);
+  for (Epoch offset = 0; offset <= 20; ++offset) {
+    EXPECT_EQ(read_incarnations(offset), Incarnations{1});
+  }
+  EXPECT_EQ(count_misdated_epochs(), 13);
+  EXPECT_GT(StoreView(store_, Dating::kCorrect).read_local(kEpoch + 5)->objects.size(),
+            object_count);
+}
+
+TEST_F(MisdatingTest, ABackwardStepIntoAnOutageHidesNothing) {
+  record_epochs(1, 0, 4);
+  record_epochs(2, 10, 30);
+  record_epochs(3, 6, 14);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, RestartsAreNotMisdated) {
+  record_epochs(1, 0, 4);
+  record_epochs(2, 4, 4);
+  record_epochs(3, 4, 5);
+  record_epochs(4, 5, 12);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
