@@ -96,6 +96,24 @@ TEST(MeasuredCoverage, CountersRevealLinkLossBeyondTheBoundaryPackets) {
             (std::vector<LinkLoss>{{0, 1, 3}}));
 }
 
+TEST(MeasuredCoverage, CountersTolerateOnlyThePacketsThatMayArriveInAnotherEpoch) {
+  for (const auto& [offset_us, is_lost] :
+       {std::pair(19, false), {20, true}, {949, true}, {950, false}}) {
+    MeasuredNetwork network(kMeasuredRouterCount, 40);
+    network.add_flows(1, {.path = {0}, .exit = 1, .offset_us = offset_us});
+    const EpochMeasurement measurement(network.make_inputs());
+    EXPECT_EQ(!find_link_losses(measurement.sample, measurement.routers).empty(), is_lost)
+        << offset_us;
+  }
+}
+
+TEST(MeasuredCoverage, CountsFlowsThatWereLostOnALinkAsMissing) {
+  MeasuredNetwork network(kMeasuredRouterCount, 0);
+  network.add_flows(999, {.path = {0, 1}});
+  network.add_flows(1, {.path = {0}, .exit = 1, .is_recorded = false});
+  EXPECT_DOUBLE_EQ(EpochMeasurement(network.make_inputs()).estimate_coverage().coverage, 0.999);
+}
+
 TEST(MeasuredCoverage, TheSampleRevealsLinkLossThatBoundaryPacketsHide) {
   MeasuredNetwork network(kMeasuredRouterCount, 0);
   network.add_flows(100, {.path = {0, 1}, .offset_us = 10});
