@@ -90,6 +90,7 @@ int run_benchmark() {
     const RecordStore closed_records = sampler.get_meter().start_epoch(0);
     sampler.start_epoch(0, create_record_store(kRecordBudget, table_path));
     unlink(table_path.c_str());
+    sampler.allow_huge_pages();
     sampler.process_packets(workload.packets);
     const int64_t cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us;
     rates.push_back(kPacketCount / static_cast<double>(cpu_us));

@@ -1,10 +1,12 @@
 #include "router/memory/table_memory.h"
 
 #include <fcntl.h>
+#include <linux/mman.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <new>
@@ -46,9 +48,16 @@ TableMemory::TableMemory(const std::string& path)
 }
 
 void TableMemory::map_file() {
-  void* mapping = mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, file_.get(), 0);
-  if (mapping == MAP_FAILED) throw Error("cannot map {}: {}", path_, strerror(errno));
-  mapping_ = {mapping, Unmapper{size_}};
+  size_t reserved_size = size_ + kHugePageSize;
+  void* mapping = mmap(nullptr, reserved_size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (mapping == MAP_FAILED) throw std::bad_alloc();
+  std::unique_ptr<void, Unmapper> reservation(mapping, Unmapper{reserved_size});
+  std::align(kHugePageSize, size_, mapping, reserved_size);
+  if (mmap(mapping, size_, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED, file_.get(), 0) ==
+      MAP_FAILED) {
+    throw Error("cannot map {}: {}", path_, strerror(errno));
+  }
+  mapping_ = std::move(reservation);
   data_ = static_cast<std::byte*>(mapping);
   is_allocated_.resize(size_ / kBlockSize);
 }
@@ -59,6 +68,7 @@ void TableMemory::allocate_block(size_t block) {
   const auto offset = static_cast<off_t>(block * kBlockSize);
   if (file_.get() >= 0) {
     if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, kBlockSize)) == 0) {
+      if (try_allocate_huge_page(offset)) return;
       madvise(data_ + offset, kBlockSize, MADV_POPULATE_WRITE);  // Saves 15 of 16 page faults.
       return;
     }
@@ -68,6 +78,18 @@ void TableMemory::allocate_block(size_t block) {
   if (mmap(data_ + offset, kBlockSize, PROT_READ | PROT_WRITE, kFlags, -1, 0) == MAP_FAILED) {
     throw std::bad_alloc();
   }
+}
+
+// Unlike MADV_HUGEPAGE, MADV_COLLAPSE works on a tmpfs with default settings. It fills the holes of
+// a range that has at least one page, and fails if the file system is full.
+bool TableMemory::try_allocate_huge_page(size_t offset) {
+  if (offset % kHugePageSize != 0 || offset + kHugePageSize > huge_page_limit_ ||
+      madvise(data_ + offset, kHugePageSize, MADV_COLLAPSE) != 0) {
+    return false;
+  }
+  std::fill_n(is_allocated_.begin() + static_cast<ptrdiff_t>(offset / kBlockSize),
+              kHugePageSize / kBlockSize, true);
+  return true;
 }
 
 void TableMemory::release_range(const void* begin, const void* end) {

@@ -48,6 +48,9 @@ class TableMemory {
   void allocate_prefix(size_t size) {
     for (size_t offset = 0; offset < size; offset += kBlockSize) allocate_at(data_ + offset);
   }
+  // Later allocations in the first `size` bytes of a file take whole huge pages where they can.
+  // That spares page allocations and TLB misses, but rounds the resident size up.
+  void set_huge_page_limit(size_t size) { huge_page_limit_ = size; }
   // Frees most of the range, which must not be accessed again.
   void release_range(const void* begin, const void* end);
 
@@ -64,9 +67,11 @@ class TableMemory {
 
   void map_file();
   void allocate_block(size_t block);
+  bool try_allocate_huge_page(size_t offset);
   void delete_file(const std::string& reason);
 
   size_t size_ = 0;
+  size_t huge_page_limit_ = 0;
   std::byte* data_ = nullptr;
   std::optional<ZeroedArray<CacheLine>> private_memory_;
   std::string path_;

@@ -35,6 +35,8 @@ class EpochExporter {
   // `source` is congested.
   void limit_memory(size_t max_bytes, const PacketSource& source) const;
 
+  bool has_closed_epoch() const { return !epochs_.empty(); }
+
   // Uploads the epochs that are encoded, measured, and end no later than `time_us`.
   void upload_ended_epochs(int64_t time_us);
   void upload_all_epochs();

@@ -122,6 +122,7 @@ void Recorder::read_source() {
     return sampler_.get_late_packet_count() + sampler_.get_untracked_packet_count();
   };
   const uint64_t previous_discard_count = count_discards();
+  if (!exporter_.has_closed_epoch()) sampler_.allow_huge_pages();
   std::array<Packet, kReadPacketCount> packets;
   while (const size_t count = source_.read_packets(packets, limit_us_)) {
     reserve_slots(count);

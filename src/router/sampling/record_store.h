@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <cstring>
 #include <string>
@@ -101,6 +102,12 @@ class RecordStore {
     replace_parts(slot, details_[slot].link, part);
   }
 
+  // Slots that are first used from now on lie in huge pages, if the first `slot_count`
+  // slots fill half of the page.
+  void set_huge_page_slot_count(uint32_t slot_count) {
+    memory_.set_huge_page_limit(
+        std::min(slot_count * sizeof(Slot) + kHugePageSize / 2, memory_.size()));
+  }
   // Frees the memory of the slots from `slot` on. No record may be added or erased afterwards, and
   // get_record_count() does not change.
   void release_slots_from(SlotIndex slot);

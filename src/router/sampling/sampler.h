@@ -48,6 +48,9 @@ class Sampler {
     meter_.start_epoch(start_us);
     start_epoch(start_us, create_record_store(table_.get_capacity()));
   }
+  // Lets the table take huge pages for as many records as the previous epoch had. A table may then
+  // have 2 MiB more than it uses, so a caller should first free the previous one.
+  void allow_huge_pages() { table_.set_huge_page_slot_count(previous_record_count_); }
   // Gives the next ContextIndex to `hops`, unless it has one or max_context_count is reached.
   void add_context(uint32_t hops) { contexts_.find_or_add_context(hops); }
   // Packets with earlier timestamps are discarded from now on.
