@@ -87,8 +87,9 @@ int run_benchmark() {
   for (size_t epoch = 0; epoch < kEpochCount; ++epoch) {
     const int64_t start_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
     // As in a router, the table is a new file on a tmpfs. The previous one is freed after encoding.
-    const RecordStore closed_records = sampler.get_meter().start_epoch(0);
-    sampler.start_epoch(0, create_record_store(kRecordBudget, table_path));
+    const RecordStore closed_records =
+        sampler.start_epoch(0, create_record_store(kRecordBudget, table_path));
+    sampler.get_meter().start_epoch(0);
     unlink(table_path.c_str());
     sampler.allow_huge_pages();
     sampler.process_packets(workload.packets);
