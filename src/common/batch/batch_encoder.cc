@@ -1,7 +1,7 @@
 #include "common/batch/batch_encoder.h"
 
 #include <algorithm>
-#include <numeric>
+#include <array>
 #include <tuple>
 #include <utility>
 
@@ -19,6 +19,9 @@ class BatchEncoder {
       : record_count_(record_count), read_record_(read_record) {}
 
   std::string encode_records(const BatchInfo& info) {
+    // Unused capacity is not resident, whereas growth would briefly hold two copies.
+    constexpr size_t kReservedBytesPerRecord = 64;
+    output_.reserve(kReservedBytesPerRecord * record_count_);
     append_value(info, output_);
     append_value(record_count_, output_);
     writer_.end_section();
@@ -29,14 +32,6 @@ class BatchEncoder {
   }
 
  private:
-  // A record with several parts.
-  struct SplitRecord {
-    int64_t first_us;
-    uint32_t candidate;  // Its number in the next section.
-    uint32_t first_part;
-    uint32_t part_count;
-  };
-
   // The result is valid until the next call.
   const FlowRecord& load_record(uint32_t index) {
     read_record_(index, record_);
@@ -86,9 +81,12 @@ class BatchEncoder {
   }
 
   void write_values(RouterId router, const std::vector<uint16_t>& order) {
-    constexpr auto kFirstColumn = static_cast<size_t>(BatchColumn::kTcpFlags);
-    std::array<std::vector<uint64_t>, kBatchColumnCount> columns;
-    for (auto& column : std::span(columns).subspan(kFirstColumn)) column.resize(record_count_);
+    std::vector<uint8_t> tcp_flags(record_count_);
+    std::vector<uint32_t> versions(record_count_);
+    std::vector<uint32_t> hops(record_count_);
+    std::array<std::vector<uint64_t>, 4> counters;  // In the order of BatchColumn.
+    for (std::vector<uint64_t>& column : counters) column.resize(record_count_);
+    auto& [packets, bytes, first_times_us, durations_us] = counters;
     std::vector<uint32_t> ttls(record_count_);
     std::vector<uint8_t> part_counts(record_count_);
     // The records are read in index order, which is their order in memory.
@@ -98,53 +96,49 @@ class BatchEncoder {
         throw Error("cannot encode a record with router {} and {} parts for router {}",
                     record.context.router, record.parts.size(), router);
       }
-      const auto set_value = [&](BatchColumn column, uint64_t value) {
-        columns[static_cast<size_t>(column)][index] = value;
-      };
       const RecordPart total = record.sum_parts();
+      tcp_flags[index] = record.tcp_flags;
+      versions[index] = record.version;
+      hops[index] = pack_hops(record.context.previous, record.context.next);
+      packets[index] = total.packets;
+      bytes[index] = total.bytes;
+      first_times_us[index] = total.first_us;
+      durations_us[index] = total.last_us - total.first_us;
       ttls[index] = pack_ttl(total);
       part_counts[index] = static_cast<uint8_t>(record.parts.size());
-      set_value(BatchColumn::kTcpFlags, record.tcp_flags);
-      set_value(BatchColumn::kVersion, record.version);
-      set_value(BatchColumn::kHops, pack_hops(record.context.previous, record.context.next));
-      set_value(BatchColumn::kPackets, total.packets);
-      set_value(BatchColumn::kBytes, total.bytes);
-      set_value(BatchColumn::kFirstUs, total.first_us);
-      set_value(BatchColumn::kDurationUs, total.last_us - total.first_us);
     }
-    for (size_t index = kFirstColumn; index < kBatchColumnCount; ++index) {
-      const bool is_counter = static_cast<BatchColumn>(index) >= BatchColumn::kPackets;
-      const std::vector<uint64_t> values = std::move(columns[index]);
-      write_column(order, is_counter ? ColumnEncoding::kSparse : ColumnEncoding::kDictionary,
-                   [&](size_t record_index) { return values[record_index]; });
-    }
-    write_column(order, ColumnEncoding::kDictionary, [&](size_t index) { return ttls[index]; });
+    const auto consume_column = [&](ColumnEncoding encoding, auto& column) {
+      const auto values = std::move(column);
+      write_column(order, encoding, [&](size_t index) { return values[index]; });
+    };
+    consume_column(ColumnEncoding::kDictionary, tcp_flags);
+    consume_column(ColumnEncoding::kDictionary, versions);
+    consume_column(ColumnEncoding::kDictionary, hops);
+    for (auto& column : counters) consume_column(ColumnEncoding::kSparse, column);
+    consume_column(ColumnEncoding::kDictionary, ttls);
     write_parts(order, part_counts);
   }
 
   void write_parts(const std::vector<uint16_t>& order, const std::vector<uint8_t>& part_counts) {
-    std::vector<RecordPart> parts;
-    parts.reserve(std::accumulate(part_counts.begin(), part_counts.end(), size_t{0}) -
-                  std::ranges::count(part_counts, 1));
-    std::vector<SplitRecord> records;
+    std::array<size_t, kMaxPartCount + 1> record_counts{};  // By part count.
+    for (const uint8_t part_count : part_counts) ++record_counts[part_count];
+    std::vector<PartColumnsBuilder> sections;
+    size_t candidate_count = record_count_;
+    for (size_t size = record_count_ - std::exchange(record_counts[1], 0); size > 0;
+         size -= record_counts[sections.size()]) {
+      sections.emplace_back(std::exchange(candidate_count, size), size);
+    }
     for (uint32_t row = 0; row < record_count_; ++row) {
       if (part_counts[order[row]] == 1) continue;
       const FlowRecord& record = load_record(order[row]);
-      const auto first_part = static_cast<uint32_t>(parts.size());
-      records.push_back({record.sum_parts().first_us, row, first_part, part_counts[order[row]]});
-      parts.insert(parts.end(), record.parts.begin(), record.parts.end());
-    }
-    size_t candidate_count = record_count_;
-    for (size_t part_index = 0; !records.empty(); ++part_index) {
-      PartColumnsBuilder columns(std::exchange(candidate_count, records.size()));
-      for (uint32_t next_candidate = 0; SplitRecord & record : records) {
-        columns.add_part(record.candidate, parts[record.first_part + part_index], record.first_us);
-        record.candidate = next_candidate++;
+      const int64_t first_us = record.sum_parts().first_us;
+      for (size_t index = 0, candidate = row; index < record.parts.size(); ++index) {
+        candidate = sections[index].add_part(candidate, record.parts[index], first_us);
       }
-      columns.append_to(output_);
+    }
+    for (PartColumnsBuilder& section : sections) {
+      section.append_to(output_);
       writer_.end_section();
-      std::erase_if(records,
-                    [&](const SplitRecord& record) { return record.part_count == part_index + 1; });
     }
   }
 

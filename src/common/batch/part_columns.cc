@@ -4,14 +4,22 @@
 
 namespace flowstitch {
 
-void PartColumnsBuilder::add_part(size_t candidate, const RecordPart& part,
-                                  int64_t record_first_us) {
+PartColumnsBuilder::PartColumnsBuilder(size_t candidate_count, size_t part_count)
+    : has_part_(candidate_count) {
+  for (auto* values : {&packets_, &bytes_, &offsets_us_, &durations_us_})
+    values->reserve(part_count);
+  ttls_.reserve(part_count);
+}
+
+size_t PartColumnsBuilder::add_part(size_t candidate, const RecordPart& part,
+                                    int64_t record_first_us) {
   has_part_.set_bit(candidate, true);
   packets_.push_back(part.packets);
   bytes_.push_back(part.bytes);
   offsets_us_.push_back(part.first_us - record_first_us);
   durations_us_.push_back(part.last_us - part.first_us);
   ttls_.push_back(pack_ttl(part));
+  return ttls_.size() - 1;
 }
 
 void PartColumnsBuilder::append_to(std::string& output) {
@@ -19,7 +27,7 @@ void PartColumnsBuilder::append_to(std::string& output) {
   for (auto* values : {&packets_, &bytes_, &offsets_us_, &durations_us_}) {
     append_column(std::move(*values), ColumnEncoding::kSparse, output);
   }
-  append_column(std::move(ttls_), ColumnEncoding::kDictionary, output);
+  append_column({ttls_.begin(), ttls_.end()}, ColumnEncoding::kDictionary, output);
 }
 
 PartColumns::PartColumns(ByteCursor& cursor, uint32_t candidate_count)

@@ -27,10 +27,11 @@ inline TtlRange unpack_ttl(uint64_t bits) {
 // of the preceding section, or all rows for the first section.
 class PartColumnsBuilder {
  public:
-  explicit PartColumnsBuilder(size_t candidate_count) : has_part_(candidate_count) {}
+  PartColumnsBuilder(size_t candidate_count, size_t part_count);
 
-  // `candidate` must ascend. `record_first_us` is the least time of the part's record.
-  void add_part(size_t candidate, const RecordPart& part, int64_t record_first_us);
+  // `candidate` must ascend. `record_first_us` is the least time of the part's record. Returns
+  // the record's number as a candidate of the next section.
+  size_t add_part(size_t candidate, const RecordPart& part, int64_t record_first_us);
   // Consumes the parts.
   void append_to(std::string& output);
 
@@ -40,7 +41,7 @@ class PartColumnsBuilder {
   std::vector<uint64_t> bytes_;
   std::vector<uint64_t> offsets_us_;
   std::vector<uint64_t> durations_us_;
-  std::vector<uint64_t> ttls_;
+  std::vector<uint32_t> ttls_;
 };
 
 // A view of the output of PartColumnsBuilder.
