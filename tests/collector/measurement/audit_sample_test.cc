@@ -17,7 +17,7 @@ AuditSample read_sample(const EpochInputs& inputs) {
 TEST(RouterCounters, CountEveryPacketByContextAndPort) {
   MeasuredNetwork network(kSampledRouterCount, 8);
   network.add_flows(30, {.path = {0, 1}, .port = 1, .is_recorded = false});
-  network.add_flows(5, {.path = {1, 0}, .offset_us = 49, .port = 2});
+  network.add_flows(5, {.path = {1, 0}, .offset_us = 19, .port = 2});
   EpochInputs inputs = network.make_inputs({3});
   inputs.add_drop(inputs.manifests.find(1)->second, 100, 300);
   inputs.add_drop(inputs.manifests.find(1)->second, 200, 400);
