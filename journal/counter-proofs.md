@@ -70,8 +70,15 @@ The first rule for a full record removed its smallest repeated part. A test with
 
 ## What is still lost
 
-A flow that alternates between distant TTLs cannot be told from one that returns. Telling them apart would need a digest of
-each packet of the last seconds, which does not fit a router's memory.
+By these proofs, a flow that alternates between distant TTLs cannot be told from one that returns.
+[packet-identities.md](packet-identities.md) adds a proof for most such flows.
 
 Parts of older routers have no TTLs. Assuming one path delay for them would lose far fewer bytes during an upgrade, but a
-loop between two routers could then overcount. They get 255 hop delays. The cost was not measured.
+loop between two routers could then overcount. They get 255 hop delays. With a link that flapped every 6.5 s, mixed epochs of 4 s
+then held 58% to 94% of the bytes.
+
+Much of that is the epoch after a move, whose only part conflicts with the former owner's. A mixed epoch now gives up the former
+owner if the flow continues. By calculation, a move at a uniform time then costs 0.5 epochs of the flow's bytes instead of about 0.9.
+
+A proof from the observed contexts would recover most of the rest: two contexts that no observed walk joins share no packet. It was
+not built, because a scrubber that returns traffic at another router joins any two contexts, and that bill would double.

@@ -56,6 +56,17 @@ add up to one guard interval still include every byte that entered in true time.
 scenarios give 1.0 and 1.5 points. Single epochs range from 0.7 to 5.8. The likely cause is that the re-entering share of bytes varies
 with a few large flows, but the testbed does not report that share, so I could not check the target epoch by epoch.
 
+A later run of small-realistic.toml confirmed that cause from its dump. The guard interval is 0.75% of its epochs.
+
+| Epoch | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| Re-entering bytes, in percent | 2.81 | 2.63 | 0.27 | 0.14 | 0.13 | 0.07 |
+| Points that the target allows | 3.66 | 3.48 | 1.12 | 0.99 | 0.98 | 0.92 |
+| Points below the truth | 2.91 | **3.55** | 0.82 | 0.82 | 0.78 | 0.66 |
+
+The second epoch misses by 0.07 points. A surge begins in it, so its margins probably hold more than their share of its bytes.
+Without the path delay in the margin it would pass, but the previous epoch's packets in flight could then hide a real loss.
+
 Merged bytes are counted on a separate thread and added to the report later. Waiting for them would make every report depend on
 all shards and on the merge.
 At first that left the report's revision unchanged. The independent history check then found two

@@ -53,6 +53,28 @@ The counters at both ends of a link can differ by the packets of two guard inter
 a 60 s epoch, so they miss a link that is dead for 100 ms. The audit sample is far more sensitive to the loss that matters: one sampled flow
 that leaves a router and never reaches the next proves it. Reports use both tests.
 
+The margin at the epoch's start was wider than necessary, because a delay cannot move a packet into the previous epoch. It is now
+two clock errors, and the tolerance 0.42%. The path delay at the end remains, since those packets may still be on the wire.
+
+Comparing the packet counts of each sampled flow would need no tolerance. It was not built: it would lower the bound for a lost
+packet of a flow that is recorded anyway, and find no lost flow that the second test misses.
+
+## Routers of earlier releases
+
+They do not see discards. The first rule gave their epochs the bound 0 only if the feed showed a link event, and 5 of 110 epochs
+of an upgrade still overstated coverage. Now every such epoch has the bound 0 for unlisted paths. Its `min_listed_coverage` and
+its saved bills do not change.
+
+## Paths during convergence
+
+`check_run.py` requires every true path to be listed that is a shortest path in any routing state of the scenario. From the
+ground truth of the 30 random fault scenarios, seeds 6, 13, 14 and 27 have such paths outside their epoch's states: 19 paths with
+1 to 14 flows each. Every one mixes the old and new routes of a link event, and happens to be a shortest path in another epoch.
+For three of them that epoch is in the future, so a longer history would not list them.
+
+Listing all mixed paths would. It was not built, because `unlisted_path_coverage` exists for exactly these paths, and they would
+dominate the listed figures of a pattern plan although they carry traffic for milliseconds.
+
 ## Finality
 
 `is_final` required a complete routing history, so many reports never became final. Two siblings had the same effect: a
