@@ -53,13 +53,16 @@ ContextRecording build_context_recording(const Timing& timing, Epoch epoch,
   for (uint64_t hash = 0; hash < kHashSpaceSize; hash = recording.segments.back().end) {
     HashSegment segment{kHashSpaceSize, static_cast<uint32_t>(recording.holdings.size())};
     JoinedPeriod joined;
+    bool is_withdrawn = false;
     for (const AssignedPeriod& period : periods) {
       const auto range = std::ranges::upper_bound(period.ranges, hash, {}, &HashRange::end);
       if (range == period.ranges.end()) continue;
       segment.end = std::min(segment.end, hash < range->begin ? range->begin : range->end);
       if (hash < range->begin) continue;
       segment.is_assigned = true;
-      if (period.manifest == joined.manifest && period.begin_us <= joined.end_us) {
+      if (period.begin_us == period.end_us) {
+        is_withdrawn |= period.manifest != nullptr && period.manifest->refused_packet_count() > 0;
+      } else if (period.manifest == joined.manifest && period.begin_us <= joined.end_us) {
         joined.end_us = std::max(joined.end_us, period.end_us);
       } else {
         add_holdings(timing, epoch, joined, recording.holdings);
@@ -67,6 +70,10 @@ ContextRecording build_context_recording(const Timing& timing, Epoch epoch,
       }
     }
     add_holdings(timing, epoch, joined, recording.holdings);
+    // A retained share of 0 charges the loss of a withdrawn range to the router's overflow.
+    if (is_withdrawn && recording.holdings.size() == segment.first_holding_index) {
+      recording.holdings.push_back({timing.get_start_us(epoch), timing.get_end_us(epoch), 0});
+    }
     segment.holding_count =
         static_cast<uint32_t>(recording.holdings.size()) - segment.first_holding_index;
     append_segment(segment, recording);

@@ -39,9 +39,13 @@ DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object
            period.begin_us() <= period.end_us() &&
            period.end_us() <= timing.get_end_us(object.id.epoch);
   };
+  const auto is_withdrawal = [](const auto& period) {
+    return period.begin_us() == period.end_us();
+  };
   if (manifest.format_version() != kManifestFormatVersion ||
       !(manifest.retained_share() >= 0 && manifest.retained_share() <= 1) ||
-      (manifest.retained_share() == 1 && manifest.refused_packet_count() > 0) ||
+      (manifest.retained_share() == 1 && manifest.refused_packet_count() > 0 &&
+       std::ranges::none_of(manifest.periods(), is_withdrawal)) ||
       !std::ranges::all_of(manifest.periods(), is_within_epoch) ||
       !std::ranges::all_of(manifest.drops(), is_within_epoch)) {
     throw InputError("manifest of router {} is inconsistent", object.id.source);
@@ -255,7 +259,7 @@ class RecordingsReader {
     recording.record_budget = manifest.record_budget();
     recording.retained_share = std::min(recording.retained_share, manifest.retained_share());
     std::ranges::copy(manifest.observed_hops(), std::back_inserter(recording.observed_hops));
-    if (manifest.retained_share() < 1) {
+    if (manifest.retained_share() < 1 || manifest.refused_packet_count() > 0) {
       pb::Gap& gap = find_or_add_gap(router, pb::Gap::OVERFLOW);
       gap.set_refused_flow_count(gap.refused_flow_count() + manifest.refused_flow_count());
       gap.set_packet_count(gap.packet_count() + manifest.refused_packet_count());

@@ -53,6 +53,19 @@ void ManifestBuilder::end_all_periods(int64_t time_us) {
   ++revision_;
 }
 
+std::vector<ReceivedVersion> ManifestBuilder::list_versions() const {
+  std::vector<ReceivedVersion> versions;
+  for (const auto& [number, period] : periods_)
+    versions.push_back({period.version, period.begin_us});
+  return versions;
+}
+
+const RangesByHops& ManifestBuilder::withdraw_ranges(const RangesByHops& ranges) {
+  add_context_ranges(ranges, withdrawn_ranges_);
+  ++revision_;
+  return withdrawn_ranges_;
+}
+
 void ManifestBuilder::add_drop(const CaptureDrop& drop) {
   ++revision_;
   if (drops_.size() < kMaxDropCount) {
@@ -72,16 +85,23 @@ void ManifestBuilder::add_clock_error(Epoch last_epoch, int64_t error_us) {
 }
 
 void ManifestBuilder::write_periods(Epoch epoch, pb::Manifest& manifest) const {
-  const int64_t epoch_end_us = timing_.get_end_us(epoch);
-  for (const auto& [number, period] : periods_) {
-    const int64_t begin_us = std::max(period.begin_us, timing_.get_start_us(epoch));
-    const int64_t end_us = std::min(period.end_us, epoch_end_us);
-    if (begin_us >= end_us) continue;
+  const auto add_period = [&](uint32_t version, int64_t begin_us, int64_t end_us,
+                              const RangesByHops& ranges) {
     pb::RecordingPeriod& message = *manifest.add_periods();
-    message.set_version(number);
+    message.set_version(version);
     message.set_begin_us(begin_us);
     message.set_end_us(end_us);
-    *message.mutable_ranges() = encode_ranges(period.version->ranges);
+    *message.mutable_ranges() = encode_ranges(ranges);
+  };
+  bool needs_withdrawal = !withdrawn_ranges_.empty();
+  for (const auto& [number, period] : periods_) {
+    const int64_t begin_us = std::max(period.begin_us, timing_.get_start_us(epoch));
+    const int64_t end_us = std::min(period.end_us, timing_.get_end_us(epoch));
+    if (begin_us >= end_us) continue;
+    if (std::exchange(needs_withdrawal, false))
+      add_period(number, begin_us, begin_us, withdrawn_ranges_);
+    add_period(number, begin_us, end_us,
+               subtract_context_ranges(period.version->ranges, withdrawn_ranges_));
   }
 }
 
@@ -140,6 +160,7 @@ void ManifestBuilder::forget_epoch(Epoch epoch) {
   }
   clock_errors_us_.erase(clock_errors_us_.begin(), clock_errors_us_.upper_bound(epoch));
   earlier_ = {};
+  withdrawn_ranges_.clear();
   ++revision_;
 }
 

@@ -10,6 +10,7 @@
 #include "router/node/checkpoint.pb.h"
 #include "router/sampling/assignment.h"
 #include "router/sampling/sampler.h"
+#include "router/sampling/withdrawal.h"
 
 namespace flowstitch::router {
 
@@ -36,6 +37,11 @@ class ManifestBuilder {
   void end_period(int64_t time_us, uint32_t version);
 
   void end_all_periods(int64_t time_us);
+  // The versions whose periods lie in the open epoch, ascending.
+  std::vector<ReceivedVersion> list_versions() const;
+  // Removes `ranges` from all periods of the open epoch. Returns all ranges that were so removed.
+  const RangesByHops& withdraw_ranges(const RangesByHops& ranges);
+
   void add_drop(const CaptureDrop& drop);
   // Applies to every unfinished epoch through `last_epoch`.
   void add_clock_error(Epoch last_epoch, int64_t error_us);
@@ -65,6 +71,7 @@ class ManifestBuilder {
   uint64_t revision_ = 0;
   int64_t recording_since_us_ = 0;
   std::map<uint32_t, Period> periods_;  // By version.
+  RangesByHops withdrawn_ranges_;
   std::vector<CaptureDrop> drops_;
   std::map<Epoch, int64_t> clock_errors_us_;
 };

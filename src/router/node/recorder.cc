@@ -7,6 +7,11 @@ namespace flowstitch::router {
 namespace {
 
 constexpr size_t kReadPacketCount = 512;
+// A table counts as full once less than this part of it is free.
+constexpr size_t kFullTableMarginDivisor = 512;
+// One withdrawal frees this part of the table.
+constexpr size_t kWithdrawalDivisor = 64;
+constexpr int64_t kWithdrawalsPerEpoch = 240;
 // What an epoch may fill before any batch of a full predecessor must be encoded.
 constexpr size_t kExtraSlotCount = 4096;
 // While the source stalls, the last of this many assignments is replaced by each newer one.
@@ -125,8 +130,8 @@ void Recorder::read_source() {
   if (!exporter_.has_closed_epoch()) sampler_.allow_huge_pages();
   std::array<Packet, kReadPacketCount> packets;
   while (const size_t count = source_.read_packets(packets, limit_us_)) {
-    reserve_slots(count);
-    sampler_.process_packets({packets.data(), count});
+    limit_exporter_memory();
+    record_packets({packets.data(), count});
   }
   if (const uint64_t discard_count = count_discards() - previous_discard_count) {
     add_drop({processed_us_, std::max(limit_us_, processed_us_ + 1), discard_count});
@@ -137,11 +142,43 @@ void Recorder::read_source() {
   }
 }
 
+// Passes no more packets at once than the table has free slots, so that it gives up moved ranges
+// just before it would shed.
+void Recorder::record_packets(std::span<const Packet> packets) {
+  const FlowTable& table = sampler_.get_table();
+  const size_t margin =
+      std::clamp<size_t>(table.get_capacity() / kFullTableMarginDivisor, 1, kReadPacketCount);
+  while (!packets.empty()) {
+    if (!table.has_free_slots(margin)) revoke_released_versions();
+    if (!table.has_free_slots(margin)) withdraw_moved_ranges();
+    size_t count = packets.size();
+    while (table.has_free_slots(margin) && !table.has_free_slots(count)) count /= 2;
+    sampler_.process_packets(packets.first(count));
+    packets = packets.subspan(count);
+  }
+}
+
+// Each attempt scans the table. In a flood, attempts therefore double in size, and one that fails
+// is not repeated at once.
+void Recorder::withdraw_moved_ranges() {
+  const bool is_repeat = limit_us_ < last_withdrawal_us_ + timing_.epoch_us / kWithdrawalsPerEpoch;
+  if (is_repeat && last_withdrawn_count_ == 0) return;
+  const size_t record_count = std::max(sampler_.get_table().get_capacity() / kWithdrawalDivisor + 1,
+                                       is_repeat ? 2 * last_withdrawn_count_ : 0);
+  const std::optional<Withdrawal> withdrawal =
+      choose_withdrawal(sampler_, manifest_.list_versions(), record_count);
+  last_withdrawal_us_ = limit_us_;
+  last_withdrawn_count_ = withdrawal ? withdrawal->slots.size() : 0;
+  if (!withdrawal) return;
+  const RangesByHops& ranges = manifest_.withdraw_ranges(withdrawal->ranges);
+  update_checkpoint();  // It must stop claiming the records before they are evicted.
+  sampler_.withdraw_ranges(ranges, withdrawal->slots);
+}
+
 // The closed and the open epoch together take little more memory than one full table, unless
 // waiting for the encoder could lose packets.
-void Recorder::reserve_slots(size_t count) {
+void Recorder::limit_exporter_memory() {
   const FlowTable& table = sampler_.get_table();
-  if (!table.has_free_slots(count)) revoke_released_versions();
   const size_t unused_count = table.get_capacity() - table.get_used_slot_count();
   exporter_.limit_memory((unused_count + kExtraSlotCount) * RecordStore::kBytesPerSlot, source_);
 }
@@ -275,11 +312,11 @@ void Recorder::release_version(const RouterVersionPointer& version) {
 // Frees the slots that the released versions have filled since they became redundant. The
 // checkpoint must stop claiming those records first.
 void Recorder::revoke_released_versions() {
-  if (released_versions_.empty()) return;
+  if (release_times_us_.empty()) return;
   end_released_periods();
   update_checkpoint();
-  if (sampler_.get_optional_record_count() > 0) sampler_.erase_optional_records();
-  stop_released_versions();
+  sampler_.revoke_released_versions();
+  release_times_us_.clear();
 }
 
 void Recorder::end_released_periods() {

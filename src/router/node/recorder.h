@@ -78,7 +78,9 @@ class Recorder {
   void resume_epoch(EpochState state);
   int64_t get_next_boundary_us() const;
   void read_source();
-  void reserve_slots(size_t count);
+  void record_packets(std::span<const Packet> packets);
+  void withdraw_moved_ranges();
+  void limit_exporter_memory();
   void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);
   // Returns the records of the preceding epoch.
@@ -118,6 +120,8 @@ class Recorder {
   std::vector<RouterVersionPointer> released_versions_;
   ReleaseTimes release_times_us_;
   int64_t last_release_us_ = 0;
+  int64_t last_withdrawal_us_ = 0;   // Of the last attempt.
+  size_t last_withdrawn_count_ = 0;  // The records that it evicted.
   std::deque<ScheduledAssignment> scheduled_assignments_;
   std::multimap<int64_t, Cutover> scheduled_cutovers_;
   // A former owner records a range until the end of the epoch in which it receives the release.

@@ -32,6 +32,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       recent_flows_(get_sketch_register_count(options.record_budget)),
       selection_({}, contexts_),
       recently_gained_({}, contexts_),
+      withdrawn_({}, contexts_),
       table_(create_record_store(options.record_budget)),
       shedder_(options.record_budget, options.large_flow_share,
                get_sketch_register_count(options.record_budget)),
@@ -43,6 +44,7 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
   previous_record_count_ = previous_records.get_record_count();
   shedder_.start_epoch(table_);
+  withdrawn_ = Selection({}, contexts_);
   splitter_.start_epoch(start_us, table_);
   std::swap(recent_flows_, epoch_flows_);
   epoch_flows_.clear();
@@ -68,9 +70,17 @@ bool Sampler::is_record_optional(SlotIndex slot) const {
          epoch_start_us_ + table_.sum_parts(slot).first_us >= release->second;
 }
 
-void Sampler::erase_optional_records() {
+void Sampler::revoke_released_versions() {
+  if (release_times_us_.empty()) return;
   shedder_.erase_records(table_, std::bind_front(&Sampler::is_record_optional, this));
   optional_record_count_ = 0;
+  last_revoked_version_ = release_times_us_.rbegin()->first;
+  release_times_us_.clear();
+}
+
+void Sampler::withdraw_ranges(RangesByHops ranges, std::span<const SlotIndex> slots) {
+  withdrawn_ = select_ranges(std::move(ranges));
+  shedder_.evict_records(table_, slots);
 }
 
 Selection Sampler::select_ranges(RangesByHops ranges) {
@@ -289,9 +299,12 @@ inline CountedPacket Sampler::get_counted_packet(size_t index) const {
 
 void Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
                          uint32_t version) {
-  const SlotIndex slot = shedder_.offer_packet(packet.parsed, hash)
-                             ? shedder_.admit_flow(table_, packet.parsed, context, hash, version)
-                             : kNoSlot;
+  if (version <= last_revoked_version_) return;
+  const bool is_offered = withdrawn_.contains_position(context, hash.position)
+                              ? shedder_.sample_large_flow(packet.parsed)
+                              : shedder_.offer_packet(packet.parsed, hash);
+  const SlotIndex slot =
+      is_offered ? shedder_.admit_flow(table_, packet.parsed, context, hash, version) : kNoSlot;
   if (slot == kNoSlot) return shedder_.count_refusal(hash, 1, packet.parsed.ip_length);
   optional_record_count_ += release_times_us_.contains(version);
   const bool may_overlap_previous_epoch =

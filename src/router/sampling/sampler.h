@@ -67,7 +67,16 @@ class Sampler {
   // released versions own it, and its first packet is not earlier than their release.
   void set_versions(std::span<const RouterVersionPointer> versions,
                     ReleaseTimes release_times_us = {});
-  void erase_optional_records();
+  // Erases the optional records. The released versions admit no further flow, but their remaining
+  // records go on counting.
+  void revoke_released_versions();
+  // Evicts `slots`, and refuses all but large flows in `ranges` until the epoch ends. `ranges`
+  // includes those of earlier calls.
+  void withdraw_ranges(RangesByHops ranges, std::span<const SlotIndex> slots);
+  uint64_t measure_large_flow_bytes() { return shedder_.measure_large_flow_bytes(table_); }
+  Selection select_ranges(RangesByHops ranges);
+  const Selection& get_selection() const { return selection_; }
+  int64_t get_epoch_start_us() const { return epoch_start_us_; }
 
   // The next packet of each record in `lost` or `gained` starts a new part.
   void split_at_cutover(RangesByHops lost, RangesByHops gained);
@@ -121,7 +130,6 @@ class Sampler {
     size_t size = 0;
   };
 
-  Selection select_ranges(RangesByHops ranges);
   bool is_record_optional(SlotIndex slot) const;
   // Removes the late and the untracked packets from `batch_`, and passes the others to `meter_`.
   void find_contexts(std::span<const Packet> upcoming_packets);
@@ -159,7 +167,9 @@ class Sampler {
   DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
   Selection selection_;
   Selection recently_gained_;
+  Selection withdrawn_;
   ReleaseTimes release_times_us_;
+  uint32_t last_revoked_version_ = 0;
   uint32_t optional_record_count_ = 0;
   FlowTable table_;
   Shedder shedder_;

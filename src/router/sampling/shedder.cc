@@ -29,8 +29,23 @@ void Shedder::erase_records(FlowTable& table, const std::function<bool(SlotIndex
   table.visit_slots([&](SlotIndex slot) {
     if (!is_shed(table.get_hash(slot)) && matches(slot)) table.erase_record(slot);
   });
+  clear_candidates();
+}
+
+void Shedder::evict_records(FlowTable& table, std::span<const SlotIndex> slots) {
+  for (const SlotIndex slot : slots) evict_record(table, slot);
+  table.get_status().refusals = refusals_;
+  clear_candidates();
+}
+
+void Shedder::clear_candidates() {
   candidates_.clear();
   candidate_floor_ = threshold_;
+}
+
+uint64_t Shedder::measure_large_flow_bytes(const FlowTable& table) {
+  if (threshold_ == kHashSpaceSize && !reserve_.is_enabled()) reserve_.measure_flows(table);
+  return reserve_.is_enabled() ? reserve_.get_min_bytes() : UINT64_MAX;
 }
 
 SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,

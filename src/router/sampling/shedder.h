@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "router/sampling/distinct_sketch.h"
@@ -19,17 +21,24 @@ class Shedder {
   // Must be called once for each packet whose flow has no record. False for nearly all packets of
   // shed flows.
   bool offer_packet(const ParsedPacket& packet, FlowHash hash) {
-    return !is_shed(hash) ||
-           (reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length));
+    return !is_shed(hash) || sample_large_flow(packet);
   }
-  // Follows a true result of offer_packet, and evicts records if the table is full. Returns the new
-  // slot, or kNoSlot if the flow itself is shed.
+  // Follows a true result of offer_packet or sample_large_flow, and evicts records if the table is
+  // full. Returns the new slot, or kNoSlot if the flow itself is shed.
   SlotIndex admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                        FlowHash hash, uint32_t version);
 
   // Erases the records for which matches(SlotIndex) holds, except those of the large flow reserve.
   // They do not count as refused.
   void erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches);
+  // The same for `slots`, which must not be in the reserve. They count as refused.
+  void evict_records(FlowTable& table, std::span<const SlotIndex> slots);
+  // The size that a flow must exceed to count as large. Without a reserve, no flow does.
+  uint64_t measure_large_flow_bytes(const FlowTable& table);
+  // Call once for a packet that would be refused. True if its flow is likely to be large.
+  bool sample_large_flow(const ParsedPacket& packet) {
+    return reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length);
+  }
 
   [[gnu::always_inline]] void prefetch_refusal(FlowHash hash) const {
     if (is_shed(hash)) refused_flows_.prefetch_register(hash.mix_bits(0));
@@ -64,6 +73,7 @@ class Shedder {
   void set_threshold(FlowTable& table, uint64_t threshold);
   void lower_threshold(FlowTable& table, uint32_t offered_priority);
   void prefetch_candidates(const FlowTable& table) const;
+  void clear_candidates();
   void select_candidates(const FlowTable& table);
 
   LargeFlowReserve reserve_;

@@ -61,6 +61,19 @@ TEST_F(ReportTest, WeightsRangesByTheRetainedShare) {
   EXPECT_EQ(expect_gap(1, pb::Gap::OVERFLOW, 0.75).refused_flow_count(), 7);
 }
 
+TEST_F(ReportTest, ChargesAWithdrawnRangeToTheOverflow) {
+  transit_manifest.set_refused_flow_count(7);
+  transit_manifest.set_refused_packet_count(7);
+  transit_manifest.mutable_periods(0)->set_end_us(inputs.start_us);
+  inputs.add_period(transit_manifest, 1, 0, kTiming.epoch_us, {});
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(summary.min_listed_coverage(), 0.5);
+  const pb::Gap& gap = summary.gaps().at(0);
+  EXPECT_EQ(gap.reason(), pb::Gap::OVERFLOW);
+  EXPECT_EQ(gap.expected_loss(), 0.25);
+  EXPECT_EQ(gap.refused_flow_count(), 7);
+}
+
 TEST_F(ReportTest, ReportsARestart) {
   transit_manifest.mutable_periods(0)->set_begin_us(inputs.start_us + 5);
   EXPECT_EQ(expect_gap(1, pb::Gap::NOT_RECORDING).duration_us(), 5);

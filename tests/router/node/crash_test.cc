@@ -167,6 +167,19 @@ class CrashTest : public testing::Test, public Transport {
     FlowHasher hasher(kTestHashKey);
     std::vector<uint64_t> sent_counts(kCrashFlowCount);
     std::vector<uint64_t> claimed_counts(kCrashFlowCount);
+    std::map<const pb::RecordingPeriod*, HashRanges> claimed_ranges;
+    HashRanges withdrawn_ranges;
+    for (const pb::RecordingPeriod& period : manifest.periods()) {
+      HashRanges& ranges = claimed_ranges[&period];
+      for (const ContextRanges& entry : decode_range_table(0, period.ranges()))
+        ranges = entry.ranges;
+      if (period.begin_us() == period.end_us()) {
+        withdrawn_ranges = unite_ranges(withdrawn_ranges, ranges);
+        continue;
+      }
+      ASSERT_EQ(unite_ranges(ranges, withdrawn_ranges),
+                unite_ranges(get_version_ranges(period.version()), withdrawn_ranges));
+    }
     for (int64_t time_us = kCrashTiming.get_start_us(epoch);
          time_us < kCrashTiming.get_end_us(epoch); time_us += kPacketIntervalUs) {
       const uint32_t flow = get_flow_at(time_us);
@@ -176,7 +189,7 @@ class CrashTest : public testing::Test, public Transport {
       for (const pb::RecordingPeriod& period : manifest.periods()) {
         if (time_us < period.begin_us() || time_us >= period.end_us()) continue;
         is_recording = true;
-        is_owned = is_owned || contains_hash(get_version_ranges(period.version()), hash.position);
+        is_owned = is_owned || contains_hash(claimed_ranges[&period], hash.position);
       }
       ASSERT_TRUE(is_recording || outage_ticks_.contains(time_us / kCrashTickUs)) << time_us;
       ++sent_counts[flow];

@@ -153,6 +153,20 @@ class RouterTest : public testing::Test, public Transport {
     return records;
   }
 
+  bool has_record(size_t index, uint32_t flow) const {
+    return std::ranges::count(get_records(index), make_flow_key(flow), &FlowRecord::key) > 0;
+  }
+
+  HashRanges get_withdrawn_ranges(size_t index) const {
+    const pb::RecordingPeriod period = get_manifest(index).periods().at(0);
+    if (period.begin_us() < period.end_us()) return {};
+    return decode_range_table(0, period.ranges()).at(0).ranges;
+  }
+
+  static bool is_in_ranges(uint32_t flow, const HashRanges& ranges) {
+    return contains_hash(ranges, FlowHasher(kTestHashKey).hash_key(make_flow_key(flow)).position);
+  }
+
   static Numbers get_part_packets(const FlowRecord& record) {
     Numbers packets;
     for (const Counters& part : record.parts) {
@@ -265,6 +279,45 @@ TEST_F(RouterTest, AnEarlierVersionWithEqualRangesClaimsNoErasedRecord) {
   send_versions(3000, {{3, kLowerHalf}});
   run_tick(4000);
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {2, 0, 2100}, {3, 0, 4000}}));
+}
+
+TEST_F(RouterTest, AFullFormerOwnerEvictsTheMovedFlowsThatWentOnAfterTheVersionArrived) {
+  add_packets({500}, 90);
+  add_packets({1500}, 60);
+  for (uint32_t flow = 90; flow < 115; ++flow) source_.traffic.add_packet(2 * kSecondUs, flow);
+  send_versions(0, {{1, get_all_hashes()}});
+  send_versions(1000, {{1, get_all_hashes()}, {2, kLowerHalf, 1200}});
+  run_tick(4000);
+  const HashRanges withdrawn = get_withdrawn_ranges(0);
+  ASSERT_EQ(withdrawn.size(), 1);
+  EXPECT_GT(withdrawn[0].begin, kHashSpaceSize / 2);
+  EXPECT_EQ(withdrawn[0].end, kHashSpaceSize);
+  for (uint32_t flow = 0; flow < 90; ++flow) {
+    EXPECT_EQ(has_record(0, flow), flow >= 60 || !is_in_ranges(flow, withdrawn)) << flow;
+  }
+  EXPECT_EQ(get_manifest(0).retained_share(), 1);
+  EXPECT_NEAR(get_manifest(0).refused_flow_count(), 115 - get_records(0).size(), 1);
+}
+
+TEST_F(RouterTest, AFullNewOwnerWithdrawsGainedRangesUntilTheEpochEndsAndKeepsLargeFlows) {
+  add_packets({1500}, 90);
+  for (uint32_t flow = 0; flow < 8; ++flow) source_.traffic.add_packet(2 * kSecondUs, flow, 9000);
+  add_packets({2500}, 160);
+  add_packets({5000}, 90);
+  send_versions(0, {{1, kLowerHalf}});
+  send_versions(1000, {{2, get_all_hashes(), 1000}});
+  run_tick(8000);
+  const HashRanges withdrawn = get_withdrawn_ranges(0);
+  ASSERT_EQ(withdrawn.size(), 1);
+  EXPECT_EQ(withdrawn[0].begin, kHashSpaceSize / 2);
+  for (uint32_t flow = 0; flow < 160; ++flow) {
+    EXPECT_TRUE(has_record(0, flow) || (flow >= 8 && is_in_ranges(flow, withdrawn))) << flow;
+  }
+  EXPECT_EQ(get_manifest(0).retained_share(), 1);
+  EXPECT_EQ(decode_range_table(0, get_manifest(0).periods().rbegin()->ranges()).at(0).ranges,
+            subtract_ranges(get_all_hashes(), withdrawn));
+  EXPECT_TRUE(get_withdrawn_ranges(1).empty());
+  EXPECT_EQ(get_records(1).size(), 90);
 }
 
 TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsRelease) {
