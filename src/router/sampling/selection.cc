@@ -3,6 +3,18 @@
 #include "common/base/hash_ranges.h"
 
 namespace flowstitch::router {
+namespace {
+
+// Sets the bits in [begin, end).
+void set_bit_range(size_t begin, size_t end, std::span<uint64_t> words) {
+  while (begin < end) {
+    const size_t bit_count = std::min(end - begin, 64 - begin % 64);
+    words[begin / 64] |= UINT64_MAX >> (64 - bit_count) << begin % 64;
+    begin += bit_count;
+  }
+}
+
+}  // namespace
 
 Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTable& contexts) {
   if (!versions.empty()) sole_version_ = newest_version_ = versions.back()->number;
@@ -35,12 +47,11 @@ void Selection::build_bitmaps() {
   const uint64_t width = uint64_t{1} << slice_shift_;
   for (size_t context = 0; context < row_count_; ++context) {
     for (const Grant& grant : grants_[context]) {
-      for (uint64_t start = grant.first / width * width; start <= grant.last; start += width) {
-        const bool owns_all = grant.first <= start && start + width - 1 <= grant.last;
-        const size_t slice = get_slice(context, start);
-        partly_owned_[slice / 64] |= uint64_t{1} << slice % 64;
-        wholly_owned_[slice / 64] |= uint64_t{owns_all} << slice % 64;
-      }
+      const size_t row_start = get_slice(context, 0);
+      set_bit_range(row_start + grant.first / width, row_start + grant.last / width + 1,
+                    partly_owned_);
+      set_bit_range(row_start + (grant.first + width - 1) / width,
+                    row_start + (uint64_t{grant.last} + 1) / width, wholly_owned_);
     }
   }
 }
