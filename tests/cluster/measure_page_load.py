@@ -4,6 +4,7 @@ import argparse
 import tempfile
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from browser import start_browser
@@ -28,6 +29,13 @@ def measure_view(page, url, view):
     print(f"{view}: first result {first_seconds:.2f} s, all {total_seconds:.2f} s", flush=True)
 
 
+def measure_complete_search(cluster):
+    """Unlike the page's search, this one waits for the merge of the newest epoch."""
+    start = time.monotonic()
+    cluster.get_text("/v1/flows", count="true", limit=100)
+    return time.monotonic() - start
+
+
 def measure_epochs(cluster, page, epoch_count):
     url = cluster.api_urls[0]
     page.open_url(url, view="billing")
@@ -35,8 +43,11 @@ def measure_epochs(cluster, page, epoch_count):
     for epoch in range(cluster.first_epoch, cluster.first_epoch + epoch_count):
         page.open_url("about:blank")
         wait_until(lambda: cluster.get_json("/v1/report")["epoch"] >= epoch, poll_seconds=1)
-        for view in RESULT_SELECTORS:
-            measure_view(page, url, view)
+        with ThreadPoolExecutor() as executor:
+            search = executor.submit(measure_complete_search, cluster)
+            for view in RESULT_SELECTORS:
+                measure_view(page, url, view)
+        print(f"API search with the newest epoch: {search.result():.2f} s", flush=True)
 
 
 def main():
