@@ -15,6 +15,7 @@ constexpr size_t kPartitionSplitFactor = 4;
 // A query that needs more partitions, each with a scan of its own, is refused.
 constexpr size_t kMaxPartitionCount = 256;
 // The scan for bounds also computes groups until they exceed this size, which wastes little time.
+// The shards divide it, because each of them wastes that time.
 constexpr size_t kSmallTableBytes = size_t{16} << 20;
 constexpr size_t kCandidateBucketsPerGroup = 4;
 
@@ -50,6 +51,15 @@ EpochSkipper make_totals_adder(ObjectStore& store, const Grouping& grouping,
     if (totals) writers[thread_index].add_totals(identity.epoch / epoch_step * epoch_step, *totals);
     return totals.has_value();
   };
+}
+
+// The threads for the steps that follow a scan. Starting them takes longer than one thread needs
+// for the totals, or for one group per epoch or router.
+ThreadOptions get_table_threads(const Grouping& grouping, const QueryLimits& limits) {
+  const bool has_few_groups =
+      !grouping.distinct && grouping.keys.size() <= 1 &&
+      std::ranges::all_of(grouping.keys, is_constant_in_batch, &KeyField::field);
+  return has_few_groups ? ThreadOptions() : limits.threads;
 }
 
 Aggregator::GroupHandler make_row_adder(TopRows& top_rows) {
@@ -99,7 +109,7 @@ ScanSummary Aggregator::scan_groups(const ApiRequest& request, bool stops_at_ove
   }
   ScanSummary summary{scanner_.scan_shards(request, add_rows, make_decoder, skip_epoch)};
   run_tasks(
-      writers.size(), scanner_.get_limits().threads,
+      writers.size(), get_table_threads(layout_.get_grouping(), scanner_.get_limits()),
       [&](size_t index, size_t /*thread_index*/) { GroupWriter::flush_buffers(writers, index); });
   check_overflow();
   summary.has_all_groups = !table.has_overflowed();
@@ -118,7 +128,8 @@ ScanSummary Aggregator::compute_bounds(Field counter, const TableHandler& handle
     thread_bounds[thread_index].add_rows(reader, counter, rows, buckets);
     return rows;
   };
-  GroupTable table(layout_, std::min(kSmallTableBytes, limits.group_memory_bytes));
+  const size_t table_bytes = kSmallTableBytes / scanner_.get_deployment().get_shard_count();
+  GroupTable table(layout_, std::min(table_bytes, limits.group_memory_bytes));
   ScanSummary summary = scan_groups(request, /*stops_at_overflow=*/false, add_to_bounds, table);
   for (BucketBounds& bounds : thread_bounds) summary.add_summary({.bounds = std::move(bounds)});
   if (summary.has_all_groups) handle_table(table);
@@ -182,13 +193,13 @@ std::optional<uint64_t> Aggregator::aggregate_buckets(const BucketSet& buckets,
 uint64_t Aggregator::visit_groups(const GroupTable& table, const TopRows* top_rows,
                                   const GroupHandler& handle_group) const {
   std::atomic<uint64_t> group_count = 0;
-  run_tasks(GroupTable::kStripeCount, scanner_.get_limits().threads,
-            [&](size_t stripe, size_t thread_index) {
-              check_not_cancelled(scanner_.get_cancellation());
-              group_count += table.visit_groups(stripe, top_rows, [&](const ResultRow& group) {
-                handle_group(group, thread_index);
-              });
-            });
+  run_tasks(
+      GroupTable::kStripeCount, get_table_threads(layout_.get_grouping(), scanner_.get_limits()),
+      [&](size_t stripe, size_t thread_index) {
+        check_not_cancelled(scanner_.get_cancellation());
+        group_count += table.visit_groups(
+            stripe, top_rows, [&](const ResultRow& group) { handle_group(group, thread_index); });
+      });
   return group_count;
 }
 

@@ -17,6 +17,8 @@ constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent
 constexpr std::chrono::seconds kProbeInterval{2};
 constexpr int64_t kProbeTimeoutPerConnectTimeout = 10;
 constexpr const char* kProbePath = "/healthz";
+// The consecutive requests of one query need only one probe.
+constexpr int64_t kMaxUnprobedIdleUs = 5 * kMillisecondUs;
 constexpr size_t kMaxIdleConnectionCount = 4;  // Per collector.
 
 // Tells a slow answer from a collector that was paused after the handshake, by probing it on a
@@ -93,19 +95,24 @@ std::string ApiClient::fetch(const ApiRequest& request) const {
 // The probe reveals a paused collector as early as a handshake would, at a fraction of its cost.
 std::shared_ptr<HttpClient> ApiClient::take_connection(size_t address_index,
                                                        const HttpClientOptions& options) const {
-  std::shared_ptr<HttpClient> client;
+  IdleClient newest;
   {
     const std::lock_guard lock(mutex_);
     auto& clients = idle_clients_[address_index];
-    std::erase_if(clients, [](const auto& idle) { return !idle->has_open_connection(); });
+    std::erase_if(clients,
+                  [](const IdleClient& idle) { return !idle.client->has_open_connection(); });
     if (!clients.empty()) {
-      client = std::move(clients.back());
+      newest = std::move(clients.back());
       clients.pop_back();
     }
   }
+  const auto& [client, response_time_us] = newest;
   if (!client) return std::make_shared<HttpClient>(options);
   try {
-    client->probe_connection(kProbePath);
+    client->check_key_not_revoked();
+    if (read_clock_us(CLOCK_MONOTONIC) - response_time_us > kMaxUnprobedIdleUs) {
+      client->probe_connection(kProbePath);
+    }
   } catch (const UnavailableError&) {
     const std::lock_guard lock(mutex_);
     idle_clients_.erase(address_index);  // The next attempt opens a new connection.
@@ -118,7 +125,7 @@ void ApiClient::keep_connection(size_t address_index, std::shared_ptr<HttpClient
   const std::lock_guard lock(mutex_);
   auto& clients = idle_clients_[address_index];
   if (client->has_open_connection() && clients.size() < kMaxIdleConnectionCount) {
-    clients.push_back(std::move(client));
+    clients.push_back({std::move(client), read_clock_us(CLOCK_MONOTONIC)});
   }
 }
 

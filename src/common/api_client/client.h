@@ -33,6 +33,11 @@ class ApiClient {
   std::string fetch(const ApiRequest& request) const;
 
  private:
+  struct IdleClient {
+    std::shared_ptr<HttpClient> client;
+    int64_t response_time_us = 0;  // By the monotonic clock.
+  };
+
   std::shared_ptr<HttpClient> take_connection(size_t address_index,
                                               const HttpClientOptions& options) const;
   void keep_connection(size_t address_index, std::shared_ptr<HttpClient> client) const;
@@ -44,8 +49,7 @@ class ApiClient {
   std::string token_;
   mutable std::atomic<size_t> preferred_index_ = 0;  // The collector that answered last.
   mutable std::mutex mutex_;
-  mutable std::map<size_t, std::vector<std::shared_ptr<HttpClient>>>
-      idle_clients_;  // By address index.
+  mutable std::map<size_t, std::vector<IdleClient>> idle_clients_;  // By address index.
 };
 
 }  // namespace flowstitch

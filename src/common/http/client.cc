@@ -39,8 +39,15 @@ class HttpClient::Implementation {
   bool has_open_connection() { return is_reusable_ && !is_aborted_ && !has_server_closed(); }
 
   void probe_connection(const std::string& path) {
-    check_key_not_revoked();
     exchange_messages({.path = path}, {}, options_.connect_timeout_us);
+  }
+
+  void check_key_not_revoked() {
+    const AccessList access = load_access_list(get_access_list_path(options_.tls.authority_path));
+    if (access.revoked_keys.contains(
+            compute_key_digest(SSL_get0_peer_certificate(stream_->native_handle())))) {
+      throw UnavailableError("{} failed: the server's key is revoked", description_);
+    }
   }
 
   void abort_requests() {
@@ -106,14 +113,6 @@ class HttpClient::Implementation {
     check_key_not_revoked();
   }
 
-  void check_key_not_revoked() {
-    const AccessList access = load_access_list(get_access_list_path(options_.tls.authority_path));
-    if (access.revoked_keys.contains(
-            compute_key_digest(SSL_get0_peer_certificate(stream_->native_handle())))) {
-      throw UnavailableError("{} failed: the server's key is revoked", description_);
-    }
-  }
-
   // An Accept header would make etcd log a warning for each request.
   void write_request(const HttpRequest& request, int64_t timeout_us) {
     http::request<http::span_body<const char>> message;
@@ -170,6 +169,8 @@ HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBody
 }
 
 bool HttpClient::has_open_connection() { return implementation_->has_open_connection(); }
+
+void HttpClient::check_key_not_revoked() { implementation_->check_key_not_revoked(); }
 
 void HttpClient::probe_connection(const std::string& path) {
   implementation_->probe_connection(path);

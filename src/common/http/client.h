@@ -38,9 +38,9 @@ class HttpClient {
 
   // Whether the next request can use the connection of the previous one.
   bool has_open_connection();
-  // Checks the open connection as a handshake would: the server's key must not be revoked, and it
-  // must answer a GET of `path`, with any status, within connect_timeout_us. Throws
-  // UnavailableError.
+  // These check the open connection as a handshake would, and throw UnavailableError. For a probe,
+  // the server must answer a GET of `path`, with any status, within connect_timeout_us.
+  void check_key_not_revoked();
   void probe_connection(const std::string& path);
 
   // Makes the running send_request and all later ones fail. Thread-safe.
