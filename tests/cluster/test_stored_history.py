@@ -125,7 +125,7 @@ def test_restart_beside_a_dead_replica_is_served_and_a_crash_names_the_remedy(sh
 
 def test_backup_of_a_running_replica_restores_the_shard(shard, tmp_path):
     archive_path = tmp_path / "backup.tar"
-    command = ["tar", "-cf", archive_path, "--exclude=cache", "--ignore-failed-read", "."]
+    command = ["tar", "-cf", archive_path, "--exclude=merge.overlay", "--ignore-failed-read", "."]
     # Status 1 means that a file changed while it was read.
     assert subprocess.run(command, cwd=shard.collectors.get_data_directory(1)).returncode <= 1
     for index in range(3):
