@@ -188,7 +188,7 @@ def main() -> None:
     parser.add_argument(
         "--divide-cores",
         action="store_true",
-        help="give each shard its own cores, so that all shards together have DuckDB's thread count",
+        help="give each shard its own cores, so that together they have DuckDB's thread count",
     )
     parser.add_argument("--routers", type=int, default=400, help="each has 30,000 flows per epoch")
     parser.add_argument("--epochs", type=int, default=5)
