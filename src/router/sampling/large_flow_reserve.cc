@@ -10,14 +10,13 @@ void LargeFlowReserve::measure_flows(const FlowTable& table) {
   capacity_ = static_cast<size_t>(share_ * table.get_record_count());
 }
 
-bool LargeFlowReserve::sample_refused_bytes(uint32_t byte_count) {
-  unsampled_bytes_ += byte_count;
-  if (unsampled_bytes_ <= get_sampling_interval()) return false;
-  unsampled_bytes_ = 0;
-  return true;
+void LargeFlowReserve::add_to_hash_count(FlowHash hash, int difference) {
+  uint8_t& count = hash_counts_[get_count_index(hash)];
+  if (count != UINT8_MAX) count += difference;
 }
 
 void LargeFlowReserve::add_record(const FlowTable& table, SlotIndex slot, uint64_t missed_bytes) {
+  add_to_hash_count(table.get_hash(slot), 1);
   entries_.push_back({table.sum_parts(slot).bytes + missed_bytes, missed_bytes, slot});
   std::push_heap(entries_.begin(), entries_.end());
 }
@@ -29,6 +28,7 @@ SlotIndex LargeFlowReserve::remove_smallest_record(const FlowTable& table) {
     table.prefetch_slot(entries_.front().slot);
     table.prefetch_details(entries_.front().slot);
     entries_.pop_back();
+    add_to_hash_count(table.get_hash(smallest.slot), -1);
     if (table.sum_parts(smallest.slot).bytes + smallest.missed_bytes == smallest.bytes) {
       return smallest.slot;
     }

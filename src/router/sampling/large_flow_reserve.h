@@ -1,7 +1,10 @@
 #pragma once
 
+#include <algorithm>
+#include <bit>
 #include <vector>
 
+#include "router/memory/zeroed_array.h"
 #include "router/sampling/flow_table.h"
 
 namespace flowstitch::router {
@@ -10,7 +13,8 @@ namespace flowstitch::router {
 class LargeFlowReserve {
  public:
   // The reserve takes at most `share` of a full table.
-  LargeFlowReserve(uint32_t record_budget, double share) : share_(share) {
+  LargeFlowReserve(uint32_t record_budget, double share)
+      : share_(share), hash_counts_(std::bit_ceil(record_budget)) {
     entries_.reserve(static_cast<size_t>(share * record_budget));
   }
 
@@ -18,6 +22,8 @@ class LargeFlowReserve {
   bool is_enabled() const { return capacity_ > 0; }
   size_t get_record_count() const { return entries_.size(); }
   bool is_full() const { return entries_.size() == capacity_; }
+
+  bool may_hold_flow(FlowHash hash) const { return hash_counts_[get_count_index(hash)] != 0; }
 
   // Derives the capacity and the least size of a large flow from `table`, at the first overflow of
   // an epoch.
@@ -27,7 +33,12 @@ class LargeFlowReserve {
   uint64_t get_sampling_interval() const { return std::max(get_min_bytes(), kMinSamplingInterval); }
   // Returns true once for each sampling interval of refused bytes. The flow of that packet is then
   // likely to be large, even though it has no record yet.
-  bool sample_refused_bytes(uint32_t byte_count);
+  bool sample_refused_bytes(uint32_t byte_count) {
+    unsampled_bytes_ += byte_count;
+    if (unsampled_bytes_ <= get_sampling_interval()) return false;
+    unsampled_bytes_ = 0;
+    return true;
+  }
 
   // The size that a record must exceed to enter.
   uint64_t get_min_bytes() const { return is_full() ? entries_.front().bytes : min_bytes_; }
@@ -37,6 +48,7 @@ class LargeFlowReserve {
   SlotIndex remove_smallest_record(const FlowTable& table);
 
   void clear() {
+    if (is_enabled()) std::ranges::fill(hash_counts_, 0);
     entries_.clear();
     capacity_ = 0;
   }
@@ -52,7 +64,11 @@ class LargeFlowReserve {
     bool operator<(const Entry& other) const { return bytes > other.bytes; }
   };
 
+  size_t get_count_index(FlowHash hash) const { return hash.position & (hash_counts_.size() - 1); }
+  void add_to_hash_count(FlowHash hash, int difference);
+
   double share_;
+  ZeroedArray<uint8_t> hash_counts_;  // Of the entries. A count that reaches 255 stays there.
   size_t capacity_ = 0;
   std::vector<Entry> entries_;  // A heap with the fewest bytes at the front.
   uint64_t min_bytes_ = 0;

@@ -123,6 +123,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     record_translations();
     classify_packets();
     remove_unowned_packets();
+    if (shedder_.is_shedding()) remove_shed_packets();
     predict_slots();
     count_new_flows();
     record_selected_packets(get_upcoming_quarter(3));
@@ -235,6 +236,23 @@ void Sampler::remove_unowned_packets() {
     owned_count += selection_.owns_position(packet_contexts_[index], batch_.hashes[index].position);
   }
   selected_.size = owned_count;
+}
+
+void Sampler::remove_shed_packets() {
+  for (const size_t index : selected_.get_indexes())
+    shedder_.prefetch_refusal(batch_.hashes[index]);
+  size_t kept_count = 0;
+  for (const uint16_t index : selected_.get_indexes()) {
+    const FlowHash hash = batch_.hashes[index];
+    if (shedder_.may_have_record(hash)) {
+      selected_.indexes[kept_count++] = index;
+      continue;
+    }
+    const ContextIndex context = packet_contexts_[index];
+    admit_flow(get_counted_packet(index), context, hash,
+               selection_.find_owning_version(context, hash.position));
+  }
+  selected_.size = kept_count;
 }
 
 void Sampler::predict_slots() {

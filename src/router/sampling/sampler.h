@@ -140,6 +140,8 @@ class Sampler {
   void record_translation(const CountedPacket& packet, ContextIndex context, FlowHash hash);
   void classify_packets();
   void remove_unowned_packets();
+  // Offers the packets of shed flows to the shedder, and removes them from `selected_`.
+  void remove_shed_packets();
   void predict_slots();
   void count_new_flows();
   // Counts the packets that continue the newest part of a record, and defers the others.

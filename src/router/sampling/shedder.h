@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <functional>
 #include <span>
-#include <vector>
 
 #include "router/sampling/distinct_sketch.h"
+#include "router/sampling/eviction_queue.h"
 #include "router/sampling/flow_table.h"
 #include "router/sampling/large_flow_reserve.h"
 
@@ -17,6 +17,12 @@ namespace flowstitch::router {
 class Shedder {
  public:
   Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count);
+
+  bool is_shedding() const { return threshold_ < kHashSpaceSize; }
+  // False for most shed flows, which then need no lookup in the table.
+  bool may_have_record(FlowHash hash) const {
+    return !is_shed(hash) || reserve_.may_hold_flow(hash);
+  }
 
   // Must be called once for each packet whose flow has no record. False for nearly all packets of
   // shed flows.
@@ -58,13 +64,6 @@ class Shedder {
   void start_epoch(FlowTable& table);
 
  private:
-  struct Candidate {
-    uint32_t priority;
-    SlotIndex slot;
-
-    bool operator<(const Candidate& other) const { return priority < other.priority; }
-  };
-
   bool is_shed(FlowHash hash) const { return hash.priority >= threshold_; }
   SlotIndex admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
                              FlowHash hash, uint32_t version);
@@ -73,15 +72,10 @@ class Shedder {
   void set_threshold(FlowTable& table, uint64_t threshold);
   void lower_threshold(FlowTable& table, uint32_t offered_priority);
   void prefetch_candidates(const FlowTable& table) const;
-  void clear_candidates();
-  void select_candidates(const FlowTable& table);
 
   LargeFlowReserve reserve_;
   uint64_t threshold_ = kHashSpaceSize;
-  // A max-heap of the records whose priority is at least `candidate_floor_`. Limiting it to the top
-  // few percent keeps it in the cache.
-  std::vector<Candidate> candidates_;
-  uint64_t candidate_floor_ = kHashSpaceSize;
+  EvictionQueue candidates_;
   Refusals refusals_;
   DistinctSketch refused_flows_;
 };
