@@ -13,16 +13,12 @@
 
 #define IS_UNLIKELY(condition) __builtin_expect(!!(condition), 0)
 
-#ifndef TIME_REUSE_COUNT
-#define TIME_REUSE_COUNT 15
-#endif
-
 enum {
   // Reading the clock takes longer than the rest of a filter. While readings are less than
   // kBusyIntervalUs apart, each one also stamps the next kTimeReuseCount arrivals of its timer
   // tick.
-  kBusyIntervalUs = 200 * (TIME_REUSE_COUNT + 1) / 16,
-  kTimeReuseCount = TIME_REUSE_COUNT,
+  kBusyIntervalUs = 200,
+  kTimeReuseCount = 15,
 };
 
 const volatile struct CaptureSettings kSettings = {};
@@ -48,8 +44,8 @@ static __always_inline int find_ring(struct Ring* ring) {
 }
 
 static __always_inline void* get_record(struct Ring ring, __u64 offset) {
-  barrier_var(offset);  // Keeps the following bounds check, which only the verifier needs.
-  if (IS_UNLIKELY(offset > kSettings.max_ring_offset)) offset = 0;
+  // Only the verifier needs this check. That of Linux 6.1 misses it if the compiler checks a copy.
+  asm volatile("if %0 <= %1 goto +1; %0 = 0" : "+r"(offset) : "r"(kSettings.max_ring_offset));
   return ring.bytes + offset;
 }
 
@@ -84,14 +80,6 @@ static __always_inline void publish_record(struct Ring ring, __u32 size) {
 static __always_inline void append_clock_record(struct Ring ring) {
   struct CaptureRingState* state = ring.state;
   struct ClockRecord* record = get_next_record(ring);
-#ifdef CLAIMED_BYTES
-  if (state->write_position + 2 * CLAIMED_BYTES - load_read_position(ring) <
-      kSettings.max_ring_offset) {
-#pragma unroll
-    for (int offset = 64; offset <= CLAIMED_BYTES; offset += 64)
-      ((volatile __u8*)record)[offset] = 0;
-  }
-#endif
   const __u64 time_us = bpf_ktime_get_boot_ns() / 1000;
   state->remaining_time_uses =
       time_us - state->boot_time_us < kBusyIntervalUs ? kTimeReuseCount : 0;
