@@ -73,6 +73,7 @@ WORKLOADS = {
     "quarter-owned": Workload(network=NEIGHBOR_NETWORK),
     "all-owned": Workload(),
     "tcp": Workload(protocol=socket.IPPROTO_TCP),
+    "sctp": Workload(protocol=socket.IPPROTO_SCTP),
     "ipv6": Workload(ip_version=6),
     "one-flow": Workload(flow_count=1),
     "paused-reader": Workload(pauses_reader=True),

@@ -1,7 +1,7 @@
 // Two tc filters. The ingress filter appends the headers of each IP packet to the ring of its CPU.
 // The kernel forwards a packet before that CPU receives the next one, so the egress filter only
 // adds the output interface to the last record. Neither changes a packet or its verdict. A
-// tracepoint program removes that output again if the interface refuses the packet.
+// tracepoint program marks that record if the kernel drops the packet.
 
 // The libbpf headers need the types of the kernel headers.
 // clang-format off
@@ -241,9 +241,6 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
   struct Ring ring;
   if (!find_ring(&ring)) return;
   ring.state->arrival_address = ring.state->departure_address = 0;
-#ifdef ONLY_LOOKUPS
-  return;
-#endif
   if (IS_UNLIKELY(!is_captured(packet))) return;
   if (is_ring_full(ring)) return count_drop(ring, packet);
   stamp_arrival(ring);
@@ -318,9 +315,6 @@ static __always_inline void capture_departure(struct __sk_buff* packet, __u64 of
   // A packet that this host originated, or that a tunnel interface encapsulated, has no input.
   if (IS_UNLIKELY(packet->ingress_ifindex == 0 || !is_captured(packet)) || !find_ring(&ring))
     return;
-#ifdef ONLY_LOOKUPS
-  return;
-#endif
   __u32 flags = kRecordIsRewrite;
   if (IS_UNLIKELY(ring.state->arrival_address != (__u64)packet ||
                   load_read_position(ring) > ring.state->arrival_position)) {
@@ -353,15 +347,11 @@ static __always_inline __u64 read_link_header_size(const struct __sk_buff* packe
   return (network_header - BPF_CORE_READ(buffer, data)) & kMaxLinkHeaderBytes;
 }
 
-#ifdef ONLY_EGRESS
-#define capture_departure capture_arrival
-#else
 SEC("tc")
 int capture_ethernet_ingress(struct __sk_buff* packet) {
   capture_arrival(packet, ETH_HLEN);
   return TC_ACT_UNSPEC;
 }
-#endif
 
 SEC("tc")
 int capture_ethernet_egress(struct __sk_buff* packet) {
@@ -387,31 +377,47 @@ static __always_inline int is_transmission_failure(const struct net_device* devi
          (device->state & (kLinkIsStarted | kLinkHasNoCarrier)) != kLinkIsStarted;
 }
 
-// Runs for each packet that the host drops, in any namespace. The address alone does not identify
-// a packet, because the kernel reuses it, and a veth passes the same sk_buff to its peer.
-SEC("tp_btf/kfree_skb")
-int capture_output_drop(const __u64* arguments) {
-  const struct sk_buff* buffer = (const struct sk_buff*)arguments[0];
-  struct Ring ring;
-  if (!find_ring(&ring)) return 0;
-  // A filter may interrupt this program. It then changes the address, which is compared afterwards.
-  struct CompactRecord* arrival = get_record(ring, ring.state->arrival_offset);
-  asm volatile("" ::: "memory");
-  if (ring.state->departure_address != (__u64)buffer ||
-      ring.state->departure_input_index != buffer->skb_iif ||
-      load_read_position(ring) > ring.state->arrival_position) {
-    return 0;
+// A packet that another record follows may have left as a copy.
+static __always_inline void mark_input_drop(struct Ring ring, struct CompactRecord* arrival,
+                                            const struct sk_buff* buffer) {
+  if (arrival->kind != kGeneralRecord && arrival->input_index == buffer->skb_iif &&
+      ring.state->arrival_position + get_compact_record_size(arrival->kind) ==
+          ring.state->write_position) {
+    arrival->output_index = kDroppedOutput;
   }
+}
+
+static __always_inline void mark_output_drop(struct Ring ring, struct CompactRecord* arrival,
+                                             const struct sk_buff* buffer, __u32 reason) {
+  if (ring.state->departure_input_index != buffer->skb_iif) return;
   const struct net_device* device = buffer->dev;
   if (device->nd_net.net->net_cookie != kSettings.namespace_cookie ||
-      !is_transmission_failure(device, arguments[2])) {
-    return 0;
+      !is_transmission_failure(device, reason)) {
+    return;
   }
   if (arrival->kind == kGeneralRecord) {
     struct CaptureRecord* record = (struct CaptureRecord*)arrival;
-    if (record->output_index == device->ifindex) record->output_index = kNoOutput;
+    if (record->output_index == device->ifindex) record->output_index = kDroppedOutput;
   } else if (arrival->output_index == device->ifindex) {
-    arrival->output_index = kNoOutput;
+    arrival->output_index = kDroppedOutput;
+  }
+}
+
+// Runs for each packet that the host drops, in any namespace. The address alone does not identify
+// a packet, because the kernel reuses it, and a veth passes the same sk_buff to its peer.
+SEC("tp_btf/kfree_skb")
+int capture_drop(const __u64* arguments) {
+  const struct sk_buff* buffer = (const struct sk_buff*)arguments[0];
+  struct Ring ring;
+  if (!find_ring(&ring) || load_read_position(ring) > ring.state->arrival_position) return 0;
+  // A filter may interrupt this program. It then changes the addresses, which are compared
+  // afterwards.
+  struct CompactRecord* arrival = get_record(ring, ring.state->arrival_offset);
+  asm volatile("" ::: "memory");
+  if (ring.state->arrival_address == (__u64)buffer) {
+    mark_input_drop(ring, arrival, buffer);
+  } else if (ring.state->departure_address == (__u64)buffer) {
+    mark_output_drop(ring, arrival, buffer, arguments[2]);
   }
   return 0;
 }

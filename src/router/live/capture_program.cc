@@ -51,7 +51,7 @@ CaptureProgram::CaptureProgram(std::optional<uint32_t> buffer_kib)
       kMinRingBytes;
   load_object(cpu_count, ring_size);
   drop_tracepoint_.reset(
-      bpf_program__attach(bpf_object__find_program_by_name(object_.get(), "capture_output_drop")));
+      bpf_program__attach(bpf_object__find_program_by_name(object_.get(), "capture_drop")));
   if (!drop_tracepoint_)
     throw Error("cannot attach to the kfree_skb tracepoint: {}", strerror(errno));
   ring_states_ = map_bpf_array(bpf_object__find_map_fd_by_name(object_.get(), "ring_states"), 0,

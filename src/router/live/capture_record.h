@@ -24,6 +24,7 @@ enum {
 enum {
   kNoOutput = 0,
   kOutputInNextRecord = -1,  // Which has kRecordIsRewrite.
+  kDroppedOutput = -2,       // The kernel has dropped the packet. Other discards keep kNoOutput.
 };
 
 // The time of the following records. At a high packet rate it may be one timer tick too early.

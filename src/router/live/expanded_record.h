@@ -30,6 +30,10 @@ struct ExpandedRecord {
     bytes[kIpv4FlagsOffset] = record.kind >= kIpv4DontFragmentRecord ? kDontFragmentFlag : 0;
   }
 
+  // Returns false unless `record` is the arrival of one unfragmented unicast packet whose headers
+  // fit.
+  bool copy_plain_record(const CaptureRecord& record);
+
  private:
   static constexpr size_t kIdentificationOffset = 4;
   static constexpr size_t kIpv4FlagsOffset = 6;

@@ -105,19 +105,22 @@ class LiveSource : public PacketSource {
       const int64_t time_us = std::max(watermark_us, boot_us + cursor.boot_time_us);
       if (time_us >= limit_us) break;
       ExpandedRecord& expanded = expanded_records_[packet_count];
+      const CaptureRecord* general = &expanded.header;
       size_t size = 0;
+      bool is_expanded = true;
       if (record.kind == kGeneralRecord) [[unlikely]] {
-        const auto& general = cursor.get_record<CaptureRecord>();
-        size = resolve_record(general, cursor,
-                              get_record_size(general.captured_size, general.flags), time_us);
+        general = &cursor.get_record<CaptureRecord>();
+        size = get_record_size(general->captured_size, general->flags);
+        is_expanded = expanded.copy_plain_record(*general);
       } else {
-        expanded.expand_record(record, cursor.record + sizeof(record));
         size = get_compact_record_size(record.kind);
-        if (describe_packet(expanded.header, time_us, packets[packet_count])) [[likely]] {
-          ++packet_count;
-        } else {
-          size = resolve_record(expanded.header, cursor, size, time_us);
-        }
+        expanded.expand_record(record, cursor.record + sizeof(record));
+      }
+      if (is_expanded && describe_packet(expanded.header, time_us, packets[packet_count]))
+          [[likely]] {
+        ++packet_count;
+      } else {
+        size = resolve_record(*general, cursor, size, time_us);
       }
       if (size == 0) break;
       cursor.skip_record(size);
@@ -129,8 +132,10 @@ class LiveSource : public PacketSource {
   // Returns false if the packet needs the resolver.
   bool describe_packet(const CaptureRecord& record, int64_t time_us, Packet& packet) {
     const InterfaceRole input = monitor_.find_role(record.input_index, time_us);
-    const InterfaceRole output = monitor_.find_role(record.output_index, time_us);
     const ByteView bytes = get_captured_bytes(record);
+    const InterfaceRole output = record.output_index == kDroppedOutput && !is_link_local(bytes)
+                                     ? InterfaceRole{InterfaceRole::Kind::kCaptured, kDiscardHop}
+                                     : monitor_.find_role(record.output_index, time_us);
     packet = {.time_us = time_us,
               .data = bytes.data(),
               .size = record.captured_size,
@@ -156,7 +161,8 @@ class LiveSource : public PacketSource {
     const bool may_be_in_transit =
         output_index == kNoOutput && !cursor.has_record() && time_us >= get_settled_us();
     if (may_be_in_transit) return 0;
-    resolver_.add_record(record, output_index, time_us);
+    resolver_.add_record(record, output_index == kDroppedOutput ? kNoOutput : output_index,
+                         time_us);
     return size;
   }
 
