@@ -334,7 +334,9 @@ void LocalStore::remove_epoch(Epoch epoch) {
     const std::scoped_lock lock(mutex_);
     epochs_.erase(epoch);
     std::erase(loaded_epochs_, epoch);
+    resized_epochs_.erase(epoch);
   }
+  previously_resized_epochs_.erase(epoch);
   open_segments_.erase(epoch);
   disk_.remove_path(get_epoch_directory(epoch));
   used_bytes_ -= epoch_bytes_[epoch];
