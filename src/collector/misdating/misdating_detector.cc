@@ -123,8 +123,17 @@ MisdatingDetector::Enclosure MisdatingDetector::find_enclosure(Epoch epoch,
   if (!read_processes(later_epoch).contains(outer)) return Enclosure::kNotEnclosed;
   Epoch earlier_epoch = epoch - 1;
   while (has_both(earlier_epoch)) --earlier_epoch;
-  return read_processes(earlier_epoch).contains(outer) ? Enclosure::kEnclosed
-                                                       : Enclosure::kNotEnclosed;
+  if (!read_processes(earlier_epoch).contains(outer)) return Enclosure::kNotEnclosed;
+  // A third process may be the inner one's predecessor or successor, after an ordinary restart.
+  const auto is_third_process = [&](const RouterProcess& process) {
+    return process.first == inner.first && process != inner && process != outer;
+  };
+  for (const Epoch end_epoch : {earlier_epoch, earlier_epoch + 1, later_epoch - 1, later_epoch}) {
+    if (std::ranges::any_of(read_processes(end_epoch), is_third_process)) {
+      return Enclosure::kNotEnclosed;
+    }
+  }
+  return Enclosure::kEnclosed;
 }
 
 Epoch MisdatingDetector::get_last_uploaded_epoch() const {

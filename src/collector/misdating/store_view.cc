@@ -38,10 +38,12 @@ EpochSnapshotPointer StoreView::select_objects(const EpochSnapshotPointer& snaps
   std::erase_if(selected->objects, [&](const StoredObject& object) {
     return misdated_ids.contains(object.id) != (dating_ == Dating::kMisdated);
   });
-  // Reports and bills take the snapshot with fewer objects for the older one. So the last list is
-  // repeated for each omitted object.
-  if (dating_ == Dating::kCorrect) {
-    selected->objects.resize(snapshot->objects.size(), snapshot->objects.back());
+  // Reports and bills take the snapshot with fewer objects for the older one. So a copy of the last
+  // list, with the next id, replaces each omitted object.
+  while (dating_ == Dating::kCorrect && selected->objects.size() < snapshot->objects.size()) {
+    StoredObject placeholder = selected->objects.back();
+    ++placeholder.id.sequence;
+    selected->objects.push_back(std::move(placeholder));
   }
   return selected;
 }

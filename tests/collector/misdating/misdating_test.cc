@@ -88,6 +88,15 @@ TEST_F(MisdatingTest, ABackwardStepIntoAnOutageHidesNothing) {
   EXPECT_EQ(count_misdated_epochs(), 0);
 }
 
+TEST_F(MisdatingTest, ABackwardStepOverTwoRestartsHidesNothing) {
+  record_epochs(1, 0, 5);
+  record_epochs(2, 5, 10);
+  record_epochs(3, 10, 30);
+  record_epochs(4, 2, 20);
+  record_epochs(4, 49, 52);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
 TEST_F(MisdatingTest, RestartsAreNotMisdated) {
   record_epochs(1, 0, 4);
   record_epochs(2, 4, 4);
