@@ -119,6 +119,7 @@ class RelayedExport:
         log = stack.enter_context(self.log_path.open("wb"))
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, bufsize=0)
         self.pipe = stack.enter_context(process).stdout
+        self.process = process
         stack.callback(process.kill)
 
     def relay_burst(self):
@@ -174,7 +175,10 @@ def test_continuous_export_is_exact_when_collectors_fail_in_the_middle_of_an_epo
             os.kill(process_ids[0], signal.SIGKILL)
 
         stack.enter_context(collectors.run_replica(0))
+        # A part of the epoch would fit the socket buffers, so the exporter must not start early.
+        export.process.send_signal(signal.SIGSTOP)
         uploaded_bytes += upload_epoch(first_epoch + 1)
+        export.process.send_signal(signal.SIGCONT)
         wait_until(lambda: (tmp_path / "collector-0.log").read_text().count("caught up") >= 2)
         with export.interrupt_epoch(first_epoch + 1):
             os.kill(process_ids[1], signal.SIGSTOP)

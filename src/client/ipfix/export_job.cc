@@ -70,6 +70,7 @@ void run_session(ApiFlowSource& source, const ExportJob& job, std::optional<Expo
   do {
     check_stop_signal();
     ApiRequest period = job.period;
+    state->reopen_skipped_period(read_clock_us());
     if (const auto start_us = state->get_open_start_us()) {
       period.parameters.erase("from");
       period.parameters.emplace("from", fmt::format("{:.6f}", convert_to_seconds(*start_us)));

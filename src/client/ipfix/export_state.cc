@@ -1,5 +1,6 @@
 #include "client/ipfix/export_state.h"
 
+#include <algorithm>
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
@@ -13,6 +14,7 @@ namespace {
 constexpr int kFormatVersion = 1;  // Of state.json and the logs beside it.
 constexpr const char* kFinalRevision = "final";
 constexpr const char* kStateFileName = "/state.json";
+constexpr int64_t kMinSkippedPeriodUs = 3600 * kSecondUs;
 
 }  // namespace
 
@@ -29,6 +31,8 @@ ExportState::ExportState(std::string directory) : directory_(std::move(directory
       throw InputError("{}: format_version must be {}", path, kFormatVersion);
     }
     state.at("revisions").get_to(revisions_);
+    skipped_period_ = state.value("skipped_period", skipped_period_);
+    final_periods_ = state.value("final_periods", final_periods_);
   } catch (const nlohmann::json::exception& error) {
     throw InputError("{}: {}", path, error.what());
   }
@@ -45,7 +49,10 @@ bool ExportState::needs_export(int64_t start_us, const std::string& revision) co
 }
 
 bool ExportState::is_final(int64_t start_us) const {
-  return !needs_export(start_us, kFinalRevision);
+  return !needs_export(start_us, kFinalRevision) ||
+         std::ranges::any_of(final_periods_, [&](const Period& period) {
+           return period.first <= start_us && start_us <= period.second;
+         });
 }
 
 std::string ExportState::get_log_path(int64_t start_us) const {
@@ -66,13 +73,27 @@ void ExportState::finalize_epoch(int64_t start_us) {
 void ExportState::finalize_through(int64_t start_us) {
   finalize_epoch(start_us);
   while (revisions_.begin()->first < start_us) {
-    finalize_epoch(revisions_.begin()->first);
-    revisions_.erase(revisions_.begin());
+    const Period period{revisions_.begin()->first, std::next(revisions_.begin())->first};
+    finalize_epoch(period.first);
+    revisions_.erase(period.first);
+    if (period.second - period.first > kMinSkippedPeriodUs) skipped_period_ = period;
   }
 }
 
+void ExportState::reopen_skipped_period(int64_t now_us) {
+  if (revisions_.empty() || now_us <= skipped_period_.first || now_us >= skipped_period_.second) {
+    return;
+  }
+  const Period period = std::exchange(skipped_period_, {});
+  final_periods_.emplace_back(period.second, revisions_.begin()->first);
+  finalize_epoch(period.first);
+}
+
 void ExportState::save_state() const {
-  const nlohmann::json state{{"format_version", kFormatVersion}, {"revisions", revisions_}};
+  const nlohmann::json state{{"format_version", kFormatVersion},
+                             {"revisions", revisions_},
+                             {"skipped_period", skipped_period_},
+                             {"final_periods", final_periods_}};
   write_file(directory_ + kStateFileName, state.dump());
 }
 

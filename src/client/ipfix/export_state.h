@@ -3,6 +3,8 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "common/base/file_descriptor.h"
 #include "common/base/time.h"
@@ -28,13 +30,20 @@ class ExportState {
   void finalize_epoch(int64_t start_us);
   // Finalizes this epoch and all earlier ones.
   void finalize_through(int64_t start_us);
+  // If clocks that ran ahead have finalized `now_us` without any epoch, reopens the period that
+  // they skipped. The epochs that were exported meanwhile stay final.
+  void reopen_skipped_period(int64_t now_us);
 
  private:
+  using Period = std::pair<int64_t, int64_t>;  // The starts of two epochs.
+
   void save_state() const;
 
   std::string directory_;
   FileDescriptor lock_;
   std::map<int64_t, std::string> revisions_;
+  Period skipped_period_;  // The last two final epochs with a long time and no epoch between them.
+  std::vector<Period> final_periods_;  // Final, although an earlier period was reopened.
 };
 
 }  // namespace flowstitch::client

@@ -168,6 +168,23 @@ TEST_F(ExporterTest, DeletesTheLogOfACompleteEpochAndNeverRepeatsIt) {
   EXPECT_EQ(received_, flows_);
 }
 
+TEST_F(ExporterTest, ReturnsToThePresentAfterClocksRanAhead) {
+  constexpr int64_t kFutureUs = 86'400 * kSecondUs;
+  {
+    ExportState state(directory_.get_path());
+    for (const int64_t start_us : {int64_t{300}, kFutureUs, kFutureUs + 300, kFutureUs + 600}) {
+      state.finalize_through(start_us);
+    }
+  }
+  ExportState(directory_.get_path()).reopen_skipped_period(kFutureUs + 900);
+  EXPECT_GT(ExportState(directory_.get_path()).get_open_start_us(), kFutureUs);
+  ExportState(directory_.get_path()).reopen_skipped_period(900);
+  const ExportState state(directory_.get_path());
+  EXPECT_EQ(state.get_open_start_us(), 300);
+  EXPECT_FALSE(state.is_final(600));
+  EXPECT_TRUE(state.is_final(kFutureUs));
+}
+
 TEST_F(ExporterTest, RefusesAStateDirectoryThatIsInUse) {
   const ExportState state(directory_.get_path());
   EXPECT_THROW(export_revision("a"), InputError);
