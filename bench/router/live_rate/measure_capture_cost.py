@@ -42,6 +42,7 @@ from live_router import (
 EPOCH_SECONDS = int(os.environ.get("EPOCH_SECONDS", 3))
 SENDING_SECONDS = EPOCH_SECONDS + 1.8  # Includes the end of an epoch.
 PAUSE_SECONDS = 0.05
+OUTAGE_SECONDS = 0.5
 EXTERNAL_NETWORK, NEIGHBOR_NETWORK, BLACKHOLE_NETWORK = 2, 3, 4
 PMACCT_CONFIG = """plugins: print
 aggregate: src_host,dst_host,src_port,dst_port,proto
@@ -66,6 +67,7 @@ class Workload:
     slice_ms: int = 0  # If set, the senders alternate with the path without capture.
     pauses_reader: bool = False
     changes_versions: bool = False
+    kills_router: bool = False
 
 
 WORKLOADS = {
@@ -79,6 +81,7 @@ WORKLOADS = {
     "paused-reader": Workload(pauses_reader=True),
     "one-packet-flows": Workload(flow_count=0),
     "blackhole": Workload(network=BLACKHOLE_NETWORK),
+    "crash": Workload(kills_router=True),
     "version-changes": Workload(changes_versions=True),
 }
 
@@ -90,15 +93,19 @@ def read_tree_cpu_ns(process_id: int) -> int:
     return own_ns + sum(read_tree_cpu_ns(int(child)) for child in children)
 
 
+def start_sender(workload: Workload, thread_count: int) -> subprocess.Popen[bytes]:
+    arguments = [thread_count, SENDING_SECONDS, workload.slice_ms]
+    arguments += [workload.flow_count, workload.ip_version, workload.network, workload.protocol]
+    command = map(str, [BUILD_DIRECTORY / "send_packets", *arguments])
+    return subprocess.Popen(list(command), stdout=subprocess.PIPE)
+
+
 def send_traffic(
     meter: subprocess.Popen[bytes], workload: Workload, thread_count: int
 ) -> tuple[int, str]:
     """Return the number of packets on the captured path, and the measured figures."""
-    arguments = [thread_count, SENDING_SECONDS, workload.slice_ms]
-    arguments += [workload.flow_count, workload.ip_version, workload.network, workload.protocol]
     initial_cpu_ns = read_tree_cpu_ns(meter.pid)
-    command = map(str, [BUILD_DIRECTORY / "send_packets", *arguments])
-    with subprocess.Popen(list(command), stdout=subprocess.PIPE) as sender:
+    with start_sender(workload, thread_count) as sender:
         while workload.pauses_reader and sender.poll() is None:
             time.sleep(0.7)
             meter.send_signal(signal.SIGSTOP)
@@ -119,9 +126,36 @@ def send_traffic(
     return count, figures
 
 
+def wait_for_next_epoch() -> int:
+    epoch = int(time.time() - 0.8) // EPOCH_SECONDS + 1
+    sleep_until(epoch * EPOCH_SECONDS + 0.8)
+    return epoch
+
+
+def measure_crash(
+    cleanup: ExitStack, cluster: Cluster, workload: Workload, thread_count: int
+) -> str:
+    epoch = wait_for_next_epoch()
+    with start_sender(workload, thread_count) as sender:
+        time.sleep(0.8)
+        cluster.router.kill()
+        kill_time = time.monotonic()
+        time.sleep(OUTAGE_SECONDS)
+        cluster.router.wait()
+        outage_ms = 1000 * (time.monotonic() - kill_time)
+        assert isinstance(cluster.router.args, tuple)
+        cluster.router = start_process(cleanup, "router", *cluster.router.args)
+        sender.communicate()
+    gaps_ms = [
+        f"{gap['reason']}_ms={gap.get('duration_us', 0) / 1000:.0f}"
+        for gap in fetch_report(epoch)["gaps"]
+        if gap["router"] == "a"
+    ]
+    return " ".join([f"outage_ms={outage_ms:.0f}", *gaps_ms])
+
+
 def measure_router(cluster: Cluster, workload: Workload, thread_count: int) -> str:
-    first_epoch = int(time.time() - 0.8) // EPOCH_SECONDS + 1
-    sleep_until(first_epoch * EPOCH_SECONDS + 0.8)
+    first_epoch = wait_for_next_epoch()
     initial_metrics = fetch_router_metrics()
     sent_count, figures = send_traffic(cluster.router, workload, thread_count)
     time.sleep(0.2)
@@ -185,7 +219,11 @@ def main() -> None:
                 cluster = start_cluster(cleanup, EPOCH_SECONDS, keeps_controller=changes_versions)
                 time.sleep(1.5)  # The first epoch is partial.
                 for name, count in group:
-                    print(name, count, measure_router(cluster, WORKLOADS[name], count), flush=True)
+                    if WORKLOADS[name].kills_router:
+                        figures = measure_crash(cleanup, cluster, WORKLOADS[name], count)
+                    else:
+                        figures = measure_router(cluster, WORKLOADS[name], count)
+                    print(name, count, figures, flush=True)
         # Without tcx the router leaves an empty qdisc, which would slow the other meters.
         for interface in ("input", "output"):
             subprocess.run(["tc", "qdisc", "del", "dev", interface, "clsact"], capture_output=True)
