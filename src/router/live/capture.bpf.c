@@ -77,7 +77,7 @@ enum {
   kIpv4FragmentBits = 0x3FFF,
   kIpv4DontFragmentBit = 0x4000,
   kFirstIpv4MulticastByte = 224,
-  kIpv6MulticastByte = 0xFF,
+  kIpv6LinkLocalByte = 0xFE,  // The next value is multicast.
   kPortsSize = 4,
   kTcpFlagsOffset = 13,
   kMaxLinkHeaderBytes = 0xFF,
@@ -94,27 +94,35 @@ static __always_inline struct LinearBytes get_linear_bytes(const struct __sk_buf
   return (struct LinearBytes){(__u8*)(long)packet->data + offset, (__u8*)(long)packet->data_end};
 }
 
-static __always_inline int is_tcp_or_udp(__u8 protocol) {
-  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP;
+// True if the process needs at most the first 8 bytes of the protocol's header, and TCP's flags.
+static __always_inline int is_common_protocol(__u8 protocol) {
+  return protocol == IPPROTO_TCP || protocol == IPPROTO_UDP ||
+         IS_UNLIKELY(protocol == IPPROTO_ICMP || protocol == IPPROTO_ESP ||
+                     protocol == IPPROTO_GRE || protocol == IPPROTO_SCTP);
 }
 
-// True if TCP or UDP ports follow the addresses.
+// True if the header of a common protocol follows the addresses. Its first 4 bytes count as ports.
 static __always_inline int has_ipv4_ports(const struct iphdr* header) {
   return *(const __u8*)header == kIpv4WithoutOptions &&
-         !(header->frag_off & bpf_htons(kIpv4FragmentBits)) && is_tcp_or_udp(header->protocol);
+         !(header->frag_off & bpf_htons(kIpv4FragmentBits)) && is_common_protocol(header->protocol);
 }
 
-// Returns 0 unless `bytes`, which contain `key`, have the needed part of the TCP or UDP header.
+// Returns 0 unless `bytes`, which contain `key`, have the needed part of the transport header.
 static __always_inline int copy_key_and_transport_fields(struct CompactRecord* record,
-                                                         const void* key, int key_size, int is_tcp,
-                                                         struct LinearBytes bytes) {
+                                                         const void* key, int key_size,
+                                                         __u8 protocol, struct LinearBytes bytes) {
   const __u8* header = (const __u8*)key + key_size - kPortsSize;
   __u32* words = (__u32*)(record + 1);
   if (IS_UNLIKELY(header + sizeof(struct udphdr) > bytes.end)) return 0;
 #pragma unroll
   for (int index = 0; index < key_size / 4; ++index) words[index] = ((const __u32*)key)[index];
-  if (!is_tcp) {
-    record->udp_checksum = ((const struct udphdr*)header)->check;
+  if (protocol == IPPROTO_UDP) {
+    record->checksum_or_protocol = ((const struct udphdr*)header)->check;
+    return 1;
+  }
+  record->checksum_or_protocol = protocol;
+  if (IS_UNLIKELY(protocol != IPPROTO_TCP)) {
+    words[key_size / 4] = *(const __u32*)(header + kPortsSize);
     return 1;
   }
   if (IS_UNLIKELY(header + kTcpFlagsOffset + 1 > bytes.end)) return 0;
@@ -132,28 +140,31 @@ static __always_inline __u32 copy_ipv4_fields(struct CompactRecord* record,
                   *(const __u8*)&header->daddr >= kFirstIpv4MulticastByte)) {
     return 0;
   }
-  const int is_tcp = header->protocol == IPPROTO_TCP;
-  if (!copy_key_and_transport_fields(record, &header->saddr, kIpv4KeySize, is_tcp, bytes)) return 0;
+  const __u8 protocol = header->protocol;
+  if (!copy_key_and_transport_fields(record, &header->saddr, kIpv4KeySize, protocol, bytes))
+    return 0;
   record->length = header->tot_len;
   record->identification = header->id;
   record->ttl = header->ttl;
   const int may_fragment = !(header->frag_off & bpf_htons(kIpv4DontFragmentBit));
-  return (may_fragment ? kIpv4Record : kIpv4DontFragmentRecord) | is_tcp * kTcpKindBit;
+  return (may_fragment ? kIpv4Record : kIpv4DontFragmentRecord) |
+         (protocol != IPPROTO_UDP) * kExtendedKindBit;
 }
 
 static __always_inline __u32 copy_ipv6_fields(struct CompactRecord* record,
                                               struct LinearBytes bytes) {
   const struct ipv6hdr* header = (const struct ipv6hdr*)bytes.begin;
   if (IS_UNLIKELY(bytes.begin + sizeof(*header) > bytes.end || header->version != 6 ||
-                  !is_tcp_or_udp(header->nexthdr) ||
-                  *(const __u8*)&header->daddr == kIpv6MulticastByte)) {
+                  !is_common_protocol(header->nexthdr) ||
+                  *(const __u8*)&header->daddr >= kIpv6LinkLocalByte)) {
     return 0;
   }
-  const int is_tcp = header->nexthdr == IPPROTO_TCP;
-  if (!copy_key_and_transport_fields(record, &header->saddr, kIpv6KeySize, is_tcp, bytes)) return 0;
+  const __u8 protocol = header->nexthdr;
+  if (!copy_key_and_transport_fields(record, &header->saddr, kIpv6KeySize, protocol, bytes))
+    return 0;
   record->length = header->payload_len;
   record->ttl = header->hop_limit;
-  return kIpv6Record | is_tcp * kTcpKindBit;
+  return kIpv6Record | (protocol != IPPROTO_UDP) * kExtendedKindBit;
 }
 
 // Returns the record's size, or 0 if the packet does not fit it.
@@ -304,7 +315,8 @@ static __always_inline int complete_general_arrival(struct CaptureRecord* arriva
   const struct ipv6hdr* ipv6 = (const struct ipv6hdr*)(arrival + 1);
   const void* key = ipv4->version == 4 ? (const void*)&ipv4->saddr : &ipv6->saddr;
   const __u8 ttl = ipv4->version == 4 ? ipv4->ttl : ipv6->hop_limit;
-  const int has_ports = ipv4->version == 4 ? has_ipv4_ports(ipv4) : is_tcp_or_udp(ipv6->nexthdr);
+  const int has_ports =
+      ipv4->version == 4 ? has_ipv4_ports(ipv4) : is_common_protocol(ipv6->nexthdr);
   const int needs_record =
       !(arrival->flags & kRecordHasLabels) && is_rewritten(key, has_ports, ttl, packet, offset);
   return arrival->output_index = needs_record ? kOutputInNextRecord : packet->ifindex;

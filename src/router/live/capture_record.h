@@ -17,7 +17,8 @@ enum {
   kIpv6Record = 2,
   kIpv4Record = 4,
   kIpv4DontFragmentRecord = 6,
-  kTcpKindBit = 1,  // Without it, a CompactRecord describes a UDP packet.
+  kExtendedKindBit = 1,  // Without it, a CompactRecord describes a UDP packet.
+  kRecordKindCount = 8,
 };
 
 // Values of `output_index` that are no interface.
@@ -33,16 +34,16 @@ struct __attribute__((packed, aligned(4))) ClockRecord {
   __u64 boot_time_us;  // CLOCK_BOOTTIME.
 };
 
-// The arrival of one unicast TCP or UDP packet with a plain IP header. Followed by its key: the two
-// addresses and the two ports, as in the packet. For TCP, the big-endian sum of the sequence and
-// acknowledgment numbers comes last.
+// The arrival of one unicast packet with a plain IP header and a common protocol. Followed by its
+// key: the two addresses and the next 4 bytes of the packet. An extended kind also has the 4 bytes
+// after those, where TCP's sequence number includes the acknowledgment number.
 struct CompactRecord {
   __u32 kind : 3;
   __u32 input_index : 14;
-  __s32 output_index : 15;  // Changes while this is the last arrival of its ring.
-  __be16 length;            // The field of the IP header.
-  __be16 identification;    // Only for IPv4.
-  __be16 udp_checksum;
+  __s32 output_index : 15;     // Changes while this is the last arrival of its ring.
+  __be16 length;               // The field of the IP header.
+  __be16 identification;       // Only for IPv4.
+  __u16 checksum_or_protocol;  // UDP's checksum field, or the protocol of an extended kind.
   __u8 ttl;
   __u8 tcp_flags;
 };
@@ -51,7 +52,7 @@ enum {
   kMaxCompactInterfaceIndex = (1 << 14) - 1,
   kIpv4KeySize = 12,
   kIpv6KeySize = 36,
-  kSequenceSumSize = 4,
+  kExtensionSize = 4,
 };
 
 // Bits of CaptureRecord::flags.
@@ -111,7 +112,7 @@ struct CaptureSettings {
 
 static inline __u32 get_compact_record_size(__u32 kind) {
   return sizeof(struct CompactRecord) + (kind < kIpv4Record ? kIpv6KeySize : kIpv4KeySize) +
-         ((kind & kTcpKindBit) ? kSequenceSumSize : 0);
+         ((kind & kExtendedKindBit) ? kExtensionSize : 0);
 }
 
 static inline __u32 get_record_size(__u32 captured_size, __u32 flags) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <bit>
@@ -19,6 +20,12 @@ inline ByteView get_captured_bytes(const CaptureRecord& record) {
   return {reinterpret_cast<const uint8_t*>(&record + 1), record.captured_size};
 }
 
+// Its least significant bits are the record's kind. The kernel may be changing the others.
+inline uint32_t load_first_word(const uint8_t* record) {
+  static_assert(std::endian::native == std::endian::little);
+  return __atomic_load_n(reinterpret_cast<const uint32_t*>(record), __ATOMIC_RELAXED);
+}
+
 // The reading end of one CPU's ring.
 class CaptureRing {
  public:
@@ -36,16 +43,15 @@ class CaptureRing {
     const Record& get_record() const {
       return *reinterpret_cast<const Record*>(record);
     }
-    // Its kind is valid for every record. The kernel may be changing the output index.
-    CompactRecord load_compact_record() const {
-      const auto* words = reinterpret_cast<const uint32_t*>(record);
-      return std::bit_cast<CompactRecord>(
-          std::array{__atomic_load_n(words, __ATOMIC_RELAXED), words[1], words[2]});
+    // The kind is valid for every record.
+    CompactRecord load_kind_and_interfaces() const {
+      return std::bit_cast<CompactRecord>(std::array<uint32_t, 3>{load_first_word(record)});
     }
-    void skip_record(size_t size) {
-      constexpr size_t kPrefetchDistance = 1024;
-      if (position + kPrefetchDistance < end_position)
-        __builtin_prefetch(record + kPrefetchDistance);
+    // The records that start within this many bytes follow each other in memory.
+    size_t get_contiguous_size() const {
+      return std::min<size_t>(end_position - position, ring_end - record);
+    }
+    void skip_bytes(size_t size) {
       position += size;
       record += size;
       if (record >= ring_end) [[unlikely]]

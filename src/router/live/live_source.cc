@@ -1,12 +1,11 @@
 #include "router/live/live_source.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
 #include "common/base/time.h"
 #include "router/live/clock_origin.h"
-#include "router/live/expanded_record.h"
+#include "router/live/compact_reader.h"
 #include "router/live/record_resolver.h"
 
 namespace flowstitch::router {
@@ -25,6 +24,7 @@ class LiveSource : public PacketSource {
   explicit LiveSource(const LiveCaptureOptions& options)
       : program_(options.buffer_kib),
         monitor_(options.interfaces, program_, options.uses_classic_tc),
+        compact_reader_(monitor_, endpoints_),
         resolver_(monitor_, endpoints_, queue_, std::bind_front(&LiveSource::add_drop, this),
                   options.handle_late_departure) {}
 
@@ -89,69 +89,39 @@ class LiveSource : public PacketSource {
   // Fills `packets` from the records that state their context, and gives all others to the
   // resolver.
   size_t read_ring(CaptureRing& ring, std::span<Packet> packets, int64_t limit_us) {
-    const int64_t boot_us = boot_us_;
-    const int64_t watermark_us = watermark_us_;
-    const size_t max_packet_count = std::min(packets.size(), expanded_records_.size());
+    const RecordClock clock{boot_us_, watermark_us_};
+    packets = packets.first(std::min(packets.size(), CompactReader::kMaxPacketCount));
     size_t packet_count = 0;
     CaptureRing::Cursor cursor = ring.create_cursor();
-    while (cursor.has_record() && packet_count < max_packet_count) {
-      const CompactRecord record = cursor.load_compact_record();
-      if (record.kind == kClockRecord) {
-        cursor.boot_time_us = static_cast<int64_t>(cursor.get_record<ClockRecord>().boot_time_us);
-        cursor.skip_record(sizeof(ClockRecord));
-        continue;
-      }
-      // A record that appears behind the watermark was still in the filter at that time.
-      const int64_t time_us = std::max(watermark_us, boot_us + cursor.boot_time_us);
-      if (time_us >= limit_us) break;
-      ExpandedRecord& expanded = expanded_records_[packet_count];
-      const CaptureRecord* general = &expanded.header;
-      size_t size = 0;
-      bool is_expanded = true;
-      if (record.kind == kGeneralRecord) [[unlikely]] {
-        general = &cursor.get_record<CaptureRecord>();
-        size = get_record_size(general->captured_size, general->flags);
-        is_expanded = expanded.copy_plain_record(*general);
-      } else {
-        size = get_compact_record_size(record.kind);
-        expanded.expand_record(record, cursor.record + sizeof(record));
-      }
-      if (is_expanded && describe_packet(expanded.header, time_us, packets[packet_count]))
-          [[likely]] {
-        ++packet_count;
-      } else {
-        size = resolve_record(*general, cursor, size, time_us);
-      }
+    while (true) {
+      packet_count = compact_reader_.read_packets(cursor, clock, limit_us, packets, packet_count);
+      const int64_t time_us = clock.convert_time(cursor.boot_time_us);
+      if (!cursor.has_record() || packet_count == packets.size() || time_us >= limit_us) break;
+      const size_t size = resolve_next_record(cursor, time_us);
       if (size == 0) break;
-      cursor.skip_record(size);
+      cursor.skip_bytes(size);
     }
     ring.release_records(cursor);
     return packet_count;
   }
 
-  // Returns false if the packet needs the resolver.
-  bool describe_packet(const CaptureRecord& record, int64_t time_us, Packet& packet) {
-    const InterfaceRole input = monitor_.find_role(record.input_index, time_us);
-    const ByteView bytes = get_captured_bytes(record);
-    const InterfaceRole output = record.output_index == kDroppedOutput && !is_link_local(bytes)
-                                     ? InterfaceRole{InterfaceRole::Kind::kCaptured, kDiscardHop}
-                                     : monitor_.find_role(record.output_index, time_us);
-    packet = {.time_us = time_us,
-              .data = bytes.data(),
-              .size = record.captured_size,
-              .previous = input.neighbor,
-              .next = output.neighbor,
-              .input_port = input.port,
-              .output_port = output.port};
-    return input.is_captured() && output.is_captured() && !endpoints_.has_source(bytes);
+  size_t resolve_next_record(const CaptureRing::Cursor& cursor, int64_t time_us) {
+    const uint32_t kind = cursor.load_kind_and_interfaces().kind;
+    if (kind != kGeneralRecord) {
+      return resolve_record(expand_record(cursor).header, cursor, get_compact_record_size(kind),
+                            time_us);
+    }
+    const auto& record = cursor.get_record<CaptureRecord>();
+    return resolve_record(record, cursor, get_record_size(record.captured_size, record.flags),
+                          time_us);
   }
 
   // `record` has `size` bytes at `cursor`. Returns the number of bytes read, or 0 if it must wait.
-  [[gnu::noinline]] size_t resolve_record(const CaptureRecord& record, CaptureRing::Cursor cursor,
-                                          size_t size, int64_t time_us) {
+  size_t resolve_record(const CaptureRecord& record, CaptureRing::Cursor cursor, size_t size,
+                        int64_t time_us) {
     if (queue_.is_full()) return 0;
     const int output_index = __atomic_load_n(&record.output_index, __ATOMIC_RELAXED);
-    cursor.skip_record(size);
+    cursor.skip_bytes(size);
     if (output_index == kOutputInNextRecord) {
       if (!cursor.has_record()) return 0;
       const auto& departure = cursor.get_record<CaptureRecord>();
@@ -180,6 +150,7 @@ class LiveSource : public PacketSource {
     const int64_t previous_us = std::exchange(checked_us_, read_clock_us());
     boot_us_ = read_clock_origin_us(CLOCK_BOOTTIME);
     const bool had_all_filters = monitor_.maintain_filters(checked_us_);
+    compact_reader_.clear_contexts();
     const uint64_t previous_count = std::exchange(kernel_drop_count_, 0);
     for (const CaptureRing& ring : program_.get_rings())
       kernel_drop_count_ += ring.load_drop_count();
@@ -193,11 +164,11 @@ class LiveSource : public PacketSource {
   InterfaceMonitor monitor_;
   TunnelEndpoints endpoints_;
   PacketQueue queue_;
+  CompactReader compact_reader_;
   RecordResolver resolver_;
 
   size_t ring_index_ = 0;
   double peak_ring_share_ = 0;
-  std::array<ExpandedRecord, 256> expanded_records_{};  // The caller's packets point into them.
   bool is_reading_ = false;  // The latest read_packets call returned packets.
 
   int64_t boot_us_ = read_clock_origin_us(CLOCK_BOOTTIME);

@@ -68,8 +68,8 @@ void TableMemory::allocate_block(size_t block) {
   const auto offset = static_cast<off_t>(block * kBlockSize);
   if (file_.get() >= 0) {
     if (TEMP_FAILURE_RETRY(fallocate(file_.get(), 0, offset, kBlockSize)) == 0) {
-      if (try_allocate_huge_page(offset)) return;
       madvise(data_ + offset, kBlockSize, MADV_POPULATE_WRITE);  // Saves 15 of 16 page faults.
+      start_huge_page_allocation(offset);
       return;
     }
     delete_file(fmt::format("cannot extend {}: {}", path_, strerror(errno)));
@@ -81,28 +81,26 @@ void TableMemory::allocate_block(size_t block) {
 }
 
 // Unlike MADV_HUGEPAGE, MADV_COLLAPSE works on a tmpfs with default settings. It fills the holes of
-// a range that has at least one page, and fails if the file system is full.
-bool TableMemory::try_allocate_huge_page(size_t offset) {
-  if (offset % kHugePageSize != 0 || offset + kHugePageSize > huge_page_limit_ ||
-      madvise(data_ + offset, kHugePageSize, MADV_COLLAPSE) != 0) {
-    return false;
-  }
-  std::fill_n(is_allocated_.begin() + static_cast<ptrdiff_t>(offset / kBlockSize),
-              kHugePageSize / kBlockSize, true);
-  return true;
+// a range that has at least one page, and fails if the file system is full. It first waits for all
+// CPUs, which takes milliseconds if they are busy, so the caller does not wait for it.
+void TableMemory::start_huge_page_allocation(size_t offset) {
+  if (offset % kHugePageSize != 0 || offset + kHugePageSize > huge_page_limit_) return;
+  huge_page_allocations_.push_back(std::async(std::launch::async, [start = data_ + offset] {
+    madvise(start, kHugePageSize, MADV_COLLAPSE);
+  }));
 }
 
 void TableMemory::release_range(const void* begin, const void* end) {
   const size_t begin_offset = static_cast<const std::byte*>(begin) - data_;
   const size_t end_offset = static_cast<const std::byte*>(end) - data_;
   if (!mapping_) return release_pages(data_ + begin_offset, end_offset - begin_offset);
-  for (size_t block = (begin_offset + kBlockSize - 1) / kBlockSize; block < end_offset / kBlockSize;
-       ++block) {
-    if (!is_allocated_[block]) continue;
-    is_allocated_[block] = false;
-    std::byte* start = data_ + block * kBlockSize;
-    if (madvise(start, kBlockSize, MADV_REMOVE) != 0) madvise(start, kBlockSize, MADV_DONTNEED);
-  }
+  huge_page_allocations_.clear();
+  // Blocks that were never allocated may lie in a huge page.
+  const size_t first_block = (begin_offset + kBlockSize - 1) / kBlockSize;
+  if (first_block >= end_offset / kBlockSize) return;
+  std::byte* start = data_ + first_block * kBlockSize;
+  const size_t size = (end_offset / kBlockSize - first_block) * kBlockSize;
+  if (madvise(start, size, MADV_REMOVE) != 0) madvise(start, size, MADV_DONTNEED);
 }
 
 void TableMemory::delete_file(const std::string& reason) {

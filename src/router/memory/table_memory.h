@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <future>
 #include <memory>
 #include <optional>
 #include <string>
@@ -67,7 +68,7 @@ class TableMemory {
 
   void map_file();
   void allocate_block(size_t block);
-  bool try_allocate_huge_page(size_t offset);
+  void start_huge_page_allocation(size_t offset);
   void delete_file(const std::string& reason);
 
   size_t size_ = 0;
@@ -77,7 +78,8 @@ class TableMemory {
   std::string path_;
   FileDescriptor file_;
   std::unique_ptr<void, Unmapper> mapping_;
-  std::vector<bool> is_allocated_;  // By block of the mapping.
+  std::vector<bool> is_allocated_;                        // By block of the mapping.
+  std::vector<std::future<void>> huge_page_allocations_;  // Destruction waits for them.
 };
 
 }  // namespace flowstitch::router

@@ -13,6 +13,7 @@ void LargeFlowReserve::measure_flows(const FlowTable& table) {
 void LargeFlowReserve::add_to_hash_count(FlowHash hash, int difference) {
   uint8_t& count = hash_counts_[get_count_index(hash)];
   if (count != UINT8_MAX) count += difference;
+  has_count_[get_count_index(hash)] = count != 0;
 }
 
 void LargeFlowReserve::add_record(const FlowTable& table, SlotIndex slot, uint64_t missed_bytes) {

@@ -14,7 +14,7 @@ class LargeFlowReserve {
  public:
   // The reserve takes at most `share` of a full table.
   LargeFlowReserve(uint32_t record_budget, double share)
-      : share_(share), hash_counts_(std::bit_ceil(record_budget)) {
+      : share_(share), hash_counts_(std::bit_ceil(record_budget)), has_count_(hash_counts_.size()) {
     entries_.reserve(static_cast<size_t>(share * record_budget));
   }
 
@@ -23,7 +23,7 @@ class LargeFlowReserve {
   size_t get_record_count() const { return entries_.size(); }
   bool is_full() const { return entries_.size() == capacity_; }
 
-  bool may_hold_flow(FlowHash hash) const { return hash_counts_[get_count_index(hash)] != 0; }
+  bool may_hold_flow(FlowHash hash) const { return has_count_[get_count_index(hash)]; }
 
   // Derives the capacity and the least size of a large flow from `table`, at the first overflow of
   // an epoch.
@@ -34,9 +34,15 @@ class LargeFlowReserve {
   // Returns true once for each sampling interval of refused bytes. The flow of that packet is then
   // likely to be large, even though it has no record yet.
   bool sample_refused_bytes(uint32_t byte_count) {
-    unsampled_bytes_ += byte_count;
-    if (unsampled_bytes_ <= get_sampling_interval()) return false;
+    if (try_skip_bytes(byte_count)) return false;
     unsampled_bytes_ = 0;
+    return true;
+  }
+  // Does the same if that would return false. Otherwise it does nothing, and returns false.
+  bool try_skip_bytes(uint32_t byte_count) {
+    if (!is_enabled()) return true;
+    if (unsampled_bytes_ + byte_count > get_sampling_interval()) return false;
+    unsampled_bytes_ += byte_count;
     return true;
   }
 
@@ -48,7 +54,9 @@ class LargeFlowReserve {
   SlotIndex remove_smallest_record(const FlowTable& table);
 
   void clear() {
-    if (is_enabled()) std::ranges::fill(hash_counts_, 0);
+    if (!is_enabled()) return;
+    std::ranges::fill(hash_counts_, 0);
+    has_count_.assign(has_count_.size(), false);
     entries_.clear();
     capacity_ = 0;
   }
@@ -69,6 +77,7 @@ class LargeFlowReserve {
 
   double share_;
   ZeroedArray<uint8_t> hash_counts_;  // Of the entries. A count that reaches 255 stays there.
+  std::vector<bool> has_count_;       // The same indexes, in less of the cache.
   size_t capacity_ = 0;
   std::vector<Entry> entries_;  // A heap with the fewest bytes at the front.
   uint64_t min_bytes_ = 0;

@@ -239,18 +239,26 @@ void Sampler::remove_unowned_packets() {
 }
 
 void Sampler::remove_shed_packets() {
-  for (const size_t index : selected_.get_indexes())
-    shedder_.prefetch_refusal(batch_.hashes[index]);
   size_t kept_count = 0;
+  size_t shed_count = 0;
   for (const uint16_t index : selected_.get_indexes()) {
+    const bool may_have_record = shedder_.may_have_record(batch_.hashes[index]);
+    selected_.indexes[kept_count] = deferred_.indexes[shed_count] = index;
+    kept_count += may_have_record;
+    shed_count += !may_have_record;
+  }
+  deferred_.size = shed_count;
+  for (const size_t index : deferred_.get_indexes())
+    shedder_.prefetch_refusal(batch_.hashes[index]);
+  for (const uint16_t index : deferred_.get_indexes()) {
     const FlowHash hash = batch_.hashes[index];
-    if (shedder_.may_have_record(hash)) {
+    if (shedder_.may_have_record(hash)) {  // An earlier packet of this batch was admitted.
       selected_.indexes[kept_count++] = index;
-      continue;
+    } else if (!shedder_.try_refuse_packet(batch_.parsed[index], hash)) {
+      const ContextIndex context = packet_contexts_[index];
+      admit_flow(get_counted_packet(index), context, hash,
+                 selection_.find_owning_version(context, hash.position));
     }
-    const ContextIndex context = packet_contexts_[index];
-    admit_flow(get_counted_packet(index), context, hash,
-               selection_.find_owning_version(context, hash.position));
   }
   selected_.size = kept_count;
 }

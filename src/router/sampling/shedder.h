@@ -21,13 +21,21 @@ class Shedder {
   bool is_shedding() const { return threshold_ < kHashSpaceSize; }
   // False for most shed flows, which then need no lookup in the table.
   bool may_have_record(FlowHash hash) const {
-    return !is_shed(hash) || reserve_.may_hold_flow(hash);
+    const bool may_be_reserved = reserve_.may_hold_flow(hash);
+    return !is_shed(hash) || may_be_reserved;
   }
 
   // Must be called once for each packet whose flow has no record. False for nearly all packets of
   // shed flows.
   bool offer_packet(const ParsedPacket& packet, FlowHash hash) {
     return !is_shed(hash) || sample_large_flow(packet);
+  }
+  // Counts the refusal of a packet whose flow is shed and has no record. Returns false, and does
+  // nothing, if the packet must go to offer_packet instead.
+  bool try_refuse_packet(const ParsedPacket& packet, FlowHash hash) {
+    if (!reserve_.try_skip_bytes(packet.ip_length)) return false;
+    count_refusal(hash, 1, packet.ip_length);
+    return true;
   }
   // Follows a true result of offer_packet or sample_large_flow, and evicts records if the table is
   // full. Returns the new slot, or kNoSlot if the flow itself is shed.

@@ -33,7 +33,7 @@ TEST_F(LiveSource, CountsTheSegmentsOfAGsoPacket) {
 TEST_F(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
   use_ipv4();
   open_source(4);
-  for (const uint8_t protocol : {IPPROTO_TCP, IPPROTO_UDP, IPPROTO_TCP}) {
+  for (const uint8_t protocol : {IPPROTO_TCP, IPPROTO_UDP, IPPROTO_SCTP, IPPROTO_TCP}) {
     for (const FlowKey& key : {make_key("198.51.100.1", "192.0.2.2", protocol),
                                make_key("2001::1", "2001::2", protocol)}) {
       Frame frame = build_packet(key, 300);
