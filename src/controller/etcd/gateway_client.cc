@@ -17,8 +17,11 @@ using Json = nlohmann::json;
 constexpr int64_t kConnectTimeoutUs = kSecondUs;
 constexpr int64_t kReadTimeoutUs = 3 * kSecondUs;
 constexpr int kOkStatus = 200;
+constexpr int kBadRequestStatus = 400;
 constexpr int kNotFoundStatus = 404;
 constexpr std::string_view kRevokePath = "/v3/lease/revoke";
+constexpr std::string_view kCompactionPath = "/v3/kv/compaction";
+constexpr int64_t kKeptRevisionCount = 100;
 
 Json encode_range(const EtcdKeyRange& range) {
   return {{"key", absl::Base64Escape(range.begin)}, {"range_end", absl::Base64Escape(range.end)}};
@@ -90,6 +93,9 @@ class GatewayClient : public EtcdClient {
             decode_bytes(get_field(entry, "value"));
       }
     }
+    // A release only deletes. A commit must not wait for a compaction.
+    if (result.has_succeeded && !transaction.deletions.empty() && transaction.puts.empty())
+      compact_history(result.revision);
     return result;
   }
 
@@ -106,6 +112,18 @@ class GatewayClient : public EtcdClient {
   }
 
  private:
+  // etcd's own compaction needs a leader that has run for five minutes, so restarts postpone it.
+  void compact_history(int64_t current_revision) {
+    const int64_t revision = current_revision - kKeptRevisionCount;
+    if (revision < compacted_revision_ + kKeptRevisionCount) return;
+    try {
+      post_request(kCompactionPath, {{"revision", std::to_string(revision)}});
+      compacted_revision_ = revision;
+    } catch (const UnavailableError&) {
+      return;  // The transaction has succeeded, and the next deletion retries the compaction.
+    }
+  }
+
   Json post_request(std::string_view path, const Json& request) {
     try {
       throw_if_partitioned();
@@ -113,6 +131,8 @@ class GatewayClient : public EtcdClient {
           {.method = "POST", .path = std::string(path), .body = request.dump()});
       throw_if_partitioned();
       if (path == kRevokePath && response.status == kNotFoundStatus) return {};
+      // The history is compacted further already.
+      if (path == kCompactionPath && response.status == kBadRequestStatus) return {};
       Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
       // A streaming call, such as a renewal, reports its error with status 200.
       if (response.status != kOkStatus || !body.is_object() || body.contains("error")) {
@@ -133,6 +153,7 @@ class GatewayClient : public EtcdClient {
   std::function<bool()> is_partitioned_;
   std::vector<std::unique_ptr<HttpClient>> members_;
   size_t member_index_ = 0;
+  int64_t compacted_revision_ = 0;
 };
 
 }  // namespace
