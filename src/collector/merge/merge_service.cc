@@ -19,6 +19,24 @@ constexpr size_t kEpochsPerRead = 64;
 constexpr const char* kOverlayFileSuffix = "/merge.overlay";
 // Each thread frees its buffers into another arena, so free memory would grow without a limit.
 constexpr size_t kMaxFreeHeapBytes = size_t{768} << 20;
+// The page faults of a smaller merge take a few milliseconds, which is not worth keeping every
+// query's freed buffers for. See journal/soak.md.
+constexpr size_t kMinLargeEpochBytes = size_t{4} << 20;
+constexpr int kSmallEpochPaddingBytes = 1 << 20;
+
+// Returns how much free memory the heap may keep after the merge of `input`.
+size_t adapt_heap_to_epoch(const MergeInput& input) {
+  size_t batch_bytes = 0;
+  for (const auto batches : {input.get_batches(), input.get_previous_batches()}) {
+    for (const StoredObject& batch : batches) batch_bytes += batch.content.size();
+  }
+  if (batch_bytes < 2 * kMinLargeEpochBytes) {
+    limit_arena_padding(kSmallEpochPaddingBytes);
+    return 0;
+  }
+  retain_freed_memory();
+  return kMaxFreeHeapBytes;
+}
 
 }  // namespace
 
@@ -131,6 +149,7 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
   const std::lock_guard lock(merge_mutex_);
   if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
 
+  const size_t max_free_heap_bytes = adapt_heap_to_epoch(input);
   SharedBytes overlay;
   try {
     PathPredicate may_share_path;
@@ -145,7 +164,7 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
     throw_corruption(input, error);
   }
   save_overlay(input.get_epoch(), overlay);
-  trim_heap(kMaxFreeHeapBytes);
+  trim_heap(max_free_heap_bytes);
   // The mapped file is preferred, because a caller may hold many epochs at once.
   const MergedEpochPointer saved = find_merged_epoch(input);
   return saved ? saved : open_overlay(input, overlay);

@@ -12,6 +12,11 @@ void retain_freed_memory(int max_block_bytes) {
   mallopt(M_TOP_PAD, 2 * max_block_bytes);  // Otherwise a thread's arena unmaps its empty heaps.
 }
 
+void limit_arena_padding(int max_bytes) {
+  mallopt(M_TRIM_THRESHOLD, max_bytes);
+  mallopt(M_TOP_PAD, max_bytes);
+}
+
 void limit_heap_arenas(int max_arena_count) { mallopt(M_ARENA_MAX, max_arena_count); }
 
 void trim_heap(size_t max_free_bytes) {
