@@ -71,9 +71,45 @@ We did not build it, for these reasons:
 
 Only the third is a matter of implementation. Choosing between the two recordings needs a trusted time source or an operator.
 
+## Separating misdated records
+
+The argument above asks which clock was right. The bill needs less: an epoch must not hold two recordings, and the one
+that is set aside must stay searchable. That can wait until the epoch is about to be recorded again, when more is known.
+
+| Option | Outcome |
+|---|---|
+| Routers withhold uploads after a forward step | Not built. A restart, or a clock that stays wrong, defeats it, and a repairing step would delay reports. |
+| A router disowns its records when its clock steps back | Not built. It must keep that knowledge for 20 days, across wipes. |
+| Move the records to their true epoch | Not built. Replicas and shards would have to agree on the shift, and final bills would change. |
+| Merge prefers one of two overlapping manifests | Not built. Until the real manifests arrive, the epoch looks final, and the export would send it. |
+| The later recording always wins | Not built. A wrong backward step would hide the real history. |
+| Collectors save a list of the misdated ids in the epoch | Chosen (`e4fd4a7`). The list changes the digest, so replicas agree and every cache is outdated. |
+
+Two rules write a list; [retention.md](../docs/retention.md#misdated-records) has both. In the second history above, the
+first rule sets the one correct minute aside. The clocks are then wrong for longer than they were right, and no bill is doubled.
+
+A review found a false positive in the second rule. A clock that ran behind over two ordinary restarts enclosed the true
+process between them. A third process at either end now leaves the epoch undecided (`9df7cae`).
+The same review found that future epochs made the export finalize all time before them.
+
+We also wrote a history check scenario with all clocks 80 s ahead. It passed without the fix, so we dropped it: a replayed
+router knows its offset, and withholds its uploads. `tests/cluster/test_misdated_records.py` uploads batches directly.
+
+## Queries at the retention boundary
+
+In the first soak, 92 of 1,492 queries failed because retention withdrew their first epoch while they ran.
+
+| Option | Outcome |
+|---|---|
+| Restate the coverage after the scan | Not built. A streamed answer has sent it already. |
+| A query pins the served boundary | Not built. Other shards need leases, and a boundary that moves back lets a concurrent merge lack its predecessor. |
+| Claim no coverage for the oldest 1%, and retain 1% more | Chosen. It needs no message and no state. |
+
+The first minimum was two epochs, which is 4 s in the soak. On an overloaded VM, two runs each had two failures in
+five minutes. The minimum is now a minute.
+
 ## Not solved
 
-- Records that all clocks together dated in the future keep their wrong times. Nothing distinguishes them from correct records
-  after a backward step, so we keep them.
+- Two recordings of an epoch stay joined if neither encloses the other, as after a clock that was ahead for longer than its error.
 - The protection of the last three epochs across a step is in memory. A replica that restarts with a fast clock, and whose size limit
   holds fewer than four epochs, can delete them.

@@ -30,3 +30,39 @@ With the fixes (`2020c73`) and no change to the seeds, faults or checkers, seeds
 The test `PassesTheRegressionSeeds` ran six seeds that had exposed these bugs: 1859, 9190, 10347, 10355, 10480
 and 15462. A seed reproduces a schedule only with the same code, because any added message or fault shifts
 the later random draws. The seeds no longer replayed their original schedules, so we deleted the test.
+
+## The nine seeds of the audit
+
+The seeds reproduce only with the compiler and commit of the [audit](audit.md), so we traced that binary with gdb.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 11544 | Replicas lost their retention marker in a power loss, and merged an epoch without its deleted predecessor. The simulated disk wrongly dropped synced empty files, but the real code had the same window: it deleted first, and removed the old marker before writing the new one. | The marker is synced first (`3841fe8`). |
+| 12912, 13290, 19589 | A quorum write ended like a read, which ignores withdrawn epochs. | It needs a peer that holds the epoch. |
+| 13282 | A gap of 0.002% was worth less than the controller's cost of a version. | The control objective charges for any planned gap. |
+| 5137 | **The checker.** A wiped replica's size limit passed an epoch that it had not restored. No directory was removed, so the checker still counted its copy. | A boundary deletes every earlier epoch. |
+| 3338, 7562, 12836 | **The checker.** A wrong clock filled an epoch of two hours or 20 days ago, after a replica had voted that a later one had expired. Votes cover all earlier epochs. The checker accepted that whenever a later epoch was withdrawn too, because it examined only the newest. | It examines every withdrawn epoch, and excuses exactly this case. |
+
+Both checker changes were reviewed separately. We looked for a fix of the last case in the system. A replica could take back a vote
+that no peer shares, but its peers may have counted it by then.
+
+Our first guess for 11544 was wrong: a batch that an added shard never received. That could count a packet twice too,
+so such batches now go to the added shard first.
+
+Writing the marker first left files behind when a replica was killed in between, which a cluster test noticed. Completing
+the deletion then failed about 1% of the `clock-steps` seeds: a stale size entry made retention remove absent directories.
+
+## Cost of a seed
+
+A seed now takes about 0.3 CPU s, and makes 1.4 million allocations. Planning has 44% of them and reports 20%, and no
+call site has more than 4%. Only `Selection::build_bitmaps` stood out, with 8% of the time; it now fills whole words.
+
+With AddressSanitizer's runtime preloaded into an uninstrumented build, four seeds took these CPU times, in one run each:
+
+| Variant | CPU seconds |
+|---|--:|
+| No sanitizer | 2.4 |
+| Its allocator and interceptors | 8.8 |
+| Without clearing a fiber's stack shadow at each switch | 6.9 |
+| Also without allocation stacks | 5.5 |
+| Also with a quarantine of 16 MB, which we did not keep | 5.9 |
