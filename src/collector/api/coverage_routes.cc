@@ -28,13 +28,14 @@ ApiResponse serve_period(const CoverageSources& sources, const ApiRequest& reque
                                        kDefaultEpochCount * timing.epoch_us);
   const auto point_count = static_cast<uint64_t>(
       request.get_integer("points", 1, kMaxPointCount).value_or(kDefaultPointCount));
-  const CoveragePeriod period = sources.periods.read_period(
+  CoveragePeriod period = sources.periods.read_period(
       {std::max(range.first, sources.get_first_retained_epoch()), range.last});
   if (const auto epochs = period.get_epochs(); !epochs.empty() && !request.get_text("epoch")) {
     if (!request.get_text("from")) range.first = epochs.front().epoch;
     // The report of the last ended epoch may be about to be published.
     if (!request.get_text("to") && epochs.back().epoch + 1 == range.last) --range.last;
   }
+  sources.periods.mark_deployment_start(range.first, period);
   Json result = describe_period(context.deployment, range, period);
   Json& series = result["series"] = Json::array();
   const uint64_t step = (range.get_epoch_count() + point_count - 1) / point_count;
@@ -175,7 +176,8 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
   const Epoch first = find_first_retained_epoch(skip_expiring_epochs(context_, range.first));
-  const CoveragePeriod period = periods_.read_period({first, range.last}, {kQueryMergeWait});
+  CoveragePeriod period = periods_.read_period({first, range.last}, {kQueryMergeWait});
+  periods_.mark_deployment_start(range.first, period);
   const CoverageTotals totals = period.sum_range(range);
   PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),
                           .expected_coverage = totals.expected_coverage,

@@ -140,7 +140,7 @@ std::span<const EpochFigures> CoveragePeriod::find_epochs(const EpochRange& rang
 
 // Routers upload their oldest epochs first, so an empty epoch before a final one stays empty.
 bool CoveragePeriod::is_final(const EpochRange& range) const {
-  if (range.get_epoch_count() == 0) return false;
+  if (range.get_epoch_count() == 0 || pending_epoch_count_ > 0) return false;
   if (range.last < first_awaited_epoch_) return true;
   const auto epochs = find_epochs({std::max(range.first, first_awaited_epoch_), range.last});
   return std::ranges::all_of(epochs, &EpochFigures::is_final) &&

@@ -7,6 +7,7 @@
 #include <chrono>
 #include <utility>
 
+#include "common/base/error.h"
 #include "common/base/parallel.h"
 
 namespace flowstitch::collector {
@@ -216,12 +217,6 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
   range.last = std::min(range.last, reports_.get_open_epoch() - 1);
   if (range.get_epoch_count() == 0) return period;
   const std::vector<EpochDigest> digests = store_.read_quorum_digests(range.first, range.last);
-  if (!digests.empty()) {
-    const auto earlier = store_.list_local_epochs(kFirstTimedEpoch, digests[0].epoch - 1);
-    if (store_.get_first_served_epoch() == kFirstTimedEpoch) {
-      period.set_first_deployment_epoch((earlier.empty() ? digests : earlier)[0].epoch);
-    }
-  }
   std::atomic<int64_t> report_budget_us =
       digests.size() > kMaxFetchedSummaryCount ? kLongPeriodReportBudgetUs : kUnlimitedBudgetUs;
   const std::vector<Digests> parts = split_epochs(digests, kMaxFetchedSummaryCount);
@@ -238,6 +233,24 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
   });
   for (const CoveragePeriod& part : part_periods) period.add_period(part);
   return period;
+}
+
+void PeriodService::mark_deployment_start(Epoch requested_first, CoveragePeriod& period) {
+  if (period.get_epochs().empty()) return;
+  const Epoch first = period.get_epochs()[0].epoch;
+  if (first <= requested_first || !store_.list_local_epochs(kFirstTimedEpoch, first - 1).empty())
+    return;
+  const auto has_withdrawn_epochs = [&] {
+    return store_.get_first_served_epoch() > kFirstTimedEpoch;
+  };
+  try {
+    // This replica may not have restored the earlier epochs yet.
+    if (has_withdrawn_epochs() || !store_.read_quorum_digests(kFirstTimedEpoch, first - 1).empty())
+      return;
+  } catch (const UnavailableError&) {
+    return;  // The earlier epochs then count as lost, which only understates.
+  }
+  if (!has_withdrawn_epochs()) period.set_first_deployment_epoch(first);
 }
 
 pb::CoverageSummaryList PeriodService::list_cached_summaries(const EpochRange& range,

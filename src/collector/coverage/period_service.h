@@ -33,6 +33,9 @@ class PeriodService {
   // reports for only a few seconds, and counts the others as pending. Throws UnavailableError.
   CoveragePeriod read_period(EpochRange range, const MergeWait& wait = {kReportMergeWait});
 
+  // If `period` starts after `requested_first` because the deployment did, records that in it.
+  void mark_deployment_start(Epoch requested_first, CoveragePeriod& period);
+
   // Implements PeerSummaryFunction. Computes nothing and needs no quorum.
   pb::CoverageSummaryList list_cached_summaries(const EpochRange& range, SummaryUnit unit);
 

@@ -160,6 +160,7 @@ TEST_F(PeriodTest, ALongPeriodCountsTheReportsThatItHasNoTimeForAsPending) {
   RestartedServices restored(*this, store, fetch_no_summaries);
   const CoveragePeriod period = restored.periods.read_period(kLongRange);
   EXPECT_GT(period.get_pending_epoch_count(), 1000);
+  EXPECT_FALSE(period.is_final(kLongRange));
   EXPECT_EQ(period.get_epochs().size() + period.get_pending_epoch_count(),
             kLongRange.get_epoch_count());
   EXPECT_LT(restored.periods.read_period(kLongRange).get_pending_epoch_count(),
@@ -169,7 +170,9 @@ TEST_F(PeriodTest, ALongPeriodCountsTheReportsThatItHasNoTimeForAsPending) {
 
 TEST_F(PeriodTest, TellsEpochsBeforeTheDeploymentFromLostAndDeletedOnes) {
   const auto count_early_epochs = [&](const EpochRange& range) {
-    return periods.read_period(range).count_pre_deployment_epochs(range);
+    CoveragePeriod period = periods.read_period(range);
+    periods.mark_deployment_start(range.first, period);
+    return period.count_pre_deployment_epochs(range);
   };
   inputs.save_objects(store);
   save_late_manifest(kEpoch - 5, store);
