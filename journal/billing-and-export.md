@@ -54,3 +54,8 @@ both ways of counting agree.
 Akvorado also drops a flow if neither interface index has metadata, or if both are 0 (`outlet/core/enricher.go`). Its default
 provider is SNMP, so no choice of indexes can satisfy it. `export --akvorado-config` prints a static provider. That
 output was checked against Akvorado's source at commit 5d938cbd, but not against a running Akvorado.
+
+A second reading followed each of our elements through its decoder, enricher and static provider, and found no
+record that they would drop. It did find two defaults that the documentation had missed. Akvorado dates a flow by its
+arrival, and it spreads datagrams over its outlets at random, so that an outlet can lack the templates. The decoder was
+still not run, because its Go modules were not available and Debian does not package them.

@@ -39,13 +39,45 @@ did not recur here. The changes were not measured one by one.
 120 epochs. That growth is about the size of the flow files, of which the store keeps up to 128 epochs mapped, but the run was too
 short to show that it ends. Totals grew by 12.5, 39.4 and 12.4 MB. In the second step, the replicas probably computed the uploaded backlog at the same time.
 
+## Concurrent registrations
+
+The number of rows did not identify the writer's table. Two collectors can give registrations the same sequence number, and the
+one that arrives later can sort first. The first *n* rows were then other rows, the rebuilt table failed its digest, and every idle
+customer had a missing epoch once the flows were deleted.
+
+| Option | Outcome |
+|---|---|
+| Totals list every registration | Rejected on paper: 3 KB per epoch after a year of daily uploads, and growing |
+| The reader tries subsets until the digest fits | Rejected on paper: exponential in the number of concurrent registrations |
+| Each registration names its predecessors, and totals name the newest ones | Chosen. It usually takes 8 bytes. |
+
+Recomputation after a backdated registration also went newest first, so retention could delete the oldest flows before their turn.
+It now does the last few epochs and then goes oldest first.
+
+## Memory over 320 epochs
+
+The background pass read the totals of all 15 days once per epoch, which kept their files mapped. It now compares a day's digest
+with that of its cached headers. A large registration also returns its freed buffers to the kernel.
+`bench/collector/billing/run --steps 8` then gave these figures in one run, built by clang with -O2, on four cores of a busy VM. The two changes
+were not measured separately, and the run is too short to span several days.
+
+| Epochs | 40 | 80 | 120 | 160 | 200 | 240 | 280 | 320 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Heap, MiB | 187 | 164 | 188 | 189 | 174 | 158 | 184 | 208 |
+| With mapped files, MiB | 270 | 310 | 389 | 406 | 408 | 341 | 418 | 340 |
+| Registration, s | 8.6 | 1.6 | 1.9 | 1.5 | 1.8 | 1.7 | 2.0 | 2.0 |
+
+Only the first registration stores anything. It shared its cores with the generation of another benchmark's data.
+
 ## Rates
 
 Dividing by the length of all of an interval's epochs fixed 120 s epochs, but would still show a deployment's first minute at a fifth of its rate
 under a backdated registration. Only recorded epochs count, and the interval is marked as partial.
 
-A month always has some epoch without a byte coverage, so a figure for all epochs would always be empty. Bills give
-it for the measured epochs, weighted by traffic, and count the others.
+A month always has some epoch without a byte coverage, so a figure for all epochs would always be empty. Bills at first gave
+`byte_coverage` for the measured epochs and counted the others. That was wrong: the field is a lower bound, and the
+omitted epochs are those that lose bytes. It is now null for such a bill, and the former figure is `partial_byte_coverage`.
+`measured_flow_coverage` omitted missing epochs in the same way, and now counts them as 0.
 
 The first traffic matrix used every sampled flow. A cluster test then found a pair that no flow had. A packet that crosses an epoch
 boundary on its way seems to leave at a core router, so only interior flows now decide the shares.

@@ -25,3 +25,24 @@ skipped epoch does not depend on its size.
 The first attempt used `flowstitch query`, and had no answer within 150 s, nor within 60 s after a
 restart. The generated epochs have no saved coverage summaries, and the collector had computed 6,753 of
 them by then. The benchmark now uses the route for shards, so its figure excludes the coverage.
+
+## A replaced replica
+
+A replaced replica has no filters, and a search merged every epoch that had none. The background thread also finished all of
+its merges before it looked for new epochs, so during a catch-up its filters could lag by hours.
+
+| Option | Outcome |
+|---|---|
+| Copy the filters from a peer | Not built. A search needs 64 bytes of each filter, not the whole file. |
+| Ask a peer which epochs lack the addresses, and accept those with equal digests | Built |
+| Look the addresses up in the batches' dictionaries before merging an epoch | Built, for the false positives and for epochs that no replica has a filter for |
+
+`bench/collector/long_period/run` replaced the earlier benchmark. It uses the public route, so its figures include the coverage with 400 gaps per
+epoch. These are three runs on tmpfs, built by clang with -O2, on four cores of a busy VM. The two changes were timed only together.
+
+| Seconds | First search | Later searches (medians) |
+|---|--:|--:|
+| Restarted replica | 0.51–0.55 | 0.40–0.42 |
+| Replaced replica, without any cache | 0.88–0.99 | 0.71–0.84 |
+
+Epochs of full size were not measured. About 65 of 21,600 filters are expected to give a false positive, and each of those epochs is opened.

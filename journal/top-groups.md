@@ -66,3 +66,35 @@ CPU nanoseconds per flow on a busy two-core machine, for 3 million flows, one ru
 A scan checks for a disconnection before each batch and each merge, and passes it on to the other
 shards. In the benchmark, all collectors were idle within its first 0.05 s poll after the client was
 killed, on one shard and on four. A merge that has begun still runs to its end.
+
+## Sessions and connections
+
+The comparison above set our command, with its process start and TLS handshake, against one statement in a running DuckDB. The benchmark now
+also compares session with session: one API connection against one DuckDB process. DuckDB's layout is the one that is faster in that session.
+
+The guess about connections was right. A query on four shards made at least 15 calls, of which 12 asked one after another whether retention had deleted an epoch.
+Collectors now keep their connections and ask the shards at once. The handshake had also been the test for a paused collector, so a reused connection
+first gets a probe with the same timeout. In the same step, threads add up their arrays of ports before inserting them into the table.
+
+The table has session seconds on four shards and 8 cores. The first three columns are medians of three alternating runs. The last two are medians of three repetitions on another
+VM, whose other cores ran a testbed of 400 routers, so compare them only with each other.
+
+| Query | Before | Kept connections | DuckDB | Second step | DuckDB |
+|---|--:|--:|--:|--:|--:|
+| Total | 0.080 | 0.009 | 0.030 | 0.007 | 0.032 |
+| By epoch | 0.083 | 0.009 | 0.078 | 0.009 | 0.077 |
+| Top ports | 0.185 | 0.112 | 0.352 | 0.143 | 0.450 |
+| Top sources | 0.292 | 0.219 | 0.670 | 0.214 | 0.687 |
+| Top address pairs | 0.348 | 0.306 | 1.74 | 0.316 | 1.81 |
+| Sources by distinct destinations | 0.597 | 0.616 | 2.43 | 0.589 | 2.50 |
+| Total of flows above 100 bytes | 0.178 | 0.102 | 0.045 | 0.111 | 0.053 |
+
+On one shard, only the ports changed, from 0.080 to 0.064 s, which is the gain of the added arrays. In the worst of the three runs on four shards, top sources were 2.7 times
+as fast as DuckDB, and the total 2.9 times.
+
+The second step probes a connection once per query, starts no threads for a handful of groups, and divides the first scan's table among the shards.
+Its changes were timed together. A profile of top sources showed no single bottleneck: 74% was our own code, spread over column decoding, hashing and the bucket sums, 15% the kernel and 5% checksums.
+
+Four shards run 32 threads on the 8 cores. Giving each shard two cores of its own (6bc814d) was expected to save cache misses, but the ratios stayed at 3.1 for ports
+and 2.9 for sources, so that option was removed from the benchmark. On four shards, these two queries therefore sit at the target of 3, not safely above it. The filtered total is not part of the
+target, and takes twice as long as in a DuckDB session. Each of our scans verifies checksums and decodes columns of several levels.

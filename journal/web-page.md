@@ -35,6 +35,15 @@ average of 37 to 53. The former page was not measured.
 The slow searches were not profiled. They wait for the newest epoch's merge and scan at a low priority,
 so the machine's load is the likely cause.
 
+## The search and the newest merge
+
+The page opens as soon as an epoch has a report, which is when that epoch's merge begins. A search whose period ends now therefore omits the last epoch
+while it is unmerged, and states its shorter period. The benchmark also sends the same search through the API without that option, when the report appears.
+
+In the last three loads of another run, the page's search took 0.41, 0.42 and 0.34 s, and the waiting search 1.63, 1.64 and 0.17 s. The wait
+for the merge is thus most of a slow search. The load average was only 35 at the end, and the 8.5 s did not recur even for the waiting search. The
+run was stopped before the scenario's end, and the page's figures for its first loads were not kept.
+
 ## Wrong guesses
 
 - The first bill table showed a byte coverage of 100% for a period with a router restart. A bill's figure

@@ -8,7 +8,7 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from urllib.parse import urlencode
@@ -59,21 +59,11 @@ IDLE_POLL_SECONDS = 0.05
 
 
 @contextmanager
-def run_shards(
-    collectors: Collectors, shard_count: int, divides_cores: bool = False
-) -> Iterator[list[int]]:
+def run_shards(collectors: Collectors, shard_count: int) -> Iterator[list[int]]:
     """Yield the process ids once the collectors answer."""
-    cores = sorted(os.sched_getaffinity(0))
-
-    def run_replica(index: int) -> AbstractContextManager[int]:
-        shard_cores = cores[index // REPLICA_COUNT :: shard_count] if divides_cores else cores
-        return collectors.run_replica(
-            index, launcher=["taskset", "-c", ",".join(map(str, shard_cores))]
-        )
-
     with ExitStack() as stack:
         indexes = range(shard_count * REPLICA_COUNT)
-        process_ids = [stack.enter_context(run_replica(index)) for index in indexes]
+        process_ids = [stack.enter_context(collectors.run_replica(index)) for index in indexes]
         collectors.process_id = process_ids[0]
         collectors.wait_until_ready()
         yield process_ids
@@ -173,7 +163,7 @@ def measure_aggregations(arguments: argparse.Namespace, directory: Path) -> None
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: arguments.cores])
     for shard_count, collectors in deployments.items():
         print(f"{shard_count} shard(s), wall seconds:")
-        with run_shards(collectors, shard_count, arguments.divide_cores) as process_ids:
+        with run_shards(collectors, shard_count) as process_ids:
             for name in QUERIES:
                 compare_query(name, arguments.repeats, collectors, peer)
             print(f"cancellation: {measure_cancellation_seconds(collectors, process_ids):.2f}")
@@ -185,11 +175,6 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, help="keep the data here for later runs")
     parser.add_argument("--shards", type=int, nargs="+", default=[1, 4])
     parser.add_argument("--cores", type=int, default=8)
-    parser.add_argument(
-        "--divide-cores",
-        action="store_true",
-        help="give each shard its own cores, so that together they have DuckDB's thread count",
-    )
     parser.add_argument("--routers", type=int, default=400, help="each has 30,000 flows per epoch")
     parser.add_argument("--epochs", type=int, default=5)
     parser.add_argument("--repeats", type=int, default=3, help="0 only prepares the data")
