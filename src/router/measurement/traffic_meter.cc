@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/base/error.h"
-#include "common/flow/translation.h"
 #include "common/protocol/manifest.pb.h"
 
 namespace flowstitch::router {
@@ -89,12 +88,39 @@ void TrafficMeter::add_drop(int64_t begin_us, int64_t end_us) {
   }
 }
 
-void TrafficMeter::examine_packet(const ParsedPacket& packet, FlowHash hash,
-                                  uint16_t context_index) {
-  if (is_translation(unpack_hops(kNoRouter, packet.hops))) return;
-  const bool is_interior = PacketCounter(*this).is_interior(packet);
-  if (!is_interior) count_boundary_packet(packet, contexts_[context_index]);
-  audit_.add_packet(packet, hash, context_index, is_interior);
+void TrafficMeter::add_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
+                               const uint16_t* context_indexes) {
+  if (ports_.size() > 1) return count_packets<true>(packets, hashes, context_indexes);
+  count_packets<false>(packets, hashes, context_indexes);
+}
+
+template <bool has_named_ports>
+void TrafficMeter::count_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
+                                 const uint16_t* context_indexes) {
+  const int64_t guard_us = options_.timing.get_guard_us();
+  const int64_t interior_start_us = start_us_ + guard_us;
+  const uint64_t interior_us = std::max<int64_t>(options_.timing.epoch_us - 2 * guard_us, 0);
+  const uint64_t max_audit_hash = audit_.get_max_hash();
+  ContextCounters* contexts = contexts_.data();
+  PortCounters* ports = ports_.data();
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const ParsedPacket& packet = packets[index];
+    const Count count = {1, packet.ip_length};
+    ContextCounters& context = contexts[context_indexes[index]];
+    context.count += count;
+    if constexpr (has_named_ports) {
+      ports[packet.input_port].ingress += count;
+      ports[packet.output_port].egress += count;
+    }
+    const bool is_interior =
+        static_cast<uint64_t>(packet.time_us) - interior_start_us < interior_us;
+    if (!is_interior) [[unlikely]] {
+      count_boundary_packet(packet, context);
+    }
+    if (get_audit_hash(hashes[index]) <= max_audit_hash) [[unlikely]] {
+      audit_.add_packet(packet, hashes[index], context_indexes[index], is_interior);
+    }
+  }
 }
 
 void TrafficMeter::count_boundary_packet(const ParsedPacket& packet, ContextCounters& context) {
@@ -127,8 +153,7 @@ void TrafficMeter::write_measurement(std::span<const uint32_t> context_hops,
   for (size_t index = 0; index < contexts_.size(); ++index) {
     message_indexes.push_back(measurement.contexts_size());
     const ContextCounters& context = contexts_[index];
-    if (context.count[0] == 0 || is_translation(unpack_hops(kNoRouter, context_hops[index])))
-      continue;
+    if (context.count[0] == 0) continue;
     pb::ContextMeasurement& message = *measurement.add_contexts();
     message.set_hops(context_hops[index]);
     message.set_packet_count(context.count[0]);

@@ -26,7 +26,7 @@ struct MeasurementOptions {
 MeasurementOptions read_measurement_options(const Timing& timing, const pb::Measurement& settings);
 
 // Measures all traffic of the open epoch, whether or not the router records it: exact counters per
-// context and per named port, and the audit sample. Packets cause no allocation. The layout of
+// context and per named port, and the audit sample. add_packets does not allocate. The layout of
 // its file is in docs/formats/router-recovery.md.
 class TrafficMeter {
  public:
@@ -47,11 +47,10 @@ class TrafficMeter {
   void set_context_count(size_t context_count) {
     if (context_count > contexts_.size()) add_contexts(context_count);
   }
-  // Takes each packet. It is valid until any other function of the meter is called.
-  class PacketCounter;
-  // Takes each packet for which PacketCounter::count_packet returned true.
-  void examine_packet(const ParsedPacket& packet, FlowHash hash, uint16_t context_index);
-  // Some packets of [begin_us, end_us) may not have been counted.
+  // `hashes` and `context_indexes` have one element per packet.
+  void add_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
+                   const uint16_t* context_indexes);
+  // Some packets of [begin_us, end_us) may not have been passed to add_packets.
   void add_drop(int64_t begin_us, int64_t end_us);
 
   // A packet in the head of an epoch may, in true time, have arrived in the preceding epoch.
@@ -96,6 +95,9 @@ class TrafficMeter {
   void use_memory(TableMemory memory, size_t context_count);
   void add_contexts(size_t context_count);
   Header& get_header() { return *reinterpret_cast<Header*>(memory_.data()); }
+  template <bool has_named_ports>
+  void count_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
+                     const uint16_t* context_indexes);
   void count_boundary_packet(const ParsedPacket& packet, ContextCounters& context);
   // A packet in the tail may, in true time, pass a router in the next epoch.
   int64_t get_tail_start_us() const {
@@ -117,39 +119,6 @@ class TrafficMeter {
   std::optional<uint64_t> head_byte_count_;
   std::optional<uint64_t> tail_byte_count_;
   std::optional<uint64_t> previous_tail_byte_count_;
-};
-
-// A copy of what the packet loop needs, which the compiler can keep in registers.
-class TrafficMeter::PacketCounter {
- public:
-  explicit PacketCounter(TrafficMeter& meter)
-      : contexts_(meter.contexts_.data()),
-        ports_(meter.ports_.size() > 1 ? meter.ports_.data() : nullptr),
-        interior_start_us_(meter.start_us_ + meter.options_.timing.get_guard_us()),
-        interior_us_(std::max<int64_t>(
-            meter.options_.timing.epoch_us - 2 * meter.options_.timing.get_guard_us(), 0)),
-        max_audit_hash_(meter.audit_.get_max_hash()) {}
-
-  // Returns true if the packet is near a boundary of the epoch, or may be in the audit sample.
-  bool count_packet(const ParsedPacket& packet, FlowHash hash, uint16_t context_index) const {
-    const Count count = {1, packet.ip_length};
-    contexts_[context_index].count += count;
-    if (ports_ != nullptr) {
-      ports_[packet.input_port].ingress += count;
-      ports_[packet.output_port].egress += count;
-    }
-    return !is_interior(packet) || get_audit_hash(hash) <= max_audit_hash_;
-  }
-  bool is_interior(const ParsedPacket& packet) const {
-    return static_cast<uint64_t>(packet.time_us) - interior_start_us_ < interior_us_;
-  }
-
- private:
-  ContextCounters* contexts_;
-  PortCounters* ports_;  // Null without named ports.
-  uint64_t interior_start_us_;
-  uint64_t interior_us_;
-  uint64_t max_audit_hash_;
 };
 
 }  // namespace flowstitch::router

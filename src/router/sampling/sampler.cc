@@ -121,6 +121,9 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     packets = batch_.load_frames(packets, hasher_);
     find_contexts(get_upcoming_quarter(2));
     record_translations();
+    meter_.set_context_count(contexts_.get_context_count());
+    meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
+                       packet_contexts_.data());
     classify_packets();
     remove_unowned_packets();
     if (shedder_.is_shedding()) remove_shed_packets();
@@ -135,8 +138,6 @@ void Sampler::process_packets(std::span<const Packet> packets) {
 void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
   constexpr size_t kPacketsPerPrefetch = 4;
   constexpr size_t kStepSize = 16;
-  examined_.size = 0;
-  meter_.set_context_count(contexts_.get_context_count());
   for (size_t index = 0; index < batch_.size;) {
     for (size_t offset = 0; offset < kStepSize / kPacketsPerPrefetch; ++offset) {
       prefetch_packet(upcoming_packets, index / kPacketsPerPrefetch + offset);
@@ -146,13 +147,9 @@ void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
     if (index == end) continue;
     const ParsedPacket& packet = batch_.parsed[index];
     const bool is_tracked = contexts_.find_or_add_context(packet.hops) != kNoContext;
-    meter_.set_context_count(contexts_.get_context_count());
     if (is_tracked && packet.time_us >= earliest_us_) continue;
     ++(is_tracked ? late_packet_count_ : untracked_packet_count_);
     batch_.remove_packet(index);
-  }
-  for (const size_t index : examined_.get_indexes()) {
-    meter_.examine_packet(batch_.parsed[index], batch_.hashes[index], packet_contexts_[index]);
   }
 }
 
@@ -160,18 +157,14 @@ void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
 inline size_t Sampler::find_known_contexts(size_t index, size_t end) {
   const int64_t earliest_us = earliest_us_;
   ContextTraffic* traffic = traffic_.begin();
-  const TrafficMeter::PacketCounter counter(meter_);
   for (; index < end; ++index) {
-    const FlowHash hash = batch_.hashes[index];
-    epoch_flows_.prefetch_register(hash.get_bits());
+    epoch_flows_.prefetch_register(batch_.hashes[index].get_bits());
     const ParsedPacket& packet = batch_.parsed[index];
     const ContextIndex context = contexts_.find_context(packet.hops);
     if (context == kNoContext || packet.time_us < earliest_us) [[unlikely]]
       break;
     traffic[context].is_observed = true;
     packet_contexts_[index] = context;
-    if (counter.count_packet(packet, hash, context)) [[unlikely]]
-      examined_.indexes[examined_.size++] = static_cast<uint16_t>(index);
   }
   return index;
 }

@@ -131,7 +131,7 @@ class Sampler {
   };
 
   bool is_record_optional(SlotIndex slot) const;
-  // Removes the late and the untracked packets from `batch_`, and passes the others to `meter_`.
+  // Removes the late and the untracked packets from `batch_`.
   void find_contexts(std::span<const Packet> upcoming_packets);
   // Returns the first index from `index` on whose packet is late or has an unknown context.
   size_t find_known_contexts(size_t index, size_t end);
@@ -156,7 +156,6 @@ class Sampler {
   PacketBatch batch_;
   TrafficMeter meter_;
   RouterId router_;
-  PacketList examined_;   // The packets that `meter_` must examine.
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.
   PacketList deferred_;   // The owned packets that need a new record or another part.

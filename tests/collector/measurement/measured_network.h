@@ -79,11 +79,8 @@ class MeasuredNetwork {
       const auto context_index = static_cast<uint16_t>(
           std::ranges::find(context_hops_, packet.hops) - context_hops_.begin());
       if (context_index == context_hops_.size()) context_hops_.push_back(packet.hops);
-      router::TrafficMeter& meter = meters_[path[index]];
-      meter.set_context_count(context_hops_.size());
-      if (router::TrafficMeter::PacketCounter(meter).count_packet(packet, hash, context_index)) {
-        meter.examine_packet(packet, hash, context_index);
-      }
+      meters_[path[index]].set_context_count(context_hops_.size());
+      meters_[path[index]].add_packets({&packet, 1}, &hash, &context_index);
     }
     if (flow.is_recorded && meters_[path.back()].is_audited(hash)) {
       record_fingerprints_[path.back()].push_back(compute_flow_fingerprint(packet.key));

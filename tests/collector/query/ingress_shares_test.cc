@@ -35,9 +35,7 @@ void save_measured_flows(ShardedApi& api, uint16_t shard_count, uint64_t seed) {
         packet.input_port = ingress == 1 ? router::kNoPort : 1 + index % 2;
         const auto hash = std::bit_cast<FlowHash>(random());
         const uint16_t context_index = 0;
-        if (router::TrafficMeter::PacketCounter(meter).count_packet(packet, hash, context_index)) {
-          meter.examine_packet(packet, hash, context_index);
-        }
+        meter.add_packets({&packet, 1}, &hash, &context_index);
         records.push_back(make_single_part_record(packet.key, {ingress, 2, kNoRouter},
                                                   {1, 40, packet.time_us, packet.time_us}));
       }
