@@ -43,7 +43,7 @@ PartSplitter::PartSplitter(const Timing& timing)
     limits_[stage].max_duration_us = head_ends_us_[stage] - previous_end_us;
     previous_end_us = head_ends_us_[stage];
   }
-  limits_[kBodyStage].max_duration_us = INT64_MAX;
+  limits_[kBodyStage].max_duration_us = INT64_MAX / 2;
   limits_[kSmallFlowStage] = limits_[kFirstHeadStage];
   parts_.reserve(kMaxPartCount + 1);
 }
@@ -130,7 +130,7 @@ void PartSplitter::add_part(RecordStore& records, SlotIndex slot, PackedPart* en
 
 PartStage PartSplitter::choose_next_stage(const PackedPart& part, uint32_t offset_us) const {
   const PartStage stage = part.get_stage() == kSmallFlowStage ? kFirstHeadStage : part.get_stage();
-  if (stage == kGainedRangeStage || is_idle_gap(part, offset_us)) return kFirstHeadStage;
+  if (stage == kGainedRangeStage || test_idle_gap(part, offset_us) < 0) return kFirstHeadStage;
   if (stage >= kHeadStageCount) return kBodyStage;
   const int64_t stage_start_us = head_ends_us_[stage] - limits_[stage].max_duration_us;
   const int64_t run_duration_us = stage_start_us + offset_us - part.get_first_us();

@@ -64,23 +64,23 @@ class PartSplitter {
   // A part with at least `min_bytes` ends after `max_duration_us` or at an idle gap.
   struct StageLimits {
     uint64_t min_bytes = 0;
-    int64_t max_duration_us = INT64_MIN;
+    int64_t max_duration_us = INT64_MIN / 2;
   };
 
-  // Neither function branches, because each single condition is unpredictable.
-  bool is_idle_gap(const PackedPart& part, uint32_t offset_us) const {
+  // Each single condition is unpredictable, and GCC would branch on booleans. So a condition is the
+  // sign of a difference, and is true if that is negative.
+  int64_t test_idle_gap(const PackedPart& part, uint32_t offset_us) const {
     const int64_t gap_us = int64_t{offset_us} - part.get_last_us();
     const uint64_t duration_us = part.get_last_us() - part.get_first_us();
-    const bool exceeds_guard = gap_us > guard_us_;
-    const bool exceeds_mean =
-        gap_us * (part.get_packet_count() - 1) > kMinIdleGapRatio * duration_us;
+    const int64_t exceeds_guard = guard_us_ - gap_us;
+    const auto exceeds_mean = static_cast<int64_t>(kMinIdleGapRatio * duration_us -
+                                                   gap_us * (part.get_packet_count() - 1));
     return exceeds_guard & exceeds_mean;
   }
   bool ends_before(const PackedPart& part, const StageLimits& limits, uint32_t offset_us) const {
-    const bool is_large = part.get_byte_count() >= limits.min_bytes;
-    const bool is_old = int64_t{offset_us} - part.get_first_us() > limits.max_duration_us;
-    const bool is_idle = is_idle_gap(part, offset_us);
-    return is_large & (is_old | is_idle);
+    const auto is_large = static_cast<int64_t>(limits.min_bytes - 1 - part.get_byte_count());
+    const int64_t is_old = limits.max_duration_us - (int64_t{offset_us} - part.get_first_us());
+    return (is_large & (is_old | test_idle_gap(part, offset_us))) < 0;
   }
 
   void count_in_part(RecordStore& records, SlotIndex slot, const CountedPacket& packet,

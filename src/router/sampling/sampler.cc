@@ -163,7 +163,9 @@ inline size_t Sampler::find_known_contexts(size_t index, size_t end) {
     const ContextIndex context = contexts_.find_context(packet.hops);
     if (context == kNoContext || packet.time_us < earliest_us) [[unlikely]]
       break;
-    traffic[context].is_observed = true;
+    // A store whose address depends on the lookup would delay the loads of the next packets.
+    if (!traffic[context].is_observed) [[unlikely]]
+      traffic[context].is_observed = true;
     packet_contexts_[index] = context;
   }
   return index;
