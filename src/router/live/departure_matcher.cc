@@ -5,9 +5,11 @@
 
 namespace flowstitch::router {
 
-DepartureMatcher::DepartureMatcher(ArrivalHandler handle_arrival, DelayHandler handle_delay)
+DepartureMatcher::DepartureMatcher(ArrivalHandler handle_arrival, DelayHandler handle_delay,
+                                   OrphanHandler handle_orphan)
     : handle_arrival_(std::move(handle_arrival)),
       handle_delay_(std::move(handle_delay)),
+      handle_orphan_(std::move(handle_orphan)),
       arrivals_(kCapacity) {
   waiting_times_us_.fill(kReportedUs);
   departures_.reserve(kCapacity);
@@ -23,15 +25,17 @@ void DepartureMatcher::add_arrival(const CapturedPacket& packet) {
   waiting_times_us_[index] = packet.time_us;
 }
 
-bool DepartureMatcher::add_departure(const CapturedPacket& packet, const InterfaceRole& output) {
-  const Departure departure{compute_packet_fingerprint(packet.get_ip_bytes()), packet.time_us,
-                            output};
+void DepartureMatcher::add_departure(const CapturedPacket& packet, const InterfaceRole& output,
+                                     bool reports_orphan) {
+  Departure departure{compute_packet_fingerprint(packet.get_ip_bytes()), packet.time_us, output};
   if (const auto index = match_arrival(departure, false)) {
     report_arrival(*index);
-    return true;
+  } else if (departures_.size() < kCapacity) {
+    if (reports_orphan) departure.packet = std::make_unique<CapturedPacket>(packet);
+    departures_.push_back(std::move(departure));
+  } else if (reports_orphan) {
+    handle_orphan_(packet);
   }
-  if (departures_.size() < kCapacity) departures_.push_back(departure);
-  return false;
 }
 
 bool DepartureMatcher::report_next_arrival(int64_t expiry_us) {
@@ -55,12 +59,17 @@ void DepartureMatcher::match_departures(int64_t expiry_us) {
     if (index && is_router(departure.output.neighbor)) {
       handle_delay_(departure.time_us - arrivals_[*index].packet.time_us);
     }
-    return true;
+    return index || !departure.packet || handle_orphan_(*departure.packet);
   });
 }
 
 int64_t DepartureMatcher::get_earliest_time_us() const {
-  return first_sequence_ == next_sequence_ ? kReportedUs : std::ranges::min(waiting_times_us_);
+  int64_t earliest_us =
+      first_sequence_ == next_sequence_ ? kReportedUs : std::ranges::min(waiting_times_us_);
+  for (const Departure& departure : departures_) {
+    if (departure.packet) earliest_us = std::min(earliest_us, departure.time_us);
+  }
+  return earliest_us;
 }
 
 // Sets the output of the latest matching arrival that has none, and returns its index.

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <vector>
 
@@ -23,12 +24,17 @@ class DepartureMatcher {
   // Receives the delay of a packet that left for a router after it was reported as discarded.
   using DelayHandler = std::function<void(int64_t delay_us)>;
 
-  DepartureMatcher(ArrivalHandler handle_arrival, DelayHandler handle_delay);
+  // Receives a departure that no arrival has matched. If it returns false, it is called again
+  // later.
+  using OrphanHandler = std::function<bool(const CapturedPacket& packet)>;
+
+  DepartureMatcher(ArrivalHandler handle_arrival, DelayHandler handle_delay,
+                   OrphanHandler handle_orphan);
 
   // Each of these three reports at most one arrival. Records of different CPUs come in any order.
   void add_arrival(const CapturedPacket& packet);
-  // Returns false if no arrival matches yet.
-  bool add_departure(const CapturedPacket& packet, const InterfaceRole& output);
+  void add_departure(const CapturedPacket& packet, const InterfaceRole& output,
+                     bool reports_orphan);
   // Reports an arrival from before `expiry_us`, as discarded unless it has left. Returns false if
   // there is none.
   bool report_next_arrival(int64_t expiry_us);
@@ -36,7 +42,7 @@ class DepartureMatcher {
   // Matches the departures that preceded their arrivals, and forgets those before `expiry_us`.
   void match_departures(int64_t expiry_us);
 
-  // No unreported arrival has an earlier time.
+  // No unreported arrival or orphan has an earlier time.
   int64_t get_earliest_time_us() const;
 
  private:
@@ -53,6 +59,7 @@ class DepartureMatcher {
     uint64_t fingerprint = 0;
     int64_t time_us = 0;
     InterfaceRole output;
+    std::unique_ptr<CapturedPacket> packet;  // For the OrphanHandler; usually null.
   };
 
   std::optional<size_t> match_arrival(const Departure& departure, bool is_reported);
@@ -60,6 +67,7 @@ class DepartureMatcher {
 
   const ArrivalHandler handle_arrival_;
   const DelayHandler handle_delay_;
+  const OrphanHandler handle_orphan_;
   // The latest kCapacity arrivals, by their sequence number modulo kCapacity.
   std::vector<Arrival> arrivals_;
   // The same indexes; kReportedUs for a reported arrival.

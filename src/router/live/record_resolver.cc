@@ -31,7 +31,8 @@ RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints&
       endpoints_(endpoints),
       queue_(queue),
       handle_drop_(std::move(handle_drop)),
-      matcher_(std::bind_front(&RecordResolver::queue_packet, this), std::move(handle_delay)) {}
+      matcher_(std::bind_front(&RecordResolver::queue_packet, this), std::move(handle_delay),
+               std::bind_front(&RecordResolver::try_queue_unmatched_translation, this)) {}
 
 void RecordResolver::add_record(const CaptureRecord& record, int output_index, int64_t time_us) {
   CapturedPacket packet;
@@ -51,13 +52,18 @@ void RecordResolver::add_record(const CaptureRecord& record, int output_index, i
   const InterfaceRole output = monitor_.find_role(output_index, time_us);
   if ((record.flags & kRecordIsDeparture) == 0) return queue_packet(packet, output);
   // A packet that was both queued and translated matches no arrival.
-  if (!matcher_.add_departure(packet, output) && has_translated_ &&
-      is_router(packet.input.neighbor) && is_router(output.neighbor) &&
-      !is_multicast(packet.get_ip_bytes()) &&
-      find_ip_payload(packet.get_ip_bytes()).fragment_offset == 0) {
-    queue_translation(packet);
-    report_unknown_rewrite(time_us);
-  }
+  const bool may_be_translated = has_translated_ && is_router(packet.input.neighbor) &&
+                                 is_router(output.neighbor) &&
+                                 !is_multicast(packet.get_ip_bytes()) &&
+                                 find_ip_payload(packet.get_ip_bytes()).fragment_offset == 0;
+  matcher_.add_departure(packet, output, may_be_translated);
+}
+
+bool RecordResolver::try_queue_unmatched_translation(const CapturedPacket& sent) {
+  if (queue_.is_full()) return false;
+  queue_translation(sent);
+  report_unknown_rewrite(sent.time_us);
+  return true;
 }
 
 void RecordResolver::add_rewritten_packet(const CaptureRecord& arrival,

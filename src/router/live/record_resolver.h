@@ -33,6 +33,7 @@ class RecordResolver {
   bool check_interface(int interface_index, int64_t time_us);
   void queue_packet(const CapturedPacket& packet, const InterfaceRole& output);
   void queue_translation(CapturedPacket sent);
+  bool try_queue_unmatched_translation(const CapturedPacket& sent);
   void drop_packet(const CapturedPacket& packet);
   void report_unknown_rewrite(int64_t time_us);
 

@@ -1,4 +1,6 @@
 // What the live source reports for packets that the kernel does not simply forward.
+#include <map>
+
 #include "common/flow/translation.h"
 #include "tests/router/live/live_fixture.h"
 
@@ -143,6 +145,16 @@ TEST_F(LiveSource, NatEndsTheOriginalFlowExceptAtTheIngress) {
   EXPECT_EQ(packets[1].key, key_);
   EXPECT_EQ(packets[1].hops, pack_hops(kTranslationHop, kNoRouter));
   EXPECT_TRUE(source_->take_drops().empty());
+
+  run_ip("neighbor del 192.0.2.2 dev out0");
+  send_ip_packet(packet);
+  send_ip_packet(packet);  // The egress filter can match only the last arrival of its CPU.
+  run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
+  std::map<FlowKey, int> translation_counts;
+  for (const ParsedPacket& queued : read_packets())
+    translation_counts[queued.key] += queued.hops == packets[1].hops;
+  EXPECT_EQ(translation_counts, (std::map<FlowKey, int>{{packets[0].key, 0}, {key_, 2}}));
+  EXPECT_TRUE(source_->take_drops().at(0).is_address_rewrite);
 
   previous_ = kNoRouter;
   open_source();
