@@ -36,8 +36,14 @@ def run_epoch(network, epoch, link_states):
     assert sender.wait() == 0
 
 
+def is_settled(report):
+    """A gap of a router, such as a capture drop, can leave byte_coverage null for good."""
+    has_figures = report["byte_coverage"] is not None or report["min_coverage"] == 0
+    return report["is_final"] and has_figures
+
+
 def measure_epoch(cluster, epoch):
-    report = cluster.wait_for_merged_report(epoch)
+    report = cluster.wait_for_report(is_settled, f"--epoch={epoch}")
     flows = [row for row in cluster.query_rows([report]) if row["src_addr"] == CLIENT_ADDRESS]
     customer_bytes = [0] * (FLOW_COUNT // FLOWS_PER_CUSTOMER)
     for flow in flows:
