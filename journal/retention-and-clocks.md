@@ -89,7 +89,7 @@ Two rules write a list; [retention.md](../docs/retention.md#misdated-records) ha
 first rule sets the one correct minute aside. The clocks are then wrong for longer than they were right, and no bill is doubled.
 
 A review found a false positive in the second rule. A clock that ran behind over two ordinary restarts enclosed the true
-process between them. A third process at either end now leaves the epoch undecided (`9df7cae`).
+process between them. A third process at either end now leaves the epoch undecided (`5bf7a71`).
 The same review found that future epochs made the export finalize all time before them.
 
 We also wrote a history check scenario with all clocks 80 s ahead. It passed without the fix, so we dropped it: a replayed

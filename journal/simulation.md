@@ -50,7 +50,7 @@ Our first guess for 11544 was wrong: a batch that an added shard never received.
 so such batches now go to the added shard first.
 
 Writing the marker first left files behind when a replica was killed in between, which a cluster test noticed. Completing
-the deletion then failed about 1% of the `clock-steps` seeds: a stale size entry made retention remove absent directories.
+the deletion then failed about 0.5% of the `clock-steps` seeds: a stale size entry made retention remove absent directories.
 
 ## Cost of a seed
 
@@ -66,3 +66,5 @@ With AddressSanitizer's runtime preloaded into an uninstrumented build, four see
 | Without clearing a fiber's stack shadow at each switch | 6.9 |
 | Also without allocation stacks | 5.5 |
 | Also with a quarantine of 16 MB, which we did not keep | 5.9 |
+
+One call drew random numbers in two of its arguments, so g++ and clang replayed different schedules. Both now use that of g++.

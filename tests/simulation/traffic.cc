@@ -91,7 +91,9 @@ void Traffic::schedule_epoch() {
   for (FlowId index = 0; index < demands_.size(); ++index) {
     schedule_packets(index, timing_.epoch_us, index < kLargeFlowCount ? kLargeFlowPacketCount : 4);
     for (int count = 1; count < demands_[index].flow_count; ++count) {
-      schedule_packets(add_flow(demands_[index]), timing_.epoch_us, scheduler_.draw_integer(1, 2));
+      // add_flow draws too, and compilers evaluate arguments in different orders.
+      const int64_t packet_count = scheduler_.draw_integer(1, 2);
+      schedule_packets(add_flow(demands_[index]), timing_.epoch_us, packet_count);
     }
   }
 }
