@@ -15,6 +15,7 @@ FLOW = dict(src_addr="64.0.0.1", dst_addr="128.0.0.1", src_port=1, dst_port=2, p
 FLOW.update(epoch=EPOCH, packets=2, bytes=100, first_us=10_400_000, last_us=10_500_000)
 ROW = dict(FLOW, router="a", version=1, status="unique", merged_packets=2, merged_bytes=100)
 COVERAGE = dict(record_count=1, is_final=True, min_coverage=0, expected_coverage=0.5)
+COVERAGE.update(first_epoch=0, pre_deployment_epoch_count=EPOCH)
 NO_COVERAGE = dict(record_count=0, is_final=False, min_coverage=0, expected_coverage=0)
 REPORT = dict(COVERAGE, revision="1", manifest_count=2, unlisted_path_coverage=0)
 REPORT.update(measured_flow_coverage_interval=[0.85, 0.95], byte_coverage=0.5)
@@ -36,6 +37,8 @@ ROUND = [
     ("flows", dict(rows=[ROW])),
     ("records", dict(rows=[ROW])),
     ("search", dict(rows=[ROW])),
+    ("period_search", dict(rows=[dict(ROW, epoch=EPOCH - 1), ROW])),
+    ("ports", [dict(router="b", direction="ingress", bytes=100)]),
     ("router_totals", dict(rows=[dict(router="a", flows=1)])),
     ("total", dict(rows=[dict(bytes=100)])),
     ("epoch_total", dict(rows=[dict(bytes=100)])),
@@ -47,6 +50,7 @@ ROUND = [
     ("token_read", []),
 ]
 TRUE_FLOW = dict(FLOW, paths=[["a"]], shortest_paths=[["a"]], is_planned=True)
+TRUE_ARRIVAL = dict(FLOW, ingress="b", reentries=[])
 TRUE_EPOCH = dict(epoch=EPOCH, true_byte_count=200, true_flow_count=10, missing_flow_count=1)
 
 
@@ -78,7 +82,13 @@ def build_history():
     ]
     setup = model.Setup(EPOCH, 1, SECOND_US, 1000, 1, 3, "64.0.0.0/3", [])
     return model.History(
-        setup, operations, faults, 99 * SECOND_US, [dict(TRUE_FLOW)], [dict(TRUE_EPOCH)]
+        setup,
+        operations,
+        faults,
+        99 * SECOND_US,
+        [dict(TRUE_FLOW)],
+        [dict(TRUE_EPOCH)],
+        true_arrivals=[TRUE_ARRIVAL, dict(TRUE_ARRIVAL, last_us=10_850_000)],
     )
 
 
@@ -127,6 +137,7 @@ def list_gaps(reason):
 
 
 INTERVAL = ("report", "body", "measured_flow_coverage_interval")
+PERIOD_COVERAGE = ("period_search", "body", "summary", "coverage")
 CORRUPTIONS = [
     ("monotonic_rows", set_field("flows", "body", "rows", value=[])),
     ("monotonic_rows", set_field("search", "body", "rows", value=[])),
@@ -148,6 +159,12 @@ CORRUPTIONS = [
     ("merged_rows", set_field("flows", "body", "rows", value=[ROW, ROW])),
     ("merged_rows", set_field("flows", "body", "rows", 0, "bytes", value=99)),
     ("merged_rows", set_field("records", "body", "rows", 0, "status", value="duplicate")),
+    ("period_searches", set_field("period_search", "body", "rows", value=[])),
+    ("period_searches", set_field(*PERIOD_COVERAGE, "min_coverage", value=1)),
+    ("period_searches", set_field(*PERIOD_COVERAGE, "first_epoch", value=1)),
+    ("port_counters", set_field("ports", "body", 0, "bytes", value=99)),
+    ("port_counters", set_field("ports", "body", 0, "bytes", value=201)),
+    ("measured_bytes", set_field("billing", "body", 0, "partial_byte_coverage", value=0.51)),
     ("top_groups", set_field("sample_top", "body", "rows", value=[])),
     ("top_groups", set_field("sample_top", "body", "rows", 0, "packets", value=1)),
     ("top_groups", set_field("sample_top", "body", "rows", 0, "src_addr", value="64.0.0.2")),
@@ -187,7 +204,8 @@ def test_consistent_history_exercises_and_passes_every_check():
     history = build_history()
     add_missing_flow(["a", None])(history)  # No report claims this path.
     verdicts = checker.check_history(history)
-    assert verdicts.pop("deletion_order").comparison_count == 0
+    for name in ("deletion_order", "misdated_batches"):
+        assert verdicts.pop(name).comparison_count == 0
     assert verdicts.keys() == {name for name, _ in CORRUPTIONS}
     for name, verdict in verdicts.items():
         assert verdict.comparison_count > 0 and verdict.violations == [], name
@@ -207,7 +225,7 @@ def test_only_queries_require_the_quorum_of_another_shard():
     violations = checker.check_history(history)["refusals"].violations
     kinds = {violation.partition("(")[0] for violation in violations}
     expected = {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
-    assert kinds == expected.union(TOP_KINDS, ["epoch_total"])
+    assert kinds == expected.union(TOP_KINDS, ["epoch_total", "period_search"])
 
 
 @pytest.mark.parametrize("miss_count, is_plausible", [(2, True), (3, False)])
@@ -229,6 +247,19 @@ def test_a_wrong_clock_excuses_a_missing_report_but_no_missing_row():
     assert list_failed_checks(history) == []
     set_field("search", "body", "rows", value=[])(history)
     assert "monotonic_rows" in list_failed_checks(history)
+
+
+def test_a_batch_that_was_saved_before_its_epoch_must_be_among_the_misdated_records():
+    history = build_history()
+    body = dict(router="a", batch="2-0", record_count=1)
+    history.operations.append(model.Operation("saved", SECOND_US, SECOND_US, 200, body, EPOCH))
+    assert list_failed_checks(history) == ["saved_batches"]
+    history.clock_steps = [model.Fault("clock_step", "feed", 0, 2 * SECOND_US)]
+    totals = deepcopy(history.list_answers("router_totals")[-1])
+    history.operations.append(replace(totals, kind="misdated_totals", round_id=0))
+    assert list_failed_checks(history) == []
+    set_field("misdated_totals", "body", "rows", value=[])(history)
+    assert list_failed_checks(history) == ["misdated_batches"]
 
 
 def test_routes_tell_planned_paths_from_detours_and_reentries():

@@ -25,6 +25,7 @@ ROUNDS_PER_EPOCH = 6
 REGISTRATIONS_PER_EPOCH = 2
 SEARCHED_ADDRESS_COUNT = 8
 VERSION_EPOCH_COUNT = 2000  # Half of them precede the run.
+PRE_RUN_EPOCH_COUNT = 200  # A search of a long period starts this early.
 LATEST_EPOCH_PROBABILITY = 0.6
 UNPRUNED_GROUP_COUNT = 1001  # The least `top` for which a collector aggregates every group.
 
@@ -100,8 +101,10 @@ class Clients:
         round_id = next(self._round_ids)
         prefix = self._setup.sample_prefix
 
-        def read_route(kind: str, route: str, parameters: str = "") -> Operation:
-            target = f"/v1/{route}?epoch={epoch}{parameters}"
+        def read_route(
+            kind: str, route: str, parameters: str = "", first: int = epoch
+        ) -> Operation:
+            target = f"/v1/{route}?epoch={first}{parameters}"
             operation = self.send_request(collector, kind, target, epoch)
             operation.round_id = round_id
             return operation
@@ -116,6 +119,10 @@ class Clients:
             addresses = sorted(item for item in endpoints if is_in_prefix(item, prefix))
             argument = ",".join(addresses[:SEARCHED_ADDRESS_COUNT])
             read_route("search", "flows", f"&format=json&address={argument}").argument = argument
+            # A long period uses the epoch filters and the cached coverage summaries.
+            first = self._setup.first_epoch - PRE_RUN_EPOCH_COUNT
+            parameters = f"&epoch_count={epoch + 1 - first}&format=json&address={argument}"
+            read_route("period_search", "flows", parameters, first)
         read_route("router_totals", "records", "&format=json&group_by=router")
         read_route("total", "flows", f"&format=json&total=true&dst_addr={SERVER_PREFIX}")
         read_route("epoch_total", "flows", "&format=json&total=true")
@@ -144,6 +151,11 @@ class Clients:
             for epoch in self._setup.list_epochs():
                 self.read_round(collector, epoch, includes_paths, includes_unpruned=True)
             self.read_registries(collector)
+
+    def read_each_epoch(self, kind: str, route: str, parameters: str = "") -> None:
+        for collector in range(len(self._hosts)):
+            for epoch in self._setup.list_epochs():
+                self.send_request(collector, kind, f"/v1/{route}?epoch={epoch}{parameters}", epoch)
 
     @contextmanager
     def start_loops(

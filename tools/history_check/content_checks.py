@@ -4,6 +4,7 @@ import json
 import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
+from dataclasses import replace
 from typing import Any
 
 from .history import SAMPLE_CUSTOMER, SERVER_CUSTOMER, FlowKey, History, Operation, Row
@@ -79,6 +80,22 @@ def check_merged_rows(history: History) -> Results:
             for row in answers["flows"].body["rows"]
         }
         yield None if merged == sums else f"{answers['flows']} is not the sum of its records"
+
+
+def check_period_searches(history: History) -> Results:
+    """A long period has the rows of its last epoch, and no bound for the time before the run."""
+    for _, answers in history.list_stable_rounds():
+        if not answers.keys() >= {"search", "period_search"}:
+            continue
+        period = answers["period_search"]
+        rows = [row for row in period.body["rows"] if row["epoch"] == period.epoch]
+        actual = format_rows(replace(period, body={"rows": rows}), ingress_routers=None)
+        expected = format_rows(answers["search"], ingress_routers=None)
+        yield None if actual == expected else f"{period} differs from {answers['search']}"
+        coverage = get_coverage(period)
+        first_deployed = coverage["first_epoch"] + coverage.get("pre_deployment_epoch_count", 0)
+        is_valid = coverage["min_coverage"] == 0 and first_deployed <= history.setup.first_epoch
+        yield None if is_valid else f"{period} overstates its coverage: {coverage}"
 
 
 def compare_top_groups(answer: Operation, groups: list[Row]) -> str | None:

@@ -1,10 +1,11 @@
 """Checks of publication times, refusals and gaps against the injected faults."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import replace
 
 from .content_checks import list_counted_flows
-from .history import REVOCATION_DELAY_US, History, Operation, get_flow_key, get_shard
+from .history import REVOCATION_DELAY_US, Fault, History, Operation, Row, Setup
+from .history import get_flow_key, get_shard
 from .order_checks import Results
 
 REPORT_DEADLINE_US = 30_000_000
@@ -39,7 +40,7 @@ def check_report_times(history: History) -> Results:
 def is_shard_required(operation: Operation, shard: int) -> bool:
     if operation.kind in ("register", "customers", *TOKEN_STATUSES):
         return shard == REGISTRY_SHARD
-    if operation.kind in ("report", "routers", "versions"):
+    if operation.kind in ("report", "routers", "versions", "ports"):
         return shard == get_shard(operation.collector)
     return True
 
@@ -95,6 +96,15 @@ def check_overflow_gaps(history: History) -> Results:
                 yield None if router in listed else f"{report} counts no refused flows of {router}"
 
 
+def is_in_outage(flow: Row, faults: list[Fault], setup: Setup) -> bool:
+    lead_us = MAX_UNREAD_US + setup.epoch_us // 100 + setup.get_max_transit_us()
+    return any(
+        fault.start_us - lead_us < flow["last_us"]
+        and flow["first_us"] < fault.end_us + MAX_STARTUP_US
+        for fault in faults
+    )
+
+
 def check_resumed_epochs(history: History) -> Results:
     """A killed router uploads its open epoch, and loses only the flows of its outage."""
     setup = history.setup
@@ -125,15 +135,45 @@ def check_resumed_epochs(history: History) -> Results:
         if {reason for _, reason in gaps} != {"not_recording"}:
             continue
         held = set(map(get_flow_key, answers["flows"].body["rows"]))
-        lead_us = MAX_UNREAD_US + setup.epoch_us // 100 + setup.get_max_transit_us()
         for flow in counted_flows[report.epoch]:
             if get_flow_key(flow) not in held:
-                is_in_outage = any(
-                    fault.start_us - lead_us < flow["last_us"]
-                    and flow["first_us"] < fault.end_us + MAX_STARTUP_US
-                    for fault in faults
-                )
-                yield None if is_in_outage else f"{answers['flows']} lacks {flow} outside an outage"
+                is_valid = is_in_outage(flow, faults, setup)
+                yield None if is_valid else f"{answers['flows']} lacks {flow} outside an outage"
+
+
+def check_port_counters(history: History) -> Results:
+    """A port counts every byte that enters outside its router's outages, and none twice."""
+    if not history.true_arrivals:
+        return
+    setup = history.setup
+    faults = defaultdict(list)
+    for fault in history.faults:
+        if fault.kind not in ("kill", "pause") or fault.end_us - fault.start_us > setup.epoch_us:
+            # A wipe or a fence can lose whole epochs.
+            fault = replace(fault, start_us=0, end_us=history.recovery_us)
+        faults[fault.node.removeprefix("router:")].append(fault)
+    min_bytes: Counter[tuple[int, str]] = Counter()
+    max_run_bytes: Counter[str] = Counter()
+    for flow in history.true_arrivals:
+        for router in (flow["ingress"], *flow["reentries"]):
+            max_run_bytes[router] += flow["bytes"]
+        start_us = setup.get_start_us(flow["epoch"]) + setup.clock_skew_us
+        end_us = setup.get_end_us(flow["epoch"]) - setup.clock_skew_us
+        is_interior = start_us < flow["first_us"] and flow["last_us"] < end_us
+        if is_interior and not is_in_outage(flow, faults[flow["ingress"]], setup):
+            min_bytes[flow["epoch"], flow["ingress"]] += flow["bytes"]
+    run_bytes: dict[int, Counter[str]] = defaultdict(Counter)
+    for answer in history.list_answers("ports"):
+        counts = {
+            row["router"]: row["bytes"] for row in answer.body if row["direction"] == "ingress"
+        }
+        run_bytes[answer.collector].update(counts)
+        for router in max_run_bytes:
+            count, minimum = counts.get(router, 0), min_bytes[answer.epoch, router]
+            yield None if count >= minimum else f"{answer}: {router} has {count} < {minimum} bytes"
+    for collector, totals in run_bytes.items():
+        excess = totals - max_run_bytes
+        yield f"collector {collector} overcounts ports by {excess}" if excess else None
 
 
 def check_tokens(history: History) -> Results:

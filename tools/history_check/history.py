@@ -8,7 +8,7 @@ from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 REPLICAS_PER_SHARD = 3
 KEY_FIELDS = ("src_addr", "dst_addr", "src_port", "dst_port", "protocol")
 TOP_GROUP_COUNT = 10
@@ -102,6 +102,7 @@ class History:
     true_flows: list[Row] = field(default_factory=list)  # In the sample prefix; needs --dump.
     true_epochs: list[Row] = field(default_factory=list)  # Totals, as in the testbed's summary.
     clock_steps: list[Fault] = field(default_factory=list)  # Each includes the whole step.
+    true_arrivals: list[Row] = field(default_factory=list)  # See read_true_arrivals; needs --dump.
 
     def list_answers(self, *kinds: str) -> list[Operation]:
         return [item for item in self.operations if item.kind in kinds and item.status == 200]
@@ -138,6 +139,7 @@ def write_history(path: Path, history: History) -> None:
         "true_flows": history.true_flows,
         "true_epochs": history.true_epochs,
         "clock_steps": [asdict(step) for step in history.clock_steps],
+        "true_arrivals": history.true_arrivals,
     }
     with gzip.open(path, "wt", compresslevel=1) as output:
         for row in (header, *map(vars, history.operations)):
@@ -157,4 +159,5 @@ def read_history(path: Path) -> History:
             header["true_flows"],
             header["true_epochs"],
             [Fault(**step) for step in header["clock_steps"]],
+            header["true_arrivals"],
         )

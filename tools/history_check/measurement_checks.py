@@ -6,6 +6,7 @@ from .content_checks import QUERY_KINDS, get_coverage
 from .history import History
 from .order_checks import Results
 
+BYTE_COVERAGE_FIELDS = ("byte_coverage", "partial_byte_coverage")
 INTERVAL_MISS_PROBABILITY = 0.01
 MIN_PLAUSIBLE_PROBABILITY = 0.001
 ROUNDING_TOLERANCE = 1e-6  # Bills have six decimal places.
@@ -57,6 +58,6 @@ def check_measured_bytes(history: History) -> Results:
         for kind, answer in answers.items():
             claims = {"report": [answer.body], "billing": answer.body}.get(kind, [])
             for claim in [get_coverage(answer)] if kind in QUERY_KINDS else claims:
-                if (value := claim.get("byte_coverage")) is not None:
+                for value in (claim[name] for name in BYTE_COVERAGE_FIELDS if claim.get(name)):
                     is_valid = value <= share + ROUNDING_TOLERANCE
                     yield None if is_valid else f"{answer} has byte_coverage {value} > {share}"

@@ -1,5 +1,6 @@
 """Applies the events that the testbed does not know to its running cluster."""
 
+import json
 import shlex
 import socket
 import subprocess
@@ -53,6 +54,7 @@ class Operator:
             "revoke": self._revoke_node,
             "revoke_token": self._revoke_token,
             "add_shard": self._add_shard,
+            "upload": self._upload_records,
         }
         schedule = []
         for event in events:
@@ -99,6 +101,16 @@ class Operator:
         start_us = read_clock_us()
         self._run_command("token", "revoke", TOKEN_NAME, self._config_option)
         self.operations.append(Operation(event["kind"], start_us, read_clock_us(), 200, None))
+
+    def _upload_records(self, event: Row) -> None:
+        """Replayed packets keep their true times, so a router with a stepped clock records none."""
+        epoch = self._get_time_us(event["recorded_at"]) // self._cluster["epoch_us"]
+        command = [str(self._program.with_name("load_records")), "upload", str(self._config_path)]
+        output = subprocess.check_output([*command, "1", str(epoch), "1"], stdin=subprocess.DEVNULL)
+        router = tomllib.loads(self._config_path.read_text())["router"][0]["name"]
+        batch = {"router": router, "batch": "upload", "record_count": json.loads(output)["flows"]}
+        now_us = read_clock_us()
+        self.operations.append(Operation("saved", now_us, now_us, 200, batch, epoch))
 
     def _add_shard(self, event: Row) -> None:
         directory = self._config_path.parent

@@ -64,7 +64,7 @@ def count_records(answer: Operation) -> Counts:
 
 
 def has_record_count(read: Operation, key: Any) -> bool:
-    return bool(read.kind == "router_totals" or key == "record_count")
+    return bool(read.kind != "epochs" or key == "record_count")
 
 
 def check_monotonic_rows(history: History) -> Results:
@@ -123,11 +123,11 @@ def check_versions(history: History) -> Results:
             yield None if content == expected else f"{listing} has {content}, expected {expected}"
 
 
-def check_saved_batches(history: History) -> Results:
+def compare_with_batches(batches: list[Operation], reads: list[Operation]) -> Results:
     batch_ids = set()
     totals: dict[int, Counter[str]] = defaultdict(Counter)
     sources = []
-    for saved in sorted(history.list_answers("saved"), key=lambda saved: saved.end_us):
+    for saved in sorted(batches, key=lambda saved: saved.end_us):
         batch_id = (saved.epoch, saved.body["router"], saved.body["batch"])
         if batch_id not in batch_ids:
             batch_ids.add(batch_id)
@@ -137,10 +137,32 @@ def check_saved_batches(history: History) -> Results:
             sources.append(replace(saved, body=counts))
     return compare_with_predecessors(
         sources,
-        history.list_answers("epochs", "router_totals"),
+        reads,
         lambda item: dict(item.body) if item.kind == "saved" else count_records(item),
         has_record_count,
     )
+
+
+def list_batches(history: History, is_misdated: bool) -> list[Operation]:
+    """A misdated batch was saved during a clock step, before its epoch began."""
+
+    def is_early(saved: Operation) -> bool:
+        return saved.end_us < history.setup.get_start_us(saved.epoch) and any(
+            step.start_us < saved.end_us < step.end_us for step in history.clock_steps
+        )
+
+    return [saved for saved in history.list_answers("saved") if is_early(saved) == is_misdated]
+
+
+def check_saved_batches(history: History) -> Results:
+    reads = history.list_answers("epochs", "router_totals")
+    return compare_with_batches(list_batches(history, is_misdated=False), reads)
+
+
+def check_misdated_batches(history: History) -> Results:
+    """They stay searchable. check_true_counters detects them in any other answer."""
+    reads = history.list_answers("misdated_totals")
+    return compare_with_batches(list_batches(history, is_misdated=True), reads)
 
 
 def check_claimed_records(history: History) -> Results:

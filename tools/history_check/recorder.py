@@ -18,7 +18,7 @@ from .operator_actions import Operator, install_launcher
 from .prefixes import select_sample_prefix
 from .scenario import list_link_events, list_testbed_events, read_scenario, read_table
 from .scenario import write_testbed_scenario
-from .truth import read_true_flows
+from .truth import read_true_arrivals, read_true_flows
 
 FILE_POLL_SECONDS = 0.05
 PROGRAM_COPY_NAME = "flowstitch"
@@ -116,7 +116,9 @@ def record_clients(
     run_directory: Path,
     testbed: subprocess.Popen[bytes],
     has_dump: bool,
+    reads_ports: bool,
 ) -> tuple[History, Row]:
+    """`reads_ports` requires that every epoch is recorded and retained."""
     cluster = wait_for_json(run_directory / "cluster.json", "start_us", testbed)
     install_launcher(run_directory.with_name(PROGRAM_COPY_NAME), program)
     setup = build_setup(scenario, cluster)
@@ -132,6 +134,11 @@ def record_clients(
             summary = wait_for_json(run_directory / "summary.json", "epochs", testbed)
         recovery_us = read_clock_us()
         clients.read_all_epochs(has_dump)
+        if reads_ports:
+            clients.read_each_epoch("ports", "ports")
+        if operator.clock_steps:
+            parameters = "&misdated=true&format=json&group_by=router"
+            clients.read_each_epoch("misdated_totals", "records", parameters)
     log = run_directory.with_suffix(".log").read_text()
     faults = list_faults(scenario, cluster["start_us"], log) + operator.faults
     operations = clients.operations + operator.operations
@@ -153,7 +160,9 @@ def record_history(
     options = [option for option in testbed_options if option != "--dump" or not needs_reference]
     options.append("--keep-running")
     with start_testbed(program_copy, scenario_path, run_directory, options) as testbed:
-        history, summary = record_clients(program, scenario, run_directory, testbed, has_dump)
+        history, summary = record_clients(
+            program, scenario, run_directory, testbed, has_dump, reads_ports="--dump" in options
+        )
     setup = history.setup
     setup.retention_us = compute_retention_us(testbed_options, setup.epoch_us)
     history.true_epochs = list_true_epochs(summary, setup, TRUE_EPOCH_FIELDS)
@@ -166,4 +175,5 @@ def record_history(
         history.true_epochs = list_true_epochs(reference, setup, ("true_byte_count",))
     if has_dump:
         history.true_flows = read_true_flows(run_directory, scenario, setup)
+        history.true_arrivals = read_true_arrivals(run_directory, setup)
     return history, summary

@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 from functools import cache
 from pathlib import Path
 
@@ -56,14 +57,38 @@ class Routes:
         return any(self.begins_path(path[:-1], egress) for egress in self._edge_routers)
 
 
+def read_truth(run_directory: Path, setup: Setup) -> Iterator[Row]:
+    """Yields the flows of any run of the scenario, in the times of `setup`."""
+    start_us = json.loads((run_directory / "cluster.json").read_text())["start_us"]
+    offset_us = setup.get_start_us(setup.first_epoch) - start_us
+    with (run_directory / "truth.jsonl").open() as lines:
+        for flow in map(json.loads, lines):
+            flow["epoch"] += offset_us // setup.epoch_us
+            flow["first_us"] += offset_us
+            flow["last_us"] += offset_us
+            yield flow
+
+
+def read_true_arrivals(run_directory: Path, setup: Setup) -> list[Row]:
+    """Returns the size and times of every flow, its `ingress` router and its `reentries`."""
+    return [
+        {name: flow[name] for name in ("epoch", "first_us", "last_us", "bytes")}
+        | {"ingress": flow["paths"][0][0], "reentries": list_reentry_routers(flow["paths"])}
+        for flow in read_truth(run_directory, setup)
+    ]
+
+
+def list_reentry_routers(paths: list[RouterPath]) -> list[str]:
+    links = [link for path in paths for link in itertools.pairwise(path)]
+    return sorted({router for previous, router in links if not previous})
+
+
 def read_true_flows(run_directory: Path, scenario: Row, setup: Setup) -> list[Row]:
-    """Returns the flows of the sample prefix, from any run of `scenario`, in the times of `setup`.
+    """Returns the flows of read_truth that are in the sample prefix.
 
     Each flow gains `shortest_paths`, those of its paths that were routes at some time of its epoch,
     and `is_planned`, which says that it took no detour or loop and did not re-enter.
     """
-    start_us = json.loads((run_directory / "cluster.json").read_text())["start_us"]
-    offset_us = setup.get_start_us(setup.first_epoch) - start_us
 
     @cache
     def list_routes(epoch: int) -> list[Routes]:
@@ -71,16 +96,12 @@ def read_true_flows(run_directory: Path, scenario: Row, setup: Setup) -> list[Ro
         last_count = bisect_left(setup.link_event_times_us, setup.get_end_us(epoch))
         return [Routes(scenario, count) for count in range(first_count, last_count + 1)]
 
-    with (run_directory / "truth.jsonl").open() as lines:
-        flows = [
-            row
-            for row in map(json.loads, lines)
-            if any(is_in_prefix(row[end], setup.sample_prefix) for end in ("src_addr", "dst_addr"))
-        ]
+    flows = [
+        row
+        for row in read_truth(run_directory, setup)
+        if any(is_in_prefix(row[end], setup.sample_prefix) for end in ("src_addr", "dst_addr"))
+    ]
     for flow in flows:
-        flow["epoch"] += offset_us // setup.epoch_us
-        flow["first_us"] += offset_us
-        flow["last_us"] += offset_us
         states = list_routes(flow["epoch"])
         paths = flow["paths"]
         flow["shortest_paths"] = [
