@@ -16,7 +16,7 @@ void add_live_router_options(CLI::App& command) {
       ->required();
   command
       .add_option("--capture-buffer-kib", live_options->capture_buffer_kib,
-                  "Total size of the kernel's capture rings; by default 768 for each CPU")
+                  "Total size of the kernel's capture rings; by default 896 for each CPU")
       ->check(CLI::Range(4, 1 << 20));
   command.add_flag("--classic-tc", live_options->uses_classic_tc,
                    "Attach the capture filters to the clsact qdisc even if the kernel has tcx");

@@ -190,7 +190,7 @@ def measure_peer(name: str, thread_count: int) -> str:
         time.sleep(2)
         if peer.poll() is not None:
             raise SystemExit(Path(f"{name}.log").read_text())
-        _, figures = send_traffic(peer, Workload(), thread_count)
+        _, figures = send_traffic(peer, Workload(slice_ms=100), thread_count)
     return figures
 
 
@@ -202,7 +202,7 @@ def main() -> None:
         nargs="*",
         metavar="NAME:THREADS",
         default=[f"{name}:{thread_count}" for name in WORKLOADS]
-        + [f"{name}:1" for name in ["quarter-owned", *PEER_COMMANDS]],
+        + [f"{name}:1" for name in ["alternating", *PEER_COMMANDS]],
         help=f"NAME is one of {', '.join([*WORKLOADS, *PEER_COMMANDS])}",
     )
     cases = [case.partition(":")[::2] for case in parser.parse_args().cases]

@@ -22,7 +22,7 @@ extern "C" const char kCaptureObjectBegin[], kCaptureObjectEnd[];
 namespace flowstitch::router {
 namespace {
 
-constexpr uint64_t kDefaultRingBytes = 768 << 10;
+constexpr uint64_t kDefaultRingBytes = 896 << 10;
 constexpr uint64_t kMinRingBytes = 4 << 10;    // Every size is a multiple of this.
 constexpr uint64_t kMaxRingBytes = 256 << 20;  // The verifier refuses greater offsets.
 

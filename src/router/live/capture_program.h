@@ -17,7 +17,7 @@ namespace flowstitch::router {
 // The loaded eBPF programs of capture.bpf.c and their rings.
 class CaptureProgram {
  public:
-  // Divides `buffer_kib` among the CPUs; the default is 768 KiB for each. Throws Error.
+  // Divides `buffer_kib` among the CPUs; the default is 896 KiB for each. Throws Error.
   explicit CaptureProgram(std::optional<uint32_t> buffer_kib);
 
   FilterPrograms get_filter_programs(bool is_ethernet) const;

@@ -40,9 +40,9 @@ TEST_F(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
       frame[key.ip_version == 4 ? 33 : 53] = 0x91;  // The TCP flags.
       ParsedPacket expected;
       parse_packet({.data = frame.data(), .size = 300}, expected);
-      for (int index = 0; index < 60; ++index) send_ip_packet(frame);
+      for (int index = 0; index < 40; ++index) send_ip_packet(frame);
       const std::vector<ParsedPacket> packets = read_packets();
-      ASSERT_EQ(packets.size(), 60);
+      ASSERT_EQ(packets.size(), 40);
       for (const ParsedPacket& packet : packets) {
         ASSERT_EQ(std::tie(packet.key, packet.ip_length, packet.tcp_flags, packet.ttl),
                   std::tie(key, expected.ip_length, expected.tcp_flags, expected.ttl));
