@@ -99,7 +99,8 @@ four times the target of 50 ns. One empty clsact hook took 227 to 252 ns. XDP wa
 The reader's profile at 28 cores is flat: 23% reading the rings, 13% parsing, and no other function
 above 9%. A router that owns all flows still drops up to 0.24% at 7 to 8 million packets/s, and 3.5%
 of a flood of one-packet flows. One flow at that rate loses nothing, so we suspect the work at an
-epoch's end and shedding, not the rings. A ring holds 75 ms of this traffic.
+epoch's end and shedding, not the rings. A ring holds 75 ms of this traffic. [epoch-end.md](epoch-end.md)
+and [filter-cost.md](filter-cost.md) continue from here.
 
 ## Link events on FRR
 
@@ -113,4 +114,5 @@ five epochs for each row, on an overloaded 32-core machine.
 
 The other seven epochs had a `link_loss` gap of 1 to 24 packets, presumably sent into the link as it
 failed. The egress filter runs before the driver and counts those as forwarded. Reading the carrier
-state in the filter might turn some of them into discards; that has not been tried.
+state in the filter might turn some of them into discards; the [drop tracepoint](filter-cost.md#the-drop-tracepoint)
+now does that instead.

@@ -27,6 +27,20 @@ The tests arm a kernel timer that sends SIGKILL, so it arrives at an arbitrary i
 test fails within its 500 kills. The router's test found that the first checkpoint after a recovery lacked the assignment, so
 a second kill in the first tick exported the epoch as two tables (`10ac0b0`).
 
+## Traffic counters and the audit sample
+
+These still died with the process, although port bills rest on the counters. They now have their own mapped file. A periodic
+snapshot was rejected on paper, because it loses its interval. The audit buffer was an open-addressed table that moved entries
+when it halved the sample, so a kill could have lost one. Entries now keep their index, and only a private index is rebuilt.
+
+The bytes near an epoch's boundaries are not saved, because a report uses them only for an epoch without an outage. The outage
+is a drop period without packets, so the manifest needed no new field.
+
+With live capture (`bench/router/live_rate/run crash:28 crash:1`), the gap exceeded the outage by 0.61 and 0.67 s with 28
+saturated cores, and by 0.27 s with one. The target is 0.6 s for an epoch of 60 s. Capture now opens before the spool and the table
+are read, so what remains is the start of the process and the loading and attaching of the filters. Their shares were not
+measured. Filters that outlive the process would remove the gap, but pinning them needs a writable bpffs.
+
 ## Speed
 
 `bench/router/packet_path/run`, alternating with release 0.3.0, in million packets/s on 32-core AMD EPYC machines:
@@ -56,7 +70,7 @@ next evictions are prefetched.
 
 I expected a batch to take 3 to 5 ms, from the encoder's earlier figures. With random IPv6 addresses and split records it takes
 10 to 22 ms. In these workloads the new table fills within 100 ms, so the memory limit forces five batches almost without a
-break. The target is missed. Encoding on a second thread would overlap that work with capture, and is the next step.
+break. The target is missed. Encoding on a second thread would overlap that work with capture, and [was the next step](epoch-end.md).
 
 ## Memory
 
