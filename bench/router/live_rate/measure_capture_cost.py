@@ -111,11 +111,12 @@ def send_traffic(
             meter.send_signal(signal.SIGSTOP)
             time.sleep(PAUSE_SECONDS)
             meter.send_signal(signal.SIGCONT)
-        drain_options = itertools.cycle([[], ["--return"]])
+        drain_options: list[str] = []
         while workload.changes_versions and sender.poll() is None:
             time.sleep(0.3)
             drain_command = [str(PROGRAM), "drain", "a", "--timeout=1", CONFIG_OPTION]
-            subprocess.run(drain_command + next(drain_options), capture_output=True)
+            subprocess.run(drain_command + drain_options, capture_output=True)
+            drain_options = [] if drain_options else ["--return"]
         (count, sending_us), (plain_count, plain_us) = json.loads(sender.communicate()[0])
     process_ns = (read_tree_cpu_ns(meter.pid) - initial_cpu_ns) / count
     packet_ns = 1000 * sending_us / count
