@@ -143,3 +143,23 @@ These are the medians of three alternating runs on a 32-core Zen 3 VM, whose spe
 The packet path exceeds its target on Zen 5 and misses it on Zen 3, where the best epoch reached 49.5. The next
 step is one of the two vector designs that were not built. `meter` reaches its target in four of nine runs. The
 kernel still takes 40% of its time, mostly to copy the capture.
+
+## After parts, counters and recovery
+
+Release 0.4.0 ran at 34 million packets/s against 50 for 0.3.0, and may lose only 10%. A profile on a busy Zen 5 VM put about
+9% of the time in new kernel work for the table's tmpfs pages, 7% in the traffic counters and the audit sample, and 4% more than before in
+slot prediction. A packet's descriptor also grew from 24 to 32 bytes.
+
+The table has the medians of three alternating runs on Zen 3, in million packets per CPU second.
+
+| Commit | Change | With huge pages | Without | 0.3.0 |
+|---|---|---|---|---|
+| `a74a96a` | The counters share the loop that finds contexts (`1c3b9d5`) | 34.9, 32.2, 33.3 | 33.0, 33.2, 32.2 | 50.8, 39.1, 50.3 |
+| `8b287e4` | That is reverted; no store per packet for observed contexts; no branch in the test for a split | 35.5, 33.3, 33.6 | 32.8, 33.3, 30.9 | 47.3, 46.4, 34.0 |
+
+The target is missed, and none of the loop changes shows a gain.
+
+- I expected the counters to hide behind the prefetches of the context loop. Instead, its stores waited for each lookup.
+- `MADV_COLLAPSE` allocated 12 MiB of a tmpfs in 1.2 to 2.7 ms instead of 10 ms, apart from a first call of 30 ms. It also sleeps, so it
+  moved to another thread ([epoch-end.md](epoch-end.md)). The second row does not count that thread's time. The remaining gain is in TLB misses.
+- I expected to find one large cause. The cost is spread over all stages, so the next step is still one of the vector designs above.

@@ -32,3 +32,23 @@ The two were measured in one run and separated by `RssFile`. The first frees no 
 because those pages stay in the shared page cache; it stops charging the process for the planner's
 libraries and its own startup. For the second, the records of each shard are moved to the end of the
 table, and batches are cut from there.
+
+## Release 0.4.0
+
+The router is now its own program and no longer unmaps its code. The benchmark has become harsher: the part pool is
+full, and eight senders refill the table while the closed one is encoded. With one sender on two cores, a development build peaked at
+32.8 MiB, just after an epoch's end:
+
+| Part | MiB |
+|---|--:|
+| The idle process, mostly shared libraries | 14.5 |
+| The closed table and its part pool | 12.6 |
+| The encoder's buffers, the new table, its index and the sketches | 5.7 |
+
+The encoder now keeps narrow columns, builds the part sections without a copy of all parts, and reserves its output. With eight
+senders, a release build still peaked at 35.7, 36.4 and 38.1 MiB, so **the target is missed**. That peak probably comes later, when the
+new table is already full and the encoded batches wait on the tmpfs for the spool.
+
+Unmapping those batches would lower the resident size but free no memory, so it was not done. Encoding straight into the spool
+would free it, but makes the encoder wait for the disk. The 0.5 MiB history of packet identities is not in these figures, because the
+benchmark's packets have no identity.

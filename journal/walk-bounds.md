@@ -81,3 +81,14 @@ dominate the listed figures of a pattern plan although they carry traffic for mi
 router that loses its disk never sends its manifest, and an epoch before the deployment never gets a report. Finality now
 concerns records only, and a report stops waiting after 10 epochs. Taking a router's later manifest as proof that an earlier
 one is lost was rejected, because a spool uploads several epochs at once and the flag could then go back to false.
+
+## The packets that a failing link loses
+
+On FRR, 7 of 50 epochs had a `link_loss` gap of 1 to 24 packets. The presumed cause was that the kernel keeps a link's routes
+for a moment after it stops the link's queue, and drops packets there after the egress filter has seen them. The capture
+program now follows such drops at the `kfree_skb` tracepoint and reports them as discards.
+
+Afterwards, 25 copies of `bench/router/link_events/run --epochs 2` ran at once on a 32-core VM, 12 of them with the feed stopped.
+All 25 first epochs had `min_coverage` 1, with no flow missing or overcounted. The worst customer lost 1.05% of its bytes in one
+epoch, and at most 1% in the others. No copy printed its second epoch, because that report was not both final and measured within 60 s.
+The cause is unknown, and the benchmark now also prints a report whose bytes are unknown.
