@@ -14,6 +14,7 @@
 #include "bench/controller/control/flow_network.h"
 #include "common/base/deadline.h"
 #include "common/base/error.h"
+#include "controller/planner/experiment.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -53,7 +54,7 @@ void print_offline_results(const testbed::Scenario& scenario) {
     double missing_share = 0;
     double min_coverage = 1;
     for (const auto& [links, sample_count] : sample_counts) {
-      Planner planner;
+      Planner planner({.min_coverage_cap = EXPERIMENT(CAP, 1)});
       PlanInput input{{scenario.topology.router_names, links}, list_edge_routers(demands)};
       input.loads = planner.compute_context_loads(input.topology, demands);
       for (const double budget : scenario.record_budgets) input.routers.push_back({budget});
@@ -82,10 +83,11 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                         .controller_count = 1,
                         .min_delivery_us = scenario.assignment_delay.min_us,
                         .max_delivery_us = scenario.assignment_delay.max_us,
-                        .uses_cpu_time = true,
+                        .uses_cpu_time = EXPERIMENT(CPU, 1) != 0,
                         .load_source = &network});
   fmt::print(
-      "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage\n");
+      "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage,"
+      "unowned_share,free_slot_share,duplicate_slot_share\n");
   size_t change_count = 0;
   for (int64_t time_us = 0; time_us < scenario.get_duration_us();) {
     while (change_count < scenario.link_changes.size() &&
@@ -97,8 +99,10 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
     if (time_us % scenario.epoch_us != 0) continue;
     const EpochResult& result = network.get_results().at(time_us / scenario.epoch_us - 1);
     const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
-    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f}\n", result.missing_share, result.extra_record_share,
-               result.ingress_only_missing_share, newest.version(), newest.min_coverage());
+    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.6f}\n", result.missing_share,
+               result.extra_record_share, result.ingress_only_missing_share, newest.version(),
+               newest.min_coverage(), result.unowned_share, result.free_slot_share,
+               result.duplicate_slot_share);
     fflush(stdout);
   }
   cluster.run_epochs(0.5);
@@ -119,7 +123,9 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   try {
-    const auto scenario = flowstitch::testbed::load_scenario(arguments[1]);
+    auto scenario = flowstitch::testbed::load_scenario(arguments[1]);
+    if (EXPERIMENT(NOLINKS, 0)) scenario.link_changes.clear();
+    if (EXPERIMENT(NODELAY, 0)) scenario.assignment_delay = {1, 1};
     const std::set<std::string> flags(arguments + 2, arguments + argument_count);
     if (flags.contains("offline")) {
       flowstitch::controller::print_offline_results(scenario);

@@ -20,6 +20,7 @@ FlowNetwork::FlowNetwork(const testbed::Scenario& scenario, int64_t start_us)
       routes_(scenario),
       forwarding_(scenario, routes_),
       tables_(scenario.record_budgets.begin(), scenario.record_budgets.end()) {
+  for (ModelTable& table : tables_) table.record_counts = &record_counts_;
   open_epoch();
 }
 
@@ -43,6 +44,7 @@ void FlowNetwork::open_epoch() {
                           static_cast<uint32_t>(hash >> 32)});
     }
   });
+  record_counts_.assign(flows_.size(), 0);
   std::ranges::sort(packets_, std::greater{}, &ModelPacket::time_us);
 }
 
@@ -54,8 +56,9 @@ void FlowNetwork::forward_packet(const ModelPacket& packet) {
     const auto [previous, router, next] = hop.context;
     const bool is_first = std::ranges::find(flow.routers, router) == flow.routers.end();
     if (is_first) flow.routers.push_back(router);
-    tables_[router].add_packet(packet, pack_hops(previous, next), is_first,
-                               is_first && std::ranges::count(flow.previous_routers, router) == 0);
+    flow.is_offered |= tables_[router].add_packet(
+        packet, pack_hops(previous, next), is_first,
+        is_first && std::ranges::count(flow.previous_routers, router) == 0);
   }
 }
 
@@ -65,8 +68,17 @@ void FlowNetwork::close_epoch() {
   for (const Flow& flow : flows_) ++ingress_counts[flow.selector.source];
   double record_count = 0;
   double ingress_overflow_count = 0;
+  double free_count = 0;
+  double duplicate_count = 0;
   for (size_t router = 0; router < tables_.size(); ++router) {
+    const bool was_full = tables_[router].was_full();
+    if (was_full) free_count += scenario_.record_budgets[router];
     for (const uint32_t flow_index : tables_[router].close_epoch()) {
+      free_count -= was_full;
+      if (was_full && record_counts_[flow_index] > 1) {
+        --record_counts_[flow_index];
+        ++duplicate_count;
+      }
       is_recorded[flow_index] = true;
       ++record_count;
     }
@@ -76,8 +88,11 @@ void FlowNetwork::close_epoch() {
   const auto flow_count = static_cast<double>(flows_.size());
   const auto recorded_count =
       static_cast<double>(std::count(is_recorded.begin(), is_recorded.end(), true));
-  results_.push_back({1 - recorded_count / flow_count, (record_count - recorded_count) / flow_count,
-                      ingress_overflow_count / flow_count});
+  results_.push_back(
+      {1 - recorded_count / flow_count, (record_count - recorded_count) / flow_count,
+       ingress_overflow_count / flow_count,
+       static_cast<double>(std::ranges::count(flows_, false, &Flow::is_offered)) / flow_count,
+       free_count / flow_count, duplicate_count / flow_count});
 }
 
 void FlowNetwork::advance_time(int64_t now_us) {

@@ -15,6 +15,10 @@ struct EpochResult {
   double missing_share = 0;
   double extra_record_share = 0;
   double ingress_only_missing_share = 0;
+  double unowned_share = 0;  // The missing flows that no table was offered.
+  // Of the tables that were full at some time, the slots that end free or with a duplicate.
+  double free_slot_share = 0;
+  double duplicate_slot_share = 0;
 };
 
 // Calls visit(cohort, flow_id) for each flow of the epoch, by ascending id.
@@ -34,9 +38,10 @@ class FlowNetwork : public LoadSource {
   FlowNetwork(const testbed::Scenario& scenario, int64_t start_us);
 
   void advance_time(int64_t now_us) override;
-  void set_ranges(RouterId router, const std::map<Context, HashRanges>& ranges,
-                  int64_t release_us) override {
-    tables_[router].set_ranges(ranges, release_us == 0 ? now_us_ : release_us);
+  void set_versions(RouterId router, const ModelRouter& state, int64_t release_us) override {
+    tables_[router].set_ranges(state.get_all_ranges(), state.get_oldest_ranges(),
+                               release_us == 0 ? now_us_ : release_us);
+    if (now_us_ < start_us_) tables_[router].close_epoch();
   }
   pb::RouterLoad make_load(RouterId router) const override {
     return tables_[router].make_load(now_us_);
@@ -48,6 +53,7 @@ class FlowNetwork : public LoadSource {
   struct Flow {
     uint64_t id = 0;
     testbed::RouteSelector selector;
+    bool is_offered = false;
     std::vector<RouterId> routers;           // That have seen it in the open epoch.
     std::vector<RouterId> previous_routers;  // The same for the preceding epoch.
   };
@@ -64,7 +70,8 @@ class FlowNetwork : public LoadSource {
   testbed::Forwarding forwarding_;
   std::vector<ModelTable> tables_;
   std::vector<Flow> flows_;
-  std::vector<ModelPacket> packets_;  // The rest of the open epoch, by descending time.
+  std::vector<uint8_t> record_counts_;  // By flow index.
+  std::vector<ModelPacket> packets_;    // The rest of the open epoch, by descending time.
   std::vector<testbed::PacketHop> hops_;
   std::vector<EpochResult> results_;
 };

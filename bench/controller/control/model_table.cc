@@ -4,52 +4,158 @@
 #include <utility>
 
 #include "common/base/hash_ranges.h"
+#include "controller/planner/experiment.h"
 
 namespace flowstitch::controller {
 
-void ModelTable::set_ranges(const std::map<Context, HashRanges>& ranges, int64_t release_us) {
-  for (auto& [hops, state] : contexts_) state.required_ranges.clear();
+void ModelTable::set_ranges(const std::map<Context, HashRanges>& ranges,
+                            std::span<const ContextRanges> oldest_ranges, int64_t release_us) {
+  for (auto& [hops, state] : contexts_) state.required_ranges = state.oldest_ranges = {};
+  for (const auto& [context, owned] : oldest_ranges)
+    contexts_[pack_hops(context.previous, context.next)].oldest_ranges = owned;
   for (const auto& [context, owned] : ranges) {
     ContextState& state = contexts_[pack_hops(context.previous, context.next)];
     state.required_ranges = owned;
     state.recorded_ranges = unite_ranges(state.recorded_ranges, owned);
+    state.epoch_ranges = unite_ranges(state.epoch_ranges, owned);
   }
   for (Record& record : records_) {
-    record.is_optional =
-        (record.is_optional || record.first_packet.time_us >= release_us) &&
-        !contains_hash(contexts_[record.hops].required_ranges, record.first_packet.position);
+    const bool is_required =
+        contains_hash(contexts_[record.hops].required_ranges, record.first_packet.position);
+    record.release_us = is_required ? INT64_MAX : std::min(record.release_us, release_us);
+    record.is_optional = record.first_packet.time_us >= record.release_us;
   }
-  has_released_ranges_ = true;
+  has_released_ranges_ = has_gained_ranges_ = true;
   if (priority_limit_ < kHashSpaceSize) revoke_released_ranges();
 }
 
-void ModelTable::revoke_released_ranges() {
-  if (!std::exchange(has_released_ranges_, false)) return;
-  for (auto& [hops, state] : contexts_) state.recorded_ranges = state.required_ranges;
+void ModelTable::erase_records(const std::function<bool(const Record&)>& matches) {
   std::erase_if(records_, [&](const Record& record) {
-    return record.is_optional && record_keys_.erase(record.get_key()) > 0;
+    if (!matches(record)) return false;
+    last_times_us_.erase(record.get_key());
+    --(*record_counts)[record.first_packet.flow_index];
+    return true;
   });
   std::make_heap(records_.begin(), records_.end());
 }
 
-void ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_first, bool is_new) {
+void ModelTable::revoke_released_ranges(uint64_t min_position) {
+  if (!std::exchange(has_released_ranges_, min_position > 0)) return;
+  for (auto& [hops, state] : contexts_) {
+    state.recorded_ranges =
+        unite_ranges(state.required_ranges,
+                     subtract_ranges(state.recorded_ranges, {{min_position, kHashSpaceSize}}));
+  }
+  erase_records([&](const Record& record) {
+    return record.is_optional && record.first_packet.position >= min_position;
+  });
+}
+
+void ModelTable::withdraw_gained_ranges() {
+  if (!has_gained_ranges_) return;
+  std::vector<uint64_t> positions;
+  for (const Record& record : records_) {
+    if (record.is_gained) positions.push_back(record.first_packet.position);
+  }
+  std::ranges::sort(positions);
+  has_gained_ranges_ = positions.size() > get_step_count();
+  const uint64_t end = has_gained_ranges_ ? positions[get_step_count() - 1] + 1 : kHashSpaceSize;
+  for (auto& [hops, state] : contexts_) {
+    state.withdrawn_ranges = unite_ranges(
+        state.withdrawn_ranges,
+        intersect_ranges(subtract_ranges(state.epoch_ranges, state.base_ranges), {{0, end}}));
+  }
+  has_withdrawn_ = true;
+  erase_records(
+      [&](const Record& record) { return record.is_gained && record.first_packet.position < end; });
+}
+
+// An upper bound on what a controller's hints could achieve: it reads the other tables.
+void ModelTable::withdraw_duplicate_slices() {
+  using Cell = std::pair<uint32_t, uint64_t>;
+  std::map<Cell, std::pair<double, double>> counts;
+  for (const Record& record : records_) {
+    if (!record.is_gained && EXPERIMENT(ANYCELL, 0) == 0) continue;
+    auto& [duplicate_count, count] = counts[{record.hops, record.first_packet.position >> 26}];
+    duplicate_count += (*record_counts)[record.first_packet.flow_index] > 1;
+    ++count;
+  }
+  std::vector<std::pair<double, Cell>> order;
+  for (const auto& [cell, count] : counts)
+    order.emplace_back(count.first / (count.second + 0.1), cell);
+  std::ranges::sort(order, std::greater{});
+  double freed_count = 0;
+  for (const auto& [share, cell] : order) {
+    if (share < 0.3 || freed_count >= get_step_count()) break;
+    HashRanges& ranges = contexts_[cell.first].withdrawn_ranges;
+    ranges = unite_ranges(ranges, {{cell.second << 26, (cell.second + 1) << 26}});
+    freed_count += counts[cell].second;
+    has_withdrawn_ = true;
+  }
+  erase_records([&](const Record& record) {
+    return contains_hash(contexts_[record.hops].withdrawn_ranges, record.first_packet.position);
+  });
+}
+
+void ModelTable::make_room() {
+  const auto is_full = [&] { return records_.size() > record_budget_; };
+  if (EXPERIMENT(GRAD, 0) && has_released_ranges_) {
+    std::vector<uint64_t> positions;
+    for (const Record& record : records_) {
+      if (record.is_optional) positions.push_back(record.first_packet.position);
+    }
+    std::ranges::sort(positions, std::greater{});
+    revoke_released_ranges(positions.size() > get_step_count() ? positions[get_step_count()] : 0);
+  }
+  if (is_full()) revoke_released_ranges();
+  if (is_full() && scan_delay_-- == 0) {
+    size_t count = 0;
+    if (EXPERIMENT(GAIN, 0) == 3 || EXPERIMENT(CONT, 0) || EXPERIMENT(SEEN, 0)) {
+      erase_records([&](const Record& record) {
+        return ((EXPERIMENT(GAIN, 0) == 3 &&
+                 (*record_counts)[record.first_packet.flow_index] > 1) ||
+                (EXPERIMENT(SEEN, 0) && record.is_repeat) ||
+                (EXPERIMENT(CONT, 0) && record.release_us != INT64_MAX &&
+                 last_times_us_.at(record.get_key()) >= record.release_us)) &&
+               count++ < get_step_count();
+      });
+    }
+    if (is_full() && EXPERIMENT(GAIN, 0) == 2) withdraw_duplicate_slices();
+    scan_delay_ = is_full() ? get_step_count() / 4 : 0;
+  }
+  if (is_full() && EXPERIMENT(GAIN, 0) == 1) withdraw_gained_ranges();
+}
+
+bool ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_first, bool is_new) {
   ContextState& state = contexts_[hops];
   state.flow_count += is_first;
   state.new_flow_count += is_first && is_new;
-  if (packet.priority >= priority_limit_ ||
-      !contains_hash(state.recorded_ranges, packet.position)) {
-    return;
+  if (!contains_hash(state.epoch_ranges, packet.position)) return false;
+  const bool is_optional = !contains_hash(state.required_ranges, packet.position);
+  const Record record{packet,      hops,
+                      is_optional, !contains_hash(state.base_ranges, packet.position),
+                      !is_first,   is_optional ? 0 : INT64_MAX};
+  if (const auto entry = last_times_us_.find(record.get_key()); entry != last_times_us_.end()) {
+    entry->second = packet.time_us;
+    return true;
   }
-  const Record record{packet, hops, !contains_hash(state.required_ranges, packet.position)};
-  if (!record_keys_.insert(record.get_key()).second) return;
+  if (!contains_hash(state.recorded_ranges, packet.position)) return false;
+  if (contains_hash(state.withdrawn_ranges, packet.position)) return true;
+  if (packet.priority >= priority_limit_ &&
+      (!EXPERIMENT(REFILL, 0) || records_.size() == record_budget_))
+    return true;
+  last_times_us_[record.get_key()] = packet.time_us;
+  ++(*record_counts)[packet.flow_index];
   records_.push_back(record);
   std::push_heap(records_.begin(), records_.end());
-  if (records_.size() > record_budget_) revoke_released_ranges();
-  if (records_.size() <= record_budget_) return;
+  if (records_.size() > record_budget_) make_room();
+  if (records_.size() <= record_budget_) return true;
   std::pop_heap(records_.begin(), records_.end());
-  priority_limit_ = records_.back().first_packet.priority;
-  record_keys_.erase(records_.back().get_key());
+  priority_limit_ = std::min<uint64_t>(priority_limit_, records_.back().first_packet.priority);
+  last_times_us_.erase(records_.back().get_key());
+  --(*record_counts)[records_.back().first_packet.flow_index];
   records_.pop_back();
+  return true;
 }
 
 std::vector<uint32_t> ModelTable::close_epoch() {
@@ -57,9 +163,16 @@ std::vector<uint32_t> ModelTable::close_epoch() {
   for (const Record& record : std::exchange(records_, {})) {
     flow_indexes.push_back(record.first_packet.flow_index);
   }
-  record_keys_.clear();
+  last_times_us_.clear();
   priority_limit_ = kHashSpaceSize;
   revoke_released_ranges();
+  for (auto& [hops, state] : contexts_) {
+    state.base_ranges = state.oldest_ranges;
+    state.epoch_ranges = state.required_ranges;
+    state.withdrawn_ranges.clear();
+  }
+  has_gained_ranges_ = true;
+  has_withdrawn_ = false;
   return flow_indexes;
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/base/hash_ranges.h"
 #include "controller/estimation/context_join.h"
+#include "controller/planner/experiment.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -69,9 +70,10 @@ class TableForecaster {
     for (const TrafficEstimate& traffic : input_.traffic) {
       const EpochCounts remaining = count_for_former_owner(kept, traffic);
       const EpochCounts total = count_for_new_owner(gained, traffic);
-      forecast_.contexts.push_back({remaining,
-                                    {std::max(total.open - remaining.open, 0.0),
-                                     std::max(total.next - remaining.next, 0.0)}});
+      forecast_.contexts.push_back(
+          {remaining,
+           {EXPERIMENT(MOVE, 1) * std::max(total.open - remaining.open, 0.0),
+            EXPERIMENT(MOVE, 1) * std::max(total.next - remaining.next, 0.0)}});
     }
     double record_count = 1;
     for (EpochCounts& counts : forecast_.committed_counts) {

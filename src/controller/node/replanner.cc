@@ -14,7 +14,7 @@ namespace {
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
 constexpr int64_t kRoutineSolvesPerEpoch = 12;
 // A gain below this share of the present loss is within the noise of the estimates.
-constexpr double kMinRelativeGain = 0.005;
+const double kMinRelativeGain = read_experiment_value("RELGAIN", 0.005);
 // Route changes are averaged over this many epochs to predict their future rate.
 constexpr double kRerouteMemoryEpochCount = 4;
 

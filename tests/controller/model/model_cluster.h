@@ -19,9 +19,8 @@ class LoadSource {
  public:
   virtual ~LoadSource() = default;
   virtual void advance_time(int64_t now_us) = 0;
-  // `ranges` is the union of the router's unreleased versions.
-  virtual void set_ranges(RouterId router, const std::map<Context, HashRanges>& ranges,
-                          int64_t release_us) = 0;
+  // Called whenever the unreleased versions of `state` have changed.
+  virtual void set_versions(RouterId router, const ModelRouter& state, int64_t release_us) = 0;
   virtual pb::RouterLoad make_load(RouterId router) const = 0;
 };
 

@@ -26,6 +26,7 @@ class ModelRouter {
 
   HashRanges get_ranges(Context context) const;
   const std::map<Context, HashRanges>& get_all_ranges() const { return ranges_; }
+  std::span<const ContextRanges> get_oldest_ranges() const { return versions_.begin()->second; }
   bool has_ranges() const { return !ranges_.empty(); }
   uint64_t get_incarnation() const { return report_.incarnation(); }
   uint32_t get_oldest_version() const { return report_.oldest_version(); }
