@@ -39,6 +39,10 @@ class FlowNetwork : public LoadSource {
 
   void advance_time(int64_t now_us) override;
   void set_versions(RouterId router, const ModelRouter& state, int64_t release_us) override {
+    tables_[router].epoch_start_us = now_us_ / scenario_.epoch_us * scenario_.epoch_us;
+    tables_[router].cutover_us = state.cutover_us;
+    tables_[router].now_us = now_us_;
+    tables_[router].newest_ranges = state.get_newest_ranges();
     tables_[router].set_ranges(state.get_all_ranges(), state.get_oldest_ranges(),
                                release_us == 0 ? now_us_ : release_us);
     if (now_us_ < start_us_) tables_[router].close_epoch();

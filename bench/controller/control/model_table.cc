@@ -10,7 +10,12 @@ namespace flowstitch::controller {
 
 void ModelTable::set_ranges(const std::map<Context, HashRanges>& ranges,
                             std::span<const ContextRanges> oldest_ranges, int64_t release_us) {
-  for (auto& [hops, state] : contexts_) state.required_ranges = state.oldest_ranges = {};
+  const bool precedes_epoch = std::exchange(last_release_us_, release_us) != release_us &&
+                              release_us <= epoch_start_us && EXPERIMENT(STOP, 0);
+  for (auto& [hops, state] : contexts_)
+    state.required_ranges = state.oldest_ranges = state.newest_ranges = {};
+  for (const auto& [context, owned] : newest_ranges)
+    contexts_[pack_hops(context.previous, context.next)].newest_ranges = owned;
   for (const auto& [context, owned] : oldest_ranges)
     contexts_[pack_hops(context.previous, context.next)].oldest_ranges = owned;
   for (const auto& [context, owned] : ranges) {
@@ -24,8 +29,20 @@ void ModelTable::set_ranges(const std::map<Context, HashRanges>& ranges,
         contains_hash(contexts_[record.hops].required_ranges, record.first_packet.position);
     record.release_us = is_required ? INT64_MAX : std::min(record.release_us, release_us);
     record.is_optional = record.first_packet.time_us >= record.release_us;
+    const bool is_oldest =
+        contains_hash(contexts_[record.hops].oldest_ranges, record.first_packet.position);
+    record.lost_us =
+        contains_hash(contexts_[record.hops].newest_ranges, record.first_packet.position)
+            ? INT64_MAX
+            : std::min(record.lost_us, now_us);
+    record.is_pending &= is_required && !is_oldest;
+    if (precedes_epoch && is_oldest) record.is_gained = false;
   }
-  has_released_ranges_ = has_gained_ranges_ = true;
+  has_released_ranges_ = has_gained_ranges_ = has_pending_ranges_ = has_lost_ranges_ = true;
+  if (precedes_epoch) {
+    for (auto& [hops, state] : contexts_) state.base_ranges = state.oldest_ranges;
+    revoke_released_ranges();
+  }
   if (priority_limit_ < kHashSpaceSize) revoke_released_ranges();
 }
 
@@ -51,23 +68,52 @@ void ModelTable::revoke_released_ranges(uint64_t min_position) {
   });
 }
 
-void ModelTable::withdraw_gained_ranges() {
-  if (!has_gained_ranges_) return;
+void ModelTable::withdraw_gained_ranges(bool Record::*is_candidate, bool& has_ranges) {
+  if (!has_ranges) return;
   std::vector<uint64_t> positions;
   for (const Record& record : records_) {
-    if (record.is_gained) positions.push_back(record.first_packet.position);
+    if (record.*is_candidate) positions.push_back(record.first_packet.position);
   }
   std::ranges::sort(positions);
-  has_gained_ranges_ = positions.size() > get_step_count();
-  const uint64_t end = has_gained_ranges_ ? positions[get_step_count() - 1] + 1 : kHashSpaceSize;
+  has_ranges = positions.size() > get_step_count();
+  const uint64_t end = has_ranges ? positions[get_step_count() - 1] + 1 : kHashSpaceSize;
   for (auto& [hops, state] : contexts_) {
-    state.withdrawn_ranges = unite_ranges(
-        state.withdrawn_ranges,
-        intersect_ranges(subtract_ranges(state.epoch_ranges, state.base_ranges), {{0, end}}));
+    const HashRanges gained = is_candidate == &Record::is_gained
+                                  ? subtract_ranges(state.epoch_ranges, state.base_ranges)
+                                  : subtract_ranges(state.required_ranges, state.oldest_ranges);
+    state.withdrawn_ranges =
+        unite_ranges(state.withdrawn_ranges, intersect_ranges(gained, {{0, end}}));
   }
   has_withdrawn_ = true;
-  erase_records(
-      [&](const Record& record) { return record.is_gained && record.first_packet.position < end; });
+  erase_records([&](const Record& record) {
+    return record.*is_candidate && record.first_packet.position < end;
+  });
+}
+
+void ModelTable::withdraw_lost_ranges() {
+  if (!has_lost_ranges_) return;
+  const auto is_candidate = [&](const Record& record) {
+    return record.lost_us != INT64_MAX &&
+           (EXPERIMENT(LAST, 0) ? last_times_us_.at(record.get_key())
+                                : record.first_packet.time_us) >= record.lost_us;
+  };
+  std::vector<uint64_t> positions;
+  for (const Record& record : records_) {
+    if (is_candidate(record)) positions.push_back(record.first_packet.position);
+  }
+  std::ranges::sort(positions, std::greater{});
+  has_lost_ranges_ = positions.size() > get_step_count();
+  const uint64_t begin = has_lost_ranges_ ? positions[get_step_count() - 1] : 0;
+  for (auto& [hops, state] : contexts_) {
+    state.withdrawn_ranges =
+        unite_ranges(state.withdrawn_ranges,
+                     intersect_ranges(subtract_ranges(state.epoch_ranges, state.newest_ranges),
+                                      {{begin, kHashSpaceSize}}));
+  }
+  has_withdrawn_ = true;
+  erase_records([&](const Record& record) {
+    return is_candidate(record) && record.first_packet.position >= begin;
+  });
 }
 
 // An upper bound on what a controller's hints could achieve: it reads the other tables.
@@ -110,6 +156,20 @@ void ModelTable::make_room() {
   if (is_full()) revoke_released_ranges();
   if (is_full() && scan_delay_-- == 0) {
     size_t count = 0;
+    if (EXPERIMENT(EARLY, 0))
+      erase_records([&](const Record& record) {
+        return record.cutover_us > 0 && last_times_us_.at(record.get_key()) < record.cutover_us;
+      });
+    if (EXPERIMENT(SAME, 0)) {
+      std::unordered_map<uint32_t, std::pair<int64_t, uint32_t>> latest;
+      for (const Record& record : records_) {
+        auto& entry = latest[record.first_packet.flow_index];
+        entry = std::max(entry, {last_times_us_.at(record.get_key()), record.hops});
+      }
+      erase_records([&](const Record& record) {
+        return latest[record.first_packet.flow_index].second != record.hops;
+      });
+    }
     if (EXPERIMENT(GAIN, 0) == 3 || EXPERIMENT(CONT, 0) || EXPERIMENT(SEEN, 0)) {
       erase_records([&](const Record& record) {
         return ((EXPERIMENT(GAIN, 0) == 3 &&
@@ -123,7 +183,12 @@ void ModelTable::make_room() {
     if (is_full() && EXPERIMENT(GAIN, 0) == 2) withdraw_duplicate_slices();
     scan_delay_ = is_full() ? get_step_count() / 4 : 0;
   }
-  if (is_full() && EXPERIMENT(GAIN, 0) == 1) withdraw_gained_ranges();
+  if (is_full() && EXPERIMENT(LOST, 0) == 1) withdraw_lost_ranges();
+  if (is_full() && EXPERIMENT(NEWEST, 0))
+    withdraw_gained_ranges(&Record::is_pending, has_pending_ranges_);
+  if (is_full() && EXPERIMENT(GAIN, 0) == 1)
+    withdraw_gained_ranges(&Record::is_gained, has_gained_ranges_);
+  if (is_full() && EXPERIMENT(LOST, 0) == 2) withdraw_lost_ranges();
 }
 
 bool ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_first, bool is_new) {
@@ -132,9 +197,16 @@ bool ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_fi
   state.new_flow_count += is_first && is_new;
   if (!contains_hash(state.epoch_ranges, packet.position)) return false;
   const bool is_optional = !contains_hash(state.required_ranges, packet.position);
-  const Record record{packet,      hops,
-                      is_optional, !contains_hash(state.base_ranges, packet.position),
-                      !is_first,   is_optional ? 0 : INT64_MAX};
+  const bool is_pending = !is_optional && !contains_hash(state.oldest_ranges, packet.position);
+  const Record record{packet,
+                      hops,
+                      is_optional,
+                      !contains_hash(state.base_ranges, packet.position),
+                      !is_first,
+                      is_optional ? 0 : INT64_MAX,
+                      is_pending,
+                      is_pending ? cutover_us : 0,
+                      contains_hash(state.newest_ranges, packet.position) ? INT64_MAX : 0};
   if (const auto entry = last_times_us_.find(record.get_key()); entry != last_times_us_.end()) {
     entry->second = packet.time_us;
     return true;
@@ -171,7 +243,7 @@ std::vector<uint32_t> ModelTable::close_epoch() {
     state.epoch_ranges = state.required_ranges;
     state.withdrawn_ranges.clear();
   }
-  has_gained_ranges_ = true;
+  has_gained_ranges_ = has_lost_ranges_ = has_pending_ranges_ = true;
   has_withdrawn_ = false;
   return flow_indexes;
 }

@@ -34,12 +34,17 @@ class ModelTable {
   bool was_full() const { return has_withdrawn_ || priority_limit_ < kHashSpaceSize; }
 
   std::vector<uint8_t>* record_counts = nullptr;
+  std::span<const ContextRanges> newest_ranges;
+  int64_t now_us = 0;
+  int64_t epoch_start_us = 0;
+  int64_t cutover_us = 0;
 
  private:
   struct ContextState {
     HashRanges required_ranges;
     HashRanges recorded_ranges;  // Includes those of released versions.
     HashRanges oldest_ranges;
+    HashRanges newest_ranges;
     HashRanges base_ranges;
     HashRanges epoch_ranges;
     HashRanges withdrawn_ranges;
@@ -53,6 +58,9 @@ class ModelTable {
     bool is_gained = false;
     bool is_repeat = false;
     int64_t release_us = INT64_MAX;
+    bool is_pending = false;
+    int64_t cutover_us = 0;
+    int64_t lost_us = 0;
 
     uint64_t get_key() const { return uint64_t{hops} << 32 | first_packet.flow_index; }
     bool operator<(const Record& other) const {
@@ -63,7 +71,8 @@ class ModelTable {
   void revoke_released_ranges(uint64_t min_position = 0);
   void erase_records(const std::function<bool(const Record&)>& matches);
   void make_room();
-  void withdraw_gained_ranges();
+  void withdraw_lost_ranges();
+  void withdraw_gained_ranges(bool Record::*is_candidate, bool& has_ranges);
   void withdraw_duplicate_slices();
   size_t get_step_count() const { return record_budget_ / 64 + 1; }
 
@@ -74,6 +83,9 @@ class ModelTable {
   uint64_t priority_limit_ = kHashSpaceSize;
   bool has_released_ranges_ = false;
   bool has_gained_ranges_ = false;
+  bool has_pending_ranges_ = false;
+  int64_t last_release_us_ = 0;
+  bool has_lost_ranges_ = false;
   bool has_withdrawn_ = false;
   size_t scan_delay_ = 0;
 };

@@ -55,8 +55,9 @@ class TableForecaster {
   explicit TableForecaster(const ForecastInput& input)
       : input_(input),
         now_(convert_time(input.now_us)),
-        release_(convert_time(input.now_us + input.delivery_us + 2 * input.timing.get_guard_us())) {
-  }
+        release_(convert_time(input.now_us +
+                              static_cast<int64_t>(EXPERIMENT(HORIZON, 1) * input.delivery_us) +
+                              2 * input.timing.get_guard_us())) {}
 
   Forecast build_forecast() {
     for (const TableState& table : input_.tables) {
@@ -66,10 +67,14 @@ class TableForecaster {
     for (const VersionMove& move : input_.moves) add_committed_move(move);
     const EpochInterval rest{release_, 2};
     const FirstArrivals kept = compute_first_arrivals({}, rest);
-    const FirstArrivals gained = compute_first_arrivals({now_, release_}, {now_, rest.end});
+    const FirstArrivals gained = compute_first_arrivals(
+        {EXPERIMENT(EARLY, 0) ? release_ : now_, release_}, {now_, rest.end});
     for (const TrafficEstimate& traffic : input_.traffic) {
-      const EpochCounts remaining = count_for_former_owner(kept, traffic);
-      const EpochCounts total = count_for_new_owner(gained, traffic);
+      const double excess = traffic.new_flow_rate - traffic.usual_flow_rate;
+      const EpochCounts decay{-excess * EXPERIMENT(DECAY1, 0) * kept.durations.open,
+                              -excess * EXPERIMENT(DECAY2, 0) * kept.durations.next};
+      const EpochCounts remaining = count_for_former_owner(kept, traffic) + decay;
+      const EpochCounts total = count_for_new_owner(gained, traffic) + decay;
       forecast_.contexts.push_back(
           {remaining,
            {EXPERIMENT(MOVE, 1) * std::max(total.open - remaining.open, 0.0),
@@ -81,6 +86,16 @@ class TableForecaster {
       record_count += counts.open;
     }
     forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
+    if (EXPERIMENT(SNAP, 0) &&
+        release_ >= 1 - 0.5 * get_report_interval_us(input_.timing) / input_.timing.epoch_us) {
+      forecast_.is_for_next_epoch = true;
+      forecast_.distinct_share = 1;
+      for (EpochCounts& counts : forecast_.committed_counts) counts = {counts.next, 0};
+      for (ContextForecast& context : forecast_.contexts) {
+        context = {{context.remaining_counts.next, context.remaining_counts.next},
+                   {context.move_counts.next, 0}};
+      }
+    }
     return std::move(forecast_);
   }
 

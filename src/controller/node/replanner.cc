@@ -123,7 +123,23 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
 }
 
 PlanResult Replanner::update_plan(const PlanRequest& request) {
-  const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
+  std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
+  {
+    const double memory_us =
+        std::min<double>(EXPERIMENT(MEMORY, 2) * config_.timing.epoch_us,
+                         (request.now_us - traffic_start_us_.value_or(request.now_us)) * 0.7);
+    const double weight = std::min(1.0, (request.now_us - last_update_us_) / (memory_us + 1));
+    auto last = last_traffic_.begin();
+    for (TrafficEstimate& entry : traffic) {
+      const double usual = last != last_traffic_.end() && last->context == entry.context
+                               ? last++->usual_flow_rate
+                               : 0;
+      entry.usual_flow_rate =
+          std::min(std::lerp(usual, entry.new_flow_rate, weight),
+                   entry.new_flow_rate + 3 * std::sqrt(entry.new_flow_rate + 1));
+    }
+    last_traffic_ = traffic;
+  }
   add_observed_links(traffic);
   if (!request.current) return plan_first_version(make_network(request, traffic));
 
@@ -179,7 +195,10 @@ void Replanner::update_history(const PlanRequest& request, const PlanEvaluation&
 // Each unreleased version leaves less room for an urgent one, so the price doubles with each.
 double Replanner::compute_version_cost(const PlanRequest& request) const {
   const double cost = kVersionCost + kMinRelativeGain * (1 - assessed_coverage_);
-  return std::ldexp(cost, static_cast<int>(request.versions.size()) - 1);
+  int count = -1;
+  for (const VersionPointer& version : request.versions)
+    count += count < 0 || !EXPERIMENT(SLOTS, 0) || version->get_info().moved_share() > 0;
+  return cost * std::pow(EXPERIMENT(GROWTH, 2), count);
 }
 
 bool Replanner::is_solve_due(const PlanRequest& request, double current_cost) const {
@@ -205,6 +224,9 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
                                                               config_.timing.epoch_us / 2));
   const bool must_change = !request.may_keep_ranges || has_unplanned_links_ || is_repair_due;
   least_cost_ = std::min(least_cost_, current.cost);
+  if (std::exchange(was_for_next_epoch_, input.forecast.is_for_next_epoch) !=
+      input.forecast.is_for_next_epoch)
+    is_converged_ = false;
   if (!must_change && !is_solve_due(request, current.cost))
     return {.evaluation = std::move(current.evaluation)};
 

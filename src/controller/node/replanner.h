@@ -103,6 +103,8 @@ class Replanner {
   double least_cost_ = 0;  // Of the current plan, since the last solve.
   bool is_converged_ = true;
 
+  std::vector<TrafficEstimate> last_traffic_;
+  bool was_for_next_epoch_ = false;
   int64_t last_advice_us_ = 0;
   std::vector<double> needed_budgets_;
 };
