@@ -75,6 +75,8 @@ void ModelTable::withdraw_gained_ranges(bool Record::*is_candidate, bool& has_ra
     if (record.*is_candidate) positions.push_back(record.first_packet.position);
   }
   std::ranges::sort(positions);
+  if (positions.size() < EXPERIMENT(MINSTEP, 0.25) * get_step_count())
+    return void(has_ranges = false);
   has_ranges = positions.size() > get_step_count();
   const uint64_t end = has_ranges ? positions[get_step_count() - 1] + 1 : kHashSpaceSize;
   for (auto& [hops, state] : contexts_) {
@@ -94,7 +96,7 @@ void ModelTable::withdraw_lost_ranges() {
   if (!has_lost_ranges_) return;
   const auto is_candidate = [&](const Record& record) {
     return record.lost_us != INT64_MAX &&
-           (EXPERIMENT(LAST, 0) ? last_times_us_.at(record.get_key())
+           (EXPERIMENT(LAST, 1) ? last_times_us_.at(record.get_key())
                                 : record.first_packet.time_us) >= record.lost_us;
   };
   std::vector<uint64_t> positions;
@@ -102,6 +104,8 @@ void ModelTable::withdraw_lost_ranges() {
     if (is_candidate(record)) positions.push_back(record.first_packet.position);
   }
   std::ranges::sort(positions, std::greater{});
+  if (positions.size() < EXPERIMENT(MINSTEP, 0.25) * get_step_count())
+    return void(has_lost_ranges_ = false);
   has_lost_ranges_ = positions.size() > get_step_count();
   const uint64_t begin = has_lost_ranges_ ? positions[get_step_count() - 1] : 0;
   for (auto& [hops, state] : contexts_) {
@@ -170,9 +174,9 @@ void ModelTable::make_room() {
         return latest[record.first_packet.flow_index].second != record.hops;
       });
     }
-    if (EXPERIMENT(GAIN, 0) == 3 || EXPERIMENT(CONT, 0) || EXPERIMENT(SEEN, 0)) {
+    if (EXPERIMENT(GAIN, 1) == 3 || EXPERIMENT(CONT, 0) || EXPERIMENT(SEEN, 0)) {
       erase_records([&](const Record& record) {
-        return ((EXPERIMENT(GAIN, 0) == 3 &&
+        return ((EXPERIMENT(GAIN, 1) == 3 &&
                  (*record_counts)[record.first_packet.flow_index] > 1) ||
                 (EXPERIMENT(SEEN, 0) && record.is_repeat) ||
                 (EXPERIMENT(CONT, 0) && record.release_us != INT64_MAX &&
@@ -180,15 +184,15 @@ void ModelTable::make_room() {
                count++ < get_step_count();
       });
     }
-    if (is_full() && EXPERIMENT(GAIN, 0) == 2) withdraw_duplicate_slices();
+    if (is_full() && EXPERIMENT(GAIN, 1) == 2) withdraw_duplicate_slices();
     scan_delay_ = is_full() ? get_step_count() / 4 : 0;
   }
-  if (is_full() && EXPERIMENT(LOST, 0) == 1) withdraw_lost_ranges();
+  if (is_full() && EXPERIMENT(LOST, 1) == 1) withdraw_lost_ranges();
   if (is_full() && EXPERIMENT(NEWEST, 0))
     withdraw_gained_ranges(&Record::is_pending, has_pending_ranges_);
-  if (is_full() && EXPERIMENT(GAIN, 0) == 1)
+  if (is_full() && EXPERIMENT(GAIN, 1) == 1)
     withdraw_gained_ranges(&Record::is_gained, has_gained_ranges_);
-  if (is_full() && EXPERIMENT(LOST, 0) == 2) withdraw_lost_ranges();
+  if (is_full() && EXPERIMENT(LOST, 1) == 2) withdraw_lost_ranges();
 }
 
 bool ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_first, bool is_new) {
@@ -220,6 +224,10 @@ bool ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_fi
   ++(*record_counts)[packet.flow_index];
   records_.push_back(record);
   std::push_heap(records_.begin(), records_.end());
+  if (packet.time_us > now_us + EXPERIMENT(RETRY, 50000)) {
+    now_us = packet.time_us;
+    has_gained_ranges_ = has_lost_ranges_ = has_pending_ranges_ = true;
+  }
   if (records_.size() > record_budget_) make_room();
   if (records_.size() <= record_budget_) return true;
   std::pop_heap(records_.begin(), records_.end());
