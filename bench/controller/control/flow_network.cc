@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/planner/experiment.h"
+#include "testbed/oracle/table_space.cc"
 #include "testbed/scenario/random.h"
 
 namespace flowstitch::controller {
@@ -86,6 +88,15 @@ void FlowNetwork::close_epoch() {
         std::max(ingress_counts[router] - scenario_.record_budgets[router], 0.0);
   }
   const auto flow_count = static_cast<double>(flows_.size());
+  if (EXPERIMENT(BOUND, 0)) {
+    testbed::FlowCountsByRouters counts;
+    for (Flow& flow : flows_) {
+      std::ranges::sort(flow.routers);
+      ++counts[flow.routers];
+    }
+    return results_.push_back(
+        {1 - testbed::count_recordable_flows(counts, scenario_.record_budgets) / flow_count});
+  }
   const auto recorded_count =
       static_cast<double>(std::count(is_recorded.begin(), is_recorded.end(), true));
   results_.push_back(

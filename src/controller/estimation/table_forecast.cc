@@ -86,6 +86,7 @@ class TableForecaster {
       record_count += counts.open;
     }
     forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
+    credit_evictable_records();
     if (EXPERIMENT(SNAP, 0) &&
         release_ >= 1 - 0.5 * get_report_interval_us(input_.timing) / input_.timing.epoch_us) {
       forecast_.is_for_next_epoch = true;
@@ -140,6 +141,28 @@ class TableForecaster {
         flow_count += count_for_new_owner(arrivals, traffic).open;
     }
     return flow_count;
+  }
+
+  void credit_evictable_records() {
+    const double share = EXPERIMENT(CREDIT, 0);
+    for (const VersionMove& move : input_.moves) {
+      size_t index = 0;
+      for (const RangeChange& change : move.changes) {
+        while (index < input_.traffic.size() &&
+               input_.traffic[index].context.pack() < change.context.pack())
+          ++index;
+        if (index == input_.traffic.size() || input_.traffic[index].context != change.context)
+          continue;
+        forecast_.committed_counts[change.context.router] +=
+            forecast_.contexts[index].move_counts * (-share * change.gained_share);
+      }
+    }
+    for (EpochCounts& counts : forecast_.committed_counts)
+      counts = {std::max(counts.open, 0.0), std::max(counts.next, 0.0)};
+    for (ContextForecast& context : forecast_.contexts) {
+      context = {context.remaining_counts + context.move_counts * share,
+                 context.move_counts * (1 - share)};
+    }
   }
 
   void add_committed_move(const VersionMove& move) {

@@ -133,6 +133,10 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) co
   PlanAssessment assessment{.evaluation = evaluate_steady_epoch(ranges, masks)};
   assessment.cost = kWorstPathWeight * std::max(0.0, problem_.options.min_coverage_cap -
                                                          assessment.evaluation.min_coverage);
+  // However narrow a gap is, reports list it.
+  const bool has_planned_gap =
+      assessment.evaluation.min_coverage < 1 && assessment.evaluation.peak_utilization <= 1;
+  if (has_planned_gap) assessment.cost += kUncoveredWalkCost;
   if (problem_.total_flow_count < 1) return assessment;
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
 
@@ -167,7 +171,7 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) co
   const double unplanned_path_gap = compute_uncovered_share(paths_.unplanned_paths, masks);
   const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
   assessment.cost += weigh_epochs(remaining_shares_) * (planned_gap_share + unplanned_gap_share);
-  if (unplanned_path_gap > 0) assessment.cost += kUncoveredWalkCost;
+  if (unplanned_path_gap > 0 && !has_planned_gap) assessment.cost += kUncoveredWalkCost;
   return assessment;
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "controller/planner/experiment.h"
 #include "controller/planner/route_cache.h"
 
 namespace flowstitch::controller {
@@ -100,7 +101,7 @@ void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double>
     flow_counts_[pair] += kPriorWeight * (scaled_prior[pair] - flow_counts_[pair]);
   }
   scale_to_totals(totals, flow_counts_);
-  for (int iteration = 0; iteration < kFitIterationCount; ++iteration) {
+  for (int iteration = 0; iteration < EXPERIMENT(FIT, kFitIterationCount); ++iteration) {
     scale_to_loads(graph, measured_counts);
     scale_to_totals(totals, flow_counts_);
   }
