@@ -1,2 +1,3 @@
 add_executable(control_benchmark control_benchmark.cc flow_network.cc model_table.cc)
-target_link_libraries(control_benchmark PRIVATE control_model flowstitch_testbed_traffic)
+target_link_libraries(control_benchmark PRIVATE control_model flowstitch_router_sampling
+                                                flowstitch_testbed_traffic)

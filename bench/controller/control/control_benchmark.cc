@@ -76,6 +76,11 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                           .edge_routers = list_edge_routers(scenario.demands),
                           .planner = {.allow_overlap = flags.contains("overlap")},
                           .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
+  if (get_report_interval_us(config.timing) % kMillisecondUs != 0) {
+    throw InputError(
+        "the model needs a report interval of whole milliseconds, not {} us; change epoch_seconds",
+        get_report_interval_us(config.timing));
+  }
   if (flags.contains("demands")) config.demands = scenario.demands;
   FlowNetwork network(scenario, ModelCluster::get_traffic_start_us(config.timing));
   ModelCluster cluster(config, {},

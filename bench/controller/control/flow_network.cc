@@ -1,10 +1,9 @@
 #include "bench/controller/control/flow_network.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
-#include "controller/planner/experiment.h"
-#include "testbed/oracle/table_space.cc"
 #include "testbed/scenario/random.h"
 
 namespace flowstitch::controller {
@@ -20,9 +19,9 @@ FlowNetwork::FlowNetwork(const testbed::Scenario& scenario, int64_t start_us)
       start_us_(start_us),
       model_(scenario),
       routes_(scenario),
-      forwarding_(scenario, routes_),
-      tables_(scenario.record_budgets.begin(), scenario.record_budgets.end()) {
-  for (ModelTable& table : tables_) table.record_counts = &record_counts_;
+      forwarding_(scenario, routes_) {
+  for (const uint32_t budget : scenario.record_budgets)
+    tables_.emplace_back(scenario.get_timing(), budget);
   open_epoch();
 }
 
@@ -46,7 +45,6 @@ void FlowNetwork::open_epoch() {
                           static_cast<uint32_t>(hash >> 32)});
     }
   });
-  record_counts_.assign(flows_.size(), 0);
   std::ranges::sort(packets_, std::greater{}, &ModelPacket::time_us);
 }
 
@@ -65,45 +63,35 @@ void FlowNetwork::forward_packet(const ModelPacket& packet) {
 }
 
 void FlowNetwork::close_epoch() {
+  const double flow_share = 1 / static_cast<double>(flows_.size());
+  EpochResult& result = results_.emplace_back();
   std::vector<bool> is_recorded(flows_.size());
   std::vector<double> ingress_counts(tables_.size());
   for (const Flow& flow : flows_) ++ingress_counts[flow.selector.source];
-  double record_count = 0;
-  double ingress_overflow_count = 0;
-  double free_count = 0;
-  double duplicate_count = 0;
-  for (size_t router = 0; router < tables_.size(); ++router) {
-    const bool was_full = tables_[router].was_full();
-    if (was_full) free_count += scenario_.record_budgets[router];
-    for (const uint32_t flow_index : tables_[router].close_epoch()) {
-      free_count -= was_full;
-      if (was_full && record_counts_[flow_index] > 1) {
-        --record_counts_[flow_index];
-        ++duplicate_count;
+  // Of a flow's records, those in full tables count as the duplicates.
+  std::vector<RouterId> routers(tables_.size());
+  std::iota(routers.begin(), routers.end(), 0);
+  std::ranges::partition(routers,
+                         [&](RouterId router) { return !tables_[router].has_overflowed(); });
+  for (const RouterId router : routers) {
+    const double budget = scenario_.record_budgets[router];
+    const double full_slot_share = tables_[router].has_overflowed() ? flow_share : 0;
+    const std::vector<uint32_t> flow_indexes = tables_[router].close_epoch();
+    result.free_slot_share += full_slot_share * (budget - static_cast<double>(flow_indexes.size()));
+    result.ingress_only_missing_share +=
+        flow_share * std::max(ingress_counts[router] - budget, 0.0);
+    for (const uint32_t flow_index : flow_indexes) {
+      if (is_recorded[flow_index]) {
+        result.extra_record_share += flow_share;
+        result.duplicate_slot_share += full_slot_share;
       }
       is_recorded[flow_index] = true;
-      ++record_count;
     }
-    ingress_overflow_count +=
-        std::max(ingress_counts[router] - scenario_.record_budgets[router], 0.0);
   }
-  const auto flow_count = static_cast<double>(flows_.size());
-  if (EXPERIMENT(BOUND, 0)) {
-    testbed::FlowCountsByRouters counts;
-    for (Flow& flow : flows_) {
-      std::ranges::sort(flow.routers);
-      ++counts[flow.routers];
-    }
-    return results_.push_back(
-        {1 - testbed::count_recordable_flows(counts, scenario_.record_budgets) / flow_count});
+  for (size_t index = 0; index < flows_.size(); ++index) {
+    if (!is_recorded[index]) result.missing_share += flow_share;
+    if (!flows_[index].is_offered) result.unowned_share += flow_share;
   }
-  const auto recorded_count =
-      static_cast<double>(std::count(is_recorded.begin(), is_recorded.end(), true));
-  results_.push_back(
-      {1 - recorded_count / flow_count, (record_count - recorded_count) / flow_count,
-       ingress_overflow_count / flow_count,
-       static_cast<double>(std::ranges::count(flows_, false, &Flow::is_offered)) / flow_count,
-       free_count / flow_count, duplicate_count / flow_count});
 }
 
 void FlowNetwork::advance_time(int64_t now_us) {

@@ -38,14 +38,8 @@ class FlowNetwork : public LoadSource {
   FlowNetwork(const testbed::Scenario& scenario, int64_t start_us);
 
   void advance_time(int64_t now_us) override;
-  void set_versions(RouterId router, const ModelRouter& state, int64_t release_us) override {
-    tables_[router].epoch_start_us = now_us_ / scenario_.epoch_us * scenario_.epoch_us;
-    tables_[router].cutover_us = state.cutover_us;
-    tables_[router].now_us = now_us_;
-    tables_[router].newest_ranges = state.get_newest_ranges();
-    tables_[router].set_ranges(state.get_all_ranges(), state.get_oldest_ranges(),
-                               release_us == 0 ? now_us_ : release_us);
-    if (now_us_ < start_us_) tables_[router].close_epoch();
+  void accept_assignment(RouterId router, const pb::Assignment& assignment) override {
+    tables_[router].accept_assignment(now_us_, assignment);
   }
   pb::RouterLoad make_load(RouterId router) const override {
     return tables_[router].make_load(now_us_);
@@ -74,8 +68,7 @@ class FlowNetwork : public LoadSource {
   testbed::Forwarding forwarding_;
   std::vector<ModelTable> tables_;
   std::vector<Flow> flows_;
-  std::vector<uint8_t> record_counts_;  // By flow index.
-  std::vector<ModelPacket> packets_;    // The rest of the open epoch, by descending time.
+  std::vector<ModelPacket> packets_;  // The rest of the open epoch, by descending time.
   std::vector<testbed::PacketHop> hops_;
   std::vector<EpochResult> results_;
 };

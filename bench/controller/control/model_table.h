@@ -1,13 +1,11 @@
 #pragma once
 
 #include <functional>
-#include <map>
-#include <span>
 #include <unordered_map>
 #include <vector>
 
-#include "common/base/context.h"
 #include "common/protocol/control.pb.h"
+#include "router/sampling/withdrawal.h"
 
 namespace flowstitch::controller {
 
@@ -18,35 +16,26 @@ struct ModelPacket {
   uint32_t priority = 0;    // For shedding.
 };
 
-// One router's table without counters. It admits, sheds and erases records as a router does.
+// One router's table without counters. It admits, sheds and erases records as a router does, except
+// that it has no reserve for large flows.
 class ModelTable {
  public:
-  explicit ModelTable(uint32_t record_budget) : record_budget_(record_budget) {}
+  ModelTable(const Timing& timing, uint32_t record_budget)
+      : record_budget_(record_budget), withdrawal_policy_(timing, record_budget) {}
 
-  void set_ranges(const std::map<Context, HashRanges>& ranges,
-                  std::span<const ContextRanges> oldest_ranges, int64_t release_us);
+  void accept_assignment(int64_t now_us, const pb::Assignment& message);
   // `is_first` marks the flow's first packet at this router in the epoch, and `is_new` a flow that
-  // the router did not see in the preceding epoch.
+  // the router did not see in the preceding epoch. Returns true if the context owns the packet.
   bool add_packet(const ModelPacket& packet, uint32_t hops, bool is_first, bool is_new);
+  bool has_overflowed() const { return has_overflowed_; }
   // Empties the table, and returns the flow index of each record.
   std::vector<uint32_t> close_epoch();
   pb::RouterLoad make_load(int64_t now_us) const;
-  bool was_full() const { return has_withdrawn_ || priority_limit_ < kHashSpaceSize; }
-
-  std::vector<uint8_t>* record_counts = nullptr;
-  std::span<const ContextRanges> newest_ranges;
-  int64_t now_us = 0;
-  int64_t epoch_start_us = 0;
-  int64_t cutover_us = 0;
 
  private:
   struct ContextState {
     HashRanges required_ranges;
     HashRanges recorded_ranges;  // Includes those of released versions.
-    HashRanges oldest_ranges;
-    HashRanges newest_ranges;
-    HashRanges base_ranges;
-    HashRanges epoch_ranges;
     HashRanges withdrawn_ranges;
     uint64_t flow_count = 0;
     uint64_t new_flow_count = 0;
@@ -55,12 +44,6 @@ class ModelTable {
     ModelPacket first_packet;
     uint32_t hops = 0;
     bool is_optional = false;
-    bool is_gained = false;
-    bool is_repeat = false;
-    int64_t release_us = INT64_MAX;
-    bool is_pending = false;
-    int64_t cutover_us = 0;
-    int64_t lost_us = 0;
 
     uint64_t get_key() const { return uint64_t{hops} << 32 | first_packet.flow_index; }
     bool operator<(const Record& other) const {
@@ -68,26 +51,21 @@ class ModelTable {
     }
   };
 
-  void revoke_released_ranges(uint64_t min_position = 0);
   void erase_records(const std::function<bool(const Record&)>& matches);
-  void make_room();
-  void withdraw_lost_ranges();
-  void withdraw_gained_ranges(bool Record::*is_candidate, bool& has_ranges);
-  void withdraw_duplicate_slices();
-  size_t get_step_count() const { return record_budget_ / 64 + 1; }
+  void revoke_released_ranges();
+  std::vector<router::EvictableRecord> list_records(const router::RangesByHops& ranges) const;
+  void withdraw_moved_ranges(int64_t now_us);
 
   uint32_t record_budget_;
+  router::WithdrawalPolicy withdrawal_policy_;
+  router::RouterAssignment assignment_;
+  std::vector<router::ReceivedVersion> epoch_versions_;
   std::unordered_map<uint32_t, ContextState> contexts_;
-  std::vector<Record> records_;  // A heap.
-  std::unordered_map<uint64_t, int64_t> last_times_us_;
+  std::vector<Record> records_;                          // A heap.
+  std::unordered_map<uint64_t, int64_t> last_times_us_;  // By Record::get_key().
   uint64_t priority_limit_ = kHashSpaceSize;
   bool has_released_ranges_ = false;
-  bool has_gained_ranges_ = false;
-  bool has_pending_ranges_ = false;
-  int64_t last_release_us_ = 0;
-  bool has_lost_ranges_ = false;
-  bool has_withdrawn_ = false;
-  size_t scan_delay_ = 0;
+  bool has_overflowed_ = false;
 };
 
 }  // namespace flowstitch::controller

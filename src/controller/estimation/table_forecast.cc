@@ -8,6 +8,7 @@
 #include "controller/planner/experiment.h"
 
 namespace flowstitch::controller {
+bool is_surge_experiment = false;
 namespace {
 
 constexpr int kArrivalSampleCount = 4;
@@ -144,7 +145,7 @@ class TableForecaster {
   }
 
   void credit_evictable_records() {
-    const double share = EXPERIMENT(CREDIT, 0);
+    const double share = is_surge_experiment ? 0 : EXPERIMENT(CREDIT, 0);
     for (const VersionMove& move : input_.moves) {
       size_t index = 0;
       for (const RangeChange& change : move.changes) {

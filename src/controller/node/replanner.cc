@@ -9,6 +9,7 @@
 #include "controller/estimation/context_join.h"
 
 namespace flowstitch::controller {
+extern bool is_surge_experiment;
 namespace {
 
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
@@ -112,6 +113,8 @@ PlanInput Replanner::make_network(const PlanRequest& request,
 
 Forecast Replanner::make_forecast(const PlanRequest& request,
                                   std::span<const TrafficEstimate> traffic) const {
+  is_surge_experiment = EXPERIMENT(REGIME, 0) &&
+                        !has_elapsed(request.now_us, last_lossless_us_, config_.timing.epoch_us);
   Forecast forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
                                        traffic, held_ranges_.get_moves()});
   // A rerouted flow is off its planned path until the next version arrives.
@@ -197,7 +200,7 @@ double Replanner::compute_version_cost(const PlanRequest& request) const {
   const double cost = kVersionCost + kMinRelativeGain * (1 - assessed_coverage_);
   int count = -1;
   for (const VersionPointer& version : request.versions)
-    count += count < 0 || !EXPERIMENT(SLOTS, 0) || version->get_info().moved_share() > 0;
+    count += count < 0 || !EXPERIMENT(SLOTS, 1) || version->get_info().moved_share() > 0;
   return cost * std::pow(EXPERIMENT(GROWTH, 2), count);
 }
 

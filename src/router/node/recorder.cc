@@ -9,9 +9,6 @@ namespace {
 constexpr size_t kReadPacketCount = 512;
 // A table counts as full once less than this part of it is free.
 constexpr size_t kFullTableMarginDivisor = 512;
-// One withdrawal frees this part of the table.
-constexpr size_t kWithdrawalDivisor = 64;
-constexpr int64_t kWithdrawalsPerEpoch = 240;
 // What an epoch may fill before any batch of a full predecessor must be encoded.
 constexpr size_t kExtraSlotCount = 4096;
 // While the source stalls, the last of this many assignments is replaced by each newer one.
@@ -32,7 +29,8 @@ Recorder::Recorder(const RecorderOptions& options, PacketSource& source, EpochEx
       exporter_(exporter),
       handle_epoch_end_(std::move(handle_epoch_end)),
       sampler_(options.sampler, HashKey{}),
-      manifest_(timing_, options.sampler.record_budget) {
+      manifest_(timing_, options.sampler.record_budget),
+      withdrawal_policy_(timing_, options.sampler.record_budget) {
   if (timing_.epoch_us > UINT32_MAX) {
     throw InputError("epoch_seconds is {}, but a router supports at most {}",
                      convert_to_seconds(timing_.epoch_us), UINT32_MAX / kSecondUs);
@@ -158,17 +156,14 @@ void Recorder::record_packets(std::span<const Packet> packets) {
   }
 }
 
-// Each attempt scans the table. In a flood, attempts therefore double in size, and one that fails
-// is not repeated at once.
 void Recorder::withdraw_moved_ranges() {
-  const bool is_repeat = limit_us_ < last_withdrawal_us_ + timing_.epoch_us / kWithdrawalsPerEpoch;
-  if (is_repeat && last_withdrawn_count_ == 0) return;
-  const size_t record_count = std::max(sampler_.get_table().get_capacity() / kWithdrawalDivisor + 1,
-                                       is_repeat ? 2 * last_withdrawn_count_ : 0);
+  if (!withdrawal_policy_.is_attempt_due(limit_us_)) return;
+  const std::vector<ReceivedVersion> versions = manifest_.list_versions();
   const std::optional<Withdrawal> withdrawal =
-      choose_withdrawal(sampler_, manifest_.list_versions(), record_count);
-  last_withdrawal_us_ = limit_us_;
-  last_withdrawn_count_ = withdrawal ? withdrawal->slots.size() : 0;
+      withdrawal_policy_.choose_withdrawal(limit_us_, versions, [&](const RangesByHops& ranges) {
+        // The periods of a crashed predecessor still claim the earlier records.
+        return sampler_.list_evictable_records(ranges, versions.front().receipt_us);
+      });
   if (!withdrawal) return;
   const RangesByHops& ranges = manifest_.withdraw_ranges(withdrawal->ranges);
   update_checkpoint();  // It must stop claiming the records before they are evicted.

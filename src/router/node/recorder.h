@@ -120,8 +120,7 @@ class Recorder {
   std::vector<RouterVersionPointer> released_versions_;
   ReleaseTimes release_times_us_;
   int64_t last_release_us_ = 0;
-  int64_t last_withdrawal_us_ = 0;   // Of the last attempt.
-  size_t last_withdrawn_count_ = 0;  // The records that it evicted.
+  WithdrawalPolicy withdrawal_policy_;
   std::deque<ScheduledAssignment> scheduled_assignments_;
   std::multimap<int64_t, Cutover> scheduled_cutovers_;
   // A former owner records a range until the end of the epoch in which it receives the release.

@@ -83,6 +83,24 @@ void Sampler::withdraw_ranges(RangesByHops ranges, std::span<const SlotIndex> sl
   shedder_.evict_records(table_, slots);
 }
 
+std::vector<EvictableRecord> Sampler::list_evictable_records(const RangesByHops& ranges,
+                                                             int64_t min_first_us) {
+  const Selection selection = select_ranges(ranges);
+  const uint64_t large_flow_bytes = shedder_.measure_large_flow_bytes(table_);
+  std::vector<EvictableRecord> records;
+  table_.visit_slots([&](SlotIndex slot) {
+    const FlowHash hash = table_.get_hash(slot);
+    const ContextIndex context = table_.get_context(slot);
+    const bool is_in_reserve = hash.priority >= table_.get_status().priority_threshold;
+    if (is_in_reserve || !selection.contains_position(context, hash.position)) return;
+    const Counters total = table_.sum_parts(slot);
+    if (total.bytes > large_flow_bytes || epoch_start_us_ + total.first_us < min_first_us) return;
+    records.push_back({slot, hash.position, selection_.find_version(context, hash.position),
+                       epoch_start_us_ + total.last_us});
+  });
+  return records;
+}
+
 Selection Sampler::select_ranges(RangesByHops ranges) {
   const RouterVersionPointer version = std::make_shared<const RouterVersion>(
       RouterVersion{.number = 1, .ranges = std::move(ranges)});

@@ -10,6 +10,7 @@
 #include "router/sampling/part_splitter.h"
 #include "router/sampling/selection.h"
 #include "router/sampling/shedder.h"
+#include "router/sampling/withdrawal.h"
 
 namespace flowstitch::router {
 
@@ -73,10 +74,9 @@ class Sampler {
   // Evicts `slots`, and refuses all but large flows in `ranges` until the epoch ends. `ranges`
   // includes those of earlier calls.
   void withdraw_ranges(RangesByHops ranges, std::span<const SlotIndex> slots);
-  uint64_t measure_large_flow_bytes() { return shedder_.measure_large_flow_bytes(table_); }
-  Selection select_ranges(RangesByHops ranges);
-  const Selection& get_selection() const { return selection_; }
-  int64_t get_epoch_start_us() const { return epoch_start_us_; }
+  // The records in `ranges` whose first packet is not before `min_first_us`, except the large ones.
+  std::vector<EvictableRecord> list_evictable_records(const RangesByHops& ranges,
+                                                      int64_t min_first_us);
 
   // The next packet of each record in `lost` or `gained` starts a new part.
   void split_at_cutover(RangesByHops lost, RangesByHops gained);
@@ -130,6 +130,7 @@ class Sampler {
     size_t size = 0;
   };
 
+  Selection select_ranges(RangesByHops ranges);
   bool is_record_optional(SlotIndex slot) const;
   // Removes the late and the untracked packets from `batch_`.
   void find_contexts(std::span<const Packet> upcoming_packets);

@@ -1,6 +1,7 @@
 #include "router/sampling/withdrawal.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <utility>
 
 #include "common/base/hash_ranges.h"
@@ -8,6 +9,9 @@
 namespace flowstitch::router {
 namespace {
 
+constexpr int64_t kWithdrawalAttemptsPerEpoch = 240;
+// One withdrawal frees this part of the table.
+constexpr size_t kWithdrawalDivisor = 64;
 // A withdrawal that frees less than this part of the requested slots is not worth its ranges.
 constexpr size_t kMinWithdrawalDivisor = 4;
 
@@ -15,78 +19,65 @@ constexpr size_t kMinWithdrawalDivisor = 4;
 // tables give up the same hash as late as possible.
 enum class HashSpaceEnd { kTop, kBottom };
 
+RangesByHops unite_version_ranges(std::span<const ReceivedVersion> versions) {
+  RangesByHops ranges;
+  for (const ReceivedVersion& entry : versions) add_context_ranges(entry.version->ranges, ranges);
+  return ranges;
+}
+
 class WithdrawalSearch {
  public:
-  WithdrawalSearch(Sampler& sampler, std::span<const ReceivedVersion> versions, size_t record_count)
-      : sampler_(sampler), versions_(versions), record_count_(record_count) {
-    for (const ReceivedVersion& entry : versions)
-      add_context_ranges(entry.version->ranges, epoch_ranges_);
-  }
+  WithdrawalSearch(int64_t now_us, std::span<const ReceivedVersion> versions, size_t record_count,
+                   const WithdrawalPolicy::RecordLister& list_records)
+      : now_us_(now_us),
+        versions_(versions),
+        record_count_(record_count),
+        list_records_(list_records),
+        epoch_ranges_(unite_version_ranges(versions)) {}
 
   // The new owner of a range records each flow that has a packet after it received the version.
-  std::optional<Withdrawal> find_in_lost_ranges() {
+  // get_handover_us(const ReceivedVersion&) estimates that time.
+  std::optional<Withdrawal> find_in_lost_ranges(const auto& get_handover_us) const {
+    size_t index = 0;
+    while (index + 1 < versions_.size() && get_handover_us(versions_[index + 1]) <= now_us_)
+      ++index;
     const auto get_number = [](const ReceivedVersion& entry) { return entry.version->number; };
-    return find_outside(
-        *versions_.back().version, HashSpaceEnd::kTop,
-        [&](ContextIndex context, uint32_t position, int64_t last_us) {
-          const uint32_t number = sampler_.get_selection().find_version(context, position);
-          const auto successor = std::ranges::upper_bound(versions_, number, {}, get_number);
-          return successor != versions_.end() && last_us >= successor->receipt_us;
-        });
+    return find_outside(unite_version_ranges(versions_.subspan(index)), HashSpaceEnd::kTop,
+                        [&](const EvictableRecord& record) {
+                          const auto successor =
+                              std::ranges::upper_bound(versions_, record.version, {}, get_number);
+                          return successor != versions_.end() &&
+                                 record.last_us >= get_handover_us(*successor);
+                        });
   }
 
   // The former owner of a range records it until the epoch ends, unless its own table fills.
-  std::optional<Withdrawal> find_in_gained_ranges() {
-    return find_outside(*versions_.front().version, HashSpaceEnd::kBottom,
-                        [](auto... /*record*/) { return true; });
+  std::optional<Withdrawal> find_in_gained_ranges() const {
+    return find_outside(versions_.front().version->ranges, HashSpaceEnd::kBottom,
+                        [](const EvictableRecord& /*record*/) { return true; });
   }
 
  private:
-  using Candidate = std::pair<uint32_t, SlotIndex>;  // A hash position and the slot of its record.
-
-  std::vector<Candidate> list_candidates(const RangesByHops& ranges, const auto& is_duplicate) {
-    const Selection selection = sampler_.select_ranges(ranges);
-    const uint64_t large_flow_bytes = sampler_.measure_large_flow_bytes();
-    const FlowTable& table = sampler_.get_table();
-    std::vector<Candidate> candidates;
-    table.visit_slots([&](SlotIndex slot) {
-      const FlowHash hash = table.get_hash(slot);
-      const ContextIndex context = table.get_context(slot);
-      if (!selection.contains_position(context, hash.position)) return;
-      const Counters total = table.sum_parts(slot);
-      const int64_t start_us = sampler_.get_epoch_start_us();
-      const bool is_large =
-          total.bytes > large_flow_bytes || hash.priority >= table.get_status().priority_threshold;
-      // The periods of a crashed predecessor still claim its records.
-      const bool is_recovered = start_us + total.first_us < versions_.front().receipt_us;
-      if (!is_large && !is_recovered &&
-          is_duplicate(context, hash.position, start_us + total.last_us)) {
-        candidates.emplace_back(hash.position, slot);
-      }
-    });
-    return candidates;
-  }
-
-  // Searches the ranges of the open epoch that `version` lacks.
-  std::optional<Withdrawal> find_outside(const RouterVersion& version, HashSpaceEnd end,
-                                         const auto& is_duplicate) {
-    const RangesByHops moved_ranges = subtract_context_ranges(epoch_ranges_, version.ranges);
+  std::optional<Withdrawal> find_outside(const RangesByHops& kept_ranges, HashSpaceEnd end,
+                                         const auto& is_duplicate) const {
+    const RangesByHops moved_ranges = subtract_context_ranges(epoch_ranges_, kept_ranges);
     if (moved_ranges.empty()) return std::nullopt;
-    std::vector<Candidate> candidates = list_candidates(moved_ranges, is_duplicate);
-    if (candidates.size() <= record_count_ / kMinWithdrawalDivisor) return std::nullopt;
+    std::vector<EvictableRecord> records = list_records_(moved_ranges);
+    std::erase_if(records, std::not_fn(is_duplicate));
+    if (records.size() <= record_count_ / kMinWithdrawalDivisor) return std::nullopt;
 
     HashRanges hashes = get_all_hashes();
-    if (candidates.size() > record_count_) {
+    if (records.size() > record_count_) {
       const auto count = static_cast<ptrdiff_t>(record_count_);
       const auto last =
-          end == HashSpaceEnd::kTop ? candidates.end() - count : candidates.begin() + count - 1;
-      std::ranges::nth_element(candidates, last);
-      hashes = {end == HashSpaceEnd::kTop ? HashRange{last->first, kHashSpaceSize}
-                                          : HashRange{0, uint64_t{last->first} + 1}};
+          end == HashSpaceEnd::kTop ? records.end() - count : records.begin() + count - 1;
+      std::ranges::nth_element(records, last, {}, &EvictableRecord::position);
+      hashes = {end == HashSpaceEnd::kTop ? HashRange{last->position, kHashSpaceSize}
+                                          : HashRange{0, uint64_t{last->position} + 1}};
     }
     Withdrawal withdrawal;
-    for (const auto& [position, slot] : candidates) {
-      if (contains_hash(hashes, position)) withdrawal.slots.push_back(slot);
+    for (const EvictableRecord& record : records) {
+      if (contains_hash(hashes, record.position)) withdrawal.slots.push_back(record.slot);
     }
     for (const auto& [hops, ranges] : moved_ranges) {
       HashRanges withdrawn = intersect_ranges(ranges, hashes);
@@ -95,21 +86,42 @@ class WithdrawalSearch {
     return withdrawal;
   }
 
-  Sampler& sampler_;
+  int64_t now_us_;
   std::span<const ReceivedVersion> versions_;
   size_t record_count_;
-  RangesByHops epoch_ranges_;  // The union of versions_.
+  const WithdrawalPolicy::RecordLister& list_records_;
+  RangesByHops epoch_ranges_;
 };
 
 }  // namespace
 
-std::optional<Withdrawal> choose_withdrawal(Sampler& sampler,
-                                            std::span<const ReceivedVersion> versions,
-                                            size_t record_count) {
+WithdrawalPolicy::WithdrawalPolicy(const Timing& timing, uint32_t record_budget)
+    : attempt_interval_us_(timing.epoch_us / kWithdrawalAttemptsPerEpoch),
+      usual_record_count_(record_budget / kWithdrawalDivisor + 1) {}
+
+std::optional<Withdrawal> WithdrawalPolicy::choose_withdrawal(
+    int64_t now_us, std::span<const ReceivedVersion> versions, const RecordLister& list_records) {
+  // Doubling bounds the number of scans in a flood.
+  const size_t record_count =
+      std::max(usual_record_count_, is_repeat(now_us) ? 2 * last_record_count_ : 0);
+  last_attempt_us_ = now_us;
+  last_record_count_ = 0;
   if (versions.size() < 2) return std::nullopt;
-  WithdrawalSearch search(sampler, versions, record_count);
-  if (std::optional<Withdrawal> withdrawal = search.find_in_lost_ranges()) return withdrawal;
-  return search.find_in_gained_ranges();
+
+  const WithdrawalSearch search(now_us, versions, record_count, list_records);
+  static const int order = getenv("ORDER") ? atoi(getenv("ORDER")) : 1;
+  std::optional<Withdrawal> withdrawal;
+  // By the cutover, nearly all routers have a version.
+  if (order > 0)
+    withdrawal = search.find_in_lost_ranges([](const ReceivedVersion& entry) {
+      return std::max(entry.receipt_us, entry.version->cutover_us);
+    });
+  if (!withdrawal && order == 2) withdrawal = search.find_in_gained_ranges();
+  if (!withdrawal)
+    withdrawal = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
+  if (!withdrawal) withdrawal = search.find_in_gained_ranges();
+  if (withdrawal) last_record_count_ = withdrawal->slots.size();
+  return withdrawal;
 }
 
 }  // namespace flowstitch::router

@@ -2,11 +2,12 @@
 // whose flows another router probably holds too. See docs/router.md.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "router/sampling/sampler.h"
+#include "router/sampling/assignment.h"
 
 namespace flowstitch::router {
 
@@ -15,15 +16,40 @@ struct ReceivedVersion {
   int64_t receipt_us = 0;
 };
 
-struct Withdrawal {
-  RangesByHops ranges;           // The router no longer claims them in the open epoch.
-  std::vector<SlotIndex> slots;  // The records to evict, all of which lie in `ranges`.
+struct EvictableRecord {
+  uint32_t slot = 0;
+  uint32_t position = 0;  // In the hash space.
+  uint32_t version = 0;   // The newest one that grants the position to the record's context.
+  int64_t last_us = 0;
 };
 
-// Returns a withdrawal of about `record_count` records, or nothing if far fewer are likely
-// duplicates. `versions` are all those of the open epoch, ascending.
-std::optional<Withdrawal> choose_withdrawal(Sampler& sampler,
-                                            std::span<const ReceivedVersion> versions,
-                                            size_t record_count);
+struct Withdrawal {
+  RangesByHops ranges;          // The router no longer claims them in the open epoch.
+  std::vector<uint32_t> slots;  // The records to evict, all of which lie in `ranges`.
+};
+
+class WithdrawalPolicy {
+ public:
+  // Returns the table's records in `ranges`, except those that must stay.
+  using RecordLister = std::function<std::vector<EvictableRecord>(const RangesByHops& ranges)>;
+
+  WithdrawalPolicy(const Timing& timing, uint32_t record_budget);
+
+  // False shortly after an attempt that has failed, because each attempt scans the table.
+  bool is_attempt_due(int64_t now_us) const { return last_record_count_ > 0 || !is_repeat(now_us); }
+  // Returns nothing if too few records are likely duplicates. `versions` are all those of the open
+  // epoch, ascending.
+  std::optional<Withdrawal> choose_withdrawal(int64_t now_us,
+                                              std::span<const ReceivedVersion> versions,
+                                              const RecordLister& list_records);
+
+ private:
+  bool is_repeat(int64_t now_us) const { return now_us < last_attempt_us_ + attempt_interval_us_; }
+
+  int64_t attempt_interval_us_;
+  size_t usual_record_count_;
+  int64_t last_attempt_us_ = 0;
+  size_t last_record_count_ = 0;
+};
 
 }  // namespace flowstitch::router

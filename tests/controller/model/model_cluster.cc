@@ -171,8 +171,7 @@ void ModelCluster::deliver_message(NodeId source, NodeId destination, const Mess
     const auto assignment = parse_proto<pb::Assignment>(message.header.view());
     if (routers_[destination.index].accept_assignment(assignment)) {
       if (options_.load_source != nullptr) {
-        options_.load_source->set_versions(destination.index, routers_[destination.index],
-                                           assignment.release_us());
+        options_.load_source->accept_assignment(destination.index, assignment);
       }
       send_report(destination.index, /*has_load=*/false);
     }

@@ -19,8 +19,7 @@ class LoadSource {
  public:
   virtual ~LoadSource() = default;
   virtual void advance_time(int64_t now_us) = 0;
-  // Called whenever the unreleased versions of `state` have changed.
-  virtual void set_versions(RouterId router, const ModelRouter& state, int64_t release_us) = 0;
+  virtual void accept_assignment(RouterId router, const pb::Assignment& assignment) = 0;
   virtual pb::RouterLoad make_load(RouterId router) const = 0;
 };
 

@@ -28,7 +28,6 @@ bool ModelRouter::accept_assignment(const pb::Assignment& assignment) {
     versions_[version.version()] = decode_range_table(id_, version.ranges());
     hash_keys_ = assignment.hash_keys();
   }
-  cutover_us = assignment.versions_size() > 1 ? assignment.versions(1).cutover_us() : 0;
   versions_.erase(versions_.begin(), versions_.lower_bound(assignment.versions(0).version()));
   report_.set_oldest_version(versions_.begin()->first);
   report_.set_newest_version(versions_.rbegin()->first);

@@ -25,9 +25,6 @@ class ModelRouter {
   pb::RouterReport make_report(bool has_load);
 
   HashRanges get_ranges(Context context) const;
-  const std::map<Context, HashRanges>& get_all_ranges() const { return ranges_; }
-  std::span<const ContextRanges> get_oldest_ranges() const { return versions_.begin()->second; }
-  std::span<const ContextRanges> get_newest_ranges() const { return versions_.rbegin()->second; }
   bool has_ranges() const { return !ranges_.empty(); }
   uint64_t get_incarnation() const { return report_.incarnation(); }
   uint32_t get_oldest_version() const { return report_.oldest_version(); }
@@ -35,7 +32,6 @@ class ModelRouter {
   const pb::HashKeySchedule& get_hash_keys() const { return hash_keys_; }
   double get_shed_count() const { return shed_count_; }
   void add_hash_key(uint32_t key_id) { report_.add_hash_key_ids(key_id); }
-  int64_t cutover_us = 0;
 
  private:
   struct Counts {
