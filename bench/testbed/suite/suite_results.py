@@ -96,8 +96,8 @@ def list_overflow_targets(epochs: list[EpochResult]) -> list[Target]:
             ".2f",
         ),
         Target(
-            "Extra records in epochs with a full table",
-            [epoch.fields["extra_record_share"] for epoch in overflowing],
+            "Extra records in tables that overflowed",
+            [epoch.fields["displacing_record_share"] for epoch in overflowing],
             0.1,
         ),
     ]
@@ -143,6 +143,10 @@ def format_results(summaries: dict[str, Summary], targets: list[Target]) -> str:
         shares = [summary[key] for summary in summaries.values()]
         lines.append(f"{title}: median {median(shares):.3%}, worst {max(shares):.3%}")
     epochs = list_epochs(summaries.values())
+    shares = [epoch.fields["extra_record_share"] for epoch in epochs]
+    lines.append(
+        f"Extra records in all tables: median {median(shares):.1%}, worst {max(shares):.1%}"
+    )
     converged_count = sum(epoch.fields["is_offline_plan_converged"] for epoch in epochs)
     lines.append(f"The offline plans converged in {converged_count} of {len(epochs)} epochs.")
     regrets = [

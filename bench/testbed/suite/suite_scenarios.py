@@ -27,6 +27,7 @@ class Scenario:
     fault_count: int = 0
     router_count: int = SUITE_ROUTER_COUNT
     flow_count: int = 12_000_000
+    packets_per_flow: int = 8
     topology_path: Path | None = None  # Replaces family and router_count.
     kills_collector: bool = False
 
@@ -72,6 +73,7 @@ DESIGN_TARGET = [
         Scenario("hierarchy-1000", "hierarchy", USUAL, 1.0, 0.0, 1000, (3, 5), (1, 8)),
         router_count=1000,
         flow_count=165_000_000,
+        packets_per_flow=2,  # More would exceed what 32 cores can replay.
         kills_collector=True,
     )
 ]
@@ -116,6 +118,7 @@ def list_generate_options(scenario: Scenario, scale: Scale) -> list[str]:
         f"--budget={round(scenario.record_budget * scale.flows)}",
         f"--epochs={scale.epoch_count}",
         f"--epoch-seconds={EPOCH_SECONDS * scale.time:g}",
+        f"--packets-per-flow={scenario.packets_per_flow}",
         f"--skew={scenario.skew}",
         f"--local-share={scenario.local_share}",
         f"--link-changes={round(event_count / EVENTS_PER_LINK_CHANGE)}",

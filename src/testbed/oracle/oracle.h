@@ -32,6 +32,8 @@ struct EpochVerdict {
   std::optional<double> table_space_coverage;  // See count_recordable_flows.
   uint64_t merged_flow_count = 0;
   uint64_t record_count = 0;
+  // Of the records beyond one per flow, those that a table held although it overflowed.
+  uint64_t displacing_record_count = 0;
   uint64_t true_byte_count = 0;
   uint64_t reentering_byte_count = 0;  // Ingress counters count these twice.
   uint64_t merged_byte_count = 0;

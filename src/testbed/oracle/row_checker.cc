@@ -100,6 +100,11 @@ void RowChecker::check_rows() {
   }
   check_record_counts();
   verdict_.record_counts = record_counts_;
+  for (const ObservedReport& report : observations_.epochs[epoch_index_].reports) {
+    for (const ObservedReport::Gap& gap : report.gaps) {
+      if (gap.reason == "overflow") overflowed_routers_.insert(gap.router);
+    }
+  }
 
   std::erase_if(records_, [&](RecordEntry record) { return !irregular_flows_[record.flow_id]; });
   std::ranges::sort(records_, {}, [](RecordEntry record) { return uint64_t{record.flow_id}; });
@@ -116,11 +121,14 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
   const TrafficFlow flow = truth_.get_traffic().get_flow(records[0].flow_id);
   std::map<RecordStatus, size_t> status_counts;
   std::map<uint32_t, std::set<RouterId>> routers_by_version;
+  size_t full_table_count = 0;
   for (const RecordEntry record : records) {
     ++status_counts[static_cast<RecordStatus>(record.status)];
     const auto& [version, router] = owners_[record.owner_index];
     routers_by_version[version].insert(router);
+    full_table_count += overflowed_routers_.count(router);
   }
+  verdict_.displacing_record_count += std::min(full_table_count, records.size() - 1);
   const size_t contributor_count = records.size() - status_counts[RecordStatus::kDuplicate];
   if (contributor_count == 0) removed_flow_ids_.push_back(flow.id);
   if (status_counts[RecordStatus::kUnique] != (contributor_count == 1 ? 1 : 0)) {

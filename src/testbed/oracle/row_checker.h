@@ -62,6 +62,7 @@ class RowChecker {
   EpochVerdict& verdict_;
   Violations& violations_;
   std::set<RouterId> down_routers_;
+  std::set<RouterId> overflowed_routers_;
 
   // Indexed by flow id.
   std::vector<bool> merged_flows_;
