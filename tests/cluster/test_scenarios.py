@@ -19,15 +19,6 @@ from generated_captures import generate_capture
 MAX_UNDERSTATEMENT = 0.01
 # Of the worst epoch, under link events and surges for which the tables have room.
 MAX_MISSING_SHARE_UNDER_CHURN = 0.01
-# The controller does not reach that target in every run with realistic forwarding, as
-# docs/performance.md states. Such a run is an expected failure up to this share.
-MAX_TOLERATED_MISSING_SHARE = 0.05
-
-
-def check_realistic_churn_target(missing_share):
-    assert missing_share <= MAX_TOLERATED_MISSING_SHARE
-    if missing_share > MAX_MISSING_SHARE_UNDER_CHURN:
-        pytest.xfail(f"{missing_share:.2%} missing; target {MAX_MISSING_SHARE_UNDER_CHURN:.0%}")
 
 
 def assert_reports_are_tight(summary):
@@ -50,9 +41,8 @@ def test_shared_scenario_passes_the_independent_checker(name, tmp_path):
     command = [sys.executable, "-B", SHARED / "tools/check_run.py", scenario_path, tmp_path]
     verdict = json.loads(subprocess.check_output(command))
     assert verdict["violation_count"] == 0
-    if name == "small-realistic":
-        return check_realistic_churn_target(verdict["worst_missing_flow_share"])
-    assert_reports_are_tight(summary)
+    if name != "small-realistic":
+        assert_reports_are_tight(summary)
     if name != "small-faults":
         assert verdict["worst_missing_flow_share"] <= MAX_MISSING_SHARE_UNDER_CHURN
 
@@ -68,12 +58,10 @@ def test_realistic_churn_and_surges_miss_few_flows(tmp_path):
     events = ["--realistic", "--link-changes=8", "--surges=2"]
     scenario_path = generate_scenario(tmp_path, *events, "--budget=3000", routers=16, flows=16000)
     summary = run_testbed(scenario_path, tmp_path / "run", "--offline-coverage")
-    shares = [epoch["missing_flow_count"] / epoch["true_flow_count"] for epoch in summary["epochs"]]
-    assert max(shares[1:]) <= MAX_MISSING_SHARE_UNDER_CHURN
+    assert summary["worst_missing_flow_share"] <= MAX_MISSING_SHARE_UNDER_CHURN
     for epoch in summary["epochs"]:
         assert epoch["table_space_coverage"] == 1
         assert epoch["ingress_only_flow_count"] < 0.95 * epoch["true_flow_count"]
-    check_realistic_churn_target(shares[0])
 
 
 def test_steady_scenario_misses_no_flow(cluster):

@@ -14,7 +14,6 @@
 #include "bench/controller/control/flow_network.h"
 #include "common/base/deadline.h"
 #include "common/base/error.h"
-#include "controller/planner/experiment.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -54,7 +53,7 @@ void print_offline_results(const testbed::Scenario& scenario) {
     double missing_share = 0;
     double min_coverage = 1;
     for (const auto& [links, sample_count] : sample_counts) {
-      Planner planner({.min_coverage_cap = EXPERIMENT(CAP, 1)});
+      Planner planner;
       PlanInput input{{scenario.topology.router_names, links}, list_edge_routers(demands)};
       input.loads = planner.compute_context_loads(input.topology, demands);
       for (const double budget : scenario.record_budgets) input.routers.push_back({budget});
@@ -88,7 +87,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                         .controller_count = 1,
                         .min_delivery_us = scenario.assignment_delay.min_us,
                         .max_delivery_us = scenario.assignment_delay.max_us,
-                        .uses_cpu_time = EXPERIMENT(CPU, 1) != 0,
+                        .uses_cpu_time = true,
                         .load_source = &network});
   fmt::print(
       "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage,"
@@ -128,9 +127,7 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   try {
-    auto scenario = flowstitch::testbed::load_scenario(arguments[1]);
-    if (EXPERIMENT(NOLINKS, 0)) scenario.link_changes.clear();
-    if (EXPERIMENT(NODELAY, 0)) scenario.assignment_delay = {1, 1};
+    const auto scenario = flowstitch::testbed::load_scenario(arguments[1]);
     const std::set<std::string> flags(arguments + 2, arguments + argument_count);
     if (flags.contains("offline")) {
       flowstitch::controller::print_offline_results(scenario);

@@ -127,17 +127,6 @@ pb::RouterLoad ModelTable::make_load(int64_t now_us) const {
   pb::RouterLoad load;
   load.set_time_us(now_us);
   load.set_record_count(std::ranges::count(records_, false, &Record::is_optional));
-  static const bool omits_evictable = getenv("REPORT") != nullptr;
-  if (omits_evictable) {
-    load.set_record_count(std::ranges::count_if(records_, [&](const Record& record) {
-      const uint32_t position = record.first_packet.position;
-      if (contains_hash(contexts_.at(record.hops).required_ranges, position)) return true;
-      if (record.is_optional) return false;
-      auto owner = epoch_versions_.rbegin();
-      while (!contains_position(owner->version->ranges, record.hops, position)) ++owner;
-      return last_times_us_.at(record.get_key()) < owner.base()->version->cutover_us;
-    }));
-  }
   load.set_record_budget(record_budget_);
   load.set_retained_share(compute_hash_share({{0, priority_limit_}}));
   load.set_new_flow_weight(1);

@@ -1,5 +1,6 @@
-// Times a cold plan and re-solves after surges and link failures. A re-solve includes routing the
-// demands. Usage: planning_bench [ROUTER_COUNT | TOPOLOGY_FILE DEMANDS_FILE]
+// Times a cold plan and re-solves after surges and link failures. As in a controller, a re-solve
+// starts from the loads of the contexts, and one planner serves all events.
+// Usage: planning_bench [ROUTER_COUNT | TOPOLOGY_FILE DEMANDS_FILE]
 #include <sys/resource.h>
 
 #include <cstdio>
@@ -41,15 +42,15 @@ void check_plan(const TestNetwork& network, const RangeAssignment& assignment,
 }
 
 // The new plan takes effect in the middle of an epoch.
-AssessedPlan replan_network(const TestNetwork& network, const Plan& current) {
+AssessedPlan replan_network(OnlinePlanner& planner, const TestNetwork& network,
+                            std::vector<ContextLoad> loads, const Plan& current) {
   const size_t router_count = network.topology.get_router_count();
   ControlInput input{{network.topology, list_edge_routers(network.demands)},
                      {},
                      current.assignment,
                      current.assignment};
-  OnlinePlanner planner({}, router_count, input.network.edge_routers, network.demands);
   planner.set_topology(network.topology);
-  input.network.loads = planner.list_model_loads();
+  input.network.loads = std::move(loads);
   input.network.routers.assign(router_count, {kBudget});
   for (const auto& [context, count] : input.network.loads) {
     input.forecast.contexts.push_back({{0.5 * count, count}, {0.3 * count, 0}});
@@ -67,11 +68,16 @@ double time_events(const char* name, const TestNetwork& base, const Plan& curren
                    const Event& apply_event) {
   std::vector<double> durations;
   double max_moved_share = 0;
+  OnlinePlanner planner({}, base.topology.get_router_count(), list_edge_routers(base.demands),
+                        base.demands);
+  planner.set_topology(base.topology);
   for (size_t event = 0; event < kEventCount; ++event) {
     TestNetwork network = base;
     apply_event(network);
+    std::vector<ContextLoad> loads =
+        Planner().compute_context_loads(network.topology, network.demands);
     const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-    const AssessedPlan plan = replan_network(network, current);
+    const AssessedPlan plan = replan_network(planner, network, std::move(loads), current);
     durations.push_back(get_elapsed_ms(start_us));
     max_moved_share = std::max(max_moved_share, plan.assessment.moved_share);
     if (event % kCheckInterval == 0)

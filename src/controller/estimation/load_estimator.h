@@ -19,7 +19,6 @@ struct TrafficEstimate {
   double new_flow_rate = 0;           // Per epoch.
   double continued_count = 0;         // The flows of an epoch that were in the preceding one too.
   double unseen_continued_count = 0;  // Those still to appear in the epoch of the last report.
-  double usual_flow_rate = 0;
 
   double get_flow_count() const { return std::max(new_flow_rate + continued_count, 0.0); }
 };

@@ -5,10 +5,8 @@
 
 #include "common/base/hash_ranges.h"
 #include "controller/estimation/context_join.h"
-#include "controller/planner/experiment.h"
 
 namespace flowstitch::controller {
-bool is_surge_experiment = false;
 namespace {
 
 constexpr int kArrivalSampleCount = 4;
@@ -51,14 +49,22 @@ FirstArrivals compute_first_arrivals(EpochInterval start, EpochInterval interval
   return arrivals;
 }
 
+struct EvictableCounts {
+  Context context;
+  EpochCounts counts;
+};
+
+EpochCounts clamp_counts(EpochCounts counts) {
+  return {std::max(counts.open, 0.0), std::max(counts.next, 0.0)};
+}
+
 class TableForecaster {
  public:
   explicit TableForecaster(const ForecastInput& input)
       : input_(input),
         now_(convert_time(input.now_us)),
-        release_(convert_time(input.now_us +
-                              static_cast<int64_t>(EXPERIMENT(HORIZON, 1) * input.delivery_us) +
-                              2 * input.timing.get_guard_us())) {}
+        release_(convert_time(input.now_us + input.delivery_us + 2 * input.timing.get_guard_us())) {
+  }
 
   Forecast build_forecast() {
     for (const TableState& table : input_.tables) {
@@ -68,36 +74,19 @@ class TableForecaster {
     for (const VersionMove& move : input_.moves) add_committed_move(move);
     const EpochInterval rest{release_, 2};
     const FirstArrivals kept = compute_first_arrivals({}, rest);
-    const FirstArrivals gained = compute_first_arrivals(
-        {EXPERIMENT(EARLY, 0) ? release_ : now_, release_}, {now_, rest.end});
+    const FirstArrivals gained = compute_first_arrivals({now_, release_}, {now_, rest.end});
     for (const TrafficEstimate& traffic : input_.traffic) {
-      const double excess = traffic.new_flow_rate - traffic.usual_flow_rate;
-      const EpochCounts decay{-excess * EXPERIMENT(DECAY1, 0) * kept.durations.open,
-                              -excess * EXPERIMENT(DECAY2, 0) * kept.durations.next};
-      const EpochCounts remaining = count_for_former_owner(kept, traffic) + decay;
-      const EpochCounts total = count_for_new_owner(gained, traffic) + decay;
-      forecast_.contexts.push_back(
-          {remaining,
-           {EXPERIMENT(MOVE, 1) * std::max(total.open - remaining.open, 0.0),
-            EXPERIMENT(MOVE, 1) * std::max(total.next - remaining.next, 0.0)}});
+      const EpochCounts remaining = count_for_former_owner(kept, traffic);
+      const EpochCounts total = count_for_new_owner(gained, traffic);
+      forecast_.contexts.push_back({remaining, clamp_counts(total + remaining * -1)});
     }
     double record_count = 1;
     for (EpochCounts& counts : forecast_.committed_counts) {
-      counts = {std::max(counts.open, 0.0), std::max(counts.next, 0.0)};
+      counts = clamp_counts(counts);
       record_count += counts.open;
     }
     forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
-    credit_evictable_records();
-    if (EXPERIMENT(SNAP, 0) &&
-        release_ >= 1 - 0.5 * get_report_interval_us(input_.timing) / input_.timing.epoch_us) {
-      forecast_.is_for_next_epoch = true;
-      forecast_.distinct_share = 1;
-      for (EpochCounts& counts : forecast_.committed_counts) counts = {counts.next, 0};
-      for (ContextForecast& context : forecast_.contexts) {
-        context = {{context.remaining_counts.next, context.remaining_counts.next},
-                   {context.move_counts.next, 0}};
-      }
-    }
+    if (input_.evictable_share > 0) credit_evictable_records();
     return std::move(forecast_);
   }
 
@@ -144,25 +133,20 @@ class TableForecaster {
     return flow_count;
   }
 
+  // An evictable record leaves the table with its range, so it counts as remaining, not committed.
   void credit_evictable_records() {
-    const double share = is_surge_experiment ? 0 : EXPERIMENT(CREDIT, 0);
-    for (const VersionMove& move : input_.moves) {
-      size_t index = 0;
-      for (const RangeChange& change : move.changes) {
-        while (index < input_.traffic.size() &&
-               input_.traffic[index].context.pack() < change.context.pack())
-          ++index;
-        if (index == input_.traffic.size() || input_.traffic[index].context != change.context)
-          continue;
-        forecast_.committed_counts[change.context.router] +=
-            forecast_.contexts[index].move_counts * (-share * change.gained_share);
-      }
-    }
-    for (EpochCounts& counts : forecast_.committed_counts)
-      counts = {std::max(counts.open, 0.0), std::max(counts.next, 0.0)};
+    std::vector<EvictableCounts> evictable;
     for (ContextForecast& context : forecast_.contexts) {
-      context = {context.remaining_counts + context.move_counts * share,
-                 context.move_counts * (1 - share)};
+      const EpochCounts counts = context.move_counts * input_.evictable_share;
+      evictable.push_back({input_.traffic[evictable.size()].context, counts});
+      context = {context.remaining_counts + counts, context.move_counts + counts * -1};
+    }
+    for (const VersionMove& move : input_.moves) {
+      join_by_context(std::span<const EvictableCounts>(evictable), std::span(move.changes),
+                      [&](const EvictableCounts& entry, const RangeChange& change) {
+                        EpochCounts& counts = forecast_.committed_counts[change.context.router];
+                        counts = clamp_counts(counts + entry.counts * -change.gained_share);
+                      });
     }
   }
 

@@ -8,7 +8,7 @@ namespace flowstitch::controller {
 namespace {
 
 // Bounds the size of assignments, and how many owners record one flow.
-const size_t kMaxUnreleasedVersionCount = read_experiment_value("MAXV", 8);
+constexpr size_t kMaxUnreleasedVersionCount = 8;
 constexpr uint32_t kFirstHashKeyId = 1;
 constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
 
@@ -100,8 +100,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   // Every router holds the oldest version, so a plan that starts from it and freezes the
   // unreachable routers restores their ranges and can be released without them.
   Proposal proposal{{.now_us = now_us,
-                     .delivery_us = EXPERIMENT(SNAP, 0) ? *choose_cutover_us(now_us) - now_us
-                                                        : rollout_.get_delivery_us(),
+                     .delivery_us = rollout_.get_delivery_us(),
                      .versions = versions,
                      .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
   proposal.predecessor = publisher_.get_newest_version();
@@ -187,13 +186,7 @@ std::optional<int64_t> Leader::choose_cutover_us(int64_t now_us) const {
   const int64_t delivery_us = rollout_.get_delivery_us();
   const int64_t cutover_us =
       std::max(now_us + delivery_us, config_.get_credible_cutover_us(now_us, newest.cutover_us()));
-  if (!config_.cuts_over_at_epoch_boundaries) {
-    const int64_t last_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us)) -
-                            2 * config_.timing.get_guard_us() -
-                            get_report_interval_us(config_.timing) / 4;
-    const bool is_late = cutover_us > last_us - EXPERIMENT(SNAP, 0) * config_.timing.epoch_us;
-    return is_late ? std::max(cutover_us, last_us) : cutover_us;
-  }
+  if (!config_.cuts_over_at_epoch_boundaries) return cutover_us;
   const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
   if (boundary_us - now_us > delivery_us + get_report_interval_us(config_.timing)) return {};
   return boundary_us;

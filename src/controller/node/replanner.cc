@@ -9,15 +9,16 @@
 #include "controller/estimation/context_join.h"
 
 namespace flowstitch::controller {
-extern bool is_surge_experiment;
 namespace {
 
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
 constexpr int64_t kRoutineSolvesPerEpoch = 12;
 // A gain below this share of the present loss is within the noise of the estimates.
-const double kMinRelativeGain = read_experiment_value("RELGAIN", 0.005);
+constexpr double kMinRelativeGain = 0.005;
 // Route changes are averaged over this many epochs to predict their future rate.
 constexpr double kRerouteMemoryEpochCount = 4;
+// A former owner keeps large flows, and those that have had no packet since the move.
+constexpr double kEvictableShare = 0.7;
 
 // The share of all hops that differ between two routings of the same flows.
 double compute_rerouted_share(std::span<const ContextLoad> before,
@@ -113,10 +114,10 @@ PlanInput Replanner::make_network(const PlanRequest& request,
 
 Forecast Replanner::make_forecast(const PlanRequest& request,
                                   std::span<const TrafficEstimate> traffic) const {
-  is_surge_experiment = EXPERIMENT(REGIME, 0) &&
-                        !has_elapsed(request.now_us, last_lossless_us_, config_.timing.epoch_us);
+  // Eviction loses some flows, so a network that had room lately plans without it.
+  const double evictable_share = was_lossless_recently(request.now_us) ? 0 : kEvictableShare;
   Forecast forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
-                                       traffic, held_ranges_.get_moves()});
+                                       traffic, held_ranges_.get_moves(), evictable_share});
   // A rerouted flow is off its planned path until the next version arrives.
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
@@ -126,32 +127,15 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
 }
 
 PlanResult Replanner::update_plan(const PlanRequest& request) {
-  std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
-  {
-    const double memory_us =
-        std::min<double>(EXPERIMENT(MEMORY, 2) * config_.timing.epoch_us,
-                         (request.now_us - traffic_start_us_.value_or(request.now_us)) * 0.7);
-    const double weight = std::min(1.0, (request.now_us - last_update_us_) / (memory_us + 1));
-    auto last = last_traffic_.begin();
-    for (TrafficEstimate& entry : traffic) {
-      const double usual = last != last_traffic_.end() && last->context == entry.context
-                               ? last++->usual_flow_rate
-                               : 0;
-      entry.usual_flow_rate =
-          std::min(std::lerp(usual, entry.new_flow_rate, weight),
-                   entry.new_flow_rate + 3 * std::sqrt(entry.new_flow_rate + 1));
-    }
-    last_traffic_ = traffic;
-  }
+  const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
   if (!request.current) return plan_first_version(make_network(request, traffic));
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
-  const ControlInput input{
-      make_network(request, traffic), make_forecast(request, traffic),
-      held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
-      !has_elapsed(request.now_us, last_lossless_us_, config_.timing.epoch_us)};
+  const ControlInput input{make_network(request, traffic), make_forecast(request, traffic),
+                           held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
+                           was_lossless_recently(request.now_us)};
   PlanResult result = choose_plan(request, input);
   if (request.needs_version && !result.tables && !overlap_start_us_)
     set_tables(request.current->tables, result);
@@ -195,13 +179,18 @@ void Replanner::update_history(const PlanRequest& request, const PlanEvaluation&
   }
 }
 
-// Each unreleased version leaves less room for an urgent one, so the price doubles with each.
+bool Replanner::was_lossless_recently(int64_t now_us) const {
+  return !has_elapsed(now_us, last_lossless_us_, config_.timing.epoch_us);
+}
+
+// Each unreleased move leaves less room for an urgent one, so the cost doubles with each.
 double Replanner::compute_version_cost(const PlanRequest& request) const {
   const double cost = kVersionCost + kMinRelativeGain * (1 - assessed_coverage_);
-  int count = -1;
-  for (const VersionPointer& version : request.versions)
-    count += count < 0 || !EXPERIMENT(SLOTS, 1) || version->get_info().moved_share() > 0;
-  return cost * std::pow(EXPERIMENT(GROWTH, 2), count);
+  const auto is_move = [](const VersionPointer& version) {
+    return version->get_info().moved_share() > 0;
+  };
+  const auto move_count = std::ranges::count_if(std::span(request.versions).subspan(1), is_move);
+  return std::ldexp(cost, static_cast<int>(move_count));
 }
 
 bool Replanner::is_solve_due(const PlanRequest& request, double current_cost) const {
@@ -227,9 +216,6 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
                                                               config_.timing.epoch_us / 2));
   const bool must_change = !request.may_keep_ranges || has_unplanned_links_ || is_repair_due;
   least_cost_ = std::min(least_cost_, current.cost);
-  if (std::exchange(was_for_next_epoch_, input.forecast.is_for_next_epoch) !=
-      input.forecast.is_for_next_epoch)
-    is_converged_ = false;
   if (!must_change && !is_solve_due(request, current.cost))
     return {.evaluation = std::move(current.evaluation)};
 

@@ -70,6 +70,7 @@ class Replanner {
                          std::span<const TrafficEstimate> traffic) const;
   PlanResult plan_first_version(const PlanInput& network);
   void update_history(const PlanRequest& request, const PlanEvaluation& evaluation);
+  bool was_lossless_recently(int64_t now_us) const;
   double compute_version_cost(const PlanRequest& request) const;
   bool is_solve_due(const PlanRequest& request, double current_cost) const;
   PlanResult choose_plan(const PlanRequest& request, const ControlInput& input);
@@ -103,8 +104,6 @@ class Replanner {
   double least_cost_ = 0;  // Of the current plan, since the last solve.
   bool is_converged_ = true;
 
-  std::vector<TrafficEstimate> last_traffic_;
-  bool was_for_next_epoch_ = false;
   int64_t last_advice_us_ = 0;
   std::vector<double> needed_budgets_;
 };

@@ -31,7 +31,6 @@ struct Forecast {
   std::vector<ContextForecast> contexts;  // One for each entry of PlanInput::loads.
   // By router, the flows that its table is offered until the release, whatever the version says.
   std::vector<EpochCounts> committed_counts;
-  bool is_for_next_epoch = false;
   double distinct_share = 1;       // Of all committed records, the share that is no duplicate.
   double relative_error = 0;       // The standard deviation of a table's load after the release.
   double rerouted_flow_share = 0;  // At any instant, the flows on routes that no version has yet.

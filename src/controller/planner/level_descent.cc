@@ -12,7 +12,7 @@ namespace {
 constexpr Level kFirstStep = kMaxLevel / 4;
 constexpr Level kStepDivisor = 4;
 constexpr int kMaxCycleCount = 60;
-const double kMinRelativeCycleGain = read_experiment_value("CYCLE", 0.002);
+constexpr double kMinRelativeCycleGain = 0.002;
 constexpr double kRelativeRoundingError = 1e-11;
 
 // Splits `vertices` into the sets that `arcs` connect.

@@ -1,7 +1,6 @@
 // Constants that the planner shares with the code that prepares or compares its plans.
 #pragma once
 
-#include "controller/planner/experiment.h"
 #include "controller/planner/forecast.h"
 
 namespace flowstitch::controller {
@@ -17,15 +16,16 @@ inline constexpr double kAssumedUtilization = 0.2;
 // journal/control-objective.md for how results depend on each.
 
 // A later version can still help the next epoch, and a surge may be over by then.
-inline const double kNextEpochWeight = read_experiment_value("NEXT", 0.15);
-inline const double kWorstPathWeight = read_experiment_value("WORST", 0.03);
-// For any plan that can leave a gap on an unplanned route, which lowers the bounds in reports.
-inline const double kUncoveredWalkCost = read_experiment_value("WALK", 1e-3);
-inline const double kExtraRecordCost = read_experiment_value("EXTRA", 0.005);
-// The standard deviation of a table's future load, relative to that load.
-inline const double kForecastError = read_experiment_value("FERR", 0.1);
+inline constexpr double kNextEpochWeight = 0.15;
+inline constexpr double kWorstPathWeight = 0.03;
+// For any plan that leaves a gap on some route, planned or not, which lowers the bounds in reports.
+inline constexpr double kUncoveredWalkCost = 1e-3;
+inline constexpr double kExtraRecordCost = 0.005;
+// The standard deviation of a table's future load, relative to that load. Surges and reroutes cause
+// most of it.
+inline constexpr double kForecastError = 0.2;
 // The least gain that is worth a version, or a further search.
-inline const double kVersionCost = read_experiment_value("VCOST", 1e-4);
+inline constexpr double kVersionCost = 1e-4;
 
 inline double weigh_epochs(EpochCounts counts) {
   return counts.open + kNextEpochWeight * counts.next;

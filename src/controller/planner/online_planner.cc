@@ -16,7 +16,7 @@ namespace {
 // Under a pattern plan, a level plan must be solved from scratch, and rarely wins.
 constexpr uint32_t kSolvesPerLevelTrial = 4;
 // A plan with less than this share of another one's cost is better even if a surge ends early.
-const double kDecisiveCostRatio = read_experiment_value("DECISIVE", 0.5);
+constexpr double kDecisiveCostRatio = 0.5;
 
 // The unknown load of a transit router is a sum over its n edge neighbors, so its relative error is
 // sqrt(n) times smaller than theirs, and it needs that much less headroom.
@@ -91,6 +91,7 @@ OnlinePlanner::OnlinePlanner(const PlannerOptions& options, size_t router_count,
       matrix_(router_count, prior_demands) {}
 
 void OnlinePlanner::set_topology(const Topology& topology) {
+  if (!model_counts_.empty() && topology.links == get_graph().get_links()) return;
   routes_.get_graph(topology, {edge_routers_, edge_routers_});
   update_model();
 }
@@ -176,7 +177,7 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
     PlanSelection extended = selection;
     improvement.is_converged = add_pattern_plans(improvement.current, start_stage, extended);
     // A pattern plan spends every free slot on moves, which a short surge does not repay.
-    const double max_ratio = levels && input.is_overload_recent ? EXPERIMENT(RECENT, 0.5) : 1;
+    const double max_ratio = levels && input.is_overload_recent ? kDecisiveCostRatio : 1;
     if (extended.get_cost() < max_ratio * selection.get_cost()) selection = std::move(extended);
   }
   if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);

@@ -19,7 +19,7 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr double kSliceWidth = 1.0 / kSliceCount;
-const size_t kWorkPerVisit = read_experiment_value("WORK", 1e6);
+constexpr size_t kWorkPerVisit = 1'000'000;
 constexpr double kMinSweepGain = 1e-3;  // As a share of all flows.
 constexpr int kMaxSweepCount = 16;
 constexpr int kVisitsPerPathSearch = 32;

@@ -4,13 +4,11 @@
 #include <cmath>
 #include <numeric>
 
-#include "controller/planner/experiment.h"
 #include "controller/planner/route_cache.h"
 
 namespace flowstitch::controller {
 namespace {
 
-constexpr int kFitIterationCount = 3;
 // Scaling cannot raise a zero, so each fit mixes in the prior, in which every pair has some flows.
 constexpr float kPriorWeight = 0.05F;
 constexpr float kMinPriorCount = 0.01F;
@@ -101,10 +99,8 @@ void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double>
     flow_counts_[pair] += kPriorWeight * (scaled_prior[pair] - flow_counts_[pair]);
   }
   scale_to_totals(totals, flow_counts_);
-  for (int iteration = 0; iteration < EXPERIMENT(FIT, kFitIterationCount); ++iteration) {
-    scale_to_loads(graph, measured_counts);
-    scale_to_totals(totals, flow_counts_);
-  }
+  scale_to_loads(graph, measured_counts);
+  scale_to_totals(totals, flow_counts_);
 }
 
 std::vector<double> TrafficMatrix::route_flows(const ContextGraph& graph) const {

@@ -1,7 +1,6 @@
 #include "router/sampling/withdrawal.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "common/base/hash_ranges.h"
@@ -109,14 +108,11 @@ std::optional<Withdrawal> WithdrawalPolicy::choose_withdrawal(
   if (versions.size() < 2) return std::nullopt;
 
   const WithdrawalSearch search(now_us, versions, record_count, list_records);
-  static const int order = getenv("ORDER") ? atoi(getenv("ORDER")) : 1;
-  std::optional<Withdrawal> withdrawal;
-  // By the cutover, nearly all routers have a version.
-  if (order > 0)
-    withdrawal = search.find_in_lost_ranges([](const ReceivedVersion& entry) {
-      return std::max(entry.receipt_us, entry.version->cutover_us);
-    });
-  if (!withdrawal && order == 2) withdrawal = search.find_in_gained_ranges();
+  // By the cutover, nearly all routers have a version. At this router's receipt, about half have.
+  std::optional<Withdrawal> withdrawal =
+      search.find_in_lost_ranges([](const ReceivedVersion& entry) {
+        return std::max(entry.receipt_us, entry.version->cutover_us);
+      });
   if (!withdrawal)
     withdrawal = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
   if (!withdrawal) withdrawal = search.find_in_gained_ranges();

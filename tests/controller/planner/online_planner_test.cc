@@ -125,6 +125,15 @@ TEST(OnlinePlanner, OverloadKeepsEveryHashAssignedAndLowersThePlannedCoverage) {
   EXPECT_NEAR(second.assessment.evaluation.total_coverage, 2.0 / 3, 1e-3);
 }
 
+TEST(OnlinePlanner, ClosingAGapOfOneHashIsWorthAVersion) {
+  const ReplanCase replan(make_line({{0, 2, 15'000}}), 100'000);
+  RangeAssignment current = replan.solve_offline();
+  for (ContextRanges& entry : current) --entry.ranges.back().end;
+  const PlanImprovement improvement = replan.improve_plan(current);
+  EXPECT_EQ(improvement.plan.assessment.evaluation.min_coverage, 1);
+  EXPECT_GT(improvement.current.cost, improvement.plan.assessment.cost + kVersionCost);
+}
+
 TEST(OnlinePlanner, MakesRoomForDiscardedFlows) {
   ReplanCase replan(make_line({{0, 2, 150'000}}), 100'000);
   const RangeAssignment first = replan.solve_offline();
