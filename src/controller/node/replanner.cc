@@ -15,6 +15,8 @@ constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
 constexpr int64_t kRoutineSolvesPerEpoch = 12;
 // A gain below this share of the present loss is within the noise of the estimates.
 constexpr double kMinRelativeGain = 0.005;
+// The same for a plan whose whole cost is the risk of an overflow, which noise changes far more.
+constexpr double kMinHeadroomGain = 0.1;
 // Route changes are averaged over this many epochs to predict their future rate.
 constexpr double kRerouteMemoryEpochCount = 4;
 // A former owner keeps large flows, and those that have had no packet since the move.
@@ -114,8 +116,9 @@ PlanInput Replanner::make_network(const PlanRequest& request,
 
 Forecast Replanner::make_forecast(const PlanRequest& request,
                                   std::span<const TrafficEstimate> traffic) const {
-  // Eviction loses some flows, so a network that had room lately plans without it.
-  const double evictable_share = was_lossless_recently(request.now_us) ? 0 : kEvictableShare;
+  // Eviction loses some flows, so only a plan for a lasting overload counts on it.
+  const bool is_overloaded = planner_.has_lossy_result() && !was_lossless_recently(request.now_us);
+  const double evictable_share = is_overloaded ? kEvictableShare : 0;
   Forecast forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
                                        traffic, held_ranges_.get_moves(), evictable_share});
   // A rerouted flow is off its planned path until the next version arrives.
@@ -222,7 +225,10 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
   PlanImprovement improvement = planner_.improve_plan(input, [this] { return start_stage(); });
   current = std::move(improvement.current);
   const double cost = improvement.plan.assessment.cost;
-  const bool is_accepted = must_change || cost + compute_version_cost(request) < current.cost;
+  const bool is_lossless = !current.has_overflow && current.evaluation.min_coverage >= 1;
+  const double min_gain =
+      std::max(compute_version_cost(request), is_lossless ? kMinHeadroomGain * current.cost : 0);
+  const bool is_accepted = must_change || cost + min_gain < current.cost;
   last_solve_us_ = request.now_us;
   least_cost_ = is_accepted ? cost : current.cost;
   is_converged_ = improvement.is_converged;

@@ -17,6 +17,8 @@ namespace {
 constexpr uint32_t kSolvesPerLevelTrial = 4;
 // A plan with less than this share of another one's cost is better even if a surge ends early.
 constexpr double kDecisiveCostRatio = 0.5;
+// The traffic matrix values gaps, so a plan without any needs only one iteration per fit.
+constexpr int kLossyFitIterationCount = 3;
 
 // The unknown load of a transit router is a sum over its n edge neighbors, so its relative error is
 // sqrt(n) times smaller than theirs, and it needs that much less headroom.
@@ -97,7 +99,8 @@ void OnlinePlanner::set_topology(const Topology& topology) {
 }
 
 void OnlinePlanner::fit_traffic(std::span<const ContextLoad> loads) {
-  matrix_.fit_loads(get_graph(), index_routed_loads(get_graph(), loads));
+  matrix_.fit_loads(get_graph(), index_routed_loads(get_graph(), loads),
+                    has_lossless_result_ ? 1 : kLossyFitIterationCount);
   update_model();
 }
 
@@ -183,6 +186,7 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);
   CHECK_INVARIANT(selection.has_plan(), "a level plan for {} routers has overlapping ranges",
                   input.network.routers.size());
+  has_lossless_result_ = selection.get_assessment().evaluation.min_coverage >= kFullCoverage;
   improvement.plan = {list_ranges(get_graph(), selection.get_ranges()), selection.get_assessment()};
   return improvement;
 }

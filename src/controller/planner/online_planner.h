@@ -50,6 +50,8 @@ class OnlinePlanner {
   // The result obeys the router modes, and overlaps only if the options allow it. It may therefore
   // cost more than the current plan.
   PlanImprovement improve_plan(const ControlInput& input, const StageTimer& start_stage);
+  // True if the last result of improve_plan loses flows even in a steady epoch.
+  bool has_lossy_result() const { return solve_count_ > 0 && !has_lossless_result_; }
 
  private:
   class PlanSelection;
@@ -67,6 +69,7 @@ class OnlinePlanner {
   std::vector<double> model_counts_;
   PathSample paths_;
   RangeAssignment last_search_result_;  // The next search continues from it if it is still better.
+  bool has_lossless_result_ = false;    // Of the last solve.
   uint32_t solve_count_ = 0;
 };
 

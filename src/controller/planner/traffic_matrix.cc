@@ -81,7 +81,8 @@ void TrafficMatrix::scale_to_loads(const ContextGraph& graph,
   }
 }
 
-void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double> measured_counts) {
+void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double> measured_counts,
+                              int iteration_count) {
   RouterTotals totals{std::vector<double>(router_count_), std::vector<double>(router_count_)};
   for (ContextId id = 0; id < measured_counts.size(); ++id) {
     const auto [previous, router, next] = graph.get_context(id);
@@ -99,8 +100,10 @@ void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double>
     flow_counts_[pair] += kPriorWeight * (scaled_prior[pair] - flow_counts_[pair]);
   }
   scale_to_totals(totals, flow_counts_);
-  scale_to_loads(graph, measured_counts);
-  scale_to_totals(totals, flow_counts_);
+  for (int iteration = 0; iteration < iteration_count; ++iteration) {
+    scale_to_loads(graph, measured_counts);
+    scale_to_totals(totals, flow_counts_);
+  }
 }
 
 std::vector<double> TrafficMatrix::route_flows(const ContextGraph& graph) const {

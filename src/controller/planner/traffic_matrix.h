@@ -15,7 +15,8 @@ class TrafficMatrix {
   TrafficMatrix(size_t router_count, std::span<const Demand> prior);
 
   // Continues the fit from the present matrix. `measured_counts` is indexed by routed ContextId.
-  void fit_loads(const ContextGraph& graph, std::span<const double> measured_counts);
+  void fit_loads(const ContextGraph& graph, std::span<const double> measured_counts,
+                 int iteration_count);
   // The flows on each routed context.
   std::vector<double> route_flows(const ContextGraph& graph) const;
 
