@@ -17,6 +17,9 @@ namespace {
 constexpr uint32_t kSolvesPerLevelTrial = 4;
 // A plan with less than this share of another one's cost is better even if a surge ends early.
 constexpr double kDecisiveCostRatio = 0.5;
+// In a new overload, a level plan with less than this share of the present cost is published at
+// once.
+constexpr double kUrgentCostRatio = 0.95;
 // The traffic matrix values gaps, so a plan without any needs only one iteration per fit.
 constexpr int kLossyFitIterationCount = 3;
 
@@ -171,11 +174,13 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
       problem.total_flow_count < 1) {
     selection.add_level_plans(levels, start_stage);
   }
-  // In a surge every delay loses flows, so a level plan that removes most of the cost is not held
-  // back for a search. The next solve can still refine it.
+  // In a surge every delay loses flows, so a level plan that helps is not held back for a search.
+  // The next solve can still refine it.
+  const double sufficient_ratio = input.is_overload_recent ? kUrgentCostRatio : kDecisiveCostRatio;
   const bool are_levels_sufficient =
       levels && (selection.has_lossless_plan() ||
-                 selection.get_cost() < kDecisiveCostRatio * improvement.current.cost);
+                 selection.get_cost() < sufficient_ratio * improvement.current.cost);
+  improvement.is_converged = selection.has_lossless_plan();
   if (!are_levels_sufficient) {
     PlanSelection extended = selection;
     improvement.is_converged = add_pattern_plans(improvement.current, start_stage, extended);
