@@ -112,6 +112,7 @@ std::vector<uint32_t> ModelTable::close_epoch() {
   for (const Record& record : std::exchange(records_, {})) {
     flow_indexes.push_back(record.first_packet.flow_index);
   }
+  withdrawal_policy_.close_epoch(flow_indexes.size());
   last_times_us_.clear();
   priority_limit_ = kHashSpaceSize;
   has_overflowed_ = false;

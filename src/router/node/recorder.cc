@@ -253,6 +253,7 @@ void Recorder::close_epoch(int64_t now_us) {
   for (auto& [version, release_us] : release_times_us_) release_us = processed_us_;
   end_released_periods();
   stop_released_versions();
+  withdrawal_policy_.close_epoch(sampler_.get_record_count());
   EpochState closed = finish_epoch();
   ++epoch_;
   const bool has_stepped = closed.checkpoint.manifest().clock_error_us() > timing_.epoch_us;

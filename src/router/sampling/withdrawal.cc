@@ -13,6 +13,10 @@ constexpr int64_t kWithdrawalAttemptsPerEpoch = 240;
 constexpr size_t kWithdrawalDivisor = 64;
 // A withdrawal that frees less than this part of the requested slots is not worth its ranges.
 constexpr size_t kMinWithdrawalDivisor = 4;
+// No router can claim a lost range that is withdrawn for the time before the move, so reports
+// understate by far more than the eviction saves. A table accepts that only after it has filled in
+// this many epochs in a row, or if it has never had room. See journal/duplicates-first.md.
+constexpr size_t kLastingOverloadEpochCount = 2;
 
 // Former owners withdraw from the top of the hash space and new owners from the bottom, so two full
 // tables give up the same hash as late as possible.
@@ -96,25 +100,34 @@ class WithdrawalSearch {
 
 WithdrawalPolicy::WithdrawalPolicy(const Timing& timing, uint32_t record_budget)
     : attempt_interval_us_(timing.epoch_us / kWithdrawalAttemptsPerEpoch),
-      usual_record_count_(record_budget / kWithdrawalDivisor + 1) {}
+      usual_record_count_(record_budget / kWithdrawalDivisor + 1),
+      full_epoch_count_(kLastingOverloadEpochCount) {}
+
+void WithdrawalPolicy::close_epoch(size_t record_count) {
+  if (record_count == 0) return;
+  full_epoch_count_ = std::exchange(was_full_, false) ? full_epoch_count_ + 1 : 0;
+}
 
 std::optional<Withdrawal> WithdrawalPolicy::choose_withdrawal(
     int64_t now_us, std::span<const ReceivedVersion> versions, const RecordLister& list_records) {
   // Doubling bounds the number of scans in a flood.
   const size_t record_count =
       std::max(usual_record_count_, is_repeat(now_us) ? 2 * last_record_count_ : 0);
+  was_full_ = true;
   last_attempt_us_ = now_us;
   last_record_count_ = 0;
   if (versions.size() < 2) return std::nullopt;
 
   const WithdrawalSearch search(now_us, versions, record_count, list_records);
-  // By the cutover, nearly all routers have a version. At this router's receipt, about half have.
-  std::optional<Withdrawal> withdrawal =
-      search.find_in_lost_ranges([](const ReceivedVersion& entry) {
-        return std::max(entry.receipt_us, entry.version->cutover_us);
-      });
-  if (!withdrawal)
-    withdrawal = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
+  std::optional<Withdrawal> withdrawal;
+  if (full_epoch_count_ >= kLastingOverloadEpochCount) {
+    // By the cutover, nearly all routers have a version. At this router's receipt, about half have.
+    withdrawal = search.find_in_lost_ranges([](const ReceivedVersion& entry) {
+      return std::max(entry.receipt_us, entry.version->cutover_us);
+    });
+    if (!withdrawal)
+      withdrawal = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
+  }
   if (!withdrawal) withdrawal = search.find_in_gained_ranges();
   if (withdrawal) last_record_count_ = withdrawal->slots.size();
   return withdrawal;

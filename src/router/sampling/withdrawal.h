@@ -37,17 +37,20 @@ class WithdrawalPolicy {
 
   // False shortly after an attempt that has failed, because each attempt scans the table.
   bool is_attempt_due(int64_t now_us) const { return last_record_count_ > 0 || !is_repeat(now_us); }
-  // Returns nothing if too few records are likely duplicates. `versions` are all those of the open
-  // epoch, ascending.
+  // For a full table. Returns nothing if too few records are likely duplicates. `versions` are all
+  // those of the open epoch, ascending.
   std::optional<Withdrawal> choose_withdrawal(int64_t now_us,
                                               std::span<const ReceivedVersion> versions,
                                               const RecordLister& list_records);
+  void close_epoch(size_t record_count);
 
  private:
   bool is_repeat(int64_t now_us) const { return now_us < last_attempt_us_ + attempt_interval_us_; }
 
   int64_t attempt_interval_us_;
   size_t usual_record_count_;
+  size_t full_epoch_count_;  // In a row, before the open one.
+  bool was_full_ = false;    // In the open epoch.
   int64_t last_attempt_us_ = 0;
   size_t last_record_count_ = 0;
 };

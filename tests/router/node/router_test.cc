@@ -299,6 +299,16 @@ TEST_F(RouterTest, AFullFormerOwnerEvictsTheMovedFlowsThatWentOnAfterTheVersionA
   EXPECT_NEAR(get_manifest(0).refused_flow_count(), 115 - get_records(0).size(), 1);
 }
 
+TEST_F(RouterTest, AFormerOwnerThatHadRoomLatelyShedsAndKeepsItsClaim) {
+  add_packets({500, 4500, 5500}, 90);
+  add_packets({6000}, 115);
+  send_versions(0, {{1, get_all_hashes()}});
+  send_versions(5000, {{1, get_all_hashes()}, {2, kLowerHalf, 5200}});
+  run_tick(8000);
+  EXPECT_TRUE(get_withdrawn_ranges(1).empty());
+  EXPECT_LT(get_manifest(1).retained_share(), 1);
+}
+
 TEST_F(RouterTest, AFullNewOwnerWithdrawsGainedRangesUntilTheEpochEndsAndKeepsLargeFlows) {
   add_packets({1500}, 90);
   for (uint32_t flow = 0; flow < 8; ++flow) source_.traffic.add_packet(2 * kSecondUs, flow, 9000);
