@@ -1,0 +1,51 @@
+# What grew in the soak
+
+## Problem
+
+No run of `tools/run_soak.py` had passed ([audit](audit.md#soak)). The runs below had six cores of a shared
+32-core VM, and their directories on tmpfs unless stated otherwise.
+
+## A collector's memory
+
+It was not a leak. Collectors [keep freed memory](page-faults.md), glibc gives each concurrent thread its own arena, and
+`malloc_trim` does not shrink the end of such an arena. So each arena kept the buffers of the largest query that had used it.
+
+| Variant | Anonymous memory after 10 minutes | Later |
+|---|--:|---|
+| As before, on disk | 186 MB | 268 MB after 48 minutes in the audit |
+| 1 arena, on disk | 63 MB | Not kept, because all threads would share its lock |
+| 4 arenas | 93 MB | |
+| 8 arenas (`75f5d8d`) | 125 MB | 155 MB after 45 minutes |
+| 8 arenas, and nothing is kept while epochs have less than 4 MiB (`c3fa328`) | 17 MB | See the results |
+
+With large epochs, a collector still keeps up to 768 MiB of freed memory and the ends of eight arenas. No soak has
+covered that case.
+
+Eight arenas cost nothing that we could measure on the busy VM. In three alternating runs, ingest and merge
+reached 5.24, 4.86 and 4.89 million records per CPU second without the limit, and 3.85, 5.10 and 4.67 with it. In one run
+each, no aggregation of 12 million flows was more than 4% slower. We did not time queries of small epochs, which now fault their buffers in again.
+
+heaptrack showed one lasting allocation per epoch, of about 0.5 kB, for the day's billing totals.
+
+## etcd
+
+| What grew | Cause | Fix |
+|---|---|---|
+| Memory | A member keeps 5,000 log entries after each snapshot, and the soak writes 4,000 per hour. Each holds a version. | The member configuration keeps 100. |
+| Database | Only a leader compacts, five minutes after its start. In one run, revision 234 of 1,418 was the last compacted one. | The leading controller compacts (`2ade3bc`). |
+
+## Replacing a wiped etcd member
+
+Our first guess was a second wipe during the five seconds for which etcd refuses a new member. The generator now leaves
+20 s after a wipe, but the failure stayed. The wiped member had been the leader. Its peer forwarded the removal to it and never
+answered, and the request's timeout equalled that of the whole replacement. With a timeout of 3 s (`950c5cc`), the
+original scenario passes that point.
+
+## Report delay
+
+The testbed polled every past epoch every 5 s, and collectors computed a report for each deleted one. Deleted epochs now get
+status 404, which ends their polling. The interval for final reports grows with their age.
+
+## Controllers
+
+A non-finite estimate ended a controller with status 2, which systemd does not restart. An error in any background task now gives status 1.
