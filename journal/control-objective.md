@@ -77,7 +77,7 @@ Four networks of 120 routers (dense-usual, mesh-usual, rings-ample, rings-usual)
 
 Shedding such likely duplicates first also cut a tight hierarchy of 16 routers from 0.48% to 0.19%. The model knows exactly which
 flows a router has seen. A router would need a Bloom filter, and would have to withdraw its coverage claim for the moved ranges,
-because the former owner may have shed the flow. It is the most promising next step.
+because the former owner may have shed the flow. [duplicates-first.md](duplicates-first.md) describes what was built instead.
 
 Two more ideas gained nothing on the eight networks and were removed: a surcharge on versions just after a link event (8.18% with
 it, 8.11% without), and a forecast error that grows with the rate of reroutes (8.15% without).
@@ -95,7 +95,7 @@ On the eight networks of 120 routers, where the base missed 8.18%:
 | Weight of the worst path | 0.03 | 0.15: 8.59%, and the planned minimum rises from 0.59 to 0.66 |
 
 The last one is a real trade-off. The least gain of a version, 0.01%, is the product's target for missing flows. The penalty for
-uncovered walks, the ratio of one half for leaving a level plan and the limits on search effort were not swept. Eight and thirty times
+uncovered walks, the ratio of one half for leaving a level plan and the limits on search effort are swept in [duplicates-first.md](duplicates-first.md). Eight and thirty times
 the work per slice changed results by about a point, in both directions.
 
 ## Mistakes
