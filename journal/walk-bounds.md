@@ -92,3 +92,4 @@ Afterwards, 25 copies of `bench/router/link_events/run --epochs 2` ran at once o
 All 25 first epochs had `min_coverage` 1, with no flow missing or overcounted. The worst customer lost 1.05% of its bytes in one
 epoch, and at most 1% in the others. No copy printed its second epoch, because that report was not both final and measured within 60 s.
 The cause is unknown, and the benchmark now also prints a report whose bytes are unknown.
+One later copy on two cores printed all six of its epochs, each with `min_coverage` 1 and a worst customer loss of at most 0.31%.
