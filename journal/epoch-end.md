@@ -17,10 +17,13 @@ The figures are from `bench/router/live_rate/run` with 28 forwarding cores of 32
 | Huge pages through `MADV_COLLAPSE` on the capture thread | IPv6 lost 0.03% again. Ticks after an epoch's end slept for 5 to 17 ms, which we attribute to that call's wait for all CPUs. It now runs on another thread. |
 | A shortcut in the reader for general records of plain packets (`4203bef`, removed) | SCTP took 137 ns and lost 18%. With compact records for it instead, it took 111 ns in one run. |
 | One loop without calls for compact records, with a cache of contexts; a bitmap of reserved flows | A quarter owned: 53 to 58 ns instead of 67 and 76. The flood: 79 to 87 instead of 103 and 121. These runs were on different machines, and the greater former figures include a profiler. |
-| Rings of 896 KiB | Chosen because 768 KiB still lost 0.08% with pauses and 0.005% of the flood in one of two runs on a quiet host |
+| Rings of 896 KiB | 768 KiB still lost 0.08% with pauses and 0.005% of the flood in one of two runs, at 7.9 to 8.0 million packets/s. With 896 KiB, seven workloads lost nothing in three runs each (ring at most 0.81), those two at 7.1 to 7.6 million. The price is 4 MiB on 32 CPUs. |
 
 A third run with 768 KiB had an overloaded host, which withheld 239 CPU seconds in 115 s. It lost up to 21%, and no ring of
 this size could have prevented that.
+
+`bench/router/backlog/run` now shows greatest backlogs of 17, 28 to 35, and 39 to 55 ms for its three workloads, in three runs.
+[router-recovery.md](router-recovery.md#backlog) has the earlier figures.
 
 ## Memory against loss
 
@@ -37,5 +40,5 @@ limit, and a fast one keeps its packets. In the flood that adds about 5 MiB for 
 
 ## What remains
 
-One thread reads all rings. In the first 100 ms of a flood it needs about 220 ns per packet to fill and then shed the table,
-which takes nearly the whole ring. Several readers would need a table that is divided by hash.
+One thread reads all rings. In the first 100 ms of a flood it falls behind while it fills and then sheds the table,
+which takes up to 0.71 of a ring. Several readers would need a table that is divided by hash.

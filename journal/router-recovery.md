@@ -70,7 +70,7 @@ next evictions are prefetched.
 
 I expected a batch to take 3 to 5 ms, from the encoder's earlier figures. With random IPv6 addresses and split records it takes
 10 to 22 ms. In these workloads the new table fills within 100 ms, so the memory limit forces five batches almost without a
-break. The target is missed. Encoding on a second thread would overlap that work with capture, and [was the next step](epoch-end.md).
+break. The target was missed. Encoding on a second thread would overlap that work with capture, and [was the next step](epoch-end.md).
 
 ## Memory
 
