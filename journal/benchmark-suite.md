@@ -59,7 +59,7 @@ One run each, on a 32-core VM that other work overloaded. None had a violation.
 | `--set design-target --flow-scale 0.2 --epochs 3` | 38.3%, 36.6% and 36.2% missing, with regrets of 2.9, 1.3 and 0.9 points. Reports took at most 6.8 s, with a collector killed. |
 
 In the last run, reading the reports and checking one in three of 33 million flows per epoch took 171 s.
-The offline plans took about eight minutes more. The design target at full size has not been run.
+The offline plans took about eight minutes more. A later run at full size therefore took its offline plans from the model.
 
 ## The reporting set
 
