@@ -68,3 +68,11 @@ With AddressSanitizer's runtime preloaded into an uninstrumented build, four see
 | Also with a quarantine of 16 MB, which we did not keep | 5.9 |
 
 One call drew random numbers in two of its arguments, so g++ and clang replayed different schedules. Both now use that of g++.
+
+## Runs after these fixes
+
+| Code | Profiles | Seeds | Failures |
+|---|---|--:|--:|
+| With `3841fe8` | `storage`, `clock-steps` | 44,000 | 0 |
+| With `d06017c` and the new merge rules | All three | 38,800 | 0 |
+| `7e92d58`, with the new controller | All three | 27,900 | 0 |

@@ -49,3 +49,16 @@ status 404, which ends their polling. The interval for final reports grows with 
 ## Controllers
 
 A non-finite estimate ended a controller with status 2, which systemd does not restart. An error in any background task now gives status 1.
+
+## Results
+
+Two runs ended early when other work exhausted the VM's memory. The table evaluates their samples until then. No client
+command had failed in either.
+
+| Code | Minutes | Collector 0's memory, second and last quarter | Above the limit |
+|---|--:|---|---|
+| Eight arenas, without the controller's compaction | 46 | 137 and 155 MB | Two collectors' memory, etcd's databases, and one etcd member's memory |
+| All changes above | 22 | 17.1 and 18.5 MB | The memory of one controller and one etcd member |
+
+The tool also compares nodes that restart, whose memory depends on the age of their process, and controllers that may not have led
+yet. That probably explains the second row; we did not change the tool's rules. [audit.md](audit.md) has the run on the final code.
