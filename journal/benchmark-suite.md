@@ -63,11 +63,26 @@ The offline plans took about eight minutes more. A later run at full size theref
 
 ## The reporting set
 
-It ran once, at 667b807, with a seed that was drawn after the controller's last change. The results are
-in [docs/benchmark-suite.md](../docs/benchmark-suite.md#results). That build still had a flow table bug
+It ran once, at 667b807, with a seed that was drawn after the controller's last change. The next section has
+its results. That build still had a flow table bug
 that gave about one flow in 1,000 an extra record.
 
 The 14 scenarios took 10 min 49 s and 207 CPU minutes. Their replay needed about 14 cores on average,
 and other work took about 10 more. The assumption that this average fits 32 cores was too simple: all
 5,300 routers close their epochs at the same moment, and the replay lagged by 3 to 18 s. Giving the
 runs different epoch boundaries should help, and has not been tried.
+
+## The second run of the reporting set
+
+After the changes of [duplicates-first.md](duplicates-first.md), the set ran with a new seed, 9556, in a clang `-O2` build. Its scenarios are harder, so the two
+headline figures do not compare the controllers. Neither controller was run on the other's seed.
+
+| Seed | Missing, median and worst | Ingress only | Worst loss to table space | Worst regret | Against the best total |
+|---|---|---|--:|--:|--:|
+| 46448, before | 2.7%, 30.1% | 12%, 47% | 2.3% | 4.0 | 8.5 |
+| 9556, after | 4.5%, 48.1% | 13%, 66% | 35.9% | 1.2 | 5.4 |
+
+A first attempt with all 14 scenarios at once exhausted the 64 GiB, lagged by five minutes and gave no result. With 11 at once, the lag stayed below 4 s.
+
+The target for extra records now counts only those in tables that overflowed, because the others displace nothing. `--allow-overlap` was measured
+only in the model, before the last changes: it missed 2.1% on average against a table space bound of 0.7%, and was 14.6 points from that bound in one epoch.
