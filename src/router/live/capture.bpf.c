@@ -330,7 +330,7 @@ static __always_inline void capture_departure(struct __sk_buff* packet, __u64 of
   __u32 flags = kRecordIsRewrite;
   if (IS_UNLIKELY(ring.state->arrival_address != (__u64)packet ||
                   load_read_position(ring) > ring.state->arrival_position)) {
-    if (is_ring_full(ring)) return;  // The arrival has been counted, as a record or as a drop.
+    if (is_ring_full(ring)) return;   // The arrival has been counted, as a record or as a drop.
     ring.state->arrival_address = 0;  // Its rewrite could no longer be the next record.
     append_clock_record(ring);
     flags = kRecordIsDeparture;
