@@ -122,6 +122,9 @@ class LiveCluster:
             f"--epoch={epoch}",
         )
 
+    def wait_for_first_version(self):
+        poll_until(lambda: "sending version 1" in (self.directory / "controller-0/log").read_text())
+
     def wait_for_recording(self, names):
         logs = [self.directory / f"router-{name}" / "log" for name in names]
         poll_until(lambda: all("recording under" in log.read_text() for log in logs))

@@ -134,6 +134,7 @@ def results(tmp_path_factory):
         create_network(cluster.network)
         cluster.write_inputs(ROUTERS, LINKS, backup_links=[("a", "c")])
         cluster.start_servers(cluster.write_input("demands", ["source,target,flows", "a,c,350000"]))
+        cluster.wait_for_first_version()  # Reports of idle routers would override the demands.
         for router in ROUTERS:
             cluster.start_router(router)
         cluster.wait_for_recording(ROUTERS)

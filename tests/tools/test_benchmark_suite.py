@@ -18,6 +18,7 @@ EPOCH = {
     "is_offline_plan_converged": True,
     "unavoidable_regret": 0,
     "down_router_share": 0,
+    "extra_record_share": 0,
     "gap_reasons": [],
     "report_delay_seconds": 1,
 }
