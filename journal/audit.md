@@ -52,7 +52,28 @@ tests and the oracle are as strict as before, or follow an intended change. Thes
 | New random draws made the six regression seeds replay other schedules. | The test was deleted. |
 | A test that a new leader moves few flows, and the steady shared scenario, were removed. | Restored in `4734886` |
 | The random merge and planner tests halved their seeds. | The merge test has 80 again. |
-| A new churn test's limit rose from 1% to 5% after it failed. | It is now an expected failure between the two. |
+| A new churn test's limit rose from 1% to 5% after it failed. | The generated scenario has 1% again; 36 runs at `7edca00` missed at most 0.61%. `small-realistic` remains an expected failure between the two. |
+
+A second review covered `49c1a31` and the commits from `d09836b` to `7edca00`. It accepted each of these changes:
+
+| Change | Reason |
+|---|---|
+| A simulated loop takes a third of the path delay per hop instead of half (`49c1a31`). | The former delays broke a documented assumption. |
+| The storage checker accepts the withdrawal of an epoch that a wrong clock filled before an expired one (`0495f57`). | This is looser, and docs/retention.md states the loss. The checker now examines every withdrawn epoch instead of the newest. |
+| The simulated disk keeps an empty file that was synced. | A real disk does too, and the retention marker is such a file. |
+| The crash test takes the claimed ranges from the manifest instead of the version. | Tables can now withdraw ranges. A new assertion allows no other difference. |
+| A test of the capture ring sends 40 packets per round instead of 60. | On a slow machine, clock records overflowed its ring. The ring still wraps. |
+| Stored data of every earlier release must state a `min_coverage` of 0. | Those routers did not see discards. Rows, bills and `min_listed_coverage` are checked as before. |
+| The history check lets `ingress_routers` change, and excuses old collectors during an upgrade. | The documents state the first. The second covers only their pending answers and their bounds; their rows are still checked. |
+
+Reading those commits also found four defects, none of which was reproduced before its fix:
+
+| Defect | Fix |
+|---|---|
+| After two restarts of a router and a backward clock step, collectors could list the true records as misdated. | `5bf7a71` |
+| After clocks had run ahead, the export skipped the real epochs up to that time. | `9df7cae`, for steps of more than an hour |
+| At a router with NAT, a departure that was read before its arrival made a translation record, which could remove the row of an untranslated flow. | `efb339f` |
+| A replica that was catching up could take an outage for the time before the deployment, and overstate the measured coverage. | `fcd5f26` |
 
 ## Simulation
 
@@ -72,13 +93,19 @@ These nine seeds are open. An earlier run of 3,000 `clock-steps` seeds at `9387b
 
 ## Limits that remain wrong results under default settings
 
-The documents now state each of these.
+These come from rereading the user documents. Each is stated there.
 
-- A sender that alternates its TTLs lowers its flows' bytes and its prefix bill. Release 0.3.0 counted them in full.
-- Address translation at a transit router can count a packet under two keys.
-- Records that all clocks dated in the future are added to that epoch when it arrives.
-- A small loss on a link can leave flows missing although the bound is 1.
-- While routers of two releases mix, epochs held as little as 58% of a prefix's bytes.
-- A power loss can make the export repeat part of an epoch.
+| Limit | Effect |
+|---|---|
+| A transit router with NAT is down or cut off, or has shed a translation record. | Its packets count under two keys, so totals and prefix bills are too high. |
+| A tunnel between two routers crosses another network, or is less than a second old. | Its outer packets also count as a flow. |
+| A sender varies the TTL of otherwise identical packets, or a router has too many such packets to check. | Its flows' bytes and its prefix bill are too low. |
+| A link loses less than about 0.4% of its packets. | Flows can be missing although the bound is 1. |
+| Routers of two releases mix. | A flow that moves between them keeps one owner's counters in that epoch. |
+| A clock stays wrong for longer than the size of its error, or a router restarts in the repeated epochs. | Those epochs keep both recordings, so their rates are too high. |
+| A wrong clock dates records before an expired epoch. | They are saved, but not served. |
+| A router is not restarted before an added shard begins. | Its records are refused, and reported as a gap. |
+| The export's host loses power, or a late batch lowers a counter. | The export omits up to 32,768 flows, or keeps the higher counter. |
+| A controller's key is revoked. | Its etcd certificate stays valid until that authority is replaced. |
 
 Packets from outside with the addresses of two tunnel endpoints went unrecorded without a gap; `36c52f7` fixes that.

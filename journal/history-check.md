@@ -27,12 +27,14 @@ every collector. "Earlier" below means that one operation ended before the other
 | An answer reflects a quorum, copied first | `monotonic_rows` | Earlier flows, unchanged records and record counts are in every later answer of any collector. The address index finds what a scan found. |
 | | `monotonic_reports` | Within a shard, a report never disappears, loses manifests or records, or stops being final. |
 | A saved record survives a crash, pause, partition or wipe | `saved_batches` | Later counts, in total and per router, reach the sum of the acknowledged batches. |
+| Misdated records stay searchable, and out of other answers | `misdated_batches` | A batch that was saved before its epoch began is in the answer with `misdated=true`. `budgets` and `true_counters` would detect it in any other. |
 | A registration is saved on a quorum | `registrations` | An acknowledged or once listed customer is in every later list and bill; no other appears. |
 | Versions are immutable, and saved before they are sent | `versions` | Listed versions stay and do not change; every record's version is listed. |
 | A cut-off replica refuses; no answer omits a shard | `refusals` | No status 200 from a partitioned replica, or while a required shard has two faulty replicas. |
 | Equal revisions have equal content | `equal_revisions` | Reports, and all rows of stable rounds, across replicas and time. |
 | No flow is recorded twice under one version | `single_owner` | One router per flow and version, in epochs whose routes the version was planned for. |
 | Duplicates are flagged and removed | `merged_rows` | One row per flow, equal to the sum of its records' contributions; a `duplicate` contributes nothing. |
+| A long period omits no row | `period_searches` | An address search that starts 200 epochs before the run has exactly the rows of its last epoch. Its bound is 0, and it counts no epoch of the run as preceding the deployment. |
 | Top-N results are exact | `top_groups` | The top 10 sources or destinations of the prefix, by flows, packets or bytes, equal those computed from its rows. |
 | | `pruned_groups` | The top 10 of the whole epoch lead the top 1,001, for which no group is pruned. Without `--dump`, only after recovery. |
 | Counters are never too high | `true_counters`* | Every row of every search, and each flow's sum over the run, against the truth. |
@@ -44,6 +46,7 @@ every collector. "Earlier" below means that one operation ended before the other
 | The measured interval contains the truth | `measured_flows` | No interval lies above the true coverage, and those after recovery contain it, except as often as chance explains. |
 | `byte_coverage` is a lower bound | `measured_bytes` | No report, search or bill states more than its round's rows hold. |
 | A crashed router keeps its open epoch | `resumed_epochs` | Its manifest arrives. With the truth, every missing flow overlaps the outage. |
+| Port counters are exact, and survive a crash | `port_counters`* | After recovery, each ingress port has at least the bytes that entered outside its router's outages, and at most the true bytes over the run. |
 | A revoked key or token stops working | `tokens`, `refusals`, `gaps` | A read-only token never writes, and gets 401 after its revocation. A revoked node is treated as partitioned. |
 | A faulty router is an explicit gap | `gaps` | Every revision lists each router that was down, paused or is still cut off. |
 | Bills are the merged flows' bytes | `billing` | In a stable round, billed bytes equal queried bytes, unless the row declares a missing epoch before recovery. |
@@ -61,7 +64,7 @@ cannot check a run with deletions, so a second run of the scenario supplies the 
 
 A collector whose clock is stepped may misjudge which epochs have ended or are final. All other checks apply to it.
 
-`tests/tools/test_history_check.py` corrupts a consistent history in 60 ways, at least one per check.
+`tests/tools/test_history_check.py` corrupts a consistent history in over 60 ways, at least one per check.
 The tool prints each check's number of comparisons, which shows what a run did not exercise.
 
 Row comparisons cover one prefix, with about 800 flows per epoch outside surges. The truth is the
@@ -113,7 +116,9 @@ for limit in days=0.00014 bytes=900000 bytes=1; do
   tools/check_history.py --scenario $scenarios/retention.toml --output /tmp/history/$limit \
     --dump --no-check --collector-option=--retention-$limit
 done
-tools/check_history.py --scenario $scenarios/clock-steps.toml --output /tmp/history/clocks --dump --no-check
+for name in clock-steps misdating; do    # misdating needs scripts/build --all
+  tools/check_history.py --scenario $scenarios/$name.toml --output /tmp/history/$name --dump --no-check
+done
 tools/check_live_history --output /tmp/history/live    # FRR and live capture; needs root
 tools/check_live_history --output /tmp/history/upgrade --upgrade-from OLD_PROGRAM
 tools/check_history.py --output /tmp/history/feed    # checks a recorded history again
@@ -334,11 +339,12 @@ No run lost a saved record or overcounted a flow, and no upgrade changed the byt
 10. **An epoch in which every router restarted was billed as 0 for 30 s.**
 11. **A collector whose clock was two hours behind answered with empty bills.**
 12. **A deleted epoch became missing for idle customers, permanently.** No bytes changed. Probably two concurrent
-    backdated registrations changed their order after the epoch's last totals were computed. **Open**; it occurred in
-    two of the four runs after `39d1d1d`.
+    backdated registrations changed their order after the epoch's last totals were computed. It occurred in
+    two of the four runs after `39d1d1d`. Since `dd55e87`, totals name the registrations that they reflect.
 13. **Upgraded collectors claimed coverage 1 although routers of 0.3.0 had discarded flows.** Since `b0b926c`, such an
-    epoch has the bound 0 if it has a link event. **The claim remains wrong if the feed misses the event**, as it did for
+    epoch has the bound 0 if it has a link event. The claim remained wrong if the feed missed the event, as it did for
     97 s in one run. The cause in the last two runs is presumed to be the same. Release 0.3.0 overstates such epochs too.
+    Since `ef61b1b`, every epoch with such a router has the bound 0.
 14. **Rows and bills of those routers rose after their epoch was final**, when the routing history arrived. The first
     fix mistook an earlier epoch's history for this one's. `3fcb301` has the second.
 
@@ -351,6 +357,39 @@ These checks were relaxed because they demanded more than the documents promise.
 `equal_revisions` also failed on `byte_coverage` and `is_final`, which the documents then allowed to change within a
 revision. The revision now includes both, so the check stayed as it was.
 
+### The final code
+
+A second reviewer, who wrote none of the product, added `period_searches`, `port_counters`, `misdated_batches` and the
+scenario `misdating`. Each of these ran once at `7edca00`, on a shared 32-core VM with the stores on tmpfs. Suvara had
+18 cores, and the others shared 14. **All 22 runs passed**, and every check made comparisons in some of them.
+
+| Runs | Requests |
+|---|--:|
+| The 17 small runs under [Commands](#commands), and `retention` on two shards with 12 s and with 500 kB | 107,987 |
+| FRR with live capture under faults | 23,118 |
+| The upgrade from 0.3.0 on FRR, with its 21 commands | 23,083 |
+| `suvara-realistic` with seed 836719, 13 faults on every role, and three revocations | 20,121 |
+
+Findings 12 and 13 did not recur. They had appeared in only some runs, so the unit tests of their fixes are the better evidence.
+
+The Suvara run missed 0.10% of all bytes. Its replay lagged by at most 1.2 s, and its faults by 1.3 s. It had no dump, so
+only the testbed's oracle compared its flows with the truth. Clock steps, retention and the new shard ran only at the small size.
+Bills took 3.0 s in the median and up to 27 s, while the writers kept backdating registrations.
+
+| Epoch | Faults | Complete report | Query | Missing flows |
+|--:|---|--:|--:|--:|
+| 1 | A router's key is revoked until 30 s after the epoch's end. Earlier reports list it as a gap. | 31.27 s | 30.23 s | 0 |
+| 2 | A router and the leader are killed, and a collector 0.4 s after the end. | 1.83 s | 4.84 s | 0.01% |
+| 3 | A router is cut off, a collector's key is revoked, and a router is killed 0.1 s before the end. | 3.76 s | 13.44 s | 0.34% |
+| 4 | A router and an etcd member are killed, the leader is paused, and a collector is wiped 0.5 s after the end. | 2.17 s | 8.70 s | 0.20% |
+| 5 | A router is paused, the feed is killed, and a collector is paused 0.3 s after the end. | 1.63 s | 3.97 s | 0.16% |
+| 6 | A router is killed for 0.3 s. | 1.34 s | 3.02 s | 0.002% |
+
+**`check_run.py` passed only 26 of the 30 random fault scenarios**, while the oracle passed all. Seeds 6, 13, 14 and 27 have
+nine paths that no report lists. Each is a shortest path only in routing states that were not in force in its epoch;
+[walk-bounds.md](walk-bounds.md#paths-during-convergence) explains why reports omit those. They carried 1 to 14 flows each, none of
+which is missing. The measured interval contained the true coverage in 179 of 180 epochs.
+
 ## Mistakes in the check itself
 
 - `refusals` required the answering collector's shard to have a quorum for `/v1/customers`, which
@@ -358,3 +397,5 @@ revision. The revision now includes both, so the check stayed as it was.
 - Reports were ordered across shards. Shards receive manifests separately and a report may
   understate, so the order is now checked per shard. Finding 1 still fails the `shards` history.
 - Pollers gave up on a report when the next epoch ended, which exaggerated the delay of late reports.
+- The first `misdating` scenario passed without one comparison of `misdated_batches`. Replayed packets keep their true
+  times, so a router whose clock is stepped ahead records none, also in `clock-steps`. The scenario now uploads its own batches.
