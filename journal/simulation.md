@@ -75,4 +75,5 @@ One call drew random numbers in two of its arguments, so g++ and clang replayed 
 |---|---|--:|--:|
 | With `3841fe8` | `storage`, `clock-steps` | 44,000 | 0 |
 | With `d06017c` and the new merge rules | All three | 38,800 | 0 |
-| `7e92d58`, with the new controller | All three | 27,900 | 0 |
+| `7e92d58`, with the new controller | All three | 40,200 | 0 |
+| The release build of `7edca00`, seeds 0 to 33,399 | All three | 100,200 | 0 |
