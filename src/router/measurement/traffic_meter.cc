@@ -126,9 +126,9 @@ void TrafficMeter::count_packets(std::span<const ParsedPacket> packets, const Fl
 void TrafficMeter::count_boundary_packet(const ParsedPacket& packet, ContextCounters& context) {
   // A delay can move a packet only into the next epoch, so clock skew alone matters at the start.
   const Timing& timing = options_.timing;
-  const int64_t offset_us = packet.time_us - start_us_;
   context.boundary_packet_count +=
-      offset_us < 2 * timing.clock_error_us || offset_us >= timing.epoch_us - timing.get_guard_us();
+      packet.time_us < start_us_ + 2 * timing.clock_error_us ||
+      packet.time_us >= start_us_ + timing.epoch_us - timing.get_guard_us();
   if (unpack_hops(kNoRouter, packet.hops).previous != kNoRouter) return;
   if (head_byte_count_ && packet.time_us < get_head_end_us()) *head_byte_count_ += packet.ip_length;
   if (tail_byte_count_ && packet.time_us >= get_tail_start_us()) {
