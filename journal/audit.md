@@ -54,7 +54,7 @@ tests and the oracle are as strict as before, or follow an intended change. Thes
 | The random merge and planner tests halved their seeds. | The merge test has 80 again. |
 | A new churn test's limit rose from 1% to 5% after it failed. | The generated scenario has 1% again; 36 runs at `7edca00` missed at most 0.61%. `small-realistic` remains an expected failure between the two. |
 
-A second review covered `49c1a31` and the commits from `d09836b` to `7edca00`. It accepted each of these changes:
+A second review covered `49c1a31` and the commits from `d09836b` to `a0d45e4`. It accepted each of these changes:
 
 | Change | Reason |
 |---|---|
@@ -63,6 +63,7 @@ A second review covered `49c1a31` and the commits from `d09836b` to `7edca00`. I
 | The simulated disk keeps an empty file that was synced. | A real disk does too, and the retention marker is such a file. |
 | The crash test takes the claimed ranges from the manifest instead of the version. | Tables can now withdraw ranges. A new assertion allows no other difference. |
 | A test of the capture ring sends 40 packets per round instead of 60. | On a slow machine, clock records overflowed its ring. The ring still wraps. |
+| The live forwarding test starts its routers after the first version (`7ad1798`). | It needs a plan that divides the flows among three routers. No assertion changed. |
 | Stored data of every earlier release must state a `min_coverage` of 0. | Those routers did not see discards. Rows, bills and `min_listed_coverage` are checked as before. |
 | The history check lets `ingress_routers` change, and excuses old collectors during an upgrade. | The documents state the first. The second covers only their pending answers and their bounds; their rows are still checked. |
 

@@ -390,6 +390,9 @@ nine paths that no report lists. Each is a shortest path only in routing states 
 [walk-bounds.md](walk-bounds.md#paths-during-convergence) explains why reports omit those. They carried 1 to 14 flows each, none of
 which is missing. The measured interval contained the true coverage in 179 of 180 epochs.
 
+After `a0d45e4` had fixed a signed overflow, the 22 history runs were repeated with the same seeds, and all passed again, with
+194,568 requests. Suvara's worst epoch again missed 0.34% of its flows. The random scenarios were not repeated.
+
 ## Mistakes in the check itself
 
 - `refusals` required the answering collector's shard to have a quorum for `/v1/customers`, which
