@@ -77,6 +77,7 @@ class Page:
     def open_url(self, url, **state):
         self.browser.get("about:blank")  # A new fragment alone would not reload the page.
         self.browser.get(f"{url}#{urlencode(state)}" if state else url)
+        self.wait_for_text("#sign-in, #views", "")  # `get` can return before the modules have run.
 
     def sign_in(self, token):
         self.enter_text("#token", token + "\n")
@@ -113,7 +114,6 @@ class Page:
             raise
 
     def wait_until_loaded(self):
-        self.wait_for_text("#views", "Coverage")  # A page that has not started has no text.
         self.wait_for_text("main", "Loading…", is_present=False)
 
     def click_element(self, selector, text=""):
