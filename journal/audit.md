@@ -12,7 +12,7 @@ history checks and the upgrade. All runs shared one 32-core VM with other work, 
 epoch, retention, and a client. A restart would hide a leak, so some nodes of each role are only paused and
 partitioned. The tool compares each resource's medians in the second and the last quarter.
 
-**No run has passed, and none lasted an hour.**
+**No run has passed.** [soak.md](soak.md) has the fixes that followed these first runs, and the result of a full hour.
 
 | Commit | Minutes | Result |
 |---|--:|---|
@@ -34,7 +34,7 @@ partitioned. The tool compares each resource's medians in the second and the las
 
 - **The controllers** each exited with `flow_count is -nan`, within 4 s of a link failure. By the code, the
   rates of an unused access link decay to denormal numbers in about 360 epochs. When its traffic returns,
-  `reconcile_access_links` divides by them. No other test runs that many epochs. `2a90df1` fixes that division; no soak has run since.
+  `reconcile_access_links` divides by them. No other test runs that many epochs. `2a90df1` fixes that division.
 - **The collector's memory** also grew in the run at `667b807`, from 190 MB after six minutes to 258 MB after 30. The
   cause is unknown. The request rate is not constant, as the next item explains, so it need not be a leak.
 - **The report delay** is an artifact. The testbed keeps polling every past epoch, and a deleted one took 14 ms.
@@ -84,13 +84,25 @@ Reading those commits also found four defects, none of which was reproduced befo
 | `storage` | 27,250 | 11544 counts one packet twice. 13282 leaves 0.002% unassigned after the faults. |
 | `clock-steps` | 27,000 | 12912, 13290 and 19589 acknowledge a version with one copy. 3338, 7562 and 12836 hide an epoch that wrong clocks dated in the past. 5137 omits a saved batch after a backward step, two size limits and an old disk. |
 
-These nine seeds are open. An earlier run of 3,000 `clock-steps` seeds at `9387b1c` had three failures, of which two were traced:
+[simulation.md](simulation.md#the-nine-seeds-of-the-audit) traces these nine seeds; 100,200 seeds passed afterwards. An earlier run of 3,000 `clock-steps` seeds at `9387b1c` had three failures, of which two were traced:
 
 - Seed 2943 counted a packet twice, which looked like a fault of merge. But the simulator had given the last three hops of
-  a looping packet 1.5 path delays, against the assumptions. `49c1a31` corrects that. Seed 11544 also follows link
-  changes, but has not been traced.
+  a looping packet 1.5 path delays, against the assumptions. `49c1a31` corrects that.
 - In seed 2660, a collector saved a version again in an epoch that both peers had deleted, and took that for a
   quorum. The peers had copies 0.4 s later.
+
+## Sanitizers, fuzzers and installation
+
+| Check | Result |
+|---|---|
+| ASan and UBSan, all unit and simulation tests | One signed overflow, which only a test reaches; fixed in `a0d45e4` |
+| TSan, 99 cluster tests with live capture, queries and faults | No report between two accesses of our code. Three reports lie inside libcrypto's handshake, probably because TSan cannot see that library's atomics. Four name a finished thread; the one examined is the testbed's replay thread. |
+| Seven fuzzers, ten minutes each on four shared cores, at `9d7de8f` | No finding in 0.4 to 57 million inputs each. The capture fuzzer had not compiled since the source tree moved. |
+| Live capture on Debian's kernel 6.1 | 41 of 41 tests |
+| The package, in a root without systemd | 0.3.0 installs, 0.4.0 upgrades it and starts a collector with its configuration, and a purge keeps that configuration. lintian reports no error. |
+| A clean Debian 12 root without `../shared` | `scripts/demo` passes. `scripts/test` passes 35 suites and 345 cases, and skips 8. |
+| `bench/router/link_events/run --epochs 9`, six copies, three with the feed stopped | All 54 epochs had `min_coverage` 1 and a byte coverage, with no flow missing or overcounted. The worst customer lost 1.9% in one epoch, and at most 0.75% in the others. |
+| `rings-realistic.toml` | No violation; 1.9% of the worst epoch's flows and 1.3% of the bytes were missing. |
 
 ## Limits that remain wrong results under default settings
 

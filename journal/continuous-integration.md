@@ -33,5 +33,5 @@ We ran the whole pytest suite repeatedly, each copy in its own namespaces and on
 | A core router among the ingress shares | A defect of the product; see [ingress-shares.md](ingress-shares.md) | The estimate counts only proven ends. |
 | Four copies filled the disk. | Each etcd member preallocates 128 MB, and pytest keeps every directory. | Tests delete etcd's data. |
 | The testbed aborted on that full disk. | The destructor of `fmt::ostream` throws. | The dump uses `fmt::buffered_file`. |
-| A browser test read "Loading…" after it had waited for that text to disappear. | Presumably the page had not started when the wait began. | The wait first requires the page's navigation. It has not recurred. |
+| A browser test read "Loading…" after it had waited for that text to disappear. | WebDriver can apparently return before the page's modules have run. After we had fixed only that wait, another test found the sign-in form still hidden. | Opening a page waits for its scripts. Ten runs of the browser tests then passed. |
 | Seven live tests found all records at the ingress. | etcd's first election took 3 s, so the first plan followed the idle routers' reports instead of the demands. | Routers start after the first version. |

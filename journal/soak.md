@@ -62,3 +62,20 @@ command had failed in either.
 
 The tool also compares nodes that restart, whose memory depends on the age of their process, and controllers that may not have led
 yet. That probably explains the second row; we did not change the tool's rules. [audit.md](audit.md) has the run on the final code.
+
+## Results
+
+One run of the release build of `7edca00` lasted the full hour, on disk: 1,800 epochs and no violation. Of about 5,960 client commands, one failed
+with a truncated response, and nine while the cluster stopped. Descriptors, mappings, threads, disk use and the report delay (0.30 s) were flat.
+
+**The tool still failed it**, for the memory of `controller:0` and `etcd:1`. These are medians of anonymous memory in MB for each ten minutes:
+
+| Node | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|--:|--:|--:|--:|--:|--:|
+| `collector:0` | 18.5 | 20.2 | 21.6 | 22.0 | 22.1 | 22.8 |
+| `controller:0` | 3.8 | 3.9 | 5.9 | 6.8 | 6.8 | 6.8 |
+| `etcd:0` | 42.8 | 46.1 | 52.7 | 52.0 | 52.0 | 53.1 |
+| `etcd:1`, which restarts | 32.8 | 23.7 | 26.8 | 31.9 | 39.0 | 29.9 |
+
+Neither looks like a leak. The controller's step is presumably its first term as the leader, and the member's memory follows its age. The collector's
+slow rise is within the limit, but a longer run must show whether it ends. The limits were not changed.
