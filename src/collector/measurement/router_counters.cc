@@ -1,6 +1,7 @@
 #include "collector/measurement/router_counters.h"
 
 #include <algorithm>
+#include <tuple>
 
 #include "collector/measurement/measured_manifest.h"
 
@@ -15,11 +16,6 @@ void add_measurement(RouterId router, const pb::Measurement& measurement,
     count.boundary_packet_count +=
         std::min(context.boundary_packet_count(), context.packet_count());
   }
-  for (const pb::PortMeasurement& port : measurement.ports()) {
-    PortCount& count = counters.ports[port.name()];
-    count.ingress += {port.ingress_packet_count(), port.ingress_byte_count()};
-    count.egress += {port.egress_packet_count(), port.egress_byte_count()};
-  }
   if (measurement.has_preceding_byte_count()) {
     counters.preceding_byte_count = measurement.preceding_byte_count();
   }
@@ -28,12 +24,67 @@ void add_measurement(RouterId router, const pb::Measurement& measurement,
   }
 }
 
+struct PortInterval {
+  int64_t begin_us = 0;
+  int64_t end_us = 0;
+  PortCount count;  // is_complete only states that the clock was within its bound.
+};
+
+using IntervalsByPort = std::map<std::string, std::vector<PortInterval>>;
+
+void add_port_intervals(const Timing& timing, Epoch epoch, const pb::MeasuredManifest& manifest,
+                        IntervalsByPort& intervals) {
+  const auto add_interval = [&](const pb::PortMeasurement& port, int64_t begin_us, int64_t end_us,
+                                int64_t counted_us) {
+    if (begin_us < timing.get_start_us(epoch) || begin_us > end_us ||
+        end_us > timing.get_end_us(epoch)) {
+      return;
+    }
+    intervals[port.name()].push_back({begin_us,
+                                      end_us,
+                                      {{port.ingress_packet_count(), port.ingress_byte_count()},
+                                       {port.egress_packet_count(), port.egress_byte_count()},
+                                       std::clamp<int64_t>(counted_us, 0, end_us - begin_us),
+                                       manifest.clock_error_us() <= timing.clock_error_us}});
+  };
+  for (const pb::PortReading& reading : manifest.port_readings()) {
+    add_interval(reading.counts(), reading.begin_us(), reading.end_us(), reading.counted_us());
+  }
+  const pb::Measurement& measurement = manifest.measurement();
+  if (!manifest.port_readings().empty() || measurement.ports().empty()) return;
+  const int64_t counted_us = compute_counted_us(manifest);
+  for (const pb::PortMeasurement& port : measurement.ports()) {
+    add_interval(port, measurement.begin_us(), measurement.end_us(), counted_us);
+  }
+}
+
+// Adds the disjoint intervals with the most counted time, by weighted interval scheduling.
+PortCount sum_disjoint_intervals(std::vector<PortInterval>& intervals) {
+  const auto get_weight = [](const PortCount& count) {
+    return std::tuple(count.counted_us, count.ingress.bytes + count.egress.bytes);
+  };
+  std::ranges::stable_sort(intervals, {}, &PortInterval::end_us);
+  std::vector<PortCount> best_sums = {{.is_complete = true}};  // By the number of intervals.
+  for (auto interval = intervals.begin(); interval != intervals.end(); ++interval) {
+    const auto first_overlap = std::ranges::upper_bound(
+        intervals.begin(), interval, interval->begin_us, {}, &PortInterval::end_us);
+    PortCount sum = best_sums[first_overlap - intervals.begin()];
+    sum.ingress += interval->count.ingress;
+    sum.egress += interval->count.egress;
+    sum.counted_us += interval->count.counted_us;
+    sum.is_complete = sum.is_complete && interval->count.is_complete;
+    best_sums.push_back(get_weight(sum) > get_weight(best_sums.back()) ? sum : best_sums.back());
+  }
+  return best_sums.back();
+}
+
 }  // namespace
 
 std::vector<RouterCounters> read_router_counters(const Timing& timing,
                                                  const EpochSnapshot& snapshot,
                                                  size_t router_count) {
   std::vector<RouterCounters> routers(router_count);
+  std::vector<IntervalsByPort> port_intervals(router_count);
   for (const StoredObject& object : snapshot.objects) {
     const auto manifest = parse_measured_manifest(timing, object, router_count);
     if (!manifest) continue;
@@ -42,6 +93,13 @@ std::vector<RouterCounters> read_router_counters(const Timing& timing,
     counters.counted_us =
         std::min(counters.counted_us + compute_counted_us(*manifest), timing.epoch_us);
     counters.is_complete = counters.is_complete || is_measurement_complete(timing, *manifest);
+    add_port_intervals(timing, object.id.epoch, *manifest, port_intervals[object.id.source]);
+  }
+  for (size_t router = 0; router < router_count; ++router) {
+    for (auto& [name, intervals] : port_intervals[router]) {
+      PortCount& count = routers[router].ports[name] = sum_disjoint_intervals(intervals);
+      count.is_complete = count.is_complete && count.counted_us == timing.epoch_us;
+    }
   }
   return routers;
 }

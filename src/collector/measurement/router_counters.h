@@ -32,6 +32,9 @@ struct ContextCount {
 struct PortCount {
   TrafficCount ingress;  // From outside into the network.
   TrafficCount egress;
+  // As in RouterCounters, but for this port, whose counter may work while no process runs.
+  int64_t counted_us = 0;
+  bool is_complete = false;
 };
 
 // Sums over all processes of one router, strictly within the epoch by the router's clock.
