@@ -1,4 +1,5 @@
 #include "cli/client_options.h"
+#include "cli/follow_options.h"
 #include "client/ipfix/akvorado_config.h"
 #include "client/ipfix/export_job.h"
 #include "common/base/error.h"
@@ -21,7 +22,7 @@ void run_export(ExportCommandOptions& options) {
     return;
   }
   if (options.job.destination.empty()) throw InputError("--destination is required");
-  options.period.apply_to(options.job.period);
+  options.period.apply_to(options.job.follow.period);
   client::run_export_job(make_api_client(options.client), options.job);
 }
 
@@ -40,17 +41,8 @@ void add_export_command(CLI::App& app) {
                   "Only print the settings with which Akvorado accepts records from this address")
       ->type_name("ADDRESS")
       ->excludes(destination);
-  auto* state = command
-                    .add_option("--state-directory", job.state_directory,
-                                "Resume where the last run with this directory stopped")
-                    ->excludes("--epoch");
-  command.add_flag("--follow", job.is_continuous, "Keep exporting new and revised epochs")
-      ->needs(state)
-      ->excludes("--to");
-  command
-      .add_option("--revision-window", job.revision_window_minutes,
-                  "Minutes for which late records of an incomplete epoch are still exported")
-      ->check(CLI::Range(0, 1'000'000));
+  add_follow_options(command, job.follow);
+  command.get_option("--follow")->needs("--state-directory");
   command.add_option("--rate", job.datagrams_per_second, "UDP datagrams per second")
       ->check(CLI::Range(1.0, 1e9));
   command.add_option("--observation-domain", job.observation_domain_id,

@@ -3,12 +3,15 @@
 #include <memory>
 
 #include "cli/client_options.h"
+#include "cli/follow_options.h"
 #include "client/api/query_client.h"
 #include "client/console/query_text.h"
+#include "client/follow/query_follower.h"
 #include "collector/query/request/query_parser.h"
 #include "collector/query/request/request_body.h"
 #include "common/address_list/address_list.h"
 #include "common/base/file.h"
+#include "common/base/log.h"
 #include "common/formats/text.h"
 
 namespace flowstitch {
@@ -17,6 +20,7 @@ namespace {
 struct QueryOptions {
   ClientOptions client;
   TimeRangeOptions time_range;
+  client::FollowOptions follow;
   std::map<std::string, std::vector<std::string>> parameters;
   std::optional<std::string> prefix_path;
   std::optional<std::string> as_table_path;
@@ -34,6 +38,10 @@ void add_input_files(const QueryOptions& options, ApiRequest& request) {
     for (const AddressRange& range : parse_address_list({text, *options.prefix_path, column})) {
       request.body += format_address_range(range) + '\n';
     }
+    if (request.body.empty()) {
+      log_warning("{} is empty, so no flow matches", *options.prefix_path);
+      request.body = "\n";  // Distinguishes the list from none, also before an AS table.
+    }
   }
   if (options.as_table_path) {
     collector::append_body_part(collector::kAsTableSizeParameter,
@@ -42,14 +50,25 @@ void add_input_files(const QueryOptions& options, ApiRequest& request) {
   }
 }
 
-void run_query(const QueryOptions& options) {
+void write_unbuffered_output(std::string_view bytes) {
+  write_standard_output(bytes);
+  if (fflush(stdout) != 0) throw Error("cannot write to standard output: {}", strerror(errno));
+}
+
+void run_query(QueryOptions& options) {
   ApiRequest request{.path = options.has_records ? "/v1/records" : "/v1/flows"};
-  options.time_range.apply_to(request);
   for (const auto& [name, values] : options.parameters) {
     for (const std::string& value : values) request.parameters.emplace(name, value);
   }
   if (!request.parameters.contains("format")) request.parameters.emplace("format", "table");
   add_input_files(options, request);
+  if (options.follow.is_continuous) {
+    options.time_range.apply_to(options.follow.period);
+    if (options.time_range.from.empty()) options.follow.period.parameters.emplace("from", "5m");
+    return client::follow_query(make_api_client(options.client), request, options.follow,
+                                write_unbuffered_output);
+  }
+  options.time_range.apply_to(request);
   const std::string summary =
       client::stream_query(make_api_client(options.client), request, write_standard_output);
   fflush(stdout);
@@ -78,6 +97,9 @@ void add_query_command(CLI::App& app) {
   }
   command.add_flag("--records", options->has_records,
                    "Search the saved records, duplicates included");
+  add_follow_options(command, options->follow);
+  command.get_option("--follow")->excludes("--records");
+  command.get_option("--state-directory")->needs("--follow");
   command.add_flag("-q,--quiet", options->is_quiet, "Do not print the coverage of the period");
   add_client_options(command, options->client);
   command.callback([options] { run_query(*options); });

@@ -1,1 +1,1 @@
-add_module(MODULES client/api PACKAGES libxxhash absl_flat_hash_map)
+add_module(MODULES client/follow common/rows PACKAGES libxxhash absl_flat_hash_map)

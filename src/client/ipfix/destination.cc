@@ -1,7 +1,9 @@
 #include "client/ipfix/destination.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
+#include <filesystem>
 #include <thread>
 #include <utility>
 
@@ -13,6 +15,7 @@
 #include <boost/asio/write.hpp>
 
 #include "common/base/error.h"
+#include "common/base/file_descriptor.h"
 #include "common/config/deployment.h"
 
 namespace flowstitch::client {
@@ -87,6 +90,12 @@ class FileDestination final : public Destination {
         path == "-" ? dup(STDOUT_FILENO) : open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0640);
     if (descriptor < 0) throw InputError("cannot open {}: {}", path, strerror(errno));
     stream_.assign(descriptor);
+    if (path == "-" || !std::filesystem::is_regular_file(path)) return;
+    regular_path_ = std::filesystem::canonical(path);
+    const FileDescriptor directory(open(regular_path_.parent_path().c_str(), O_RDONLY));
+    if (fsync(directory.get()) != 0) {
+      throw Error("cannot sync the directory of {}: {}", path, strerror(errno));
+    }
   }
 
   void send_message(std::string_view message) override {
@@ -99,15 +108,19 @@ class FileDestination final : public Destination {
     throw Error("cannot write to {}: {}", path_, error.message());
   }
 
-  void sync_messages() override {
+  std::optional<FilePosition> sync_messages() override {
     // EINVAL stands for a pipe or a terminal.
     if (fsync(stream_.native_handle()) != 0 && errno != EINVAL) {
       throw Error("cannot sync {}: {}", path_, strerror(errno));
     }
+    struct stat status {};
+    if (regular_path_.empty() || fstat(stream_.native_handle(), &status) != 0) return std::nullopt;
+    return FilePosition{regular_path_, status.st_ino, static_cast<uint64_t>(status.st_size)};
   }
 
  private:
   std::string path_;
+  std::filesystem::path regular_path_;  // Empty for standard output, a pipe or a device.
   asio::io_context io_context_;
   asio::posix::stream_descriptor stream_{io_context_};
 };

@@ -1,10 +1,19 @@
 #pragma once
 
+#include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 namespace flowstitch::client {
+
+// The end of a regular file.
+struct FilePosition {
+  std::string path;  // Absolute.
+  uint64_t inode = 0;
+  uint64_t size = 0;
+};
 
 // One IPFIX transport session.
 class Destination {
@@ -13,8 +22,8 @@ class Destination {
 
   // Throws UnavailableError if the collector is not reachable, and Error if a file write fails.
   virtual void send_message(std::string_view message) = 0;
-  // Makes the sent messages durable, if the destination is a file. Throws Error.
-  virtual void sync_messages() {}
+  // If the destination is a file, makes the sent messages durable and returns its end. Throws Error.
+  virtual std::optional<FilePosition> sync_messages() { return std::nullopt; }
 };
 
 // `target` is udp://HOST:PORT, tcp://HOST:PORT, "-" for standard output, or a file to append to

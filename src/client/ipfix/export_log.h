@@ -1,9 +1,9 @@
 #pragma once
 
-#include <memory>
+#include <absl/container/flat_hash_map.h>
+
 #include <span>
 #include <string>
-#include <string_view>
 #include <vector>
 
 #include "common/base/file_descriptor.h"
@@ -11,41 +11,44 @@
 
 namespace flowstitch::client {
 
+// The entries of one flow are summed modulo 2^64, so an entry can also subtract.
+struct LogEntry {
+  uint64_t key_hash = 0;
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+};
+
+struct FlowVolume {
+  uint64_t packets = 0;
+  uint64_t bytes = 0;
+};
+
+using FlowVolumes = absl::flat_hash_map<uint64_t, FlowVolume>;  // By key hash.
+
+uint64_t hash_flow_key(const FlowKey& key);
+std::vector<LogEntry> make_log_entries(std::span<const FlowRow> rows);
+
 // The counters that have been exported for each flow of one epoch, in an append-only file. An
-// interrupted or revised epoch is read again, and only the remainder is sent.
+// interrupted or revised epoch is read again, and only the remainder is sent. Throws Error.
 class ExportLog {
  public:
-  // Creates the file or loads its entries. Throws Error.
-  explicit ExportLog(const std::string& path);
-  ~ExportLog();
+  // Creates the file if necessary.
+  explicit ExportLog(std::string path);
 
-  // Returns `rows` minus the loaded entries. Omits a flow whose counters have not grown.
-  std::vector<FlowRow> subtract_exported(std::span<const FlowRow> rows) const;
-
-  // Syncs the log, and saves durably that any of `rows` may be sent from now on. After a power loss
-  // they all count as exported, because the unsynced entries of append_rows may be lost.
-  void reserve_rows(std::span<const FlowRow> rows);
-  // Call before the reserved `rows` are sent, so that a crash in between cannot count them twice.
-  void append_rows(std::span<const FlowRow> rows);
-  // Call if those rows could not be sent.
-  void undo_last_append();
-  // Syncs the log and ends the reservation.
-  void release_reservation();
+  // Omits the flows whose sum is 0.
+  FlowVolumes read_volumes() const;
+  uint64_t get_entry_count() const { return entry_count_; }
+  void append_entries(std::span<const LogEntry> entries);
+  void truncate_entries(uint64_t entry_count);
+  void sync_file();
 
  private:
-  struct Index;
-
-  void recover_reservation();
-  void write_entries(std::string_view entries);
-  void sync_file();
+  void migrate_reservation();
   void check_result(bool succeeded) const;
 
   std::string path_;
-  std::string reservation_path_;
   FileDescriptor descriptor_;
-  std::unique_ptr<Index> index_;
-  off_t size_ = 0;
-  off_t size_before_append_ = 0;
+  uint64_t entry_count_ = 0;
 };
 
 }  // namespace flowstitch::client

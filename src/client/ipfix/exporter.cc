@@ -1,6 +1,10 @@
 #include "client/ipfix/exporter.h"
 
-#include "common/base/error.h"
+#include <algorithm>
+#include <utility>
+
+#include "client/follow/stop_signal.h"
+#include "client/ipfix/reservation.h"
 #include "common/base/log.h"
 
 namespace flowstitch::client {
@@ -8,84 +12,134 @@ namespace {
 
 // A collector that restarts cannot decode records until it has the templates again.
 constexpr int64_t kTemplateIntervalUs = kSecondUs;
-// A reservation takes four syncs, and a power loss omits its unsent rows.
+// A reservation takes four syncs, and after a power loss its rows are doubtful.
 constexpr size_t kReservedRowCount = 32'768;
+// Each full queue costs one request for the revisions of the neighboring epochs.
+constexpr size_t kQueuedRowCount = 16 * kReservedRowCount;
+
+bool has_no_counters(const FlowRow& row) {
+  return row.counters.packets == 0 && row.counters.bytes == 0;
+}
+
+// Subtracts from `row` and from its entry in `volumes` as much as both have, and returns that.
+LogEntry subtract_common_volume(FlowRow& row, FlowVolumes& volumes) {
+  const auto entry = volumes.empty() ? volumes.end() : volumes.find(hash_flow_key(row.key));
+  if (entry == volumes.end()) return {};
+  FlowVolume& volume = entry->second;
+  const LogEntry common{entry->first, std::min(row.counters.packets, volume.packets),
+                        std::min(row.counters.bytes, volume.bytes)};
+  row.counters.packets -= common.packets;
+  row.counters.bytes -= common.bytes;
+  volume.packets -= common.packets;
+  volume.bytes -= common.bytes;
+  if (volume.packets == 0 && volume.bytes == 0) volumes.erase(entry);
+  return common;
+}
 
 }  // namespace
 
-Exporter::Exporter(FlowSource& source, Destination& destination, uint32_t observation_domain_id,
-                   std::function<void()> check_interruption)
-    : source_(source),
-      destination_(destination),
-      encoder_(observation_domain_id),
-      check_interruption_(std::move(check_interruption)) {}
-
-void Exporter::export_epoch(Epoch epoch, ExportLog* log) {
-  if (log == nullptr) {
-    source_.read_flows(epoch, [&](std::span<const FlowRow> rows) { send_rows(rows, nullptr); });
-  } else {
-    export_remainder(epoch, *log);
-  }
+void Exporter::export_epoch(Epoch epoch) {
+  source_.read_flows(epoch, [&](std::span<const FlowRow> rows) { send_rows(rows, nullptr); });
   log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch);
 }
 
-void Exporter::export_remainder(Epoch epoch, ExportLog& log) {
+void Exporter::export_growth(const FollowState& state, const EpochRevision& epoch) {
+  std::erase_if(excesses_, [&](const auto& entry) { return state.is_final(entry.first); });
+  ExportLog log(state.get_log_path(epoch.start_us));
+  FlowVolumes exported = log.read_volumes();
   std::vector<FlowRow> queued_rows;
   const auto send_queued_rows = [&] {
-    log.reserve_rows(queued_rows);
-    send_rows(queued_rows, &log);
-    destination_.sync_messages();
+    // Listed after the rows were read, so that these revisions reflect every object that they do.
+    for (const EpochRevision& neighbor :
+         source_.list_epochs(make_period_request({epoch.epoch - 1, epoch.epoch + 1}))) {
+      if (neighbor.epoch != epoch.epoch) withhold_excess(state, neighbor, log, queued_rows);
+    }
+    send_reserved_rows(state, epoch.start_us, log, queued_rows);
     queued_rows.clear();
   };
-  try {
-    source_.read_flows(epoch, [&](std::span<const FlowRow> rows) {
-      check_interruption_();
-      for (const FlowRow& row : log.subtract_exported(rows)) {
-        queued_rows.push_back(row);
-        if (queued_rows.size() == kReservedRowCount) send_queued_rows();
-      }
-    });
-    if (!queued_rows.empty()) send_queued_rows();
-  } catch (const Error&) {
-    log.release_reservation();  // An orderly shutdown of the machine must omit no row.
-    throw;
-  }
-  log.release_reservation();
+  source_.read_flows(epoch.epoch, [&](std::span<const FlowRow> rows) {
+    check_stop_signal();
+    for (FlowRow row : rows) {
+      subtract_common_volume(row, exported);
+      if (!has_no_counters(row)) queued_rows.push_back(row);
+      if (queued_rows.size() == kQueuedRowCount) send_queued_rows();
+    }
+  });
+  if (!queued_rows.empty()) send_queued_rows();
+  exported.rehash(0);
+  excesses_[epoch.start_us] = {epoch.revision, std::move(exported)};
+  log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch.epoch);
 }
 
-void Exporter::export_changes(ExportState& state, std::span<const EpochRevision> epochs,
-                              int64_t final_before_us) {
-  for (const auto& [epoch, start_us, revision] : epochs) {
-    if (!state.is_final(start_us)) {
-      // Checked before the flows are read, so that they include the last object. A late object
-      // revises its own epoch and the next one.
-      const bool is_complete = source_.is_complete({epoch - 1, epoch});
-      if (is_complete || state.needs_export(start_us, revision)) {
-        state.mark_exported(start_us, "");
-        ExportLog log(state.get_log_path(start_us));
-        export_epoch(epoch, &log);
-        state.mark_exported(start_us, revision);
-      }
-      if (is_complete) state.finalize_epoch(start_us);
-    }
-    if (start_us < final_before_us) state.finalize_through(start_us);
+// A late record can move packets that were exported with `neighbor` into the epoch of `rows`.
+// IPFIX cannot lower a counter, so they move between the two logs instead of being sent again.
+void Exporter::withhold_excess(const FollowState& state, const EpochRevision& neighbor,
+                               ExportLog& log, std::vector<FlowRow>& rows) {
+  if (!state.has_log(neighbor.start_us)) return;
+  ExportLog neighbor_log(state.get_log_path(neighbor.start_us));
+  Excess& excess = excesses_[neighbor.start_us];
+  if (excess.revision != neighbor.revision) {
+    excess = {neighbor.revision, neighbor_log.read_volumes()};
+    source_.read_flows(neighbor.epoch, [&](std::span<const FlowRow> neighbor_rows) {
+      for (FlowRow row : neighbor_rows) subtract_common_volume(row, excess.volumes);
+    });
+    excess.volumes.rehash(0);
   }
+  std::vector<LogEntry> entries;
+  FlowVolume total;
+  for (FlowRow& row : rows) {
+    const LogEntry entry = subtract_common_volume(row, excess.volumes);
+    if (entry.packets > 0 || entry.bytes > 0) entries.push_back(entry);
+    total = {total.packets + entry.packets, total.bytes + entry.bytes};
+  }
+  if (entries.empty()) return;
+  std::erase_if(rows, has_no_counters);
+  log_warning("withheld {} packets and {} bytes of {} flows, which were exported with epoch {}",
+              total.packets, total.bytes, entries.size(), neighbor.epoch);
+  // In this order, a crash can only withhold too much.
+  log.append_entries(entries);
+  log.sync_file();
+  for (LogEntry& entry : entries) entry = {entry.key_hash, -entry.packets, -entry.bytes};
+  neighbor_log.append_entries(entries);
+  neighbor_log.sync_file();
+}
+
+void Exporter::send_reserved_rows(const FollowState& state, int64_t start_us, ExportLog& log,
+                                  std::span<const FlowRow> rows) {
+  const auto end_reservation = [&] {
+    destination_.sync_messages();
+    delete_reservation(state, log);
+  };
+  while (!rows.empty()) {
+    const auto reserved_rows = rows.first(std::min(rows.size(), kReservedRowCount));
+    // A failed sync must leave the previous reservation, so that the next run rolls the file back.
+    save_reservation(state, start_us, log, destination_.sync_messages(), reserved_rows);
+    try {
+      send_rows(reserved_rows, &log);
+    } catch (const Error&) {
+      end_reservation();  // After an orderly stop, no row is doubtful.
+      throw;
+    }
+    rows = rows.subspan(reserved_rows.size());
+  }
+  end_reservation();
 }
 
 void Exporter::send_rows(std::span<const FlowRow> rows, ExportLog* log) {
   while (!rows.empty()) {
-    check_interruption_();
+    check_stop_signal();
     const int64_t now_us = read_clock_us();
     if (now_us >= next_template_us_) {
       destination_.send_message(encoder_.encode_templates(now_us));
       next_template_us_ = now_us + kTemplateIntervalUs;
     }
     const auto message_rows = rows.first(encoder_.encode_rows(rows, now_us, message_));
-    if (log != nullptr) log->append_rows(message_rows);
+    // Logged first, so that a crash cannot send them twice.
+    if (log != nullptr) log->append_entries(make_log_entries(message_rows));
     try {
       destination_.send_message(message_);
     } catch (const Error&) {
-      if (log != nullptr) log->undo_last_append();
+      if (log != nullptr) log->truncate_entries(log->get_entry_count() - message_rows.size());
       throw;
     }
     record_count_ += message_rows.size();

@@ -1,57 +1,44 @@
 #pragma once
 
-#include <functional>
-#include <memory>
+#include <map>
 #include <string>
 #include <vector>
 
+#include "client/follow/epoch_source.h"
+#include "client/follow/follow_state.h"
 #include "client/ipfix/destination.h"
 #include "client/ipfix/export_log.h"
-#include "client/ipfix/export_state.h"
 #include "client/ipfix/message_encoder.h"
-#include "common/api/time_range.h"
 
 namespace flowstitch::client {
-
-struct EpochRevision {
-  Epoch epoch = 0;
-  int64_t start_us = 0;
-  std::string revision;  // Changes whenever the epoch's merged flows may have changed.
-};
-
-// The merged flows of all shards. Every call may throw UnavailableError.
-class FlowSource {
- public:
-  virtual ~FlowSource() = default;
-
-  // True if all manifests and the routing history of each epoch are saved.
-  virtual bool is_complete(const EpochRange& range) = 0;
-  virtual void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) = 0;
-};
 
 // Sends merged flows over one transport session. After an exception, start a new session.
 class Exporter {
  public:
-  // `check_interruption` runs between messages and may throw.
-  Exporter(FlowSource& source, Destination& destination, uint32_t observation_domain_id,
-           std::function<void()> check_interruption);
+  Exporter(EpochSource& source, Destination& destination, uint32_t observation_domain_id)
+      : source_(source), destination_(destination), encoder_(observation_domain_id) {}
 
-  // With `log`, sends only what it does not list, and adds that to it.
-  void export_epoch(Epoch epoch, ExportLog* log = nullptr);
-
-  // Sends what is new or revised in the ascending `epochs`. An epoch becomes final once it is
-  // complete or starts before `final_before_us`.
-  void export_changes(ExportState& state, std::span<const EpochRevision> epochs,
-                      int64_t final_before_us);
+  void export_epoch(Epoch epoch);
+  // Sends only what the logs in `state` do not list, and adds that to the epoch's log.
+  void export_growth(const FollowState& state, const EpochRevision& epoch);
 
  private:
-  void export_remainder(Epoch epoch, ExportLog& log);
+  // By how much an epoch's log exceeds its rows, because a revision has lowered them.
+  struct Excess {
+    std::string revision;
+    FlowVolumes volumes;
+  };
+
+  void withhold_excess(const FollowState& state, const EpochRevision& neighbor, ExportLog& log,
+                       std::vector<FlowRow>& rows);
+  void send_reserved_rows(const FollowState& state, int64_t start_us, ExportLog& log,
+                          std::span<const FlowRow> rows);
   void send_rows(std::span<const FlowRow> rows, ExportLog* log);
 
-  FlowSource& source_;
+  EpochSource& source_;
   Destination& destination_;
   IpfixEncoder encoder_;
-  std::function<void()> check_interruption_;
+  std::map<int64_t, Excess> excesses_;  // By the start of an epoch that is not final.
   int64_t next_template_us_ = 0;
   std::string message_;
   uint64_t record_count_ = 0;  // Sent for the current epoch.

@@ -138,13 +138,17 @@ std::string find_block_size_column(const AddressListSource& source) {
 // Turns rows into entries.
 class EntryReader {
  public:
-  EntryReader(std::string block_size_column, const ListEntryHandler& handle_entry)
-      : block_size_column_(std::move(block_size_column)), handle_entry_(handle_entry) {}
+  EntryReader(std::string block_size_column, bool has_next_hops, const ListEntryHandler& handle_entry)
+      : block_size_column_(std::move(block_size_column)), has_next_hops_(has_next_hops), handle_entry_(handle_entry) {}
 
   void read_row(ListRow row) {
     check_cells(row);
-    const CellPointers addresses = find_address_cells(row);
+    CellPointers addresses = find_address_cells(row);
     if (addresses.empty()) return;
+    if (has_next_hops_ && addresses.size() == 2 && is_single_address(*addresses[0]) &&
+        !is_single_address(*addresses[1])) {
+      addresses.erase(addresses.begin());
+    }
     address_column_ = addresses[0]->column;
     if (addresses.size() == 1) return read_address(row, *addresses[0]);
     const bool is_enumeration = addresses.size() == row.size() && !row.back().is_named();
@@ -165,9 +169,11 @@ class EntryReader {
  private:
   void check_cells(ListRow row) const {
     check_not_hosts_file(row);
+    // The optional fields of a route precede its prefix, so the address column varies.
+    const bool is_route = has_next_hops_ && !row.empty() && row.back().range;
     for (const ListCell& cell : row) {
       if (cell.range || cell.text.empty()) continue;
-      if (cell.column == address_column_ || resembles_ipv4_address(cell.text)) {
+      if ((cell.column == address_column_ && !is_route) || resembles_ipv4_address(cell.text)) {
         parse_range_notation(cell.text);
       }
     }
@@ -204,6 +210,7 @@ class EntryReader {
   }
 
   std::string block_size_column_;
+  bool has_next_hops_;
   const ListEntryHandler& handle_entry_;
   std::optional<std::string> address_column_;  // That of the last entry.
 };
@@ -215,7 +222,7 @@ void visit_address_list(const AddressListSource& source, const ListEntryHandler&
     throw InputError("{} contains NUL bytes; save it as CSV in UTF-8", source.name);
   }
   const std::string column = normalize_name(source.column);
-  EntryReader reader(column.empty() ? find_block_size_column(source) : "", handle_entry);
+  EntryReader reader(column.empty() ? find_block_size_column(source) : "", source.has_next_hops, handle_entry);
   visit_rows(source, [&](ListRow row) {
     if (!column.empty()) {
       const auto cell = std::ranges::find(row, column, &ListCell::column);
@@ -224,7 +231,7 @@ void visit_address_list(const AddressListSource& source, const ListEntryHandler&
     reader.read_row(row);
     return true;
   });
-  if (!reader.has_entry()) {
+  if (!reader.has_entry() && !is_empty_list(remove_byte_order_mark(source.text))) {
     throw InputError("{} has no IP address{}", source.name,
                      column.empty() ? "" : " in column " + column);
   }

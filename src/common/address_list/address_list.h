@@ -16,13 +16,15 @@ struct AddressListSource {
   std::string_view text;
   std::string_view name;    // For error messages.
   std::string_view column;  // If not empty, the name or number of the only column to read.
+  bool has_next_hops = false;  // If set, a single address before a row's prefix is no entry.
 };
 
 // `other_cells` are the cells of the entry's row that do not define `range`.
 using ListEntryHandler =
     std::function<void(const AddressRange& range, const std::vector<const ListCell*>& other_cells)>;
 
-// Both throw InputError, also for a list without entries.
+// Both throw InputError, also for a list that has text but no entry. Comments and a header
+// alone are an empty list.
 void visit_address_list(const AddressListSource& source, const ListEntryHandler& handle_entry);
 // Accepts up to kMaxAddressListSize entries.
 std::vector<AddressRange> parse_address_list(const AddressListSource& source);

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "common/address_list/address_list.h"
 #include "common/address_list/address_notation.h"
+#include "common/address_list/as_rows.h"
 #include "common/address_list/maxmind_reader.h"
 #include "common/base/file.h"
 #include "common/batch/byte_io.h"
@@ -16,17 +16,10 @@ namespace {
 // 16 bytes) and AS number (4 bytes).
 constexpr std::string_view kEncodedTableHeader("FSAS\1\0\0\0", 8);
 
-uint32_t find_as_cell(const std::vector<const ListCell*>& cells) {
-  for (const ListCell* cell : cells) {
-    if (cell->is_named() && !cell->has_name_word({"as", "asn", "autonomous", "origin"})) continue;
-    if (const auto as_number = try_parse_as_number(cell->text)) return *as_number;
-  }
-  throw InputError("the row has no AS number in a column named asn, or in one without a name");
-}
-
 }  // namespace
 
 std::optional<uint32_t> try_parse_as_number(std::string_view text) {
+  if (text.starts_with('{')) text = text.substr(1, text.find_first_of(",}") - 1);
   if (text.starts_with("AS") || text.starts_with("as")) text = trim_spaces(text.substr(2));
   const size_t end = text.find_first_of("_,");
   const bool has_thousands_separator = end <= 3 && text[end] == ',' && text.size() == end + 4;
@@ -103,14 +96,7 @@ AsTable AsTable::parse_table(std::string_view bytes, std::string_view source_nam
   if (bytes.starts_with(kEncodedTableHeader)) {
     return decode_table(bytes.substr(kEncodedTableHeader.size()));
   }
-  std::vector<AsEntry> entries;
-  visit_address_list({bytes, source_name}, [&](const AddressRange& range, const auto& cells) {
-    if (entries.size() == kMaxAsEntryCount) {
-      throw InputError("the AS table exceeds the limit of {} entries", kMaxAsEntryCount);
-    }
-    entries.push_back({range, find_as_cell(cells)});
-  });
-  return AsTable(std::move(entries));
+  return AsTable(parse_as_entries(bytes, source_name));
 }
 
 AsTable AsTable::read_table(const std::string& path) {

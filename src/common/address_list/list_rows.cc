@@ -24,6 +24,11 @@ using ListCells = std::vector<ListCell>;
 
 bool has_address(const ListCell& cell) { return cell.range.has_value(); }
 
+bool is_address_column_name(std::string_view text) {
+  return ListCell(normalize_name(text), "")
+      .has_name_word({"ip", "addr", "address", "cidr", "prefix", "network", "subnet", "start", "first"});
+}
+
 // A spreadsheet may write the prefix length 24 as 24.0 or 2.4E+01.
 std::string normalize_cell_text(std::string_view text) {
   double value = 0;
@@ -120,9 +125,7 @@ class TextRowReader {
       if (address_index >= fields.size()) continue;
       const std::string_view text = trim_spaces(fields[address_index]);
       if (text.find_first_not_of("-:=") == std::string_view::npos) continue;
-      const bool is_address_name = ListCell(normalize_name(text), "")
-                                       .has_name_word({"ip", "addr", "address", "cidr", "prefix",
-                                                       "network", "subnet", "start", "first"});
+      const bool is_address_name = is_address_column_name(text);
       // A host name or a mistyped address is an invalid entry, not a title.
       if (!is_address_name && text.find(' ') == std::string_view::npos &&
           text.find_first_of(".:") < text.size() - 1) {
@@ -160,7 +163,25 @@ bool ListCell::has_name_word(std::initializer_list<std::string_view> words) cons
 }
 
 bool is_list_comment(std::string_view line) {
-  return is_ignored_line(line) || line.starts_with("; ") || trim_spaces(line).starts_with("//");
+  return is_ignored_line(line) || line.starts_with("; ") || line.starts_with('!') || line.starts_with('%') || trim_spaces(line).starts_with("//");
+}
+
+bool is_empty_list(std::string_view text) {
+  bool has_header = false;
+  while (!text.empty()) {
+    const std::string line(trim_spaces(take_line(text)));
+    if (is_list_comment(line) || line == "[]") continue;
+    const std::vector<std::string> fields =
+        absl::StrSplit(line, absl::ByAnyChar(",;|\t\""), absl::SkipWhitespace());
+    if (fields.empty()) continue;
+    const bool is_header = std::ranges::any_of(fields, [](std::string_view field) {
+      // A sentence, such as a failed download's message, is no column name.
+      return is_address_column_name(field) && std::ranges::count(trim_spaces(field), ' ') <= 1;
+    });
+    if (has_header || !is_header) return false;
+    has_header = true;
+  }
+  return true;
 }
 
 void visit_text_rows(std::string_view text, std::string_view source_name,

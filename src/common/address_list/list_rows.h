@@ -36,6 +36,8 @@ void visit_text_rows(std::string_view text, std::string_view source_name,
 void visit_json_rows(std::string_view text, std::string_view source_name,
                      const ListRowHandler& handle_row);
 
+// True for `[]`, and for text with nothing but comments, empty rows and a header.
+bool is_empty_list(std::string_view text);
 bool is_json_list(std::string_view text);
 // Also true for an empty line.
 bool is_list_comment(std::string_view line);

@@ -4,7 +4,12 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <set>
+#include <sstream>
 
+#include "client/follow/epoch_follower.h"
+#include "client/ipfix/reservation.h"
+#include "common/base/boot_id.h"
 #include "common/base/file.h"
 #include "tests/support/temporary_directory.h"
 
@@ -12,6 +17,8 @@ namespace flowstitch::client {
 namespace {
 
 using BytesByPort = std::map<uint64_t, uint64_t>;
+
+constexpr Epoch kEpoch = 5000;
 
 // The exporter has no handler for it, so it leaves the files as SIGKILL does.
 struct ProcessKill {};
@@ -24,7 +31,7 @@ uint64_t take_integer(std::string_view& bytes, size_t size) {
 }
 
 // Is the source of the flows and decodes the messages.
-class ExporterTest : public testing::Test, public FlowSource, public Destination {
+class ExporterTest : public testing::Test, public EpochSource, public Destination {
  protected:
   ExporterTest() {
     for (uint64_t port = 0; port < 500; ++port) flows_[port] = 100 + port;
@@ -32,9 +39,14 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
 
   bool is_complete(const EpochRange&) override { return is_complete_; }
 
-  void read_flows(Epoch, const FlowRowHandler& handle_rows) override {
+  std::vector<EpochRevision> list_epochs(const ApiRequest&) override {
+    return {{kEpoch, 300, revision_}, {kEpoch + 1, 360, revision_}};
+  }
+
+  void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override {
+    if (epoch != kEpoch && next_flows_.empty()) return;
     std::vector<FlowRow> rows;
-    for (const auto& [port, bytes] : flows_) {
+    for (const auto& [port, bytes] : epoch == kEpoch ? flows_ : next_flows_) {
       rows.push_back({.key = {.src_port = static_cast<uint16_t>(port)}, .counters = {1, bytes}});
       rows.back().key.ip_version = port % 7 == 0 ? 6 : 4;
     }
@@ -47,6 +59,11 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
       if (is_killed_at_failure_) throw ProcessKill();
       throw UnavailableError("connection lost");
     }
+    if (file_) return file_->send_message(message);
+    decode_message(message);
+  }
+
+  void decode_message(std::string_view message) {
     const size_t size = message.size();
     EXPECT_LE(size, 1452);
     EXPECT_EQ(take_integer(message, 2), 10);
@@ -59,7 +76,42 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
     }
   }
 
-  void sync_messages() override { synced_ = received_; }
+  std::optional<FilePosition> sync_messages() override {
+    synced_ = received_;
+    return file_ ? file_->sync_messages() : std::nullopt;
+  }
+
+  void decode_file(const std::string& path) {
+    const std::string content = read_file(path);
+    for (std::string_view bytes = content; !bytes.empty();) {
+      std::string_view size_field = bytes.substr(2);
+      const size_t size = take_integer(size_field, 2);
+      ASSERT_GT(size, 0);
+      decode_message(bytes.substr(0, size));
+      bytes = bytes.substr(size);
+    }
+  }
+
+  // The source ports in the reports of doubtful rows.
+  std::set<uint64_t> read_doubtful_ports() const {
+    std::set<uint64_t> ports;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path())) {
+      if (entry.path().extension() != ".csv") continue;
+      std::istringstream lines(read_file(entry.path()));
+      unsigned port = 0;
+      for (std::string line; std::getline(lines, line);) {
+        if (sscanf(line.c_str(), "%*u,%*[^,],%*[^,],%u", &port) == 1) ports.insert(port);
+      }
+    }
+    return ports;
+  }
+
+  void expect_omissions_are_reported() const {
+    const std::set<uint64_t> doubtful_ports = read_doubtful_ports();
+    for (const auto& [port, bytes] : flows_) {
+      ASSERT_TRUE(received_.contains(port) || doubtful_ports.contains(port)) << port;
+    }
+  }
 
   void decode_record(uint64_t set_id, std::string_view& set) {
     if (set_id == 2) {
@@ -77,9 +129,14 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
 
   // Starts from the state on disk, as a new process does.
   void export_revision(const std::string& revision, int64_t final_before_us = 0) {
-    ExportState state(directory_.get_path());
-    const std::vector<EpochRevision> epochs{{5, 300, revision}};
-    Exporter(*this, *this, 1, [] {}).export_changes(state, epochs, final_before_us);
+    FollowState state(directory_.get_path());
+    recover_reservation(state);
+    revision_ = revision;
+    Exporter exporter(*this, *this, 1);
+    const FollowOptions options{.revision_window_minutes = 0};
+    EpochFollower(*this, state, options).poll_epochs(final_before_us, [&](const auto& epoch) {
+      exporter.export_growth(state, epoch);
+    });
   }
 
   void kill_during_export() {
@@ -89,15 +146,18 @@ class ExporterTest : public testing::Test, public FlowSource, public Destination
   }
 
   void change_boot_id() {
-    const std::string path = directory_.get_path() + "/300.log.reserved";
-    if (!std::filesystem::exists(path)) return;
+    const std::string path = directory_.get_path() + "/reservation";
     std::string reservation = read_file(path);
-    reservation[0] ^= 1;
+    if (reservation.empty()) return;
+    reservation.at(reservation.find(read_boot_id().substr(0, 8))) = 'x';
     write_file(path, reservation);
   }
 
   TemporaryDirectory directory_;
   BytesByPort flows_;
+  BytesByPort next_flows_;  // Of the next epoch.
+  std::string revision_;
+  std::unique_ptr<Destination> file_;  // If set, it receives the messages.
   BytesByPort received_;
   BytesByPort synced_;
   std::map<uint64_t, std::vector<std::pair<uint64_t, uint64_t>>> templates_;
@@ -121,6 +181,7 @@ TEST_F(ExporterTest, AKilledProcessLosesOnlyOneMessage) {
   kill_during_export();
   export_revision("a");
   EXPECT_GT(received_.size(), flows_.size() - 30);
+  expect_omissions_are_reported();
   EXPECT_TRUE(std::ranges::includes(flows_, received_));
 }
 
@@ -133,7 +194,61 @@ TEST_F(ExporterTest, APowerLossRepeatsNothingAndOmitsOnlyReservedRows) {
   change_boot_id();
   export_revision("a");
   EXPECT_EQ(received_.size(), sent_count + 40'000 - 32'768);
+  expect_omissions_are_reported();
   EXPECT_TRUE(std::ranges::includes(flows_, received_));
+}
+
+TEST_F(ExporterTest, APowerLossLeavesEveryFlowInAFileExactlyOnce) {
+  const std::string path = directory_.get_path() + "/flows.ipfix";
+  file_ = open_destination(path, 1);
+  export_revision("earlier");
+  for (auto& [port, bytes] : flows_) bytes += 7;
+  kill_during_export();
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - 2000);  // A torn message.
+  change_boot_id();
+  export_revision("a");
+  decode_file(path);
+  EXPECT_EQ(received_, flows_);
+  EXPECT_TRUE(read_doubtful_ports().empty());
+}
+
+TEST_F(ExporterTest, ReportsDoubtfulRowsIfTheFileWasRotatedAfterACrash) {
+  const std::string path = directory_.get_path() + "/flows.ipfix";
+  file_ = open_destination(path, 1);
+  kill_during_export();
+  std::filesystem::rename(path, path + ".1");
+  file_ = open_destination(path, 1);
+  export_revision("a");
+  decode_file(path + ".1");
+  decode_file(path);
+  EXPECT_TRUE(std::ranges::includes(flows_, received_));
+  expect_omissions_are_reported();
+}
+
+TEST_F(ExporterTest, BytesThatMoveBetweenEpochsAreExportedOnce) {
+  flows_ = {{1, 100}, {2, 100}, {3, 100}};
+  next_flows_ = {{1, 500}, {2, 500}, {4, 40}};
+  export_revision("a");
+  flows_ = {{1, 170}, {2, 60}, {3, 130}, {4, 40}};
+  next_flows_ = {{1, 450}, {2, 540}};
+  export_revision("b");
+  EXPECT_EQ(received_, (BytesByPort{{1, 620}, {2, 600}, {3, 130}, {4, 40}}));
+  flows_[1] += 5;  // The 50 bytes that moved are not withheld again.
+  export_revision("c");
+  EXPECT_EQ(received_[1], 625);
+}
+
+TEST_F(ExporterTest, ResumesFromStateFormat1) {
+  flows_ = {{1, 100}, {2, 100}, {3, 100}};
+  const auto encode_words = [](std::initializer_list<uint64_t> words) {
+    return std::string(reinterpret_cast<const char*>(words.begin()), 8 * words.size());
+  };
+  const std::string path = directory_.get_path();
+  write_file(path + "/state.json", R"({"format_version":1,"revisions":[[300,""]]})");
+  write_file(path + "/300.log", encode_words({hash_flow_key({.src_port = 1}), 1, 60}));
+  write_file(path + "/300.log.reserved", encode_words({0, 24, hash_flow_key({.src_port = 2}), 1, 100}));
+  export_revision("a");
+  EXPECT_EQ(received_, (BytesByPort{{1, 40}, {3, 100}}));
 }
 
 TEST_F(ExporterTest, ARebootAfterAnOrderlyStopOmitsNothing) {
@@ -171,22 +286,22 @@ TEST_F(ExporterTest, DeletesTheLogOfACompleteEpochAndNeverRepeatsIt) {
 TEST_F(ExporterTest, ReturnsToThePresentAfterClocksRanAhead) {
   constexpr int64_t kFutureUs = 86'400 * kSecondUs;
   {
-    ExportState state(directory_.get_path());
+    FollowState state(directory_.get_path());
     for (const int64_t start_us : {int64_t{300}, kFutureUs, kFutureUs + 300, kFutureUs + 600}) {
       state.finalize_through(start_us);
     }
   }
-  ExportState(directory_.get_path()).reopen_skipped_period(kFutureUs + 900);
-  EXPECT_GT(ExportState(directory_.get_path()).get_open_start_us(), kFutureUs);
-  ExportState(directory_.get_path()).reopen_skipped_period(900);
-  const ExportState state(directory_.get_path());
+  FollowState(directory_.get_path()).reopen_skipped_period(kFutureUs + 900);
+  EXPECT_GT(FollowState(directory_.get_path()).get_open_start_us(), kFutureUs);
+  FollowState(directory_.get_path()).reopen_skipped_period(900);
+  const FollowState state(directory_.get_path());
   EXPECT_EQ(state.get_open_start_us(), 300);
   EXPECT_FALSE(state.is_final(600));
   EXPECT_TRUE(state.is_final(kFutureUs));
 }
 
 TEST_F(ExporterTest, RefusesAStateDirectoryThatIsInUse) {
-  const ExportState state(directory_.get_path());
+  const FollowState state(directory_.get_path());
   EXPECT_THROW(export_revision("a"), InputError);
 }
 

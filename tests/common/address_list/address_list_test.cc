@@ -79,8 +79,8 @@ TEST(AddressListTest, ReadsOnlyTheSelectedColumn) {
 
 TEST(AddressListTest, RefusesInvalidAndAmbiguousRows) {
   for (const auto& [text, message] : std::initializer_list<std::pair<const char*, const char*>>{
-           {"", "list has no IP address"},
-           {"prefix\n# none\n", "list has no IP address"},
+           {"Your IP address is blocked\n", "list has no IP address"},
+           {"prefix\nnone\n", "list has no IP address"},
            {"192.0.2.1\n\n192.0.2.300\n", "list:3: '192.0.2.300' is not an IP address"},
            {"192.0.2.300\n192.0.2.1\n", "'192.0.2.300' is not"},
            {"name,ip\nbot,example.org\nbot,192.0.2.1\n", "'example.org' is not"},
@@ -106,6 +106,12 @@ TEST(AddressListTest, RefusesMoreEntriesThanTheLimit) {
   for (size_t index = 0; index <= kMaxAddressListSize; ++index)
     text += index % 500 ? ",::1" : "\n::1";
   EXPECT_NE(read_list(text, "").find("exceeds the limit of 300000"), std::string::npos);
+}
+
+TEST(AddressListTest, AcceptsAnEmptyList) {
+  for (const char* text : {"", "\r\n", "# none\n", "[]", "prefix\n# none\n", "\"IP address\";port\n;\n"}) {
+    EXPECT_TRUE(parse_address_list({text, "list"}).empty()) << text;
+  }
 }
 
 }  // namespace

@@ -78,6 +78,24 @@ TEST(AsTableTest, ReadsPrefixTables) {
   EXPECT_THROW(AsTable::parse_table("prefix,score\n192.0.2.0/24,7\n", "table"), InputError);
 }
 
+TEST(AsTableTest, FindsTheOriginInTablesOfRoutes) {
+  for (const char* text :
+       {"64496_64500,10.1.0.0/24\n", "192.0.2.1,64500,10.1.0.0/24\n",
+        "! Networks\n10.2.0.0/24\n7,192.0.2.1,64496_64500,10.1.0.0/24\nCustomer#1,,,10.3.0.0/24\n",
+        "% Dump\n64500\t10.1.0.0/24\t312\n64511\t10.1.0.0/24\t2\n",
+        "64511\t10.1.0.0/24\t2\n{64500,64501}\t10.1.0.0/24\t312\n",
+        "prefix,peer_as,origin_as,peers\n10.1.0.0/24,64496,64500,9\n10.1.0.0/24,64496,64511,1\n",
+        "start,end,asn,score\n10.2.0.0,10.2.0.255,,5\n10.1.0.0,10.1.0.255,64500,5\n",
+        "10.1.0.0,10.1.0.255,64500,5\n10.2.0.0,10.2.0.255,,5\n"}) {
+    const AsTable table = AsTable::parse_table(text, "table");
+    EXPECT_EQ(find_as(table, "10.1.0.1"), 64500) << text;
+    EXPECT_EQ(find_as(table, "10.2.0.1"), 0) << text;
+    EXPECT_EQ(find_as(table, "192.0.2.1"), 0) << text;
+  }
+  EXPECT_THROW(AsTable::parse_table("10.1.0.0/24\n", "table"), InputError);
+  EXPECT_THROW(AsTable::parse_table("prefix,asn\n10.1.0.0/24,1\n10.2.0.0/24,x\n", "table"), InputError);
+}
+
 TEST(AsTableTest, TheLongestPrefixDecidesAfterEncoding) {
   std::mt19937 random(1);
   std::vector<AsEntry> entries;  // By ascending length.

@@ -45,6 +45,7 @@ void add_address_conditions(const ApiRequest& request, Conjunction& conditions) 
     for (const std::string& item : get_list_items(request, name)) {
       ranges.push_back(parse_range_notation(item));
     }
+    if (ranges.empty() && list && name == list_target) conditions.push_back(make_disjunction({}));
     if (ranges.empty()) continue;
     conditions.push_back(
         {AddressTest{PrefixSet(std::move(ranges)), name != "dst_addr", name != "src_addr"}});

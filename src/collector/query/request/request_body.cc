@@ -13,7 +13,7 @@ RequestBody split_request_body(const ApiRequest& request) {
   RequestBody body;
   body.bucket_set = take_last_part(kBucketSetSizeParameter);
   body.as_table = take_last_part(kAsTableSizeParameter);
-  // An empty body counts as a list, so that its parser refuses it.
+  // An empty body is an empty list, which matches nothing.
   if (request.method == "POST" && (!bytes.empty() || request.body.empty())) {
     body.address_list = bytes;
   }

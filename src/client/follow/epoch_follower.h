@@ -1,0 +1,42 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "client/follow/epoch_source.h"
+#include "client/follow/follow_state.h"
+
+namespace flowstitch::client {
+
+struct FollowOptions {
+  ApiRequest period;  // Has only time range parameters. A saved position replaces its start.
+  std::string state_directory;
+  bool is_continuous = false;
+  int64_t revision_window_minutes = 60;
+};
+
+using EpochHandler = std::function<void(const EpochRevision& epoch)>;
+
+// Passes each new or revised epoch to a handler, until the epoch is complete or leaves the revision
+// window.
+class EpochFollower {
+ public:
+  EpochFollower(EpochSource& source, FollowState& state, const FollowOptions& options)
+      : source_(source), state_(state), options_(options) {}
+
+  // Polls once or, if continuous, every second. Throws InterruptedError after a stop signal.
+  void follow_epochs(const EpochHandler& handle_epoch);
+  void poll_epochs(int64_t now_us, const EpochHandler& handle_epoch);
+
+ private:
+  void finalize_complete_epochs(const std::vector<EpochRevision>& epochs);
+  void report_late_records(const std::vector<EpochRevision>& epochs);
+
+  EpochSource& source_;
+  FollowState& state_;
+  const FollowOptions& options_;
+  std::vector<EpochRevision> previous_epochs_;  // As the previous poll listed them.
+  uint64_t poll_count_ = 0;
+};
+
+}  // namespace flowstitch::client

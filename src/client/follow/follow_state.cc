@@ -1,0 +1,138 @@
+#include "client/follow/follow_state.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "common/base/directory_lock.h"
+#include "common/base/error.h"
+#include "common/base/file.h"
+
+namespace flowstitch::client {
+namespace {
+
+constexpr int kFormatVersion = 2;  // Of state.json and the files beside it.
+constexpr const char* kFinalRevision = "final";
+constexpr const char* kStateFileName = "/state.json";
+constexpr int64_t kMinSkippedPeriodUs = 3600 * kSecondUs;
+
+}  // namespace
+
+FollowState::FollowState(std::string directory, std::string command)
+    : directory_(std::move(directory)), command_(std::move(command)) {
+  if (directory_.empty()) return;
+  std::filesystem::create_directories(directory_);
+  std::optional<FileDescriptor> lock = try_lock_directory(directory_);
+  if (!lock) throw InputError("another process uses the state directory {}", directory_);
+  lock_ = std::move(*lock);
+  const std::string path = directory_ + kStateFileName;
+  if (!std::filesystem::exists(path)) save_state();
+  try {
+    const auto state = nlohmann::json::parse(read_file(path));
+    if (state.at("format_version") != 1 && state.at("format_version") != kFormatVersion) {
+      throw InputError("{}: format_version must be 1 or {}", path, kFormatVersion);
+    }
+    if (const std::string owner = state.value("command", "export"); owner != command_) {
+      throw InputError("the state directory {} belongs to `{}`, not to `{}`", directory_, owner,
+                       command_);
+    }
+    record_counts_ = state.value("record_counts", record_counts_);
+    state.at("revisions").get_to(revisions_);
+    skipped_period_ = state.value("skipped_period", skipped_period_);
+    final_periods_ = state.value("final_periods", final_periods_);
+  } catch (const nlohmann::json::exception& error) {
+    throw InputError("{}: {}", path, error.what());
+  }
+}
+
+std::optional<int64_t> FollowState::get_open_start_us() const {
+  if (revisions_.empty()) return std::nullopt;
+  return revisions_.begin()->first;
+}
+
+bool FollowState::is_unprocessed(int64_t start_us, const std::string& revision) const {
+  const auto entry = revisions_.find(start_us);
+  return entry == revisions_.end() || entry->second != revision;
+}
+
+bool FollowState::is_final(int64_t start_us) const {
+  return start_us < get_open_start_us() || !is_unprocessed(start_us, kFinalRevision) ||
+         std::ranges::any_of(final_periods_, [&](const Period& period) {
+           return period.first <= start_us && start_us <= period.second;
+         });
+}
+
+std::string FollowState::get_log_path(int64_t start_us) const {
+  return fmt::format("{}/{}.log", directory_, start_us);
+}
+
+bool FollowState::has_log(int64_t start_us) const {
+  return directory_.empty() ? memory_logs_.contains(start_us)
+                            : std::filesystem::exists(get_log_path(start_us));
+}
+
+std::string FollowState::read_log(int64_t start_us) const {
+  if (!has_log(start_us)) return {};
+  return directory_.empty() ? memory_logs_.at(start_us) : read_file(get_log_path(start_us), SIZE_MAX);
+}
+
+void FollowState::replace_log(int64_t start_us, std::string_view content) {
+  if (!directory_.empty()) return write_file(get_log_path(start_us), content, 0600);
+  memory_logs_[start_us] = content;
+}
+
+std::optional<uint64_t> FollowState::find_record_count(int64_t start_us) const {
+  if (record_counts_.empty() || start_us < record_counts_.begin()->first) return std::nullopt;
+  const auto entry = record_counts_.find(start_us);
+  return entry == record_counts_.end() ? 0 : entry->second;
+}
+
+void FollowState::set_record_count(int64_t start_us, uint64_t record_count) {
+  record_counts_[start_us] = record_count;
+  while (record_counts_.size() > revisions_.size() + kMaxCountedEpochCount) {
+ record_counts_.erase(record_counts_.begin());
+}
+  save_state();
+}
+
+void FollowState::mark_processed(int64_t start_us, const std::string& revision) {
+  if (!is_unprocessed(start_us, revision)) return;
+  revisions_[start_us] = revision;
+  save_state();
+}
+
+void FollowState::finalize_epoch(int64_t start_us) {
+  mark_processed(start_us, kFinalRevision);
+  memory_logs_.erase(start_us);
+  if (has_log(start_us)) std::filesystem::remove(get_log_path(start_us));
+}
+
+void FollowState::finalize_through(int64_t start_us) {
+  finalize_epoch(start_us);
+  while (revisions_.begin()->first < start_us) {
+    const Period period{revisions_.begin()->first, std::next(revisions_.begin())->first};
+    finalize_epoch(period.first);
+    revisions_.erase(period.first);
+    if (period.second - period.first > kMinSkippedPeriodUs) skipped_period_ = period;
+  }
+}
+
+void FollowState::reopen_skipped_period(int64_t now_us) {
+  if (revisions_.empty() || now_us <= skipped_period_.first || now_us >= skipped_period_.second) {
+    return;
+  }
+  const Period period = std::exchange(skipped_period_, {});
+  final_periods_.emplace_back(period.second, revisions_.begin()->first);
+  finalize_epoch(period.first);
+}
+
+void FollowState::save_state() const {
+  if (directory_.empty()) return;
+  const nlohmann::json state{{"format_version", kFormatVersion}, {"command", command_}, {"record_counts", record_counts_},
+                             {"revisions", revisions_},
+                             {"skipped_period", skipped_period_},
+                             {"final_periods", final_periods_}};
+  write_file(directory_ + kStateFileName, state.dump());
+}
+
+}  // namespace flowstitch::client

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "common/base/file_descriptor.h"
+#include "common/base/time.h"
+
+namespace flowstitch::client {
+
+// The state holds the record counts of the open epochs, and of this many before them.
+inline constexpr size_t kMaxCountedEpochCount = 1500;
+
+// The progress of an export or a followed query, in a directory that one process uses at a time. An
+// epoch is identified by its start time. See docs/formats/follow-state.md.
+class FollowState {
+ public:
+  // An empty `directory` keeps the state in memory. Throws InputError if the directory is in use,
+  // is invalid, or belongs to another `command`.
+  explicit FollowState(std::string directory, std::string command = "export");
+
+  const std::string& get_directory() const { return directory_; }
+  // Epochs that start earlier are final. Empty until the first epoch has been marked.
+  std::optional<int64_t> get_open_start_us() const;
+  bool is_unprocessed(int64_t start_us, const std::string& revision) const;
+  bool is_final(int64_t start_us) const;
+  // The records that the output reflects. Empty before the first counted epoch.
+  std::optional<uint64_t> find_record_count(int64_t start_us) const;
+  void set_record_count(int64_t start_us, uint64_t record_count);
+
+  // Until it is final, an epoch can have a log of what the command has output for it.
+  std::string get_log_path(int64_t start_us) const;
+  bool has_log(int64_t start_us) const;
+  std::string read_log(int64_t start_us) const;
+  void replace_log(int64_t start_us, std::string_view content);
+
+  // Saves that `revision` has been output. An empty one saves only that the epoch has begun.
+  void mark_processed(int64_t start_us, const std::string& revision);
+  // Stops following the epoch's revisions and deletes its log.
+  void finalize_epoch(int64_t start_us);
+  // Finalizes this epoch and all earlier ones.
+  void finalize_through(int64_t start_us);
+  // If clocks that ran ahead have finalized `now_us` without any epoch, reopens the period that
+  // they skipped. The epochs that were processed meanwhile stay final.
+  void reopen_skipped_period(int64_t now_us);
+
+ private:
+  using Period = std::pair<int64_t, int64_t>;  // The starts of two epochs.
+
+  void save_state() const;
+
+  std::string directory_;
+  std::string command_;
+  FileDescriptor lock_;
+  std::map<int64_t, std::string> memory_logs_;
+  std::map<int64_t, uint64_t> record_counts_;
+  std::map<int64_t, std::string> revisions_;
+  Period skipped_period_;  // The last two final epochs with a long time and no epoch between them.
+  std::vector<Period> final_periods_;  // Final, although an earlier period was reopened.
+};
+
+}  // namespace flowstitch::client
