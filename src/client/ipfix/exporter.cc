@@ -14,8 +14,9 @@ namespace {
 constexpr int64_t kTemplateIntervalUs = kSecondUs;
 // A reservation takes four syncs, and after a power loss its rows are doubtful.
 constexpr size_t kReservedRowCount = 32'768;
-// Each full queue costs one request for the revisions of the neighboring epochs.
-constexpr size_t kQueuedRowCount = 16 * kReservedRowCount;
+// Each full queue costs one request for the revisions of the neighboring epochs. The queue starts
+// small, so that the first rows leave early, and doubles.
+constexpr size_t kMaxQueuedRowCount = 16 * kReservedRowCount;
 
 bool has_no_counters(const FlowRow& row) {
   return row.counters.packets == 0 && row.counters.bytes == 0;
@@ -48,6 +49,7 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
   ExportLog log(state.get_log_path(epoch.start_us));
   FlowVolumes exported = log.read_volumes();
   std::vector<FlowRow> queued_rows;
+  size_t queue_capacity = kReservedRowCount;
   const auto send_queued_rows = [&] {
     // Listed after the rows were read, so that these revisions reflect every object that they do.
     for (const EpochRevision& neighbor :
@@ -56,13 +58,14 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
     }
     send_reserved_rows(state, epoch.start_us, log, queued_rows);
     queued_rows.clear();
+    queue_capacity = std::min(2 * queue_capacity, kMaxQueuedRowCount);
   };
   source_.read_flows(epoch.epoch, [&](std::span<const FlowRow> rows) {
     check_stop_signal();
     for (FlowRow row : rows) {
       subtract_common_volume(row, exported);
       if (!has_no_counters(row)) queued_rows.push_back(row);
-      if (queued_rows.size() == kQueuedRowCount) send_queued_rows();
+      if (queued_rows.size() == queue_capacity) send_queued_rows();
     }
   });
   if (!queued_rows.empty()) send_queued_rows();
