@@ -5,7 +5,19 @@ configure_file(packaging/debian/changelog changelog COPYONLY)
 execute_process(COMMAND gzip -9nkf ${PROJECT_BINARY_DIR}/changelog COMMAND_ERROR_IS_FATAL ANY)
 install(FILES README.md CHANGELOG.md packaging/debian/copyright ${PROJECT_BINARY_DIR}/changelog.gz
         DESTINATION share/doc/flowstitch)
-install(DIRECTORY packaging/systemd/ DESTINATION lib/systemd/system)
+# The prefix is known only at installation: /usr for the package, and /usr/local by default.
+install(CODE "set(source_directory \"${PROJECT_SOURCE_DIR}\")
+              set(unit_directory \"${PROJECT_BINARY_DIR}/systemd\")")
+install(CODE [[
+  file(REMOVE_RECURSE ${unit_directory})
+  file(GLOB units ${source_directory}/packaging/systemd/*)
+  foreach(unit IN LISTS units)
+    file(READ ${unit} text)
+    string(REPLACE /usr/bin/flowstitch ${CMAKE_INSTALL_PREFIX}/bin/flowstitch text "${text}")
+    cmake_path(GET unit FILENAME name)
+    file(WRITE ${unit_directory}/${name} "${text}")
+  endforeach()]])
+install(DIRECTORY ${PROJECT_BINARY_DIR}/systemd/ DESTINATION lib/systemd/system)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "flowstitch maintainers <maintainers@flowstitch.example>")

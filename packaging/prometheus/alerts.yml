@@ -44,6 +44,22 @@ groups:
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of the bytes are proven to be held"
           runbook: docs/monitoring.md#bytecoveragelow
+      - alert: FlowstitchByteCoverageUnknown
+        expr: count(topk(1, flowstitch_coverage_epoch_end_seconds) unless flowstitch_coverage_bytes_ratio) > 0
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The share of the bytes that are held is unknown"
+          runbook: docs/monitoring.md#bytecoverageunknown
+      - alert: FlowstitchClockError
+        expr: max(max_over_time(flowstitch_coverage_gaps{reason="clock_error"}[5m]) and on (instance) topk(1, flowstitch_coverage_epoch_end_seconds)) > 0
+        for: 0m
+        labels:
+          severity: warning
+        annotations:
+          summary: "The clocks of {{ $value }} routers exceed the error bound"
+          runbook: docs/monitoring.md#clockerror
       - alert: FlowstitchRoutingHistoryIncomplete
         expr: min(flowstitch_routing_history_incomplete and topk(1, flowstitch_coverage_epoch_end_seconds)) == 1
         for: 5m

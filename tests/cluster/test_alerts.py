@@ -25,6 +25,7 @@ HEALTHY_CHANGES = [
     ("routing_history_incomplete", "0x65"),
     ("collector_has_leader", "1x65"),
     ("pending_uploads", "0x65"),
+    ("coverage_gaps", "0x65"),
 ]
 STALE_COLLECTOR = (f"{EPOCH_END}.*collector:0", "0x65")
 # The changes of each case, and the alerts that must fire at END_MINUTE.
@@ -38,6 +39,10 @@ CASES = {
     "low_coverage": ([("coverage_flows_ratio", "0.99x65")], ["CoverageLow"]),
     "no_sampled_flow": ([("coverage_flows_ratio", "_")], ["CoverageLow"]),
     "low_byte_coverage": ([("coverage_bytes_ratio", "0.97x65")], ["ByteCoverageLow"]),
+    "no_byte_coverage": ([("coverage_bytes_ratio", "1x50 stale")], ["ByteCoverageUnknown"]),
+    "briefly_no_byte_coverage": ([("coverage_bytes_ratio", "1x60 stale")], []),
+    "clock_step": ([('coverage_gaps.*"clock_error"', "0x62 1 0 0")], ["ClockError"]),
+    "other_gap": ([('coverage_gaps.*"overflow"', "1x65")], []),
     "stale_collector_hides_nothing": (
         [
             STALE_COLLECTOR,

@@ -73,7 +73,8 @@ bool FollowState::has_log(int64_t start_us) const {
 
 std::string FollowState::read_log(int64_t start_us) const {
   if (!has_log(start_us)) return {};
-  return directory_.empty() ? memory_logs_.at(start_us) : read_file(get_log_path(start_us), SIZE_MAX);
+  return directory_.empty() ? memory_logs_.at(start_us)
+                            : read_file(get_log_path(start_us), SIZE_MAX);
 }
 
 void FollowState::replace_log(int64_t start_us, std::string_view content) {
@@ -90,8 +91,8 @@ std::optional<uint64_t> FollowState::find_record_count(int64_t start_us) const {
 void FollowState::set_record_count(int64_t start_us, uint64_t record_count) {
   record_counts_[start_us] = record_count;
   while (record_counts_.size() > revisions_.size() + kMaxCountedEpochCount) {
- record_counts_.erase(record_counts_.begin());
-}
+    record_counts_.erase(record_counts_.begin());
+  }
   save_state();
 }
 
@@ -128,10 +129,10 @@ void FollowState::reopen_skipped_period(int64_t now_us) {
 
 void FollowState::save_state() const {
   if (directory_.empty()) return;
-  const nlohmann::json state{{"format_version", kFormatVersion}, {"command", command_}, {"record_counts", record_counts_},
-                             {"revisions", revisions_},
-                             {"skipped_period", skipped_period_},
-                             {"final_periods", final_periods_}};
+  const nlohmann::json state{
+      {"format_version", kFormatVersion},  {"command", command_},
+      {"record_counts", record_counts_},   {"revisions", revisions_},
+      {"skipped_period", skipped_period_}, {"final_periods", final_periods_}};
   write_file(directory_ + kStateFileName, state.dump());
 }
 

@@ -36,8 +36,8 @@ std::string list_follow_fields(const ApiRequest& request) {
 
 void follow_query(const ApiClient& client, ApiRequest request, const FollowOptions& options,
                   const ByteSink& sink) {
-  for (std::string name : {"group_by", "distinct", "total", "interval", "ingress", "top", "order_by",
-                           "order", "limit", "offset", "count", "misdated"}) {
+  for (std::string name : {"group_by", "distinct", "total", "interval", "ingress", "top",
+                           "order_by", "order", "limit", "offset", "count", "misdated"}) {
     if (!request.parameters.contains(name)) continue;
     std::ranges::replace(name, '_', '-');
     throw InputError("--follow prints every matching flow, so it excludes --{}", name);

@@ -22,7 +22,8 @@ class Destination {
 
   // Throws UnavailableError if the collector is not reachable, and Error if a file write fails.
   virtual void send_message(std::string_view message) = 0;
-  // If the destination is a file, makes the sent messages durable and returns its end. Throws Error.
+  // If the destination is a file, makes the sent messages durable and returns its end. Throws
+  // Error.
   virtual std::optional<FilePosition> sync_messages() { return std::nullopt; }
 };
 

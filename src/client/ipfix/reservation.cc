@@ -48,7 +48,8 @@ std::string format_rows_as_csv(std::span<const FlowRow> rows) {
                   Field::kLastUs}});
   std::string text = formatter.get_header();
   std::string line(formatter.get_max_row_size(), ' ');
-  for (const FlowRow& row : rows) text.append(line.data(), formatter.write_row(row, {}, line.data()));
+  for (const FlowRow& row : rows)
+    text.append(line.data(), formatter.write_row(row, {}, line.data()));
   return text;
 }
 
@@ -58,9 +59,8 @@ void save_reservation(const FollowState& state, int64_t start_us, ExportLog& log
                       const std::optional<FilePosition>& file_position,
                       std::span<const FlowRow> rows) {
   log.sync_file();
-  nlohmann::json header{{"boot_id", read_boot_id()},
-                        {"start_us", start_us},
-                        {"entry_count", log.get_entry_count()}};
+  nlohmann::json header{
+      {"boot_id", read_boot_id()}, {"start_us", start_us}, {"entry_count", log.get_entry_count()}};
   if (file_position) {
     header["file"] = {{"path", file_position->path},
                       {"inode", file_position->inode},
@@ -103,7 +103,8 @@ void recover_reservation(const FollowState& state) {
   if (header.at("boot_id") == read_boot_id()) {
     // The page cache has kept the log, so only its last message can be unsent.
     const size_t logged_count = std::min(rows.size(), log.get_entry_count() - synced_count);
-    doubtful_rows = doubtful_rows.first(logged_count).last(std::min(logged_count, kMaxRowsPerMessage));
+    doubtful_rows =
+        doubtful_rows.first(logged_count).last(std::min(logged_count, kMaxRowsPerMessage));
   } else {
     log.truncate_entries(synced_count);
     log.append_entries(make_log_entries(rows));

@@ -138,8 +138,11 @@ std::string find_block_size_column(const AddressListSource& source) {
 // Turns rows into entries.
 class EntryReader {
  public:
-  EntryReader(std::string block_size_column, bool has_next_hops, const ListEntryHandler& handle_entry)
-      : block_size_column_(std::move(block_size_column)), has_next_hops_(has_next_hops), handle_entry_(handle_entry) {}
+  EntryReader(std::string block_size_column, bool has_next_hops,
+              const ListEntryHandler& handle_entry)
+      : block_size_column_(std::move(block_size_column)),
+        has_next_hops_(has_next_hops),
+        handle_entry_(handle_entry) {}
 
   void read_row(ListRow row) {
     check_cells(row);
@@ -222,7 +225,8 @@ void visit_address_list(const AddressListSource& source, const ListEntryHandler&
     throw InputError("{} contains NUL bytes; save it as CSV in UTF-8", source.name);
   }
   const std::string column = normalize_name(source.column);
-  EntryReader reader(column.empty() ? find_block_size_column(source) : "", source.has_next_hops, handle_entry);
+  EntryReader reader(column.empty() ? find_block_size_column(source) : "", source.has_next_hops,
+                     handle_entry);
   visit_rows(source, [&](ListRow row) {
     if (!column.empty()) {
       const auto cell = std::ranges::find(row, column, &ListCell::column);

@@ -14,8 +14,8 @@ inline constexpr size_t kMaxAddressListSize = 300'000;
 
 struct AddressListSource {
   std::string_view text;
-  std::string_view name;    // For error messages.
-  std::string_view column;  // If not empty, the name or number of the only column to read.
+  std::string_view name;       // For error messages.
+  std::string_view column;     // If not empty, the name or number of the only column to read.
   bool has_next_hops = false;  // If set, a single address before a row's prefix is no entry.
 };
 

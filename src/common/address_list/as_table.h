@@ -49,7 +49,8 @@ class AsTable {
   std::vector<Boundary> boundaries_;  // Ascending.
 };
 
-// Accepts 64500 and AS64500. Of several origins, as in 64500_64501 or {64500,64501}, it returns the first.
+// Accepts 64500 and AS64500. Of several origins, as in 64500_64501 or {64500,64501}, it returns the
+// first.
 std::optional<uint32_t> try_parse_as_number(std::string_view text);
 
 }  // namespace flowstitch

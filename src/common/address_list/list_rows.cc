@@ -26,7 +26,8 @@ bool has_address(const ListCell& cell) { return cell.range.has_value(); }
 
 bool is_address_column_name(std::string_view text) {
   return ListCell(normalize_name(text), "")
-      .has_name_word({"ip", "addr", "address", "cidr", "prefix", "network", "subnet", "start", "first"});
+      .has_name_word(
+          {"ip", "addr", "address", "cidr", "prefix", "network", "subnet", "start", "first"});
 }
 
 // A spreadsheet may write the prefix length 24 as 24.0 or 2.4E+01.
@@ -163,7 +164,8 @@ bool ListCell::has_name_word(std::initializer_list<std::string_view> words) cons
 }
 
 bool is_list_comment(std::string_view line) {
-  return is_ignored_line(line) || line.starts_with("; ") || line.starts_with('!') || line.starts_with('%') || trim_spaces(line).starts_with("//");
+  return is_ignored_line(line) || line.starts_with("; ") || line.starts_with('!') ||
+         line.starts_with('%') || trim_spaces(line).starts_with("//");
 }
 
 bool is_empty_list(std::string_view text) {

@@ -1,14 +1,11 @@
 #pragma once
 
-#include <sys/timex.h>
-
 #include <algorithm>
 #include <cstdint>
 
-namespace flowstitch::router {
+#include "router/node/ntp_error.h"
 
-// The offset from true time that the kernel's NTP `state` allows.
-int64_t estimate_clock_error_us(const timex& state);
+namespace flowstitch::router {
 
 // Watches for evidence that packet timestamps are outside the deployment's error bound.
 class ClockMonitor {
@@ -29,6 +26,7 @@ class ClockMonitor {
 
   int64_t error_bound_us_;
   bool checks_synchronization_;
+  NtpErrorEstimator ntp_error_;
   int64_t monotonic_origin_us_;
   int64_t timestamp_error_us_ = 0;
 };

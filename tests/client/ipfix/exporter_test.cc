@@ -246,7 +246,8 @@ TEST_F(ExporterTest, ResumesFromStateFormat1) {
   const std::string path = directory_.get_path();
   write_file(path + "/state.json", R"({"format_version":1,"revisions":[[300,""]]})");
   write_file(path + "/300.log", encode_words({hash_flow_key({.src_port = 1}), 1, 60}));
-  write_file(path + "/300.log.reserved", encode_words({0, 24, hash_flow_key({.src_port = 2}), 1, 100}));
+  write_file(path + "/300.log.reserved",
+             encode_words({0, 24, hash_flow_key({.src_port = 2}), 1, 100}));
   export_revision("a");
   EXPECT_EQ(received_, (BytesByPort{{1, 40}, {3, 100}}));
 }

@@ -109,7 +109,8 @@ TEST(AddressListTest, RefusesMoreEntriesThanTheLimit) {
 }
 
 TEST(AddressListTest, AcceptsAnEmptyList) {
-  for (const char* text : {"", "\r\n", "# none\n", "[]", "prefix\n# none\n", "\"IP address\";port\n;\n"}) {
+  for (const char* text :
+       {"", "\r\n", "# none\n", "[]", "prefix\n# none\n", "\"IP address\";port\n;\n"}) {
     EXPECT_TRUE(parse_address_list({text, "list"}).empty()) << text;
   }
 }

@@ -93,7 +93,8 @@ TEST(AsTableTest, FindsTheOriginInTablesOfRoutes) {
     EXPECT_EQ(find_as(table, "192.0.2.1"), 0) << text;
   }
   EXPECT_THROW(AsTable::parse_table("10.1.0.0/24\n", "table"), InputError);
-  EXPECT_THROW(AsTable::parse_table("prefix,asn\n10.1.0.0/24,1\n10.2.0.0/24,x\n", "table"), InputError);
+  EXPECT_THROW(AsTable::parse_table("prefix,asn\n10.1.0.0/24,1\n10.2.0.0/24,x\n", "table"),
+               InputError);
 }
 
 TEST(AsTableTest, TheLongestPrefixDecidesAfterEncoding) {
