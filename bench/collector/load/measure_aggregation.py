@@ -83,7 +83,7 @@ def prepare_deployment(
             measure_command([LOADER, "upload-period", collectors.get_config_path(), *workload])
             for index in range(shard_count * REPLICA_COUNT):
                 epochs = range(arguments.first_epoch, arguments.first_epoch + arguments.epochs)
-                collectors.wait_for_cache_files(index, epochs, "flow.totals")
+                collectors.wait_for_cache_files(index, epochs, "flow.rollup")
     return collectors
 
 

@@ -47,7 +47,7 @@ def prepare_period(collectors: Collectors, epoch_count: int, gap_count: int) -> 
     ]
     with run_collectors(collectors.directory, collectors.router_count):
         for index in range(3):
-            collectors.wait_for_cache_files(index, reversed(epochs), "address.filter")
+            collectors.wait_for_cache_files(index, reversed(epochs), "flow.rollup")
             collectors.wait_for_cache_files(index, reversed(block_ends), "coverage-block")
 
 

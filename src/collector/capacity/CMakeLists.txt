@@ -1,1 +1,2 @@
-add_module(MODULES collector/api collector/measurement)
+add_module(MODULES collector/api collector/index collector/measurement
+           TEST_MODULES router/measurement)

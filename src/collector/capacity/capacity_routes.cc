@@ -2,52 +2,68 @@
 
 #include <algorithm>
 #include <cmath>
+#include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "collector/api/table_writer.h"
 #include "collector/capacity/traffic_loads.h"
 #include "collector/capacity/traffic_matrix.h"
-#include "common/base/error.h"
+#include "collector/capacity/traffic_rollup.h"
+#include "collector/index/index_directory.h"
+#include "common/base/cancellation.h"
 #include "common/base/parallel.h"
 
 namespace flowstitch::collector {
 namespace {
 
 using Json = nlohmann::ordered_json;
-using EpochVisitor = std::function<void(const EpochSnapshot&, std::span<const RouterCounters>)>;
 
 constexpr int64_t kDefaultEpochCount = 15;
-constexpr uint64_t kMaxEpochCount = 1500;
-constexpr uint64_t kEpochsPerRead = 16;  // Bounds the number of file mappings.
-constexpr ThreadOptions kLowPriority{.nice_increment = 10};
+constexpr size_t kMaxCapacityThreadCount = 4;
+constexpr int kCapacityNiceIncrement = 10;
 
-// Visits the epochs of the request's period that have counters, ascending, and returns their
-// number. Every shard has all manifests, so the local one suffices.
-uint64_t visit_epochs(const ApiContext& context, const ApiRequest& request,
-                      const EpochVisitor& visit) {
+// Passes the entries of the request's period to `add_entry`, one at a time: at least those of
+// kCountedEpochs and of the tables from `first` to `last`. Returns the number of epochs that have
+// counters. Every shard has all manifests, so the local one suffices.
+uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& request,
+                              TrafficTable first, TrafficTable last,
+                              const TrafficEntryHandler& add_entry) {
   const Timing& timing = context.deployment.timing;
   const EpochRange range = parse_epoch_range(request, timing, context.get_time_us(),
                                              kDefaultEpochCount * timing.epoch_us);
-  if (range.get_epoch_count() > kMaxEpochCount) {
-    throw InputError("the period has {} epochs, and the limit is {}", range.get_epoch_count(),
-                     kMaxEpochCount);
-  }
-  uint64_t epoch_count = 0;
-  const auto has_counters = [](const RouterCounters& router) {
-    return router.counted_us > 0 || !router.contexts.empty();
+  const auto make_range = [](TrafficTable first_table, TrafficTable last_table) {
+    return SortKeyRange{make_traffic_key(first_table, 0),
+                        make_traffic_key(last_table, UINT64_MAX >> 8)};
   };
-  run_tasks(1, kLowPriority, [&](size_t, size_t) {
-    for (Epoch first = range.first; first <= range.last; first += kEpochsPerRead) {
-      if (request.cancellation.stop_requested())
-        throw UnavailableError("the request was cancelled");
-      const Epoch last = std::min(range.last, first + kEpochsPerRead - 1);
-      for (const EpochSnapshotPointer& snapshot : context.store.read_quorum(first, last)) {
-        const auto routers =
-            read_router_counters(timing, *snapshot, context.deployment.routers.size());
-        if (std::ranges::none_of(routers, has_counters)) continue;
-        visit(*snapshot, routers);
-        ++epoch_count;
-      }
+  const std::array ranges = {make_range(TrafficTable::kCountedEpochs, TrafficTable::kCountedEpochs),
+                             make_range(first, last)};
+  const ThreadOptions threads{get_usable_core_count(kMaxCapacityThreadCount),
+                              kCapacityNiceIncrement};
+  std::mutex mutex;
+  uint64_t epoch_count = 0;
+  // A thread takes the lock at its first entry, after its reads from the disk.
+  const auto make_handler = [&](std::unique_lock<std::mutex>& lock) {
+    return [&](const SortKey& key, std::string_view value) {
+      if (!lock) lock.lock();
+      epoch_count += get_traffic_table(key) == TrafficTable::kCountedEpochs;
+      add_entry(key, value);
+    };
+  };
+  const auto read_rollup = [&](const IndexFile& file, auto epochs, size_t /*thread_index*/) {
+    if (epochs.size() < file.get_epochs().size()) return false;
+    std::unique_lock lock(mutex, std::defer_lock);
+    visit_verified_entries(file.get_entries(), ranges, make_handler(lock));
+    return true;
+  };
+  const std::vector<EpochIdentity> remaining_epochs = read_index_files(
+      context.store, kTrafficRollup, read_epoch_identities(context.store, range.first, range.last),
+      threads, request.cancellation, read_rollup);
+  run_tasks(remaining_epochs.size(), threads, [&](size_t index, size_t /*thread_index*/) {
+    check_not_cancelled(request.cancellation);
+    const Epoch epoch = remaining_epochs[index].epoch;
+    for (const EpochSnapshotPointer& snapshot : context.store.read_quorum(epoch, epoch)) {
+      std::unique_lock lock(mutex, std::defer_lock);
+      list_traffic_entries(context.deployment, *snapshot, last, make_handler(lock));
     }
   });
   if (epoch_count == 0) {
@@ -117,10 +133,8 @@ ApiResponse handle_matrix(const ApiContext& context, const ApiRequest& request) 
   TableWriter writer({"source", "target", "flows", "sample_count"}, parse_table_format(request));
   const size_t row_limit = parse_row_limit(request);
   TrafficMatrix matrix(deployment);
-  visit_epochs(context, request, [&](const EpochSnapshot& snapshot, auto routers) {
-    const AuditSample sample(deployment.timing, snapshot, routers.size());
-    matrix.add_epoch(snapshot.epoch, sample.get_flows(), routers);
-  });
+  read_traffic_entries(context, request, TrafficTable::kSampledEpochs, TrafficTable::kPairs,
+                       std::bind_front(&TrafficMatrix::add_entry, &matrix));
   std::vector<MatrixEntry> entries = matrix.list_entries();
   entries.resize(std::min(entries.size(), row_limit));
   for (const auto& [demand, sample_count] : entries) {
@@ -133,12 +147,12 @@ ApiResponse handle_matrix(const ApiContext& context, const ApiRequest& request) 
 ApiResponse handle_links(const ApiContext& context, const ApiRequest& request) {
   const std::vector<RouterConfig>& routers = context.deployment.routers;
   LoadTable table(request, context.deployment.timing);
-  LinkLoads loads;
+  TrafficLoads loads;
   const uint64_t epoch_count =
-      visit_epochs(context, request, [&](const EpochSnapshot& snapshot, auto counters) {
-        loads.add_epoch(snapshot.epoch, counters);
-      });
-  for (const auto& [link, load] : loads.list_loads()) {
+      read_traffic_entries(context, request, TrafficTable::kLinks, TrafficTable::kLinks,
+                           std::bind_front(&TrafficLoads::add_entry, &loads));
+  for (const auto& [link, load] : loads.list_links()) {
+    if (std::max(link.first, link.second) >= routers.size()) continue;
     table.add_row({routers[link.first].name, routers[link.second].name}, load);
   }
   return table.take_response({"source", "target"}, epoch_count);
@@ -147,14 +161,16 @@ ApiResponse handle_links(const ApiContext& context, const ApiRequest& request) {
 ApiResponse handle_ports(const ApiContext& context, const ApiRequest& request) {
   const std::vector<RouterConfig>& routers = context.deployment.routers;
   LoadTable table(request, context.deployment.timing);
-  PortLoads loads;
+  TrafficLoads loads;
   const uint64_t epoch_count =
-      visit_epochs(context, request, [&](const EpochSnapshot& snapshot, auto counters) {
-        add_port_loads(snapshot.epoch, counters, loads);
-      });
-  for (const auto& [port, load] : loads) {
-    table.add_row({routers[port.first].name, port.second, "ingress"}, load.ingress);
-    table.add_row({routers[port.first].name, port.second, "egress"}, load.egress);
+      read_traffic_entries(context, request, TrafficTable::kPorts, TrafficTable::kPorts,
+                           std::bind_front(&TrafficLoads::add_entry, &loads));
+  for (const auto& [router, ports] : loads.get_ports()) {
+    if (router >= routers.size()) continue;
+    for (const auto& [name, load] : ports) {
+      table.add_row({routers[router].name, name, "ingress"}, load.ingress);
+      table.add_row({routers[router].name, name, "egress"}, load.egress);
+    }
   }
   return table.take_response({"router", "port", "direction"}, epoch_count);
 }

@@ -2,62 +2,151 @@
 
 #include <algorithm>
 
-namespace flowstitch::collector {
+#include "collector/index/varint.h"
 
-void TrafficLoad::add_traffic(Epoch epoch, const TrafficCount& count, bool is_complete) {
-  traffic += count;
-  if (is_complete) complete_bytes += count.bytes;
-  if (count.bytes <= peak_bytes) return;
-  peak_bytes = count.bytes;
-  peak_epoch = epoch;
+namespace flowstitch::collector {
+namespace {
+
+TrafficLoad make_epoch_load(Epoch epoch, const TrafficCount& count, bool is_complete) {
+  return {count, is_complete ? count.bytes : 0, is_complete, count.bytes, epoch};
 }
 
-void LinkLoads::add_epoch(Epoch epoch, std::span<const RouterCounters> routers) {
+void append_load(const TrafficLoad& load, std::string& output) {
+  for (const uint64_t value : {load.traffic.packets, load.traffic.bytes, load.complete_bytes,
+                               load.complete_epoch_count, load.peak_bytes, load.peak_epoch}) {
+    append_varint(value, output);
+  }
+}
+
+TrafficLoad read_load(ByteCursor& cursor) {
+  const auto read_next = [&] { return read_varint(cursor); };
+  return {{read_next(), read_next()}, read_next(), read_next(), read_next(), read_next()};
+}
+
+void append_port_loads(const TrafficLoads::LoadsByPort& ports, std::string& output) {
+  for (const auto& [name, load] : ports) {
+    append_varint(name.size(), output);
+    output += name;
+    append_load(load.ingress, output);
+    append_load(load.egress, output);
+  }
+}
+
+void add_port_loads(std::string_view value, TrafficLoads::LoadsByPort& ports) {
+  for (ByteCursor cursor(value); cursor.get_remaining_size() > 0;) {
+    const size_t name_size = read_varint(cursor);
+    PortLoad& load = ports[std::string(cursor.read_bytes(name_size), name_size)];
+    load.ingress.add_load(read_load(cursor));
+    load.egress.add_load(read_load(cursor));
+  }
+}
+
+void add_link_load(std::string_view value, TrafficLoad& load) {
+  ByteCursor cursor(value);
+  load.add_load(read_load(cursor));
+}
+
+void list_link_entries(Epoch epoch, std::span<const RouterCounters> routers,
+                       const TrafficEntryHandler& handle_entry) {
+  // Whether the router counted completely, and for how long.
+  const auto get_completeness = [&](RouterId router) {
+    return router < routers.size()
+               ? std::pair(routers[router].is_complete, routers[router].counted_us)
+               : std::pair<bool, int64_t>();
+  };
   const auto is_counted_by_target = [&](RouterId source, RouterId target) {
-    return std::pair(routers[target].is_complete, routers[target].counted_us) >
-           std::pair(routers[source].is_complete, routers[source].counted_us);
+    return get_completeness(target) > get_completeness(source);
   };
   std::map<std::pair<RouterId, RouterId>, TrafficCount> counts;
-  std::vector<bool>& is_complete = is_complete_.emplace_back();
   for (const RouterCounters& counters : routers) {
-    is_complete.push_back(counters.is_complete);
     for (const auto& [context, count] : counters.contexts) {
-      if (context.next < routers.size() && !is_counted_by_target(context.router, context.next)) {
+      if (is_router(context.next) && !is_counted_by_target(context.router, context.next)) {
         counts[{context.router, context.next}] += count.traffic;
       }
-      if (context.previous < routers.size() &&
-          is_counted_by_target(context.previous, context.router)) {
+      if (is_router(context.previous) && is_counted_by_target(context.previous, context.router)) {
         counts[{context.previous, context.router}] += count.traffic;
       }
     }
   }
   for (const auto& [link, count] : counts) {
     if (count.packets == 0) continue;
-    loads_[link].add_traffic(epoch, count, is_complete[link.first] || is_complete[link.second]);
+    const bool is_complete =
+        get_completeness(link.first).first || get_completeness(link.second).first;
+    std::string value;
+    append_load(make_epoch_load(epoch, count, is_complete), value);
+    handle_entry(make_traffic_key(TrafficTable::kLinks, pack_hops(link.first, link.second)), value);
   }
+}
+
+}  // namespace
+
+void TrafficLoad::add_load(const TrafficLoad& other) {
+  traffic += other.traffic;
+  complete_bytes += other.complete_bytes;
+  complete_epoch_count += other.complete_epoch_count;
+  if (std::pair(other.peak_bytes, peak_epoch) > std::pair(peak_bytes, other.peak_epoch)) {
+    peak_bytes = other.peak_bytes;
+    peak_epoch = other.peak_epoch;
+  }
+}
+
+void list_load_entries(Epoch epoch, std::span<const RouterCounters> routers,
+                       const TrafficEntryHandler& handle_entry) {
+  const auto has_counters = [](const RouterCounters& router) {
+    return router.counted_us > 0 || !router.contexts.empty();
+  };
+  if (std::ranges::none_of(routers, has_counters)) return;
+  std::string is_complete;
+  for (const RouterCounters& counters : routers)
+    is_complete.push_back(counters.is_complete ? 1 : 0);
+  handle_entry(make_traffic_key(TrafficTable::kCountedEpochs, epoch), is_complete);
+  list_link_entries(epoch, routers, handle_entry);
+  for (size_t router = 0; router < routers.size(); ++router) {
+    TrafficLoads::LoadsByPort ports;
+    for (const auto& [name, count] : routers[router].ports) {
+      ports[name] = {make_epoch_load(epoch, count.ingress, routers[router].is_complete),
+                     make_epoch_load(epoch, count.egress, routers[router].is_complete)};
+    }
+    std::string value;
+    append_port_loads(ports, value);
+    if (!ports.empty()) handle_entry(make_traffic_key(TrafficTable::kPorts, router), value);
+  }
+}
+
+void combine_load_values(const SortKey& key, std::span<const std::string_view> values,
+                         std::string& output) {
+  if (get_traffic_table(key) == TrafficTable::kLinks) {
+    TrafficLoad load;
+    for (const std::string_view value : values) add_link_load(value, load);
+    return append_load(load, output);
+  }
+  TrafficLoads::LoadsByPort ports;
+  for (const std::string_view value : values) add_port_loads(value, ports);
+  append_port_loads(ports, output);
+}
+
+void TrafficLoads::add_entry(const SortKey& key, std::string_view value) {
+  const uint64_t id = get_traffic_id(key);
+  const TrafficTable table = get_traffic_table(key);
+  if (table == TrafficTable::kCountedEpochs) ++epoch_counts_[std::string(value)];
+  if (table == TrafficTable::kLinks) add_link_load(value, links_[{id >> 16, id & UINT16_MAX}]);
+  if (table == TrafficTable::kPorts) add_port_loads(value, ports_[id]);
 }
 
 // Manifests do not list a link in the epochs in which it was idle, so those are counted here.
-LinkLoads::LoadsByLink LinkLoads::list_loads() const {
-  LoadsByLink loads = loads_;
+TrafficLoads::LoadsByLink TrafficLoads::list_links() const {
+  LoadsByLink loads = links_;
   for (auto& [link, load] : loads) {
-    for (const std::vector<bool>& is_complete : is_complete_) {
-      if (is_complete[link.first] || is_complete[link.second]) ++load.complete_epoch_count;
+    load.complete_epoch_count = 0;
+    for (const auto& entry : epoch_counts_) {
+      const auto is_complete = [&](RouterId router) {
+        return router < entry.first.size() && entry.first[router] != 0;
+      };
+      if (is_complete(link.first) || is_complete(link.second))
+        load.complete_epoch_count += entry.second;
     }
   }
   return loads;
-}
-
-void add_port_loads(Epoch epoch, std::span<const RouterCounters> routers, PortLoads& loads) {
-  for (RouterId router = 0; router < routers.size(); ++router) {
-    const bool is_complete = routers[router].is_complete;
-    for (const auto& [name, count] : routers[router].ports) {
-      PortLoad& load = loads[{router, name}];
-      load.ingress.add_traffic(epoch, count.ingress, is_complete);
-      load.egress.add_traffic(epoch, count.egress, is_complete);
-      if (is_complete) load.egress.complete_epoch_count = ++load.ingress.complete_epoch_count;
-    }
-  }
 }
 
 }  // namespace flowstitch::collector

@@ -6,8 +6,8 @@
 #include <span>
 #include <string>
 #include <utility>
-#include <vector>
 
+#include "collector/capacity/traffic_entries.h"
 #include "collector/measurement/router_counters.h"
 
 namespace flowstitch::collector {
@@ -18,25 +18,9 @@ struct TrafficLoad {
   uint64_t complete_bytes = 0;  // In the complete epochs.
   uint64_t complete_epoch_count = 0;
   uint64_t peak_bytes = 0;  // In one epoch.
-  Epoch peak_epoch = 0;
+  Epoch peak_epoch = 0;     // The first with that many bytes, unless they are 0.
 
-  void add_traffic(Epoch epoch, const TrafficCount& count, bool is_complete);
-};
-
-class LinkLoads {
- public:
-  using LoadsByLink =
-      std::map<std::pair<RouterId, RouterId>, TrafficLoad>;  // By source and target.
-
-  // A link's load is its source's count, or its target's if that router counted for longer.
-  void add_epoch(Epoch epoch, std::span<const RouterCounters> routers);
-
-  // The links that carried a packet.
-  LoadsByLink list_loads() const;
-
- private:
-  LoadsByLink loads_;
-  std::vector<std::vector<bool>> is_complete_;  // By added epoch and router.
+  void add_load(const TrafficLoad& other);
 };
 
 struct PortLoad {
@@ -44,8 +28,32 @@ struct PortLoad {
   TrafficLoad egress;
 };
 
-using PortLoads = std::map<std::pair<RouterId, std::string>, PortLoad>;
+// Lists the tables up to kPorts in key order, or nothing if no router counted. A link's load is its
+// source's count, or its target's if that router counted for longer.
+void list_load_entries(Epoch epoch, std::span<const RouterCounters> routers,
+                       const TrafficEntryHandler& handle_entry);
+// See IndexKind::combine_values. For kLinks and kPorts.
+void combine_load_values(const SortKey& key, std::span<const std::string_view> values,
+                         std::string& output);
 
-void add_port_loads(Epoch epoch, std::span<const RouterCounters> routers, PortLoads& loads);
+// Adds up entries in any order.
+class TrafficLoads {
+ public:
+  using LoadsByLink =
+      std::map<std::pair<RouterId, RouterId>, TrafficLoad>;  // By source and target.
+  using LoadsByPort = std::map<std::string, PortLoad>;
+
+  void add_entry(const SortKey& key, std::string_view value);
+
+  // The links that carried a packet.
+  LoadsByLink list_links() const;
+  const std::map<RouterId, LoadsByPort>& get_ports() const { return ports_; }
+
+ private:
+  LoadsByLink links_;
+  std::map<RouterId, LoadsByPort> ports_;
+  // A key has a byte for each router, which is 1 if the router counted completely.
+  std::map<std::string, uint64_t> epoch_counts_;
+};
 
 }  // namespace flowstitch::collector

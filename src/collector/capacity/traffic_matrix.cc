@@ -1,27 +1,89 @@
 #include "collector/capacity/traffic_matrix.h"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
+#include <map>
+
+#include "collector/index/varint.h"
 
 namespace flowstitch::collector {
+namespace {
 
-void TrafficMatrix::add_epoch(Epoch epoch, std::span<const AuditFlow> flows,
-                              std::span<const RouterCounters> routers) {
+// The weights are powers of two, so the bytes of their sums end with zeros, which this omits.
+void append_flow_estimate(double flow_count, std::string& output) {
+  append_varint(htobe64(std::bit_cast<uint64_t>(flow_count)), output);
+}
+
+double read_flow_estimate(ByteCursor& cursor) {
+  return std::bit_cast<double>(be64toh(read_varint(cursor)));
+}
+
+void append_pair_sum(const PairSum& sum, std::string& output) {
+  append_flow_estimate(sum.flow_count, output);
+  append_varint(sum.sample_count, output);
+}
+
+PairSum decode_pair_sum(std::string_view value) {
+  ByteCursor cursor(value);
+  return {read_flow_estimate(cursor), read_varint(cursor)};
+}
+
+void add_pair_sum(const PairSum& other, PairSum& sum) {
+  sum.flow_count += other.flow_count;
+  sum.sample_count += other.sample_count;
+}
+
+}  // namespace
+
+void list_matrix_entries(Epoch epoch, std::span<const AuditFlow> flows,
+                         std::span<const RouterCounters> routers,
+                         const TrafficEntryHandler& handle_entry) {
   // An epoch in which the whole deployment started or stopped counts in part.
   const int64_t counted_us =
       std::ranges::max_element(routers, {}, &RouterCounters::counted_us)->counted_us;
   if (counted_us == 0) return;
-  counted_us_ += counted_us;
-  last_epoch_ = epoch;
+  double flow_count = 0;
+  std::map<uint32_t, PairSum> sums;
   for (const AuditFlow& flow : flows) {
     if (flow.is_from_router || std::max(flow.ingress, flow.egress) >= routers.size()) continue;
-    flow_count_ += flow.weight;
+    flow_count += flow.weight;
     // Part of the path of any other flow may lie in the next epoch, so its egress is unknown.
     if (!flow.is_interior || flow.pair_weight == 0) continue;
-    interior_flow_count_ += flow.pair_weight;
-    PairSum& sum = sums_[{flow.ingress, flow.egress}];
-    sum.flow_count += flow.pair_weight;
-    ++sum.sample_count;
+    add_pair_sum({flow.pair_weight, 1}, sums[pack_hops(flow.ingress, flow.egress)]);
+  }
+  std::string value;
+  append_varint(counted_us, value);
+  append_flow_estimate(flow_count, value);
+  handle_entry(make_traffic_key(TrafficTable::kSampledEpochs, epoch), value);
+  for (const auto& [pair, sum] : sums) {
+    value.clear();
+    append_pair_sum(sum, value);
+    handle_entry(make_traffic_key(TrafficTable::kPairs, pair), value);
+  }
+}
+
+void combine_pair_values(std::span<const std::string_view> values, std::string& output) {
+  PairSum sum;
+  for (const std::string_view value : values) add_pair_sum(decode_pair_sum(value), sum);
+  append_pair_sum(sum, output);
+}
+
+void TrafficMatrix::add_entry(const SortKey& key, std::string_view value) {
+  const uint64_t id = get_traffic_id(key);
+  if (get_traffic_table(key) == TrafficTable::kSampledEpochs) {
+    ByteCursor cursor(value);
+    counted_us_ += static_cast<int64_t>(read_varint(cursor));
+    flow_count_ += read_flow_estimate(cursor);
+    last_epoch_ = std::max(last_epoch_, id);
+  } else if (get_traffic_table(key) == TrafficTable::kPairs) {
+    const PairSum sum = decode_pair_sum(value);
+    interior_flow_count_ += sum.flow_count;
+    const size_t router_count = deployment_.routers.size();
+    const size_t ingress = id >> 16;
+    const size_t egress = id & UINT16_MAX;
+    if (std::max(ingress, egress) < router_count)
+      add_pair_sum(sum, sums_[ingress * router_count + egress]);
   }
 }
 
@@ -31,7 +93,10 @@ std::vector<MatrixEntry> TrafficMatrix::list_entries() const {
   const double epoch_count =
       convert_to_seconds(counted_us_) / convert_to_seconds(deployment_.timing.epoch_us);
   std::vector<bool> is_listed(deployment_.routers.size());
-  for (const auto& [pair, sum] : sums_) {
+  for (size_t index = 0; index < sums_.size(); ++index) {
+    const PairSum& sum = sums_[index];
+    if (sum.sample_count == 0) continue;
+    const std::pair<RouterId, RouterId> pair(index / is_listed.size(), index % is_listed.size());
     const double share = sum.flow_count / interior_flow_count_;
     entries.push_back(
         {{pair.first, pair.second, share * flow_count_ / epoch_count}, sum.sample_count});

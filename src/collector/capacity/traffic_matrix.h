@@ -1,11 +1,11 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <span>
-#include <utility>
+#include <string>
 #include <vector>
 
+#include "collector/capacity/traffic_entries.h"
 #include "collector/measurement/audit_sample.h"
 #include "collector/measurement/router_counters.h"
 #include "common/config/deployment.h"
@@ -17,28 +17,36 @@ struct MatrixEntry {
   uint64_t sample_count = 0;  // Sampled flows, added up over the epochs.
 };
 
-// Estimates the flows per epoch between ingress and egress routers from audit samples.
+// The sampled flows between two routers.
+struct PairSum {
+  double flow_count = 0;
+  uint64_t sample_count = 0;
+};
+
+// Lists the tables from kSampledEpochs on, in key order.
+void list_matrix_entries(Epoch epoch, std::span<const AuditFlow> flows,
+                         std::span<const RouterCounters> routers,
+                         const TrafficEntryHandler& handle_entry);
+// See IndexKind::combine_values. For kPairs.
+void combine_pair_values(std::span<const std::string_view> values, std::string& output);
+
+// Estimates the flows per epoch between ingress and egress routers, from entries in any order.
 class TrafficMatrix {
  public:
-  explicit TrafficMatrix(const Deployment& deployment) : deployment_(deployment) {}
+  explicit TrafficMatrix(const Deployment& deployment)
+      : deployment_(deployment), sums_(deployment.routers.size() * deployment.routers.size()) {}
 
-  void add_epoch(Epoch epoch, std::span<const AuditFlow> flows,
-                 std::span<const RouterCounters> routers);
+  void add_entry(const SortKey& key, std::string_view value);
 
   // Largest first. An edge router without any sampled flow has an entry of 0 flows to itself, so
   // that a plan for these demands covers its paths too.
   std::vector<MatrixEntry> list_entries() const;
 
  private:
-  struct PairSum {
-    double flow_count = 0;
-    uint64_t sample_count = 0;
-  };
-
   const Deployment& deployment_;
-  std::map<std::pair<RouterId, RouterId>, PairSum> sums_;
+  std::vector<PairSum> sums_;  // By ingress times the router count, plus egress.
   double flow_count_ = 0;
-  double interior_flow_count_ = 0;  // Those in sums_.
+  double interior_flow_count_ = 0;  // Those whose pair is known.
   int64_t counted_us_ = 0;
   Epoch last_epoch_ = 0;
 };

@@ -13,9 +13,6 @@ class BatchKeys {
   // `batch` must have loaded all sections, and outlive the calls that follow.
   void decode_batch(const BatchReader& batch);
 
-  // hash_address(0, address) of each distinct source, then of each distinct destination.
-  std::span<const uint64_t> get_address_hashes() const { return address_hashes_; }
-
   // By row. Omits the protocol, which rarely distinguishes flows.
   std::vector<uint32_t> compute_key_hashes(uint64_t seed) const;
 

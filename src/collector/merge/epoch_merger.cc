@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "collector/merge/address_index.h"
 #include "collector/merge/flow_resolver.h"
 #include "collector/merge/overlay_format.h"
 
@@ -52,16 +51,14 @@ class EpochMerger {
     const size_t partition_size =
         options_.partition_size.value_or(choose_partition_size(changes_.size()));
     KeyPartitions partitions(get_own_batches(), partition_size, batches_.size());
-    AddressIndexBuilder address_index(get_own_batches());
     std::vector<BatchKeys> keys(options_.threads.thread_count);
     run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t thread_index) {
       keys[thread_index].decode_batch(batches_[index]);
       partitions.add_batch(index, keys[thread_index],
                            compute_ttl_classes(batches_[index], selector_.get_prover()));
-      if (index < changes_.size()) address_index.add_batch(index, keys[thread_index]);
     });
     resolve_flows(partitions);
-    return write_overlay(address_index);
+    return write_overlay();
   }
 
  private:
@@ -92,7 +89,7 @@ class EpochMerger {
     run_tasks(partitions.get_partition_count(), options_.threads, resolve_partition);
   }
 
-  std::string write_overlay(const AddressIndexBuilder& address_index) {
+  std::string write_overlay() {
     std::vector<std::string> overlays(changes_.size());
     std::vector<size_t> flow_counts(changes_.size());
     run_tasks(changes_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
@@ -114,7 +111,6 @@ class EpochMerger {
       writer.end_section();
     }
     overlays.clear();
-    address_index.write_sections(writer);
     return writer.finish_file();
   }
 

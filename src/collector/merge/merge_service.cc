@@ -113,10 +113,6 @@ std::string MergeService::get_overlay_path(Epoch epoch) {
   return store_.get_cache_directory(epoch) + kOverlayFileSuffix;
 }
 
-bool MergeService::has_overlay_file(Epoch epoch) {
-  return access((store_.get_cache_path(epoch) + kOverlayFileSuffix).c_str(), R_OK) == 0;
-}
-
 MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay) {
   try {
     auto merged = std::make_shared<const MergedEpoch>(input, overlay, [this, input] {

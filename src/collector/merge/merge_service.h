@@ -30,9 +30,6 @@ class MergeService {
   // Describes the same epochs without merging any.
   std::vector<EpochStatus> read_statuses(Epoch first, Epoch last);
 
-  // False if reading `epoch` probably needs a merge. Opens no file.
-  bool has_overlay_file(Epoch epoch);
-
   // Results keep their files mapped, so a long period should be read in these consecutive parts,
   // each a first and a last epoch.
   std::vector<std::pair<Epoch, Epoch>> split_period(Epoch first, Epoch last);

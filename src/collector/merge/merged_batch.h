@@ -11,6 +11,7 @@
 namespace flowstitch::collector {
 
 enum class Endpoint { kSource, kDestination };
+inline constexpr std::array kEndpoints = {Endpoint::kSource, Endpoint::kDestination};
 
 // A batch with its overlay, read column by column as either merged flows or records. Not
 // thread-safe. Every function may throw CorruptDataError.

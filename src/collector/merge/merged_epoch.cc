@@ -1,6 +1,5 @@
 #include "collector/merge/merged_epoch.h"
 
-#include "collector/merge/address_index.h"
 #include "collector/merge/merged_batch.h"
 
 namespace flowstitch::collector {
@@ -35,15 +34,6 @@ void MergedEpoch::scan_rows(RowKind kind, const FlowRowHandler& handle_rows) con
       }
     });
   }
-}
-
-std::vector<size_t> MergedEpoch::find_batches(std::span<const NumericAddress> addresses) const {
-  std::vector<size_t> batch_indexes;
-  run_with_corruption_handler([&] {
-    batch_indexes = search_address_index(sections_, kFirstBatchOverlaySection + batches_.size(),
-                                         batches_.size(), addresses);
-  });
-  return batch_indexes;
 }
 
 void MergedEpoch::visit_batch(size_t batch_index, RowKind kind,

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "collector/merge/epoch_identity.h"
 #include "collector/merge/merge_input.h"
 #include "collector/merge/overlay_format.h"
 #include "common/batch/numeric_key.h"
@@ -30,6 +31,10 @@ class MergedEpoch {
   MergedEpoch(MergeInput input, SharedBytes overlay, std::function<void()> handle_corruption = {});
 
   Epoch get_epoch() const { return input_.get_epoch(); }
+  EpochIdentity get_identity() const {
+    return {get_epoch(), input_.snapshot->digest,
+            input_.previous_snapshot ? input_.previous_snapshot->digest : 0};
+  }
   const EpochSnapshot& get_snapshot() const { return *input_.snapshot; }
   // See MergeInput::compute_revision.
   uint64_t get_revision() const { return header_.revision; }
@@ -39,12 +44,11 @@ class MergedEpoch {
     return {get_epoch(), get_revision(), get_record_count(), get_flow_count()};
   }
   size_t get_batch_count() const { return batches_.size(); }
+  size_t get_batch_size(size_t batch_index) const { return batches_[batch_index].content.size(); }
 
   // Passes every merged flow or every record to `handle_rows`.
   void scan_rows(RowKind kind, const FlowRowHandler& handle_rows) const;
 
-  // The ascending indexes of the batches that may have any of `addresses` in a flow key.
-  std::vector<size_t> find_batches(std::span<const NumericAddress> addresses) const;
   void visit_batch(size_t batch_index, RowKind kind,
                    const std::function<void(MergedBatch& batch)>& visit) const;
 

@@ -16,7 +16,7 @@ struct OverlayHeader {
 };
 
 inline constexpr size_t kOverlayHeaderSection = 0;
-// One section per batch, then the address index.
+// One section per batch. Releases up to 0.4.0 wrote further sections, which readers ignore.
 inline constexpr size_t kFirstBatchOverlaySection = 1;
 
 }  // namespace flowstitch::collector

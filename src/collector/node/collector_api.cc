@@ -9,10 +9,12 @@
 #include "collector/api/web_routes.h"
 #include "collector/billing/billing_routes.h"
 #include "collector/capacity/capacity_routes.h"
+#include "collector/capacity/traffic_rollup.h"
 #include "collector/coverage/coverage_refresher.h"
+#include "collector/index/flow_index_builders.h"
+#include "collector/index/index_updater.h"
 #include "collector/merge/background_merger.h"
 #include "collector/node/misdated_queries.h"
-#include "collector/query/epoch_cache_updater.h"
 #include "collector/query/query_routes.h"
 #include "common/api/openapi.h"
 #include "common/api/server.h"
@@ -44,6 +46,23 @@ int64_t read_api_time_us(const NodeRuntime& runtime,
   return std::max(runtime.get_time_us(), has_both_peers ? health.open_epoch_start_us : 0);
 }
 
+std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
+                                              MergeService& merge_service) {
+  const auto open_epoch = [&](const EpochIdentity& identity) {
+    const auto epochs = merge_service.read_epochs(identity.epoch, identity.epoch);
+    if (!epochs.empty() && epochs[0]->get_identity() == identity) return epochs[0];
+    throw UnavailableError("epoch {} has changed", identity.epoch);
+  };
+  const auto read_snapshot = [&](const EpochIdentity& identity) {
+    EpochSnapshotPointer snapshot = context.store.read_local(identity.epoch);
+    if (snapshot->digest == identity.digest) return snapshot;
+    throw UnavailableError("epoch {} has changed", identity.epoch);
+  };
+  auto builders = make_flow_index_builders(context.store, context.deployment.timing, open_epoch);
+  builders.push_back(make_traffic_rollup_builder(context.deployment, context.store, read_snapshot));
+  return builders;
+}
+
 class CollectorApi : public StateMachine {
  public:
   CollectorApi(const Deployment& deployment, uint16_t index, NodeRuntime& runtime,
@@ -66,7 +85,8 @@ class CollectorApi : public StateMachine {
                  history_builder_, context_.get_time_us),
         merge_service_(deployment.timing, store, history_builder_),
         background_merger_(merge_service_, store, deployment.timing),
-        epoch_cache_updater_(start_epoch_cache_updater(store, merge_service_, deployment.timing)),
+        index_updater_(start_index_updater(store, deployment.timing, context_.get_time_us,
+                                           make_index_builders(context_, merge_service_))),
         summaries_(
             reports_, store,
             std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
@@ -120,7 +140,7 @@ class CollectorApi : public StateMachine {
   ReportService reports_;
   MergeService merge_service_;
   BackgroundMerger background_merger_;
-  std::jthread epoch_cache_updater_;
+  std::jthread index_updater_;
   SummaryService summaries_;
   PeriodService periods_;
   ClusterCoverage coverage_{context_, periods_};

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 
-#include "collector/query/groups/epoch_totals.h"
 #include "collector/query/groups/group_writer.h"
 #include "collector/query/request/request_body.h"
 #include "common/base/cancellation.h"
@@ -30,29 +29,6 @@ bool can_use_bounds(const Grouping& grouping, const RowOrder& order) {
          BucketBounds::is_supported(order.field);
 }
 
-bool can_use_epoch_totals(const Query& query) {
-  const auto is_epoch = [](const KeyField& key) { return key.field == Field::kEpoch; };
-  return query.source.kind == RowKind::kFlows && is_unconditional(query.source.filter) &&
-         !query.grouping.distinct && std::ranges::all_of(query.grouping.keys, is_epoch);
-}
-
-// Whether `request` asks for all groups, and not for bounds or for some buckets.
-bool is_single_scan(const ApiRequest& request) {
-  return !request.parameters.contains("bounds") &&
-         !request.parameters.contains(kBucketSetSizeParameter);
-}
-
-// Skips each epoch that has saved totals, after adding them to the thread's writer.
-EpochSkipper make_totals_adder(ObjectStore& store, const Grouping& grouping,
-                               std::span<GroupWriter> writers) {
-  const uint64_t epoch_step = grouping.keys.empty() ? 1 : grouping.keys[0].epoch_step;
-  return [=, &store](const EpochIdentity& identity, size_t thread_index) {
-    const std::optional<GroupTotals> totals = read_epoch_totals(store, identity);
-    if (totals) writers[thread_index].add_totals(identity.epoch / epoch_step * epoch_step, *totals);
-    return totals.has_value();
-  };
-}
-
 // The threads for the steps that follow a scan. Starting them takes longer than one thread needs
 // for the totals, or for one group per epoch or router.
 ThreadOptions get_table_threads(const Grouping& grouping, const QueryLimits& limits) {
@@ -71,6 +47,7 @@ Aggregator::GroupHandler make_row_adder(TopRows& top_rows) {
 Aggregator::Aggregator(const ClusterScanner& scanner, uint64_t hash_seed)
     : scanner_(scanner),
       layout_(scanner.get_query().grouping, hash_seed),
+      rollup_(RollupReader::choose_table(scanner.get_query().source, layout_.get_grouping())),
       shard_request_(scanner.get_shard_request()) {
   shard_request_.parameters.emplace("hash_seed", std::to_string(hash_seed));
   if (layout_.get_grouping().distinct) {
@@ -82,9 +59,15 @@ Aggregator::Aggregator(const ClusterScanner& scanner, uint64_t hash_seed)
   check_not_cancelled(scanner.get_cancellation());
 }
 
-template <typename RowSelector>
+uint64_t Aggregator::get_bucket_seed() const {
+  return shard_request_.get_flag(kSavedBucketsParameter) ? kSavedBucketSeed
+                                                         : layout_.get_hash_seed();
+}
+
+template <typename RowSelector, typename RollupAdder>
 ScanSummary Aggregator::scan_groups(const ApiRequest& request, bool stops_at_overflow,
-                                    RowSelector select_rows, GroupTable& table) const {
+                                    RowSelector select_rows, RollupAdder add_rollup,
+                                    GroupTable& table) const {
   std::vector writers(scanner_.get_limits().threads.thread_count, GroupWriter(table));
   std::vector frame_readers(scanner_.get_thread_count(), GroupFrameReader(table));
   const auto check_overflow = [&] {
@@ -103,11 +86,15 @@ ScanSummary Aggregator::scan_groups(const ApiRequest& request, bool stops_at_ove
                               check_overflow();
                             });
   };
-  EpochSkipper skip_epoch;
-  if (can_use_epoch_totals(scanner_.get_query()) && is_single_scan(request)) {
-    skip_epoch = make_totals_adder(scanner_.get_store(), layout_.get_grouping(), writers);
-  }
-  ScanSummary summary{scanner_.scan_shards(request, add_rows, make_decoder, skip_epoch)};
+  RollupSource rollups;
+  if (rollup_) rollups.kind = &rollup_->get_index_kind();
+  rollups.read_file = [&](const IndexFile& file, auto epochs, size_t thread_index) {
+    if (!rollup_->can_read_file(file, epochs)) return false;
+    add_rollup(file, writers[thread_index], thread_index);
+    check_overflow();
+    return true;
+  };
+  ScanSummary summary{scanner_.scan_shards(request, add_rows, make_decoder, rollups)};
   run_tasks(
       writers.size(), get_table_threads(layout_.get_grouping(), scanner_.get_limits()),
       [&](size_t index, size_t /*thread_index*/) { GroupWriter::flush_buffers(writers, index); });
@@ -122,15 +109,28 @@ ScanSummary Aggregator::compute_bounds(Field counter, const TableHandler& handle
   ApiRequest request = shard_request_;
   request.parameters.emplace("bounds", "true");
   std::vector<BucketBounds> thread_bounds(limits.threads.thread_count);
+  const uint64_t seed = get_bucket_seed();
   const auto add_to_bounds = [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
     ValueBlock buckets;
-    read_buckets(reader, layout_.get_grouping().keys, layout_.get_hash_seed(), rows, buckets);
+    read_buckets(reader, layout_.get_grouping().keys, seed, rows, buckets);
     thread_bounds[thread_index].add_rows(reader, counter, rows, buckets);
     return rows;
   };
   const size_t table_bytes = kSmallTableBytes / scanner_.get_deployment().get_shard_count();
   GroupTable table(layout_, std::min(table_bytes, limits.group_memory_bytes));
-  ScanSummary summary = scan_groups(request, /*stops_at_overflow=*/false, add_to_bounds, table);
+  const auto add_rollup = [&](const IndexFile& file, GroupWriter& writer, size_t thread_index) {
+    BucketBounds& bounds = thread_bounds[thread_index];
+    if (seed == kSavedBucketSeed && rollup_->has_saved_buckets()) {
+      table.mark_overflowed();
+      return rollup_->add_saved_bounds(file, counter, bounds);
+    }
+    rollup_->read_totals(file, BucketSet(), seed, [&](auto key, const GroupTotals& totals) {
+      bounds.add_totals(find_bucket(layout_.get_grouping().keys, key, seed), counter, totals);
+      if (!table.has_overflowed()) writer.add_totals(key, totals);
+    });
+  };
+  ScanSummary summary =
+      scan_groups(request, /*stops_at_overflow=*/false, add_to_bounds, add_rollup, table);
   for (BucketBounds& bounds : thread_bounds) summary.add_summary({.bounds = std::move(bounds)});
   if (summary.has_all_groups) handle_table(table);
   return summary;
@@ -142,10 +142,11 @@ std::optional<uint64_t> Aggregator::try_fill_table(const BucketSet& buckets,
   ApiRequest request = shard_request_;
   if (!has_all_buckets) append_body_part(kBucketSetSizeParameter, buckets.get_bytes(), request);
   std::vector<std::array<uint32_t, kBlockSize>> selections(scanner_.get_thread_count());
+  const uint64_t seed = get_bucket_seed();
   const auto select_rows = [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
     if (has_all_buckets) return rows;
     ValueBlock row_buckets;
-    read_buckets(reader, layout_.get_grouping().keys, layout_.get_hash_seed(), rows, row_buckets);
+    read_buckets(reader, layout_.get_grouping().keys, seed, rows, row_buckets);
     uint32_t* selection = selections[thread_index].data();
     size_t selected_count = 0;
     for (size_t index = 0; index < rows.size(); ++index) {
@@ -154,8 +155,12 @@ std::optional<uint64_t> Aggregator::try_fill_table(const BucketSet& buckets,
     }
     return RowSelection(selection, selected_count);
   };
+  const auto add_rollup = [&](const IndexFile& file, GroupWriter& writer, size_t /*thread_index*/) {
+    rollup_->read_totals(file, buckets, seed, std::bind_front(&GroupWriter::add_totals, &writer));
+  };
   try {
-    return scan_groups(request, /*stops_at_overflow=*/true, select_rows, table).revision;
+    return scan_groups(request, /*stops_at_overflow=*/true, select_rows, add_rollup, table)
+        .revision;
   } catch (const TableOverflow&) {
     return std::nullopt;
   }
@@ -226,12 +231,7 @@ std::optional<std::vector<ResultRow>> Aggregator::find_top_groups_by_bounds(cons
   const auto add_groups = [&](const GroupTable& table) {
     visit_groups(table, &top_rows, make_row_adder(top_rows));
   };
-  ScanSummary summary;
-  try {
-    summary = compute_bounds(order.field, add_groups);
-  } catch (const InputError&) {
-    return std::nullopt;  // A shard of release 0.3.0 refuses the parameter `bounds`.
-  }
+  const ScanSummary summary = compute_bounds(order.field, add_groups);
   if (summary.has_all_groups) return top_rows.take_rows();
 
   const auto try_add_buckets = [&](uint64_t min_bound, uint64_t max_bound) {
@@ -247,10 +247,18 @@ std::optional<std::vector<ResultRow>> Aggregator::find_top_groups_by_bounds(cons
   return top_rows.take_rows();
 }
 
-std::vector<ResultRow> Aggregator::find_top_groups(const RowOrder& order, uint64_t limit) const {
+std::vector<ResultRow> Aggregator::find_top_groups(const RowOrder& order, uint64_t limit) {
   if (limit < kBucketCount / kCandidateBucketsPerGroup &&
       can_use_bounds(layout_.get_grouping(), order)) {
-    if (auto groups = find_top_groups_by_bounds(order, limit)) return std::move(*groups);
+    if (rollup_ && rollup_->has_saved_buckets())
+      shard_request_.parameters.emplace(kSavedBucketsParameter, "true");
+    try {
+      if (auto groups = find_top_groups_by_bounds(order, limit)) return std::move(*groups);
+    } catch (const InputError&) {
+      // Release 0.4.0 refuses the parameter, and chosen addresses can overfill one saved bucket.
+      if (!shard_request_.get_flag(kSavedBucketsParameter)) throw;
+    }
+    shard_request_.parameters.erase(kSavedBucketsParameter);
   }
   TopRows top_rows(order, limit);
   add_all_groups(top_rows);

@@ -5,8 +5,12 @@
 
 #include "collector/query/cluster_scanner.h"
 #include "collector/query/groups/group_frames.h"
+#include "collector/query/groups/rollup_reader.h"
 
 namespace flowstitch::collector {
+
+// Makes a shard use the buckets of its saved bounds instead of those of `hash_seed`.
+inline constexpr const char* kSavedBucketsParameter = "saved_buckets";
 
 // Computes the groups of one query. Functions throw UnavailableError, or InputError if the groups
 // exceed a limit.
@@ -30,7 +34,7 @@ class Aggregator {
   uint64_t add_all_groups(TopRows& top_rows) const;
 
   // The first `limit` groups of `order`. It usually needs to compute only few of all groups.
-  std::vector<ResultRow> find_top_groups(const RowOrder& order, uint64_t limit) const;
+  std::vector<ResultRow> find_top_groups(const RowOrder& order, uint64_t limit);
 
   // Computes the bounds on `counter` in one scan. If the groups are few, it computes them too, and
   // passes them to `handle_table`.
@@ -42,14 +46,16 @@ class Aggregator {
                                             const TableHandler& handle_table) const;
 
  private:
-  // Returns nothing if the rows changed between the scans, or if a shard cannot compute bounds.
+  // Returns nothing if the rows changed between the scans.
   std::optional<std::vector<ResultRow>> find_top_groups_by_bounds(const RowOrder& order,
                                                                   uint64_t limit) const;
   // Fills `table` from all shards. `select_rows` receives each selection of local rows, and returns
-  // those to add. An overflow ends the scan with an exception if `stops_at_overflow`.
-  template <typename RowSelector>
+  // those to add. `add_rollup` adds a file of rollup_. An overflow ends the scan with an exception
+  // if `stops_at_overflow`.
+  template <typename RowSelector, typename RollupAdder>
   ScanSummary scan_groups(const ApiRequest& request, bool stops_at_overflow,
-                          RowSelector select_rows, GroupTable& table) const;
+                          RowSelector select_rows, RollupAdder add_rollup, GroupTable& table) const;
+  uint64_t get_bucket_seed() const;
   // Returns the revision, or nothing if `table` has overflowed.
   std::optional<uint64_t> try_fill_table(const BucketSet& buckets, GroupTable& table) const;
   uint64_t visit_groups(const GroupTable& table, const TopRows* top_rows,
@@ -57,6 +63,7 @@ class Aggregator {
 
   const ClusterScanner& scanner_;
   const GroupLayout layout_;
+  const std::optional<RollupReader> rollup_;
   ApiRequest shard_request_;
   std::unique_lock<ConcurrencyLimiter> admission_;
 };

@@ -3,8 +3,6 @@
 #include <exception>
 #include <mutex>
 
-#include "collector/query/peer_filters.h"
-
 namespace flowstitch::collector {
 
 ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_service,
@@ -12,8 +10,7 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
                                std::vector<uint16_t> remote_shards)
     : context_(context),
       limits_(std::move(limits)),
-      local_scanner_{context.store, merge_service, limits_.threads,
-                     std::bind_front(fetch_absent_epochs, std::cref(context))},
+      local_scanner_{context.store, merge_service, limits_.threads},
       shard_request_(std::move(request)),
       query_(std::move(query)),
       remote_shards_(std::move(remote_shards)) {
@@ -23,7 +20,7 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
 
 uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
                                      const DecoderFactory& make_decoder,
-                                     const EpochSkipper& skip_local_epoch) const {
+                                     const RollupSource& local_rollups) const {
   std::stop_source stop_source;
   const std::stop_callback forward_cancellation(get_cancellation(),
                                                 [&] { stop_source.request_stop(); });
@@ -32,7 +29,7 @@ uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler&
   const auto scan_shard = [&](size_t index) {
     if (index == remote_shards_.size()) {
       revision = local_scanner_.scan_rows(query_.source, request.cancellation, handle_local_rows,
-                                          skip_local_epoch);
+                                          local_rollups);
       return;
     }
     lower_thread_priority(limits_.threads.nice_increment);

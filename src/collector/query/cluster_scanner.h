@@ -35,7 +35,7 @@ class ClusterScanner {
   // shard's revision. The first exception of any thread cancels the others and is rethrown.
   uint64_t scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
                        const DecoderFactory& make_decoder,
-                       const EpochSkipper& skip_local_epoch = {}) const;
+                       const RollupSource& local_rollups = {}) const;
 
  private:
   const ApiContext& context_;

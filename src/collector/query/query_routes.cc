@@ -11,7 +11,6 @@
 #include "collector/query/ingress_resolver.h"
 #include "collector/query/ingress_shares.h"
 #include "collector/query/ordered_result.h"
-#include "collector/query/peer_filters.h"
 #include "collector/query/request/query_parser.h"
 #include "collector/query/request/request_body.h"
 #include "collector/query/result_writer.h"
@@ -201,7 +200,7 @@ ApiRoutes make_query_routes(const ApiContext& context, const CoverageProvider& c
                             MergeService& merge_service, const QueryLimits& limits) {
   // With one limiter for both, two collectors that wait for each other's shard would deadlock.
   const QueryLimits shard_limits{limits.threads, limits.group_memory_bytes};
-  ApiRoutes routes = {make_epoch_route(context, merge_service), make_absent_epochs_route(context)};
+  ApiRoutes routes = {make_epoch_route(context, merge_service)};
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kFlows},
                       "/v1/flows", "Search merged flows: one row per flow and epoch", routes);
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kRecords},

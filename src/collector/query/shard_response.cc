@@ -80,6 +80,7 @@ std::vector<ApiParameter> get_shard_parameters() {
   return {{"hash_seed", "Seed of the group hash", "integer"},
           {"distinct_format", "Version of the frames for distinct values", "integer"},
           {"bounds", "Return the bounds of the buckets, and the groups if they are few", "boolean"},
+          {kSavedBucketsParameter, "Use the buckets of the saved bounds", "boolean"},
           {kBucketSetSizeParameter, "Size of the bucket set at the end of the body", "integer"},
           {"partition_index", "Sent by release 0.3.0, and ignored", "integer"},
           {"partition_count", "Sent by release 0.3.0. Only 1 is supported", "integer"}};

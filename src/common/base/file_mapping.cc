@@ -22,6 +22,7 @@ SharedBytes map_file(const std::string& path) {
   if (size == 0) return {};
   void* data = mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
   if (data == MAP_FAILED) throw Error("cannot map {}: {}", path, strerror(errno));
+  madvise(data, size, MADV_RANDOM);
   return {std::shared_ptr<void>(data, [size](void* address) { munmap(address, size); }),
           {static_cast<const char*>(data), size}};
 }

@@ -15,12 +15,15 @@ TEST(LinkLoadsTest, CountsEachLinkOnceAtTheRouterThatCountedLonger) {
   const RouterCounters target{kEpochUs, true, {{{0, 1, kNoRouter}, {{9, 900}}}}};
   const RouterCounters idle{kEpochUs, true};
   const RouterCounters restarted{kEpochUs / 2, false, {{{kNoRouter, 0, 1}, {{5, 500}}}}};
-  LinkLoads loads;
-  loads.add_epoch(1, std::vector{restarted, target});
-  loads.add_epoch(2, std::vector{source, target});
-  loads.add_epoch(3, std::vector{idle, idle});
-  loads.add_epoch(4, std::vector{restarted, RouterCounters{}});
-  const auto links = loads.list_loads();
+  TrafficLoads loads;
+  const auto add_epoch = [&](Epoch epoch, const std::vector<RouterCounters>& routers) {
+    list_load_entries(epoch, routers, std::bind_front(&TrafficLoads::add_entry, &loads));
+  };
+  add_epoch(1, std::vector{restarted, target});
+  add_epoch(2, std::vector{source, target});
+  add_epoch(3, std::vector{idle, idle});
+  add_epoch(4, std::vector{restarted, RouterCounters{}});
+  const auto links = loads.list_links();
   ASSERT_EQ(links.size(), 1);
   const TrafficLoad& load = links.at({0, 1});
   EXPECT_EQ(load.traffic, (TrafficCount{24, 2400}));
@@ -42,8 +45,9 @@ TEST(TrafficMatrixTest, AveragesWeightsOverCountedTimeAndListsIdleEdgeRouters) {
       {.weight = 256, .ingress = 0, .egress = 3},
       {.ingress = 3, .egress = 1, .is_from_router = true}};
   TrafficMatrix matrix(deployment);
-  matrix.add_epoch(1, flows, std::vector(5, RouterCounters{kEpochUs}));
-  matrix.add_epoch(2, {}, std::vector(5, RouterCounters{kEpochUs / 2}));
+  const auto add_entry = std::bind_front(&TrafficMatrix::add_entry, &matrix);
+  list_matrix_entries(1, flows, std::vector(5, RouterCounters{kEpochUs}), add_entry);
+  list_matrix_entries(2, {}, std::vector(5, RouterCounters{kEpochUs / 2}), add_entry);
   const std::vector<MatrixEntry> entries = matrix.list_entries();
   ASSERT_EQ(entries.size(), 2);
   EXPECT_EQ(entries[0].demand.flow_count, 512);

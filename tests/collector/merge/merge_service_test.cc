@@ -132,29 +132,6 @@ TEST_F(MergeServiceTest, AnswersWhenTheOverlayCannotBeSaved) {
   EXPECT_EQ(read_status().flow_count, 1);
 }
 
-TEST_F(MergeServiceTest, AddressIndexFindsEveryAddressAndSkipsMostOtherBatches) {
-  constexpr uint32_t kBatchCount = 20;
-  constexpr uint32_t kBatchSize = 2000;
-  const auto make_address = [](uint64_t index) { return NumericAddress{4, index << 32, 0}; };
-  for (uint32_t sequence = 0; sequence < kBatchCount; ++sequence) {
-    std::vector<FlowRecord> records(kBatchSize, {.context = {.router = 0}});
-    for (uint32_t row = 0; row < kBatchSize; ++row) {
-      FlowKey& key = records[row].key;
-      (row % 2 == 0 ? key.src_addr : key.dst_addr) =
-          make_address(sequence * kBatchSize + row).get_bytes();
-    }
-    save_batches(store_, {.epoch = kEpoch, .sequence = sequence}, records);
-  }
-  const MergedEpochPointer epoch = read_epoch();
-  size_t false_positive_count = 0;
-  for (uint32_t index = 1; index < kBatchCount * kBatchSize; ++index) {
-    const std::vector<size_t> batches = epoch->find_batches(std::array{make_address(index)});
-    ASSERT_EQ(std::ranges::count(batches, index / kBatchSize), 1);
-    false_positive_count += batches.size() - 1;
-  }
-  EXPECT_LT(false_positive_count, 0.03 * kBatchCount * kBatchCount * kBatchSize);
-}
-
 TEST_F(MergeServiceTest, SplitsALongPeriodIntoConsecutiveParts) {
   for (int64_t index = 0; index < 100; ++index) save_packet(0, index * kSecondUs, 1);
   const std::vector<std::pair<Epoch, Epoch>> expected = {{5, kEpoch + 63},

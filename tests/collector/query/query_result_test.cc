@@ -337,15 +337,11 @@ TEST_P(ShardedTopGroupsTest, IncludeABatchThatArrivesBetweenTheScans) {
   EXPECT_EQ(fetch_lines(top_pair_), Lines{"0.0.0.0,0.0.0.0,1,1,1125899906842624"});
 }
 
-TEST_P(ShardedTopGroupsTest, NeedAtMostThreeScansUnlessAShardRefusesBounds) {
+TEST_P(ShardedTopGroupsTest, NeedAtMostThreeScans) {
   int scan_count = 0;
   api_.observe_request = [&](uint16_t shard, const ApiRequest&) { scan_count += shard; };
-  const Lines expected = fetch_lines(top_pair_);
+  EXPECT_FALSE(fetch_lines(top_pair_).empty());
   EXPECT_LE(scan_count, 3);
-  api_.observe_request = [](uint16_t, const ApiRequest& request) {
-    if (request.parameters.contains("bounds")) throw InputError("unknown parameter bounds");
-  };
-  EXPECT_EQ(fetch_lines(top_pair_), expected);
 }
 
 }  // namespace

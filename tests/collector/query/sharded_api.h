@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "collector/query/epoch_cache_updater.h"
+#include "collector/index/flow_index_builders.h"
 #include "collector/query/query_limits.h"
 #include "collector/query/query_routes.h"
 #include "common/api/row_stream.h"
@@ -36,13 +36,14 @@ class ShardedApi {
       shards_.emplace_back(*this, shard, limits);
   }
 
-  void save_records(Epoch epoch, const std::vector<FlowRecord>& records) {
+  void save_records(Epoch epoch, const std::vector<FlowRecord>& records, uint32_t sequence = 0) {
     std::vector<std::vector<FlowRecord>> shard_records(shards_.size());
     for (const FlowRecord& record : records) {
       shard_records[get_flow_shard(record.key, 0, shards_.size())].push_back(record);
     }
     for (size_t shard = 0; shard < shards_.size(); ++shard) {
-      save_batches(shards_[shard].store, {.epoch = epoch}, shard_records[shard]);
+      save_batches(shards_[shard].store, {.epoch = epoch, .sequence = sequence},
+                   shard_records[shard]);
     }
   }
 
@@ -59,19 +60,29 @@ class ShardedApi {
     return response;
   }
 
-  // The first update only notes each epoch's state.
-  void update_epoch_caches() {
+  void update_indexes(const AddressIndexOptions& options = {}, bool merges_hours = true) {
     for (Shard& shard : shards_) {
-      EpochCacheUpdater updater(shard.store, shard.merge_service);
-      updater.update_files({});
-      updater.update_files({});
+      std::map<Epoch, std::vector<EpochIdentity>> hours;
+      for (const EpochIdentity& identity :
+           read_epoch_identities(shard.store, kFirstEpoch, INT64_MAX)) {
+        hours[get_hour_begin(identity.epoch)].push_back(identity);
+      }
+      const auto open_epoch = [&](const EpochIdentity& identity) {
+        return shard.merge_service.read_epochs(identity.epoch, identity.epoch).at(0);
+      };
+      for (const IndexBuilder& builder :
+           make_flow_index_builders(shard.store, {}, open_epoch, options)) {
+        for (const auto& [hour_begin, epochs] : hours) {
+          for (const EpochIdentity& identity : epochs) builder.update_epoch(identity, {});
+          if (merges_hours) builder.update_hour(epochs, {});
+        }
+      }
     }
   }
 
   MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
 
   std::stop_source cancellation;
-  ShardedApi* peer_replica = nullptr;  // Another replica of shard 0.
   std::function<void(uint16_t shard, const ApiRequest& request)> observe_request;
   std::optional<uint16_t> unavailable_shard;
   std::optional<uint16_t> expiring_shard;  // Deletes kFirstEpoch once its coverage has been read.
@@ -88,12 +99,7 @@ class ShardedApi {
                   store,
                   history_builder,
                   [] { return Timing().get_start_us(kFirstEpoch + kEpochCount); },
-                  std::bind_front(&ShardedApi::call_shard, &api),
-                  [&api](const ApiRequest& request) {
-                    return api.peer_replica
-                               ? api.peer_replica->fetch(request.path, request.parameters)
-                               : "";
-                  }},
+                  std::bind_front(&ShardedApi::call_shard, &api)},
           routes(make_query_routes(context, *this, merge_service, limits)) {}
 
     PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override {

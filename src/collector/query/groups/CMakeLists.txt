@@ -1,1 +1,1 @@
-add_module(MODULES collector/query/scan PACKAGES absl_flat_hash_set libxxhash)
+add_module(MODULES collector/query/scan PACKAGES absl_flat_hash_set)

@@ -8,10 +8,6 @@
 namespace flowstitch::collector {
 namespace {
 
-// Multiplicative hashing: the upper bits of the product depend on all bits of the value.
-constexpr uint64_t kBucketHashMultiplier = 0x9E3779B97F4A7C15;
-constexpr int kBucketShift = 64 - std::countr_zero(kBucketCount);
-
 void read_key_codes(FieldReader& reader, const KeyField& key, RowSelection rows,
                     ValueBlock& codes) {
   if (is_address_field(key.field)) return reader.read_address_hashes(key, rows, codes);
@@ -20,7 +16,7 @@ void read_key_codes(FieldReader& reader, const KeyField& key, RowSelection rows,
 
 }  // namespace
 
-void read_buckets(FieldReader& reader, std::span<const KeyField> keys, uint64_t hash_seed,
+void read_buckets(FieldReader& reader, std::span<const KeyField> keys, uint64_t seed,
                   RowSelection rows, ValueBlock& buckets) {
   if (keys.empty()) return buckets.fill(0);
   const std::span<uint64_t> hashes(buckets.data(), rows.size());
@@ -29,11 +25,23 @@ void read_buckets(FieldReader& reader, std::span<const KeyField> keys, uint64_t 
     ValueBlock codes;
     read_key_codes(reader, key, rows, codes);
     for (size_t index = 0; index < hashes.size(); ++index) {
-      hashes[index] =
-          std::rotl((hashes[index] ^ hash_seed) * kBucketHashMultiplier, 32) + codes[index];
+      hashes[index] = combine_key_codes(hashes[index], codes[index], seed);
     }
   }
-  for (uint64_t& hash : hashes) hash = (hash ^ hash_seed) * kBucketHashMultiplier >> kBucketShift;
+  for (uint64_t& hash : hashes) hash = compute_bucket(hash, seed);
+}
+
+uint64_t find_bucket(std::span<const KeyField> keys, std::span<const KeyValue> values,
+                     uint64_t seed) {
+  if (keys.empty()) return 0;
+  const auto get_code = [&](size_t index) {
+    return is_address_field(keys[index].field) ? hash_address(0, values[index].address)
+                                               : values[index].number;
+  };
+  uint64_t code = get_code(0);
+  for (size_t index = 1; index < keys.size(); ++index)
+    code = combine_key_codes(code, get_code(index), seed);
+  return compute_bucket(code, seed);
 }
 
 BucketSet::BucketSet(std::string_view bytes) : bits_(bytes) {
@@ -63,6 +71,13 @@ void BucketBounds::add_rows(FieldReader& reader, Field counter, RowSelection row
   for (size_t index = 0; index < rows.size(); ++index) {
     sums[buckets[index]] += std::max<uint64_t>(values[index], 1);
   }
+}
+
+void BucketBounds::add_totals(uint64_t bucket, Field counter, const GroupTotals& totals) {
+  const uint64_t value = counter == Field::kBytes     ? totals.bytes
+                         : counter == Field::kPackets ? totals.packets
+                                                      : totals.flow_count;
+  sums_[bucket] += std::max<uint64_t>(value, 1);
 }
 
 void BucketBounds::add_sums(std::span<const uint64_t> sums) {

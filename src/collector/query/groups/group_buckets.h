@@ -11,15 +11,18 @@
 #include <string_view>
 #include <vector>
 
+#include "collector/index/bucket_hash.h"
+#include "collector/index/flow_rollup.h"
 #include "collector/query/scan/field_reader.h"
 
 namespace flowstitch::collector {
 
-inline constexpr size_t kBucketCount = 1 << 16;
-
 // Writes the bucket of each row's group.
-void read_buckets(FieldReader& reader, std::span<const KeyField> keys, uint64_t hash_seed,
+void read_buckets(FieldReader& reader, std::span<const KeyField> keys, uint64_t seed,
                   RowSelection rows, ValueBlock& buckets);
+// The same for one group.
+uint64_t find_bucket(std::span<const KeyField> keys, std::span<const KeyValue> values,
+                     uint64_t seed);
 
 class BucketSet {
  public:
@@ -56,6 +59,7 @@ class BucketBounds {
 
   // `buckets` is a result of read_buckets. A group has no more distinct values than flows.
   void add_rows(FieldReader& reader, Field counter, RowSelection rows, const ValueBlock& buckets);
+  void add_totals(uint64_t bucket, Field counter, const GroupTotals& totals);
   // `sums` has kBucketCount elements.
   void add_sums(std::span<const uint64_t> sums);
 

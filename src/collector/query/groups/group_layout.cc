@@ -37,8 +37,6 @@ void set_field_value(Field field, uint64_t value, ResultRow& result) {
   }
 }
 
-}  // namespace
-
 GroupTotals sum_rows(FieldReader& reader, RowSelection rows) {
   const auto sum_field = [&](Field field) {
     ValueBlock values;
@@ -47,6 +45,8 @@ GroupTotals sum_rows(FieldReader& reader, RowSelection rows) {
   };
   return {rows.size(), sum_field(Field::kPackets), sum_field(Field::kBytes)};
 }
+
+}  // namespace
 
 unsigned get_key_width(Field field) {
   if (field == Field::kEpoch) return 64;
@@ -153,11 +153,19 @@ void GroupLayout::make_entries(FieldReader& reader, RowSelection rows,
   }
 }
 
-void GroupLayout::append_entry(uint64_t key_value, const GroupTotals& totals,
+void GroupLayout::append_entry(std::span<const KeyValue> key, const GroupTotals& totals,
                                std::vector<uint64_t>& entries) const {
   entries.resize(entries.size() + entry_size_);
-  if (!positions_.empty()) entries.back() = key_value;
-  complete_entry(totals, &entries[entries.size() - entry_size_]);
+  uint64_t* entry = &entries[entries.size() - entry_size_];
+  for (size_t index = 0; const KeyPosition& position : positions_) {
+    const auto& [number, address] = key[index++];
+    const bool is_address = is_address_field(position.key.field);
+    entry[position.word] |= (is_address ? address.ip_version : number) << position.shift;
+    if (!is_address) continue;
+    entry[position.address_word] = address.high;
+    entry[position.address_word + 1] = address.low;
+  }
+  complete_entry(totals, entry);
 }
 
 ResultRow GroupLayout::make_result_row(const uint64_t* entry) const {

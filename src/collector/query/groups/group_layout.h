@@ -4,25 +4,11 @@
 #include <span>
 #include <vector>
 
+#include "collector/index/flow_rollup.h"
 #include "collector/query/groups/entry_table.h"
 #include "collector/query/groups/grouping.h"
 
 namespace flowstitch::collector {
-
-struct GroupTotals {
-  uint64_t flow_count;
-  uint64_t packets;
-  uint64_t bytes;
-
-  GroupTotals& operator+=(const GroupTotals& other) {
-    flow_count += other.flow_count;
-    packets += other.packets;
-    bytes += other.bytes;
-    return *this;
-  }
-};
-
-GroupTotals sum_rows(FieldReader& reader, RowSelection rows);
 
 // Converts between rows and the entries of one aggregation. Immutable.
 class GroupLayout {
@@ -36,8 +22,8 @@ class GroupLayout {
 
   // Replaces `entries` with one entry for each run of adjacent `rows` with one key.
   void make_entries(FieldReader& reader, RowSelection rows, std::vector<uint64_t>& entries) const;
-  // For a grouping with at most one key, which is not an address.
-  void append_entry(uint64_t key_value, const GroupTotals& totals,
+  // `key` has one value for each key of the grouping.
+  void append_entry(std::span<const KeyValue> key, const GroupTotals& totals,
                     std::vector<uint64_t>& entries) const;
 
   ResultRow make_result_row(const uint64_t* entry) const;

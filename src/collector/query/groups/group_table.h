@@ -30,6 +30,8 @@ class GroupTable {
 
   // Once true, additions are discarded and the content is useless.
   bool has_overflowed() const { return allocated_bytes_ > memory_limit_bytes_; }
+  // For a caller that omits some groups.
+  void mark_overflowed() { allocated_bytes_ = memory_limit_bytes_ + 1; }
 
   // See EntryTable::add_entries and DistinctCounter::add_values. All groups must lie in `stripe`.
   void add_entries(size_t stripe, std::span<const uint64_t> entries,

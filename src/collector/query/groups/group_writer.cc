@@ -66,9 +66,14 @@ void GroupWriter::add_rows(FieldReader& reader, RowSelection rows) {
   });
 }
 
-void GroupWriter::add_totals(uint64_t key_value, const GroupTotals& totals) {
-  if (totals.flow_count == 0) return;
-  layout_.append_entry(key_value, totals, entries_);
+void GroupWriter::add_totals(std::span<const KeyValue> key, const GroupTotals& totals) {
+  if (!has_dense_key_) return buffer_totals(key, totals);
+  dense_totals_.resize(size_t{1} << kMaxDenseKeyWidth);
+  dense_totals_[static_cast<uint16_t>(key[0].number)] += totals;
+}
+
+void GroupWriter::buffer_totals(std::span<const KeyValue> key, const GroupTotals& totals) {
+  layout_.append_entry(key, totals, entries_);
   buffer_entries(kAddNoValues);
 }
 
@@ -104,7 +109,7 @@ void GroupWriter::flush_buffers(std::span<GroupWriter> writers, size_t writer_in
     for (const GroupWriter& source : writers) {
       if (!source.dense_totals_.empty()) totals += source.dense_totals_[key];
     }
-    writer.add_totals(key, totals);
+    if (totals.flow_count > 0) writer.buffer_totals(std::array{KeyValue{key}}, totals);
   }
   for (size_t stripe = 0; stripe < GroupTable::kStripeCount; ++stripe) writer.flush_stripe(stripe);
 }

@@ -15,7 +15,7 @@ class GroupWriter {
 
   void add_rows(FieldReader& reader, RowSelection rows);
   // See GroupLayout::append_entry.
-  void add_totals(uint64_t key_value, const GroupTotals& totals);
+  void add_totals(std::span<const KeyValue> key, const GroupTotals& totals);
   // Call it for each of the table's `writers` after the last addition to any. The calls may run at
   // once, because each adds up other keys of the writers' dense totals.
   static void flush_buffers(std::span<GroupWriter> writers, size_t writer_index);
@@ -27,6 +27,7 @@ class GroupWriter {
     GroupedValues values;  // With indexes into `entries`.
   };
 
+  void buffer_totals(std::span<const KeyValue> key, const GroupTotals& totals);
   void add_to_dense_totals(FieldReader& reader, RowSelection rows);
   // Moves entries_ to their stripes. For each, `add_values(begin, end, entry_index, values)` adds
   // the distinct values of the positions [begin, end) of the selection.

@@ -228,6 +228,7 @@ Query parse_query(const ApiRequest& request, RowKind kind, const Deployment& dep
     throw InputError("format binary holds only rows that are not grouped");
   }
   check_as_table_present(query);
+  query.source.needs_snapshots = query.kind == ResultKind::kIngressShares;
   if (query.kind == ResultKind::kIngressShares) return query;
   query.order = parse_order(request, query);
   parse_page(request, query);

@@ -1,1 +1,1 @@
-add_module(MODULES collector/merge common/address_list common/rows PACKAGES libxxhash)
+add_module(MODULES collector/index common/address_list)

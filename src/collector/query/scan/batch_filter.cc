@@ -10,8 +10,6 @@ namespace {
 // A binary search in a dictionary costs about as much as decoding this many of its addresses.
 constexpr size_t kAddressesPerSearch = 64;
 
-constexpr std::array kEndpoints = {Endpoint::kSource, Endpoint::kDestination};
-
 // By dictionary index. Empty if no address matches.
 using AddressMatches = std::vector<uint8_t>;
 // By position in a RowSelection.

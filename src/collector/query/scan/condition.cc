@@ -7,27 +7,23 @@
 namespace flowstitch::collector {
 namespace {
 
-// With more addresses, the false positives of the index would select most batches.
-constexpr size_t kMaxIndexedAddressCount = 32;
-
 // Like list_required_addresses, for the rows on which `condition` has the result `expected`.
-std::vector<NumericAddress> list_addresses_for_result(const Condition& condition, bool expected) {
+std::optional<std::vector<AddressRange>> list_addresses_for_result(const Condition& condition,
+                                                                   bool expected) {
   const bool must_hold = expected != condition.is_negated;
   if (const auto* test = std::get_if<AddressTest>(&condition.test); test && must_hold) {
-    return test->prefixes.list_addresses(kMaxIndexedAddressCount);
+    return test->prefixes.get_ranges();
   }
   const auto* operands = std::get_if<Conjunction>(&condition.test);
-  if (operands == nullptr) return {};
-  std::vector<NumericAddress> united;
+  if (operands == nullptr) return std::nullopt;
+  std::vector<AddressRange> ranges;
   for (const Condition& operand : *operands) {
-    std::vector<NumericAddress> addresses = list_addresses_for_result(operand, must_hold);
+    auto addresses = list_addresses_for_result(operand, must_hold);
     // Any operand restricts a conjunction that holds, but each may be the reason why one fails.
-    if (must_hold && !addresses.empty()) return addresses;
-    if (!must_hold && addresses.empty()) return {};
-    united.insert(united.end(), addresses.begin(), addresses.end());
+    if (must_hold == addresses.has_value()) return addresses;
+    if (addresses) ranges.insert(ranges.end(), addresses->begin(), addresses->end());
   }
-  if (united.size() > kMaxIndexedAddressCount) return {};
-  return united;
+  return must_hold ? std::nullopt : std::optional(unite_inclusive_ranges(std::move(ranges)));
 }
 
 }  // namespace
@@ -94,7 +90,7 @@ bool has_as_test(const Condition& condition) {
   return operands != nullptr && std::ranges::any_of(*operands, has_as_test);
 }
 
-std::vector<NumericAddress> list_required_addresses(const Condition& condition) {
+std::optional<std::vector<AddressRange>> list_required_addresses(const Condition& condition) {
   return list_addresses_for_result(condition, true);
 }
 

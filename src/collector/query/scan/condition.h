@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <variant>
 #include <vector>
@@ -62,8 +63,8 @@ Condition make_disjunction(std::vector<Condition> operands);
 bool is_unconditional(const Condition& condition);
 bool has_as_test(const Condition& condition);
 
-// Every matching row has one of the returned addresses. Empty unless they are few enough for the
-// address indexes.
-std::vector<NumericAddress> list_required_addresses(const Condition& condition);
+// Every matching row has an address in one of the returned ranges, which are ascending and
+// disjoint. Returns nothing if the condition implies no such ranges.
+std::optional<std::vector<AddressRange>> list_required_addresses(const Condition& condition);
 
 }  // namespace flowstitch::collector

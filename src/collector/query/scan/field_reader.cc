@@ -27,6 +27,8 @@ BatchColumn get_stored_column(Field field) {
   return entry->second;
 }
 
+}  // namespace
+
 void clear_host_bits(const PrefixLengths& lengths, std::span<NumericAddress> addresses) {
   if (lengths == PrefixLengths()) return;
   // An IPv4 address is aligned with the first bits of an IPv6 address.
@@ -38,8 +40,6 @@ void clear_host_bits(const PrefixLengths& lengths, std::span<NumericAddress> add
     address.low &= masks[address.ip_version == 6].low;
   }
 }
-
-}  // namespace
 
 template <typename Converter>
 void FieldReader::convert_addresses(Endpoint endpoint, RowSelection rows, Converter convert,

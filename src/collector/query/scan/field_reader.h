@@ -20,19 +20,28 @@ struct KeyField {
   bool operator==(const KeyField&) const = default;
 };
 
+// The value of a KeyField. Only the member that suits the field has a meaning.
+struct KeyValue {
+  uint64_t number = 0;
+  NumericAddress address;
+};
+
 using AddressBlock = std::array<NumericAddress, kBlockSize>;
+
+void clear_host_bits(const PrefixLengths& lengths, std::span<NumericAddress> addresses);
 
 // Decodes the stored and the derived fields of one batch. Not thread-safe. Each function writes one
 // element per selected row, and may throw CorruptDataError.
 class FieldReader {
  public:
-  // `as_table` may be null unless an AS field is read.
-  FieldReader(MergedBatch& batch, const EpochSnapshot& snapshot, const AsTable* as_table)
+  // `snapshot` may be null unless get_snapshot is called, and `as_table` unless an AS field is
+  // read.
+  FieldReader(MergedBatch& batch, const EpochSnapshot* snapshot, const AsTable* as_table)
       : batch_(batch), snapshot_(snapshot), as_table_(as_table) {}
 
   MergedBatch& get_batch() const { return batch_; }
   // All objects of the batch's epoch.
-  const EpochSnapshot& get_snapshot() const { return snapshot_; }
+  const EpochSnapshot& get_snapshot() const { return *snapshot_; }
 
   // For an address, the values are indexes into its dictionary.
   void read_values(Field field, RowSelection rows, ValueBlock& values);
@@ -53,7 +62,7 @@ class FieldReader {
                   ValueBlock& values);
 
   MergedBatch& batch_;
-  const EpochSnapshot& snapshot_;
+  const EpochSnapshot* snapshot_;
   const AsTable* as_table_;
   // By Endpoint and dictionary index.
   std::array<std::vector<uint64_t>, 2> address_hashes_;

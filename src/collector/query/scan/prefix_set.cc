@@ -24,16 +24,4 @@ PrefixSet::PrefixSet(std::vector<AddressRange> ranges)
   }
 }
 
-std::vector<NumericAddress> PrefixSet::list_addresses(size_t max_count) const {
-  std::vector<NumericAddress> addresses;
-  for (const AddressRange& range : ranges_) {
-    __uint128_t value = convert_to_integer(range.first);
-    do {
-      if (addresses.size() == max_count) return {};
-      addresses.push_back(convert_to_address(range.first.ip_version, value++));
-    } while (addresses.back() != range.last);
-  }
-  return addresses;
-}
-
 }  // namespace flowstitch::collector

@@ -14,9 +14,6 @@ class PrefixSet {
   // Ascending and disjoint.
   const std::vector<AddressRange>& get_ranges() const { return ranges_; }
 
-  // Every address of the set, or none if there are more than `max_count`.
-  std::vector<NumericAddress> list_addresses(size_t max_count) const;
-
   // False for most addresses outside the set, at the cost of one memory access.
   bool may_contain(const NumericAddress& address) const {
     return occupied_blocks_[get_block_index(address)];

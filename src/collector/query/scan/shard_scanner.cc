@@ -2,100 +2,149 @@
 
 #include <algorithm>
 #include <atomic>
+#include <mutex>
 #include <numeric>
 
-#include "collector/query/scan/address_pruning.h"
+#include "collector/index/address_index.h"
+#include "collector/index/address_postings.h"
 #include "collector/query/scan/batch_filter.h"
+#include "collector/query/scan/flow_copies.h"
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
 namespace {
 
-// For a shorter period, the epoch filters save less than their additional quorum read costs.
-constexpr uint64_t kMinFilteredEpochCount = 8;
+constexpr size_t kMaxOpenEpochCount = 64;  // Bounds the number of file mappings.
 
-using PeriodParts = std::vector<std::pair<Epoch, Epoch>>;
+// One run of ShardScanner::scan_rows.
+class ShardScan {
+ public:
+  ShardScan(const ShardScanner& scanner, const RowSource& source,
+            const std::stop_token& cancellation, const SelectionHandler& handle_rows)
+      : scanner_(scanner),
+        source_(source),
+        cancellation_(cancellation),
+        handle_rows_(handle_rows) {}
 
-// The parts of `range` to read. They omit the epochs that `skip_epoch` skips, or else those that
-// are known to lack `addresses`.
-PeriodParts find_scanned_parts(const ShardScanner& scanner, const EpochRange& range,
-                               const EpochSkipper& skip_epoch,
-                               std::span<const NumericAddress> addresses,
-                               const std::stop_token& cancellation) {
-  if (!skip_epoch && (addresses.empty() || range.get_epoch_count() < kMinFilteredEpochCount)) {
-    return scanner.merge_service.split_period(range.first, range.last);
+  // Passes on the copied flows of `addresses`, and selects the batches with their other rows.
+  // Returns the epochs that no index describes.
+  std::vector<EpochIdentity> search_address_index(std::vector<EpochIdentity> epochs,
+                                                  std::span<const AddressRange> addresses) {
+    std::vector<SortKeyRange> ranges;
+    for (const auto& [first, last] : addresses)
+      ranges.push_back({make_posting_key(first), make_posting_key(last)});
+    const bool uses_copies = source_.kind == RowKind::kFlows && !source_.needs_snapshots;
+    const auto search_file = [&](const IndexFile& file, auto file_epochs, size_t thread_index) {
+      if (is_finished_) return true;
+      auto epoch_rows = find_address_rows(file, file_epochs, ranges, uses_copies);
+      if (!epoch_rows) return false;
+      for (size_t index = 0; AddressRows & rows : *epoch_rows) {
+        const EpochIdentity& identity = file_epochs[index++];
+        if (!rows.batch_indexes.empty()) select_batches(identity, std::move(rows.batch_indexes));
+        visit_flows_as_batches(
+            rows.flows, [&](MergedBatch& batch) { scan_batch(batch, nullptr, thread_index); });
+      }
+      return true;
+    };
+    return read_index_files(scanner_.store, kAddressIndex, std::move(epochs), scanner_.threads,
+                            cancellation_, search_file);
   }
-  const std::vector<EpochIdentity> epochs =
-      read_epoch_identities(scanner.store, range.first, range.last);
-  std::vector<uint8_t> is_skipped(epochs.size());
-  if (skip_epoch) {
-    run_tasks(epochs.size(), scanner.threads, [&](size_t index, size_t thread_index) {
-      check_not_cancelled(cancellation);
-      is_skipped[index] = skip_epoch(epochs[index], thread_index);
+
+  // No indexes stand for all batches.
+  void select_batches(const EpochIdentity& identity, std::vector<uint32_t> batch_indexes = {}) {
+    const std::lock_guard lock(mutex_);
+    selections_.push_back({identity, std::move(batch_indexes)});
+  }
+
+  void scan_selected_batches() {
+    std::ranges::sort(selections_, {},
+                      [](const BatchSelection& selection) { return selection.identity.epoch; });
+    for (std::span rest(selections_); !rest.empty() && !is_finished_;) {
+      const size_t count = std::min(rest.size(), kMaxOpenEpochCount);
+      scan_epochs(rest.first(count));
+      rest = rest.subspan(count);
+    }
+  }
+
+ private:
+  struct BatchSelection {
+    EpochIdentity identity;
+    std::vector<uint32_t> batch_indexes;
+  };
+
+  void scan_epochs(std::span<BatchSelection> selections) {
+    std::vector<MergedEpochPointer> epochs(selections.size());
+    // At the normal priority, because other requests wait for a merge that this starts.
+    run_tasks(
+        epochs.size(), {scanner_.threads.thread_count}, [&](size_t index, size_t /*thread_index*/) {
+          check_not_cancelled(cancellation_);
+          const auto& [identity, batch_indexes] = selections[index];
+          for (const MergedEpochPointer& epoch :
+               scanner_.merge_service.read_epochs(identity.epoch, identity.epoch)) {
+            if (!batch_indexes.empty() && epoch->get_identity() != identity) {
+              throw UnavailableError("epoch {} has changed during the search", identity.epoch);
+            }
+            epochs[index] = epoch;
+          }
+        });
+    std::vector<std::pair<const MergedEpoch*, uint32_t>> batches;
+    for (size_t index = 0; index < epochs.size(); ++index) {
+      if (!epochs[index]) continue;  // It has expired.
+      std::vector<uint32_t> batch_indexes = std::move(selections[index].batch_indexes);
+      if (batch_indexes.empty()) {
+        batch_indexes.resize(epochs[index]->get_batch_count());
+        std::iota(batch_indexes.begin(), batch_indexes.end(), 0);
+      }
+      for (const uint32_t batch_index : batch_indexes)
+        batches.emplace_back(epochs[index].get(), batch_index);
+    }
+    run_tasks(batches.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
+      if (is_finished_) return;
+      batches[index].first->visit_batch(
+          batches[index].second, source_.kind, [&](MergedBatch& batch) {
+            scan_batch(batch, &batches[index].first->get_snapshot(), thread_index);
+          });
     });
-  } else {
-    is_skipped = mark_epochs_without_addresses(scanner, epochs, addresses, cancellation);
   }
-  PeriodParts runs;
-  for (size_t index = 0; index < epochs.size(); ++index) {
-    if (is_skipped[index]) continue;
-    const Epoch epoch = epochs[index].epoch;
-    if (index == 0 || is_skipped[index - 1]) runs.emplace_back(epoch, epoch);
-    runs.back().second = epoch;
-  }
-  PeriodParts parts;
-  for (const auto& [first, last] : runs) {
-    std::ranges::copy(scanner.merge_service.split_period(first, last), std::back_inserter(parts));
-  }
-  return parts;
-}
 
-struct BatchReference {
-  const MergedEpoch* epoch;
-  size_t batch_index;
+  void scan_batch(MergedBatch& batch, const EpochSnapshot* snapshot, size_t thread_index) {
+    check_not_cancelled(cancellation_);
+    FieldReader reader(batch, snapshot, source_.as_table.get());
+    filter_batch(reader, source_.filter, [&](RowSelection rows) {
+      if (!is_finished_ && !handle_rows_(reader, rows, thread_index)) is_finished_ = true;
+    });
+  }
+
+  const ShardScanner& scanner_;
+  const RowSource& source_;
+  const std::stop_token& cancellation_;
+  const SelectionHandler& handle_rows_;
+  std::atomic<bool> is_finished_ = false;
+  std::mutex mutex_;
+  std::vector<BatchSelection> selections_;
 };
-
-// All batches if `addresses` is empty.
-std::vector<BatchReference> find_candidate_batches(std::span<const MergedEpochPointer> epochs,
-                                                   std::span<const NumericAddress> addresses) {
-  std::vector<BatchReference> batches;
-  for (const MergedEpochPointer& epoch : epochs) {
-    std::vector<size_t> indexes(epoch->get_batch_count());
-    std::iota(indexes.begin(), indexes.end(), 0);
-    if (!addresses.empty()) indexes = epoch->find_batches(addresses);
-    for (const size_t index : indexes) batches.push_back({epoch.get(), index});
-  }
-  return batches;
-}
 
 }  // namespace
 
 uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token& cancellation,
                                  const SelectionHandler& handle_rows,
-                                 const EpochSkipper& skip_epoch) const {
-  const std::vector<NumericAddress> addresses = list_required_addresses(source.filter);
+                                 const RollupSource& rollups) const {
+  std::vector<EpochIdentity> epochs =
+      read_epoch_identities(store, source.range.first, source.range.last);
   uint64_t revision = 0;
-  std::atomic<bool> is_finished = false;
-  const auto scan_batch = [&](const BatchReference& reference, size_t thread_index) {
-    reference.epoch->visit_batch(reference.batch_index, source.kind, [&](MergedBatch& batch) {
-      FieldReader reader(batch, reference.epoch->get_snapshot(), source.as_table.get());
-      filter_batch(reader, source.filter, [&](RowSelection rows) {
-        if (!is_finished && !handle_rows(reader, rows, thread_index)) is_finished = true;
-      });
-    });
-  };
-  for (const auto& [first, last] :
-       find_scanned_parts(*this, source.range, skip_epoch, addresses, cancellation)) {
-    if (is_finished) break;
-    const std::vector<MergedEpochPointer> epochs =
-        merge_service.read_epochs(first, last, cancellation);
-    for (const auto& epoch : epochs) revision = mix_hash(revision, epoch->get_revision());
-    const std::vector<BatchReference> batches = find_candidate_batches(epochs, addresses);
-    run_tasks(batches.size(), threads, [&](size_t task_index, size_t thread_index) {
-      check_not_cancelled(cancellation);
-      if (!is_finished) scan_batch(batches[task_index], thread_index);
-    });
+  for (const EpochIdentity& identity : epochs) {
+    revision = mix_hash(mix_hash(revision, identity.digest), identity.previous_digest);
   }
+  if (rollups.kind != nullptr) {
+    epochs = read_index_files(store, *rollups.kind, std::move(epochs), threads, cancellation,
+                              rollups.read_file);
+  }
+  ShardScan scan(*this, source, cancellation, handle_rows);
+  if (const auto addresses = list_required_addresses(source.filter)) {
+    epochs = scan.search_address_index(std::move(epochs), *addresses);
+  }
+  for (const EpochIdentity& identity : epochs) scan.select_batches(identity);
+  scan.scan_selected_batches();
   return revision;
 }
 

@@ -1,0 +1,1 @@
+add_module(MODULES collector/merge common/rows PACKAGES absl_flat_hash_map)

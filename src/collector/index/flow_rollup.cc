@@ -1,0 +1,118 @@
+#include "collector/index/flow_rollup.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <map>
+
+#include "collector/index/varint.h"
+#include "collector/merge/merged_batch.h"
+#include "common/base/cancellation.h"
+
+namespace flowstitch::collector {
+namespace {
+
+void sum_group_totals(const SortKey& /*key*/, std::span<const std::string_view> values,
+                      std::string& output) {
+  GroupTotals totals{};
+  for (const std::string_view value : values) totals += decode_group_totals(value);
+  append_group_totals(totals, output);
+}
+
+class FlowRollupBuilder {
+ public:
+  void add_rows(MergedBatch& batch, RowSelection rows) {
+    std::array<ValueBlock, 4> columns;
+    auto& [protocols, packets, bytes, values] = columns;
+    batch.read_column(BatchColumn::kProtocol, rows, protocols.data());
+    batch.read_column(BatchColumn::kPackets, rows, packets.data());
+    batch.read_column(BatchColumn::kBytes, rows, bytes.data());
+    for (ProtocolTable& table : protocol_tables_) {
+      batch.read_column(table.column, rows, values.data());
+      for (size_t index = 0; index < rows.size(); ++index) {
+        std::vector<GroupTotals>& totals = table.totals[static_cast<uint8_t>(protocols[index])];
+        const size_t value = static_cast<uint16_t>(values[index]);
+        if (value >= totals.size()) totals.resize(value + 1);
+        totals[value] += {1, packets[index], bytes[index]};
+      }
+    }
+    batch.read_column(BatchColumn::kHops, rows, values.data());
+    const RouterId router = batch.get_reader().get_info().router;
+    for (size_t index = 0; index < rows.size(); ++index) {
+      contexts_[unpack_hops(router, values[index]).pack()] += {1, packets[index], bytes[index]};
+    }
+  }
+
+  void write_tables(Epoch epoch, SortedFileWriter& writer) const {
+    const auto add_entry = [&](TableId table, const RollupValues& values,
+                               const GroupTotals& totals) {
+      if (totals.flow_count == 0) return;
+      std::string value;
+      append_group_totals(totals, value);
+      writer.add_entry(make_rollup_key(table, values), value);
+    };
+    for (const ProtocolTable& table : protocol_tables_) {
+      for (uint64_t protocol = 0; protocol < table.totals.size(); ++protocol) {
+        for (uint64_t value = 0; value < table.totals[protocol].size(); ++value) {
+          add_entry(table.id,
+                    table.id == TableId::kProtocols ? RollupValues{epoch, protocol, value}
+                                                    : RollupValues{protocol, value},
+                    table.totals[protocol][value]);
+        }
+      }
+    }
+    for (const auto& [context, totals] :
+         std::map<uint64_t, GroupTotals>(contexts_.begin(), contexts_.end())) {
+      add_entry(TableId::kContexts,
+                {context >> 32, context >> 16 & UINT16_MAX, context & UINT16_MAX}, totals);
+    }
+  }
+
+ private:
+  struct ProtocolTable {
+    TableId id;
+    BatchColumn column;
+    std::array<std::vector<GroupTotals>, 256> totals;  // By protocol and the value in `column`.
+  };
+
+  std::array<ProtocolTable, 3> protocol_tables_ = {
+      {{TableId::kProtocols, BatchColumn::kTcpFlags},
+       {TableId::kSourcePorts, BatchColumn::kSourcePort},
+       {TableId::kDestinationPorts, BatchColumn::kDestinationPort}}};
+  absl::flat_hash_map<uint64_t, GroupTotals> contexts_;  // By Context::pack.
+};
+
+}  // namespace
+
+const IndexKind kFlowRollup{
+    .name = "flow.rollup", .version = 1, .combine_values = sum_group_totals};
+
+void append_group_totals(const GroupTotals& totals, std::string& output) {
+  for (const uint64_t value : {totals.flow_count, totals.packets, totals.bytes}) {
+    append_varint(value, output);
+  }
+}
+
+GroupTotals decode_group_totals(std::string_view value) {
+  ByteCursor cursor(value);
+  return {read_varint(cursor), read_varint(cursor), read_varint(cursor)};
+}
+
+void write_flow_rollup(const MergedEpoch& epoch, const std::stop_token& stop,
+                       SortedFileWriter& writer) {
+  FlowRollupBuilder builder;
+  std::vector<uint32_t> rows;
+  for (size_t index = 0; index < epoch.get_batch_count(); ++index) {
+    check_not_cancelled(stop);
+    epoch.visit_batch(index, RowKind::kFlows, [&](MergedBatch& batch) {
+      const uint32_t record_count = batch.get_reader().get_record_count();
+      for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
+        batch.select_rows(begin, std::min(begin + kBlockSize, record_count), rows);
+        if (!rows.empty()) builder.add_rows(batch, rows);
+      }
+    });
+  }
+  builder.write_tables(epoch.get_epoch(), writer);
+}
+
+}  // namespace flowstitch::collector

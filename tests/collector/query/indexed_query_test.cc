@@ -1,0 +1,268 @@
+// Compares the answers of shards that have index files with those of one that scans its batches.
+// query_result_test.cc compares scans with a direct evaluation.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+#include <set>
+#include <sstream>
+
+#include "common/batch/address_range.h"
+#include "tests/collector/query/sharded_api.h"
+#include "tests/support/epoch_inputs.h"
+
+namespace flowstitch::collector {
+namespace {
+
+class IndexedQueryTest : public testing::Test {
+ protected:
+  using Queries = std::vector<ShardedApi::Parameters>;
+  static constexpr Epoch kFirst = ShardedApi::kFirstEpoch;
+  static constexpr uint16_t kShardCount = 2;
+  // Three hours, of which the second lacks its last epoch.
+  static constexpr std::array<Epoch, 9> kEpochOffsets = {0, 1, 58, 59, 60, 61, 90, 120, 179};
+
+  IndexedQueryTest() {
+    for (const Epoch offset : kEpochOffsets) save_flows(kFirst + offset, 0, 600);
+  }
+
+  // Addresses have log-uniform ranks. Two of five flows have a second record, on another router:
+  // a duplicate, or a later part.
+  void save_flows(Epoch epoch, uint32_t sequence, uint32_t flow_count) {
+    std::vector<FlowRecord> records;
+    for (uint32_t index = 0; index < flow_count; ++index) {
+      FlowKey key = make_flow_key(index);
+      for (IpAddress* address : {&key.src_addr, &key.dst_addr}) {
+        const uint64_t host = random_() % 2048 >> random_() % 11;
+        const size_t last_index = key.ip_version == 4 ? 3 : 15;
+        (*address)[last_index - 1] = host >> 8;
+        (*address)[last_index] = host;
+      }
+      const int64_t time_us = Timing().get_start_us(epoch) + kSecondUs + index;
+      const Context context{index % 3 == 0 ? kNoRouter : RouterId{2},
+                            static_cast<RouterId>(index % 2),
+                            index % 7 == 0 ? kDiscardHop : RouterId{1}};
+      records.push_back(make_single_part_record(
+          key, context, {1 + random_() % 50, 100 + random_() % 100'000, time_us, time_us + 9},
+          random_()));
+      if (random_() % 5 >= 2) continue;
+      const int64_t second_us = time_us + (index % 2 == 0 ? kSecondUs : 0);
+      records.push_back(make_single_part_record(key, {.router = 2}, {1, 40, second_us, second_us}));
+      records.back().parts[0].ttl = {.min = 63, .max = 63};
+    }
+    for (ShardedApi* api : {&indexed_, &scanned_}) api->save_records(epoch, records, sequence);
+  }
+
+  static Queries list_rollup_queries() {
+    return {{{"total", "true"}},
+            {{"interval", "7m"}, {"tcp_flags", "syn,!ack"}, {"group_by", "protocol"}},
+            {{"group_by", "dst_port"}, {"protocol", "udp"}},
+            {{"group_by", "protocol,src_port"}, {"top", "5"}},
+            {{"group_by", "dst_port"}, {"interval", "1h"}},
+            {{"group_by", "epoch"}, {"filter", "not (dst port 3 or proto udp)"}},
+            {{"group_by", "next,router"}},
+            {{"group_by", "previous"}, {"discarded", "true"}},
+            {{"group_by", "src_addr"}},
+            {{"group_by", "src_addr"}, {"top", "10"}},
+            {{"group_by", "dst_addr"}, {"top", "300"}, {"order_by", "flows"}},
+            {{"group_by", "dst_addr"}, {"top", "3"}, {"order_by", "packets"}, {"count", "true"}},
+            {{"group_by", "dst_addr/28/124"}, {"top", "4"}},
+            {{"group_by", "src_as"}},
+            {{"group_by", "dst_addr"}, {"top", "4"}, {"filter", "dst as 64501"}}};
+  }
+
+  static Queries list_address_queries() {
+    return {{{"address", "10.0.0.1"}},
+            {{"address", "10.0.4.0/22,2001:db8::400/118"}},
+            {{"address", "10.0.0.40/29,10.0.7.0/24"}, {"order_by", "bytes"}, {"count", "true"}},
+            {{"src_addr", "10.0.2.0/23"}, {"protocol", "tcp"}},
+            {{"filter", "src net 10.0.5.0/24 or dst net 10.0.6.0/24"}, {"group_by", "dst_port"}},
+            {{"filter", "not net 10.0.0.0/22"}},
+            {{"address", "10.0.0.0/8"}, {"group_by", "router"}, {"distinct", "dst_addr"}},
+            {{"address", "10.0.7.0/24"}, {"ingress", "true"}}};
+  }
+
+  static std::multiset<std::string> fetch_lines(ShardedApi& api, ShardedApi::Parameters parameters,
+                                                const std::string& path = "/v1/flows",
+                                                Epoch offset = 0, Epoch epoch_count = 180) {
+    const std::string as_table = "10.0.0.0/24 64500\n10.0.2.0/23 64501\n2001:db8::/120 64502\n";
+    parameters.insert({{"epoch", std::to_string(kFirst + offset)},
+                       {"epoch_count", std::to_string(epoch_count)},
+                       {"as_table_bytes", std::to_string(as_table.size())}});
+    std::istringstream stream(api.fetch(path, parameters, as_table));
+    std::multiset<std::string> lines;
+    for (std::string line; std::getline(stream, line);) lines.insert(line);
+    return lines;
+  }
+
+  void compare_answers(const Queries& queries, const std::string& path = "/v1/flows",
+                       Epoch offset = 0, Epoch epoch_count = 180) {
+    for (const ShardedApi::Parameters& query : queries) {
+      const auto expected = fetch_lines(scanned_, query, path, offset, epoch_count);
+      EXPECT_FALSE(expected.empty()) << testing::PrintToString(query);
+      EXPECT_TRUE(fetch_lines(indexed_, query, path, offset, epoch_count) == expected)
+          << testing::PrintToString(query);
+    }
+  }
+
+  void compare_all_answers(Epoch offset = 0, Epoch epoch_count = 180) {
+    compare_answers(list_rollup_queries(), "/v1/flows", offset, epoch_count);
+    compare_answers(list_address_queries(), "/v1/flows", offset, epoch_count);
+    compare_answers({{{"address", "10.0.7.0/26"}}, {{"group_by", "dst_port"}}}, "/v1/records",
+                    offset, epoch_count);
+  }
+
+  std::vector<std::filesystem::path> list_files(std::string_view name_suffix) {
+    std::vector<std::filesystem::path> paths;
+    for (uint16_t shard = 0; shard < kShardCount; ++shard) {
+      const std::filesystem::path directory = indexed_.get_store(shard).get_cache_path(kFirst);
+      for (const auto& entry :
+           std::filesystem::recursive_directory_iterator(directory.parent_path())) {
+        if (entry.path().string().ends_with(name_suffix)) paths.push_back(entry.path());
+      }
+    }
+    std::ranges::sort(paths);
+    return paths;
+  }
+
+  // Returns their number. Opening an epoch writes its overlay again.
+  size_t remove_overlays() {
+    return std::ranges::count_if(list_files("merge.overlay"),
+                                 [](const auto& path) { return remove(path); });
+  }
+
+  std::mt19937_64 random_{1};
+  // The memory limit makes the grouping by source take several passes.
+  ShardedApi indexed_{kShardCount, {.threads = {2}, .group_memory_bytes = 96 << 10}};
+  ShardedApi scanned_{1};
+};
+
+TEST_F(IndexedQueryTest, AnswersAreEqualForWholeAndPartialHours) {
+  indexed_.update_indexes();
+  EXPECT_EQ(list_files("/hour.address.index").size(), 3 * kShardCount);
+  EXPECT_EQ(list_files("/address.index").size(), 0);
+  compare_all_answers();
+  compare_all_answers(1, 60);
+}
+
+TEST_F(IndexedQueryTest, AnswersAreEqualWithTheFilesOfEpochsThatWereIndexedInSeveralRuns) {
+  indexed_.update_indexes({.run_memory_bytes = 0}, /*merges_hours=*/false);
+  EXPECT_EQ(list_files("/address.index").size(), kEpochOffsets.size() * kShardCount);
+  compare_all_answers();
+}
+
+TEST_F(IndexedQueryTest, RollupsAndAbsentAddressesOpenNoEpoch) {
+  indexed_.update_indexes();
+  EXPECT_EQ(remove_overlays(), kEpochOffsets.size() * kShardCount);
+  compare_answers(list_rollup_queries());
+  EXPECT_TRUE(fetch_lines(indexed_, {{"address", "10.0.8.0/24,9.9.9.9,2001:db9::1"}}).empty());
+  EXPECT_EQ(remove_overlays(), 0);
+}
+
+TEST_F(IndexedQueryTest, CopiedFlowsOpenNoEpoch) {
+  indexed_.update_indexes({.size_ratio = 100});
+  remove_overlays();
+  compare_answers({{{"address", "10.0.0.0/8,2001:db8::/32"}}});
+  EXPECT_EQ(remove_overlays(), 0);
+}
+
+TEST_F(IndexedQueryTest, DefaultIndexCopiesTheFlowsOfRareAddressesOnly) {
+  std::vector<FlowRecord> records;
+  for (uint32_t index = 0; index < 20'000; ++index) {
+    FlowKey key = make_flow_key(0);
+    key.src_port = index;
+    if (index == 0) key.dst_addr = parse_address_range("192.0.2.7").first.get_bytes();
+    records.push_back(make_single_part_record(key, {.router = 0}, {1, 40}));
+  }
+  indexed_.save_records(kFirst + 200, records);
+  indexed_.update_indexes();
+  remove_overlays();
+  EXPECT_EQ(fetch_lines(indexed_, {{"address", "192.0.2.7"}}, "/v1/flows", 200).size(), 1);
+  EXPECT_EQ(remove_overlays(), 0);
+  EXPECT_EQ(
+      fetch_lines(indexed_, {{"address", "10.0.0.0"}, {"src_port", "9"}}, "/v1/flows", 200).size(),
+      1);
+  EXPECT_EQ(remove_overlays(), kShardCount);
+}
+
+TEST_F(IndexedQueryTest, LateRecordsOutdateOnlyTheirEpochAndTheNextUntilTheUpdate) {
+  indexed_.update_indexes();
+  save_flows(kFirst + 59, 1, 200);
+  save_flows(kFirst + 150, 1, 200);  // This epoch was empty.
+  remove_overlays();
+  compare_answers({{{"group_by", "dst_port"}}});
+  EXPECT_EQ(remove_overlays(), 3 * kShardCount);
+  compare_all_answers();
+  indexed_.update_indexes();
+  remove_overlays();
+  compare_answers(list_rollup_queries());
+  EXPECT_EQ(remove_overlays(), 0);
+  compare_all_answers();
+}
+
+TEST_F(IndexedQueryTest, FlippedBitsChangeNoAnswerAndTheFilesAreWrittenAgain) {
+  indexed_.update_indexes();
+  for (const char* name : {"address.index", "flow.rollup"}) {
+    for (const std::filesystem::path& path : list_files(name)) {
+      std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+      const auto offset = static_cast<std::streamoff>(random_() % file_size(path));
+      const int byte = file.seekg(offset).get();
+      file.seekp(offset).put(static_cast<char>(byte ^ 4));
+    }
+  }
+  compare_all_answers();
+  EXPECT_LT(list_files("/hour.address.index").size(), 3 * kShardCount);
+  indexed_.update_indexes();
+  EXPECT_EQ(list_files("/hour.address.index").size(), 3 * kShardCount);
+  compare_all_answers();
+}
+
+TEST_F(IndexedQueryTest, FilesThatACrashLeftIncompleteAreIgnoredAndReplaced) {
+  indexed_.update_indexes();
+  for (const char* name : {"address.index", "flow.rollup"}) {
+    for (const std::filesystem::path& path : list_files(name)) {
+      resize_file(path, random_() % file_size(path));
+      if (random_() % 2 == 0) rename(path, path.string() + ".partial");
+    }
+  }
+  compare_all_answers();
+  indexed_.update_indexes();
+  EXPECT_TRUE(list_files(".partial").empty());
+  remove_overlays();
+  compare_answers(list_rollup_queries());
+  EXPECT_EQ(remove_overlays(), 0);
+}
+
+TEST_F(IndexedQueryTest, TopSourcesAreFoundBesideAShardThatRefusesSavedBuckets) {
+  indexed_.update_indexes();
+  int refusal_count = 0;
+  indexed_.observe_request = [&](uint16_t /*shard*/, const ApiRequest& request) {
+    if (!request.parameters.contains("saved_buckets")) return;
+    ++refusal_count;
+    throw InputError("unknown parameter saved_buckets");
+  };
+  compare_answers({{{"group_by", "src_addr"}, {"top", "10"}}});
+  EXPECT_EQ(refusal_count, 1);
+}
+
+TEST_F(IndexedQueryTest, EpochWithoutFlowsGivesNoGroup) {
+  EpochInputs({}, kFirst + 200, make_symmetric_topology(3, {{0, 1}, {1, 2}}))
+      .save_objects(indexed_.get_store(0));
+  indexed_.update_indexes();
+  EXPECT_EQ(list_files("/hour.flow.rollup").size(), 3 * kShardCount + 1);
+  EXPECT_TRUE(fetch_lines(indexed_, {{"group_by", "epoch"}}, "/v1/flows", 180).empty());
+}
+
+TEST_F(IndexedQueryTest, SkipUnmergedOmitsOnlyTheLastEndedEpochUntilItIsMerged) {
+  const auto count_flows = [&](const char* skips_unmerged) {
+    return scanned_.fetch(
+        "/v1/flows", {{"total", "true"}, {"fields", "flows"}, {"skip_unmerged", skips_unmerged}});
+  };
+  EXPECT_EQ(count_flows("true"), "{\"flows\":600}\n");
+  EXPECT_EQ(count_flows("false"), "{\"flows\":1200}\n");
+  EXPECT_EQ(count_flows("true"), "{\"flows\":1200}\n");
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
