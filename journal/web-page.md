@@ -53,3 +53,15 @@ run was stopped before the scenario's end, and the page's figures for its first 
 - Chromium ignored the preference for its download directory. The tests give it a home directory instead.
 - The page expected status 404 for every deleted epoch. If the collector's own shard deleted it, the report
   instead has a `no_manifest` gap for each router. The page now compares it with the oldest stored epoch.
+
+## One state for all controls
+
+Most faults of release 0.4.0's page had one form: a control showed one question, and the request asked another.
+
+| Cause | Options | Choice |
+|---|---|---|
+| The period form submitted only its own fields. | Keep drafts per form, or submit everything | Every submit reads every control. |
+| A file lived only in its input element. | `history.state` can hold a `File`, but then a reload behaves unlike a link. | A map from name to file, which refills the input. A named file that is absent is an error. |
+| Each request resolved "now" itself. | Parse times in the page, which would repeat the collector's parser | One request resolves the period to epochs, and the others use those. |
+| A missing selection fell back to the first row. | | The selection is written into the state, and its absence is stated. |
+| The scroll area's edge cut a number. | Wrapping addresses helps at 1,280 pixels only. | Number columns also stick to the right edge. |

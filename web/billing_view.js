@@ -3,10 +3,13 @@ import {createDownloadButton} from './controls.js';
 import {createElement, createMarker, createNote, createScrollArea, createTable, fillControls, getControl, getElement} from './dom.js';
 import {makeSelectable} from './focus.js';
 import * as format from './format.js';
-import {createPager, slicePage} from './pager.js';
+import {createPager, PAGE_SIZE, slicePage} from './pager.js';
 import {Panel} from './panel.js';
+import {formatMonthStart, getEpochParameters, resolvePeriod} from './period.js';
 import {createRateChart} from './rate_chart.js';
 import {amendState, getState, getStates, updateState} from './state.js';
+
+/** @typedef {{period: Period, bills: Bill[]}} Statement */
 
 const INTERVAL_US = 300e6;
 const PAGE_STATE = 'bill_page';
@@ -21,48 +24,70 @@ const billPanel = new Panel({bills: createBillTable}, [chartPanel]);
 export function initializeBillingView() {
   const input = getControl('customer_filter');
   input.addEventListener('input', () => {
-    amendState({customer_filter: input.value, [PAGE_STATE]: ''});
+    amendState({customer_filter: input.value});
+    const bills = filterBills(billPanel.data?.bills ?? []);
+    const index = Math.max(bills.findIndex(isSelected), 0);
+    if (bills.length > 0) amendState(getBillState(bills[index]));
+    amendState({[PAGE_STATE]: String(Math.floor(index / PAGE_SIZE) + 1)});
     refreshBillingView();
   });
 }
 
 export async function refreshBillingView() {
-  const period = getStates('from', 'to');
   fillControls(getStates('customer_filter'));
-  billPanel.setSelection(period);
-  await billPanel.loadData(
-      async (signal) => /** @type {Bill[]} */ (await fetchJson('billing', period, {signal})));
+  billPanel.setSelection(getStates('from', 'to'));
+  await billPanel.loadData(fetchStatement);
   if (billPanel.data !== null) loadBillChart(billPanel.data);
 }
 
-/** @param {Bill[]} bills */
-function loadBillChart(bills) {
-  const visibleBills = slicePage(filterBills(bills), PAGE_STATE);
-  getElement('bill').hidden = visibleBills.length === 0;
-  if (visibleBills.length === 0) return;
-  const bill = visibleBills[findSelectedIndex(visibleBills)];
-  const query = {...getStates('from', 'to'), customer: bill.customer, intervals: 'true'};
+/** @param {AbortSignal} signal */
+async function fetchStatement(signal) {
+  const period = await resolvePeriod(signal, formatMonthStart(0));
+  if (period.epoch_count === 0) throw new Error(format.NO_DATA_TEXT);
+  const bills =
+      /** @type {Bill[]} */ (await fetchJson('billing', getEpochParameters(period), {signal}));
+  const [firstBill] = slicePage(filterBills(bills), PAGE_STATE);
+  if (firstBill && !getState('customer')) amendState(getBillState(firstBill));
+  return {period, bills};
+}
+
+/** @param {Statement} statement */
+function loadBillChart({period, bills}) {
+  getElement('bill').hidden = filterBills(bills).length === 0;
+  const bill = bills.find(isSelected);
+  const query = {...getEpochParameters(period), ...getStates('customer'), intervals: 'true'};
   chartPanel.setSelection([query, bill]);
+  if (!bill)
+    return chartPanel.showError(`${getState('customer')} has no such bill in this period.`);
   chartPanel.loadData(async (signal) => {
     const rows = /** @type {BillingInterval[]} */ (await fetchJson('billing', query, {signal}));
     return {bill, query, intervals: rows.filter(({basis}) => basis === bill.basis)};
   });
 }
 
+/** @param {string} text */
+function removeCaseAndAccents(text) {
+  return text.toLowerCase().normalize('NFKD').replace(/\p{Mark}/gu, '');
+}
+
 /** @param {Bill[]} bills */
 function filterBills(bills) {
-  const text = getState('customer_filter').trim().toLowerCase();
-  return bills.filter(({customer}) => customer.toLowerCase().includes(text));
+  const text = removeCaseAndAccents(getState('customer_filter').trim());
+  return bills.filter(({customer}) => removeCaseAndAccents(customer).includes(text));
 }
 
-/** @param {Bill[]} bills */
-function findSelectedIndex(bills) {
-  const {customer, basis} = getStates('customer', 'basis');
-  return Math.max(bills.findIndex((bill) => bill.customer === customer && bill.basis === basis), 0);
+/** @param {Bill} bill */
+function getBillState({customer, basis}) {
+  return {customer, basis};
 }
 
-/** @param {Bill[]} allBills */
-function createBillTable(allBills) {
+/** @param {Bill} bill */
+function isSelected(bill) {
+  return bill.customer === getState('customer') && bill.basis === getState('basis');
+}
+
+/** @param {Statement} statement */
+function createBillTable({period, bills: allBills}) {
   if (allBills.length === 0) {
     return [createNote(
         'No customer is registered in this period. See "flowstitch billing register".')];
@@ -71,13 +96,13 @@ function createBillTable(allBills) {
   const bills = slicePage(matchingBills, PAGE_STATE);
   const table = createTable(HEADINGS, bills.map(listBillCells), [2, 3, 4, 5, 6, 10]);
   const keys = bills.map(({customer, basis}) => `${basis} ${customer}`);
-  makeSelectable([...table.tBodies[0].rows], keys, findSelectedIndex(bills), (index) => {
-    updateState({customer: bills[index].customer, basis: bills[index].basis});
+  makeSelectable([...table.tBodies[0].rows], keys, bills.findIndex(isSelected), (index) => {
+    updateState(getBillState(bills[index]));
   });
   const pager = createPager(PAGE_STATE, matchingBills.length);
-  const fetchFile = () => fetchCsv('billing', getStates('from', 'to'));
+  const fetchFile = () => fetchCsv('billing', getEpochParameters(period));
   pager.append(createDownloadButton('Download all bills as CSV', 'bills.csv', fetchFile));
-  return [pager, createScrollArea(table)];
+  return [createNote(format.formatTimeRange(period)), pager, createScrollArea(table)];
 }
 
 /** @param {Usage} usage Its `partial_byte_coverage` omits the epochs whose bytes are unknown. */

@@ -1,9 +1,10 @@
-// Detects a dead or paused collector, and offers the others.
+// Detects a dead, paused or cut-off collector, and offers the others.
 
 import {fetchJson, getErrorMessage} from './api.js';
 import {createElement, getElement} from './dom.js';
 import {replaceContent} from './focus.js';
 import {formatTime} from './format.js';
+import {formatFragment, getPinnedEpoch} from './state.js';
 
 const PROBE_TIMEOUT_MS = 4000;
 
@@ -24,9 +25,10 @@ export function setKnownReplicas(replicas) {
 export async function probeCollector(token) {
   const controller = new AbortController();
   setTimeout(() => controller.abort(), PROBE_TIMEOUT_MS);
-  const {collector} = await fetchJson('replica', {}, {signal: controller.signal, token});
+  const {collector, state} = await fetchJson('replica', {}, {signal: controller.signal, token});
   lastResponse = {collector, timeMs: Date.now()};
   getElement('banner').hidden = true;
+  if (state === 'no_quorum') showBanner(['This collector reaches neither of its peers.']);
 }
 
 /** @param {unknown} error */
@@ -38,6 +40,11 @@ export function showConnectionBanner(error) {
     const time = formatTime(1000 * lastResponse.timeMs);
     content.push(` The data below is from ${time} or earlier, ${ageSeconds} s ago.`);
   }
+  showBanner(content);
+}
+
+/** @param {Content[]} content */
+function showBanner(content) {
   const others = knownReplicas.filter(({collector}) => collector !== lastResponse?.collector);
   if (others.length > 0) content.push(' Open this view on:', ...others.map(createReplicaLink));
   replaceContent(getElement('banner'), content);
@@ -47,7 +54,7 @@ export function showConnectionBanner(error) {
 /** @param {Replica} replica */
 function createReplicaLink({collector, address}) {
   const link = createElement('a', '', `collector-${collector}`);
-  link.href = `https://${address}/${location.hash}`;
+  link.href = `https://${address}/${formatFragment({epoch: getPinnedEpoch()})}`;
   link.dataset.key = address;
   return link;
 }

@@ -1,5 +1,5 @@
 import {getErrorMessage} from './api.js';
-import {createElement} from './dom.js';
+import {createElement, getElement} from './dom.js';
 import {formatFragment, updateState} from './state.js';
 
 const OBJECT_URL_LIFETIME_MS = 60000;
@@ -28,21 +28,23 @@ export function createStateLink(text, changes, className = '') {
  */
 export function createDownloadButton(text, fileName, fetchFile) {
   const button = createElement('button', 'download', text);
-  const message = createElement('span', 'danger');
+  const message =
+      getElement('download-error');  // It outlives the button, which a refresh replaces.
   button.dataset.key = text;
   button.addEventListener('click', async () => {
     button.disabled = true;
     button.textContent = 'Downloading…';
-    message.textContent = '';
+    message.hidden = true;
     try {
       saveFile(fileName, await fetchFile());
     } catch (error) {
-      message.textContent = ` The download failed: ${getErrorMessage(error)}`;
+      message.textContent = `The download of ${fileName} failed: ${getErrorMessage(error)}`;
+      message.hidden = false;
     }
     button.disabled = false;
     button.textContent = text;
   });
-  return createElement('span', '', button, message);
+  return button;
 }
 
 /**

@@ -1,17 +1,17 @@
+import {createActionList, isCutOff} from './actions.js';
 import {fetchJson, hasStatus, HTTP_NOT_FOUND} from './api.js';
 import {setKnownReplicas} from './connection.js';
-import {fillControls, getControl, getElement, readControls} from './dom.js';
+import {createNote, fillControls, getControl, getElement, readControls} from './dom.js';
 import {COVERAGE_CLASSES, formatCoverage, formatTime, getCoverageClass} from './format.js';
 import {createEpochGaps, createPeriodGaps} from './gaps.js';
 import {createHeatMap} from './heat_map.js';
 import {createReplicaTable, createRollout, createUtilization} from './nodes.js';
 import {Panel} from './panel.js';
-import {createPathList} from './paths.js';
+import {createPathList, fetchPaths} from './paths.js';
 import {getPinnedEpoch, getState, getStates, setLiveEpoch, updateState} from './state.js';
 import {createTiles} from './tiles.js';
 import {createTimeline, getTimelinePointCount} from './timeline.js';
 
-const PATH_LIMIT = 50;
 const PAIR_IDS = ['ingress', 'egress'];
 
 const periodPanel = new Panel({'timeline': createTimeline, 'period-gaps': createPeriodGaps});
@@ -22,7 +22,9 @@ const reportPanel = new Panel(
     {'tiles': createTiles, 'epoch-gaps': createEpochGaps}, [pairPanel, pathPanel, routerPanel]);
 /** @type {Panel<Responses['status']>} */
 const statusPanel = new Panel({
-  rollout: ({controller}) => createRollout(controller),
+  actions: createActionList,
+  rollout: (status) => isCutOff(status) ? [createNote('Unknown while this collector is cut off.')] :
+                                          createRollout(status.controller),
   replicas: ({replicas}) => createReplicaTable(replicas),
 });
 
@@ -98,8 +100,8 @@ async function fetchReport(epoch, signal) {
 /** @param {EpochReport} report */
 function loadEpochDetails(report) {
   const epoch = String(report.epoch);
-  const pathQuery = {epoch, ...getStates(...PAIR_IDS), limit: String(PATH_LIMIT), details: 'true'};
-  pathPanel.loadData((signal) => fetchJson('report', pathQuery, {signal}), report.revision);
+  pathPanel.loadData(
+      (signal) => fetchPaths(epoch, signal), `${epoch} ${report.revision} ${getState('path')}`);
   pairPanel.loadData(async (signal) => {
     const matrix = await fetchJson('report/pairs', {epoch}, {signal});
     fillRouterOptions(matrix.routers);
@@ -121,14 +123,17 @@ function fillRouterOptions(routers) {
 }
 
 /** @param {PairMatrix} matrix */
-function createPairMap({routers, min_coverage: coverages}) {
+function createPairMap({routers, min_coverage: bounds, min_listed_coverage: coverages}) {
   return createHeatMap({
     routers,
     colorClasses: [...COVERAGE_CLASSES, {name: 'absent', label: 'no path'}],
     getColorClass: (row, column) => getCoverageClass(coverages[row][column]),
     describeCell: (row, column) => {
       const coverage = coverages[row][column];
-      return coverage === null ? 'no path' : `at least ${formatCoverage(coverage)}`;
+      if (coverage === null) return 'no path';
+      const bound = bounds[row][column] ?? coverage;
+      const detourText = bound < coverage ? `, or ${formatCoverage(bound)} on a detour` : '';
+      return `at least ${formatCoverage(coverage)}${detourText}`;
     },
   });
 }

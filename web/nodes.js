@@ -37,22 +37,15 @@ export function createRollout(controller) {
   const {routers, versions} = controller;
   const leader = controller.is_current ?
       createMarker('full', `controller-${controller.leader_index} leads`) :
-      createMarker('critical', `No leader since ${formatTime(controller.received_us)}`);
+      createMarker(
+          'critical', `No leader has reported since ${formatTime(controller.received_us)}`);
   const versionRows = versions.map(({version, cause}) => {
     const count = routers.filter((router) => router.acknowledged_version >= version).length;
     const meter = createMeter(count === routers.length ? 'full' : 'medium', count / routers.length);
     return [String(version), formatIdentifier(cause), meter, `${count} / ${routers.length}`];
   });
   const headings = ['Version', 'Cause', '', 'Acknowledged'];
-  const area = createScrollArea(leader, createTable(headings, versionRows.reverse(), [3]));
-  for (const {router, state, needed_budget: neededBudget} of routers) {
-    if (state !== 'active') area.append(createElement('p', 'marker low', `${router} is ${state}`));
-    if (neededBudget > 0) {
-      const text = `${router} needs ${formatCount(neededBudget)} records for full coverage`;
-      area.append(createElement('p', 'marker medium', text));
-    }
-  }
-  return [area];
+  return [createScrollArea(leader, createTable(headings, versionRows.reverse(), [3]))];
 }
 
 /** @param {Replica[]} replicas */

@@ -1,11 +1,13 @@
 // The period form, which all views share.
 
+import {fetchJson} from './api.js';
 import {addSubmitListener, fillControls, getControl, readControls} from './dom.js';
 import {invalidatePanels} from './panel.js';
-import {getStates, updateState} from './state.js';
+import {readFileControls} from './search_files.js';
+import {getState, getStates, hasLinkedEpochs, TEXT_IDS, updateState} from './state.js';
 
 /** @param {number} monthOffset From the current UTC month. */
-function formatMonthStart(monthOffset) {
+export function formatMonthStart(monthOffset) {
   const now = new Date();
   const start = new Date(Date.UTC(now.getUTCFullYear(), now.getUTCMonth() + monthOffset));
   return start.toISOString().split('T')[0];
@@ -23,22 +25,41 @@ function listPresets() {
 }
 
 /**
- * Applies the form's period with `changes`, and reloads the view even if nothing has changed.
+ * Applies every control with `changes`, and reloads the view even if nothing has changed.
  * @param {TextRecord} changes
  */
-export function submitPeriod(changes = {}) {
+function submitControls(changes = {}) {
   invalidatePanels();
-  const period = readControls(['from', 'to']);
-  updateState({...period, first_epoch: '', epoch_count: '', page: '', ...changes});
+  const values = {...readControls(['from', 'to', ...TEXT_IDS]), ...readFileControls()};
+  updateState({...values, first_epoch: '', epoch_count: '', page: '', bill_page: '', ...changes});
+}
+
+/**
+ * Like submitControls, but stays in the epochs of the link that opened the page.
+ * @param {TextRecord} changes
+ */
+export function refineSearch(changes = {}) {
+  const {from, to} = readControls(['from', 'to']);
+  const keepsEpochs = hasLinkedEpochs() && from === getState('from') && to === getState('to');
+  submitControls({...(keepsEpochs ? getStates('first_epoch', 'epoch_count') : {}), ...changes});
+}
+
+/**
+ * Fixes the epochs of the state's period, so that several requests agree on "now".
+ * @param {AbortSignal} signal
+ */
+export function resolvePeriod(signal, defaultFrom = '') {
+  const {from, to} = getStates('from', 'to');
+  return fetchJson('coverage', {from: from || to ? from : defaultFrom, to, points: '1'}, {signal});
 }
 
 export function initializePeriodForm() {
-  addSubmitListener('period', submitPeriod);
+  addSubmitListener('period', submitControls);
   const select = getControl('period-preset');
   select.append(...listPresets().map(({label}) => new Option(label)));
   select.addEventListener('change', () => {
     const {from = '', to = ''} = listPresets().find(({label}) => label === select.value) ?? {};
-    submitPeriod({from, to});
+    submitControls({from, to});
   });
 }
 

@@ -84,6 +84,7 @@ interface EpochReport extends Totals {
 interface PairMatrix {
   routers: string[];
   min_coverage: (number|null)[][];
+  min_listed_coverage: (number|null)[][];
 }
 
 interface RouterTable {
@@ -169,7 +170,12 @@ interface Responses {
   'report': EpochReport;
   'report/pairs': PairMatrix;
   'report/routers': {routers: RouterTable[]};
-  'status': {controller: Controller|null, replicas: Replica[]};
+  'status': {
+    collector: number,
+    controller: Controller|null,
+    replicas: Replica[],
+    clock_errors: {node: string}[]
+  };
   'replica': Replica;
   'flows': SearchResult;
   'records': SearchResult;

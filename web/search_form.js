@@ -1,18 +1,8 @@
-// Each control's id is the name of its state parameter.
+import {addSubmitListener, fillControls, getControl, getElement} from './dom.js';
+import {refineSearch} from './period.js';
+import {fillFileControls, getRequiredFile} from './search_files.js';
+import {FILE_IDS, getState, getStates, PARAMETER_IDS, TEXT_IDS} from './state.js';
 
-import {ApiError, HTTP_BAD_REQUEST} from './api.js';
-import {addSubmitListener, fillControls, getControl, getElement, readControls} from './dom.js';
-import {submitPeriod} from './period.js';
-import {getState, getStates} from './state.js';
-
-// These are also the names of API parameters.
-const PARAMETER_IDS = [
-  'address', 'port', 'protocol', 'filter', 'src_addr', 'dst_addr', 'src_port', 'dst_port',
-  'tcp_flags', 'recording_router', 'discarded', 'prefix_list', 'group_by', 'distinct',
-  'min_distinct', 'interval', 'top', 'order_by', 'order'
-];
-const TEXT_IDS = [...PARAMETER_IDS, 'source', 'summarize'];
-const FILE_IDS = ['prefix_file', 'as_table'];
 const EMPTY_GROUPING = {
   group_by: '',
   distinct: '',
@@ -40,14 +30,14 @@ export function getEmptySearchState() {
 }
 
 export function initializeSearchForm() {
-  addSubmitListener('search', submitSearch);
-  getElement('clear-search').addEventListener('click', () => submitPeriod(getEmptySearchState()));
+  addSubmitListener('search', refineSearch);
+  getElement('clear-search').addEventListener('click', () => refineSearch(getEmptySearchState()));
   const select = getControl('search-preset');
   select.append(...[...PRESETS.keys()].map((label) => new Option(label)));
   select.addEventListener('change', () => {
     const dependentValues = {min_distinct: '', top: '', order_by: '', order: ''};
     fillControls(Object.assign(dependentValues, EMPTY_GROUPING, PRESETS.get(select.value)));
-    submitSearch();
+    refineSearch();
   });
 }
 
@@ -57,36 +47,12 @@ export function fillSearchForm() {
     return entries.every(([id, value]) => getState(id) === value);
   });
   fillControls({...getStates(...TEXT_IDS), 'search-preset': preset?.[0] ?? 'custom'});
-  for (const id of FILE_IDS) {
-    if (!getState(id)) getControl(id).value = '';
-  }
+  fillFileControls();
   // An option that affects the result must be visible.
   const details = /** @type {HTMLDetailsElement} */ (getElement('search-options'));
   details.open ||= [...TEXT_IDS, ...FILE_IDS].some(
       (id) =>
           getState(id) && details.contains(getElement(id)) && !(preset && id in EMPTY_GROUPING));
-}
-
-/** @param {string} id */
-function getChosenFile(id) {
-  return /** @type {HTMLInputElement} */ (getElement(id)).files?.[0];
-}
-
-function submitSearch() {
-  const fileNames = Object.fromEntries(FILE_IDS.map((id) => [id, getChosenFile(id)?.name ?? '']));
-  submitPeriod({...readControls(TEXT_IDS), ...fileNames});
-}
-
-/**
- * A link holds only a file's name. Searching without the file would give other rows.
- * @param {string} id
- */
-function getRequiredFile(id) {
-  const name = getState(id);
-  if (!name) return new Blob();
-  const file = getChosenFile(id);
-  if (file?.name === name) return file;
-  throw new ApiError(`This search needs the file ${name}. Choose it again.`, HTTP_BAD_REQUEST);
 }
 
 /**

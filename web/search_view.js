@@ -1,14 +1,14 @@
 import {fetchCsv, fetchJson} from './api.js';
 import {createDownloadButton} from './controls.js';
-import {createNote, createScrollArea} from './dom.js';
-import {formatCause, formatPeriodCoverage, formatTimeRange} from './format.js';
+import {createElement, createNote, createScrollArea} from './dom.js';
+import {formatCause, formatPeriodCoverage, formatTime, formatTimeRange} from './format.js';
 import {createPager, getPageOffset, PAGE_SIZE, slicePage} from './pager.js';
 import {Panel} from './panel.js';
-import {getEpochParameters} from './period.js';
+import {fillPeriodForm, getEpochParameters} from './period.js';
 import {createTimeSeriesChart} from './rate_chart.js';
 import {createResultTable} from './result_table.js';
 import {buildSearchRequest, getEmptySearchState} from './search_form.js';
-import {amendState, getState, getStates} from './state.js';
+import {amendState, getState, getStates, hasLinkedEpochs, pinEpochs} from './state.js';
 
 const LISTED_GAP_COUNT = 3;
 const MAX_ORDERED_ROW_COUNT = 100000;  // The API's limit.
@@ -42,16 +42,17 @@ async function fetchPage(signal) {
         query, {count: 'true', limit: `${PAGE_SIZE}`, offset: `${getPageOffset('page')}`});
   }
   const result = await fetchJson(route, query, {signal, body});
-  if (resultPanel.hasSelection(getSelection())) pinEpochs(result.summary.coverage);
+  if (resultPanel.hasSelection(getSelection())) keepPeriod(result.summary.coverage);
   return {request, result};
 }
 
-/**
- * Makes further pages and links search the same epochs, even if the period is relative to now.
- * @param {Period} period
- */
-function pinEpochs(period) {
-  amendState({first_epoch: String(period.first_epoch), epoch_count: String(period.epoch_count)});
+/** @param {Period} period */
+function keepPeriod(period) {
+  if (hasLinkedEpochs()) {
+    amendState({from: formatTime(period.start_us), to: formatTime(period.end_us)});
+    fillPeriodForm();
+  }
+  pinEpochs(period);
   resultPanel.amendSelection(getSelection());
 }
 
@@ -62,6 +63,10 @@ function createSearchResult({request, result}) {
   const summary =
       createNote(`${formatTimeRange(coverage)}. ${describeCoverage(coverage, rowCount)}`);
   if (rowCount === 0 && coverage.reported_epoch_count === 0) return [summary];
+  if (!coverage.is_final) {
+    summary.append(
+        ' ', createElement('b', 'danger', 'Provisional: more records may still arrive.'));
+  }
   const pager = createPager('page', rowCount, MAX_ORDERED_ROW_COUNT);
   const rows = totalCount === undefined ? slicePage(result.rows, 'page') : result.rows;
   if (rows.length === 0) return [summary, pager];

@@ -45,7 +45,8 @@ function createColumn(point) {
   if (point.reported_epoch_count === 0) return column;
   const coverage = point.measured_flow_coverage;
   const bar = createElement('div', `bar ${getCoverageClass(coverage)}`);
-  bar.style.height = getAxisPosition(coverage ?? 1);
+  bar.style.height =
+      getAxisPosition(point.record_count > 0 ? coverage ?? point.expected_coverage : 0);
   const dot = createElement('div', 'dot');
   dot.style.bottom = getAxisPosition(point.min_coverage);
   column.append(bar, dot);

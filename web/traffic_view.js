@@ -4,15 +4,13 @@ import {createNote, createScrollArea, createTable} from './dom.js';
 import * as format from './format.js';
 import {createHeatMap} from './heat_map.js';
 import {Panel} from './panel.js';
-import {getEpochParameters} from './period.js';
+import {getEpochParameters, resolvePeriod} from './period.js';
 import {createTimeSeriesChart} from './rate_chart.js';
 import {getStates} from './state.js';
 
 /** @typedef {TimeRange & {first_epoch: number, epoch_count: number}} EpochRange */
 
 const MAX_POINT_COUNT = 288;
-// The collector reads every router's manifest for each epoch of a matrix or of link loads.
-const MAX_COUNTER_EPOCH_COUNT = 60;
 const ROW_LIMIT = 50;
 const VOLUME_CLASS_COUNT = 4;
 const VOLUME_CLASS_RATIO = 4;
@@ -22,12 +20,11 @@ const linkPanel = new Panel({links: createLinkTable});
 const seriesPanel = new Panel({'traffic-chart': createTrafficChart}, [matrixPanel, linkPanel]);
 
 export async function refreshTrafficView() {
-  const period = getStates('from', 'to');
-  seriesPanel.setSelection(period);
+  seriesPanel.setSelection(getStates('from', 'to'));
   matrixPanel.renderIfStateChanged();
-  await seriesPanel.loadData((signal) => fetchSeries(period, signal));
+  await seriesPanel.loadData(fetchSeries);
   if (seriesPanel.data === null) return;
-  const range = getCounterRange(seriesPanel.data.summary.coverage);
+  const range = seriesPanel.data.summary.coverage;
   const query = getEpochParameters(range);
   const linkQuery = {...query, limit: String(ROW_LIMIT)};
   matrixPanel.loadData(
@@ -41,27 +38,13 @@ function getEpochUs(range) {
   return (range.end_us - range.start_us) / range.epoch_count;
 }
 
-/**
- * @param {TextRecord} parameters
- * @param {AbortSignal} signal
- */
-async function fetchSeries(parameters, signal) {
-  const period = await fetchJson('coverage', {...parameters, points: '1'}, {signal});
+/** @param {AbortSignal} signal */
+async function fetchSeries(signal) {
+  const period = await resolvePeriod(signal);
   if (period.reported_epoch_count === 0) throw new Error(format.NO_DATA_TEXT);
   const intervalUs = Math.ceil(period.epoch_count / MAX_POINT_COUNT) * getEpochUs(period);
   const query = {...getEpochParameters(period), interval: `${intervalUs / 1e6}s`, format: 'json'};
   return fetchJson('flows', query, {signal});
-}
-
-/** @param {EpochRange} period */
-function getCounterRange(period) {
-  const epochCount = Math.min(period.epoch_count, MAX_COUNTER_EPOCH_COUNT);
-  return {
-    first_epoch: period.first_epoch + period.epoch_count - epochCount,
-    epoch_count: epochCount,
-    start_us: period.end_us - epochCount * getEpochUs(period),
-    end_us: period.end_us,
-  };
 }
 
 /** @param {SearchResult} result */

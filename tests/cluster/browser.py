@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 from contextlib import contextmanager
-from urllib.parse import urlencode
+from urllib.parse import parse_qsl, urlencode
 
 from cluster_support import wait_until
 from selenium import webdriver
@@ -98,6 +98,12 @@ class Page:
         """The visible text of all matching elements."""
         texts = self.evaluate_all(selector, "element.checkVisibility() ? element.innerText : ''")
         return "\n".join(texts)
+
+    def list_requests(self, route):
+        """The parameters of each finished request to /v1/`route`."""
+        script = "return performance.getEntriesByType('resource').map(entry => entry.name)"
+        queries = (url.partition(f"/v1/{route}?")[2] for url in self.browser.execute_script(script))
+        return [dict(parse_qsl(query)) for query in queries if query]
 
     def read_table(self, selector):
         expression = "[...element.cells].map(cell => cell.textContent)"

@@ -24,7 +24,7 @@ def cluster(tmp_path_factory):
         start = running_cluster.description["start_us"] // 10**6
         table_path = directory / "customers.csv"
         table_path.write_text(
-            f"customer,prefix,from\n{CUSTOMER},0.0.0.0/0,{start}\nv6,::/0,{start}\n"
+            f"customer,prefix,from\n{CUSTOMER},0.0.0.0/0,{start}\nCafé,::/0,{start}\n"
         )
         running_cluster.run_client("billing", "register", table_path)
         yield running_cluster
@@ -175,6 +175,12 @@ def test_live_view_keeps_the_focus_and_names_its_epoch_in_the_link(page, open_vi
     page.wait_for_text("#follow-latest", "Follow latest")
 
 
+def test_epoch_without_records_has_no_bar(page, open_view):
+    open_view(to="")
+    heights = page.evaluate_all(".bar", "element.style.height")
+    assert heights[0] != "0%" and heights[-1] == "0%"
+
+
 def test_new_selection_shows_a_loading_state_instead_of_old_paths(page, open_view):
     open_view()
     select_ingress = "element.value = 'ams', element.dispatchEvent(new Event('change'))"
@@ -236,6 +242,99 @@ def test_address_list_filters_and_is_required_after_a_reload(page, open_view, fl
     assert {row["Source"] for row in page.read_table(RESULTS)} == {flows[0]["src_addr"]}
     page.open_url(page.browser.current_url)
     page.wait_for_text(RESULTS, "needs the file bots.txt")
+
+
+def test_back_restores_an_address_list_and_a_link_never_searches_without_it(
+    page, open_view, flows, tmp_path
+):
+    open_view(view="search", prefix_list="src_addr", prefix_file="bots.txt")
+    page.click_element("#search .primary")
+    page.wait_until_loaded()
+    assert "needs the file bots.txt" in page.get_text(RESULTS)
+    (tmp_path / "bots.txt").write_text(flows[0]["src_addr"] + "\n")
+    page.find_element("#prefix_file").send_keys(str(tmp_path / "bots.txt"))
+    page.click_element("#search .primary")
+    page.wait_until_loaded()
+    rows = page.read_table(RESULTS)
+    page.click_element(f"{RESULTS} td a")
+    page.wait_until_loaded()
+    page.browser.back()
+    wait_until(lambda: page.evaluate_all("#prefix_file", "element.files.length") == [1])
+    page.click_element("#search .primary")
+    page.wait_until_loaded()
+    assert page.read_table(RESULTS) == rows
+
+
+def test_choosing_a_period_applies_the_typed_filters(page, open_view):
+    open_view(view="search", bill_page=3)
+    page.enter_text("#protocol", "udp")
+    page.select_option("#period-preset", "Last hour")
+    page.wait_until_loaded()
+    assert {row["Protocol"] for row in page.read_table(RESULTS)} == {"udp"}
+    assert "bill_page" not in page.browser.current_url
+
+
+def test_refining_a_shared_search_keeps_its_period(cluster, page, open_view, period):
+    open_view(
+        view="search", first_epoch=cluster.first_epoch, epoch_count=2, to="", **{"from": "5m"}
+    )
+    assert page.evaluate_all("#from, #to", "element.value") == list(period.values())
+    page.enter_text("#protocol", "udp\n")
+    page.wait_until_loaded()
+    assert page.get_text(RESULTS).startswith(f"{period['from']} to {period['to']}")
+    assert "Provisional" not in page.get_text(RESULTS)
+
+
+def test_result_with_an_open_epoch_is_marked(cluster, page, open_view):
+    open_view(view="search", first_epoch=cluster.first_epoch, epoch_count=1000)
+    assert "Provisional" in page.get_text(RESULTS)
+
+
+@pytest.mark.parametrize("width", [1280, 1000, 900])
+def test_no_visible_byte_count_of_an_ipv6_row_is_cut(page, open_view, width):
+    with page.emulate_phone(width):
+        open_view(view="search", address="::/0")
+        edges = "[element.getBoundingClientRect().left, element.getBoundingClientRect().right]"
+        [[_, area_end]] = page.evaluate_all(f"{RESULTS} .scroll", edges)
+        cells = page.evaluate_all(f"{RESULTS} td.number", edges)
+        assert cells and all(right <= area_end + 1 for _, right in cells)
+
+
+def test_selected_path_survives_a_change_of_epoch(cluster, page, open_view):
+    open_view(epoch=cluster.first_epoch, ingress="ams", path='["fra","core","ams"]')
+    page.click_element("#timeline a", "worst epoch")
+    page.wait_until_loaded()
+    assert page.read_table("#paths > .scroll")[-1]["Path"] == "fra → core → ams"
+    hops = page.get_text(".hops")
+    assert hops.index("fra") < hops.index("ams")
+    open_view(epoch=cluster.first_epoch, path='["fra","ams"]')
+    assert "fra → ams is not listed" in page.get_text("#paths") and page.get_text(".hops") == ""
+
+
+def test_billing_keeps_its_customer_and_one_period_for_all_requests(page, open_view):
+    open_view(view="billing", to="")
+    page.enter_text("#customer_filter", "cafe")
+    page.wait_for_text("#bill-chart h3", "Café")
+    page.find_element("#customer_filter").send_keys(Keys.BACKSPACE * 4)
+    page.wait_until_loaded()
+    assert len(page.read_table("#bills")) == 2 and "Café" in page.get_text("#bill-chart h3")
+    page.download_file("#bills", "bills.csv")
+    requests = page.list_requests("billing")
+    assert len(requests) >= 3 and not any("from" in request for request in requests)
+    assert len({(request["epoch"], request["epoch_count"]) for request in requests}) == 1
+
+
+def test_failed_download_is_announced_after_its_button_was_replaced(page, open_view):
+    open_view(view="billing")
+    page.browser.execute_script(
+        """const sendRequest = fetch;
+        fetch = (url, options) => !url.includes('format=csv') ? sendRequest(url, options) :
+            new Promise((_, reject) => window.failDownload = reject);"""
+    )
+    page.click_element("#bills .download")
+    page.click_element("#bills tbody tr", "Café")
+    page.browser.execute_script("failDownload()")
+    page.wait_for_text("#download-error", "bills.csv failed")
 
 
 def test_traffic_view_shows_the_rates_and_the_matrix(cluster, page, open_view, flows, period):
@@ -312,7 +411,7 @@ def test_wrong_and_revoked_tokens_lead_to_the_form(cluster, page):
 
 
 def test_paused_or_killed_collector_is_announced_with_links_to_the_others(cluster, page):
-    """Leaves collector 5 dead, so it is the last test."""
+    """Leaves collector 5 dead for the last test."""
     process_id = cluster.description["nodes"]["collector:5"]["process_id"]
     page.open_url(cluster.api_urls[5], epoch=cluster.first_epoch)
     page.sign_in(cluster.token)
@@ -342,3 +441,21 @@ def test_paused_or_killed_collector_is_announced_with_links_to_the_others(cluste
     page.browser.close()
     page.browser.switch_to.window(dashboard_tab)
     page.wait_for_text("#banner", "The collector does not answer.")
+
+
+def test_cut_off_collector_says_so_and_links_to_live_views(cluster, page):
+    """Collector 5 is dead already."""
+    page.open_url(cluster.api_urls[1])
+    page.wait_for_text("#actions", 'state "unreachable": collector-5')
+    page.open_url(cluster.api_urls[4])
+    page.sign_in(cluster.token)
+    page.wait_for_text("#replicas", "collector-0")
+    page.wait_for_text("#epoch-label", "UTC")
+    process_id = cluster.description["nodes"]["collector:3"]["process_id"]
+    os.kill(process_id, signal.SIGSTOP)
+    try:
+        page.wait_for_text("#banner", "neither of its peers")
+        assert page.evaluate_all("#banner a", "element.href")[0] == cluster.api_urls[0] + "/#"
+        page.wait_for_text("#rollout", "Unknown while this collector is cut off")
+    finally:
+        os.kill(process_id, signal.SIGCONT)
