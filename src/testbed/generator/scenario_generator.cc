@@ -168,6 +168,7 @@ std::string format_traffic_table(const GenerateOptions& options) {
       "\n[traffic]\nipv6_share = 0.2\nlong_lived_share = 0.3\nmean_packets_per_flow = {}\n{}",
       options.mean_packets_per_flow,
       options.is_realistic ? "detour_share = 0.02\ndiscard_share = 0.02\nreentry_share = 0.005\n"
+                             "prefix_count = 1000000\n"
                            : "");
 }
 

@@ -51,7 +51,15 @@ struct DelayRange {
 };
 
 // The independent random choices that a scenario's seed determines.
-enum class RandomStream : uint8_t { kFlows, kKeys, kPolicies, kWaypoints, kConvergence, kFeed };
+enum class RandomStream : uint8_t {
+  kFlows,
+  kKeys,
+  kPolicies,
+  kWaypoints,
+  kConvergence,
+  kFeed,
+  kPrefixes
+};
 
 enum class LinkChangeKind : uint8_t { kDown, kUp, kWeight };
 enum class FaultKind : uint8_t { kKill, kWipe, kPause, kPartition };
@@ -95,7 +103,8 @@ struct Scenario {
   double detour_share = 0;
   double discard_share = 0;
   double reentry_share = 0;
-  std::string capture_path;  // If set, this file's packets replace the synthetic traffic.
+  uint32_t prefix_count = 0;  // If 0, destination addresses are independent of egress routers.
+  std::string capture_path;   // If set, this file's packets replace the synthetic traffic.
 
   DelayRange assignment_delay;
   DelayRange convergence_delay;

@@ -18,6 +18,7 @@ constexpr double kMaxEpochSeconds = 3600;
 constexpr int64_t kMaxEpochCount = 10'000;
 constexpr double kMaxSeconds = kMaxEpochSeconds * kMaxEpochCount;
 constexpr double kMaxMeanPacketCount = 1000;
+constexpr int64_t kMaxPrefixCount = 1'500'000;
 constexpr double kMaxSurgeFactor = 10'000;
 constexpr double kMaxPathDelayMs = 10'000;
 constexpr double kMaxRoutingDelaySeconds = 20;  // Routing history must precede the report deadline.
@@ -107,7 +108,7 @@ void read_event(const TableFields& fields, Scenario& scenario) {
 
 void read_traffic(const TableFields& fields, Scenario& scenario) {
   fields.check_keys({"ipv6_share", "long_lived_share", "mean_packets_per_flow", "detour_share",
-                     "discard_share", "reentry_share", "capture"});
+                     "discard_share", "reentry_share", "prefix_count", "capture"});
   scenario.ipv6_share = fields.get_number("ipv6_share", 0, 1, scenario.ipv6_share);
   scenario.long_lived_share =
       fields.get_number("long_lived_share", 0, 1, scenario.long_lived_share);
@@ -116,6 +117,10 @@ void read_traffic(const TableFields& fields, Scenario& scenario) {
   scenario.detour_share = fields.get_number("detour_share", 0, 1, 0);
   scenario.discard_share = fields.get_number("discard_share", 0, 1, 0);
   scenario.reentry_share = fields.get_number("reentry_share", 0, 1, 0);
+  if (fields.has_key("prefix_count")) {
+    scenario.prefix_count =
+        static_cast<uint32_t>(fields.get_integer("prefix_count", 0, kMaxPrefixCount));
+  }
   if (fields.has_key("capture")) scenario.capture_path = fields.get_path("capture");
 }
 

@@ -96,10 +96,29 @@ uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, uint16_t identi
 
 }  // namespace
 
-FlowKey SyntheticKeys::make_key(uint64_t flow_id) const {
+SyntheticKeys::SyntheticKeys(const Scenario& scenario, const FlowModel& flows)
+    : seed_(scenario.derive_seed(RandomStream::kKeys)),
+      ipv6_share_(scenario.ipv6_share),
+      flows_(flows) {
+  if (scenario.prefix_count > 0) prefixes_.emplace(scenario);
+}
+
+Destination SyntheticKeys::select_server(uint64_t flow_id) const {
+  if (prefixes_) {
+    const FlowModel::Cohort& cohort = flows_.find_cohort(flow_id);
+    return prefixes_->select_destination(cohort, flow_id,
+                                         flows_.select_route(cohort, flow_id).target);
+  }
   const uint64_t random = derive_random(seed_, flow_id);
   const bool is_ipv6 = convert_to_share(random) < ipv6_share_;
-  const bool is_response = (random >> 4 & 1) != 0;
+  return {make_address(draw_server_host(mix_bits(random)), is_ipv6), is_ipv6};
+}
+
+FlowKey SyntheticKeys::make_key(uint64_t flow_id) const {
+  const uint64_t random = derive_random(seed_, flow_id);
+  const Destination server = select_server(flow_id);
+  const bool is_ipv6 = server.is_ipv6;
+  const bool is_response = !prefixes_ && (random >> 4 & 1) != 0;
   const Service service = kServices[random % kServices.size()];
   const uint16_t server_port = service.port != 0 ? service.port : (random >> 8) % kFirstClientPort;
 
@@ -112,8 +131,7 @@ FlowKey SyntheticKeys::make_key(uint64_t flow_id) const {
   (is_response ? key.dst_addr : key.src_addr) =
       make_address(0x4000'0000 | network_bits << kClientHostBits | host_bits, is_ipv6);
   (is_response ? key.dst_port : key.src_port) = kFirstClientPort + client % kFirstClientPort;
-  (is_response ? key.src_addr : key.dst_addr) =
-      make_address(draw_server_host(mix_bits(random)), is_ipv6);
+  (is_response ? key.src_addr : key.dst_addr) = server.address;
   (is_response ? key.src_port : key.dst_port) = server_port;
   key.protocol = service.protocol;
   key.ip_version = is_ipv6 ? 6 : 4;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "common/flow/record.h"
+#include "testbed/traffic/prefix_model.h"
 
 namespace flowstitch::testbed {
 
@@ -14,8 +15,10 @@ class SyntheticKeys {
  public:
   static constexpr uint64_t kMaxFlowCount = uint64_t{1} << 40;
 
-  SyntheticKeys(uint64_t seed, double ipv6_share) : seed_(seed), ipv6_share_(ipv6_share) {}
+  // Both arguments must outlive the keys.
+  SyntheticKeys(const Scenario& scenario, const FlowModel& flows);
 
+  Destination select_server(uint64_t flow_id) const;
   FlowKey make_key(uint64_t flow_id) const;
   // Returns nullopt if make_key returns `key` for no id.
   std::optional<uint64_t> find_flow_id(const FlowKey& key) const;
@@ -23,6 +26,8 @@ class SyntheticKeys {
  private:
   uint64_t seed_;
   double ipv6_share_;
+  const FlowModel& flows_;
+  std::optional<PrefixModel> prefixes_;  // If set, it chooses the servers, and clients are sources.
 };
 
 struct alignas(64) HeaderBuffer : std::array<uint8_t, 64> {};

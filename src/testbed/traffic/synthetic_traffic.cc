@@ -171,9 +171,7 @@ class SyntheticSchedule final : public PacketSchedule {
 class SyntheticTraffic final : public Traffic {
  public:
   explicit SyntheticTraffic(const Scenario& scenario)
-      : scenario_(scenario),
-        model_(scenario),
-        keys_(scenario.derive_seed(RandomStream::kKeys), scenario.ipv6_share) {}
+      : scenario_(scenario), model_(scenario), keys_(scenario, model_) {}
 
   uint64_t get_flow_count() const override { return model_.get_flow_count(); }
 
