@@ -1,7 +1,6 @@
 #include "router/live/capture_program.h"
 
 #include <bpf/libbpf.h>
-#include <sys/socket.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -9,15 +8,6 @@
 #include <string>
 
 #include "common/base/error.h"
-#include "common/base/file_descriptor.h"
-
-asm(".pushsection .rodata\n"
-    ".balign 8\n"
-    "kCaptureObjectBegin: .incbin \"" BPF_OBJECT_PATH
-    "\"\n"
-    "kCaptureObjectEnd:\n"
-    ".popsection");
-extern "C" const char kCaptureObjectBegin[], kCaptureObjectEnd[];
 
 namespace flowstitch::router {
 namespace {
@@ -26,22 +16,10 @@ constexpr uint64_t kDefaultRingBytes = 896 << 10;
 constexpr uint64_t kMinRingBytes = 4 << 10;    // Every size is a multiple of this.
 constexpr uint64_t kMaxRingBytes = 256 << 20;  // The verifier refuses greater offsets.
 
-uint64_t read_namespace_cookie() {
-  const FileDescriptor descriptor(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  uint64_t cookie = 0;
-  socklen_t size = sizeof(cookie);
-  if (getsockopt(descriptor.get(), SOL_SOCKET, SO_NETNS_COOKIE, &cookie, &size) != 0) {
-    throw Error("cannot identify the network namespace: {}; live capture needs Linux 6.1 or later",
-                strerror(errno));
-  }
-  return cookie;
-}
-
 }  // namespace
 
 CaptureProgram::CaptureProgram(std::optional<uint32_t> buffer_kib)
-    : object_(nullptr, bpf_object__close), drop_tracepoint_(nullptr, bpf_link__destroy) {
-  libbpf_set_print(nullptr);  // It prints a warning for each absent filter and existing qdisc.
+    : object_(open_capture_object()), drop_tracepoint_(nullptr, bpf_link__destroy) {
   const int cpu_count = libbpf_num_possible_cpus();
   if (cpu_count <= 0) throw Error("cannot count the CPUs: {}", strerror(-cpu_count));
   const uint64_t requested_size =
@@ -64,9 +42,6 @@ CaptureProgram::CaptureProgram(std::optional<uint32_t> buffer_kib)
 }
 
 void CaptureProgram::load_object(uint32_t cpu_count, uint32_t ring_size) {
-  object_.reset(
-      bpf_object__open_mem(kCaptureObjectBegin, kCaptureObjectEnd - kCaptureObjectBegin, nullptr));
-  if (!object_) throw Error("cannot open the capture program: {}", strerror(errno));
   const auto resize_map = [&](const char* name, uint32_t value_size) {
     bpf_map* map = bpf_object__find_map_by_name(object_.get(), name);
     return bpf_map__set_max_entries(map, cpu_count) == 0 &&
@@ -74,25 +49,16 @@ void CaptureProgram::load_object(uint32_t cpu_count, uint32_t ring_size) {
   };
   const CaptureSettings settings{ring_size - 1, read_namespace_cookie()};
   bpf_map* constants = bpf_object__find_map_by_name(object_.get(), ".rodata");
-  if (resize_map("ring_states", sizeof(CaptureRingState)) &&
-      resize_map("rings", ring_size + kRingOverhangBytes) &&
-      bpf_map__set_initial_value(constants, &settings, sizeof(settings)) == 0 &&
-      bpf_object__load(object_.get()) == 0) {
-    return;
+  if (!resize_map("ring_states", sizeof(CaptureRingState)) ||
+      !resize_map("rings", ring_size + kRingOverhangBytes) ||
+      bpf_map__set_initial_value(constants, &settings, sizeof(settings)) != 0) {
+    throw Error("cannot configure the capture program: {}", strerror(errno));
   }
-  throw Error(
-      "cannot load the capture program: {}; it needs CAP_BPF, CAP_NET_ADMIN, CAP_PERFMON, and "
-      "Linux 6.1 or later with /sys/kernel/btf/vmlinux",
-      strerror(errno));
+  load_bpf_object(*object_);
 }
 
-FilterPrograms CaptureProgram::get_filter_programs(bool is_ethernet) const {
-  const auto find_program = [&](const char* direction) {
-    const std::string name =
-        fmt::format("capture_{}_{}", is_ethernet ? "ethernet" : "layer3", direction);
-    return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name.c_str()));
-  };
-  return {find_program("egress"), find_program("ingress")};
+int CaptureProgram::find_program(const std::string& name) const {
+  return bpf_program__fd(bpf_object__find_program_by_name(object_.get(), name.c_str()));
 }
 
 }  // namespace flowstitch::router

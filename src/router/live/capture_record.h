@@ -8,6 +8,8 @@ enum {
   kRecordAlignment = 4,
   // A record that starts near the end of a ring continues into this many further bytes.
   kRingOverhangBytes = 4096,
+  kPendingArrivalBitCount = 11,
+  kInterfaceBucketCount = 1024,
 };
 
 // The first field of every record.
@@ -21,11 +23,11 @@ enum {
   kRecordKindCount = 8,
 };
 
-// Values of `output_index` that are no interface.
+// Values of `output_index` that are no interface. Both sides change it by compare-and-swap.
 enum {
   kNoOutput = 0,
-  kOutputInNextRecord = -1,  // Which has kRecordIsRewrite.
-  kDroppedOutput = -2,       // The kernel has dropped the packet. Other discards keep kNoOutput.
+  kClaimedOutput = -1,  // The process has read kNoOutput, so a departure needs its own record.
+  kDroppedOutput = -2,  // The kernel has dropped the packet. Other discards keep kNoOutput.
 };
 
 // The time of the following records. At a high packet rate it may be one timer tick too early.
@@ -40,7 +42,8 @@ struct __attribute__((packed, aligned(4))) ClockRecord {
 struct CompactRecord {
   __u32 kind : 3;
   __u32 input_index : 14;
-  __s32 output_index : 15;     // Changes while this is the last arrival of its ring.
+  __s32 output_index : 15;
+  __u32 buffer_tag;            // A hash of the address of the packet's sk_buff.
   __be16 length;               // The field of the IP header.
   __be16 identification;       // Only for IPv4.
   __u16 checksum_or_protocol;  // UDP's checksum field, or the protocol of an extended kind.
@@ -49,6 +52,8 @@ struct CompactRecord {
 };
 
 enum {
+  kCompactInputShift = 3,  // In the record's first word.
+  kCompactOutputShift = 17,
   kMaxCompactInterfaceIndex = (1 << 14) - 1,
   kIpv4KeySize = 12,
   kIpv6KeySize = 36,
@@ -60,11 +65,8 @@ enum {
   kRecordHasLabels = 1,  // The captured bytes start with an MPLS label stack.
   kRecordIsAggregate = 2,
   kRecordIsForOtherHost = 4,  // By its link address, which may also be the broadcast address.
-  // A packet that left while it was not the latest arrival of the CPU.
-  kRecordIsDeparture = 8,
-  // The packet of the preceding record, which left with another key, without a lower TTL, or
-  // through an interface whose index does not fit that record.
-  kRecordIsRewrite = 16,
+  kRecordIsDeparture = 8,     // The egress filter could not complete the record of the arrival.
+  kRecordIsMatched = 16,      // Set by the process in a departure that it has read ahead.
 };
 
 // Any packet. Followed by `captured_size` bytes of it after its link header, by a CaptureAggregate
@@ -74,14 +76,36 @@ struct CaptureRecord {
   __u8 flags;
   __u16 captured_size;
   __s32 input_index;
-  __s32 output_index;  // Changes like that of a CompactRecord.
+  __s32 output_index;
+  __u32 buffer_tag;
 };
 
 // Describes a packet that GRO or GSO has made of several segments.
 struct CaptureAggregate {
-  __u32 size;              // From the first captured byte to the end of the packet.
-  __u16 segment_size;      // Payload bytes per segment; 0 if the kind of aggregate is unknown.
-  __u16 inner_tcp_offset;  // In the captured bytes of a UDP tunnel's packet; otherwise 0.
+  __u32 size;          // From the first captured byte to the end of the packet.
+  __u16 segment_size;  // Payload bytes per segment; 0 if the kind of aggregate is unknown.
+  __u16 header_size;   // From the first captured byte to the payload.
+};
+
+// Values of PendingArrival::state.
+enum {
+  kArrivalIsClosed = 0,
+  kArrivalIsLost = 1,  // The ring was full.
+  kArrivalIsWaiting = 2,
+  kArrivalHasLeft = 3,  // The output queue may still drop it.
+};
+
+// What a CPU remembers of a recent arrival, so that later hooks can complete its record.
+struct PendingArrival {
+  __u64 signature;  // Of the headers, or 0; the length of the sk_buff after the packet has left.
+  __u32 buffer_tag;
+  __u32 input_index;
+  __u32 position;     // The low bits of the record's.
+  __u32 word_offset;  // In the ring, of the word that holds `output_index`.
+  __u32 word;         // Its value.
+  __u16 ttl;
+  __u8 output_shift;  // Of `output_index` in the word.
+  __u8 state;
 };
 
 // The state of one CPU's ring. A position counts bytes and never wraps. An offset is a position
@@ -89,16 +113,17 @@ struct CaptureAggregate {
 struct CaptureRingState {
   // Written by that CPU.
   __u64 write_position;
-  __u64 arrival_address;    // Of the sk_buff of the last arrival, until it leaves; otherwise 0.
-  __u64 departure_address;  // The same from then on, if the record names its output.
-  __u64 arrival_position;
-  __u64 boot_time_us;  // Of the last ClockRecord, and the timer tick at that time.
+  __u64 departure_position;  // The end of the last record with kRecordIsDeparture.
+  __u64 boot_time_us;        // Of the last ClockRecord, and the timer tick at that time.
   __u64 tick;
   __u32 remaining_time_uses;
   __u32 write_offset;
-  __u32 arrival_offset;
-  __u32 departure_input_index;  // Of that sk_buff. It differs from the record's in a VRF.
   __u64 drop_count;
+  __u64 lost_departure_count;
+  // Frames of any protocol, by interface index modulo the size.
+  __u64 frame_counts[kInterfaceBucketCount] __attribute__((aligned(128)));
+  // By the high bits of the buffer tag. A collision costs only a departure record.
+  struct PendingArrival pending_arrivals[1 << kPendingArrivalBitCount];
 
   // Written by the process. Processors fetch cache lines in pairs.
   __u64 read_position __attribute__((aligned(128)));

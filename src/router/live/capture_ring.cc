@@ -1,24 +1,18 @@
 #include "router/live/capture_ring.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
-#include <cerrno>
-#include <cstring>
-
-#include "common/base/error.h"
 #include "common/base/invariant.h"
+#include "router/live/bpf_objects.h"
 
 namespace flowstitch::router {
 
-std::shared_ptr<uint8_t> map_bpf_array(int descriptor, size_t offset, size_t size) {
-  const size_t page_offset = offset % getpagesize();
-  size += page_offset;
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor,
-                       static_cast<off_t>(offset - page_offset));
-  if (address == MAP_FAILED) throw Error("cannot map the capture buffer: {}", strerror(errno));
-  return {static_cast<uint8_t*>(address) + page_offset,
-          [address, size](uint8_t* /*bytes*/) { munmap(address, size); }};
+void CaptureRing::Cursor::claim_arrival() const {
+  const CompactRecord start = load_kind_and_interfaces();
+  const bool is_general = start.kind == kGeneralRecord;
+  uint32_t word = is_general ? 0 : start.kind | start.input_index << kCompactInputShift;
+  const uint32_t claimed_word = word | static_cast<uint32_t>(kClaimedOutput)
+                                           << (is_general ? 0 : kCompactOutputShift);
+  uint8_t* target = record + (is_general ? offsetof(CaptureRecord, output_index) : 0);
+  std::atomic_ref(*reinterpret_cast<uint32_t*>(target)).compare_exchange_strong(word, claimed_word);
 }
 
 CaptureRing::Cursor CaptureRing::create_cursor() {

@@ -13,9 +13,6 @@
 
 namespace flowstitch::router {
 
-// Maps `size` bytes of an eBPF array, until the last copy of the result is destroyed. Throws Error.
-std::shared_ptr<uint8_t> map_bpf_array(int descriptor, size_t offset, size_t size);
-
 inline ByteView get_captured_bytes(const CaptureRecord& record) {
   return {reinterpret_cast<const uint8_t*>(&record + 1), record.captured_size};
 }
@@ -31,7 +28,7 @@ class CaptureRing {
  public:
   // Iterates over the records that were published when it was created.
   struct Cursor {
-    const uint8_t* record = nullptr;
+    uint8_t* record = nullptr;
     const uint8_t* ring_end = nullptr;
     uint64_t ring_size = 0;
     uint64_t position = 0;
@@ -45,8 +42,23 @@ class CaptureRing {
     }
     // The kind is valid for every record.
     CompactRecord load_kind_and_interfaces() const {
-      return std::bit_cast<CompactRecord>(std::array<uint32_t, 3>{load_first_word(record)});
+      return std::bit_cast<CompactRecord>(std::array<uint32_t, 4>{load_first_word(record)});
     }
+    // The following three functions need a CompactRecord or a CaptureRecord.
+    size_t get_record_size() const {
+      const uint32_t kind = load_kind_and_interfaces().kind;
+      const auto& general = get_record<CaptureRecord>();
+      return kind == kGeneralRecord ? ::get_record_size(general.captured_size, general.flags)
+                                    : get_compact_record_size(kind);
+    }
+    int load_output_index() const {
+      const CompactRecord start = load_kind_and_interfaces();
+      if (start.kind != kGeneralRecord) return start.output_index;
+      return __atomic_load_n(&get_record<CaptureRecord>().output_index, __ATOMIC_RELAXED);
+    }
+    // Changes kNoOutput to kClaimedOutput, unless the kernel sets an output first.
+    void claim_arrival() const;
+
     // The records that start within this many bytes follow each other in memory.
     size_t get_contiguous_size() const {
       return std::min<size_t>(end_position - position, ring_end - record);
@@ -79,6 +91,13 @@ class CaptureRing {
   // Packets that the filters could not queue, since they were loaded.
   uint64_t load_drop_count() const {
     return std::atomic_ref(state_.drop_count).load(std::memory_order_relaxed);
+  }
+
+  uint64_t load_lost_departure_count() const {
+    return std::atomic_ref(state_.lost_departure_count).load(std::memory_order_relaxed);
+  }
+  uint64_t load_frame_count(size_t interface_bucket) const {
+    return std::atomic_ref(state_.frame_counts[interface_bucket]).load(std::memory_order_relaxed);
   }
 
  private:

@@ -1,12 +1,11 @@
 #include "router/live/captured_packet.h"
 
 #include <netinet/icmp6.h>
-#include <netinet/ip.h>
 
 #include <cstring>
-#include <string_view>
 
 #include "router/capture/ip_payload.h"
+#include "router/capture/packet_parser.h"
 #include "router/live/capture_ring.h"
 
 namespace flowstitch::router {
@@ -26,10 +25,6 @@ ByteView skip_label_stack(ByteView bytes) {
 ByteView get_destination_address(ByteView ip_bytes) {
   const ByteView addresses = get_ip_addresses(ip_bytes);
   return addresses.last(addresses.size() / 2);
-}
-
-uint64_t hash_bytes(ByteView bytes) {
-  return std::hash<std::string_view>{}({reinterpret_cast<const char*>(bytes.data()), bytes.size()});
 }
 
 }  // namespace
@@ -60,7 +55,7 @@ CopyStatus copy_record(const CaptureRecord& record, const TunnelEndpoints& endpo
     memcpy(&aggregate, bytes.data() + bytes.size(), sizeof(aggregate));
     const size_t ip_offset = bytes.size() - inner.size();
     aggregate.size -= ip_offset;
-    if (aggregate.inner_tcp_offset != 0) aggregate.inner_tcp_offset -= ip_offset;
+    aggregate.header_size -= ip_offset;
   }
   return CopyStatus::kCopied;
 }
@@ -76,20 +71,24 @@ bool is_link_local(ByteView ip_bytes) {
   if (address.size() == sizeof(in_addr)) return prefix == 0xE000 && address[2] == 0;  // 224.0.0/24
   if (prefix == 0xFE80 || prefix == 0xFF02) return true;
   const IpPayload payload = find_ip_payload(ip_bytes);
-  return payload.protocol == IPPROTO_ICMPV6 && !payload.is_fragment && !payload.bytes.empty() &&
-         payload.bytes[0] >= ND_ROUTER_SOLICIT && payload.bytes[0] <= ND_REDIRECT;
+  return payload.protocol == IPPROTO_ICMPV6 && get_ip_ttl(ip_bytes) == UINT8_MAX &&
+         !payload.is_fragment && !payload.bytes.empty() && payload.bytes[0] >= ND_ROUTER_SOLICIT &&
+         payload.bytes[0] <= ND_REDIRECT;
 }
 
-uint64_t compute_packet_fingerprint(ByteView ip_bytes) {
+PacketSummary summarize_packet(ByteView ip_bytes) {
+  ParsedPacket parsed;
+  parse_packet({.data = ip_bytes.data(), .size = static_cast<uint16_t>(ip_bytes.size())}, parsed);
   const IpPayload payload = find_ip_payload(ip_bytes);
-  const uint64_t fingerprint = hash_bytes(get_ip_addresses(ip_bytes)) + payload.identification +
-                               (uint64_t{payload.protocol} << 32);
-  // The identification is unique only in a packet that may be fragmented.
-  const bool may_be_fragmented =
-      payload.is_fragment ||
-      (ip_bytes[0] >> 4 == 4 && (read_big_endian_16(ip_bytes, 6) & IP_DF) == 0);
-  if (may_be_fragmented || payload.bytes.size() < kBothPortsSize) return fingerprint;
-  return fingerprint ^ hash_bytes(payload.bytes.first(kBothPortsSize));
+  return {
+      parsed.key,          get_ip_size(ip_bytes), payload.identification, payload.fragment_offset,
+      payload.is_fragment, get_ip_ttl(ip_bytes)};
+}
+
+bool are_fragments_of_one_datagram(const PacketSummary& first, const PacketSummary& second) {
+  return first.is_fragment && second.is_fragment && first.identification == second.identification &&
+         first.key.src_addr == second.key.src_addr && first.key.dst_addr == second.key.dst_addr &&
+         (first.key.ip_version == 6 || first.key.protocol == second.key.protocol);
 }
 
 }  // namespace flowstitch::router

@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "common/flow/record.h"
 #include "router/capture/byte_view.h"
 #include "router/capture/link_layer.h"
 #include "router/live/capture_record.h"
@@ -18,6 +19,11 @@ namespace flowstitch::router {
 struct CapturedPacket {
   int64_t time_us = 0;
   InterfaceRole input;
+  int input_index = 0;
+  int output_index = 0;  // Only for a departure.
+  uint32_t buffer_tag = 0;
+  uint32_t cpu = 0;
+  bool is_for_other_host = false;
   std::optional<CaptureAggregate> aggregate;  // Its size and offset count from the IP header.
   uint16_t size = 0;
   // One MPLS label, which only conveys the outer TTL to the parser, and the IP packet.
@@ -45,9 +51,24 @@ CopyStatus copy_record(const CaptureRecord& record, const TunnelEndpoints& endpo
 // The following functions require has_ip_header(ip_bytes).
 
 bool is_multicast(ByteView ip_bytes);
-// True for what no router forwards, such as neighbor discovery and OSPF's hello packets.
+// True for what is meant for one link, such as neighbor discovery and OSPF's hello packets.
 bool is_link_local(ByteView ip_bytes);
-// Equal for a packet's arrival and its departure, and for all fragments of a datagram.
-uint64_t compute_packet_fingerprint(ByteView ip_bytes);
+
+// The fields by which a departure is compared with an arrival.
+struct PacketSummary {
+  FlowKey key;
+  uint32_t ip_size = 0;
+  uint32_t identification = 0;  // 0 for an IPv6 packet without a fragment header.
+  uint32_t fragment_offset = 0;
+  bool is_fragment = false;
+  uint8_t ttl = 0;
+};
+
+PacketSummary summarize_packet(ByteView ip_bytes);
+// The kernel gives an IPv6 packet a new identification when it fragments it again.
+inline uint32_t get_stable_identification(const PacketSummary& summary) {
+  return summary.key.ip_version == 4 ? summary.identification : 0;
+}
+bool are_fragments_of_one_datagram(const PacketSummary& first, const PacketSummary& second);
 
 }  // namespace flowstitch::router

@@ -45,8 +45,8 @@ template <uint8_t kFirstByte>
 ExpandedRecord expand_record(const CaptureRing::Cursor& cursor) {
   const CompactRecord start = cursor.load_kind_and_interfaces();
   const auto& record = cursor.get_record<CompactRecord>();
-  ExpandedRecord expanded{
-      {kGeneralRecord, 0, 0, static_cast<int>(start.input_index), start.output_index}};
+  ExpandedRecord expanded{{kGeneralRecord, 0, 0, static_cast<int>(start.input_index),
+                           start.output_index, record.buffer_tag}};
   expanded.header.captured_size =
       start.kind < kIpv4Record
           ? write_headers<kPlainIpv6Byte>(record, start.kind, expanded.bytes.data())
@@ -114,7 +114,7 @@ inline CompactReader::CachedContext& CompactReader::find_context(uint32_t interf
 
 bool CompactReader::add_context(const CaptureRing::Cursor& cursor, int64_t earliest_us) {
   const CompactRecord record = cursor.load_kind_and_interfaces();
-  const uint32_t interfaces = std::bit_cast<std::array<uint32_t, 3>>(record)[0] / kRecordKindCount;
+  const uint32_t interfaces = std::bit_cast<std::array<uint32_t, 4>>(record)[0] / kRecordKindCount;
   CachedContext& context = find_context(interfaces);
   if (record.kind <= kGeneralRecord || context.interfaces == interfaces) return false;
   const InterfaceRole input = monitor_.find_role(record.input_index, earliest_us);

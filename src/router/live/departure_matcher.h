@@ -1,81 +1,84 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
+#include <deque>
 #include <functional>
-#include <memory>
-#include <optional>
-#include <vector>
+#include <map>
+#include <utility>
 
 #include "router/live/captured_packet.h"
+#include "router/live/packet_history.h"
 
 namespace flowstitch::router {
 
-// Decides the next hop of packets that did not leave right after they arrived. The kernel has
-// either discarded or consumed such a packet, or queued it, for example until a neighbor answers
-// ARP or the other fragments arrive. Each arrival is reported exactly once, and a departure never
-// adds one.
+// Joins the arrivals and departures that the egress filter could not: those of packets that the
+// kernel changed, reassembled, delayed or moved to another CPU. Each arrival is reported exactly
+// once. Records of different CPUs may come in any order.
 class DepartureMatcher {
  public:
-  static constexpr size_t kCapacity = 1024;
+  struct Handlers {
+    std::function<void(const CapturedPacket& received, const CapturedPacket& sent)>
+        handle_forwarded;
+    std::function<void(const CapturedPacket& received)> handle_discarded;
+    // Receives a departure without a waiting arrival, except for later fragments, segments and
+    // multicast copies. If `was_discarded`, the arrival has been reported so long ago or with such
+    // a different key that merge cannot recognize the packet at the next router.
+    std::function<void(const CapturedPacket& sent, bool was_discarded)> handle_unmatched;
+  };
 
-  using ArrivalHandler =
-      std::function<void(const CapturedPacket& packet, const InterfaceRole& output)>;
-  // Receives the delay of a packet that left for a router after it was reported as discarded.
-  using DelayHandler = std::function<void(int64_t delay_us)>;
+  explicit DepartureMatcher(Handlers handlers) : handlers_(std::move(handlers)) {}
 
-  // Receives a departure that no arrival has matched. If it returns false, it is called again
-  // later.
-  using OrphanHandler = std::function<bool(const CapturedPacket& packet)>;
-
-  DepartureMatcher(ArrivalHandler handle_arrival, DelayHandler handle_delay,
-                   OrphanHandler handle_orphan);
-
-  // Each of these three reports at most one arrival. Records of different CPUs come in any order.
   void add_arrival(const CapturedPacket& packet);
-  void add_departure(const CapturedPacket& packet, const InterfaceRole& output,
-                     bool reports_orphan);
-  // Reports an arrival from before `expiry_us`, as discarded unless it has left. Returns false if
-  // there is none.
-  bool report_next_arrival(int64_t expiry_us);
+  void add_departure(const CapturedPacket& packet);
+  // For a departure that is read ahead of the arrivals. Returns false if none of them matches.
+  bool try_match_departure(const CapturedPacket& packet);
 
-  // Matches the departures that preceded their arrivals, and forgets those before `expiry_us`.
-  void match_departures(int64_t expiry_us);
+  // Decides all packets from before `expiry_us`. The records up to that time must have been added.
+  void expire_packets(int64_t expiry_us);
 
-  // No unreported arrival or orphan has an earlier time.
+  bool has_waiting_arrival() const { return !arrivals_.empty(); }
+  // No undecided packet has an earlier time.
   int64_t get_earliest_time_us() const;
 
  private:
-  static constexpr int64_t kReportedUs = INT64_MAX;
+  struct Entry {
+    explicit Entry(const CapturedPacket& source)
+        : packet(source), summary(summarize_packet(source.get_ip_bytes())) {}
 
-  struct Arrival {
     CapturedPacket packet;
-    uint64_t fingerprint = 0;
-    uint64_t previous_sequence = 0;  // Of the preceding arrival in the same bucket.
-    std::optional<InterfaceRole> output;
+    PacketSummary summary;
+    uint64_t sequence = 0;
   };
 
-  struct Departure {
-    uint64_t fingerprint = 0;
-    int64_t time_us = 0;
-    InterfaceRole output;
-    std::unique_ptr<CapturedPacket> packet;  // For the OrphanHandler; usually null.
-  };
+  using Index = std::map<std::pair<uint64_t, uint64_t>, Entry*>;  // By a hash and the sequence.
+  using Predicate = bool (*)(const Entry& arrival, const Entry& departure);
 
-  std::optional<size_t> match_arrival(const Departure& departure, bool is_reported);
-  void report_arrival(size_t index);
+  static bool has_same_headers(const Entry& arrival, const Entry& departure);
+  static bool is_forwarded_copy(const Entry& arrival, const Entry& departure);
+  static bool may_be_translated(const Entry& arrival, const Entry& departure);
+  static bool may_be_translated_datagram(const Entry& arrival, const Entry& departure);
+  static bool may_be_encapsulated(const Entry& arrival, const Entry& departure);
 
-  const ArrivalHandler handle_arrival_;
-  const DelayHandler handle_delay_;
-  const OrphanHandler handle_orphan_;
-  // The latest kCapacity arrivals, by their sequence number modulo kCapacity.
-  std::vector<Arrival> arrivals_;
-  // The same indexes; kReportedUs for a reported arrival.
-  std::array<int64_t, kCapacity> waiting_times_us_{};
-  std::array<uint64_t, kCapacity> last_sequences_{};  // By fingerprint modulo kCapacity.
-  uint64_t first_sequence_ = 2 * kCapacity;           // Earlier arrivals have been reported.
-  uint64_t next_sequence_ = first_sequence_;
-  std::vector<Departure> departures_;  // Without a match; at most kCapacity.
+  static Entry* find_arrival(const Index& index, uint64_t hash, const Entry& departure,
+                             Predicate is_match);
+  Entry* find_by_addresses(const Entry& departure, Predicate is_match);
+  Entry* find_translated_datagram(const Entry& departure);
+  Entry* find_by_buffer(const Entry& departure, Predicate is_match);
+  Entry* find_certain_arrival(const Entry& departure);
+  bool match_certain_arrival(const Entry& departure);
+  void decide_departure(const Entry& departure);
+  void report_forwarded(Entry& arrival, const Entry& departure);
+  void report_later_fragments(const PacketSummary& first_fragment, const CapturedPacket& sent);
+  void report_discarded(Entry& arrival);
+  void erase_arrival(Entry& arrival);
+
+  const Handlers handlers_;
+  std::map<uint64_t, Entry> arrivals_;  // By sequence.
+  Index arrivals_by_buffer_;
+  Index arrivals_by_addresses_;
+  uint64_t next_sequence_ = 0;
+  std::deque<Entry> departures_;  // Their arrivals may still be in another ring.
+  PacketHistory history_;
 };
 
 }  // namespace flowstitch::router

@@ -35,6 +35,13 @@ InterfaceRole InterfaceMap::find_role(const std::string& interface_name) const {
   return match == rules.end() ? InterfaceRole{} : match->role;
 }
 
+InterfaceRole InterfaceMap::find_kernel_role(const KernelInterface& interface) const {
+  if (interface.kind == "vrf") return {InterfaceRole::Kind::kVrf};
+  if (interface.is_loopback || interface.is_bond_member || interface.kind == "ifb")
+    return {InterfaceRole::Kind::kIgnored};
+  return find_role(interface.name);
+}
+
 InterfaceMap read_interface_map(const std::string& path,
                                 const std::vector<std::string>& router_names, RouterId router) {
   enum Column : size_t { kInterface, kNeighbor, kRouter, kPort };

@@ -5,6 +5,7 @@
 
 #include "common/base/context.h"
 #include "router/capture/packet_source.h"
+#include "router/live/kernel_interfaces.h"
 
 namespace flowstitch::router {
 
@@ -35,6 +36,8 @@ struct InterfaceMap {
   std::vector<std::string> port_names = {""};  // By PortIndex.
 
   InterfaceRole find_role(const std::string& interface_name) const;
+  // The same, but ignores the kinds of interfaces whose packets pass another interface too.
+  InterfaceRole find_kernel_role(const KernelInterface& interface) const;
 };
 
 // Reads the rows for `router` from a table of `interface,neighbor` with the optional columns

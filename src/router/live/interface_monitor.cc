@@ -48,6 +48,7 @@ bool InterfaceMonitor::maintain_filters(int64_t now_us) {
   // A failed attempt causes notifications itself, so only the interval triggers the next one.
   const bool is_scan_due = (notifications.has_change && !has_attach_error_) ||
                            has_elapsed(now_us, scan_us_, kScanIntervalUs);
+  has_change_ |= notifications.has_change && is_scan_due;
   const bool was_complete = !has_attach_error_ && !notifications.has_unverifiable_interface;
   return (!is_scan_due || scan_interfaces(now_us)) && was_complete;
 }
@@ -90,11 +91,11 @@ InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
 bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
   scan_us_ = now_us;
   has_attach_error_ = false;
-  auto [kernel_interfaces, addresses] = list_kernel_interfaces();
+  const KernelInterfaces kernel_interfaces = list_kernel_interfaces();
   for (auto& [index, interface] : interfaces_) {
     if (interface.removed_us || kernel_interfaces.contains(index)) continue;
     interface.removed_us = now_us;
-    interface.filters.reset();  // tcx would follow the interface into another namespace.
+    interface.filters.clear();  // tcx would follow the interface into another namespace.
   }
   std::erase_if(interfaces_, [&](const auto& entry) {
     return now_us - entry.second.removed_us.value_or(now_us) > kRemovedInterfaceLifetimeUs;
@@ -104,26 +105,38 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
   cached_roles_.fill({});
 
   bool has_tunnel = is_srv6_enabled();
+  for (const auto& [index, kernel_interface] : kernel_interfaces) {
+    update_role(kernel_interface, now_us, interfaces_[index]);
+    has_tunnel |= kernel_interface.is_tunnel() && kernel_interface.is_up;
+  }
+  for (const auto& [index, kernel_interface] : kernel_interfaces) {
+    if (!interfaces_[index].role.is_captured()) continue;
+    for (int parent = kernel_interface.vlan_parent_index; kernel_interfaces.contains(parent);
+         parent = kernel_interfaces.at(parent).vlan_parent_index) {
+      interfaces_[parent].carries_captured_vlan = true;
+    }
+  }
   std::vector<int> unfiltered_indexes;
   for (const auto& [index, kernel_interface] : kernel_interfaces) {
     Interface& interface = interfaces_[index];
-    update_role(kernel_interface, now_us, interface);
-    has_tunnel |= interface.driver == InterfaceDriver::kTunnel && kernel_interface.is_up;
-    const bool needs_check = std::exchange(interface.needs_check, false);
-    if (interface.role.kind == InterfaceRole::Kind::kIgnored ||
-        interface.role.kind == InterfaceRole::Kind::kVrf) {
-      interface.filters.reset();
-    } else if (!interface.filters || (needs_check && !interface.filters->is_attached())) {
+    if (std::exchange(interface.needs_check, false) &&
+        !std::ranges::all_of(interface.filters, &FilterAttachment::is_attached)) {
+      log_warning("the capture filter of interface {} was removed", interface.name);
+      interface.filters.clear();
+    }
+    if (count_needed_filters(interface) == 0) {
+      interface.filters.clear();
+    } else if (interface.filters.size() != count_needed_filters(interface)) {
       attach_filters(index, kernel_interface.is_ethernet, interface);
       unfiltered_indexes.push_back(index);
     }
   }
-  tunnel_endpoints_ = has_tunnel ? std::move(addresses) : std::vector<std::string>{};
+  tunnel_endpoints_ = has_tunnel ? list_routable_addresses() : std::vector<std::string>{};
   if (unfiltered_indexes.empty()) return true;
   // An interface that is still unused now that it has the filter has lost nothing.
-  const auto current_interfaces = list_kernel_interfaces().by_index;
+  const KernelInterfaces current_interfaces = list_kernel_interfaces();
   return std::ranges::all_of(unfiltered_indexes, [&](int index) {
-    return current_interfaces.contains(index) && !current_interfaces.at(index).may_have_traffic;
+    return current_interfaces.contains(index) && !current_interfaces.at(index).may_have_traffic();
   });
 }
 
@@ -138,35 +151,42 @@ void InterfaceMonitor::schedule_checks() {
 
 void InterfaceMonitor::update_role(const KernelInterface& kernel_interface, int64_t now_us,
                                    Interface& interface) {
-  if (interface.name != kernel_interface.name || interface.removed_us) {
-    interface.driver = query_interface_driver(notification_socket_.get(), kernel_interface.name);
-  }
-  InterfaceRole role = map_.find_role(kernel_interface.name);
-  if (interface.driver == InterfaceDriver::kVrf) {
-    role = {InterfaceRole::Kind::kVrf};
-  } else if (kernel_interface.is_ignored || interface.driver == InterfaceDriver::kIntermediate) {
-    role = {InterfaceRole::Kind::kIgnored};
-  }
+  const InterfaceRole role = map_.find_kernel_role(kernel_interface);
   if (!interface.name.empty() && role != interface.role) interface.role_since_us = now_us;
   interface.name = kernel_interface.name;
   interface.role = role;
   interface.removed_us.reset();
+  interface.carries_captured_vlan = false;
+}
+
+size_t InterfaceMonitor::count_needed_filters(const Interface& interface) {
+  if (interface.role.is_captured() || interface.role.kind == InterfaceRole::Kind::kUnlisted)
+    return 2;
+  return interface.carries_captured_vlan ? 1 : 0;
 }
 
 void InterfaceMonitor::attach_filters(int interface_index, bool is_ethernet, Interface& interface) {
-  if (std::exchange(interface.filters, nullptr)) {
-    log_warning("the capture filter of interface {} was removed", interface.name);
-  }
+  const auto attach_program = [&](const std::string& name, bool is_egress) {
+    const FilterLocation location{interface_index, is_egress, kCaptureFilterHandle};
+    interface.filters.emplace_front(location, program_.find_program(name))
+        .attach_filter(uses_classic_tc_);
+  };
+  interface.filters.clear();
   try {
-    const FilterPrograms programs = program_.get_filter_programs(is_ethernet);
-    if (!uses_classic_tc_) interface.filters = attach_tcx_filters(interface_index, programs);
-    if (!interface.filters) interface.filters = attach_classic_filters(interface_index, programs);
+    if (count_needed_filters(interface) == 1) {
+      attach_program("count_ingress_frames", false);
+    } else {
+      const std::string prefix = is_ethernet ? "capture_ethernet" : "capture_layer3";
+      attach_program(prefix + "_egress", true);
+      attach_program(prefix + "_ingress", false);
+    }
     interface.attach_error.clear();
     log_info("capturing on interface {}", interface.name);
   } catch (const Error& error) {
     if (std::exchange(interface.attach_error, error.what()) != error.what()) {
       log_error("cannot capture on interface {}: {}", interface.name, error.what());
     }
+    interface.filters.clear();
     has_attach_error_ = true;
   }
 }
@@ -175,6 +195,16 @@ InterfaceMonitor::CachedRole InterfaceMonitor::look_up_role(int interface_index)
   const auto entry = interfaces_.find(interface_index);
   if (entry == interfaces_.end()) return {interface_index};
   return {interface_index, entry->second.role, entry->second.role_since_us};
+}
+
+bool InterfaceMonitor::carries_captured_vlan(int interface_index) const {
+  const auto entry = interfaces_.find(interface_index);
+  return entry != interfaces_.end() && entry->second.carries_captured_vlan;
+}
+
+bool InterfaceMonitor::has_filters(int interface_index) const {
+  const auto entry = interfaces_.find(interface_index);
+  return entry != interfaces_.end() && !entry->second.filters.empty();
 }
 
 void InterfaceMonitor::log_unlisted_interface(int interface_index) {

@@ -2,13 +2,16 @@
 
 #include <array>
 #include <cstdint>
+#include <list>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/base/file_descriptor.h"
 #include "router/live/capture_program.h"
+#include "router/live/filter_attachment.h"
 #include "router/live/interface_map.h"
 #include "router/live/kernel_interfaces.h"
 
@@ -38,6 +41,19 @@ class InterfaceMonitor {
   // Logs once for each interface.
   void log_unlisted_interface(int interface_index);
 
+  // True if it is the parent of a captured VLAN interface.
+  bool carries_captured_vlan(int interface_index) const;
+  // True if its frames are in CaptureRing::load_frame_count.
+  bool has_filters(int interface_index) const;
+  // True if the kernel has reported a change since the previous call.
+  bool take_change() { return std::exchange(has_change_, false); }
+
+  // Applies at the next maintain_filters call.
+  void set_map(InterfaceMap map) {
+    map_ = std::move(map);
+    scan_us_ = 0;
+    has_change_ = true;
+  }
   const InterfaceMap& get_map() const { return map_; }
   // The host's addresses if it has a tunnel interface or SRv6, otherwise none.
   const std::vector<std::string>& get_tunnel_endpoints() const { return tunnel_endpoints_; }
@@ -48,8 +64,10 @@ class InterfaceMonitor {
     InterfaceRole role;
     int64_t role_since_us = 0;
     std::optional<int64_t> removed_us;  // The entry stays for the packets that are still queued.
-    InterfaceDriver driver = InterfaceDriver::kOther;
-    std::unique_ptr<FilterAttachment> filters;
+    bool carries_captured_vlan = false;
+    // The egress filter is attached first and detached last, because without it every arrival
+    // looks discarded.
+    std::list<FilterAttachment> filters;
     bool needs_check = false;  // Its filters may have changed.
     std::string attach_error;
     bool is_use_logged = false;
@@ -71,9 +89,10 @@ class InterfaceMonitor {
   CachedRole look_up_role(int interface_index) const;
   void update_role(const KernelInterface& kernel_interface, int64_t now_us, Interface& interface);
   void schedule_checks();
+  static size_t count_needed_filters(const Interface& interface);
   void attach_filters(int interface_index, bool is_ethernet, Interface& interface);
 
-  const InterfaceMap map_;
+  InterfaceMap map_;
   const CaptureProgram& program_;
   const bool uses_classic_tc_;
   FileDescriptor notification_socket_;
@@ -82,6 +101,7 @@ class InterfaceMonitor {
   std::vector<std::string> tunnel_endpoints_;
   int last_checked_index_ = 0;
   bool has_attach_error_ = false;
+  bool has_change_ = false;
   int64_t scan_us_ = 0;
 };
 

@@ -1,14 +1,11 @@
 #include "router/live/kernel_interfaces.h"
 
 #include <ifaddrs.h>
-#include <linux/ethtool.h>
-#include <linux/if_link.h>
-#include <linux/if_packet.h>
-#include <linux/sockios.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
+#include <sys/socket.h>
 
 #include <algorithm>
 #include <array>
@@ -19,6 +16,7 @@
 #include <string_view>
 
 #include "common/base/error.h"
+#include "common/base/file_descriptor.h"
 
 namespace flowstitch::router {
 namespace {
@@ -39,45 +37,95 @@ void add_routable_address(const sockaddr& address, std::set<std::string>& addres
   }
 }
 
+// Bytes that `bytes` lacks are 0.
+template <typename Value>
+Value read_netlink_value(std::string_view bytes) {
+  Value value{};
+  bytes.copy(reinterpret_cast<char*>(&value), sizeof(value));
+  return value;
+}
+
+// Returns the payload, which is empty if the attribute is absent.
+std::string_view find_attribute(std::string_view attributes, int type) {
+  int size = static_cast<int>(attributes.size());
+  for (const auto* entry = reinterpret_cast<const rtattr*>(attributes.data()); RTA_OK(entry, size);
+       entry = RTA_NEXT(entry, size)) {
+    if ((entry->rta_type & NLA_TYPE_MASK) == type)
+      return {static_cast<const char*>(RTA_DATA(entry)), RTA_PAYLOAD(entry)};
+  }
+  return {};
+}
+
+std::string find_text_attribute(std::string_view attributes, int type) {
+  const std::string_view text = find_attribute(attributes, type);
+  return std::string(text.substr(0, text.find('\0')));
+}
+
+KernelInterface parse_link(const ifinfomsg& link, std::string_view attributes) {
+  const std::string_view details = find_attribute(attributes, IFLA_LINKINFO);
+  const auto counts =
+      read_netlink_value<rtnl_link_stats64>(find_attribute(attributes, IFLA_STATS64));
+  KernelInterface interface = {
+      .name = find_text_attribute(attributes, IFLA_IFNAME),
+      .kind = find_text_attribute(details, IFLA_INFO_KIND),
+      .link_address = std::string(find_attribute(attributes, IFLA_ADDRESS)),
+      .master_index = read_netlink_value<int>(find_attribute(attributes, IFLA_MASTER)),
+      .is_ethernet = link.ifi_type == ARPHRD_ETHER,
+      .is_loopback = (link.ifi_flags & IFF_LOOPBACK) != 0,
+      .is_bond_member = find_text_attribute(details, IFLA_INFO_SLAVE_KIND) == "bond",
+      .is_up = (link.ifi_flags & IFF_UP) != 0,
+      .received_count = counts.rx_packets,
+      .transmitted_count = counts.tx_packets,
+      .dropped_count = counts.rx_dropped + counts.rx_nohandler};
+  if (interface.kind == "vlan" && find_attribute(attributes, IFLA_LINK_NETNSID).empty()) {
+    interface.vlan_parent_index = read_netlink_value<int>(find_attribute(attributes, IFLA_LINK));
+    interface.vlan_id = read_netlink_value<uint16_t>(
+        find_attribute(find_attribute(details, IFLA_INFO_DATA), IFLA_VLAN_ID));
+  }
+  return interface;
+}
+
 }  // namespace
 
+bool KernelInterface::is_tunnel() const { return std::ranges::count(kTunnelDrivers, kind) > 0; }
+
 KernelInterfaces list_kernel_interfaces() {
+  constexpr size_t kMaxDatagramSize = 64 << 10;
+  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
+  const struct {
+    nlmsghdr header;
+    ifinfomsg link;
+  } request{{sizeof(request), RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP}};
+  KernelInterfaces interfaces;
+  std::string buffer(kMaxDatagramSize, 0);
+  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
+  while (size >= 0 &&
+         (size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0))) > 0) {
+    for (const auto* header = reinterpret_cast<const nlmsghdr*>(buffer.data());
+         NLMSG_OK(header, size); header = NLMSG_NEXT(header, size)) {
+      const std::string_view payload(static_cast<const char*>(NLMSG_DATA(header)),
+                                     NLMSG_PAYLOAD(header, 0));
+      if (header->nlmsg_type != RTM_NEWLINK) {  // NLMSG_DONE or NLMSG_ERROR.
+        const int result = read_netlink_value<int>(payload);
+        if (result == 0) return interfaces;
+        throw Error("cannot list interfaces: {}", strerror(-result));
+      }
+      const auto link = read_netlink_value<ifinfomsg>(payload);
+      interfaces[link.ifi_index] = parse_link(link, payload.substr(sizeof(link)));
+    }
+  }
+  throw Error("cannot list interfaces: {}", strerror(errno));
+}
+
+std::vector<std::string> list_routable_addresses() {
   ifaddrs* first_entry = nullptr;
-  if (getifaddrs(&first_entry) != 0) throw Error("cannot list interfaces: {}", strerror(errno));
+  if (getifaddrs(&first_entry) != 0) throw Error("cannot list addresses: {}", strerror(errno));
   const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, freeifaddrs);
-  std::map<int, KernelInterface> interfaces;
   std::set<std::string> addresses;
   for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
     if (entry->ifa_addr != nullptr) add_routable_address(*entry->ifa_addr, addresses);
-    // Only an interface's own entry has statistics. It has no address on a layer 3 interface.
-    const auto* statistics = static_cast<const rtnl_link_stats*>(entry->ifa_data);
-    if (statistics == nullptr) continue;
-    const auto* address = reinterpret_cast<const sockaddr_ll*>(entry->ifa_addr);
-    const int index = address != nullptr ? address->sll_ifindex
-                                         : static_cast<int>(if_nametoindex(entry->ifa_name));
-    if (index == 0) continue;
-    const bool is_up = (entry->ifa_flags & IFF_UP) != 0;
-    interfaces[index] = {
-        .name = entry->ifa_name,
-        .is_ethernet = address != nullptr && address->sll_hatype == ARPHRD_ETHER,
-        .is_ignored = (entry->ifa_flags & (IFF_LOOPBACK | IFF_SLAVE)) != 0,
-        .is_up = is_up,
-        .may_have_traffic = is_up || statistics->tx_packets > 0 || statistics->rx_packets > 0};
   }
-  return {std::move(interfaces), {addresses.begin(), addresses.end()}};
-}
-
-InterfaceDriver query_interface_driver(int socket_descriptor, const std::string& name) {
-  ethtool_drvinfo information{.cmd = ETHTOOL_GDRVINFO};
-  ifreq request{};
-  name.copy(request.ifr_name, IFNAMSIZ - 1);
-  request.ifr_data = reinterpret_cast<char*>(&information);
-  if (ioctl(socket_descriptor, SIOCETHTOOL, &request) != 0) return InterfaceDriver::kOther;
-  const std::string_view driver = information.driver;
-  if (driver == "vrf") return InterfaceDriver::kVrf;
-  if (driver == "ifb") return InterfaceDriver::kIntermediate;
-  return std::ranges::count(kTunnelDrivers, driver) > 0 ? InterfaceDriver::kTunnel
-                                                        : InterfaceDriver::kOther;
+  return {addresses.begin(), addresses.end()};
 }
 
 bool is_srv6_enabled() {

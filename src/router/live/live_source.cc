@@ -1,9 +1,11 @@
 #include "router/live/live_source.h"
 
 #include <algorithm>
+#include <unordered_set>
 #include <utility>
 
 #include "common/base/time.h"
+#include "router/live/bypass_detector.h"
 #include "router/live/clock_origin.h"
 #include "router/live/compact_reader.h"
 #include "router/live/record_resolver.h"
@@ -14,33 +16,41 @@ namespace {
 // Within this time the kernel reports the removal of a filter, and publishes or forwards a packet
 // that it has stamped.
 constexpr int64_t kKernelDelayUs = 10 * kMillisecondUs;
-// A packet that has not left after this time counts as discarded.
-constexpr int64_t kDepartureTimeoutUs = 100 * kMillisecondUs;
+// A driver's batch of packets takes less of a ring than this.
+constexpr uint64_t kMaxBatchBytes = 32 << 10;
 // The rest of a ring is for a pause of the process.
 constexpr double kCongestedRingShare = 0.25;
 
 class LiveSource : public PacketSource {
  public:
   explicit LiveSource(const LiveCaptureOptions& options)
-      : program_(options.buffer_kib),
+      : take_interface_update_(options.take_interface_update),
+        program_(options.buffer_kib),
         monitor_(options.interfaces, program_, options.uses_classic_tc),
+        ports_(options.ports),
+        bypass_detector_(program_, monitor_, ports_.get()),
         compact_reader_(monitor_, endpoints_),
-        resolver_(monitor_, endpoints_, queue_, std::bind_front(&LiveSource::add_drop, this),
-                  options.handle_late_departure) {}
+        resolver_(monitor_, endpoints_, queue_, std::bind_front(&LiveSource::add_drop, this)) {}
 
   size_t read_packets(std::span<Packet> packets, int64_t limit_us) override {
     if (queue_.has_packets()) return queue_.read_packets(packets);
     queue_.clear();
     // Queued packets may have used interfaces that the monitor does not know yet.
-    if (!std::exchange(is_reading_, true) || limit_us > checked_us_) detect_loss();
+    if (!std::exchange(is_reading_, true) || limit_us > checked_us_) detect_loss(limit_us);
     if (const size_t packet_count = read_rings(packets, limit_us)) return packet_count;
 
     // A caller whose limit stands still is waiting for the watermark, while the rings fill.
     const bool is_caller_waiting = limit_us <= get_settled_us();
-    resolver_.expire_arrivals(is_caller_waiting ? limit_us : checked_us_ - kDepartureTimeoutUs);
+    if (is_caller_waiting && resolver_.has_waiting_arrival()) {
+      for (size_t cpu = 0; cpu < program_.get_rings().size(); ++cpu)
+        match_departures_ahead(cpu, limit_us);
+    }
+    resolver_.expire_packets(is_caller_waiting ? limit_us : checked_us_ - kDepartureTimeoutUs);
     if (queue_.has_packets()) return queue_.read_packets(packets);
-    watermark_us_ = std::max(
-        watermark_us_, std::min({limit_us, get_settled_us(), resolver_.get_earliest_waiting_us()}));
+    // The caller may close an epoch once the watermark reaches its limit.
+    const int64_t max_watermark_us = limit_us - (bypass_detector_.get_compared_us() < limit_us);
+    watermark_us_ = std::max(watermark_us_, std::min({max_watermark_us, get_settled_us(),
+                                                      resolver_.get_earliest_waiting_us()}));
     is_reading_ = false;
     return 0;
   }
@@ -97,43 +107,58 @@ class LiveSource : public PacketSource {
       packet_count = compact_reader_.read_packets(cursor, clock, limit_us, packets, packet_count);
       const int64_t time_us = clock.convert_time(cursor.boot_time_us);
       if (!cursor.has_record() || packet_count == packets.size() || time_us >= limit_us) break;
-      const size_t size = resolve_next_record(cursor, time_us);
-      if (size == 0) break;
-      cursor.skip_bytes(size);
+      if (!resolve_record(cursor, time_us)) break;
+      cursor.skip_bytes(cursor.get_record_size());
     }
     ring.release_records(cursor);
     return packet_count;
   }
 
-  size_t resolve_next_record(const CaptureRing::Cursor& cursor, int64_t time_us) {
-    const uint32_t kind = cursor.load_kind_and_interfaces().kind;
-    if (kind != kGeneralRecord) {
-      return resolve_record(expand_record(cursor).header, cursor, get_compact_record_size(kind),
-                            time_us);
+  // Returns false if the record at `cursor` must wait.
+  bool resolve_record(const CaptureRing::Cursor& cursor, int64_t time_us) {
+    if (queue_.is_full()) return false;
+    if (cursor.load_output_index() == kNoOutput) {
+      // The wait only saves work: the kernel would complete the record without a departure record.
+      const bool may_be_in_transit =
+          time_us >= get_settled_us() &&
+          cursor.end_position - cursor.position < std::min(kMaxBatchBytes, cursor.ring_size / 4);
+      if (may_be_in_transit) return false;
+      cursor.claim_arrival();
     }
-    const auto& record = cursor.get_record<CaptureRecord>();
-    return resolve_record(record, cursor, get_record_size(record.captured_size, record.flags),
-                          time_us);
+    const int output_index = cursor.load_output_index();
+    if (cursor.load_kind_and_interfaces().kind == kGeneralRecord) {
+      resolver_.add_record(cursor.get_record<CaptureRecord>(), output_index, ring_index_, time_us);
+    } else {
+      resolver_.add_record(expand_record(cursor).header, output_index, ring_index_, time_us);
+    }
+    return true;
   }
 
-  // `record` has `size` bytes at `cursor`. Returns the number of bytes read, or 0 if it must wait.
-  size_t resolve_record(const CaptureRecord& record, CaptureRing::Cursor cursor, size_t size,
-                        int64_t time_us) {
-    if (queue_.is_full()) return 0;
-    const int output_index = __atomic_load_n(&record.output_index, __ATOMIC_RELAXED);
-    cursor.skip_bytes(size);
-    if (output_index == kOutputInNextRecord) {
-      if (!cursor.has_record()) return 0;
-      const auto& departure = cursor.get_record<CaptureRecord>();
-      resolver_.add_rewritten_packet(record, departure, time_us);
-      return size + get_record_size(departure.captured_size, departure.flags);
+  // Finds the departures of packets that arrived just before `limit_us`.
+  void match_departures_ahead(size_t cpu, int64_t limit_us) {
+    CaptureRing& ring = program_.get_rings()[cpu];
+    if (ring.load_used_share() == 0) return;
+    std::unordered_set<uint32_t> reused_tags;
+    CaptureRing::Cursor cursor = ring.create_cursor();
+    while (cursor.has_record() && boot_us_ + cursor.boot_time_us < limit_us + kKernelDelayUs) {
+      const uint32_t kind = cursor.load_kind_and_interfaces().kind;
+      if (kind == kClockRecord) {
+        cursor.boot_time_us = static_cast<int64_t>(cursor.get_record<ClockRecord>().boot_time_us);
+        cursor.skip_bytes(sizeof(ClockRecord));
+        continue;
+      }
+      auto& record = *reinterpret_cast<CaptureRecord*>(cursor.record);
+      if (cursor.load_output_index() == kNoOutput) {
+        reused_tags.insert(kind == kGeneralRecord ? record.buffer_tag
+                                                  : cursor.get_record<CompactRecord>().buffer_tag);
+      } else if (kind == kGeneralRecord &&
+                 (record.flags & (kRecordIsDeparture | kRecordIsMatched)) == kRecordIsDeparture &&
+                 !reused_tags.contains(record.buffer_tag) &&
+                 resolver_.try_match_departure(record, cpu, boot_us_ + cursor.boot_time_us)) {
+        record.flags |= kRecordIsMatched;
+      }
+      cursor.skip_bytes(cursor.get_record_size());
     }
-    const bool may_be_in_transit =
-        output_index == kNoOutput && !cursor.has_record() && time_us >= get_settled_us();
-    if (may_be_in_transit) return 0;
-    resolver_.add_record(record, output_index == kDroppedOutput ? kNoOutput : output_index,
-                         time_us);
-    return size;
   }
 
   void add_drop(const CaptureDrop& drop) {
@@ -146,22 +171,36 @@ class LiveSource : public PacketSource {
   }
 
   // Reports what the kernel did not queue since the previous call.
-  void detect_loss() {
+  void detect_loss(int64_t limit_us) {
     const int64_t previous_us = std::exchange(checked_us_, read_clock_us());
     boot_us_ = read_clock_origin_us(CLOCK_BOOTTIME);
+    if (const auto map = take_interface_update_ ? take_interface_update_() : std::nullopt) {
+      monitor_.set_map(*map);
+      if (ports_) ports_->set_interface_map(*map);
+    }
     const bool had_all_filters = monitor_.maintain_filters(checked_us_);
     compact_reader_.clear_contexts();
     const uint64_t previous_count = std::exchange(kernel_drop_count_, 0);
-    for (const CaptureRing& ring : program_.get_rings())
+    const uint64_t previous_departure_count = std::exchange(lost_departure_count_, 0);
+    for (const CaptureRing& ring : program_.get_rings()) {
       kernel_drop_count_ += ring.load_drop_count();
-    if (!had_all_filters || kernel_drop_count_ != previous_count) {
+      lost_departure_count_ += ring.load_lost_departure_count();
+    }
+    const int64_t required_us = limit_us <= get_settled_us() ? limit_us : 0;
+    if (const auto drop = bypass_detector_.compare_counters(checked_us_, required_us))
+      add_drop(*drop);
+    if (!had_all_filters || kernel_drop_count_ != previous_count ||
+        lost_departure_count_ != previous_departure_count) {
       add_drop({previous_us - (had_all_filters ? 0 : kKernelDelayUs),
                 std::max(previous_us, read_clock_us()) + 1, kernel_drop_count_ - previous_count});
     }
   }
 
+  const std::function<std::optional<InterfaceMap>()> take_interface_update_;
   CaptureProgram program_;
   InterfaceMonitor monitor_;
+  std::shared_ptr<PortCounters> ports_;
+  BypassDetector bypass_detector_;
   TunnelEndpoints endpoints_;
   PacketQueue queue_;
   CompactReader compact_reader_;
@@ -175,6 +214,7 @@ class LiveSource : public PacketSource {
   int64_t checked_us_ = read_clock_us();  // Loss in the kernel before this time has been reported.
   int64_t watermark_us_ = 0;
   uint64_t kernel_drop_count_ = 0;
+  uint64_t lost_departure_count_ = 0;
   std::vector<CaptureDrop> drops_;  // At most one per cause, which spans all loss since take_drops.
 };
 

@@ -11,15 +11,17 @@
 
 namespace flowstitch::router {
 
+class PortCounters;
+
 struct LiveCaptureOptions {
   InterfaceMap interfaces;
-  std::optional<uint32_t> buffer_kib;  // For all CPUs together.
-  // Called if a packet that was reported as discarded left for another router after all, `delay_us`
-  // after its timestamp.
-  std::function<void(int64_t delay_us)> handle_late_departure = [](int64_t /*delay_us*/) {};
+  std::optional<uint32_t> buffer_kib;   // For all CPUs together.
+  std::shared_ptr<PortCounters> ports;  // Optional. The source runs their checks.
   // Attaches through the clsact qdisc even if the kernel has tcx. Off, because tcx is faster
   // (journal/live-capture.md). Turn it on to see the filters in `tc filter show`.
   bool uses_classic_tc = false;
+  // Optional. Polled between reads. Returns a new map with the same port names, if there is one.
+  std::function<std::optional<InterfaceMap>()> take_interface_update;
 };
 
 // Captures on all interfaces of the caller's network namespace, including those that appear later.

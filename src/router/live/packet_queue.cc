@@ -1,6 +1,5 @@
 #include "router/live/packet_queue.h"
 
-#include "common/base/invariant.h"
 #include "router/capture/ip_layout.h"
 #include "router/capture/ip_payload.h"
 #include "router/capture/packet_parser.h"
@@ -9,8 +8,6 @@
 namespace flowstitch::router {
 
 bool PacketQueue::add_packet(const CapturedPacket& packet, InterfaceRole output) {
-  CHECK_INVARIANT(runs_.size() + kMaxRunsPerPacket <= kMaxRunCount, "the packet queue has {} runs",
-                  runs_.size());
   const ByteView ip_bytes = packet.get_ip_bytes();
   const IpPayload payload = find_ip_payload(ip_bytes);
   const bool is_ingress = !is_router(packet.input.neighbor);
@@ -51,11 +48,10 @@ void PacketQueue::extend_first_fragment(ByteView fragment) {
   const IpLayout& layout = kIpLayouts[fragment[0]];
   const uint32_t fragment_size = get_ip_size(fragment);
   if (fragment_size <= layout.header_size) return;
-  const uint64_t fingerprint = compute_packet_fingerprint(fragment);
+  const PacketSummary summary = summarize_packet(fragment);
   for (Run& run : std::span(runs_).last(std::min(runs_.size(), kSearchedRunCount))) {
     const std::span<uint8_t> first = run.packet.get_ip_bytes();
-    if (!find_ip_payload(first).is_fragment || compute_packet_fingerprint(first) != fingerprint)
-      continue;
+    if (!are_fragments_of_one_datagram(summarize_packet(first), summary)) continue;
     const uint32_t size = get_ip_size(first) + fragment_size - layout.header_size;
     return set_ip_size(first, std::min<uint32_t>(size, UINT16_MAX));
   }

@@ -14,23 +14,20 @@ namespace flowstitch::router {
 // sampler reads them. docs/live-capture.md has the rules for aggregates, fragments and multicast.
 class PacketQueue {
  public:
-  PacketQueue() { runs_.reserve(kMaxRunCount); }
-
-  // False if there is room for two packets.
-  bool is_full() const { return runs_.size() + kMaxRunsPerPacket * 2 > kMaxRunCount; }
+  // A full queue still accepts packets, because one record can resolve many waiting ones.
+  bool is_full() const { return runs_.size() >= kMaxRunCount; }
   bool has_packets() const { return run_index_ < runs_.size(); }
 
-  // Requires room for it. Returns false for an aggregate whose segments are unknown.
+  // Returns false for an aggregate whose segments are unknown.
   bool add_packet(const CapturedPacket& packet, InterfaceRole output);
 
   // Fills a prefix of `packets` and returns its length. Their data stays valid until the next
-  // call of this function or of clear().
+  // call of any non-const function.
   size_t read_packets(std::span<Packet> packets);
   void clear();
 
  private:
   static constexpr size_t kMaxRunCount = 256;
-  static constexpr size_t kMaxRunsPerPacket = 2;
   static constexpr size_t kMaxSegmentsPerRead = 128;
 
   // One packet, or the full segments of an aggregate.

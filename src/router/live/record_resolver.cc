@@ -7,122 +7,122 @@
 #include "router/capture/ip_layout.h"
 #include "router/capture/ip_payload.h"
 #include "router/capture/packet_parser.h"
+#include "router/live/segmentation.h"
 
 namespace flowstitch::router {
 namespace {
-
-FlowKey parse_flow_key(ByteView ip_bytes) {
-  ParsedPacket parsed;
-  parse_packet({.data = ip_bytes.data(), .size = static_cast<uint16_t>(ip_bytes.size())}, parsed);
-  return parsed.key;
-}
 
 void set_ip_ttl(CapturedPacket& packet, uint8_t ttl) {
   const std::span<uint8_t> header = packet.get_ip_bytes();
   header[kIpLayouts[header[0]].ttl_offset] = ttl;
 }
 
+// Returns `received` with the addresses and ports of `sent`.
+CapturedPacket apply_translation(const CapturedPacket& received, const CapturedPacket& sent) {
+  CapturedPacket translated = received;
+  translated.size = sent.size;
+  std::ranges::copy(sent.get_ip_bytes(), translated.get_ip_bytes().begin());
+  set_ip_size(translated.get_ip_bytes(), get_ip_size(received.get_ip_bytes()));
+  set_ip_ttl(translated, get_ip_ttl(received.get_ip_bytes()));
+  return translated;
+}
+
 }  // namespace
 
 RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints& endpoints,
-                               PacketQueue& queue, DropHandler handle_drop,
-                               DepartureMatcher::DelayHandler handle_delay)
+                               PacketQueue& queue, DropHandler handle_drop)
     : monitor_(monitor),
       endpoints_(endpoints),
       queue_(queue),
       handle_drop_(std::move(handle_drop)),
-      matcher_(std::bind_front(&RecordResolver::queue_packet, this), std::move(handle_delay),
-               std::bind_front(&RecordResolver::try_queue_unmatched_translation, this)) {}
+      matcher_({std::bind_front(&RecordResolver::queue_forwarded, this),
+                std::bind_front(&RecordResolver::queue_discarded, this),
+                std::bind_front(&RecordResolver::queue_unmatched, this)}) {}
 
-void RecordResolver::add_record(const CaptureRecord& record, int output_index, int64_t time_us) {
+void RecordResolver::add_record(const CaptureRecord& record, int output_index, uint32_t cpu,
+                                int64_t time_us) {
   CapturedPacket packet;
-  if (!read_packet(record, time_us, packet)) return;
-  if (output_index == kNoOutput) {
-    // An unlisted interface that forwards nothing, such as a management port, causes no gap.
-    if (packet.input.is_captured() && (record.flags & kRecordIsForOtherHost) == 0 &&
-        !is_link_local(packet.get_ip_bytes())) {
-      matcher_.add_arrival(packet);
-    }
-    return;
-  }
-  // A VRF replaces the input interface of a packet after its arrival.
-  const bool is_input_known = packet.input.kind == InterfaceRole::Kind::kVrf ||
-                              check_interface(record.input_index, time_us);
-  if (!is_input_known || !check_interface(output_index, time_us)) return drop_packet(packet);
-  const InterfaceRole output = monitor_.find_role(output_index, time_us);
-  if ((record.flags & kRecordIsDeparture) == 0) return queue_packet(packet, output);
-  // A packet that was both queued and translated matches no arrival.
-  const bool may_be_translated = has_translated_ && is_router(packet.input.neighbor) &&
-                                 is_router(output.neighbor) &&
-                                 !is_multicast(packet.get_ip_bytes()) &&
-                                 find_ip_payload(packet.get_ip_bytes()).fragment_offset == 0;
-  matcher_.add_departure(packet, output, may_be_translated);
+  if ((record.flags & kRecordIsMatched) != 0 || !read_packet(record, cpu, time_us, packet)) return;
+  if ((record.flags & kRecordIsDeparture) != 0) return matcher_.add_departure(packet);
+  if (output_index == kClaimedOutput) return matcher_.add_arrival(packet);
+  if (output_index == kDroppedOutput) return queue_discarded(packet);
+  if (check_interfaces(packet, output_index))
+    queue_packet(packet, monitor_.find_role(output_index, time_us));
 }
 
-bool RecordResolver::try_queue_unmatched_translation(const CapturedPacket& sent) {
-  if (queue_.is_full()) return false;
-  queue_translation(sent);
-  report_unknown_rewrite(sent.time_us);
-  return true;
+bool RecordResolver::try_match_departure(const CaptureRecord& record, uint32_t cpu,
+                                         int64_t time_us) {
+  CapturedPacket packet;
+  return read_packet(record, cpu, time_us, packet) && matcher_.try_match_departure(packet);
 }
 
-void RecordResolver::add_rewritten_packet(const CaptureRecord& arrival,
-                                          const CaptureRecord& departure, int64_t time_us) {
-  CapturedPacket received;
-  if (!read_packet(arrival, time_us, received)) return;
-  if (!check_interface(arrival.input_index, time_us) ||
-      !check_interface(departure.output_index, time_us)) {
-    return drop_packet(received);
-  }
-  const InterfaceRole output = monitor_.find_role(departure.output_index, time_us);
-  CapturedPacket sent = received;
-  const bool is_sent_known = copy_record(departure, endpoints_, sent) == CopyStatus::kCopied;
-  const ByteView received_bytes = received.get_ip_bytes();
-  const ByteView sent_bytes = sent.get_ip_bytes();
+void RecordResolver::queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent) {
+  if (!check_interfaces(received, sent.output_index)) return;
+  const InterfaceRole output = monitor_.find_role(sent.output_index, received.time_us);
+  const PacketSummary before = summarize_packet(received.get_ip_bytes());
+  const PacketSummary after = summarize_packet(sent.get_ip_bytes());
+  const bool is_nat = before.key != after.key && before.key.ip_version == after.key.ip_version &&
+                      before.key.protocol == after.key.protocol &&
+                      (before.ip_size >= after.ip_size || before.is_fragment);
   // After NAT at the ingress, the whole path sees the translated key.
-  const bool uses_sent_key =
-      !is_router(received.input.neighbor) && get_ip_size(sent_bytes) == get_ip_size(received_bytes);
-  const bool keeps_key =
-      uses_sent_key || parse_flow_key(sent_bytes) == parse_flow_key(received_bytes);
-  CapturedPacket recorded = uses_sent_key ? sent : received;
-  const uint8_t ttl = get_ip_ttl(received_bytes);
-  const bool hides_hop = received.get_outer_ttl() == 0 && get_ip_ttl(sent_bytes) >= ttl;
-  recorded.set_outer_ttl(hides_hop ? ttl : received.get_outer_ttl());
-  set_ip_ttl(recorded, ttl);
-  if ((is_sent_known && keeps_key) || !is_router(output.neighbor)) {
+  const bool uses_sent_key = is_nat && !is_router(received.input.neighbor);
+  CapturedPacket recorded = uses_sent_key ? apply_translation(received, sent) : received;
+  if (received.get_outer_ttl() == 0 && after.ttl >= before.ttl) recorded.set_outer_ttl(before.ttl);
+  if (uses_sent_key || before.key == after.key || !is_router(output.neighbor))
     return queue_packet(recorded, output);
-  }
   // No later router sees the original key, so its path ends here.
+  has_translated_ = true;
   queue_packet(recorded, {InterfaceRole::Kind::kCaptured, kNoRouter});
-  if (!is_sent_known) return report_unknown_rewrite(time_us);
-  queue_translation(sent);
+  // No later router records such a fragment.
+  if (after.fragment_offset != 0 && has_ports(after.key.protocol)) return;
+  queue_translation(sent, received.time_us);
 }
 
-void RecordResolver::queue_translation(CapturedPacket sent) {
-  has_translated_ = true;
+void RecordResolver::queue_discarded(const CapturedPacket& received) {
+  // An unlisted interface that forwards nothing, such as a management port, causes no gap.
+  if (received.input.is_captured() && !received.is_for_other_host &&
+      !is_link_local(received.get_ip_bytes())) {
+    queue_packet(received, {InterfaceRole::Kind::kCaptured, kDiscardHop});
+  }
+}
+
+void RecordResolver::queue_unmatched(const CapturedPacket& sent, bool was_discarded) {
+  const int64_t time_us = sent.time_us;
+  if (sent.input_index == 0 && !was_discarded) return;  // This host has sent it.
+  // A VRF replaces the input interface of a packet. A flowtable takes tagged packets from the
+  // parent of a VLAN interface, where they have no arrival.
+  const bool had_arrival = was_discarded || sent.input.kind == InterfaceRole::Kind::kVrf ||
+                           (!monitor_.carries_captured_vlan(sent.input_index) &&
+                            check_interface(sent.input_index, time_us));
+  if (!had_arrival || !check_interface(sent.output_index, time_us)) return drop_packet(sent);
+  if (!is_router(monitor_.find_role(sent.output_index, time_us).neighbor)) return;
+  // The translation record keeps the next routers' records from counting the packet again.
+  if (was_discarded) return queue_translation(sent, time_us);
+  if (!has_translated_ || !is_router(sent.input.neighbor)) return;
+  queue_translation(sent, time_us);
+  handle_drop_(
+      {.begin_us = time_us, .end_us = time_us + 1, .packet_count = 1, .is_address_rewrite = true});
+}
+
+void RecordResolver::queue_translation(CapturedPacket sent, int64_t time_us) {
+  sent.time_us = time_us;
   sent.input = {InterfaceRole::Kind::kCaptured, kTranslationHop};
   sent.set_outer_ttl(0);
   queue_packet(sent, {InterfaceRole::Kind::kCaptured, kNoRouter});
 }
 
-void RecordResolver::report_unknown_rewrite(int64_t time_us) {
-  handle_drop_(
-      {.begin_us = time_us, .end_us = time_us + 1, .packet_count = 1, .is_address_rewrite = true});
-}
-
-void RecordResolver::expire_arrivals(int64_t expiry_us) {
-  matcher_.match_departures(expiry_us);
-  while (!queue_.is_full() && matcher_.report_next_arrival(expiry_us)) {
-  }
-}
-
 // Returns false if the packet belongs to no flow, or has been reported as a drop.
-bool RecordResolver::read_packet(const CaptureRecord& record, int64_t time_us,
+bool RecordResolver::read_packet(const CaptureRecord& record, uint32_t cpu, int64_t time_us,
                                  CapturedPacket& packet) {
   // A host outside could forge an endpoint's address to hide a packet or to choose its key.
   static const TunnelEndpoints kNoEndpoints;
   packet.time_us = time_us;
   packet.input = monitor_.find_role(record.input_index, time_us);
+  packet.input_index = record.input_index;
+  if ((record.flags & kRecordIsDeparture) != 0) packet.output_index = record.output_index;
+  packet.buffer_tag = record.buffer_tag;
+  packet.cpu = cpu;
+  packet.is_for_other_host = (record.flags & kRecordIsForOtherHost) != 0;
   const bool is_from_outside =
       !is_router(packet.input.neighbor) && (record.flags & kRecordIsDeparture) == 0;
   const CopyStatus status =
@@ -137,6 +137,14 @@ bool RecordResolver::check_interface(int interface_index, int64_t time_us) {
   if (monitor_.find_role(interface_index, time_us).is_captured()) return true;
   monitor_.log_unlisted_interface(interface_index);
   return false;
+}
+
+// Reports a drop unless both interfaces are captured.
+bool RecordResolver::check_interfaces(const CapturedPacket& received, int output_index) {
+  const bool are_captured = check_interface(received.input_index, received.time_us) &&
+                            check_interface(output_index, received.time_us);
+  if (!are_captured) drop_packet(received);
+  return are_captured;
 }
 
 void RecordResolver::queue_packet(const CapturedPacket& packet, const InterfaceRole& output) {

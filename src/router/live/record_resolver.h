@@ -17,25 +17,29 @@ class RecordResolver {
 
   // The referenced objects must outlive the resolver.
   RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints& endpoints, PacketQueue& queue,
-                 DropHandler handle_drop, DepartureMatcher::DelayHandler handle_delay);
+                 DropHandler handle_drop);
 
-  // Both require room in the queue.
-  void add_record(const CaptureRecord& record, int output_index, int64_t time_us);
-  void add_rewritten_packet(const CaptureRecord& arrival, const CaptureRecord& departure,
-                            int64_t time_us);
+  // `output_index` replaces the field of `record`, which the kernel may be changing.
+  void add_record(const CaptureRecord& record, int output_index, uint32_t cpu, int64_t time_us);
+  // For a departure that is read ahead. Returns false if it must be added in its turn.
+  bool try_match_departure(const CaptureRecord& record, uint32_t cpu, int64_t time_us);
 
-  // Queues the waiting packets from before `expiry_us`, until the queue is full.
-  void expire_arrivals(int64_t expiry_us);
+  // Queues the waiting packets from before `expiry_us`.
+  void expire_packets(int64_t expiry_us) { matcher_.expire_packets(expiry_us); }
+  bool has_waiting_arrival() const { return matcher_.has_waiting_arrival(); }
   int64_t get_earliest_waiting_us() const { return matcher_.get_earliest_time_us(); }
 
  private:
-  bool read_packet(const CaptureRecord& record, int64_t time_us, CapturedPacket& packet);
+  bool read_packet(const CaptureRecord& record, uint32_t cpu, int64_t time_us,
+                   CapturedPacket& packet);
   bool check_interface(int interface_index, int64_t time_us);
+  bool check_interfaces(const CapturedPacket& received, int output_index);
+  void queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent);
+  void queue_discarded(const CapturedPacket& received);
+  void queue_unmatched(const CapturedPacket& sent, bool was_discarded);
   void queue_packet(const CapturedPacket& packet, const InterfaceRole& output);
-  void queue_translation(CapturedPacket sent);
-  bool try_queue_unmatched_translation(const CapturedPacket& sent);
+  void queue_translation(CapturedPacket sent, int64_t time_us);
   void drop_packet(const CapturedPacket& packet);
-  void report_unknown_rewrite(int64_t time_us);
 
   InterfaceMonitor& monitor_;
   const TunnelEndpoints& endpoints_;

@@ -2,16 +2,8 @@
 // disabled, so each ring has one writer at a time.
 #pragma once
 
-// The libbpf headers need the types of the kernel headers.
-// clang-format off
-#include <linux/bpf.h>
-
-#include <bpf/bpf_helpers.h>
-// clang-format on
-
 #include "router/live/capture_record.h"
-
-#define IS_UNLIKELY(condition) __builtin_expect(!!(condition), 0)
+#include "router/live/kernel_types.bpf.h"
 
 enum {
   // Reading the clock takes longer than the rest of a filter. While readings are less than
@@ -43,24 +35,27 @@ static __always_inline int find_ring(struct Ring* ring) {
   return !IS_UNLIKELY(!ring->bytes);
 }
 
-static __always_inline void* get_record(struct Ring ring, __u64 offset) {
+// `offset` may lie up to `overhang` bytes after the ring's end.
+static __always_inline void* get_record(struct Ring ring, __u64 offset, __u64 overhang) {
   // Only the verifier needs this check. That of Linux 6.1 misses it if the compiler checks a copy.
-  asm volatile("if %0 <= %1 goto +1; %0 = 0" : "+r"(offset) : "r"(kSettings.max_ring_offset));
+  asm volatile("if %0 <= %1 goto +1; %0 = 0"
+               : "+r"(offset)
+               : "r"(kSettings.max_ring_offset + overhang));
   return ring.bytes + offset;
 }
 
 static __always_inline void* get_next_record(struct Ring ring) {
-  return get_record(ring, ring.state->write_offset);
+  return get_record(ring, ring.state->write_offset, 0);
 }
 
 static __always_inline __u64 load_read_position(struct Ring ring) {
   return *(volatile __u64*)&ring.state->read_position;
 }
 
-// True unless a ClockRecord, a record of any size, and one with kRecordIsRewrite fit.
-static __always_inline int is_ring_full(struct Ring ring) {
+// True unless a ClockRecord and `record_count` records of any size fit.
+static __always_inline int is_ring_full(struct Ring ring, __u32 record_count) {
   const __u64 end = ring.state->write_position + sizeof(struct ClockRecord) +
-                    2 * get_record_size(kMaxCapturedBytes, kRecordIsAggregate);
+                    record_count * get_record_size(kMaxCapturedBytes, kRecordIsAggregate);
   return IS_UNLIKELY(end - load_read_position(ring) > kSettings.max_ring_offset);
 }
 
@@ -89,13 +84,8 @@ static __always_inline void append_clock_record(struct Ring ring) {
   publish_record(ring, sizeof(*record));
 }
 
-static __always_inline void stamp_arrival(struct Ring ring) {
+static __always_inline void stamp_record(struct Ring ring) {
   if (IS_UNLIKELY(ring.state->remaining_time_uses-- == 0 || bpf_jiffies64() != ring.state->tick)) {
     append_clock_record(ring);
   }
-}
-
-static __always_inline void count_drop(struct Ring ring, const struct __sk_buff* packet) {
-  const __u32 segment_count = packet->gso_segs;
-  ring.state->drop_count += segment_count > 1 ? segment_count : 1;
 }

@@ -17,9 +17,8 @@ struct Segments {
   uint32_t last_ip_size = 0;
 };
 
-// `headers` starts at the IP header of `aggregate`. Handles TCP and UDP, also inside IP-in-IP, SRv6
-// and GRE, and TCP inside a UDP tunnel. Returns nothing if the size of the repeated headers is
-// unknown.
+// `headers` starts at the IP header of `aggregate`. Returns nothing if the size of the repeated
+// headers is unknown.
 std::optional<Segments> compute_segments(ByteView headers, const CaptureAggregate& aggregate);
 
 // Gives `headers` the PacketIdentity of the segment that is `segment_count` later in `aggregate`.

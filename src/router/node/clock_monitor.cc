@@ -37,8 +37,7 @@ int64_t ClockMonitor::read_error_us() {
   const int64_t kernel_error_us =
       checks_synchronization_ ? ntp_error_.estimate_error_us(read_ntp_state()) + get_timer_tick_us()
                               : 0;
-  return std::max(error_bound_us_, kernel_error_us) + measure_step_us() +
-         std::exchange(timestamp_error_us_, 0);
+  return std::max(error_bound_us_, kernel_error_us) + measure_step_us();
 }
 
 int64_t ClockMonitor::measure_step_us() {

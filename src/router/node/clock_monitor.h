@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "router/node/ntp_error.h"
@@ -13,11 +12,6 @@ class ClockMonitor {
   // If `checks_synchronization`, the kernel's NTP state counts as evidence. Steps always do.
   ClockMonitor(int64_t error_bound_us, bool checks_synchronization);
 
-  // Adds `error_us` to the next result of read_error_us.
-  void add_timestamp_error(int64_t error_us) {
-    timestamp_error_us_ = std::max(timestamp_error_us_, error_us);
-  }
-
   // Returns a bound on the clock's offset since the previous call; error_bound_us if it is healthy.
   int64_t read_error_us();
 
@@ -28,7 +22,6 @@ class ClockMonitor {
   bool checks_synchronization_;
   NtpErrorEstimator ntp_error_;
   int64_t monotonic_origin_us_;
-  int64_t timestamp_error_us_ = 0;
 };
 
 }  // namespace flowstitch::router

@@ -19,8 +19,7 @@ void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& 
                                                       !live_options.trusts_clock);
     const LiveCaptureOptions capture_options{
         read_interface_map(live_options.interfaces_path, deployment.get_router_names(), router),
-        live_options.capture_buffer_kib, std::bind_front(&ClockMonitor::add_timestamp_error, clock),
-        live_options.uses_classic_tc};
+        live_options.capture_buffer_kib, nullptr, live_options.uses_classic_tc};
     return Capture{open_live_source(capture_options), kLiveTickUs,
                    std::bind_front(&ClockMonitor::read_error_us, clock)};
   });

@@ -7,18 +7,12 @@
 namespace flowstitch::router {
 namespace {
 
-constexpr uint16_t kMoreFragments = 0x2000;
-
 std::string get_address_bytes(const char* text) {
   const auto [address, ip_version] = parse_ip_address(text).value();
   return {address.begin(), address.begin() + (ip_version == 4 ? 4 : 16)};
 }
 
-bool try_shell(const std::string& command) {
-  return system((command + " 2>/dev/null").c_str()) == 0;
-}
-
-TEST_F(LiveSource, ReportsEachDiscardedOrConsumedPacketOnce) {
+TEST_P(LiveSource, ReportsEachDiscardedOrConsumedPacketOnce) {
   open_source();
   for (const std::string route :
        {"blackhole 2001::2", "unreachable 2001::2", "local 2001::2 dev in0"}) {
@@ -28,7 +22,7 @@ TEST_F(LiveSource, ReportsEachDiscardedOrConsumedPacketOnce) {
   }
 }
 
-TEST_F(LiveSource, PacketsThatWaitForANeighborAreForwarded) {
+TEST_P(LiveSource, PacketsThatWaitForANeighborAreForwarded) {
   use_ipv4();
   open_source();
   run_ip("neighbor del 192.0.2.2 dev out0");
@@ -37,18 +31,82 @@ TEST_F(LiveSource, PacketsThatWaitForANeighborAreForwarded) {
   EXPECT_EQ(read_totals(), (Totals{3, 300}));
 }
 
-TEST_F(LiveSource, ADiscardedPacketThatLeavesAfterAllOnlyReportsItsDelay) {
+TEST_P(LiveSource, ADiscardedPacketThatLeavesAfterAllHasATranslationRecord) {
   use_ipv4();
   open_source();
   run_ip("neighbor del 192.0.2.2 dev out0");
   send_packet(100);
   EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1}));
+  std::this_thread::sleep_for(std::chrono::milliseconds(110));
   run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
-  EXPECT_EQ(read_totals(), Totals{});
-  EXPECT_GT(delay_us_, 10 * kMillisecondUs);
+  const std::vector<ParsedPacket> packets = read_packets();
+  ASSERT_EQ(packets.size(), 1);
+  EXPECT_EQ(std::tuple(packets[0].key, packets[0].hops),
+            std::tuple(key_, pack_hops(kTranslationHop, kNoRouter)));
+  EXPECT_TRUE(source_->take_drops().empty());
 }
 
-TEST_F(LiveSource, APacketThatThisRouterFragmentsCountsAsItArrived) {
+TEST_P(LiveSource, ALateFragmentAffectsOnlyItsFlow) {
+  use_ipv4();
+  add_chain("forward", "type filter hook forward priority 0; ct state new accept");
+  open_source();
+  send_ip_packet(build_packet(key_, 20 + 800, kMoreFragments));
+  EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1}));
+  std::this_thread::sleep_for(std::chrono::milliseconds(110));
+  send_ip_packet(build_packet(key_, 20 + 300, 800 / 8));
+  std::map<uint16_t, uint32_t> hops_by_port;
+  for (const ParsedPacket& packet : read_packets()) hops_by_port[packet.key.dst_port] = packet.hops;
+  EXPECT_EQ(hops_by_port.size(), 2);
+  EXPECT_EQ(hops_by_port[key_.dst_port], pack_hops(kTranslationHop, kNoRouter));
+  EXPECT_TRUE(source_->take_drops().empty());
+}
+
+TEST_P(LiveSource, RecordsForwardedNeighborSolicitations) {
+  key_ = make_key("2001::1", "2001::2", IPPROTO_ICMPV6);
+  key_.src_port = 135 << 8;
+  Frame packet = build_packet(key_, 100);
+  packet[7] = 255;
+  key_.dst_port = std::exchange(key_.src_port, 0);
+  open_source();
+  for (int index = 0; index < 1000; ++index) send_ip_packet(packet);
+  EXPECT_EQ(read_totals(), (Totals{1000, 100'000}));
+}
+
+TEST_P(LiveSource, ReadsPastPriorityTagsAndLongExtensionHeaders) {
+  key_.protocol = IPPROTO_TCP;
+  open_source();
+  send_ip_packet(build_packet(key_, 100), {}, std::vector<uint8_t>(8));
+  send_ip_packet(add_destination_options(build_packet(key_, 100), 1200));
+  send_ip_packet(add_destination_options(build_packet(key_, 60 + 3000), 216),
+                 {1, Offload::kTcpOverIpv6, 0, 1000, 54 + 216, 16});
+  EXPECT_EQ(read_totals(), (Totals{5, 100 + 1300 + 3 * (60 + 216 + 1000)}));
+}
+
+// The limits of the reads fall between the arrivals and the departures of some packets.
+TEST_P(LiveSource, MatchesTranslatedPacketsWhileTheyAreForwarded) {
+  use_ipv4();
+  add_chain("forward", "type filter hook forward priority 0; ip length 100 ip saddr set 192.0.2.9");
+  const Frame translated = build_packet(key_, 100);
+  key_ = make_key("192.0.2.9", "192.0.2.2");
+  open_source();
+  std::atomic<bool> is_sending = true;
+  const std::jthread sender([&] {
+    for (int index = 0; index < 3000; ++index) {
+      send_ip_packet(translated);
+      send_packet(200);
+      if (index % 16 == 0) std::this_thread::sleep_for(std::chrono::microseconds(500));
+    }
+    is_sending = false;
+  });
+  uint64_t byte_count = 0;
+  for (bool is_last = false; !is_last;) {
+    is_last = !is_sending;
+    byte_count += read_totals().byte_count;
+  }
+  EXPECT_EQ(byte_count, 3000 * 300);
+}
+
+TEST_P(LiveSource, APacketThatThisRouterFragmentsCountsAsItArrived) {
   use_ipv4();
   run_ip("link set out0 mtu 1280");
   open_source();
@@ -56,14 +114,14 @@ TEST_F(LiveSource, APacketThatThisRouterFragmentsCountsAsItArrived) {
   EXPECT_EQ(read_totals(), (Totals{1, 1500}));
 }
 
-TEST_F(LiveSource, ADatagramWithFragmentationOffloadIsOnePacket) {
+TEST_P(LiveSource, ADatagramWithFragmentationOffloadIsOnePacket) {
   use_ipv4();
   open_source();
   send_ip_packet(build_packet(key_, 5000), {1, Offload::kUdpFragments, 0, 1000, 34, 6});
   EXPECT_EQ(read_totals(), (Totals{1, 5000}));
 }
 
-TEST_F(LiveSource, OnlyTheIngressReportsLaterFragmentsAndMulticast) {
+TEST_P(LiveSource, OnlyTheIngressReportsLaterFragmentsAndMulticast) {
   use_ipv4();
   for (const RouterId previous : {kNoRouter, kUpstream}) {
     previous_ = previous;
@@ -79,7 +137,7 @@ TEST_F(LiveSource, OnlyTheIngressReportsLaterFragmentsAndMulticast) {
   }
 }
 
-TEST_F(LiveSource, FragmentsWithoutPortsFromANeighborCountAsTheirDatagram) {
+TEST_P(LiveSource, FragmentsWithoutPortsFromANeighborCountAsTheirDatagram) {
   use_ipv4(IPPROTO_ESP);
   key_.src_port = key_.dst_port = 0;
   previous_ = kUpstream;
@@ -95,7 +153,7 @@ TEST_F(LiveSource, FragmentsWithoutPortsFromANeighborCountAsTheirDatagram) {
   EXPECT_EQ(read_totals(), (Totals{1, 20 + 1100}));
 }
 
-TEST_F(LiveSource, IgnoresTunnelPacketsOnlyBetweenTwoEndpoints) {
+TEST_P(LiveSource, IgnoresTunnelPacketsOnlyBetweenTwoEndpoints) {
   previous_ = kUpstream;
   open_source();
   source_->set_tunnel_endpoints({get_address_bytes("2001::1")});
@@ -105,13 +163,13 @@ TEST_F(LiveSource, IgnoresTunnelPacketsOnlyBetweenTwoEndpoints) {
   EXPECT_EQ(read_totals(), Totals{});
 }
 
-TEST_F(LiveSource, RecordsAPacketFromOutsideThatHasTheAddressesOfATunnel) {
+TEST_P(LiveSource, RecordsAPacketFromOutsideThatHasTheAddressesOfATunnel) {
   open_source();
   source_->set_tunnel_endpoints({get_address_bytes("2001::2"), get_address_bytes("2001::1")});
   expect_working_capture();
 }
 
-TEST_F(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {
+TEST_P(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {
   use_ipv4();
   run_ip("link add out1 type vxlan id 1 remote 192.0.2.2 dstport 4789");
   route_to_output("out1");
@@ -127,7 +185,7 @@ TEST_F(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {
   EXPECT_TRUE(source_->get_local_tunnel_endpoints()->empty());
 }
 
-TEST_F(LiveSource, NatEndsTheOriginalFlowExceptAtTheIngress) {
+TEST_P(LiveSource, NatEndsTheOriginalFlowExceptAtTheIngress) {
   use_ipv4();
   if (!try_shell("nft 'add table ip t; add chain ip t c { type filter hook forward priority 0; }; "
                  "add rule ip t c ip saddr set 192.0.2.9'")) {
@@ -148,13 +206,13 @@ TEST_F(LiveSource, NatEndsTheOriginalFlowExceptAtTheIngress) {
 
   run_ip("neighbor del 192.0.2.2 dev out0");
   send_ip_packet(packet);
-  send_ip_packet(packet);  // The egress filter can match only the last arrival of its CPU.
+  send_ip_packet(packet);
   run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
   std::map<FlowKey, int> translation_counts;
   for (const ParsedPacket& queued : read_packets())
     translation_counts[queued.key] += queued.hops == packets[1].hops;
   EXPECT_EQ(translation_counts, (std::map<FlowKey, int>{{packets[0].key, 0}, {key_, 2}}));
-  EXPECT_TRUE(source_->take_drops().at(0).is_address_rewrite);
+  EXPECT_TRUE(source_->take_drops().empty());
 
   previous_ = kNoRouter;
   open_source();
@@ -162,7 +220,7 @@ TEST_F(LiveSource, NatEndsTheOriginalFlowExceptAtTheIngress) {
   EXPECT_EQ(read_totals(), (Totals{1, 100}));
 }
 
-TEST_F(LiveSource, ReadsPastTheSrv6HeadersOfAnEndpoint) {
+TEST_P(LiveSource, ReadsPastTheSrv6HeadersOfAnEndpoint) {
   previous_ = kUpstream;
   std::ofstream("/proc/sys/net/ipv6/conf/all/seg6_enabled") << 1;
   open_source();
@@ -181,7 +239,7 @@ TEST_F(LiveSource, ReadsPastTheSrv6HeadersOfAnEndpoint) {
 
 // Minimal kernels lack the features of the following tests. scripts/test-debian-kernel runs them.
 
-TEST_F(LiveSource, Srv6EncapsulationIsATranslationUntilItsSourceIsAnEndpoint) {
+TEST_P(LiveSource, Srv6EncapsulationIsATranslationUntilItsSourceIsAnEndpoint) {
   if (!try_shell("ip route add 2001::5 encap seg6 mode encap segs 2001::2 dev out0")) GTEST_SKIP();
   std::ofstream("/proc/sys/net/ipv6/conf/all/seg6_enabled") << 1;
   run_ip("address add 2001::7 dev out0 nodad");
@@ -196,7 +254,7 @@ TEST_F(LiveSource, Srv6EncapsulationIsATranslationUntilItsSourceIsAnEndpoint) {
   expect_working_capture();
 }
 
-TEST_F(LiveSource, Srv6DecapsulationKeepsTheInnerKey) {
+TEST_P(LiveSource, Srv6DecapsulationKeepsTheInnerKey) {
   if (!try_shell("ip route add 2001::6 encap seg6local action End.DT6 table 254 dev out0"))
     GTEST_SKIP();
   previous_ = kUpstream;
@@ -208,7 +266,7 @@ TEST_F(LiveSource, Srv6DecapsulationKeepsTheInnerKey) {
   EXPECT_EQ(read_totals(), (Totals{1, 100}));
 }
 
-TEST_F(LiveSource, AVrfKeepsTheInputInterface) {
+TEST_P(LiveSource, AVrfKeepsTheInputInterface) {
   if (!try_shell("ip link add red up type vrf table 10")) GTEST_SKIP();
   run_ip("link set in0 master red\nlink set out0 master red");
   use_ipv4();
@@ -220,7 +278,7 @@ TEST_F(LiveSource, AVrfKeepsTheInputInterface) {
   EXPECT_EQ(read_totals(), (Totals{1, 100}));
 }
 
-TEST_F(LiveSource, MplsPushSwapAndPopKeepTheKey) {
+TEST_P(LiveSource, MplsPushSwapAndPopKeepTheKey) {
   if (!(std::ofstream("/proc/sys/net/mpls/platform_labels") << 1000)) GTEST_SKIP();
   std::ofstream("/proc/sys/net/mpls/conf/in0/input") << 1;
   use_ipv4();
@@ -236,7 +294,7 @@ TEST_F(LiveSource, MplsPushSwapAndPopKeepTheKey) {
   EXPECT_EQ(read_totals(), (Totals{3, 300, 1}));  // The TTL of the last label expires.
 }
 
-TEST_F(LiveSource, VlansOnBondsCountOnce) {
+TEST_P(LiveSource, VlansOnBondsCountOnce) {
   if (!try_shell("ip link add in1 type bond")) GTEST_SKIP();
   run_ip("link add out1 type bond");
   for (const char* side : {"in", "out"}) {

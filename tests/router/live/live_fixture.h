@@ -1,12 +1,11 @@
 // Each test has a new network namespace, whose kernel forwards what is written to a TAP interface.
+// It runs twice: with one packet at a time, and with batches like those of a network card.
 #pragma once
 
-#include <fcntl.h>
 #include <gtest/gtest.h>
-#include <linux/if_tun.h>
-#include <net/if.h>
+#include <linux/if_ether.h>
 #include <sched.h>
-#include <sys/ioctl.h>
+#include <sys/mount.h>
 
 #include <fstream>
 #include <thread>
@@ -18,12 +17,16 @@
 #include "common/flow/address.h"
 #include "router/capture/packet_parser.h"
 #include "router/live/live_source.h"
+#include "router/live/port_counters.h"
+#include "tests/router/live/tap_interface.h"
 #include "tests/support/frame_builder.h"
 
 namespace flowstitch::router {
 
 inline constexpr RouterId kUpstream = 6;
 inline constexpr RouterId kNeighbor = 7;
+inline constexpr uint16_t kMoreFragments = 0x2000;
+inline constexpr const char* kPinDirectory = "/sys/fs/bpf/a";
 
 struct Totals {
   uint64_t packet_count = 0;  // Forwarded.
@@ -37,6 +40,7 @@ struct Totals {
 
 // struct virtio_net_hdr, whose header file is not valid C++.
 struct Offload {
+  static constexpr uint8_t kTcpOverIpv4 = 1;
   static constexpr uint8_t kUdpFragments = 3;
   static constexpr uint8_t kTcpOverIpv6 = 4;
 
@@ -48,10 +52,6 @@ struct Offload {
   uint16_t checksum_offset = 0;
 };
 
-inline void run_shell(const std::string& command) {
-  ASSERT_EQ(system(command.c_str()), 0) << command;
-}
-
 inline FlowKey make_key(const char* source, const char* destination,
                         uint8_t protocol = IPPROTO_UDP) {
   const ParsedIpAddress address = parse_ip_address(source).value();
@@ -59,28 +59,63 @@ inline FlowKey make_key(const char* source, const char* destination,
           address.ip_version};
 }
 
-class LiveSource : public testing::Test {
+// Adds a header with `size` bytes of padding options to an IPv6 packet.
+inline Frame add_destination_options(Frame packet, size_t size) {
+  Frame options(size);
+  options[0] = std::exchange(packet[6], IPPROTO_DSTOPTS);
+  options[1] = size / 8 - 1;
+  packet.insert(packet.begin() + 40, options.begin(), options.end());
+  store_big_endian_16(packet, 4, packet.size() - 40);
+  return packet;
+}
+
+inline std::string name_delivery_mode(const testing::TestParamInfo<bool>& mode) {
+  return mode.param ? "Batched" : "Unbatched";
+}
+
+class LiveSource : public testing::TestWithParam<bool> {
  protected:
   void SetUp() override {
-    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "network namespaces need root";
+    if (unshare(CLONE_NEWNS) != 0) GTEST_SKIP() << "namespaces need root";
+    ASSERT_EQ(mount("none", "/", nullptr, MS_REC | MS_PRIVATE, nullptr), 0);
     set_log_level(LogLevel::kOff);
+    create_network();
+  }
+
+  void create_network() {
+    close_source();
+    ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+    umount2("/sys", MNT_DETACH);
+    ASSERT_EQ(mount("sysfs", "/sys", "sysfs", 0, nullptr), 0);
     std::ofstream("/proc/sys/net/ipv6/conf/all/forwarding") << 1;
     std::ofstream("/proc/sys/net/ipv4/ip_forward") << 1;
-    input_ = FileDescriptor(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
-    ifreq request{.ifr_ifrn = {"in0"}};
-    request.ifr_flags = IFF_TAP | IFF_NO_PI | IFF_VNET_HDR;
-    ASSERT_EQ(ioctl(input_.get(), TUNSETIFF, &request), 0);
+    input_.emplace("in0", GetParam());
     run_shell("ip link set in0 address 02:00:00:00:00:01 up");
     add_output("out0");
   }
 
+  bool try_shell(const std::string& command) {
+    input_->wait_until_idle();
+    return system(("exec 2>/dev/null; " + command).c_str()) == 0;
+  }
+
+  void run_shell(const std::string& command) {
+    input_->wait_until_idle();
+    ASSERT_EQ(system(command.c_str()), 0) << command;
+  }
+
+  // `chain` is the body of an nftables chain.
+  void add_chain(const std::string& name, const std::string& chain) {
+    run_shell(fmt::format("nft 'add table inet t; add chain inet t {} {{ {}; }}'", name, chain));
+  }
+
   // The peer discards what it receives, because the frames have another destination address.
-  static void add_output(const std::string& name) {
+  void add_output(const std::string& name) {
     run_shell("ip link add " + name + " type veth peer name peer0");
     route_to_output(name);
   }
 
-  static void route_to_output(const std::string& name) {
+  void route_to_output(const std::string& name) {
     std::ofstream("/proc/sys/net/ipv6/conf/peer0/disable_ipv6") << 1;
     run_ip(
         fmt::format("link set peer0 up\nlink set {0} up\nroute replace 2001::2 dev {0}\n"
@@ -89,9 +124,7 @@ class LiveSource : public testing::Test {
   }
 
   // Each line holds the arguments of one ip command.
-  static void run_ip(const std::string& lines) {
-    run_shell("ip -batch - <<END\n" + lines + "\nEND");
-  }
+  void run_ip(const std::string& lines) { run_shell("ip -batch - <<END\n" + lines + "\nEND"); }
 
   void use_ipv4(uint8_t protocol = IPPROTO_UDP) {
     key_ = make_key("198.51.100.1", "192.0.2.2", protocol);
@@ -102,27 +135,44 @@ class LiveSource : public testing::Test {
 
   void open_source(std::optional<uint32_t> buffer_kib = {}) {
     using enum InterfaceRole::Kind;
-    const InterfaceMap map{
-        {{"in*", {kCaptured, previous_}}, {"out*", {kCaptured, kNeighbor}}, {"peer*", {kIgnored}}}};
-    source_ = open_live_source(
-        {map, buffer_kib, [this](int64_t delay_us) { delay_us_ = delay_us; }, uses_classic_tc_});
+    InterfaceMap map{{{input_pattern_, {kCaptured, previous_}},
+                      {"out*", {kCaptured, next_}},
+                      {"peer*", {kIgnored}}}};
+    if (has_ports_) {
+      map.port_names = {"", "input", "output"};
+      map.rules[0].role.port = 1;
+      map.rules[1].role.port = 2;
+      ports_ = std::make_shared<PortCounters>(
+          PortCounterOptions{kPinDirectory, map, timing_, uses_classic_tc_});
+    }
+    source_ = open_live_source({map, buffer_kib, ports_, uses_classic_tc_});
+  }
+
+  void close_source() {
+    source_.reset();
+    ports_.reset();
   }
 
   void send_frame(const Frame& frame, const Offload& offload = {}) {
     const auto* header = reinterpret_cast<const uint8_t*>(&offload);
-    const Frame bytes = concatenate_frames({Frame(header, header + sizeof(offload)), frame});
-    ASSERT_EQ(write(input_.get(), bytes.data(), bytes.size()), bytes.size());
+    input_->write_frame(concatenate_frames({Frame(header, header + sizeof(offload)), frame}));
   }
 
-  void send_ip_packet(const Frame& packet, const Offload& offload = {}) {
-    const Frame link_header = build_ethernet_header(packet[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6);
+  // `offload` describes the frame without its tags.
+  void send_ip_packet(const Frame& packet, Offload offload = {},
+                      const std::vector<uint8_t>& vlan_ids = {}) {
+    Frame link_header = build_ethernet_header(packet[0] >> 4 == 4 ? ETH_P_IP : ETH_P_IPV6);
+    for (const uint8_t id : vlan_ids) link_header.insert(link_header.end() - 2, {0x81, 0, 0, id});
+    offload.checksum_start += 4 * vlan_ids.size();
     send_frame(concatenate_frames({link_header, packet}), offload);
   }
 
   void send_packet(size_t ip_size) { send_ip_packet(build_packet(key_, ip_size)); }
 
   // Reads until the watermark passes the time of the call, or `limit_us`.
-  std::vector<ParsedPacket> read_packets(int64_t limit_us = read_clock_us() + kMillisecondUs) {
+  std::vector<ParsedPacket> read_packets(int64_t limit_us = 0) {
+    input_->wait_until_idle();
+    if (limit_us == 0) limit_us = read_clock_us() + kMillisecondUs;
     std::vector<ParsedPacket> parsed;
     std::array<Packet, 16> packets;
     while (source_->get_watermark_us() < limit_us) {
@@ -137,7 +187,7 @@ class LiveSource : public testing::Test {
   }
 
   // The same, for packets that must all have key_.
-  Totals read_totals(int64_t limit_us = read_clock_us() + kMillisecondUs) {
+  Totals read_totals(int64_t limit_us = 0) {
     Totals totals;
     for (const ParsedPacket& packet : read_packets(limit_us)) {
       EXPECT_EQ(packet.key, key_);
@@ -145,7 +195,7 @@ class LiveSource : public testing::Test {
         ++totals.discarded_packet_count;
         continue;
       }
-      EXPECT_EQ(packet.hops, pack_hops(previous_, kNeighbor));
+      EXPECT_EQ(packet.hops, pack_hops(previous_, next_));
       ++totals.packet_count;
       totals.byte_count += packet.ip_length;
     }
@@ -156,6 +206,19 @@ class LiveSource : public testing::Test {
     return totals;
   }
 
+  // The bytes that the port "input" has received and "output" has transmitted, in all epochs.
+  std::pair<uint64_t, uint64_t> read_port_bytes() {
+    input_->wait_until_idle();
+    std::pair<uint64_t, uint64_t> byte_counts;
+    for (Epoch epoch = ports_->get_first_unsaved_epoch();
+         epoch <= timing_.get_epoch(read_clock_us()); ++epoch) {
+      const std::vector<PortReading> readings = ports_->read_epoch(epoch);
+      byte_counts.first += readings.at(0).received.byte_count;
+      byte_counts.second += readings.at(1).transmitted.byte_count;
+    }
+    return byte_counts;
+  }
+
   void expect_working_capture() {
     send_packet(100);
     EXPECT_EQ(read_totals(), (Totals{1, 100}));
@@ -163,9 +226,13 @@ class LiveSource : public testing::Test {
 
   FlowKey key_ = make_key("2001::1", "2001::2");
   RouterId previous_ = kNoRouter;  // Behind in0.
-  int64_t delay_us_ = 0;           // Of the latest late departure.
+  RouterId next_ = kNeighbor;      // Behind out0.
+  std::string input_pattern_ = "in*";
+  bool has_ports_ = false;
+  Timing timing_;
   bool uses_classic_tc_ = false;
-  FileDescriptor input_;
+  std::optional<TapInterface> input_;
+  std::shared_ptr<PortCounters> ports_;
   std::unique_ptr<PacketSource> source_;
 };
 

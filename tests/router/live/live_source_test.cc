@@ -8,7 +8,9 @@
 namespace flowstitch::router {
 namespace {
 
-TEST_F(LiveSource, NeedsOnlyTheCapabilitiesOfTheSystemdUnit) {
+INSTANTIATE_TEST_SUITE_P(, LiveSource, testing::Bool(), name_delivery_mode);
+
+TEST_P(LiveSource, NeedsOnlyTheCapabilitiesOfTheSystemdUnit) {
   std::jthread([&] {  // Each thread has its own capabilities.
     __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3};
     std::array<__user_cap_data_struct, 2> sets{};
@@ -23,14 +25,14 @@ TEST_F(LiveSource, NeedsOnlyTheCapabilitiesOfTheSystemdUnit) {
       .join();
 }
 
-TEST_F(LiveSource, CountsTheSegmentsOfAGsoPacket) {
+TEST_P(LiveSource, CountsTheSegmentsOfAGsoPacket) {
   open_source();
   key_.protocol = IPPROTO_TCP;
   send_ip_packet(build_packet(key_, 60 + 40 * 200 + 1), {1, Offload::kTcpOverIpv6, 0, 200, 54, 16});
   EXPECT_EQ(read_totals(), (Totals{41, 41 * 60 + 40 * 200 + 1}));
 }
 
-TEST_F(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
+TEST_P(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
   use_ipv4();
   open_source(4);
   for (const uint8_t protocol : {IPPROTO_TCP, IPPROTO_UDP, IPPROTO_SCTP, IPPROTO_TCP}) {
@@ -51,7 +53,7 @@ TEST_F(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
   }
 }
 
-TEST_F(LiveSource, CapturesOnAnInterfaceWithALargeIndex) {
+TEST_P(LiveSource, CapturesOnAnInterfaceWithALargeIndex) {
   run_ip("link del out0\nlink add out0 index 70000 type veth peer name peer0 index 70001");
   route_to_output("out0");
   previous_ = kUpstream;
@@ -59,7 +61,7 @@ TEST_F(LiveSource, CapturesOnAnInterfaceWithALargeIndex) {
   expect_working_capture();
 }
 
-TEST_F(LiveSource, APacketThatTheOutputQueueRefusesIsDiscarded) {
+TEST_P(LiveSource, APacketThatTheOutputQueueRefusesIsDiscarded) {
   run_shell("tc qdisc add dev out0 root bfifo limit 200");
   open_source();
   send_packet(100);
@@ -67,16 +69,17 @@ TEST_F(LiveSource, APacketThatTheOutputQueueRefusesIsDiscarded) {
   EXPECT_EQ(read_totals(), (Totals{1, 100, 1}));
 }
 
-TEST_F(LiveSource, APacketForALinkWithoutACarrierIsDiscarded) {
+TEST_P(LiveSource, APacketForALinkWithoutACarrierIsDiscarded) {
   open_source();
   run_ip("link set peer0 down\nneighbor replace 2001::2 lladdr 02:00:00:00:00:09 dev out0");
   send_packet(100);
   EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1}));
 }
 
-TEST_F(LiveSource, KeepsPacketsFromTheLimitOnQueued) {
+TEST_P(LiveSource, KeepsPacketsFromTheLimitOnQueued) {
   open_source();
   send_packet(100);
+  input_->wait_until_idle();
   const int64_t limit_us = read_clock_us() + kMillisecondUs;
   std::this_thread::sleep_for(std::chrono::milliseconds(2));
   send_packet(200);
@@ -84,16 +87,17 @@ TEST_F(LiveSource, KeepsPacketsFromTheLimitOnQueued) {
   EXPECT_EQ(read_totals(), (Totals{1, 200}));
 }
 
-TEST_F(LiveSource, CountsEveryPacketThatOverflowsTheBuffer) {
+TEST_P(LiveSource, CountsEveryPacketThatOverflowsTheBuffer) {
   open_source(4);
   for (int index = 0; index < 1000; ++index) send_packet(100);
   const Totals totals = read_totals();
   EXPECT_GT(totals.dropped_packet_count, 0);
-  EXPECT_EQ(totals.packet_count + totals.dropped_packet_count, 1000);
+  EXPECT_EQ(totals.packet_count + totals.discarded_packet_count + totals.dropped_packet_count,
+            1000);
   expect_working_capture();
 }
 
-TEST_F(LiveSource, ReportsAndRestoresARemovedFilter) {
+TEST_P(LiveSource, ReportsAndRestoresARemovedFilter) {
   uses_classic_tc_ = true;
   open_source();
   for (const std::string command : {"tc qdisc del dev out0 clsact", "tc filter del dev out0 egress",
@@ -108,7 +112,7 @@ TEST_F(LiveSource, ReportsAndRestoresARemovedFilter) {
   }
 }
 
-TEST_F(LiveSource, ReportsARemovedFilterAfterItsInterfaceIsDeleted) {
+TEST_P(LiveSource, ReportsARemovedFilterAfterItsInterfaceIsDeleted) {
   uses_classic_tc_ = true;
   open_source();
   run_shell("tc filter del dev out0 egress");
@@ -117,7 +121,7 @@ TEST_F(LiveSource, ReportsARemovedFilterAfterItsInterfaceIsDeleted) {
   EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1, .has_drop = true}));
 }
 
-TEST_F(LiveSource, ReportsAnInterfaceThatWasUsedBeforeItHadTheFilter) {
+TEST_P(LiveSource, ReportsAnInterfaceThatWasUsedBeforeItHadTheFilter) {
   open_source();
   run_shell("ip link del out0");
   add_output("out0");
@@ -130,7 +134,7 @@ TEST_F(LiveSource, ReportsAnInterfaceThatWasUsedBeforeItHadTheFilter) {
   expect_working_capture();
 }
 
-TEST_F(LiveSource, LosesNothingIfARecreatedInterfaceGetsTheFilterWhileDown) {
+TEST_P(LiveSource, LosesNothingIfARecreatedInterfaceGetsTheFilterWhileDown) {
   open_source();
   send_packet(100);
   run_shell("ip link del out0 && ip link add out0 type veth peer name peer0");
@@ -139,7 +143,7 @@ TEST_F(LiveSource, LosesNothingIfARecreatedInterfaceGetsTheFilterWhileDown) {
   expect_working_capture();
 }
 
-TEST_F(LiveSource, CountsPacketsOfAnUnlistedInterfaceAsDrops) {
+TEST_P(LiveSource, CountsPacketsOfAnUnlistedInterfaceAsDrops) {
   run_shell("ip link del out0");
   add_output("other0");
   open_source();
@@ -147,7 +151,7 @@ TEST_F(LiveSource, CountsPacketsOfAnUnlistedInterfaceAsDrops) {
   EXPECT_EQ(read_totals(), (Totals{.dropped_packet_count = 1, .has_drop = true}));
 }
 
-TEST_F(LiveSource, CapturesOnAnInterfaceWithoutALinkHeader) {
+TEST_P(LiveSource, CapturesOnAnInterfaceWithoutALinkHeader) {
   const FileDescriptor output(open("/dev/net/tun", O_RDWR | O_CLOEXEC));
   ifreq request{.ifr_ifrn = {"out1"}};
   request.ifr_flags = IFF_TUN;
@@ -157,7 +161,7 @@ TEST_F(LiveSource, CapturesOnAnInterfaceWithoutALinkHeader) {
   expect_working_capture();
 }
 
-TEST_F(LiveSource, SkipsMplsLabels) {
+TEST_P(LiveSource, SkipsMplsLabels) {
   run_shell(
       "ip link add peer1 up type bridge && ip link set out0 master peer1 && "
       "ip link set in0 address 02:00:00:00:00:03 master peer1");
@@ -168,7 +172,7 @@ TEST_F(LiveSource, SkipsMplsLabels) {
   EXPECT_EQ(read_totals(), (Totals{1, 100}));
 }
 
-TEST_F(LiveSource, ReplacesTheFilterOfAnEarlierProcess) {
+TEST_P(LiveSource, ReplacesTheFilterOfAnEarlierProcess) {
   uses_classic_tc_ = true;
   open_source();
   const auto earlier_source = std::move(source_);
@@ -176,7 +180,7 @@ TEST_F(LiveSource, ReplacesTheFilterOfAnEarlierProcess) {
   expect_working_capture();
 }
 
-TEST_F(LiveSource, RefusesToStartIfAnInterfaceHasTheIngressQdisc) {
+TEST_P(LiveSource, RefusesToStartIfAnInterfaceHasTheIngressQdisc) {
   uses_classic_tc_ = true;
   run_shell("tc qdisc add dev out0 ingress");
   EXPECT_THROW(open_source(), Error);

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "router/live/counter_comparison.h"
+#include "router/live/interface_monitor.h"
+#include "router/live/port_counters.h"
+
+namespace flowstitch::router {
+
+// Compares the hooks with the interfaces' own counters, so that traffic which bypasses them, as
+// with XDP or forwarding in hardware, is a gap.
+class BypassDetector {
+ public:
+  // `ports` may be null. The referenced objects must outlive the detector.
+  BypassDetector(const CaptureProgram& program, InterfaceMonitor& monitor, PortCounters* ports)
+      : program_(program), monitor_(monitor), ports_(ports) {}
+
+  // Starts a comparison each second, and if the last one is older than `required_us`. Returns the
+  // loss of a comparison that has ended.
+  std::optional<CaptureDrop> compare_counters(int64_t now_us, int64_t required_us);
+  // All detectable loss before this time has been returned.
+  int64_t get_compared_us() const { return compared_us_; }
+
+ private:
+  // The interfaces that share an element of CaptureRingState::frame_counts.
+  struct Bucket {
+    std::vector<int> interface_indexes;
+    std::string name;  // Of the last one whose traffic must be captured, or empty.
+    CounterComparison comparison;
+    int64_t logged_us = 0;
+  };
+
+  void take_samples(int64_t now_us, bool has_change);
+  uint64_t count_seen_frames(size_t bucket_index) const;
+
+  const CaptureProgram& program_;
+  InterfaceMonitor& monitor_;
+  PortCounters* ports_;
+  std::map<size_t, Bucket> buckets_;
+  int64_t sample_us_ = 0;
+  int64_t compared_us_ = 0;  // Differs from sample_us_ while frames may be on their way to a hook.
+  int64_t sample_interval_us_ = 0;
+};
+
+}  // namespace flowstitch::router

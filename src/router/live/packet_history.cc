@@ -1,0 +1,70 @@
+#include "router/live/packet_history.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace flowstitch::router {
+namespace {
+
+// The kernel waits up to 60 s for the fragments of an IPv6 packet.
+constexpr int64_t kMaxDiscardAgeUs = 65 * kSecondUs;
+constexpr int64_t kMaxSegmentDelayUs = kSecondUs;
+
+uint64_t hash_flow_key(const FlowKey& key, uint64_t seed) {
+  return XXH3_64bits_withSeed(&key, sizeof(key), seed);
+}
+
+// Returns the hashes of the whole key and of its two ends, one of which NAT usually keeps.
+std::array<uint64_t, 3> hash_discard(const PacketSummary& summary) {
+  const FlowKey& key = summary.key;
+  const uint64_t seed = get_stable_identification(summary);
+  return {
+      hash_flow_key(key, seed),
+      hash_flow_key({.src_addr = key.src_addr, .src_port = key.src_port, .protocol = key.protocol},
+                    seed),
+      hash_flow_key({.dst_addr = key.dst_addr, .dst_port = key.dst_port, .protocol = key.protocol},
+                    seed)};
+}
+
+uint64_t hash_segment(const PacketSummary& summary) {
+  return hash_flow_key(summary.key, UINT64_MAX);
+}
+
+}  // namespace
+
+void PacketHistory::add_discard(const CapturedPacket& received, const PacketSummary& summary) {
+  for (const uint64_t hash : hash_discard(summary)) {
+    // Of packets with one hash, the earliest gives the longest delay.
+    if (!find_age_us(hash, received.time_us, kMaxDiscardAgeUs))
+      slots_[hash % slots_.size()] = {hash, received.time_us};
+  }
+}
+
+PacketHistory::Discard PacketHistory::find_discard(const CapturedPacket& sent,
+                                                   const PacketSummary& summary) const {
+  const std::array hashes = hash_discard(summary);
+  if (find_age_us(hashes[0], sent.time_us, kDepartureTimeoutUs)) return Discard::kRecentWithSameKey;
+  const bool is_known = std::ranges::any_of(hashes, [&](uint64_t hash) {
+    return find_age_us(hash, sent.time_us, 2 * kMaxDiscardAgeUs).has_value();
+  });
+  return is_known ? Discard::kLateOrTranslated : Discard::kNone;
+}
+
+void PacketHistory::add_first_segment(const CapturedPacket& sent, const PacketSummary& summary) {
+  const uint64_t hash = hash_segment(summary);
+  slots_[hash % slots_.size()] = {hash, sent.time_us};
+}
+
+bool PacketHistory::is_segment(const CapturedPacket& sent, const PacketSummary& summary) const {
+  return find_age_us(hash_segment(summary), sent.time_us, kMaxSegmentDelayUs).has_value();
+}
+
+std::optional<int64_t> PacketHistory::find_age_us(uint64_t hash, int64_t time_us,
+                                                  int64_t max_age_us) const {
+  const Slot& slot = slots_[hash % slots_.size()];
+  if (slot.hash != hash || time_us - slot.time_us > max_age_us) return std::nullopt;
+  return time_us - slot.time_us;
+}
+
+}  // namespace flowstitch::router
