@@ -34,7 +34,7 @@ void add_testbed_command(CLI::App& app) {
   command.add_flag("--offline-coverage", options->computes_offline_coverage,
                    "Add each epoch's offline plan and table space bound to the summary");
   command.add_option("--check-sample", options->sample_divisor, "Check one in this many flows")
-      ->check(CLI::Range(1, 1'000'000))
+      ->check(CLI::Range(1, 32'768))
       ->excludes("--dump", "--no-check");
   command.add_flag("--demands,!--no-demands", options->provides_demands,
                    "Give the controller the scenario's demands. Default: it has none");

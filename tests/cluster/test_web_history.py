@@ -79,6 +79,15 @@ def test_a_past_day_can_be_selected(page, url):
     assert age_hours == pytest.approx(36, abs=0.5)
 
 
+def test_traffic_view_asks_for_the_whole_period(page, url):
+    page.open_url(url, view="traffic", **{"from": "30h", "to": "1h"})
+    page.wait_for_text("#links", "Peak")
+    page.wait_for_text("#demands", "Ingress")
+    for route in ("links", "matrix"):
+        [request] = page.list_requests(route)
+        assert int(request["epoch_count"]) >= 29 * 60
+
+
 def test_link_to_a_deleted_epoch_says_so_and_leads_to_the_latest(page, url, first_epoch):
     page.open_url(url, epoch=first_epoch - 1)
     page.wait_for_text("#tiles", f"epoch {first_epoch - 1} has been deleted")

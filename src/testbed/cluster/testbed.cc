@@ -68,7 +68,9 @@ class TestbedRun {
   void replay_traffic() {
     summary_.start_us = select_start_us();
     replay_.start_traffic(summary_.start_us);
-    monitor_.emplace(scenario_, deployment_, summary_.start_us, options_.writes_dump);
+    // The polling of a thousand workers would overload the collectors.
+    const bool observes_reports = options_.worker_index == 0 || !options_.skips_check;
+    monitor_.emplace(scenario_, deployment_, summary_.start_us, options_.writes_dump, observes_reports);
     write_cluster_file();
     log_info("all routers record; traffic starts in {:.1f} s", convert_to_seconds(-get_time_us()));
     int64_t progress_us = 0;
@@ -215,16 +217,26 @@ class TestbedRun {
     };
     const auto& controller_arguments =
         options_.node_arguments[static_cast<size_t>(ProcessRole::kController)];
-    const OracleOptions oracle_options = {
+    OracleOptions oracle_options = {
         .allows_overlap = std::ranges::count(controller_arguments, "--allow-overlap") > 0,
-        .computes_table_space = options_.computes_offline_coverage,
-        .sample_divisor = options_.sample_divisor};
+        .computes_table_space = options_.computes_offline_coverage};
+    EpochRowReader read_sample = read_rows;
+    if (options_.sample_divisor > 1 && scenario_.capture_path.empty()) {
+      oracle_options.sample_divisor = options_.sample_divisor;
+      oracle_options.count_records = [&](size_t index) {
+        return connect_collector(index)->count_records(get_first_epoch() + index);
+      };
+      read_sample = [&](size_t index, RowKind kind, const FlowRowHandler& handle) {
+        const std::string ports = fmt::format("{}-{}", kFirstClientPort, oracle_options.get_last_sampled_port());
+        connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle, {{"port", ports}});
+      };
+    }
     Observations& observations = summary_.observations;
     for (int attempt = 0; attempt < kMaxCheckAttemptCount; ++attempt) {
       observations.saved_record_counts =
           event_log_.list_saved_batches(get_first_epoch(), scenario_.epoch_count);
       const std::vector<std::string> revisions = read_row_revisions();
-      summary_.verdict = check_run(truth_, observations, read_rows, oracle_options);
+      summary_.verdict = check_run(truth_, observations, read_sample, oracle_options);
       if (options_.writes_dump) {
         write_dump(options_.output_directory, truth_, summary_.start_us, observations, read_rows);
       }

@@ -25,17 +25,18 @@ constexpr int64_t kByteCoverageTimeoutUs = 2 * kSecondUs;  // For all epochs tog
 }  // namespace
 
 ApiMonitor::ApiMonitor(const Scenario& scenario, const Deployment& deployment, int64_t start_us,
-                       bool keeps_json)
+                       bool keeps_json, bool observes_reports)
     : scenario_(scenario),
       deployment_(deployment),
       start_us_(start_us),
-      keeps_json_(keeps_json),
+      keeps_json_(keeps_json), observes_reports_(observes_reports),
       epochs_(scenario.epoch_count,
               {.views = std::vector<CollectorView>(deployment.collectors.size())}) {
   // Separate threads keep a slow request or a paused collector from delaying other observations.
   for (size_t index = 0; index < deployment.collectors.size(); ++index) {
     for (const PollStep step : {&ApiMonitor::poll_summary, &ApiMonitor::poll_paths,
                                 &ApiMonitor::poll_query, &ApiMonitor::poll_leader}) {
+      if (!observes_reports && step != &ApiMonitor::poll_leader) continue;
       threads_.emplace_back(std::bind_front(&ApiMonitor::run_poll_loop, this), step, index);
     }
   }
@@ -167,6 +168,7 @@ uint16_t ApiMonitor::get_leader_index() const {
 }
 
 bool ApiMonitor::is_settled() const {
+  if (!observes_reports_) return true;
   const std::lock_guard lock(mutex_);
   for (size_t index = 0; index < epochs_.size(); ++index) {
     const ObservedEpoch& epoch = epochs_[index].observed;
@@ -194,6 +196,7 @@ void ApiMonitor::wait_for_byte_coverage(ResultClient& client, size_t epoch_index
 
 std::vector<ObservedEpoch> ApiMonitor::collect_epochs() {
   stop_threads();
+  if (!observes_reports_) return std::vector<ObservedEpoch>(epochs_.size());
   const int64_t deadline_us = get_time_us() + kByteCoverageTimeoutUs;
   std::vector<ObservedEpoch> results;
   for (size_t index = 0; index < epochs_.size(); ++index) {

@@ -13,8 +13,9 @@ namespace flowstitch::testbed {
 class ApiMonitor {
  public:
   // `start_us` is the Unix time of the first epoch. The references must outlive the monitor.
+  // Unless `observes_reports`, it only tracks the leader, and is always settled.
   ApiMonitor(const Scenario& scenario, const Deployment& deployment, int64_t start_us,
-             bool keeps_json);
+             bool keeps_json, bool observes_reports);
   ~ApiMonitor() { stop_threads(); }
 
   // Polled only shortly before a fault of the leader.
@@ -63,6 +64,7 @@ class ApiMonitor {
   const Deployment& deployment_;
   const int64_t start_us_;
   const bool keeps_json_;
+  bool observes_reports_;
 
   mutable std::mutex mutex_;
   std::vector<EpochState> epochs_;

@@ -6,6 +6,7 @@
 #include "common/flow/flow_row.h"
 #include "testbed/oracle/observations.h"
 #include "testbed/traffic/ground_truth.h"
+#include "testbed/traffic/synthetic_packet.h"
 
 namespace flowstitch::testbed {
 
@@ -16,11 +17,16 @@ struct OracleOptions {
   bool allows_overlap = false;  // A plan may give one flow to several routers of a path.
   bool computes_table_space = false;
   // Only one in this many flows is compared with the truth, and the verdict's flow and byte counts
-  // are those of this sample. The checks of budgets and acknowledgements still count every record.
+  // are those of this sample. It is a range of client ports, which the collectors can select.
   uint32_t sample_divisor = 1;
+  // Each router's records in an epoch. Required if the EpochRowReader omits rows outside the sample.
+  std::function<std::vector<uint64_t>(size_t epoch_index)> count_records;
 
-  bool is_sampled(uint64_t flow_id) const {
-    return scale_fraction(mix_bits(flow_id), sample_divisor) == 0;
+  uint16_t get_last_sampled_port() const {
+    return kFirstClientPort + (kFirstClientPort - 1) / sample_divisor;
+  }
+  bool is_sampled(const FlowKey& key) const {
+    return std::max(key.src_port, key.dst_port) <= get_last_sampled_port();
   }
 };
 

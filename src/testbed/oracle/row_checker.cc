@@ -31,7 +31,7 @@ RowChecker::RowChecker(const GroundTruth& truth, const Observations& observation
 std::optional<uint64_t> RowChecker::find_flow_id(const FlowRow& row) {
   const std::optional<uint64_t> flow_id = truth_.get_traffic().find_flow_id(row.key);
   if (!flow_id) violations_.add_violation("flow {} was never sent", describe_flow_key(row.key));
-  return flow_id && options_.is_sampled(*flow_id) ? flow_id : std::nullopt;
+  return flow_id && options_.is_sampled(row.key) ? flow_id : std::nullopt;
 }
 
 std::string RowChecker::describe_flow(uint64_t flow_id) const {
@@ -98,6 +98,7 @@ void RowChecker::check_rows() {
   if (merged_flows_ != recorded_flows_) {
     violations_.add_violation("some flows have only a merged row or only records");
   }
+  if (options_.count_records) record_counts_ = options_.count_records(epoch_index_);
   check_record_counts();
   verdict_.record_counts = record_counts_;
   for (const ObservedReport& report : observations_.epochs[epoch_index_].reports) {

@@ -81,11 +81,8 @@ const RoutePeriod* Forwarding::find_stable_period(TimeSpan span) const {
 }
 
 Forwarding::FlowPolicy Forwarding::draw_policy(RouteSelector selector) const {
-  FlowPolicy policy;
+  FlowPolicy policy{.waypoint = find_waypoint(selector)};
   const uint64_t random = derive_random(seed_, selector.ecmp_hash);
-  if (is_drawn(random, kDetour)) {
-    policy.waypoint = waypoints_[selector.source * router_count_ + selector.target];
-  }
   const auto draw_hop_index = [&](PolicyKind kind) {
     if (!is_drawn(random, kind)) return kNoHopIndex;
     const RoutePeriod& period = routes_.get_periods()[0];

@@ -34,6 +34,11 @@ class Forwarding {
     const uint64_t random = derive_random(seed_, selector.ecmp_hash);
     return is_drawn(random, kDetour) || is_drawn(random, kDiscard) || is_drawn(random, kReentry);
   }
+  // kNoRouter if the flow takes no detour.
+  RouterId find_waypoint(RouteSelector selector) const {
+    return is_drawn(derive_random(seed_, selector.ecmp_hash), kDetour)
+               ? waypoints_[selector.source * router_count_ + selector.target] : kNoRouter;
+  }
   bool has_reentry(RouteSelector selector) const {
     return is_drawn(derive_random(seed_, selector.ecmp_hash), kReentry);
   }

@@ -9,6 +9,7 @@
 #include "common/base/parallel.h"
 #include "router/capture/link_layer.h"
 #include "testbed/traffic/arrival_queue.h"
+#include "testbed/traffic/flow_filter.h"
 #include "testbed/traffic/ring_writer.h"
 
 namespace flowstitch::testbed {
@@ -87,10 +88,10 @@ size_t find_ttl_offset(const router::Packet& packet) {
 // Writes one lane of every ring.
 class Replay::Generator {
  public:
-  Generator(const GroundTruth& truth, const Replay& replay, size_t lane_index, size_t lane_count)
+  Generator(const GroundTruth& truth, const Replay& replay, size_t lane_index, size_t lane_count, const FlowPredicate& is_needed)
       : scenario_(truth.get_scenario()),
         replay_(replay),
-        schedule_(truth.get_traffic().make_schedule(lane_index, lane_count)),
+        schedule_(truth.get_traffic().make_schedule(lane_index, lane_count, is_needed)),
         forwarding_(truth.get_forwarding()),
         max_path_length_(truth.get_routes().get_max_path_length()),
         destinations_(replay.rings_.size()),
@@ -301,8 +302,12 @@ Replay::Replay(const GroundTruth& truth, std::span<const RouterId> routers, size
   for (const RouterId router : routers) {
     rings_[router] = std::make_unique<RingMemory>(thread_count, ring_sizes[router] / thread_count);
   }
+  FlowPredicate is_needed;
+  if (routers.size() < rings_.size()) {
+    is_needed = std::bind_front(&FlowFilter::may_pass_local_router, std::make_shared<const FlowFilter>(truth, routers));
+  }
   for (size_t index = 0; index < thread_count; ++index) {
-    generators_.push_back(std::make_unique<Generator>(truth, *this, index, thread_count));
+    generators_.push_back(std::make_unique<Generator>(truth, *this, index, thread_count, is_needed));
     threads_.emplace_back(std::bind_front(&Generator::run_replay, generators_.back().get()));
   }
 }

@@ -15,8 +15,6 @@ namespace {
 
 constexpr uint64_t kIdMask = SyntheticKeys::kMaxFlowCount - 1;
 constexpr int kHalfIdBits = 20;
-constexpr int kClientPortBits = 15;
-constexpr uint16_t kFirstClientPort = 1 << kClientPortBits;
 constexpr int kClientHostBits = 2 * kHalfIdBits - kClientPortBits;
 constexpr uint32_t kClientHostMask = (1U << kClientHostBits) - 1;
 constexpr int kServerRankBits = 20;

@@ -9,6 +9,10 @@
 
 namespace flowstitch::testbed {
 
+// Client ports are uniform from kFirstClientPort on, and server ports are lower.
+inline constexpr int kClientPortBits = 15;
+inline constexpr uint16_t kFirstClientPort = 1 << kClientPortBits;
+
 // An invertible map from flow ids to keys, so the oracle needs no table of keys. A flow joins a
 // client, whose address and port encode the id, and a server with a skewed address and port.
 class SyntheticKeys {

@@ -19,18 +19,20 @@ constexpr int64_t kBlockUs = kSlicesPerBlock * PacketSchedule::kSliceUs;
 class SyntheticSchedule final : public PacketSchedule {
  public:
   SyntheticSchedule(const Scenario& scenario, const FlowModel& model, const SyntheticKeys& keys,
-                    size_t lane_index, size_t lane_count)
+                    size_t lane_index, size_t lane_count, FlowPredicate is_needed)
       : scenario_(scenario),
         model_(model),
         keys_(keys),
-        lane_count_(lane_count),
+        lane_count_(lane_count), is_needed_(std::move(is_needed)),
         block_buckets_(2 * scenario.epoch_us / kBlockUs + 2) {
     for (uint32_t index = 0; index < model.get_cohorts().size(); ++index) {
       const FlowModel::Cohort& cohort = model.get_cohorts()[index];
       uint64_t flow_id =
           cohort.first_id + (lane_index + lane_count - cohort.first_id % lane_count) % lane_count;
-      for (; cohort.is_preexisting && flow_id < cohort.end_id; flow_id += lane_count) {
-        schedule_flow({flow_id, 0}, model.make_train(cohort, flow_id, 0).first_us);
+      while (cohort.is_preexisting && take_flows(cohort, flow_id, INT64_MAX)) {
+        for (const uint64_t id : taken_flow_ids_) {
+          schedule_flow({id, 0}, model.make_train(cohort, id, 0).first_us);
+        }
       }
       next_flow_ids_.push_back(flow_id);
     }
@@ -112,15 +114,37 @@ class SyntheticSchedule final : public PacketSchedule {
     }
   }
 
+  // Advances `flow_id` over a batch of the flows that start before `end_us`, and leaves the needed
+  // ones in taken_flow_ids_. Returns false if there was none to advance over.
+  bool take_flows(const FlowModel::Cohort& cohort, uint64_t& flow_id, int64_t end_us) {
+    taken_flow_ids_.clear();
+    while (taken_flow_ids_.size() < kBatchSize && flow_id < cohort.end_id &&
+           (cohort.is_preexisting || model_.get_start_us(cohort, flow_id) < end_us)) {
+      taken_flow_ids_.push_back(std::exchange(flow_id, flow_id + lane_count_));
+    }
+    if (taken_flow_ids_.empty()) return false;
+    if (!is_needed_) return true;
+    std::ranges::transform(taken_flow_ids_, selectors_.begin(),
+                           [&](uint64_t id) { return model_.select_route(cohort, id); });
+    size_t needed_count = 0;
+    for (size_t index = 0; index < taken_flow_ids_.size(); ++index) {
+      taken_flow_ids_[needed_count] = taken_flow_ids_[index];
+      needed_count += is_needed_(selectors_[index]);
+    }
+    taken_flow_ids_.resize(needed_count);
+    return true;
+  }
+
   void start_flows() {
     const int64_t end_us = slice_begin_us_ + kSliceUs;
     for (uint32_t index = first_open_cohort_; index < next_flow_ids_.size(); ++index) {
       const FlowModel::Cohort& cohort = model_.get_cohorts()[index];
       if (scenario_.get_epoch_span(cohort.epoch_index).begin_us >= end_us) return;
       uint64_t& flow_id = next_flow_ids_[index];
-      while (flow_id < cohort.end_id && model_.get_start_us(cohort, flow_id) < end_us) {
-        advance_flow({flow_id, static_cast<uint16_t>(cohort.epoch_index)});
-        flow_id += lane_count_;
+      while (take_flows(cohort, flow_id, end_us)) {
+        for (const uint64_t id : taken_flow_ids_) {
+          advance_flow({id, static_cast<uint16_t>(cohort.epoch_index)});
+        }
       }
       if (flow_id >= cohort.end_id && index == first_open_cohort_) ++first_open_cohort_;
     }
@@ -155,6 +179,8 @@ class SyntheticSchedule final : public PacketSchedule {
   const FlowModel& model_;
   const SyntheticKeys& keys_;
   size_t lane_count_;
+  FlowPredicate is_needed_;
+  std::vector<uint64_t> taken_flow_ids_;
   int64_t slice_begin_us_ = 0;
   int64_t block_end_us_ = kBlockUs;
   std::array<std::vector<FlowCursor>, kSlicesPerBlock> slice_buckets_;
@@ -212,8 +238,8 @@ class SyntheticTraffic final : public Traffic {
   }
 
   std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index,
-                                                size_t lane_count) const override {
-    return std::make_unique<SyntheticSchedule>(scenario_, model_, keys_, lane_index, lane_count);
+                                                size_t lane_count, FlowPredicate is_needed) const override {
+    return std::make_unique<SyntheticSchedule>(scenario_, model_, keys_, lane_index, lane_count, std::move(is_needed));
   }
 
  private:

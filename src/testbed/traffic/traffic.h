@@ -24,6 +24,8 @@ struct TrafficFlow {
   bool is_long_lived = false;  // False if all of its packets are in one epoch.
 };
 
+using FlowPredicate = std::function<bool(RouteSelector)>;
+
 // One generator thread's share of the packets.
 class PacketSchedule {
  public:
@@ -59,9 +61,9 @@ class Traffic {
   // `span` must lie within one epoch.
   virtual Counters count_packets(uint64_t flow_id, TimeSpan span) const = 0;
 
-  // The schedule of the flows whose id modulo `lane_count` is `lane_index`.
+  // The schedule of the flows whose id modulo `lane_count` is `lane_index`. If `is_needed` is set, it may omit the flows that fail it.
   virtual std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index,
-                                                        size_t lane_count) const = 0;
+                                                        size_t lane_count, FlowPredicate is_needed = {}) const = 0;
 };
 
 // `scenario` must outlive the result. Both throw InputError.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "router/capture/packet_parser.h"
+#include "testbed/traffic/flow_filter.h"
 #include "testbed/traffic/replay.h"
 #include "testbed/traffic/ring_source.h"
 
@@ -48,6 +49,32 @@ TEST(Forwarding, FailedLinkDiscardsPacketsUntilTheRoutersConverge) {
   const PacketHop egress = trace_packet(truth, kFailureUs + 1500 * kMillisecondUs).back();
   EXPECT_EQ(egress.context, (Context{4, 3, kNoRouter}));
   EXPECT_EQ(egress.delay_us, 5 * kMillisecondUs);  // The longest path without a loop has 8 links.
+}
+
+TEST(FlowFilter, KeepsEveryFlowThatPassesTheRouterAndDropsOthers) {
+  Scenario scenario = make_ring_scenario();
+  scenario.demands = {{0, 3, 60}, {0, 4, 60}, {8, 5, 60}, {6, 7, 60}, {2, 2, 10}};
+  scenario.detour_share = 0.3;
+  scenario.link_changes = {{kSecondUs, LinkChangeKind::kDown, 3, 2},
+                           {kFailureUs, LinkChangeKind::kDown, 1, 8}};
+  for (scenario.seed = 0; scenario.seed < 5; ++scenario.seed) {
+    const GroundTruth truth(scenario);
+    for (RouterId router = 0; router <= kRingSize; ++router) {
+      const FlowFilter filter(truth, {&router, 1});
+      size_t dropped_count = 0;
+      std::vector<PacketHop> hops;
+      truth.get_traffic().visit_flows(0, [&](uint64_t flow_id) {
+        const RouteSelector selector = truth.get_traffic().get_flow(flow_id).selector;
+        if (filter.may_pass_local_router(selector)) return;
+        ++dropped_count;
+        for (int64_t time_us = 0; time_us < scenario.epoch_us; time_us += 200 * kMillisecondUs) {
+          truth.get_forwarding().trace_packet(selector, time_us, hops);
+          for (const PacketHop& hop : hops) ASSERT_NE(hop.context.router, router);
+        }
+      });
+      EXPECT_GT(dropped_count, 20);
+    }
+  }
 }
 
 // A loop needs router 2 to converge before 1, or 1 before 0, so only some seeds have one.
