@@ -1,5 +1,5 @@
 // Replays a scenario without pacing into rings that one thread drains, and reports the CPU time of
-// the generator.
+// the generator. With --busiest, it replays only the router that most flows pass.
 #include "testbed/traffic/replay.h"
 
 #include <fmt/core.h>
@@ -27,10 +27,24 @@ uint64_t count_true_packets(const GroundTruth& truth) {
   return packet_count;
 }
 
-int run_benchmark(const char* scenario_path) {
+RouterId find_busiest_router(const GroundTruth& truth) {
+  constexpr uint64_t kSampleStride = 997;
+  std::vector<uint64_t> counts(truth.get_scenario().topology.get_router_count());
+  for (uint64_t id = 0; id < truth.get_traffic().get_flow_count(); id += kSampleStride) {
+    for (const RouterPath& path : truth.list_paths(truth.get_traffic().get_flow(id), 0, 0)) {
+      for (const RouterId router : path) {
+        if (is_router(router)) ++counts[router];
+      }
+    }
+  }
+  return static_cast<RouterId>(std::ranges::max_element(counts) - counts.begin());
+}
+
+int run_benchmark(const char* scenario_path, bool has_one_router) {
   const GroundTruth truth(load_scenario(scenario_path));
   std::vector<RouterId> routers(truth.get_scenario().topology.get_router_count());
   std::iota(routers.begin(), routers.end(), 0);
+  if (has_one_router) routers = {find_busiest_router(truth)};
   Replay replay(truth, routers, /*thread_count=*/1);
   std::vector<std::unique_ptr<RingSource>> sources;
   for (const RouterId router : routers) {
@@ -58,6 +72,12 @@ int run_benchmark(const char* scenario_path) {
     }
   }
   const double seconds = convert_to_seconds(read_generator_us() - begin_us);
+  if (has_one_router) {
+    const double scenario_seconds = convert_to_seconds(truth.get_scenario().get_duration_us());
+    fmt::print("router {} receives {:.2f} million packets/s; the generator takes {:.2f} cores\n",
+               routers[0], hop_count / scenario_seconds / 1e6, seconds / scenario_seconds);
+    return 0;
+  }
   const uint64_t expected_count = count_true_packets(truth);
   fmt::print("{} of {} packets arrived, over {} hops\n{:.2f} million packets per CPU second\n",
              ingress_count, expected_count, hop_count, ingress_count / seconds / 1e6);
@@ -68,7 +88,10 @@ int run_benchmark(const char* scenario_path) {
 }  // namespace flowstitch::testbed
 
 int main(int argument_count, char** arguments) {
-  if (argument_count == 2) return flowstitch::testbed::run_benchmark(arguments[1]);
-  fmt::print(stderr, "usage: replay_bench SCENARIO\n");
+  const bool has_one_router = argument_count == 3 && std::string_view(arguments[2]) == "--busiest";
+  if (argument_count == 2 || has_one_router) {
+    return flowstitch::testbed::run_benchmark(arguments[1], has_one_router);
+  }
+  fmt::print(stderr, "usage: replay_bench SCENARIO [--busiest]\n");
   return 2;
 }

@@ -72,7 +72,7 @@ TEST(FlowFilter, KeepsEveryFlowThatPassesTheRouterAndDropsOthers) {
           for (const PacketHop& hop : hops) ASSERT_NE(hop.context.router, router);
         }
       });
-      EXPECT_GT(dropped_count, 20);
+      EXPECT_GT(dropped_count, 0);  // After the failures, only one pair avoids routers 6 and 7.
     }
   }
 }
