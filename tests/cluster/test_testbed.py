@@ -56,6 +56,7 @@ def test_workers_share_one_deployment(tmp_path):
         for index, host in enumerate(["127.0.0.1", "none"]):
             directory = tmp_path / f"worker{index}"
             arguments = [*options, "--worker-index", index, "--host", host]
+            arguments += ["--check-sample", 1 + 3 * index]
             processes[directory] = stack.enter_context(
                 start_testbed(scenario_path, directory, *arguments)
             )
@@ -64,6 +65,8 @@ def test_workers_share_one_deployment(tmp_path):
         for worker in workers:
             summary = worker.wait_for_summary()
             assert (summary["violations"], summary["worst_missing_flow_share"]) == ([], 0)
+            flow_count = summary["epochs"][0]["true_flow_count"] * summary["sample_divisor"]
+            assert flow_count == pytest.approx(4000, rel=0.15)
 
 
 @pytest.mark.parametrize("family", ["hierarchy", "mesh", "rings", "dense"])

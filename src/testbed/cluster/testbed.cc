@@ -70,7 +70,8 @@ class TestbedRun {
     replay_.start_traffic(summary_.start_us);
     // The polling of a thousand workers would overload the collectors.
     const bool observes_reports = options_.worker_index == 0 || !options_.skips_check;
-    monitor_.emplace(scenario_, deployment_, summary_.start_us, options_.writes_dump, observes_reports);
+    monitor_.emplace(scenario_, deployment_, summary_.start_us, options_.writes_dump,
+                     observes_reports);
     write_cluster_file();
     log_info("all routers record; traffic starts in {:.1f} s", convert_to_seconds(-get_time_us()));
     int64_t progress_us = 0;
@@ -227,8 +228,10 @@ class TestbedRun {
         return connect_collector(index)->count_records(get_first_epoch() + index);
       };
       read_sample = [&](size_t index, RowKind kind, const FlowRowHandler& handle) {
-        const std::string ports = fmt::format("{}-{}", kFirstClientPort, oracle_options.get_last_sampled_port());
-        connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle, {{"port", ports}});
+        const std::string ports =
+            fmt::format("{}-{}", kFirstClientPort, oracle_options.get_last_sampled_port());
+        connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle,
+                                            {{"port", ports}});
       };
     }
     Observations& observations = summary_.observations;

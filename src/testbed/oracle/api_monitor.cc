@@ -29,7 +29,8 @@ ApiMonitor::ApiMonitor(const Scenario& scenario, const Deployment& deployment, i
     : scenario_(scenario),
       deployment_(deployment),
       start_us_(start_us),
-      keeps_json_(keeps_json), observes_reports_(observes_reports),
+      keeps_json_(keeps_json),
+      observes_reports_(observes_reports),
       epochs_(scenario.epoch_count,
               {.views = std::vector<CollectorView>(deployment.collectors.size())}) {
   // Separate threads keep a slow request or a paused collector from delaying other observations.

@@ -50,7 +50,8 @@ std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_i
   std::vector<uint32_t> unused_budgets = list_sample_budgets(truth.get_scenario(), options);
   absl::flat_hash_map<uint64_t, PathTally> tallies_by_hash;
   truth.get_traffic().visit_flows(epoch_index, [&](uint64_t flow_id) {
-    if (options.sample_divisor > 1 && !options.is_sampled(truth.get_traffic().get_key(flow_id))) return;
+    if (options.sample_divisor > 1 && !options.is_sampled(truth.get_traffic().get_key(flow_id)))
+      return;
     const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
     const Counters counters = truth.count_packets(flow, epoch_index);
     if (counters.packets == 0) return;

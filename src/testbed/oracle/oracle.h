@@ -19,7 +19,8 @@ struct OracleOptions {
   // Only one in this many flows is compared with the truth, and the verdict's flow and byte counts
   // are those of this sample. It is a range of client ports, which the collectors can select.
   uint32_t sample_divisor = 1;
-  // Each router's records in an epoch. Required if the EpochRowReader omits rows outside the sample.
+  // Each router's records in an epoch. Required if the EpochRowReader omits rows outside the
+  // sample.
   std::function<std::vector<uint64_t>(size_t epoch_index)> count_records;
 
   uint16_t get_last_sampled_port() const {

@@ -61,18 +61,19 @@ std::optional<ObservedReport> ResultClient::read_report(Epoch epoch, Listing lis
   return report;
 }
 
-void ResultClient::read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows, HttpParameters filters) {
+void ResultClient::read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows,
+                             HttpParameters filters) {
   filters.insert(filters.end(), {{"epoch", std::to_string(epoch)}, {"format", "binary"}});
   RowStreamDecoder decoder(handle_rows);
-  get_body(kind == RowKind::kFlows ? "/v1/flows" : "/v1/records",
-std::move(filters),
+  get_body(kind == RowKind::kFlows ? "/v1/flows" : "/v1/records", std::move(filters),
            std::bind_front(&RowStreamDecoder::add_bytes, &decoder));
   decoder.check_end();
 }
 
 std::vector<uint64_t> ResultClient::count_records(Epoch epoch) {
-  const Json result = Json::parse(get_body(
-      "/v1/records", {{"epoch", std::to_string(epoch)}, {"group_by", "router"}, {"format", "json"}}));
+  const Json result = Json::parse(
+      get_body("/v1/records",
+               {{"epoch", std::to_string(epoch)}, {"group_by", "router"}, {"format", "json"}}));
   std::vector<uint64_t> counts(router_names_.size());
   for (const Json& row : result.at("rows")) {
     const auto name = std::ranges::find(router_names_, row.at("router").get<std::string>());

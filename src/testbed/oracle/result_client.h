@@ -26,7 +26,8 @@ class ResultClient {
   // Returns nullopt until the report is published. Its received_us is a Unix time.
   std::optional<ObservedReport> read_report(Epoch epoch, ObservedReport::Listing listing,
                                             bool keeps_json);
-  void read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows, HttpParameters filters = {});
+  void read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows,
+                 HttpParameters filters = {});
   // Indexed by RouterId.
   std::vector<uint64_t> count_records(Epoch epoch);
   // Searches the epoch's merged flows for one address, which involves every shard.

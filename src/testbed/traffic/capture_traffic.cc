@@ -60,8 +60,8 @@ class CaptureTraffic final : public Traffic {
     return counters;
   }
 
-  std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index,
-                                                size_t lane_count, FlowPredicate /*is_needed*/) const override {
+  std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index, size_t lane_count,
+                                                FlowPredicate /*is_needed*/) const override {
     return std::make_unique<Schedule>(*this, lane_index, lane_count);
   }
 

@@ -24,7 +24,7 @@ void FlowFilter::compute_flags(RouterId target) {
       const std::span<const RouterId> hops = periods_[index].get_next_hops(router, target);
       if (index > 0) {
         if (std::ranges::equal(hops, periods_[index - 1].get_next_hops(router, target))) continue;
-        flags[router] |= kHasChangingHops;
+        flags[router] |= kHasChangingHops | kHasChangingRoute;
       }
       if (hops.empty() && router != target) flags[router] |= kCanLoseRoute;
       for (const RouterId next : hops) previous_hops[next].push_back(router);
@@ -34,9 +34,10 @@ void FlowFilter::compute_flags(RouterId target) {
   while (!pending_routers.empty()) {
     const RouterId router = pending_routers.back();
     pending_routers.pop_back();
-    const uint8_t inherited_flags = flags[router] & (kReachesLocalRouter | kCanLoseRoute);
+    const uint8_t inherited_flags = flags[router] & ~kHasChangingHops;
     for (const RouterId previous : previous_hops[router]) {
-      if ((flags[previous] & inherited_flags) != inherited_flags) pending_routers.push_back(previous);
+      if ((flags[previous] & inherited_flags) != inherited_flags)
+        pending_routers.push_back(previous);
       flags[previous] |= inherited_flags;
     }
   }
@@ -52,6 +53,13 @@ bool FlowFilter::may_pass_local_router(RouteSelector selector) const {
 }
 
 bool FlowFilter::search_routes(RouteSelector selector) const {
+  // Until the next hops change, there is one path and no loop.
+  for (;; selector.source = periods_[0].select_next_hop(selector, selector.source)) {
+    const uint8_t flags = get_flags(selector.source, selector.target);
+    if ((flags & kReachesLocalRouter) == 0) return false;
+    if (local_flags_[selector.source]) return true;
+    if ((flags & kHasChangingHops) != 0) break;
+  }
   thread_local std::vector<RouterId> routers;
   routers.assign(1, selector.source);
   for (size_t index = 0; index < routers.size(); ++index) {
@@ -59,7 +67,8 @@ bool FlowFilter::search_routes(RouteSelector selector) const {
     const uint8_t flags = get_flags(router, selector.target);
     if ((flags & kReachesLocalRouter) == 0) continue;
     if (local_flags_[router]) return true;
-    for (const RoutePeriod& period : (flags & kHasChangingHops) != 0 ? periods_ : periods_.first(1)) {
+    for (const RoutePeriod& period :
+         (flags & kHasChangingHops) != 0 ? periods_ : periods_.first(1)) {
       if (period.get_next_hops(router, selector.target).empty()) continue;
       const RouterId next = period.select_next_hop(selector, router);
       if (std::ranges::count(routers, next) == 0) routers.push_back(next);

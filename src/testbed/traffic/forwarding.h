@@ -29,6 +29,8 @@ class Forwarding {
   // and no policy. Null if there are no such routes.
   const RoutePeriod* find_stable_period(TimeSpan span) const;
 
+  bool can_expire_without_loop() const { return can_expire_without_loop_; }
+
   // Whether the flow takes a detour, is discarded or re-enters.
   bool has_policy(RouteSelector selector) const {
     const uint64_t random = derive_random(seed_, selector.ecmp_hash);
@@ -37,7 +39,8 @@ class Forwarding {
   // kNoRouter if the flow takes no detour.
   RouterId find_waypoint(RouteSelector selector) const {
     return is_drawn(derive_random(seed_, selector.ecmp_hash), kDetour)
-               ? waypoints_[selector.source * router_count_ + selector.target] : kNoRouter;
+               ? waypoints_[selector.source * router_count_ + selector.target]
+               : kNoRouter;
   }
   bool has_reentry(RouteSelector selector) const {
     return is_drawn(derive_random(seed_, selector.ecmp_hash), kReentry);

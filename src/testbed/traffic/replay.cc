@@ -9,7 +9,6 @@
 #include "common/base/parallel.h"
 #include "router/capture/link_layer.h"
 #include "testbed/traffic/arrival_queue.h"
-#include "testbed/traffic/flow_filter.h"
 #include "testbed/traffic/ring_writer.h"
 
 namespace flowstitch::testbed {
@@ -88,11 +87,13 @@ size_t find_ttl_offset(const router::Packet& packet) {
 // Writes one lane of every ring.
 class Replay::Generator {
  public:
-  Generator(const GroundTruth& truth, const Replay& replay, size_t lane_index, size_t lane_count, const FlowPredicate& is_needed)
+  Generator(const GroundTruth& truth, const Replay& replay, size_t lane_index, size_t lane_count,
+            const FlowPredicate& is_needed)
       : scenario_(truth.get_scenario()),
         replay_(replay),
         schedule_(truth.get_traffic().make_schedule(lane_index, lane_count, is_needed)),
         forwarding_(truth.get_forwarding()),
+        first_period_(truth.get_routes().get_periods()[0]),
         max_path_length_(truth.get_routes().get_max_path_length()),
         destinations_(replay.rings_.size()),
         routers_by_hop_(replay.rings_.size()) {
@@ -175,11 +176,11 @@ class Replay::Generator {
     forwarded_count_ += packets.size();
     const RoutePeriod* period =
         forwarding_.find_stable_period({packets.front().time_us, packets.back().time_us + 1});
-    if (period != nullptr) compute_paths(*period, selectors);
+    compute_paths(period, selectors);
     for (size_t index = 0; index < packets.size(); ++index) {
       const router::Packet& packet = packets[index];
       if (packet.time_us >= next_fault_us_) begin_pauses(packet.time_us);
-      if (period != nullptr && routers_by_hop_[0][index] != kNoRouter) {
+      if (routers_by_hop_[0][index] != kNoRouter) {
         forward_on_computed_path(packet, selectors[index], index);
       } else {
         forward_on_traced_path(packet, selectors[index]);
@@ -209,13 +210,18 @@ class Replay::Generator {
 
   // Advances all packets by one hop at a time. The lookup loops have no branch or store address
   // that depends on a lookup, so their cache misses overlap. The first router is kNoRouter for a
-  // packet that must be traced instead.
-  void compute_paths(const RoutePeriod& period, std::span<const RouteSelector> selectors) {
+  // packet that must be traced instead. `stable_period` is null while routers converge.
+  void compute_paths(const RoutePeriod* stable_period, std::span<const RouteSelector> selectors) {
+    const RoutePeriod& period = stable_period != nullptr ? *stable_period : first_period_;
     std::array<uint16_t, PacketSchedule::kBatchSize> active_indexes;
     size_t active_count = selectors.size();
     for (uint16_t index = 0; index < selectors.size(); ++index) {
       const RouteSelector selector = selectors[index];
-      const bool is_routed = period.has_route(selector) && !forwarding_.has_policy(selector);
+      const bool is_stable =
+          stable_period != nullptr ||
+          (replay_.filter_.has_constant_routes(selector) && !forwarding_.can_expire_without_loop());
+      const bool is_routed =
+          is_stable && period.has_route(selector) && !forwarding_.has_policy(selector);
       routers_by_hop_[0][index] = is_routed ? selector.source : kNoRouter;
       active_indexes[index] = index;
     }
@@ -283,6 +289,7 @@ class Replay::Generator {
   const Replay& replay_;
   std::unique_ptr<PacketSchedule> schedule_;
   const Forwarding& forwarding_;
+  const RoutePeriod& first_period_;
   size_t max_path_length_;
   ArrivalQueue queued_arrivals_;
   std::vector<Destination> destinations_;  // Indexed by RouterId.
@@ -296,7 +303,9 @@ class Replay::Generator {
 };
 
 Replay::Replay(const GroundTruth& truth, std::span<const RouterId> routers, size_t thread_count)
-    : rings_(truth.get_scenario().topology.get_router_count()), running_flags_(rings_.size()) {
+    : filter_(truth, routers),
+      rings_(truth.get_scenario().topology.get_router_count()),
+      running_flags_(rings_.size()) {
   if (thread_count == 0) thread_count = select_thread_count(truth.get_scenario());
   const std::vector<size_t> ring_sizes = compute_ring_sizes(truth);
   for (const RouterId router : routers) {
@@ -304,10 +313,11 @@ Replay::Replay(const GroundTruth& truth, std::span<const RouterId> routers, size
   }
   FlowPredicate is_needed;
   if (routers.size() < rings_.size()) {
-    is_needed = std::bind_front(&FlowFilter::may_pass_local_router, std::make_shared<const FlowFilter>(truth, routers));
+    is_needed = std::bind_front(&FlowFilter::may_pass_local_router, &filter_);
   }
   for (size_t index = 0; index < thread_count; ++index) {
-    generators_.push_back(std::make_unique<Generator>(truth, *this, index, thread_count, is_needed));
+    generators_.push_back(
+        std::make_unique<Generator>(truth, *this, index, thread_count, is_needed));
     threads_.emplace_back(std::bind_front(&Generator::run_replay, generators_.back().get()));
   }
 }

@@ -5,7 +5,7 @@
 #include <thread>
 #include <vector>
 
-#include "testbed/traffic/ground_truth.h"
+#include "testbed/traffic/flow_filter.h"
 #include "testbed/traffic/ring_layout.h"
 
 namespace flowstitch::testbed {
@@ -36,6 +36,7 @@ class Replay {
  private:
   class Generator;
 
+  FlowFilter filter_;
   std::vector<std::unique_ptr<RingMemory>> rings_;  // By RouterId; null for other hosts' routers.
   std::vector<std::atomic<bool>> running_flags_;
   std::atomic<int64_t> start_us_ = 0;

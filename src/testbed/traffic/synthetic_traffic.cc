@@ -23,7 +23,8 @@ class SyntheticSchedule final : public PacketSchedule {
       : scenario_(scenario),
         model_(model),
         keys_(keys),
-        lane_count_(lane_count), is_needed_(std::move(is_needed)),
+        lane_count_(lane_count),
+        is_needed_(std::move(is_needed)),
         block_buckets_(2 * scenario.epoch_us / kBlockUs + 2) {
     for (uint32_t index = 0; index < model.get_cohorts().size(); ++index) {
       const FlowModel::Cohort& cohort = model.get_cohorts()[index];
@@ -118,8 +119,12 @@ class SyntheticSchedule final : public PacketSchedule {
   // ones in taken_flow_ids_. Returns false if there was none to advance over.
   bool take_flows(const FlowModel::Cohort& cohort, uint64_t& flow_id, int64_t end_us) {
     taken_flow_ids_.clear();
+    const uint64_t last_id = flow_id + (kBatchSize - 1) * lane_count_;
+    const bool takes_whole_batch =
+        cohort.is_preexisting ||
+        (last_id < cohort.end_id && model_.get_start_us(cohort, last_id) < end_us);
     while (taken_flow_ids_.size() < kBatchSize && flow_id < cohort.end_id &&
-           (cohort.is_preexisting || model_.get_start_us(cohort, flow_id) < end_us)) {
+           (takes_whole_batch || model_.get_start_us(cohort, flow_id) < end_us)) {
       taken_flow_ids_.push_back(std::exchange(flow_id, flow_id + lane_count_));
     }
     if (taken_flow_ids_.empty()) return false;
@@ -237,9 +242,10 @@ class SyntheticTraffic final : public Traffic {
             train.get_time_us(first_index), train.get_time_us(end_index - 1)};
   }
 
-  std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index,
-                                                size_t lane_count, FlowPredicate is_needed) const override {
-    return std::make_unique<SyntheticSchedule>(scenario_, model_, keys_, lane_index, lane_count, std::move(is_needed));
+  std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index, size_t lane_count,
+                                                FlowPredicate is_needed) const override {
+    return std::make_unique<SyntheticSchedule>(scenario_, model_, keys_, lane_index, lane_count,
+                                               std::move(is_needed));
   }
 
  private:

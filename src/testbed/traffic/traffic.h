@@ -61,9 +61,10 @@ class Traffic {
   // `span` must lie within one epoch.
   virtual Counters count_packets(uint64_t flow_id, TimeSpan span) const = 0;
 
-  // The schedule of the flows whose id modulo `lane_count` is `lane_index`. If `is_needed` is set, it may omit the flows that fail it.
-  virtual std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index,
-                                                        size_t lane_count, FlowPredicate is_needed = {}) const = 0;
+  // The schedule of the flows whose id modulo `lane_count` is `lane_index`. If `is_needed` is set,
+  // it may omit the flows that fail it.
+  virtual std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index, size_t lane_count,
+                                                        FlowPredicate is_needed = {}) const = 0;
 };
 
 // `scenario` must outlive the result. Both throw InputError.
