@@ -24,9 +24,8 @@ void print_tokens(const Deployment& deployment) {
   fmt::print("{}", format_text_table("<<", rows));
 }
 
-void print_copy_instruction(const Deployment& deployment, std::string_view hosts) {
-  fmt::print(stderr, "Copy {} to {}. It takes effect there within a second.\n",
-             get_access_list_path(deployment.get_authority_path()), hosts);
+void print_publish_instruction() {
+  fmt::print(stderr, "Run `flowstitch publish` to apply this on the running nodes.\n");
 }
 
 void add_token_command(CLI::App& app) {
@@ -46,13 +45,13 @@ void add_token_command(CLI::App& app) {
   create.callback([options] {
     const Deployment deployment = load_deployment(options->config_path);
     fmt::print("{}\n", create_named_token(deployment, options->name, options->is_administrative));
-    print_copy_instruction(deployment, "the collectors' hosts");
+    print_publish_instruction();
   });
   list.callback([options] { print_tokens(load_deployment(options->config_path)); });
   revoke.callback([options] {
     const Deployment deployment = load_deployment(options->config_path);
     revoke_named_token(deployment, options->name);
-    print_copy_instruction(deployment, "the collectors' hosts");
+    print_publish_instruction();
   });
 }
 
@@ -62,14 +61,16 @@ void add_revoke_command(CLI::App& app) {
       *app.add_subcommand("revoke", "Revoke a node's certificate and issue one with a new key");
   add_config_option(command, options->config_path);
   command
-      .add_option("node", options->name, "router-NAME, collector-INDEX, controller-INDEX or feed-0")
+      .add_option("node", options->name,
+                  "router-NAME, collector-INDEX, controller-INDEX, etcd-INDEX, feed-0 or operator")
       ->required();
   command.callback([options] {
     const Deployment deployment = load_deployment(options->config_path);
     const std::string directory = replace_node_key(deployment, options->name);
-    fmt::print("Revoked the key of {}. Its new key and certificate are in {}.\n", options->name,
-               directory);
-    print_copy_instruction(deployment, "every host");
+    fmt::print(
+        "Revoked the key of {}. Its new key and certificate are in {}; copy them to its host.\n",
+        options->name, directory);
+    print_publish_instruction();
   });
 }
 

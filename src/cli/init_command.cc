@@ -85,7 +85,7 @@ void add_init_command(CLI::App& app) {
                         ->default_str("")
                         ->needs(update);
   add_duration_option(command, "--shard-delay-seconds", options->shards.delay_us, kSecondUs,
-                      "Time until a new shard stores flows. Every node must restart within it")
+                      "Time until a new shard stores flows. Publish the change within it")
       ->check(CLI::Range(0.0, 1e9))
       ->needs(add_shard);
   command.add_flag("--renew-certificates", options->is_renewal, "Issue every certificate again")
@@ -107,7 +107,12 @@ void add_init_command(CLI::App& app) {
        }) {
     option->delimiter(',')->needs(topology)->excludes(update);
   }
-  command.callback([options] { run_init(*options); });
+  command.callback([options] {
+    run_init(*options);
+    if (options->is_update || options->is_renewal) {
+      fmt::print(stderr, "Run `flowstitch publish` to apply this on the running nodes.\n");
+    }
+  });
 }
 
 const CommandRegistration kInitCommand("init", add_init_command);

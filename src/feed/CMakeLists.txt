@@ -1,1 +1,1 @@
-add_module(MODULES common/formats common/net common/upload)
+add_module(MODULES common/formats common/revision common/upload)

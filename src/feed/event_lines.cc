@@ -28,6 +28,11 @@ EventLineParser::EventLineParser(const Timing& timing, Feed& feed)
       routers_(feed.get_topology().router_names),
       initial_links_(feed.get_topology().links) {}
 
+void EventLineParser::set_initial_topology(const Topology& topology) {
+  routers_ = RouterIndex(feed_.get_topology().router_names);
+  initial_links_ = topology.links;
+}
+
 void EventLineParser::add_bytes(int64_t now_us, std::string_view bytes) {
   while (true) {
     const size_t line_end = bytes.find('\n');

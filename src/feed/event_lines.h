@@ -21,6 +21,9 @@ class EventLineParser {
   // state because it may have been an event.
   void add_bytes(int64_t now_us, std::string_view bytes);
 
+  // Follows Feed::set_nodes.
+  void set_initial_topology(const Topology& topology);
+
  private:
   void apply_line(int64_t now_us, const nlohmann::json& line);
   void apply_state(int64_t now_us, int64_t time_us, const nlohmann::json& line);
@@ -28,8 +31,8 @@ class EventLineParser {
 
   const Timing timing_;
   Feed& feed_;
-  const RouterIndex routers_;
-  const std::vector<Link> initial_links_;
+  RouterIndex routers_;
+  std::vector<Link> initial_links_;
   std::string partial_line_;
   uint64_t line_number_ = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "common/protocol/state_machine.h"
@@ -28,6 +30,12 @@ class Feed : public StateMachine {
   const Topology& get_topology() const { return topology_; }
   bool is_observing() const { return recorder_.is_observing(); }
 
+  // Adopts the routers and controllers of a new revision, which lacks none of the former ones.
+  void set_nodes(std::vector<std::string> router_names, uint16_t controller_count) {
+    topology_.router_names = std::move(router_names);
+    options_.controller_count = controller_count;
+  }
+
   // Declares that `links`, in the order of Topology::links, is the whole state at `time_us`. The
   // history has a gap before it, unless the links and `event_count` both equal the feed's.
   void set_state(int64_t now_us, int64_t time_us, std::vector<Link> links,
@@ -52,7 +60,7 @@ class Feed : public StateMachine {
   void check_clock(int64_t now_us);
   void send_update(int64_t now_us);
 
-  const FeedOptions options_;
+  FeedOptions options_;
   Transport& transport_;
   HistoryRecorder recorder_;
 

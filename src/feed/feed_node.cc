@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "common/net/worker_executor.h"
+#include "common/revision/follower.h"
 #include "common/upload/uploader.h"
 #include "feed/sources.h"
 
@@ -15,7 +16,8 @@ constexpr int64_t kFeedTickUs = 5 * kMillisecondUs;
 }  // namespace
 
 void run_feed(const FeedNodeOptions& options) {
-  const Deployment deployment = load_deployment(options.node.config_path);
+  const LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  const Deployment& deployment = loaded.deployment;
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   NodeRuntime runtime(deployment, {Role::kFeed}, options.node.runtime);
   std::optional<Uploader> uploader;  // Outlives the executor.
@@ -38,13 +40,20 @@ void run_feed(const FeedNodeOptions& options) {
              .time_error_us = is_ospf ? ospf_timing.get_time_error_us()
                                       : convert_to_us(options.time_error_seconds)},
             load_initial_topology(deployment), runtime.get_transport(), upload_history);
-  const std::unique_ptr<StateMachine> source =
-      is_ospf ? make_frr_source(
-                    options.ospf_socket_path, ospf_timing,
-                    read_ospf_router_map(options.ospf_routers_path, deployment.get_router_names()),
-                    feed)
-              : make_event_line_source(STDIN_FILENO, deployment.timing, feed);
-  runtime.run({source.get(), &feed, &*uploader}, kFeedTickUs);
+  const std::unique_ptr<FeedSource> source =
+      is_ospf
+          ? make_frr_source(options.ospf_socket_path, ospf_timing, options.ospf_routers_path, feed)
+          : make_event_line_source(STDIN_FILENO, deployment.timing, feed);
+  const auto apply_deployment = [&](const LoadedDeployment& next) {
+    uploader->set_shards(next.deployment.get_shard_layout());
+    const Topology topology = load_initial_topology(next.deployment);
+    feed.set_nodes(topology.router_names,
+                   static_cast<uint16_t>(next.deployment.controllers.size()));
+    source->set_initial_topology(topology);
+    return true;
+  };
+  RevisionFollower follower(loaded, {Role::kFeed}, runtime, apply_deployment);
+  runtime.run({source.get(), &feed, &*uploader, &follower}, kFeedTickUs);
 }
 
 }  // namespace flowstitch::feed

@@ -34,6 +34,9 @@ class OspfTracker {
   // `feed` must outlive the tracker.
   OspfTracker(const OspfTiming& timing, OspfRouterMap routers, Feed& feed);
 
+  // Applies from the next snapshot on.
+  void set_routers(const OspfRouterMap& routers) { routers_ = routers; }
+
   // `database` was read in [request_us, now_us].
   void add_snapshot(int64_t request_us, int64_t now_us, OspfDatabase database);
 
@@ -44,7 +47,7 @@ class OspfTracker {
   void set_incomplete_reason(const std::string& reason);
 
   const OspfTiming timing_;
-  const OspfRouterMap routers_;
+  OspfRouterMap routers_;
   Feed& feed_;
 
   OspfDatabase previous_database_;

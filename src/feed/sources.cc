@@ -31,10 +31,14 @@ bool read_available_bytes(int descriptor, std::string& buffer) {
   return true;
 }
 
-class EventLineSource : public StateMachine {
+class EventLineSource : public FeedSource {
  public:
   EventLineSource(int descriptor, const Timing& timing, Feed& feed)
       : descriptor_(descriptor), parser_(timing, feed), feed_(feed) {}
+
+  void set_initial_topology(const Topology& topology) override {
+    parser_.set_initial_topology(topology);
+  }
 
   void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}
 
@@ -57,16 +61,23 @@ class EventLineSource : public StateMachine {
 };
 
 // A request to an FRR daemon is a command and a NUL. A reply is text, three NULs and a status byte.
-class FrrSource : public StateMachine {
+class FrrSource : public FeedSource {
  public:
-  FrrSource(const std::string& socket_path, const OspfTiming& timing, OspfRouterMap routers,
-            Feed& feed)
-      : poll_interval_us_(timing.poll_interval_us), tracker_(timing, std::move(routers), feed) {
+  FrrSource(const std::string& socket_path, const OspfTiming& timing,
+            const std::string& routers_path, Feed& feed)
+      : poll_interval_us_(timing.poll_interval_us),
+        routers_path_(routers_path),
+        tracker_(timing, read_ospf_router_map(routers_path, feed.get_topology().router_names),
+                 feed) {
     if (socket_path.size() >= sizeof(address_.sun_path)) {
       throw InputError("the socket path {} exceeds {} bytes", socket_path,
                        sizeof(address_.sun_path) - 1);
     }
     socket_path.copy(address_.sun_path, socket_path.size());
+  }
+
+  void set_initial_topology(const Topology& topology) override {
+    tracker_.set_routers(read_ospf_router_map(routers_path_, topology.router_names));
   }
 
   void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}
@@ -150,6 +161,7 @@ class FrrSource : public StateMachine {
   }
 
   const int64_t poll_interval_us_;
+  const std::string routers_path_;
   sockaddr_un address_{.sun_family = AF_UNIX};
   OspfTracker tracker_;
 
@@ -164,15 +176,15 @@ class FrrSource : public StateMachine {
 
 }  // namespace
 
-std::unique_ptr<StateMachine> make_event_line_source(int descriptor, const Timing& timing,
-                                                     Feed& feed) {
+std::unique_ptr<FeedSource> make_event_line_source(int descriptor, const Timing& timing,
+                                                   Feed& feed) {
   return std::make_unique<EventLineSource>(descriptor, timing, feed);
 }
 
-std::unique_ptr<StateMachine> make_frr_source(const std::string& socket_path,
-                                              const OspfTiming& timing, OspfRouterMap routers,
-                                              Feed& feed) {
-  return std::make_unique<FrrSource>(socket_path, timing, std::move(routers), feed);
+std::unique_ptr<FeedSource> make_frr_source(const std::string& socket_path,
+                                            const OspfTiming& timing,
+                                            const std::string& routers_path, Feed& feed) {
+  return std::make_unique<FrrSource>(socket_path, timing, routers_path, feed);
 }
 
 }  // namespace flowstitch::feed

@@ -6,15 +6,15 @@ import tomllib
 from pathlib import Path
 
 import pytest
-from cluster_support import generate_scenario, start_cluster, wait_until
+from cluster_support import generate_scenario, run_flowstitch, start_cluster, wait_until
 
 
-def read_etcd_status(directory, certificate_stem):
+def read_etcd_status(directory, certificate_stem, address_key="client_address"):
     deployment = tomllib.loads((directory / "deployment.toml").read_text())
     context = ssl.create_default_context(cafile=directory / "etcd-ca.crt")
     if certificate_stem:
         context.load_cert_chain(f"{certificate_stem}.crt", f"{certificate_stem}.key")
-    address = deployment["etcd"][0]["client_address"]
+    address = deployment["etcd"][0][address_key]
     connection = http.client.HTTPSConnection(address, context=context, timeout=30)
     connection.request("POST", "/v3/kv/range", '{"key": "YQ=="}')
     return connection.getresponse().status
@@ -86,7 +86,7 @@ def test_named_token_is_read_only_and_revocable_without_a_restart(cluster):
     assert read_status("", "GET", "/?utm_source=chat") == 200
 
 
-def test_revoked_router_is_disconnected_and_its_new_key_is_accepted(tmp_path):
+def test_revoked_router_and_controller_lose_access_and_their_new_keys_are_accepted(tmp_path):
     scenario = generate_scenario(tmp_path, "--epochs=1", "--epoch-seconds=1", routers=2, flows=100)
     with start_cluster(scenario, tmp_path / "run") as cluster:
         assert cluster.wait_for_summary()["violations"] == []
@@ -111,8 +111,20 @@ def test_revoked_router_is_disconnected_and_its_new_key_is_accepted(tmp_path):
             gaps = cluster.get_json("/v1/report")["gaps"]
             return [gap["router"] for gap in gaps if gap["reason"] in ("no_manifest", "fenced")]
 
-        cluster.run_client("revoke", "etcd-0", expected_status=2)
+        cluster.run_client("revoke", "etcd-3", expected_status=2)
         cluster.run_client("revoke", node_directory.name)
         wait_until(lambda: list_silent_routers() == [name], 30)
         assert not is_accepted(tmp_path / "leaked")
         assert is_accepted(node_directory)
+
+        controller_directory = directory / "nodes/controller-0"
+        shutil.copytree(controller_directory, tmp_path / "original")
+        run_flowstitch("init", "--renew-certificates", "--output", directory)
+        shutil.copytree(controller_directory, tmp_path / "renewed")
+        assert read_etcd_status(directory, tmp_path / "original/etcd") == 200
+        cluster.run_client("revoke", "controller-0")
+        assert read_etcd_status(directory, controller_directory / "etcd") == 200
+        for copy_name in ["original", "renewed"]:
+            for address_key in ["client_address", "peer_address"]:
+                with pytest.raises(OSError):
+                    read_etcd_status(directory, tmp_path / copy_name / "etcd", address_key)

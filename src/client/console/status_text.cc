@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "common/api/time_range.h"
 #include "common/formats/text_table.h"
@@ -72,6 +71,16 @@ std::string format_limiting_routers(std::vector<Json> routers) {
   return format_section("Routers whose record budgets limit coverage", "<>>>", rows);
 }
 
+std::string format_routers_without_key(const Json& controller) {
+  std::vector<TextRow> rows = {{"ROUTER"}};
+  for (const Json& name : controller.value("routers_without_requested_key", Json::array())) {
+    rows.push_back({name.get<std::string>()});
+  }
+  return format_section(fmt::format("Routers that lack the requested hash key {}",
+                                    controller.value("requested_hash_key_id", 0)),
+                        "<", rows);
+}
+
 std::string format_controller(const Json& controller, int64_t now_us) {
   if (controller.is_null()) return "Controller    no leader has reported\n";
   const std::string leader = "controller-" + controller.at("leader_index").dump();
@@ -83,7 +92,7 @@ std::string format_controller(const Json& controller, int64_t now_us) {
                      format_age(controller.at("last_feed_update_us"), now_us)) +
          format_assignment(controller, now_us) +
          format_inactive_routers(controller.at("routers"), now_us) +
-         format_limiting_routers(controller.at("routers"));
+         format_routers_without_key(controller) + format_limiting_routers(controller.at("routers"));
 }
 
 std::string format_replicas(const Json& replicas) {
@@ -121,14 +130,24 @@ std::string format_clock_errors(const Json& errors) {
   return format_section("Nodes whose clocks disagree with the others", "<<", rows);
 }
 
-std::string format_outdated_nodes(const Json& replicas) {
-  std::set<std::string> nodes;
-  for (const Json& replica : replicas) {
-    nodes.merge(replica.value("nodes_with_outdated_shards", std::set<std::string>()));
+std::string format_revision(const Json& deployment, int64_t now_us) {
+  std::string text = deployment.at("revision") == 0
+                         ? "Revision      none published\n"
+                         : fmt::format("Revision      {}, published {}; {} nodes report\n",
+                                       deployment.at("revision").dump(),
+                                       format_time(deployment.at("published_us").get<int64_t>() /
+                                                   kSecondUs * kSecondUs),
+                                       deployment.at("reporting_node_count").dump());
+  if (const Json& expiry = deployment.at("next_certificate_expiry"); !expiry.is_null()) {
+    text += fmt::format("Certificates  next expiry {} ({})\n", format_time(expiry.at("time_us")),
+                        expiry.at("node").get<std::string>());
   }
-  std::vector<TextRow> rows = {{"NODE"}};
-  for (const std::string& node : nodes) rows.push_back({node});
-  return format_section("Nodes that must restart with the new list of shards", "<", rows);
+  std::vector<TextRow> rows = {{"NODE", "LAST REPORT", "REASON"}};
+  for (const Json& node : deployment.at("nodes_behind")) {
+    rows.push_back(
+        {node.at("node"), format_age(node.at("last_report_us"), now_us), node.at("reason")});
+  }
+  return text + format_section("Nodes that are behind", "<><", rows);
 }
 
 }  // namespace
@@ -137,7 +156,14 @@ std::string format_status_text(const std::string& body) {
   const Json status = Json::parse(body);
   return format_controller(status.at("controller"), status.at("time_us")) +
          format_clock_errors(status.value("clock_errors", Json::array())) +
-         format_outdated_nodes(status.at("replicas")) + format_replicas(status.at("replicas"));
+         (status.contains("deployment")
+              ? "\n" + format_revision(status["deployment"], status.at("time_us"))
+              : "") +
+         format_replicas(status.at("replicas"));
+}
+
+std::string format_revision_text(const std::string& body, int64_t now_us) {
+  return format_revision(Json::parse(body), now_us);
 }
 
 }  // namespace flowstitch::client

@@ -7,6 +7,7 @@
 #include "collector/api/clock_errors.h"
 #include "collector/api/coverage_json.h"
 #include "common/api/json_text.h"
+#include "common/revision/server.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -112,7 +113,11 @@ Json describe_local_replica(const ApiContext& context, const StatusSources& sour
   replica["oldest_us"] = epochs.empty() ? Json() : Json(timing.get_start_us(epochs.front().epoch));
   replica["first_continuous_epoch"] = health.first_continuous_epoch;
   Json& outdated_nodes = replica["nodes_with_outdated_shards"] = Json::array();
-  for (const NodeId node : health.outdated_writers) {
+  for (const auto& [node, received] : sources.revisions.get_reports()) {
+    if (received.report.shard_count() >= context.deployment.get_shard_count() ||
+        !context.deployment.parse_node_id(format_node_id(node))) {
+      continue;
+    }
     outdated_nodes.push_back(context.deployment.get_node_name(node));
   }
   replica["time_us"] = context.get_time_us();
@@ -154,7 +159,14 @@ ApiResponse serve_status(const ApiContext& context, const StatusSources& sources
   Json status = {{"time_us", context.get_time_us()},
                  {"epoch_us", deployment.timing.epoch_us},
                  {"collector", context.collector_index},
-                 {"controller", describe_controller(deployment, leader)}};
+                 {"controller", describe_controller(deployment, leader)},
+                 {"deployment", describe_revision(context, sources.revisions)}};
+  if (leader) {
+    const uint32_t key_id = leader->status.requested_hash_key_id();
+    status["controller"]["routers_without_requested_key"] =
+        key_id == 0 ? std::vector<std::string>()
+                    : list_routers_without_key(deployment, sources.revisions, key_id);
+  }
   ClockOffsets offsets = leader ? list_reported_clock_offsets(*leader) : ClockOffsets();
   offsets[{Role::kCollector, context.collector_index}] = 0;
   if (request.get_flag("replicas")) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "collector/api/api_context.h"
+#include "collector/api/revision_routes.h"
 #include "collector/replication/replica_health.h"
 #include "collector/versions/version_service.h"
 
@@ -12,6 +13,7 @@ struct StatusSources {
   std::function<ReplicaHealth()> get_replica_health;
   // Returns the body of another collector's /v1/replica. Throws Error after a short timeout.
   std::function<std::string(uint16_t collector_index)> fetch_replica_status;
+  const RevisionServer& revisions;
 };
 
 // /healthz, /v1/status, /v1/replica and /v1/versions.

@@ -23,6 +23,7 @@ class BillingService {
 
   // Calls update_totals on a thread of its own until destruction.
   void start_background_updates();
+  void stop_background_updates() { thread_ = {}; }
   // Saves totals for each retained epoch through `last` whose flows or customers have changed.
   void update_totals(Epoch last, const std::function<bool()>& should_stop);
 

@@ -17,9 +17,7 @@
 #include "collector/node/misdated_queries.h"
 #include "collector/query/query_routes.h"
 #include "common/api/openapi.h"
-#include "common/api/server.h"
 #include "common/base/parallel.h"
-#include "common/config/secrets.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -63,51 +61,66 @@ std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
   return builders;
 }
 
-class CollectorApi : public StateMachine {
+class CollectorApi final : public ApiServices {
  public:
-  CollectorApi(const Deployment& deployment, uint16_t index, NodeRuntime& runtime,
-               ObjectStore& store, ObjectStore& misdated_store,
-               const std::function<ReplicaHealth()>& get_replica_health)
-      : self_{Role::kCollector, index},
-        token_(load_api_token(deployment.get_node_directory(self_))),
-        peers_(deployment, index, token_, std::bind_front(&NodeRuntime::is_partitioned, &runtime)),
-        history_builder_(deployment.timing, load_initial_topology(deployment),
-                         list_edge_flags(deployment)),
-        context_{deployment,
-                 index,
-                 store,
+  CollectorApi(Deployment deployment, const ApiEnvironment& environment, const std::string& token)
+      : deployment_(std::move(deployment)),
+        store_(environment.store),
+        peers_(deployment_, environment.collector_index, token,
+               std::bind_front(&NodeRuntime::is_partitioned, &environment.runtime)),
+        history_builder_(deployment_.timing, load_initial_topology(deployment_),
+                         list_edge_flags(deployment_)),
+        context_{deployment_,
+                 environment.collector_index,
+                 store_,
                  history_builder_,
-                 std::bind_front(read_api_time_us, std::cref(runtime), get_replica_health),
+                 std::bind_front(read_api_time_us, std::cref(environment.runtime),
+                                 environment.get_replica_health),
                  std::bind_front(&PeerClients::call_shard, &peers_),
                  std::bind_front(&PeerClients::fetch_from_peer_replica, &peers_)},
         retention_monitor_(context_),
-        reports_(make_coverage_config(deployment, context_.get_local_shard()), store,
+        reports_(make_coverage_config(deployment_, context_.get_local_shard()), store_,
                  history_builder_, context_.get_time_us),
-        merge_service_(deployment.timing, store, history_builder_),
-        background_merger_(merge_service_, store, deployment.timing),
-        index_updater_(start_index_updater(store, deployment.timing, context_.get_time_us,
+        merge_service_(deployment_.timing, store_, history_builder_),
+        background_merger_(std::in_place, merge_service_, store_, deployment_.timing),
+        index_updater_(start_index_updater(store_, deployment_.timing, context_.get_time_us,
                                            make_index_builders(context_, merge_service_))),
         summaries_(
-            reports_, store,
+            reports_, store_,
             std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
-        periods_(reports_, summaries_, store,
+        periods_(reports_, summaries_, store_,
                  std::bind_front(fetch_peer_summaries, std::cref(context_))),
         billing_(context_, coverage_, merge_service_),
-        misdated_queries_(context_, misdated_store) {
+        misdated_queries_(context_, environment.misdated_store),
+        routes_(make_routes(environment)) {
     billing_.start_background_updates();
   }
 
-  void start_server(const VersionService& versions,
-                    std::function<ReplicaHealth()> get_replica_health) {
+  const ApiRoutes& get_routes() const override { return routes_; }
+
+  void collect_metrics(Metrics& metrics) const override {
+    coverage_refresher_->collect_metrics(metrics);
+  }
+
+  void stop_background_work() override {
+    billing_.stop_background_updates();
+    coverage_refresher_.reset();
+    index_updater_ = {};
+    background_merger_.reset();
+  }
+
+ private:
+  ApiRoutes make_routes(const ApiEnvironment& environment) {
     const CoverageSources coverage_sources{
         context_, reports_, summaries_, periods_,
         std::bind_front(&RetentionMonitor::get_first_retained_epoch, &retention_monitor_)};
-    const StatusSources status_sources{
-        versions, std::move(get_replica_health),
-        std::bind_front(&PeerClients::fetch_replica_status, &peers_)};
+    const StatusSources status_sources{environment.versions, environment.get_replica_health,
+                                       std::bind_front(&PeerClients::fetch_replica_status, &peers_),
+                                       environment.revisions};
     const std::vector<ApiRoutes> route_groups = {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
+        make_revision_routes(context_, environment.revisions),
         make_coverage_peer_routes(context_, merge_service_, periods_),
         misdated_queries_.take_flagged_requests(
             make_query_routes(context_, coverage_, merge_service_)),
@@ -118,48 +131,35 @@ class CollectorApi : public StateMachine {
     for (const auto& group : route_groups) routes.insert(routes.end(), group.begin(), group.end());
     add_openapi_route(routes);
     add_web_routes(routes);
-    server_.emplace(context_.deployment.collectors[self_.index].api_address,
-                    context_.deployment.get_tls_files(self_), token_, std::move(routes));
+    return routes;
   }
 
-  void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}
-  void handle_tick(int64_t /*now_us*/) override {}
-
-  void collect_metrics(Metrics& metrics) const override {
-    coverage_refresher_.collect_metrics(metrics);
-    server_->collect_metrics(metrics);
-  }
-
- private:
-  NodeId self_;
-  std::string token_;
+  const Deployment deployment_;
+  ObjectStore& store_;
   PeerClients peers_;
   HistoryBuilder history_builder_;
   ApiContext context_;
   RetentionMonitor retention_monitor_;
   ReportService reports_;
   MergeService merge_service_;
-  BackgroundMerger background_merger_;
+  std::optional<BackgroundMerger> background_merger_;
   std::jthread index_updater_;
   SummaryService summaries_;
   PeriodService periods_;
   ClusterCoverage coverage_{context_, periods_};
-  CoverageRefresher coverage_refresher_{reports_, summaries_, periods_};
+  std::optional<CoverageRefresher> coverage_refresher_{std::in_place, reports_, summaries_,
+                                                       periods_};
   BillingService billing_;
   MisdatedQueries misdated_queries_;
-  std::optional<ApiServer> server_;  // Last, because its threads use the other members.
+  ApiRoutes routes_;
 };
 
 }  // namespace
 
-std::unique_ptr<StateMachine> start_collector_api(
-    const Deployment& deployment, uint16_t index, NodeRuntime& runtime, ObjectStore& store,
-    ObjectStore& misdated_store, const VersionService& versions,
-    std::function<ReplicaHealth()> get_replica_health) {
-  auto api = std::make_unique<CollectorApi>(deployment, index, runtime, store, misdated_store,
-                                            get_replica_health);
-  api->start_server(versions, std::move(get_replica_health));
-  return api;
+std::shared_ptr<ApiServices> start_api_services(const Deployment& deployment,
+                                                const ApiEnvironment& environment,
+                                                const std::string& token) {
+  return std::make_shared<CollectorApi>(deployment, environment, token);
 }
 
 }  // namespace flowstitch::collector

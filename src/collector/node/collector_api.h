@@ -8,12 +8,33 @@
 
 namespace flowstitch::collector {
 
-// Starts the HTTP API of collector `index` and the services behind it. They run on their own
-// threads until the result is destroyed. The result is a state machine only to supply metrics.
-// The arguments must outlive it, and blocked calls of the stores must return for it to stop.
-std::unique_ptr<StateMachine> start_collector_api(
-    const Deployment& deployment, uint16_t index, NodeRuntime& runtime, ObjectStore& store,
-    ObjectStore& misdated_store, const VersionService& versions,
-    std::function<ReplicaHealth()> get_replica_health);
+// The references must outlive the services, and blocked calls of the stores must return for the
+// services to stop.
+struct ApiEnvironment {
+  uint16_t collector_index;
+  NodeRuntime& runtime;
+  ObjectStore& store;
+  ObjectStore& misdated_store;
+  const VersionService& versions;
+  RevisionServer& revisions;
+  std::function<ReplicaHealth()> get_replica_health;
+};
+
+// The routes of the HTTP API and the services behind them, for one revision of the deployment.
+class ApiServices {
+ public:
+  virtual ~ApiServices() = default;
+
+  // The same routes in the same order for every deployment. Their handlers use this object.
+  virtual const ApiRoutes& get_routes() const = 0;
+  virtual void collect_metrics(Metrics& metrics) const = 0;
+  // Waits for the threads that compute data in advance. Only the routes may be used afterwards.
+  virtual void stop_background_work() = 0;
+};
+
+// `token` authenticates requests to other collectors.
+std::shared_ptr<ApiServices> start_api_services(const Deployment& deployment,
+                                                const ApiEnvironment& environment,
+                                                const std::string& token);
 
 }  // namespace flowstitch::collector

@@ -6,12 +6,14 @@
 
 #include "collector/api/shard_retention.h"
 #include "collector/misdating/misdating_detector.h"
-#include "collector/node/collector_api.h"
+#include "collector/node/api_host.h"
 #include "collector/replication/replicated_store.h"
 #include "common/base/heap.h"
 #include "common/base/log.h"
 #include "common/base/parallel.h"
 #include "common/net/worker_executor.h"
+#include "common/revision/follower.h"
+#include "common/revision/server.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -46,13 +48,15 @@ Epoch get_shard_open_epoch(const Timing& timing, const ReplicaHealth& health) {
 void run_collector(const CollectorNodeOptions& options) {
   retain_freed_memory();
   limit_heap_arenas(kHeapArenaCount);
-  const Deployment deployment = load_deployment(options.node.config_path);
+  const LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  const Deployment& deployment = loaded.deployment;
   const Timing& timing = deployment.timing;
   const size_t thread_count = (get_usable_core_count(2 * kMaxIngestThreadCount) + 1) / 2;
   RuntimeOptions runtime_options = options.node.runtime;
   if (thread_count >= kMinConnectionThreadCount)
     runtime_options.connection_thread_count = thread_count;
-  NodeRuntime runtime(deployment, {Role::kCollector, options.index}, runtime_options);
+  const NodeId self{Role::kCollector, options.index};
+  NodeRuntime runtime(deployment, self, runtime_options);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   LocalStore local_store(*disk, {thread_count, timing});
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
@@ -71,7 +75,8 @@ void run_collector(const CollectorNodeOptions& options) {
   const std::jthread misdating_detector = start_misdating_detector(
       store, [&](Epoch epoch) { return local_store.read_inventory(epoch).second; }, timing,
       [&] { return get_shard_open_epoch(timing, replica.get_health()); });
-  std::unique_ptr<StateMachine> api;
+  RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
+  std::optional<ApiHost> api;
   const absl::Cleanup stop_threads = [&] {
     store.close();
     // Their tasks use objects that are destroyed before the executors.
@@ -79,10 +84,17 @@ void run_collector(const CollectorNodeOptions& options) {
       executor->stop();
     }
   };
-  api = start_collector_api(deployment, options.index, runtime, dated_store, misdated_store,
-                            versions, std::bind_front(&Replica::get_health, &replica));
+  api.emplace(loaded, ApiEnvironment{options.index, runtime, dated_store, misdated_store, versions,
+                                     revisions, std::bind_front(&Replica::get_health, &replica)});
+  const auto apply_deployment = [&](const LoadedDeployment& next) {
+    // The replica refuses reads once a shard that it lacks is in use, which protects the services.
+    if (!api->apply_deployment(next)) return false;
+    replica.set_shards(next.deployment.get_shard_layout());
+    return true;
+  };
+  RevisionFollower follower(loaded, self, runtime, apply_deployment, &revisions);
   runtime.post_task([&] { store.open(); });
-  runtime.run({&replica, &versions, api.get()}, kCollectorTickUs);
+  runtime.run({&replica, &versions, &*api, &revisions, &follower}, kCollectorTickUs);
 
   store.close();
   replica.start_handover([&] { runtime.stop(); });

@@ -56,6 +56,9 @@ class Replica final : public StateMachine {
   // `handle_end` once, when that has succeeded or timed out.
   void start_handover(std::function<void()> handle_end);
 
+  // `shards` has the former shards, and possibly more.
+  void set_shards(const ShardLayout& shards) { shards_ = shards; }
+
   // Thread-safe. As of the last tick.
   ReplicaHealth get_health() const;
 
@@ -83,12 +86,13 @@ class Replica final : public StateMachine {
   void advance_handover();
 
   void handle_upload(int64_t now_us, NodeId source, const Message& message);
-  bool has_same_shards(NodeId writer, const ObjectId& id, const pb::Upload& upload);
+  bool has_same_shards(const ObjectId& id, const pb::Upload& upload) const;
   bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(int64_t now_us, const ObjectId& id);
   bool is_fenced(int64_t now_us, const ObjectId& id);
   void send_acknowledgements();
-  void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status);
+  void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
+                         uint16_t expected_shard_count = 0);
 
   void handle_replication(int64_t now_us, NodeId source, const Message& message);
   void handle_sync_request(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);
@@ -101,7 +105,7 @@ class Replica final : public StateMachine {
   void finish_reads(int64_t now_us);
 
   const Timing timing_;
-  const ShardLayout shards_;
+  ShardLayout shards_;
   const Epoch first_stored_epoch_;  // The shard receives no earlier timed epoch.
   Transport& transport_;
   LocalStore& store_;
@@ -120,7 +124,6 @@ class Replica final : public StateMachine {
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;
-  std::set<NodeId> outdated_writers_;
 
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <string>
 
 #include "common/base/node_id.h"
@@ -13,11 +12,10 @@ struct ReplicaHealth {
   bool is_caught_up = false;
   uint64_t used_bytes = 0;
   uint64_t max_bytes = UINT64_MAX;
-  std::string write_error;            // Empty unless the last write failed.
-  Epoch first_continuous_epoch = 0;   // See LocalStore::find_first_continuous_epoch.
-  int64_t open_epoch_start_us = 0;    // By PeerStates::get_shard_clock.
-  bool hides_present = false;         // Retention is ahead of the clock, so uploads wait.
-  std::set<NodeId> outdated_writers;  // Their deployment.toml lacks a shard.
+  std::string write_error;           // Empty unless the last write failed.
+  Epoch first_continuous_epoch = 0;  // See LocalStore::find_first_continuous_epoch.
+  int64_t open_epoch_start_us = 0;   // By PeerStates::get_shard_clock.
+  bool hides_present = false;        // Retention is ahead of the clock, so uploads wait.
 };
 
 }  // namespace flowstitch::collector

@@ -100,7 +100,7 @@ bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) 
 std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const QuorumRead& read) const {
   if (peer_states_.get_max_shard_count() > shards_.get_shard_count()) {
     return QuorumResult{
-        "a shard has been added; restart this collector with the new deployment.toml"};
+        "a shard has been added, which this collector's deployment.toml still lacks"};
   }
   int64_t progress_us = read.start_us;
   for (const SyncSession& session : read.sessions) {

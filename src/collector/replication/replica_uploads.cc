@@ -50,9 +50,6 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     throw InputError("its certificate does not allow it to write {}", format_object_id(id));
   }
   supersede_incarnation(upload.known_incarnation());
-  if (!has_same_shards(source, id, upload)) {
-    return send_upload_reply(source, id, pb::UploadReply::REFUSED);
-  }
   if (is_deferred(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   const std::optional<uint64_t> stored_checksum = store_.find_verified_checksum(id);
   if (stored_checksum && stored_checksum != upload.checksum() && is_router_object(id)) {
@@ -60,6 +57,10 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     return send_upload_reply(source, id, pb::UploadReply::REFUSED);
   }
   if (!stored_checksum && !writer_.is_pending(id)) {
+    if (!has_same_shards(id, upload)) {
+      return send_upload_reply(source, id, pb::UploadReply::DEFERRED,
+                               shards_.get_shard_count(id.epoch + 1));
+    }
     if (is_refused(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
     if (!writer_.can_accept(now_us)) return;
     if (upload.is_probe()) return send_upload_reply(source, id, pb::UploadReply::MISSING);
@@ -73,22 +74,14 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
 }
 
 // Routers that divide an epoch's flows differently would store one flow on two shards, where no
-// merge removes the duplicate.
-bool Replica::has_same_shards(NodeId writer, const ObjectId& id, const pb::Upload& upload) {
-  const auto decode_count = [&](uint32_t count) -> uint32_t {
-    return count == 0 ? shards_.get_shard_count(0) : count;
-  };
-  if (decode_count(upload.configured_shard_count()) >= shards_.get_shard_count()) {
-    outdated_writers_.erase(writer);
-  } else {
-    outdated_writers_.insert(writer);
-  }
-  const uint32_t shard_count = decode_count(upload.shard_count());
+// merge removes the duplicate. A feed that lacks a shard would not send it the routing history.
+// The writer waits until it or this replica has applied the revision that adds the shard.
+bool Replica::has_same_shards(const ObjectId& id, const pb::Upload& upload) const {
+  const uint32_t shard_count =
+      upload.shard_count() == 0 ? shards_.get_shard_count(0) : upload.shard_count();
   const uint32_t expected_count = shards_.get_shard_count(id.epoch + 1);
-  if (!is_router_object(id) || shard_count == expected_count) return true;
-  log_error("refusing {}: it was made for {} shards, but this deployment.toml has {} in that epoch",
-            format_object_id(id), shard_count, expected_count);
-  return false;
+  if (id.kind == ObjectKind::kRoutingHistory) return shard_count >= expected_count;
+  return !is_router_object(id) || shard_count == expected_count;
 }
 
 bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {
@@ -135,13 +128,15 @@ void Replica::send_acknowledgements() {
   });
 }
 
-void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status) {
+void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
+                                uint16_t expected_shard_count) {
   CHECK_INVARIANT(status != pb::UploadReply::DURABLE || (!writer_.is_pending(id) && !handover_),
                   "{} is acknowledged before its fsync or after the handover",
                   format_object_id(id));
   pb::UploadReply reply;
   reply.set_id(encode_object_id(id));
   reply.set_status(status);
+  reply.set_expected_shard_count(expected_shard_count);
   for (const uint64_t incarnation : peers_.get_incarnations()) reply.add_incarnations(incarnation);
   transport_.send_message(writer, make_message(Channel::kUpload, reply));
 }

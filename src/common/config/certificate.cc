@@ -1,15 +1,15 @@
 #include "common/config/certificate.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/err.h>
-#include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <memory>
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/config/pem.h"
 
 namespace flowstitch {
 namespace {
@@ -18,37 +18,13 @@ constexpr int kAuthorityValidityDays = 20 * 365;
 constexpr int kCertificateValidityDays = 2 * 365;
 constexpr int kSerialNumberBits = 127;
 
-template <typename Type>
-using Handle = std::unique_ptr<Type, void (*)(Type*)>;
-
-void check_result(bool succeeded, std::string_view operation) {
-  if (!succeeded) {
-    throw Error("cannot {}: {}", operation, ERR_error_string(ERR_get_error(), nullptr));
-  }
-}
-
-template <typename Type>
-Handle<Type> read_pem(const std::string& path,
-                      Type* (*parse)(BIO*, Type**, pem_password_cb*, void*),
-                      void (*release)(Type*)) {
-  const std::string text = read_file(path);
-  const Handle<BIO> stream(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_vfree);
-  Handle<Type> object(parse(stream.get(), nullptr, nullptr, nullptr), release);
-  if (!object) throw InputError("{} is not a valid PEM file", path);
-  return object;
-}
-
 template <typename Serialize>
 void write_pem(const std::string& path, mode_t mode, Serialize serialize) {
-  const Handle<BIO> stream(BIO_new(BIO_s_mem()), BIO_vfree);
-  check_result(serialize(stream.get()), "encode " + path);
-  char* data = nullptr;
-  const size_t size = BIO_get_mem_data(stream.get(), &data);
-  write_file(path, {data, size}, mode);
+  write_file(path, serialize_to_string("encode " + path, serialize), mode);
 }
 
 Handle<EVP_PKEY> load_or_create_key(const std::string& path) {
-  if (std::filesystem::exists(path)) return read_pem(path, PEM_read_bio_PrivateKey, EVP_PKEY_free);
+  if (std::filesystem::exists(path)) return read_private_key(path);
   Handle<EVP_PKEY> key(EVP_EC_gen("P-256"), EVP_PKEY_free);
   check_result(key != nullptr, "generate a key");
   write_pem(path, 0600, [&](BIO* stream) {
@@ -114,14 +90,7 @@ void create_authority(const std::string& common_name, const std::string& certifi
 }
 
 void issue_certificate(const CertificateRequest& request) {
-  const auto issuer = read_pem(request.files.authority_path, PEM_read_bio_X509, X509_free);
-  const auto issuer_key =
-      read_pem(request.authority_key_path, PEM_read_bio_PrivateKey, EVP_PKEY_free);
-  // X509_sign accepts any key, so a renewal would replace valid certificates with invalid ones.
-  if (X509_check_private_key(issuer.get(), issuer_key.get()) != 1) {
-    throw InputError("{} is not the key of {}", request.authority_key_path,
-                     request.files.authority_path);
-  }
+  const Authority issuer(request.files.authority_path, request.authority_key_path);
   const auto key = load_or_create_key(request.files.key_path);
   const auto certificate =
       create_certificate(request.common_name, key.get(), kCertificateValidityDays);
@@ -133,12 +102,55 @@ void issue_certificate(const CertificateRequest& request) {
   if (is_server) {
     extensions.emplace_back(NID_subject_alt_name, format_alternative_names(request.hosts));
   }
-  sign_and_write(certificate.get(), extensions, issuer.get(), issuer_key.get(),
+  sign_and_write(certificate.get(), extensions, issuer.certificate.get(), issuer.key.get(),
                  request.files.certificate_path);
 }
 
+bool is_issued(const CertificateRequest& request) {
+  if (!std::filesystem::exists(request.files.certificate_path)) return false;
+  return std::ranges::all_of(request.hosts, [&](const std::string& host) {
+    const auto certificate = read_certificate(request.files.certificate_path);
+    return X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
+           X509_check_host(certificate.get(), host.c_str(), host.size(), 0, nullptr) == 1;
+  });
+}
+
+bool matches_private_key(std::string_view certificate_text, const std::string& key_path) {
+  return std::filesystem::exists(key_path) &&
+         X509_check_private_key(
+             parse_certificate(certificate_text, "the certificate for " + key_path).get(),
+             read_private_key(key_path).get()) == 1;
+}
+
+std::string create_revocation_list(std::string_view certificate_texts,
+                                   const std::string& authority_path,
+                                   const std::string& authority_key_path) {
+  const Authority issuer(authority_path, authority_key_path);
+  const Handle<X509_CRL> list(X509_CRL_new(), X509_CRL_free);
+  const Handle<ASN1_TIME> now(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
+  const Handle<BIO> input = open_input_stream(certificate_texts);
+  while (const Handle<X509> certificate{PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr),
+                                        X509_free}) {
+    Handle<X509_REVOKED> entry(X509_REVOKED_new(), X509_REVOKED_free);
+    check_result(
+        X509_REVOKED_set_serialNumber(entry.get(), X509_get_serialNumber(certificate.get())) &&
+            X509_REVOKED_set_revocationDate(entry.get(), now.get()) &&
+            X509_CRL_add0_revoked(list.get(), entry.release()),
+        "revoke a certificate");
+  }
+  X509* authority = issuer.certificate.get();
+  return serialize_to_string("create a revocation list", [&](BIO* stream) {
+    return X509_CRL_set_version(list.get(), X509_CRL_VERSION_2) &&
+           X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(authority)) &&
+           X509_CRL_set1_lastUpdate(list.get(), now.get()) &&
+           X509_CRL_set1_nextUpdate(list.get(), X509_get0_notAfter(authority)) &&
+           X509_CRL_sign(list.get(), issuer.key.get(), EVP_sha256()) > 0 &&
+           i2d_X509_CRL_bio(stream, list.get());
+  });
+}
+
 int64_t read_certificate_expiry(const std::string& certificate_path) {
-  const auto certificate = read_pem(certificate_path, PEM_read_bio_X509, X509_free);
+  const auto certificate = read_certificate(certificate_path);
   tm expiry{};
   check_result(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry),
                "read the expiry time of " + certificate_path);
@@ -160,7 +172,7 @@ std::string compute_key_digest(const X509* certificate) {
 }
 
 std::string read_key_digest(const std::string& certificate_path) {
-  return compute_key_digest(read_pem(certificate_path, PEM_read_bio_X509, X509_free).get());
+  return compute_key_digest(read_certificate(certificate_path).get());
 }
 
 }  // namespace flowstitch

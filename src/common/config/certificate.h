@@ -25,6 +25,17 @@ void create_authority(const std::string& common_name, const std::string& certifi
 // Writes a certificate. Keeps an existing private key, so a renewal replaces exactly one file.
 void issue_certificate(const CertificateRequest& request);
 
+// Whether the certificate exists and names every one of request.hosts.
+bool is_issued(const CertificateRequest& request);
+
+// False if `key_path` is absent or holds another key than that of the PEM certificate.
+bool matches_private_key(std::string_view certificate_text, const std::string& key_path);
+
+// Returns a CRL in DER that revokes each of the concatenated PEM certificates.
+std::string create_revocation_list(std::string_view certificate_texts,
+                                   const std::string& authority_path,
+                                   const std::string& authority_key_path);
+
 // Returns the end of the certificate's validity in Unix seconds. Throws InputError.
 int64_t read_certificate_expiry(const std::string& certificate_path);
 

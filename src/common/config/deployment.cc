@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "common/base/error.h"
+#include "common/config/revision_marker.h"
 
 namespace flowstitch {
 namespace {
@@ -23,6 +24,12 @@ std::string escape_file_name(std::string_view name) {
     escaped += is_safe ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
   }
   return escaped;
+}
+
+// Indexed by Role.
+std::array<size_t, kRoleNames.size()> count_nodes(const Deployment& deployment) {
+  return {deployment.routers.size(), deployment.controllers.size(), deployment.collectors.size(),
+          1};
 }
 
 }  // namespace
@@ -56,7 +63,7 @@ std::string format_node_id(NodeId node) {
 
 std::optional<NodeId> Deployment::parse_node_id(std::string_view text) const {
   const size_t colon_index = text.find(':');
-  const std::array<size_t, 4> node_counts{routers.size(), controllers.size(), collectors.size(), 1};
+  const auto node_counts = count_nodes(*this);
   uint16_t index = 0;
   if (!parse_number(text.substr(colon_index + 1), index)) return std::nullopt;
   for (size_t role = 0; role < kRoleNames.size(); ++role) {
@@ -65,6 +72,17 @@ std::optional<NodeId> Deployment::parse_node_id(std::string_view text) const {
     }
   }
   return std::nullopt;
+}
+
+std::vector<NodeId> list_nodes(const Deployment& deployment) {
+  const auto node_counts = count_nodes(deployment);
+  std::vector<NodeId> nodes;
+  for (size_t role = 0; role < node_counts.size(); ++role) {
+    for (size_t index = 0; index < node_counts[role]; ++index) {
+      nodes.push_back({static_cast<Role>(role), static_cast<uint16_t>(index)});
+    }
+  }
+  return nodes;
 }
 
 std::optional<Address> Deployment::get_listen_address(NodeId node) const {

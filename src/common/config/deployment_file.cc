@@ -7,6 +7,7 @@
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/config/deployment.h"
+#include "common/config/revision_marker.h"
 #include "common/config/toml_document.h"
 
 namespace flowstitch {
@@ -126,8 +127,11 @@ std::string get_initial_topology_path(const Deployment& deployment) {
 }  // namespace
 
 Deployment load_deployment(const std::string& config_path) {
-  Deployment deployment =
-      parse_document(config_path, read_file(config_path, kMaxFileBytes), parse_deployment);
+  return parse_deployment_text(config_path, read_file(config_path, kMaxFileBytes));
+}
+
+Deployment parse_deployment_text(const std::string& config_path, std::string_view text) {
+  Deployment deployment = parse_document(config_path, text, parse_deployment);
   deployment.directory = std::filesystem::absolute(config_path).parent_path();
   return deployment;
 }

@@ -14,6 +14,7 @@
 #include "common/base/file.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
+#include "common/config/revision_marker.h"
 
 namespace flowstitch {
 namespace {
@@ -23,15 +24,6 @@ namespace fs = std::filesystem;
 constexpr mode_t kSecretMode = 0600;
 constexpr size_t kApiTokenBytes = 32;
 constexpr size_t kMinApiTokenLength = 16;
-
-// Holds the authorities' keys and the originals of the shared secrets. No node needs it.
-fs::path get_authority_directory(const Deployment& deployment) {
-  return deployment.directory + "/authority";
-}
-
-fs::path get_etcd_directory(const Deployment& deployment, size_t member_index) {
-  return fs::path(deployment.get_etcd_config_path(member_index)).parent_path();
-}
 
 std::string generate_hex(size_t byte_count) {
   std::string bytes(byte_count, '\0');
@@ -99,12 +91,15 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
   security << "\n  client-cert-auth: true\n  trusted-ca-file: " << std::quoted(tls.authority_path)
            << "\n  cert-file: " << std::quoted(tls.certificate_path)
            << "\n  key-file: " << std::quoted(tls.key_path);
+  std::ostringstream revocation_list;  // A stream quotes a path.
+  revocation_list << get_etcd_directory(deployment, member_index) / kEtcdRevocationListFileName;
   const EtcdMemberConfig& member = deployment.etcd_members[member_index];
   // etcd advises a heartbeat per round trip and an election timeout of ten, and allows 50 s.
   const int64_t heartbeat_ms =
       std::clamp<int64_t>(2 * deployment.timing.path_delay_us / kMillisecondUs, 100, 5000);
   // A multihomed peer connects from addresses that its certificate does not name. etcd 3.4 ignores
   // the flag for that when it has a file, so the file sets the flag's field, SkipClientSANVerify.
+  // The same holds for CRLFile, which etcd reads at each handshake.
   // With --config-file, etcd 3.4 serves the JSON gateway only if the file enables it.
   // A member keeps its log in memory until a snapshot: by default 100,000 entries, or gigabytes.
   // It then still keeps 5,000 entries for slow peers, a field for which etcd 3.4 has no flag.
@@ -117,12 +112,13 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
                   "listen-client-urls: {1}\nadvertise-client-urls: https://{2}\n"
                   "listen-peer-urls: {3}\ninitial-advertise-peer-urls: https://{4}\n"
                   "initial-cluster: {5}\nheartbeat-interval: {7}\nelection-timeout: {8}\n"
-                  "PeerTLSInfo:\n  SkipClientSANVerify: true\n"
+                  "ClientTLSInfo:\n  CRLFile: {9}\n"
+                  "PeerTLSInfo:\n  SkipClientSANVerify: true\n  CRLFile: {9}\n"
                   "client-transport-security:{6}\npeer-transport-security:{6}\n",
                   member_index, format_listen_url(member.client_address),
                   format_address(member.client_address), format_listen_url(member.peer_address),
                   format_address(member.peer_address), members, security.str(), heartbeat_ms,
-                  10 * heartbeat_ms));
+                  10 * heartbeat_ms, revocation_list.str()));
 }
 
 void copy_secret(const Deployment& deployment, std::string_view name, const fs::path& directory) {
@@ -142,6 +138,44 @@ void copy_shared_secrets(const Deployment& deployment) {
   copy_secret(deployment, kApiTokenFileName, deployment.get_operator_directory());
 }
 
+bool is_etcd_certificate(const Deployment& deployment, const CertificateRequest& request) {
+  return request.files.authority_path != deployment.get_authority_path();
+}
+
+std::string read_optional_file(const fs::path& path) {
+  return fs::exists(path) ? read_file(path) : "";
+}
+
+// etcd revokes by serial number, so every certificate that a key has had is kept.
+fs::path get_renewed_certificates_path(const Deployment& deployment,
+                                       const CertificateRequest& request) {
+  return get_authority_directory(deployment) / "etcd-renewed" / (request.common_name + ".crt");
+}
+
+void reissue_certificate(const Deployment& deployment, const CertificateRequest& request) {
+  if (is_etcd_certificate(deployment, request) && fs::exists(request.files.certificate_path)) {
+    const fs::path path = get_renewed_certificates_path(deployment, request);
+    write_file(path, read_optional_file(path) + read_file(request.files.certificate_path));
+  }
+  issue_certificate(request);
+}
+
+// Adds the concatenated PEM certificates to the list of every etcd member.
+void extend_etcd_revocation_list(const Deployment& deployment, const std::string& certificates) {
+  const fs::path directory = get_authority_directory(deployment);
+  if (!certificates.empty() || !fs::exists(directory / kEtcdRevocationListFileName)) {
+    const fs::path revoked_path = directory / "etcd-revoked.crt";
+    const std::string revoked = read_optional_file(revoked_path) + certificates;
+    const std::string list = create_revocation_list(
+        revoked, deployment.get_etcd_tls_files("").authority_path, directory / "etcd-ca.key");
+    write_file(revoked_path, revoked);
+    write_file(directory / kEtcdRevocationListFileName, list);
+  }
+  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
+    copy_secret(deployment, kEtcdRevocationListFileName, get_etcd_directory(deployment, index));
+  }
+}
+
 template <typename Edit>
 void edit_access_list(const Deployment& deployment, Edit edit) {
   const std::string path = get_access_list_path(deployment.get_authority_path());
@@ -150,7 +184,37 @@ void edit_access_list(const Deployment& deployment, Edit edit) {
   save_access_list(path, list);
 }
 
+void replace_key(const Deployment& deployment, const CertificateRequest& request,
+                 const std::string& owner_name) {
+  const TlsFiles& files = request.files;
+  // Issuing comes first, so that nothing changes if the authority's key is absent.
+  CertificateRequest replacement = request;
+  replacement.files.key_path += ".new";
+  replacement.files.certificate_path += ".new";
+  issue_certificate(replacement);
+  if (is_etcd_certificate(deployment, request)) {
+    const fs::path renewed_path = get_renewed_certificates_path(deployment, request);
+    extend_etcd_revocation_list(
+        deployment, read_optional_file(renewed_path) + read_file(files.certificate_path));
+    fs::remove(renewed_path);
+  } else {
+    edit_access_list(deployment, [&](AccessList& list) {
+      list.revoked_keys[read_key_digest(files.certificate_path)] = owner_name;
+    });
+  }
+  fs::rename(replacement.files.key_path, files.key_path);
+  fs::rename(replacement.files.certificate_path, files.certificate_path);
+}
+
 }  // namespace
+
+fs::path get_authority_directory(const Deployment& deployment) {
+  return deployment.directory + "/authority";
+}
+
+fs::path get_etcd_directory(const Deployment& deployment, size_t member_index) {
+  return fs::path(deployment.get_etcd_config_path(member_index)).parent_path();
+}
 
 void initialize_deployment(const Deployment& deployment, const Topology& topology) {
   save_deployment(deployment);
@@ -165,44 +229,38 @@ void initialize_deployment(const Deployment& deployment, const Topology& topolog
     create_authority("flowstitch node authority", deployment.get_authority_path(),
                      directory / "ca.key");
   }
+  update_node_directories(deployment);
+}
+
+void update_node_directories(const Deployment& deployment) {
   for (const CertificateRequest& request : list_certificates(deployment)) {
-    if (!fs::exists(request.files.certificate_path)) issue_certificate(request);
+    if (!is_issued(request)) reissue_certificate(deployment, request);
   }
+  extend_etcd_revocation_list(deployment, "");
   for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
     write_etcd_config(deployment, index);
   }
   copy_shared_secrets(deployment);
+  mark_all_directories(deployment, read_revision_marker(deployment.directory));
 }
 
 void renew_certificates(const Deployment& deployment) {
   for (const CertificateRequest& request : list_certificates(deployment)) {
-    issue_certificate(request);
+    reissue_certificate(deployment, request);
   }
 }
 
 std::string replace_node_key(const Deployment& deployment, const std::string& node_name) {
+  std::string node_directory;
   for (const CertificateRequest& request : list_certificates(deployment)) {
-    const TlsFiles& files = request.files;
-    const fs::path directory = fs::path(files.key_path).parent_path();
-    if (directory.filename() != node_name ||
-        files.authority_path != deployment.get_authority_path()) {
-      continue;
-    }
-    // Issuing comes first, so that nothing changes if the authority's key is absent.
-    CertificateRequest replacement = request;
-    replacement.files.key_path += ".new";
-    replacement.files.certificate_path += ".new";
-    issue_certificate(replacement);
-    edit_access_list(deployment, [&](AccessList& list) {
-      list.revoked_keys[read_key_digest(files.certificate_path)] = node_name;
-    });
-    fs::rename(replacement.files.key_path, files.key_path);
-    fs::rename(replacement.files.certificate_path, files.certificate_path);
-    return directory;
+    const fs::path directory = fs::path(request.files.key_path).parent_path();
+    if (directory.filename() != node_name) continue;
+    replace_key(deployment, request, node_name);
+    node_directory = directory;
   }
-  throw InputError(
-      "'{}' is no router, collector, controller or feed; use the name of its directory in {}/nodes",
-      node_name, deployment.directory);
+  if (!node_directory.empty()) return node_directory;
+  throw InputError("'{}' is neither 'operator' nor the name of a node's directory in {}/nodes",
+                   node_name, deployment.directory);
 }
 
 std::string create_named_token(const Deployment& deployment, const std::string& name,

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <string>
 
@@ -10,15 +11,25 @@
 
 namespace flowstitch {
 
+// In the directory of each etcd member: the revoked etcd certificates, as a CRL in DER.
+inline constexpr std::string_view kEtcdRevocationListFileName = "etcd.crl";
+
+// Holds the authorities' keys and the originals of the shared secrets. No node needs it.
+std::filesystem::path get_authority_directory(const Deployment& deployment);
+std::filesystem::path get_etcd_directory(const Deployment& deployment, size_t member_index);
+
 // Writes deployment.toml, the initial topology, the etcd configuration and every secret that does
 // not exist yet. `topology` must have the routers of `deployment`, in the same order.
 void initialize_deployment(const Deployment& deployment, const Topology& topology);
 
+// Writes what the nodes' directories lack, including certificates for changed host names.
+void update_node_directories(const Deployment& deployment);
+
 // Replaces every node, etcd and operator certificate. The authorities stay.
 void renew_certificates(const Deployment& deployment);
 
-// Revokes the key of the node with this directory name, such as "router-ams", and issues a
-// certificate with a new key. Returns the node's directory. Throws InputError for an unknown node.
+// Revokes the keys of the node with this directory name, such as "router-ams", and issues
+// certificates with new keys. Returns the node's directory. Throws InputError for an unknown node.
 std::string replace_node_key(const Deployment& deployment, const std::string& node_name);
 
 // Returns the token, of which only a digest is stored. Throws InputError if `name` is in use.

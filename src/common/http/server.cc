@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "common/base/error.h"
+#include "common/base/file.h"
 #include "common/base/log.h"
 #include "common/base/sleep.h"
 #include "common/http/server_session.h"
@@ -25,9 +26,7 @@ class HttpServer::Implementation {
  public:
   Implementation(const HttpServerOptions& options, HttpHandler handler)
       : options_(options), handler_(std::move(handler)) {
-    if (options.tls) {
-      tls_context_ = load_tls_context({"", options.tls->certificate_path, options.tls->key_path});
-    }
+    load_certificate();
     try {
       const auto endpoints =
           asio::ip::tcp::resolver(io_context_)
@@ -103,17 +102,33 @@ class HttpServer::Implementation {
     sessions_.remove_if(std::mem_fn(&RunningSession::has_ended));
   }
 
+  // Throws InputError, but only once for each content of the certificate's file.
+  void load_certificate() {
+    if (!options_.tls) return;
+    const std::string certificate = read_file(options_.tls->certificate_path);
+    if (std::exchange(certificate_, certificate) == certificate && tls_context_) return;
+    tls_context_ = std::make_shared<asio::ssl::context>(
+        load_tls_context({"", options_.tls->certificate_path, options_.tls->key_path}));
+  }
+
   void accept_session() {
+    try {
+      load_certificate();
+    } catch (const InputError& error) {
+      log_warning("the {} keeps its former certificate: {}", options_.name, error.what());
+    }
     std::list<RunningSession> new_sessions;  // Joins `sessions_` once its thread has started.
     RunningSession& running = new_sessions.emplace_back(acceptor_.accept());
-    running.task = std::async(std::launch::async, &ServerSession::serve_requests, &running.session,
-                              tls_context_ ? &*tls_context_ : nullptr, std::cref(handler_));
+    running.task = std::async(std::launch::async, [this, &running, context = tls_context_] {
+      running.session.serve_requests(context.get(), handler_);
+    });
     sessions_.splice(sessions_.end(), new_sessions);
   }
 
   const HttpServerOptions options_;
   const HttpHandler handler_;
-  std::optional<asio::ssl::context> tls_context_;
+  std::string certificate_;  // The last content of its file.
+  std::shared_ptr<asio::ssl::context> tls_context_;
   asio::io_context io_context_;  // Never runs, because all operations block.
   asio::ip::tcp::acceptor acceptor_{io_context_};
   std::list<RunningSession> sessions_;

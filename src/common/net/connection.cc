@@ -38,11 +38,11 @@ void configure_socket(int descriptor) {
 }  // namespace
 
 Connection::Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context,
-                       const Deployment& deployment, ConnectionObserver& observer)
+                       std::shared_ptr<const Deployment> deployment, ConnectionObserver& observer)
     : stream_(std::move(socket), tls_context),
       resolver_(stream_.get_executor()),
       timer_(stream_.get_executor()),
-      deployment_(deployment),
+      deployment_(std::move(deployment)),
       observer_(observer) {}
 
 template <typename Continuation>
@@ -163,7 +163,8 @@ void Connection::finish_handshake() {
   X509_NAME_get_text_by_NID(
       X509_get_subject_name(SSL_get0_peer_certificate(stream_.native_handle())), NID_commonName,
       common_name.data(), common_name.size());
-  const std::optional<NodeId> identity = deployment_.parse_node_id(common_name.data());
+  const std::optional<NodeId> identity =
+      std::exchange(deployment_, nullptr)->parse_node_id(common_name.data());
   if (!identity || (peer_ && peer_ != identity)) {
     close_socket(fmt::format("its certificate names {}, which {}", common_name.data(),
                              identity ? "is another node" : "is not in deployment.toml"));

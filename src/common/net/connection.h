@@ -36,7 +36,7 @@ class ConnectionObserver {
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context,
-             const Deployment& deployment, ConnectionObserver& observer);
+             std::shared_ptr<const Deployment> deployment, ConnectionObserver& observer);
 
   // Connects after `delay_us`, and accepts only the certificate of `peer`.
   void start_client(NodeId peer, const Address& address, int64_t delay_us);
@@ -81,7 +81,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
   asio::ip::tcp::resolver resolver_;
   asio::steady_timer timer_;
-  const Deployment& deployment_;
+  std::shared_ptr<const Deployment> deployment_;  // Empty after the handshake.
   ConnectionObserver& observer_;
   std::optional<NodeId> peer_;
   Address remote_address_;

@@ -29,14 +29,23 @@ NodeId check_node_exists(const Deployment& deployment, NodeId node) {
 class NodeRuntime::Implementation final : public Transport {
  public:
   Implementation(const Deployment& deployment, NodeId self, const RuntimeOptions& options)
-      : deployment_(deployment),
+      : self_(self),
         options_(options),
         connection_threads_(options.connection_thread_count),
-        transport_(io_context_, connection_threads_, deployment_,
+        transport_(io_context_, connection_threads_, deployment,
                    check_node_exists(deployment, self),
                    std::bind_front(&Implementation::deliver_message, this)) {
     raise_open_file_limit();  // A server holds one socket per router.
-    const TlsFiles files = deployment.get_tls_files(self);
+    update_certificate_expiry(deployment);
+  }
+
+  void apply_deployment(const Deployment& deployment) {
+    transport_.apply_deployment(deployment);
+    update_certificate_expiry(deployment);
+  }
+
+  void update_certificate_expiry(const Deployment& deployment) {
+    const TlsFiles files = deployment.get_tls_files(self_);
     certificate_expiry_seconds_ = std::min(read_certificate_expiry(files.certificate_path),
                                            read_certificate_expiry(files.authority_path));
   }
@@ -77,8 +86,8 @@ class NodeRuntime::Implementation final : public Transport {
       const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
       if (now_us - last_invalid_message_log_us_ < kSecondUs) return;
       last_invalid_message_log_us_ = now_us;
-      log_warning("discarded a message from {}: {}", deployment_.get_node_name(source),
-                  error.what());
+      log_warning("discarded a message from {}: {}",
+                  transport_.get_deployment().get_node_name(source), error.what());
     }
   }
 
@@ -113,7 +122,7 @@ class NodeRuntime::Implementation final : public Transport {
     return metrics;
   }
 
-  const Deployment deployment_;
+  const NodeId self_;
   const RuntimeOptions options_;
   ConnectionThreads connection_threads_;
   asio::io_context io_context_{1};
@@ -132,6 +141,10 @@ NodeRuntime::NodeRuntime(const Deployment& deployment, NodeId self, const Runtim
 NodeRuntime::~NodeRuntime() = default;
 
 Transport& NodeRuntime::get_transport() { return *implementation_; }
+
+void NodeRuntime::apply_deployment(const Deployment& deployment) {
+  implementation_->apply_deployment(deployment);
+}
 
 void NodeRuntime::run(const std::vector<StateMachine*>& machines, int64_t tick_interval_us) {
   implementation_->run(machines, tick_interval_us);

@@ -26,8 +26,11 @@ class NodeRuntime {
   NodeRuntime(const Deployment& deployment, NodeId self, const RuntimeOptions& options);
   ~NodeRuntime();
 
-  // For the event loop thread only.
+  // These two are for the event loop thread only.
   Transport& get_transport();
+  // Adopts the nodes and addresses of `deployment`, which lacks no node, and rereads the
+  // certificate. Throws Error.
+  void apply_deployment(const Deployment& deployment);
 
   // Passes every message and tick to each of `machines` until SIGINT, SIGTERM or stop().
   // Rethrows any exception of a machine or task, except an InputError caused by a message. It
@@ -36,7 +39,7 @@ class NodeRuntime {
 
   // The remaining methods are thread-safe.
 
-  // Runs `task` on the event loop thread. Tasks that are pending when run() returns never run.
+  // Runs `task` on the event loop thread. Pending tasks wait for the next call of run().
   void post_task(std::function<void()> task);
   void stop();
   int64_t get_time_us() const;

@@ -25,23 +25,40 @@ TlsTransport::TlsTransport(asio::io_context& io_context, ConnectionThreads& thre
                            const Deployment& deployment, NodeId self, Receiver receiver)
     : io_context_(io_context),
       threads_(threads),
-      deployment_(deployment),
+      deployment_(std::make_shared<Deployment>(deployment)),
       self_(self),
       receiver_(std::move(receiver)),
       tls_context_(create_tls_context(deployment.get_tls_files(self))),
       access_(get_access_list_path(deployment.get_authority_path())),
       acceptor_(io_context),
       accept_retry_timer_(io_context) {
-  const std::optional<Address> address = deployment.get_listen_address(self);
-  if (!address) return;
+  if (const auto address = deployment.get_listen_address(self)) start_listening(*address);
+}
+
+void TlsTransport::start_listening(const Address& address) {
   try {
-    asio::ip::tcp::resolver resolver(io_context);
-    const auto endpoints = resolver.resolve(address->host, std::to_string(address->port));
-    acceptor_ = asio::ip::tcp::acceptor(io_context, endpoints.begin()->endpoint());
+    asio::ip::tcp::resolver resolver(io_context_);
+    const auto endpoint =
+        resolver.resolve(address.host, std::to_string(address.port)).begin()->endpoint();
+    if (acceptor_.is_open() && acceptor_.local_endpoint() == endpoint) return;
+    acceptor_ = asio::ip::tcp::acceptor(io_context_, endpoint);
   } catch (const boost::system::system_error& error) {
-    throw Error("cannot listen on {}: {}", format_address(*address), error.code().message());
+    throw Error("cannot listen on {}: {}", format_address(address), error.code().message());
   }
   accept_connection();
+}
+
+void TlsTransport::apply_deployment(const Deployment& deployment) {
+  const auto has_moved = [&, former = deployment_](NodeId node) {
+    return deployment.get_listen_address(node) != former->get_listen_address(node);
+  };
+  asio::ssl::context tls_context = create_tls_context(deployment.get_tls_files(self_));
+  if (has_moved(self_)) start_listening(*deployment.get_listen_address(self_));
+  tls_context_ = std::move(tls_context);  // Each connection holds a reference to its own SSL_CTX.
+  deployment_ = std::make_shared<Deployment>(deployment);
+  for (const auto& [node, peer] : peers_) {
+    if (peer.connection && has_moved(node)) peer.connection->close("its address has changed");
+  }
 }
 
 void TlsTransport::send_message(NodeId destination, Message message) {
@@ -50,7 +67,7 @@ void TlsTransport::send_message(NodeId destination, Message message) {
   }
   Peer& peer = peers_[destination];
   if (!peer.connection) {
-    if (const auto address = deployment_.get_listen_address(destination)) {
+    if (const auto address = deployment_->get_listen_address(destination)) {
       peer.connection = create_connection(asio::ip::tcp::socket(io_context_));
       peer.connection->start_client(destination, *address,
                                     peer.next_connect_us - read_clock_us(CLOCK_MONOTONIC));
@@ -95,7 +112,7 @@ void TlsTransport::handle_open(const std::shared_ptr<Connection>& connection) {
   const NodeId node = *connection->get_peer();
   const auto previous = std::exchange(peers_[node].connection, connection);
   // Two servers may connect to each other at once, so their earlier connection stays readable.
-  if (previous && previous != connection && !deployment_.get_listen_address(node)) {
+  if (previous && previous != connection && !deployment_->get_listen_address(node)) {
     previous->close("replaced by a new connection");
   }
 }
@@ -106,7 +123,7 @@ void TlsTransport::handle_receive(NodeId source, const Message& message) {
   Peer& peer = peers_[source];
   peer.backoff_us = 0;
   if (!std::exchange(peer.last_error, {}).empty()) {
-    log_info("connected to {}", deployment_.get_node_name(source));
+    log_info("connected to {}", deployment_->get_node_name(source));
   }
   receiver_(source, message);
 }
@@ -127,10 +144,11 @@ void TlsTransport::handle_close(const Connection& connection, const std::string&
   Peer& peer = peers_[*node];
   if (peer.connection.get() != &connection) return;
   if (std::exchange(peer.last_error, reason) != reason) {
-    log_warning("no connection to {} at {}: {}", deployment_.get_node_name(*node), address, reason);
+    log_warning("no connection to {} at {}: {}", deployment_->get_node_name(*node), address,
+                reason);
   }
   const int64_t max_backoff_us =
-      std::clamp(deployment_.timing.epoch_us / 20, kMinBackoffUs, kMaxBackoffUs);
+      std::clamp(deployment_->timing.epoch_us / 20, kMinBackoffUs, kMaxBackoffUs);
   peer.backoff_us = std::clamp(2 * peer.backoff_us, kMinBackoffUs, max_backoff_us);
   peer.next_connect_us = read_clock_us(CLOCK_MONOTONIC) + peer.backoff_us;
   peer.connection.reset();
@@ -147,6 +165,7 @@ std::shared_ptr<Connection> TlsTransport::create_connection(asio::ip::tcp::socke
 void TlsTransport::accept_connection() {
   const asio::any_io_executor executor = threads_.select_executor().value_or(get_executor());
   acceptor_.async_accept(executor, [this](ErrorCode error, asio::ip::tcp::socket socket) {
+    if (error == asio::error::operation_aborted) return;  // The acceptor has been replaced.
     if (error) {
       log_error("cannot accept a connection: {}", error.message());
       accept_retry_timer_.expires_after(std::chrono::microseconds(kMaxBackoffUs));

@@ -16,7 +16,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
  public:
   using Receiver = std::function<void(NodeId source, const Message& message)>;
 
-  // Listens if `self` has an address. `threads` and `deployment` must outlive `io_context`.
+  // Listens if `self` has an address. `threads` must outlive `io_context`.
   TlsTransport(asio::io_context& io_context, ConnectionThreads& threads,
                const Deployment& deployment, NodeId self, Receiver receiver);
   ~TlsTransport() override { threads_.stop(); }
@@ -26,6 +26,11 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void collect_metrics(Metrics& metrics) const;
   // Applies changes of access.toml. Call it at least once per second.
   void close_revoked_connections();
+  // Later handshakes use the present certificate and nodes. Closes the connections to peers whose
+  // address has changed. Throws Error, and changes nothing, if it cannot listen or load a file.
+  void apply_deployment(const Deployment& deployment);
+
+  const Deployment& get_deployment() const { return *deployment_; }
 
  private:
   struct Peer {
@@ -41,11 +46,12 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void handle_receive(NodeId source, const Message& message) override;
   void handle_close(const Connection& connection, const std::string& reason) override;
   std::shared_ptr<Connection> create_connection(asio::ip::tcp::socket socket);
+  void start_listening(const Address& address);
   void accept_connection();
 
   asio::io_context& io_context_;
   ConnectionThreads& threads_;
-  const Deployment& deployment_;
+  std::shared_ptr<const Deployment> deployment_;
   NodeId self_;
   Receiver receiver_;
   asio::ssl::context tls_context_;

@@ -12,12 +12,13 @@ WorkerExecutor::WorkerExecutor(NodeRuntime& runtime)
 void WorkerExecutor::submit_task(std::function<void()> task,
                                  std::function<void(int64_t now_us)> handle_completion) {
   const std::scoped_lock lock(mutex_);
-  tasks_.emplace_back([&runtime = runtime_, task = std::move(task),
-                       handle_completion = std::move(handle_completion)] {
+  tasks_.emplace_back([&runtime = runtime_, lifetime = std::weak_ptr(lifetime_),
+                       task = std::move(task), handle_completion = std::move(handle_completion)] {
     try {
       task();
-      runtime.post_task(
-          [&runtime, handle_completion] { handle_completion(runtime.get_time_us()); });
+      runtime.post_task([&runtime, lifetime, handle_completion] {
+        if (!lifetime.expired()) handle_completion(runtime.get_time_us());
+      });
     } catch (const InputError& error) {
       // A task's input is the node's own state, which a restart replaces. The exit status of an
       // InputError would keep the service manager from restarting the node.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <memory>
 #include <mutex>
 #include <thread>
 
@@ -11,7 +12,7 @@
 namespace flowstitch {
 
 // Runs tasks on one thread and their completions on the event loop of `runtime`. An exception of
-// a task ends NodeRuntime::run().
+// a task ends NodeRuntime::run(). No completion runs after the executor's destruction.
 class WorkerExecutor : public TaskExecutor {
  public:
   explicit WorkerExecutor(NodeRuntime& runtime);
@@ -26,6 +27,7 @@ class WorkerExecutor : public TaskExecutor {
   void run_tasks(const std::stop_token& stop_token);
 
   NodeRuntime& runtime_;
+  const std::shared_ptr<void> lifetime_ = std::make_shared<char>();
   std::mutex mutex_;
   std::condition_variable_any task_condition_;
   std::deque<std::function<void()>> tasks_;

@@ -30,7 +30,7 @@ Deployment create_deployment(const std::string& directory, const NetworkInputs& 
 
 struct ShardAddition {
   std::vector<std::string> collector_hosts;  // Three per shard. Empty adds none.
-  int64_t delay_us = 86'400 * kSecondUs;     // Every node must restart within this time.
+  int64_t delay_us = 86'400 * kSecondUs;     // It must be published within this time.
 };
 
 struct DeploymentUpdate {

@@ -1,1 +1,1 @@
-add_module(MODULES common/storage)
+add_module(MODULES common/batch)

@@ -42,26 +42,38 @@ Uploader::Uploader(const UploaderOptions& options, Transport& transport,
     : options_(options),
       transport_(transport),
       handle_result_(std::move(handle_result)),
+      executor_(executor),
       spool_(disk, executor),
       collectors_(size_t{options.shards.get_shard_count()} * kReplicaCount) {
-  for (const auto& [group_id, group] : spool_.get_groups()) start_group(0, group_id);
+  for (const auto& [group_id, group] : spool_.get_groups()) {
+    // An earlier process may have ended before it removed a group that it had split.
+    for (const ObjectLocation& object : group.objects) {
+      if (uploads_.contains(object.info.id)) remove_group(uploads_.at(object.info.id).group_id);
+    }
+    start_group(0, group_id);
+  }
 }
 
-void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
+void Uploader::add_group(int64_t now_us, std::vector<UploadObject> objects) {
   std::vector<ObjectRecord> records;
-  for (auto& [object, shard, record_count] : objects) {
-    const ObjectInfo info{object.id,
-                          compute_checksum(object.content.view()),
-                          static_cast<uint32_t>(object.content.size()),
-                          record_count,
-                          shard,
-                          options_.shards.get_shard_count(object.id.epoch + 1)};
+  for (auto& [object, shard, record_count, known_shard_count] : objects) {
+    const ObjectInfo info{
+        object.id,
+        compute_checksum(object.content.view()),
+        static_cast<uint32_t>(object.content.size()),
+        record_count,
+        shard,
+        std::min(known_shard_count, options_.shards.get_shard_count(object.id.epoch + 1))};
     records.push_back({info, std::move(object.content)});
     if (uploads_.contains(info.id)) {
       drop_group(now_us, uploads_.at(info.id).group_id, "a newer object has the same id");
     }
   }
   start_group(now_us, spool_.add_group(std::move(records)));
+}
+
+void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
+  add_group(now_us, std::move(objects));
   while (groups_.size() > 1 && spool_.get_total_bytes() > options_.max_spool_bytes) {
     drop_group(now_us, groups_.begin()->first, "the spool is full");
   }
@@ -69,6 +81,19 @@ void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
     drop_group(now_us, *group_id, "the spool cannot be written");
   }
   send_queued(now_us);
+}
+
+void Uploader::set_shards(const ShardLayout& shards) {
+  const ShardLayout former = std::exchange(options_.shards, shards);
+  collectors_.resize(size_t{shards.get_shard_count()} * kReplicaCount);
+  for (auto& [id, upload] : uploads_) {
+    if (former.get_shard_count(id.epoch + 1) == shards.get_shard_count(id.epoch + 1)) continue;
+    add_destinations(upload);
+    const GroupProgress& group = groups_.at(upload.group_id);
+    const bool is_withheld = std::ranges::count(group.waiting_manifests, id) > 0 ||
+                             (id.kind == ObjectKind::kManifest && group.has_failure);
+    if (!is_withheld) enqueue_upload(upload);
+  }
 }
 
 size_t Uploader::get_pending_count() const {
@@ -96,8 +121,13 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
   cancel_transfer(collector, upload);
   upload.replies[source.index] = {
       reply.status() == pb::UploadReply::DURABLE ? reply.incarnations(replica) : 0,
-      reply.status() == pb::UploadReply::REFUSED};
-  if (reply.status() == pb::UploadReply::MISSING) collector.queued.insert(upload.info.id);
+      reply.status() == pb::UploadReply::REFUSED,
+      reply.expected_shard_count() > upload.info.shard_count};
+  may_have_split_ |= needs_split(upload.info);
+  if (reply.status() == pb::UploadReply::MISSING &&
+      !upload.postponed_collectors.contains(source.index)) {
+    collector.queued.insert(upload.info.id);
+  }
   if (reply.status() == pb::UploadReply::DEFERRED) collector.deferred[upload.info.id] = now_us;
   evaluate_replies(now_us, upload);
   send_queued(now_us);
@@ -106,6 +136,7 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
 
 void Uploader::handle_tick(int64_t now_us) {
   drop_misdated_groups(now_us);
+  if (may_have_split_) start_next_split(now_us);
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     const auto& [group_id, group] = *entry++;
     if (group.pending_count == 0 &&
@@ -137,14 +168,7 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
   for (size_t index = 0; index < objects.size(); ++index) {
     const ObjectInfo& info = objects[index].info;
     Upload& upload = uploads_[info.id] = {group_id, index, info};
-    for (uint16_t collector = 0; collector < collectors_.size(); ++collector) {
-      const uint16_t shard = collector / kReplicaCount;
-      if (!is_destination(options_.shards, info, shard)) continue;
-      upload.replies[collector] = {};
-      if (must_follow_added_shard(options_.shards, info.id, shard)) {
-        upload.postponed_collectors.insert(collector);
-      }
-    }
+    add_destinations(upload);
     if (info.id.kind == ObjectKind::kManifest) {
       group.waiting_manifests.push_back(info.id);
     } else {
@@ -152,6 +176,27 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
     }
   }
   release_manifests(now_us, group);
+}
+
+void Uploader::add_destinations(Upload& upload) {
+  ObjectInfo& info = upload.info;
+  const bool is_only_probed = needs_split(info);
+  if (!is_only_probed) {
+    info.shard_count =
+        std::max(info.shard_count, options_.shards.get_shard_count(info.id.epoch + 1));
+  }
+  for (uint16_t index = 0; index < collectors_.size(); ++index) {
+    const uint16_t shard = index / kReplicaCount;
+    if (!is_destination(options_.shards, info, shard) ||
+        (is_only_probed && options_.shards.first_epochs[shard] > info.id.epoch)) {
+      continue;
+    }
+    upload.replies.try_emplace(index);
+    if (!is_only_probed && must_follow_added_shard(options_.shards, info.id, shard)) {
+      upload.postponed_collectors.insert(index);
+      cancel_transfer(collectors_[index], upload);
+    }
+  }
 }
 
 void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
@@ -177,13 +222,17 @@ void Uploader::drop_misdated_groups(int64_t now_us) {
 }
 
 void Uploader::remove_group(Spool::GroupId group_id) {
+  forget_group(group_id);
+  spool_.remove_group(group_id);
+}
+
+void Uploader::forget_group(Spool::GroupId group_id) {
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
     const auto entry = uploads_.find(object.info.id);
     for (Collector& collector : collectors_) cancel_transfer(collector, entry->second);
     uploads_.erase(entry);
   }
   groups_.erase(group_id);
-  spool_.remove_group(group_id);
 }
 
 void Uploader::enqueue_upload(const Upload& upload) {
@@ -225,8 +274,7 @@ void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
     finish_upload(now_us, upload, "");
   } else if (std::ranges::any_of(refusal_counts, is_quorum)) {
     finish_upload(now_us, upload,
-                  "the collectors refuse it (a fence, retention, malformed content or another "
-                  "list of shards)");
+                  "the collectors refuse it (a fence, retention or malformed content)");
   }
 }
 
@@ -286,7 +334,9 @@ void Uploader::send_queued(int64_t now_us) {
            transport_.get_queued_bytes({Role::kCollector, index}) < kWindowBytes) {
       Upload& upload = uploads_.at(*collector.queued.rbegin());
       cancel_transfer(collector, upload);
-      if (auto content = spool_.read_content(upload.group_id, upload.object_index)) {
+      if (needs_split(upload.info)) {
+        collector.deferred[upload.info.id] = now_us;
+      } else if (auto content = spool_.read_content(upload.group_id, upload.object_index)) {
         collector.in_flight[upload.info.id] = now_us;
         collector.in_flight_bytes += upload.info.size;
         send_upload(index, upload.info, std::move(content));

@@ -17,12 +17,14 @@ struct UploaderOptions {
   // the disk has not accepted, apart from the latest ones.
   uint64_t max_spool_bytes = uint64_t{256} << 20;
   uint64_t max_memory_bytes = uint64_t{4} << 20;
+  uint64_t shard_seed = 0;  // Needed for batches only.
 };
 
 struct UploadObject {
   StoredObject object;
   uint16_t shard = kAllShards;
   uint32_t record_count = 0;
+  uint16_t known_shard_count = UINT16_MAX;  // Its creator knew at most this many shards.
 };
 
 struct UploadResult {
@@ -46,6 +48,9 @@ class Uploader final : public StateMachine {
   // Adds objects with new ids. A manifest is sent only after the others of its call are saved.
   void add_objects(int64_t now_us, std::vector<UploadObject> objects);
 
+  // `shards` has the former shards, and possibly more. Pending objects go to those too.
+  void set_shards(const ShardLayout& shards);
+
   // The objects that have no result yet.
   size_t get_pending_count() const;
 
@@ -57,6 +62,7 @@ class Uploader final : public StateMachine {
   struct Reply {
     uint64_t acknowledged_incarnation = 0;  // 0 without a valid acknowledgement.
     bool is_refusal = false;
+    bool expects_more_shards = false;
   };
 
   struct Upload {
@@ -84,10 +90,13 @@ class Uploader final : public StateMachine {
     uint64_t incarnation = 0;  // The greatest that any replica has reported.
   };
 
+  void add_group(int64_t now_us, std::vector<UploadObject> objects);
   void start_group(int64_t now_us, Spool::GroupId group_id);
+  void add_destinations(Upload& upload);
   void drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason);
   void drop_misdated_groups(int64_t now_us);
   void remove_group(Spool::GroupId group_id);
+  void forget_group(Spool::GroupId group_id);  // It stays in the spool.
   void enqueue_upload(const Upload& upload);
   void cancel_transfer(Collector& collector, const Upload& upload);
   void evaluate_replies(int64_t now_us, Upload& upload);
@@ -101,9 +110,15 @@ class Uploader final : public StateMachine {
                    std::optional<SharedBytes> content);
   void deliver_results(int64_t now_us);
 
+  bool needs_split(const ObjectInfo& info) const;
+  bool can_split_group(Spool::GroupId group_id) const;
+  void start_next_split(int64_t now_us);
+  void start_split(int64_t now_us, Spool::GroupId group_id);
+
   UploaderOptions options_;
   Transport& transport_;
   ResultHandler handle_result_;
+  TaskExecutor* executor_;
   Spool spool_;
   std::map<ObjectId, Upload> uploads_;
   std::map<Spool::GroupId, GroupProgress> groups_;
@@ -111,6 +126,8 @@ class Uploader final : public StateMachine {
   std::vector<UploadResult> results_;  // Not yet delivered.
   uint64_t saved_count_ = 0;
   uint64_t failed_count_ = 0;
+  bool may_have_split_ = false;  // A reply may have made can_split_group true.
+  bool is_splitting_ = false;
 };
 
 }  // namespace flowstitch

@@ -16,6 +16,8 @@ using Json = nlohmann::json;
 
 constexpr int64_t kConnectTimeoutUs = kSecondUs;
 constexpr int64_t kReadTimeoutUs = 3 * kSecondUs;
+// Only a handshake presents a renewed certificate, or lets etcd refuse a revoked one.
+constexpr int64_t kMaxConnectionAgeUs = 60 * kSecondUs;
 constexpr int kOkStatus = 200;
 constexpr int kBadRequestStatus = 400;
 constexpr int kNotFoundStatus = 404;
@@ -73,13 +75,13 @@ class GatewayClient : public EtcdClient {
                 std::function<bool()> is_partitioned)
       : is_partitioned_(std::move(is_partitioned)) {
     for (const EtcdMemberConfig& member : deployment.etcd_members) {
-      members_.push_back(std::make_unique<HttpClient>(
-          HttpClientOptions{.address = member.client_address,
-                            .tls = deployment.get_etcd_tls_files(owner_directory),
-                            .connect_timeout_us = kConnectTimeoutUs,
-                            .read_timeout_us = kReadTimeoutUs}));
+      members_.push_back({.address = member.client_address,
+                          .tls = deployment.get_etcd_tls_files(owner_directory),
+                          .connect_timeout_us = kConnectTimeoutUs,
+                          .read_timeout_us = kReadTimeoutUs});
     }
     if (members_.empty()) throw InputError("{} has no etcd member", deployment.get_config_path());
+    client_ = std::make_unique<HttpClient>(members_.front());
   }
 
   EtcdResult run_transaction(const EtcdTransaction& transaction) override {
@@ -124,10 +126,22 @@ class GatewayClient : public EtcdClient {
     }
   }
 
+  HttpClient& get_client() {
+    const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
+    if (client_ && now_us - client_start_us_ < kMaxConnectionAgeUs) return *client_;
+    try {
+      client_ = std::make_unique<HttpClient>(members_[member_index_]);
+    } catch (const InputError& error) {
+      throw UnavailableError("{}", error.what());  // A key and its certificate are being replaced.
+    }
+    client_start_us_ = now_us;
+    return *client_;
+  }
+
   Json post_request(std::string_view path, const Json& request) {
     try {
       throw_if_partitioned();
-      const HttpResponse response = members_[member_index_]->send_request(
+      const HttpResponse response = get_client().send_request(
           {.method = "POST", .path = std::string(path), .body = request.dump()});
       throw_if_partitioned();
       if (path == kRevokePath && response.status == kNotFoundStatus) return {};
@@ -142,6 +156,7 @@ class GatewayClient : public EtcdClient {
     } catch (const UnavailableError& error) {
       const size_t failed_index = member_index_;
       member_index_ = (member_index_ + 1) % members_.size();
+      client_.reset();
       throw UnavailableError("{} failed on etcd member {}: {}", path, failed_index, error.what());
     }
   }
@@ -151,8 +166,10 @@ class GatewayClient : public EtcdClient {
   }
 
   std::function<bool()> is_partitioned_;
-  std::vector<std::unique_ptr<HttpClient>> members_;
+  std::vector<HttpClientOptions> members_;
   size_t member_index_ = 0;
+  std::unique_ptr<HttpClient> client_;  // Of that member.
+  int64_t client_start_us_ = read_clock_us(CLOCK_MONOTONIC);
   int64_t compacted_revision_ = 0;
 };
 

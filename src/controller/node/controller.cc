@@ -79,8 +79,9 @@ void Controller::handle_term(int64_t now_us, const std::optional<Term>& term) {
   if (!term->versions.empty()) {
     const pb::RangeTables& tables = term->versions.back()->tables;
     if (tables.routers_size() > config_.get_router_count()) {
-      throw InputError("the current version has {} routers, but deployment.toml has only {}",
-                       tables.routers_size(), config_.get_router_count());
+      throw OutdatedDeploymentError(
+          "the current version has {} routers, but deployment.toml has only {}",
+          tables.routers_size(), config_.get_router_count());
     }
     // The feed may be down since before this process started.
     if (is_feed_silent(now_us) && tables.routes().incarnation() != 0)

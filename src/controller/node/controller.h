@@ -20,6 +20,12 @@ struct ControllerEnvironment {
   DeadlineFactory start_deadline;  // May be empty.
 };
 
+// A controller was elected, but the current version has routers that its deployment lacks.
+class OutdatedDeploymentError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 // Every controller follows routes and load. The elected one also publishes versions.
 class Controller : public StateMachine {
  public:

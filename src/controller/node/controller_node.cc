@@ -3,8 +3,10 @@
 #include <filesystem>
 
 #include "common/base/heap.h"
+#include "common/base/log.h"
 #include "common/formats/network_files.h"
 #include "common/net/worker_executor.h"
+#include "common/revision/follower.h"
 #include "controller/etcd/gateway_client.h"
 #include "controller/node/controller.h"
 
@@ -12,6 +14,8 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr int64_t kControllerTickUs = 10 * kMillisecondUs;
+// A leader applies a change after this many load reports, so that its successor knows the load.
+constexpr int64_t kLeaderDelayReportCount = 10;
 
 ControllerConfig complete_config(ControllerConfig config, const Deployment& deployment) {
   if (config.index >= deployment.controllers.size()) {
@@ -41,27 +45,77 @@ DeadlineCheck start_deadline(int64_t duration_us) {
   };
 }
 
+// Runs a Controller, and replaces it when the deployment changes.
+class ControllerHost {
+ public:
+  explicit ControllerHost(const ControllerNodeOptions& options)
+      : options_(options),
+        self_{Role::kController, options.config.index},
+        loaded_(load_node_deployment(options.node.config_path)),
+        config_(complete_config(options.config, loaded_.deployment)),
+        runtime_(loaded_.deployment, self_, options.node.runtime),
+        follower_(loaded_, self_, runtime_,
+                  std::bind_front(&ControllerHost::apply_deployment, this)) {}
+
+  void run_until_signal() {
+    while (std::exchange(needs_controller_, false)) run_one_controller();
+  }
+
+ private:
+  void run_one_controller() {
+    const Deployment deployment = loaded_.deployment;
+    const auto etcd = make_gateway_client(deployment, deployment.get_node_directory(self_),
+                                          [this] { return runtime_.is_partitioned(); });
+    config_.incarnation = runtime_.get_time_us();
+    bool is_outdated = false;
+    try {
+      WorkerExecutor etcd_executor(runtime_);
+      WorkerExecutor planner_executor(runtime_);
+      controller_.emplace(config_,
+                          ControllerEnvironment{runtime_.get_transport(), *etcd, etcd_executor,
+                                                planner_executor, start_deadline});
+      runtime_.run({&*controller_, &follower_}, kControllerTickUs);
+    } catch (const OutdatedDeploymentError& error) {
+      log_error("{}; another controller must lead until a revision adds them", error.what());
+      is_outdated = true;
+    }
+    controller_->resign_leadership();
+    controller_.reset();
+    if (is_outdated) runtime_.run({&follower_}, kControllerTickUs);
+  }
+
+  bool apply_deployment(const LoadedDeployment& next) {
+    if (next.get_digest() == loaded_.get_digest()) return true;
+    if (controller_ && controller_->is_leader()) {
+      const int64_t now_us = runtime_.get_time_us();
+      change_us_ = change_us_.value_or(now_us);
+      const int64_t delay_us = kLeaderDelayReportCount * get_report_interval_us(config_.timing);
+      if (!has_elapsed(now_us, *change_us_, delay_us)) return false;
+    }
+    config_ = complete_config(options_.config, next.deployment);
+    loaded_ = next;
+    change_us_.reset();
+    needs_controller_ = true;
+    runtime_.stop();
+    return true;
+  }
+
+  const ControllerNodeOptions& options_;
+  const NodeId self_;
+  LoadedDeployment loaded_;
+  ControllerConfig config_;
+  NodeRuntime runtime_;
+  RevisionFollower follower_;
+  std::optional<Controller> controller_;
+  std::optional<int64_t> change_us_;  // When the leader received the change that it delays.
+  bool needs_controller_ = true;
+};
+
 }  // namespace
 
 void run_controller(const ControllerNodeOptions& options) {
   retain_freed_memory();
-  const Deployment deployment = load_deployment(options.node.config_path);
-  ControllerConfig config = complete_config(options.config, deployment);
-  const NodeId self{Role::kController, config.index};
-  NodeRuntime runtime(deployment, self, options.node.runtime);
-  config.incarnation = runtime.get_time_us();
-  const auto etcd = make_gateway_client(deployment, deployment.get_node_directory(self),
-                                        [&] { return runtime.is_partitioned(); });
-  std::optional<Controller> controller;  // Outlives the executors.
-  {
-    WorkerExecutor etcd_executor(runtime);
-    WorkerExecutor planner_executor(runtime);
-    controller.emplace(std::move(config),
-                       ControllerEnvironment{runtime.get_transport(), *etcd, etcd_executor,
-                                             planner_executor, start_deadline});
-    runtime.run({&*controller}, kControllerTickUs);
-  }
-  controller->resign_leadership();
+  ControllerHost(options).run_until_signal();
 }
 
 }  // namespace flowstitch::controller

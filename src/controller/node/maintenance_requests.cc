@@ -62,7 +62,8 @@ void rotate_key(const MaintenanceRequest& options) {
   const uint32_t key_id = options.key_id != 0 ? options.key_id : add_hash_key(deployment);
   run_on_any_member(deployment, [&] { request_hash_key(*etcd, key_id); });
   fmt::print(
-      "Requested hash key {}. It applies two epochs after every router has it in its {} file.\n",
+      "Requested hash key {}. It applies two epochs after every router has it in its {} file. "
+      "Run `flowstitch publish` to send it to them.\n",
       key_id, kHashKeysFileName);
 }
 

@@ -33,6 +33,12 @@ SlotIndex choose_first_slot(const RecordStore& records, SlotIndex end_slot, size
 
 EpochEncoder::EpochEncoder(const ExportOptions& options, EpochState state)
     : options_(options), state_(std::move(state)) {
+  // All batches of an epoch divide its flows alike, even if a later process knows more shards.
+  std::vector<Epoch>& first_epochs = options_.shards.first_epochs;
+  if (const size_t shard_count = state_.checkpoint.shard_count(); shard_count != 0) {
+    first_epochs.resize(std::min(first_epochs.size(), shard_count));
+  }
+  state_.checkpoint.set_shard_count(options_.shards.get_shard_count());
   if (is_complete()) return;
   if (!state_.checkpoint.is_closed()) {
     state_.checkpoint.set_is_closed(true);
@@ -135,6 +141,7 @@ std::vector<UploadObject> EpochEncoder::list_objects() const {
                   manifest.record_budget());
   objects.push_back(
       {{make_id(ObjectKind::kManifest, 0), SharedBytes(manifest.SerializeAsString())}});
+  for (UploadObject& object : objects) object.known_shard_count = options_.shards.get_shard_count();
   return objects;
 }
 

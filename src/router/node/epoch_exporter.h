@@ -24,6 +24,9 @@ class EpochExporter {
   EpochExporter(const ExportOptions& options, bool uses_threads, UploadHandler handle_upload)
       : options_(options), uses_threads_(uses_threads), handle_upload_(std::move(handle_upload)) {}
 
+  // Applies to the epochs that are added later.
+  void set_shards(const ShardLayout& shards) { options_.shards = shards; }
+
   // Uploads all earlier epochs first. This one is not uploaded before finish_measurement.
   void add_closed_epoch(EpochState state);
   // Returns the epoch's record count.

@@ -26,6 +26,8 @@ class ManifestBuilder {
   ManifestBuilder(const Timing& timing, uint32_t record_budget)
       : timing_(timing), record_budget_(record_budget) {}
 
+  void set_record_budget(uint32_t record_budget) { record_budget_ = record_budget; }
+
   // The first epoch continues the one that `earlier` describes.
   void resume_epoch(pb::Manifest earlier) { earlier_ = std::move(earlier); }
 

@@ -24,6 +24,7 @@ Recorder::Recorder(const RecorderOptions& options, PacketSource& source, EpochEx
                    EpochHandler handle_epoch_end)
     : timing_(options.timing),
       incarnation_(options.incarnation),
+      next_record_budget_(options.sampler.record_budget),
       recovery_directory_(options.recovery_directory),
       source_(source),
       exporter_(exporter),
@@ -206,9 +207,9 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
 RecordStore Recorder::open_new_epoch() {
   files_ = EpochFiles::create_in(recovery_directory_);
   sampler_.get_meter().start_epoch(timing_.get_start_us(epoch_), files_.get_meter_path());
-  const uint32_t record_budget = sampler_.get_table().get_capacity();
+  manifest_.set_record_budget(next_record_budget_);
   return sampler_.start_epoch(timing_.get_start_us(epoch_),
-                              create_record_store(record_budget, files_.get_table_path()));
+                              create_record_store(next_record_budget_, files_.get_table_path()));
 }
 
 pb::EpochCheckpoint Recorder::make_checkpoint(pb::Manifest manifest) const {

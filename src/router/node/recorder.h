@@ -51,6 +51,8 @@ class Recorder {
   void process_packets(int64_t now_us);
 
   void withhold_budget(uint32_t record_count) { sampler_.withhold_budget(record_count); }
+  // Applies from the next epoch on.
+  void set_next_record_budget(uint32_t record_budget) { next_record_budget_ = record_budget; }
   // Ends recording at get_processed_us() and hands over the open epoch. No call may follow.
   void stop_recording();
 
@@ -101,6 +103,7 @@ class Recorder {
 
   Timing timing_;
   uint64_t incarnation_;
+  uint32_t next_record_budget_;
   std::string recovery_directory_;
   PacketSource& source_;
   EpochExporter& exporter_;

@@ -156,6 +156,12 @@ void Router::handle_tick(int64_t now_us) {
   if (!is_confirmed_) request_version();
 }
 
+void Router::apply_options(const RouterOptions& options) {
+  options_.controller_count = options.controller_count;
+  exporter_.set_shards(options.shards);
+  recorder_.set_next_record_budget(options.sampler.record_budget);
+}
+
 void Router::stop_recording(int64_t now_us) {
   handle_tick(now_us);
   const uint32_t record_count = recorder_.get_sampler().get_record_count();
@@ -213,7 +219,7 @@ void Router::finish_epoch(Epoch epoch, const Sampler& sampler) {
   previous_peak_queue_share_ = std::exchange(peak_queue_share_, 0);
   if (sampler.get_retained_share() < 1) {
     log_warning("epoch {}: the table of {} records was full, and about {:.0f} flows were refused",
-                epoch, options_.sampler.record_budget, sampler.get_refusals().flow_count);
+                epoch, sampler.get_table().get_capacity(), sampler.get_refusals().flow_count);
   }
   try {
     hash_keys_ = environment_.load_hash_keys();

@@ -59,6 +59,9 @@ class Router final : public StateMachine {
   void handle_tick(int64_t now_us) override;
   void collect_metrics(Metrics& metrics) const override;
 
+  // Adopts the shards and controllers of `options`, and from the next epoch on its record budget.
+  void apply_options(const RouterOptions& options);
+
   // Exports the open epoch up to now, for an orderly exit. No other call may follow.
   void stop_recording(int64_t now_us);
 

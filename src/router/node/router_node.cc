@@ -4,6 +4,7 @@
 
 #include "common/config/secrets.h"
 #include "common/net/worker_executor.h"
+#include "common/revision/follower.h"
 #include "router/node/event_log.h"
 #include "router/node/recovery_directory.h"
 #include "router/node/router.h"
@@ -17,7 +18,8 @@ constexpr int64_t kMaxEncodingUs = 100 * kMillisecondUs;
 
 RouterOptions get_router_options(const RouterNodeOptions& options, const Deployment& deployment,
                                  RouterId router, int64_t now_us) {
-  const size_t hop_count = deployment.routers.size() + 2;  // With kNoRouter and kDiscardHop.
+  constexpr size_t kSpareHopCount = 32;  // For kNoRouter, kDiscardHop and neighbors that are added.
+  const size_t hop_count = deployment.routers.size() + kSpareHopCount;
   const auto max_context_count =
       static_cast<ContextIndex>(std::min<size_t>(hop_count * hop_count, kNoContext));
   const uint32_t audit_level = choose_audit_level(
@@ -51,7 +53,8 @@ void wait_for_tasks(TaskExecutor& executor) {
 }  // namespace
 
 void run_router(const RouterNodeOptions& options, const CaptureFactory& open_capture) {
-  const Deployment deployment = load_deployment(options.node.config_path);
+  const LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  const Deployment& deployment = loaded.deployment;
   const NodeId self{Role::kRouter, deployment.get_router_id(options.name)};
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   RecoveryDirectory recovery_directory(options.memory_directory, options.node.data_directory,
@@ -70,14 +73,17 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   };
   std::optional<Uploader> uploader;  // Outlives the executor.
   WorkerExecutor executor(runtime);
-  uploader.emplace(UploaderOptions{deployment.timing, deployment.get_shard_layout(),
-                                   uint64_t{options.spool_mib} << 20},
+  uploader.emplace(UploaderOptions{.timing = deployment.timing,
+                                   .shards = deployment.get_shard_layout(),
+                                   .max_spool_bytes = uint64_t{options.spool_mib} << 20,
+                                   .shard_seed = deployment.shard_seed},
                    runtime.get_transport(), log_result, disk.get(), &executor);
 
+  std::string node_directory = deployment.get_node_directory(self);
   RouterEnvironment environment{
       .transport = runtime.get_transport(),
       .source = *capture.source,
-      .load_hash_keys = [&] { return load_hash_keys(deployment.get_node_directory(self)); },
+      .load_hash_keys = [&] { return load_hash_keys(node_directory); },
       .handle_closed_epoch = std::bind_front(&Uploader::add_objects, &*uploader),
       .read_clock_error_us = capture.read_clock_error_us,
       .handle_recording_start =
@@ -93,7 +99,15 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   router_options.recovery_directory = recovery_directory.get_path();
   router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;
   Router router(router_options, std::move(environment), start_us);
-  runtime.run({&router, &*uploader}, capture.tick_interval_us);
+  const auto apply_deployment = [&](const LoadedDeployment& next) {
+    node_directory = next.deployment.get_node_directory(self);
+    uploader->set_shards(next.deployment.get_shard_layout());
+    router.apply_options(get_router_options(options, next.deployment, self.index, start_us));
+    if (capture.apply_deployment) capture.apply_deployment(next.deployment);
+    return true;
+  };
+  RevisionFollower follower(loaded, self, runtime, apply_deployment);
+  runtime.run({&router, &*uploader, &follower}, capture.tick_interval_us);
 
   router.stop_recording(runtime.get_time_us());
   wait_for_tasks(executor);

@@ -25,6 +25,8 @@ struct Capture {
   std::unique_ptr<PacketSource> source;
   int64_t tick_interval_us = 0;  // The time between two reads of `source`.
   std::function<int64_t()> read_clock_error_us;
+  // Optional. Called for each new revision. Throws Error.
+  std::function<void(const Deployment&)> apply_deployment;
 };
 
 using CaptureFactory = std::function<Capture(const Deployment&, RouterId router, int64_t now_us)>;

@@ -26,6 +26,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
     : hasher_(hash_key),
       meter_(options.measurement, options.max_context_count),
       router_(options.router),
+      large_flow_share_(options.large_flow_share),
       contexts_(options.max_context_count),
       traffic_(options.max_context_count),
       epoch_flows_(get_sketch_register_count(options.record_budget)),
@@ -43,6 +44,9 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_start_us_ = earliest_us_ = start_us;
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
   previous_record_count_ = previous_records.get_record_count();
+  if (const uint32_t budget = table_.get_capacity(); budget != previous_records.get_capacity()) {
+    shedder_ = Shedder(budget, large_flow_share_, get_sketch_register_count(budget));
+  }
   shedder_.start_epoch(table_);
   withdrawn_ = Selection({}, contexts_);
   splitter_.start_epoch(start_us, table_);

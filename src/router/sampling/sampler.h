@@ -40,8 +40,8 @@ class Sampler {
  public:
   Sampler(const SamplerOptions& options, const HashKey& hash_key);
 
-  // Counts in `records` from now on, and returns the records of the previous epoch. `records` has
-  // the capacity record_budget, and is either new or recovered. The versions stay. The caller
+  // Counts in `records` from now on, and returns the records of the previous epoch. `records` is
+  // either new or recovered, and its capacity is the epoch's budget. The versions stay. The caller
   // starts the epoch of get_meter().
   RecordStore start_epoch(int64_t start_us, RecordStore records);
   // Starts both in the process's own memory.
@@ -157,6 +157,7 @@ class Sampler {
   PacketBatch batch_;
   TrafficMeter meter_;
   RouterId router_;
+  double large_flow_share_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.
   PacketList deferred_;   // The owned packets that need a new record or another part.

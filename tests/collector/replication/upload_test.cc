@@ -117,13 +117,13 @@ TEST_F(UploadTest, RefusesMalformedMislabelledAndConflictingBatches) {
   EXPECT_EQ(read_quorum(0), get_contents({batch_}));
 }
 
-TEST_F(UploadTest, ARouterThatLacksAnAddedShardIsNamedAndThenRefused) {
+TEST_F(UploadTest, ARouterThatLacksAnAddedShardWaitsFromTheEpochBeforeIt) {
   shards_.first_epochs.push_back(kEpoch + 1);
   start_all_replicas();
   upload_objects({make_batch(kEpoch - 1, 0), batch_});
   EXPECT_EQ(get_result(make_batch(kEpoch - 1, 0)), true);
-  EXPECT_EQ(get_result(batch_), false);
-  EXPECT_EQ(get_process(0).replica->get_health().outdated_writers, std::set{kRouter});
+  EXPECT_EQ(get_result(batch_), std::nullopt);
+  EXPECT_EQ(read_quorum(0), get_contents({make_batch(kEpoch - 1, 0)}));
 }
 
 TEST_F(UploadTest, TheLastEpochBeforeAnAddedShardWaitsForThatShard) {

@@ -1,0 +1,46 @@
+#include "cli/command.h"
+#include "client/publish/publisher.h"
+#include "feed/ospf_tracker.h"
+#include "router/live/interface_map.h"
+
+namespace flowstitch {
+namespace {
+
+void run_publish(const std::string& config_path, const client::PublishOptions& options) {
+  const Deployment deployment = load_deployment(config_path);
+  const std::vector<std::string> names = deployment.get_router_names();
+  const auto check_interfaces = [&](const std::string& path) {
+    for (RouterId router = 0; router < names.size(); ++router) {
+      if (!deployment.routers[router].retired_epoch)
+        router::read_interface_map(path, names, router);
+    }
+  };
+  const auto check_ospf_routers = [&](const std::string& path) {
+    feed::read_ospf_router_map(path, names);
+  };
+  client::publish_revision(deployment, options, {check_interfaces, check_ospf_routers});
+}
+
+void add_publish_command(CLI::App& app) {
+  const auto config_path = std::make_shared<std::string>();
+  const auto options = std::make_shared<client::PublishOptions>();
+  CLI::App& command = *app.add_subcommand(
+      "publish", "Sign the deployment's files as a new revision, which the running nodes apply");
+  add_config_option(command, *config_path);
+  command.add_option("--interfaces", options->interfaces_path,
+                     "Replaces every router's interfaces.csv, in this and all later revisions");
+  command.add_option("--ospf-routers", options->ospf_routers_path,
+                     "Replaces the feed's ospf-routers.csv, in this and all later revisions");
+  command
+      .add_option("--timeout", options->timeout_seconds, "Seconds to wait for the running nodes")
+      ->check(CLI::Range(0.0, 86400.0))
+      ->capture_default_str();
+  command.add_flag("--force", options->is_forced,
+                   "Publish even if the cluster has a later revision than this directory");
+  command.callback([config_path, options] { run_publish(*config_path, *options); });
+}
+
+const CommandRegistration kPublishCommand("publish", add_publish_command);
+
+}  // namespace
+}  // namespace flowstitch

@@ -1,0 +1,1 @@
+add_module(MODULES client/console common/api_client common/revision)

@@ -1,0 +1,29 @@
+// `flowstitch publish`. See docs/deployment.md.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "common/config/deployment.h"
+
+namespace flowstitch::client {
+
+struct PublishOptions {
+  std::string interfaces_path;  // If either is empty, that of the previous revision stays.
+  std::string ospf_routers_path;
+  double timeout_seconds = 60;
+  bool is_forced = false;
+};
+
+// Each throws InputError if the nodes would refuse the table at `path`.
+struct TableChecks {
+  std::function<void(const std::string& path)> check_interfaces;
+  std::function<void(const std::string& path)> check_ospf_routers;
+};
+
+// Stores the next revision on a collector, waits until every node that reports to it has applied
+// the revision, and prints the nodes that are behind. Throws Error after the timeout.
+void publish_revision(const Deployment& deployment, const PublishOptions& options,
+                      const TableChecks& checks);
+
+}  // namespace flowstitch::client

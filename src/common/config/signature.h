@@ -1,0 +1,20 @@
+// Signs with an authority's key, and encrypts for a node's key.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+namespace flowstitch {
+
+// ECDSA with SHA-256. Throws InputError unless `key_path` holds the key of `authority_path`.
+std::string sign_bytes(std::string_view bytes, const std::string& authority_path,
+                       const std::string& key_path);
+bool is_valid_signature(std::string_view bytes, std::string_view signature,
+                        const std::string& authority_path);
+
+// Returns CMS EnvelopedData in DER, which only the certificate's private key decrypts.
+std::string encrypt_bytes(std::string_view bytes, const std::string& certificate_path);
+// Throws Error if `envelope` was encrypted for another key.
+std::string decrypt_bytes(std::string_view envelope, const std::string& key_path);
+
+}  // namespace flowstitch

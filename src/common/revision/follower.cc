@@ -1,0 +1,164 @@
+#include "common/revision/follower.h"
+
+#include <utility>
+
+#include "common/base/elapsed.h"
+#include "common/base/log.h"
+#include "common/revision/channel.h"
+#include "common/revision/server.h"
+
+namespace flowstitch {
+
+RevisionFollower::RevisionFollower(LoadedDeployment loaded, NodeId self, NodeRuntime& runtime,
+                                   DeploymentHandler handle_deployment, RevisionServer* server)
+    : self_(self),
+      runtime_(runtime),
+      handle_deployment_(std::move(handle_deployment)),
+      server_(server),
+      timing_(loaded.deployment.timing),
+      start_name_(loaded.deployment.get_node_name(self)),
+      applied_(std::move(loaded)),
+      certificate_expiry_us_(read_earliest_expiry_us(applied_.deployment, self)),
+      executor_(runtime) {}
+
+// A collector needs the signed revision itself, to pass it on.
+uint64_t RevisionFollower::get_received_number() const {
+  if (server_ != nullptr) return server_->get_number();
+  return (pending_ ? *pending_ : applied_).revision_number;
+}
+
+void RevisionFollower::handle_message(int64_t now_us, NodeId source, const Message& message) {
+  if (message.channel != kRevisionChannel || source.role != Role::kCollector) return;
+  const auto header = parse_proto<pb::RevisionMessage>(message.header.view());
+  if (header.offered_number() > get_received_number() &&
+      has_elapsed(now_us, request_us_, get_node_report_interval_us(timing_))) {
+    request_us_ = now_us;
+    pb::RevisionMessage request;
+    request.set_is_request(true);
+    runtime_.get_transport().send_message(source, make_message(kRevisionChannel, request));
+  }
+  if (header.payload_number() > get_received_number()) received_bytes_ = message.payload;
+}
+
+void RevisionFollower::handle_tick(int64_t now_us) {
+  if (is_task_running_) return;
+  const int64_t interval_us = get_node_report_interval_us(timing_);
+  const bool may_retry = has_elapsed(now_us, failure_us_, interval_us);
+  const uint64_t installed_number = (pending_ ? *pending_ : applied_).revision_number;
+  if (received_bytes_ || (may_retry && get_received_number() > installed_number)) {
+    return start_installation();
+  }
+  if (may_retry && pending_) apply_pending_deployment();
+  if (has_elapsed(now_us, report_us_, interval_us)) start_report(now_us);
+}
+
+void RevisionFollower::collect_metrics(Metrics& metrics) const {
+  metrics.push_back({"deployment_revision", "The last revision that this node has applied",
+                     static_cast<double>(applied_.revision_number)});
+}
+
+// No member that a task reads changes while it runs.
+void RevisionFollower::start_task(std::function<void()> task,
+                                  std::function<void(const std::string& error)> handle_result) {
+  is_task_running_ = true;
+  const auto error_text = std::make_shared<std::string>();
+  executor_.submit_task(
+      [error_text, task = std::move(task)] {
+        try {
+          task();
+        } catch (const std::exception& error) {
+          *error_text = error.what();
+        }
+      },
+      [this, error_text, handle_result = std::move(handle_result)](int64_t /*now_us*/) {
+        is_task_running_ = false;
+        handle_result(*error_text);
+      });
+}
+
+void RevisionFollower::start_installation() {
+  const auto loaded = std::make_shared<LoadedDeployment>();
+  start_task(
+      [this, loaded, bytes = std::exchange(received_bytes_, std::nullopt)] {
+        const Deployment& running = applied_.deployment;
+        auto revision = bytes ? std::make_shared<const Revision>(bytes->view(), running.directory)
+                              : server_->get_revision();
+        if (server_ != nullptr) server_->store_revision(revision);
+        install_revision(*revision, running, self_);
+        *loaded = load_node_deployment(running.get_config_path());
+        loaded->revision_number = revision->get_number();
+        check_transition(running, loaded->deployment);
+      },
+      [this, loaded](const std::string& error) {
+        if (!error.empty()) return record_failure("cannot install the revision: " + error);
+        restart_reason_ = find_restart_reason(loaded->deployment);
+        pending_ = std::move(*loaded);
+        pending_->deployment.timing = timing_;
+        is_transport_updated_ = false;
+        request_us_ = failure_us_ = 0;
+        apply_pending_deployment();
+      });
+}
+
+std::string RevisionFollower::find_restart_reason(const Deployment& deployment) const {
+  if (deployment.timing.clock_error_us != timing_.clock_error_us ||
+      deployment.timing.path_delay_us != timing_.path_delay_us) {
+    return "must restart to apply clock_error_ms and path_delay_ms";
+  }
+  return deployment.get_node_name(self_) == start_name_ ? "" : "must restart with its new --name";
+}
+
+void RevisionFollower::apply_pending_deployment() {
+  const Deployment& deployment = pending_->deployment;
+  try {
+    if (!is_transport_updated_) {
+      runtime_.apply_deployment(deployment);
+      certificate_expiry_us_ = read_earliest_expiry_us(deployment, self_);
+      is_transport_updated_ = true;
+    }
+    if (!handle_deployment_(*pending_)) return;
+  } catch (const std::exception& error) {
+    return record_failure(
+        fmt::format("cannot apply revision {}: {}", pending_->revision_number, error.what()));
+  }
+  applied_ = *std::exchange(pending_, std::nullopt);
+  log_info("applied revision {}", applied_.revision_number);
+  report_us_ = 0;
+  problem_ = restart_reason_;
+}
+
+void RevisionFollower::record_failure(const std::string& problem) {
+  failure_us_ = runtime_.get_time_us();
+  if (std::exchange(problem_, problem) == problem) return;
+  log_error("{}", problem);
+  report_us_ = 0;
+}
+
+void RevisionFollower::start_report(int64_t now_us) {
+  report_us_ = now_us;
+  const auto header = std::make_shared<pb::RevisionMessage>();
+  start_task([this, header] { describe_node_files(applied_, self_, *header->mutable_report()); },
+             [this, header](const std::string& error) {
+               pb::NodeReport& report = *header->mutable_report();
+               report.set_received_number(get_received_number());
+               report.set_applied_number(applied_.revision_number);
+               report.set_certificate_expiry_us(certificate_expiry_us_);
+               report.set_problem(problem_.empty() ? error : problem_);
+               send_report(make_message(kRevisionChannel, *header));
+             });
+}
+
+void RevisionFollower::send_report(const Message& message) {
+  constexpr size_t kMaxQueuedBytes = size_t{2} << 20;  // Above an uploader's window.
+  Transport& transport = runtime_.get_transport();
+  for (NodeId node{Role::kCollector, 0}; node.index < applied_.deployment.collectors.size();
+       ++node.index) {
+    if (node == self_) {
+      server_->handle_message(runtime_.get_time_us(), self_, message);
+    } else if (transport.get_queued_bytes(node) <= kMaxQueuedBytes) {
+      transport.send_message(node, message);
+    }
+  }
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,39 @@
+// One node's copy of the deployment directory. Each function blocks, and throws Error.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "common/config/deployment.h"
+
+namespace flowstitch {
+
+class Revision;
+namespace pb {
+class NodeReport;
+}
+
+// The shared files that a node reads only at its start and for a new revision.
+struct LoadedDeployment {
+  Deployment deployment;
+  uint64_t revision_number = 0;  // 0 at the start, until a collector has sent its revision.
+  std::string config_digest;
+  std::string topology_digest;
+
+  // Changes with deployment.toml and initial-topology.toml.
+  std::string get_digest() const { return config_digest + topology_digest; }
+};
+
+LoadedDeployment load_node_deployment(const std::string& config_path);
+
+// Replaces the files of `node`, unless they include `revision` already. They may then be later
+// edits, which stay.
+void install_revision(const Revision& revision, const Deployment& running, NodeId node);
+
+// Sets the fields of `report` that depend on files which a node rereads while it runs.
+void describe_node_files(const LoadedDeployment& loaded, NodeId node, pb::NodeReport& report);
+
+// Among the certificates that `node` installs, and their authority.
+int64_t read_earliest_expiry_us(const Deployment& deployment, NodeId node);
+
+}  // namespace flowstitch

@@ -1,0 +1,173 @@
+#include "common/revision/revision.h"
+
+#include <filesystem>
+
+#include "common/base/file.h"
+#include "common/config/access_list.h"
+#include "common/config/certificate.h"
+#include "common/config/revision_marker.h"
+#include "common/config/secrets.h"
+#include "common/config/signature.h"
+#include "common/protocol/message.h"
+
+namespace flowstitch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kRevisionFormatVersion = 1;
+// The same key signs certificates, whose encoding cannot begin with these bytes.
+constexpr const char* kSignaturePrefix = "flowstitch revision\n";
+
+// Hosts may have tables of their own, so a revision has only those that `publish` was given.
+fs::path get_source_path(const Deployment& deployment, const PublishedFile& file) {
+  const bool is_table = file.path == kInterfacesFileName || file.path == kOspfRoutersFileName;
+  return (is_table ? get_authority_directory(deployment) : fs::path(deployment.directory)) /
+         file.path;
+}
+
+void check_node_count(std::string_view role, size_t running_count, size_t next_count) {
+  if (next_count >= running_count) return;
+  throw InputError("{} has {} {}, but the cluster has {}; none can be removed from the list",
+                   kConfigFileName, next_count, role, running_count);
+}
+
+}  // namespace
+
+std::vector<PublishedFile> list_published_files(const Deployment& deployment, NodeId node) {
+  using enum PublishedFile::Kind;
+  std::vector<PublishedFile> files = {{kAccessFileName}, {kConfigFileName}, {kTopologyFileName}};
+  const auto add_file = [&](const fs::path& path, PublishedFile::Kind kind) {
+    files.push_back({path.lexically_relative(deployment.directory), kind});
+  };
+  const fs::path directory = deployment.get_node_directory(node);
+  add_file(deployment.get_tls_files(node).certificate_path, kCertificate);
+  if (node.role == Role::kRouter) {
+    files.push_back({kInterfacesFileName});
+    add_file(directory / kHashKeysFileName, kSecret);
+  }
+  if (node.role == Role::kFeed) files.push_back({kOspfRoutersFileName});
+  if (node.role != Role::kController) return files;
+  files.push_back({kDemandsFileName});
+  add_file(deployment.get_etcd_tls_files(directory).certificate_path, kCertificate);
+  if (node.index >= deployment.etcd_members.size()) return files;
+  const fs::path member_directory = get_etcd_directory(deployment, node.index);
+  add_file(deployment.get_etcd_tls_files(member_directory).certificate_path, kCertificate);
+  add_file(member_directory / kEtcdRevocationListFileName, kPlain);
+  add_file(deployment.get_etcd_config_path(node.index), kPlain);
+  return files;
+}
+
+std::string combine_file_digests(const std::string& config_digest,
+                                 const std::string& topology_digest,
+                                 const std::string& access_digest) {
+  return compute_digest(config_digest + topology_digest + access_digest);
+}
+
+std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us) {
+  load_initial_topology(deployment);
+  load_hash_keys(get_authority_directory(deployment));
+  const std::string access_path = get_access_list_path(deployment.get_authority_path());
+  if (load_access_list(access_path) == AccessList()) save_access_list(access_path, {});
+  update_node_directories(deployment);
+
+  pb::Revision revision;
+  pb::RevisionIndex index;
+  index.set_format_version(kRevisionFormatVersion);
+  index.set_number(number);
+  index.set_time_us(now_us);
+  for (const NodeId node : list_nodes(deployment)) {
+    for (const PublishedFile& file : list_published_files(deployment, node)) {
+      const bool is_secret = file.kind == PublishedFile::Kind::kSecret;
+      if (is_secret && deployment.routers[node.index].retired_epoch) continue;
+      const fs::path source_path = get_source_path(deployment, file);
+      if (index.digests().contains(file.path) || !fs::exists(source_path)) continue;
+      std::string& content = (*revision.mutable_contents())[file.path] = read_file(source_path);
+      if (is_secret) {
+        content = encrypt_bytes(content, deployment.get_tls_files(node).certificate_path);
+      }
+      (*index.mutable_digests())[file.path] = compute_digest(content);
+    }
+  }
+  revision.set_index(index.SerializeAsString());
+  revision.set_signature(sign_bytes(kSignaturePrefix + revision.index(),
+                                    deployment.get_authority_path(),
+                                    get_authority_directory(deployment) / "ca.key"));
+  return revision.SerializeAsString();
+}
+
+void check_transition(const Deployment& running, const Deployment& next) {
+  if (next.timing.epoch_us != running.timing.epoch_us || next.shard_seed != running.shard_seed) {
+    throw InputError("epoch_seconds must stay {} and shard_seed {}: stored data depends on them",
+                     convert_to_seconds(running.timing.epoch_us),
+                     static_cast<int64_t>(running.shard_seed));
+  }
+  check_node_count("routers", running.routers.size(), next.routers.size());
+  check_node_count("controllers", running.controllers.size(), next.controllers.size());
+  check_node_count("collectors", running.collectors.size(), next.collectors.size());
+  for (size_t index = 0; index < running.collectors.size(); ++index) {
+    if (next.collectors[index].first_epoch == running.collectors[index].first_epoch) continue;
+    throw InputError("first_epoch of collector {} must stay {}: routers divide their flows by it",
+                     index, running.collectors[index].first_epoch);
+  }
+}
+
+Revision::Revision(std::string_view bytes, const std::string& directory)
+    : message_(parse_proto<pb::Revision>(bytes)), deployment_{directory} {
+  if (!is_valid_signature(kSignaturePrefix + message_.index(), message_.signature(),
+                          deployment_.get_authority_path())) {
+    throw InputError("the revision is not signed by {}", deployment_.get_authority_path());
+  }
+  index_ = parse_proto<pb::RevisionIndex>(message_.index());
+  if (index_.format_version() != kRevisionFormatVersion) {
+    throw InputError("revision {} has format version {}, expected {}", get_number(),
+                     index_.format_version(), kRevisionFormatVersion);
+  }
+  for (const auto& [path, content] : message_.contents()) {
+    const auto digest = index_.digests().find(path);
+    if (digest == index_.digests().end() || digest->second != compute_digest(content)) {
+      throw InputError("{} differs from the signed index of revision {}", path, get_number());
+    }
+  }
+  for (const char* path : {kConfigFileName, kTopologyFileName, kAccessFileName}) {
+    if (find_content(path) == nullptr) throw InputError("revision {} lacks {}", get_number(), path);
+  }
+  deployment_ =
+      parse_deployment_text(deployment_.get_config_path(), *find_content(kConfigFileName));
+}
+
+std::string Revision::get_files_digest() const {
+  const auto& digests = index_.digests();
+  return combine_file_digests(digests.at(kConfigFileName), digests.at(kTopologyFileName),
+                              digests.at(kAccessFileName));
+}
+
+const std::string* Revision::find_content(const std::string& path) const {
+  if (!index_.digests().contains(path)) return nullptr;
+  const auto content = message_.contents().find(path);
+  if (content == message_.contents().end()) {
+    throw InputError("revision {} arrived without {}", get_number(), path);
+  }
+  return &content->second;
+}
+
+std::string Revision::serialize_for_node(NodeId node) const {
+  if (node.role == Role::kCollector) {
+    for (const auto& [path, digest] : index_.digests()) find_content(path);
+    return message_.SerializeAsString();
+  }
+  if (!deployment_.parse_node_id(format_node_id(node))) {
+    throw InputError("revision {} has no {}", get_number(), format_node_id(node));
+  }
+  pb::Revision selection;
+  selection.set_index(message_.index());
+  selection.set_signature(message_.signature());
+  for (const PublishedFile& file : list_published_files(deployment_, node)) {
+    if (const std::string* content = find_content(file.path)) {
+      (*selection.mutable_contents())[file.path] = *content;
+    }
+  }
+  return selection.SerializeAsString();
+}
+
+}  // namespace flowstitch

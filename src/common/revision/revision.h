@@ -1,0 +1,72 @@
+// A revision is a numbered copy of a deployment's files, signed by the node authority.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/config/deployment.h"
+#include "common/revision/revision.pb.h"
+
+namespace flowstitch {
+
+inline constexpr const char* kConfigFileName = "deployment.toml";
+inline constexpr const char* kTopologyFileName = "initial-topology.toml";
+inline constexpr const char* kAccessFileName = "access.toml";
+inline constexpr const char* kDemandsFileName = "demands.csv";
+inline constexpr const char* kInterfacesFileName = "interfaces.csv";
+inline constexpr const char* kOspfRoutersFileName = "ospf-routers.csv";
+
+struct PublishedFile {
+  enum class Kind {
+    kShared,       // In the deployment directory.
+    kPlain,        // This and the following kinds are in the directory of a node or etcd member.
+    kCertificate,  // Its key has the same path, with the extension .key.
+    kSecret,       // Encrypted for the node.crt of its directory.
+  };
+
+  std::string path;  // Relative to the deployment directory.
+  Kind kind = Kind::kShared;
+};
+
+// The files that `node` installs if a revision has them, in the order of installation.
+std::vector<PublishedFile> list_published_files(const Deployment& deployment, NodeId node);
+
+// Combines the results of compute_digest for deployment.toml, initial-topology.toml and
+// access.toml.
+std::string combine_file_digests(const std::string& config_digest,
+                                 const std::string& topology_digest,
+                                 const std::string& access_digest);
+
+// Returns a serialized pb::Revision of the files in deployment.directory, which must have the
+// authority's key. Throws InputError if a file is invalid.
+std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us);
+
+// Throws InputError if data that was stored under `running` would be misread under `next`.
+void check_transition(const Deployment& running, const Deployment& next);
+
+// A revision whose signature and contents have been verified.
+class Revision {
+ public:
+  // Verifies `bytes` against the ca.crt in `directory`. Throws InputError.
+  Revision(std::string_view bytes, const std::string& directory);
+
+  uint64_t get_number() const { return index_.number(); }
+  int64_t get_time_us() const { return index_.time_us(); }
+  const Deployment& get_deployment() const { return deployment_; }
+  std::string get_files_digest() const;
+
+  // Null if the index lacks `path`. Throws InputError if only the content is absent.
+  const std::string* find_content(const std::string& path) const;
+
+  // Returns a serialized pb::Revision with the contents that `node` needs.
+  std::string serialize_for_node(NodeId node) const;
+
+ private:
+  pb::Revision message_;
+  pb::RevisionIndex index_;
+  Deployment deployment_;
+};
+
+}  // namespace flowstitch

@@ -1,0 +1,77 @@
+// The part of Uploader that replaces the batches which a router made before it knew of a shard.
+//
+// A replica that did not know of the shard either may have stored such a batch, and its peers then
+// copy it. A replacement would count its flows twice. The uploader therefore only probes for the
+// batch, until it is saved or all three replicas have stated that they lack and reject it.
+#include <algorithm>
+
+#include "common/base/log.h"
+#include "common/upload/batch_splitter.h"
+#include "common/upload/uploader.h"
+
+namespace flowstitch {
+
+bool Uploader::needs_split(const ObjectInfo& info) const {
+  return info.id.kind == ObjectKind::kBatch &&
+         std::max(info.shard_count, options_.shards.get_shard_count(0)) <
+             options_.shards.get_shard_count(info.id.epoch);
+}
+
+bool Uploader::can_split_group(Spool::GroupId group_id) const {
+  bool has_rejected_batch = false;
+  for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
+    if (!needs_split(object.info)) continue;
+    const Upload& upload = uploads_.at(object.info.id);
+    if (upload.has_result) continue;
+    for (const auto& [index, reply] : upload.replies) {
+      if (!reply.expects_more_shards) return false;
+    }
+    has_rejected_batch = true;
+  }
+  return has_rejected_batch;
+}
+
+void Uploader::start_next_split(int64_t now_us) {
+  if (is_splitting_ || executor_ == nullptr) return;
+  for (auto entry = groups_.rbegin(); entry != groups_.rend(); ++entry) {
+    if (can_split_group(entry->first)) return start_split(now_us, entry->first);
+  }
+  may_have_split_ = false;
+}
+
+void Uploader::start_split(int64_t now_us, Spool::GroupId group_id) {
+  std::vector<StoredObject> objects;
+  uint32_t first_sequence = 0;
+  for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
+    first_sequence = std::max(first_sequence, object.info.id.sequence + 1);
+    const Upload& upload = uploads_.at(object.info.id);
+    if (upload.has_result ||
+        (upload.info.id.kind == ObjectKind::kManifest && groups_.at(group_id).has_failure)) {
+      continue;
+    }
+    const std::optional<SharedBytes> content = spool_.read_content(group_id, upload.object_index);
+    if (!content) return drop_group(now_us, group_id, "the spool is damaged");
+    objects.push_back({upload.info.id, *content});
+  }
+  is_splitting_ = true;
+  const auto results = std::make_shared<std::vector<UploadObject>>();
+  executor_->submit_task(
+      [results, objects = std::move(objects), first_sequence, options = options_] {
+        try {
+          *results = split_batches(objects, first_sequence, options);
+        } catch (const Error& error) {
+          log_error("{}", error.what());
+        }
+      },
+      [this, results, group_id](int64_t end_us) {
+        is_splitting_ = false;
+        if (!groups_.contains(group_id)) return;
+        if (results->empty()) return drop_group(end_us, group_id, "it is malformed");
+        // The new file is written first. After a crash between both steps, it replaces the other.
+        forget_group(group_id);
+        add_group(end_us, std::move(*results));
+        spool_.remove_group(group_id);
+      });
+}
+
+}  // namespace flowstitch

@@ -1,0 +1,110 @@
+// A router that learns of a shard after it has made the batches of that shard's epochs.
+#include "common/batch/batch_reader.h"
+#include "common/batch/shard.h"
+#include "common/protocol/manifest.pb.h"
+#include "tests/collector/replication/test_shard.h"
+
+namespace flowstitch::collector {
+namespace {
+
+class LateShardTest : public ShardTest {
+ protected:
+  static constexpr uint32_t kRecordCount = 100;
+
+  // The other replicas keep their list of shards.
+  void add_shard(Epoch first_epoch, const std::vector<uint16_t>& informed_replicas = {0, 1, 2}) {
+    shards_.first_epochs.push_back(first_epoch);
+    for (const uint16_t index : informed_replicas) get_process(index).replica->set_shards(shards_);
+    for (const uint16_t index : {3, 4, 5}) start_replica(index);
+    run_for(kSecondUs);
+  }
+
+  void upload_epoch_for_one_shard() {
+    pb::Manifest manifest;
+    manifest.add_batches()->set_record_count(kRecordCount);
+    manifest_.content = SharedBytes(manifest.SerializeAsString());
+    get_uploader().add_objects(now_us_,
+                               {{batch_, 0, kRecordCount, 1}, {manifest_, kAllShards, 0, 1}});
+    run_for(kSecondUs);
+  }
+
+  Uploader& get_uploader() { return *processes_.at(kRouter).uploader; }
+
+  void expect_each_record_once_on_its_shard() {
+    std::vector<FlowRecord> records;
+    for (const uint16_t shard : {0, 1}) {
+      const Contents contents = read_quorum(shard * kReplicaCount, kEpoch, kEpoch);
+      ASSERT_EQ(contents.size(), 2);
+      const auto manifest = parse_proto<pb::Manifest>(contents.at(manifest_.id));
+      ASSERT_EQ(manifest.batches_size(), 2);
+      ObjectId id = batch_.id;
+      id.sequence = manifest.batches(shard).sequence();
+      const std::vector<FlowRecord> batch = decode_batch(contents.at(id));
+      EXPECT_EQ(manifest.batches(shard).shard(), shard);
+      EXPECT_EQ(manifest.batches(shard).record_count(), batch.size());
+      for (const FlowRecord& record : batch) {
+        EXPECT_EQ(get_flow_shard(record.key, 0, shards_, kEpoch), shard);
+        records.push_back(record);
+      }
+    }
+    EXPECT_TRUE(std::ranges::is_permutation(records, decode_batch(batch_.content.view())));
+    EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
+  }
+
+  const StoredObject batch_ = make_batch(kEpoch, 0, kRecordCount);
+  StoredObject manifest_ = make_manifest(kEpoch);
+};
+
+TEST_F(LateShardTest, BatchWaitsAndIsSplitOnceTheRouterKnowsTheShard) {
+  add_shard(kEpoch);
+  upload_epoch_for_one_shard();
+  EXPECT_EQ(get_result(batch_), std::nullopt);
+  EXPECT_EQ(read_quorum(0), Contents());
+  get_uploader().set_shards(shards_);
+  run_for(3 * kSecondUs);
+  expect_each_record_once_on_its_shard();
+}
+
+TEST_F(LateShardTest, RestartWithTheOriginalAndTheSplitGroupUploadsOnlyOne) {
+  add_shard(kEpoch);
+  upload_epoch_for_one_shard();
+  const std::string original(disks_[kRouter].map_file("spool/0.objects").view());
+  for (const uint16_t index : {3, 4, 5}) block_link(kRouter, get_collector(index));
+  start_writer(kRouter, {kTiming, shards_});
+  run_for(2 * kSecondUs);
+  ASSERT_EQ(disks_[kRouter].list_directory("spool"), std::vector<std::string>{"1.objects"});
+  disks_[kRouter].append_to_file("spool/0.objects", std::array<std::string_view, 1>{original});
+  blocked_links_.clear();
+  start_writer(kRouter, {kTiming, shards_});
+  run_for(3 * kSecondUs);
+  expect_each_record_once_on_its_shard();
+}
+
+TEST_F(LateShardTest, BatchThatAnUninformedReplicaHoldsIsNotSplit) {
+  add_shard(kEpoch, {0, 1});
+  isolate_node(get_collector(2));
+  blocked_links_.erase({kRouter, get_collector(2)});
+  upload_epoch_for_one_shard();
+  ASSERT_TRUE(has_valid_copy(2, batch_));
+  get_uploader().set_shards(shards_);
+  run_for(3 * kSecondUs);
+  get_process(2).replica->set_shards(shards_);
+  blocked_links_.clear();
+  run_for(5 * kSecondUs);
+  EXPECT_EQ(read_quorum(0, kEpoch, kEpoch), get_contents({batch_, manifest_}));
+  EXPECT_EQ(read_quorum(3, kEpoch, kEpoch), get_contents({manifest_}));
+}
+
+TEST_F(LateShardTest, EpochBeforeTheShardGoesWholeToBothShards) {
+  add_shard(kEpoch + 1);
+  upload_epoch_for_one_shard();
+  EXPECT_EQ(get_result(batch_), std::nullopt);
+  get_uploader().set_shards(shards_);
+  run_for(3 * kSecondUs);
+  for (const uint16_t index : {0, 3}) {
+    EXPECT_EQ(read_quorum(index, kEpoch, kEpoch), get_contents({batch_, manifest_}));
+  }
+}
+
+}  // namespace
+}  // namespace flowstitch::collector

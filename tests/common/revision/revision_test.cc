@@ -1,0 +1,169 @@
+#include "common/revision/revision.h"
+
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "common/base/file.h"
+#include "common/config/certificate.h"
+#include "common/config/revision_marker.h"
+#include "common/config/secrets.h"
+#include "common/config/signature.h"
+#include "common/protocol/message.h"
+#include "common/revision/node_files.h"
+#include "common/setup/setup.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr NodeId kRouter{Role::kRouter, 0};
+constexpr NodeId kCollector{Role::kCollector, 0};
+constexpr NodeId kFeed{Role::kFeed, 0};
+
+// An administration directory, and a host that runs router a, collector 0 and the feed.
+class RevisionTest : public testing::Test {
+ protected:
+  RevisionTest() {
+    source_ = create_deployment(root_ / "source", {write_links("a,b,1\nb,c,1\n")}, {}, {});
+    host_ = source_;
+    host_.directory = root_ / "host";
+    fs::copy(source_.directory, host_.directory);
+    fs::create_directories(host_.directory + "/nodes");
+    for (const NodeId node : {kRouter, kCollector, kFeed}) copy_node_directory(node);
+  }
+
+  std::string write_links(const std::string& rows) {
+    write_file(root_ / "links.csv", "source,target,weight\n" + rows);
+    return root_ / "links.csv";
+  }
+
+  void copy_node_directory(NodeId node) {
+    fs::remove_all(host_.get_node_directory(node));
+    fs::copy(source_.get_node_directory(node), host_.get_node_directory(node));
+  }
+
+  Revision publish_revision(uint64_t number) {
+    source_ = load_deployment(source_.get_config_path());
+    Revision revision(create_revision(source_, number, 0), source_.directory);
+    mark_all_directories(source_, number);
+    return revision;
+  }
+
+  void install_on_host(const Revision& revision, NodeId node) {
+    install_revision(Revision(revision.serialize_for_node(node), host_.directory), host_, node);
+  }
+
+  void set_budget(uint32_t budget) {
+    source_.routers[0].record_budget = budget;
+    save_deployment(source_);
+  }
+
+  uint32_t read_host_budget() {
+    return load_deployment(host_.get_config_path()).routers[0].record_budget;
+  }
+
+  TemporaryDirectory directory_;
+  const fs::path root_ = directory_.get_path();
+  Deployment source_;
+  Deployment host_;
+};
+
+TEST_F(RevisionTest, ChangedContentChangedIndexAndAnotherAuthorityAreRefused) {
+  const auto original = parse_proto<pb::Revision>(publish_revision(1).serialize_for_node(kRouter));
+  EXPECT_EQ(Revision(original.SerializeAsString(), host_.directory).get_number(), 1);
+
+  pb::Revision changed = original;
+  (*changed.mutable_contents())[kAccessFileName] += "\n";
+  EXPECT_THROW(Revision(changed.SerializeAsString(), host_.directory), InputError);
+
+  auto index = parse_proto<pb::RevisionIndex>(original.index());
+  index.set_number(2);
+  changed = original;
+  changed.set_index(index.SerializeAsString());
+  EXPECT_THROW(Revision(changed.SerializeAsString(), host_.directory), InputError);
+
+  const Deployment other = create_deployment(root_ / "other", {write_links("a,b,1\n")}, {}, {});
+  EXPECT_THROW(Revision(create_revision(other, 2, 0), host_.directory), InputError);
+}
+
+TEST_F(RevisionTest, IncompleteRevisionChangesNoFile) {
+  set_budget(7);
+  const Revision selection(publish_revision(1).serialize_for_node(kFeed), host_.directory);
+  EXPECT_THROW(install_revision(selection, host_, kRouter), InputError);
+  EXPECT_THROW(selection.serialize_for_node(kCollector), InputError);
+  EXPECT_EQ(read_host_budget(), kDefaultRecordBudget);
+}
+
+TEST_F(RevisionTest, OnlyActiveRoutersCanReadANewHashKey) {
+  update_deployment(source_.directory, {write_links("a,b,1\n")}, read_clock_us());
+  add_hash_key(source_);
+  const Revision revision = publish_revision(1);
+  install_on_host(revision, kRouter);
+  const std::string directory = host_.get_node_directory(kRouter);
+  EXPECT_EQ(load_hash_keys(directory).size(), 2);
+  EXPECT_EQ(load_hash_keys(directory), load_hash_keys(get_authority_directory(source_)));
+  EXPECT_EQ(fs::status(directory + "/hash.keys").permissions(), fs::perms{0600});
+
+  const std::string bytes = revision.serialize_for_node(kCollector);
+  const std::string keys = read_file(directory + "/hash.keys");
+  for (const std::string& secret : {keys.substr(keys.size() - 33, 32), std::string("PRIVATE KEY"),
+                                    load_api_token(source_.get_operator_directory())}) {
+    EXPECT_EQ(bytes.find(secret), std::string::npos);
+  }
+  EXPECT_THROW(decrypt_bytes(*revision.find_content("nodes/router-a/hash.keys"),
+                             source_.get_tls_files(kCollector).key_path),
+               Error);
+  EXPECT_EQ(revision.find_content("nodes/router-c/hash.keys"), nullptr);
+}
+
+TEST_F(RevisionTest, EarlierRevisionDoesNotUndoThatOfAnotherNodeOnTheHost) {
+  renew_certificates(source_);
+  const Revision first = publish_revision(1);
+  set_budget(7);
+  install_on_host(publish_revision(2), kRouter);
+  install_on_host(first, kRouter);
+  install_on_host(first, kFeed);
+  EXPECT_EQ(read_host_budget(), 7);
+  EXPECT_EQ(read_file(host_.get_tls_files(kFeed).certificate_path),
+            read_file(source_.get_tls_files(kFeed).certificate_path));
+}
+
+TEST_F(RevisionTest, FilesThatWereCopiedAfterARevisionStay) {
+  const Revision revision = publish_revision(1);
+  set_budget(7);
+  write_file(host_.get_config_path(), read_file(source_.get_config_path()));
+  copy_node_directory(kRouter);
+  install_on_host(revision, kRouter);
+  EXPECT_EQ(read_host_budget(), 7);
+}
+
+TEST_F(RevisionTest, RenamedRouterKeepsItsKeyAndMovedCollectorGetsItsHostName) {
+  source_.collectors[0].api_address.host = "c9.example";
+  save_deployment(source_);
+  update_deployment(source_.directory, {.renames = {{"a", "z"}}}, read_clock_us());
+  const Revision revision = publish_revision(1);
+  install_on_host(revision, kCollector);
+  install_on_host(revision, kRouter);
+  EXPECT_TRUE(is_issued({.hosts = {"c9.example"}, .files = host_.get_tls_files(kCollector)}));
+  EXPECT_EQ(read_file(host_.directory + "/nodes/router-z/node.key"),
+            read_file(source_.get_tls_files(kRouter).key_path));
+}
+
+TEST_F(RevisionTest, ChangesThatStoredDataForbidsAreRefused) {
+  const Deployment running =
+      update_deployment(source_.directory, {}, read_clock_us(), {{"c3", "c4", "c5"}}).deployment;
+  EXPECT_NO_THROW(check_transition(source_, running));
+  EXPECT_THROW(check_transition(running, source_), InputError);
+  std::vector<Deployment> changed(4, running);
+  changed[0].timing.epoch_us *= 2;
+  ++changed[1].shard_seed;
+  changed[2].routers.pop_back();
+  ++changed[3].collectors[3].first_epoch;
+  for (const Deployment& next : changed) EXPECT_THROW(check_transition(running, next), InputError);
+}
+
+}  // namespace
+}  // namespace flowstitch
