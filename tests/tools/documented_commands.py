@@ -1,4 +1,4 @@
-"""The client commands of release 0.3.0's documents, and a comparison of their results."""
+"""The client commands of release 0.4.0's documents, and a comparison of their results."""
 
 import csv
 import json
@@ -13,6 +13,8 @@ TEXT_COMMANDS = [
     "billing register customers.csv",
     "billing customers",
     "billing",
+    "matrix {period} --format csv",
+    "query {period} --ingress",
     "billing --customer servers --intervals --format csv",
     "query --from 2h --address 64.0.0.7",
     "query --from 5m --port 23 --group-by src_addr --distinct dst_addr --limit 10",
@@ -30,9 +32,12 @@ DATA_COMMANDS = [
     "billing {period} --customer sample --format csv",
     "billing {period} --customer sample --intervals --format csv",
     "coverage --epoch {epoch} --format json",
+    "query {period} --group-by src_addr/24/48 --top 20 --format csv",
+    "query {period} --group-by protocol,dst_port --format csv",
+    "query {period} --total --format csv",
 ]
-# Release 0.4.0 redefined the rates of partial intervals, and the coverage figures and their causes.
-REDEFINED_SUFFIXES = ("_bps", "_coverage", "gaps", "paths", "is_final", "revision")
+# Bytes and rates must stay. Coverage figures and their causes may become more exact.
+REDEFINED_SUFFIXES = ("_coverage", "gaps", "paths", "is_final", "revision")
 
 
 def run_commands(program, cluster, epochs, port):

@@ -24,7 +24,6 @@ from check_history import HISTORY_FILE_NAME, print_verdicts
 from cluster_support import PROGRAM
 from documented_commands import list_differences, run_commands
 from history_check.clients import Clients, read_clock_us
-from history_check.content_checks import get_coverage
 from history_check.history import Fault, History, Setup, write_history
 from live_cluster import EPOCH_SECONDS, TRAFFIC_COMMAND, LiveCluster
 from live_link_events import sleep_until
@@ -178,13 +177,6 @@ def remove_lagging_answers(history, upgrade_times_us):
     ]
 
 
-def remove_old_bounds(history, upgrade_times_us):
-    """Release 0.3.0 is known to claim coverage 1 for discarded flows that it lacks."""
-    for answer in history.list_answers("report", "flows"):
-        if answer.start_us < upgrade_times_us[f"collector-{answer.collector}"]:
-            (answer.body if answer.kind == "report" else get_coverage(answer))["min_coverage"] = 0
-
-
 def record_upgrade(cluster, setup, old_program):
     """Returns the history, and how the results of either release's commands have changed."""
     expected, upgrade_times_us = {}, {}
@@ -198,7 +190,6 @@ def record_upgrade(cluster, setup, old_program):
             lambda: expected.update(run_commands(old_program, *arguments)),
         )
         remove_lagging_answers(history, upgrade_times_us)
-        remove_old_bounds(history, upgrade_times_us)
         return history, [
             f"{program}: {difference}"
             for program in (old_program, PROGRAM)

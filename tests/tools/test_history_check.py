@@ -76,6 +76,8 @@ def build_history():
             add_operation(
                 kind, body, collector=collector, round_id=collector + 1, argument=argument
             )
+    add_operation("followed", [dict(FLOW, change="new")])
+    add_operation("exported", [FLOW])
     faults = [
         model.Fault("partition", "collector:2", 0, 12 * SECOND_US),
         model.Fault("kill", "router:b", 10_800_000, 10_900_000),
@@ -139,6 +141,10 @@ def list_gaps(reason):
 INTERVAL = ("report", "body", "measured_flow_coverage_interval")
 PERIOD_COVERAGE = ("period_search", "body", "summary", "coverage")
 CORRUPTIONS = [
+    ("followed_rows", set_field("followed", "body", value=[])),
+    ("followed_rows", set_field("followed", "body", value=[dict(FLOW, change="new")] * 2)),
+    ("exported_rows", set_field("exported", "body", value=[])),
+    ("exported_rows", set_field("exported", "body", value=[FLOW] * 2)),
     ("monotonic_rows", set_field("flows", "body", "rows", value=[])),
     ("monotonic_rows", set_field("search", "body", "rows", value=[])),
     ("monotonic_rows", set_field("records", "body", "rows", 0, "bytes", value=101)),

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from . import content_checks, fault_checks, measurement_checks, order_checks, retention_checks
+from .followers import check_exported_rows, check_followed_rows
 from .history import History
 
 CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
@@ -35,6 +36,8 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     fault_checks.check_port_counters,
     fault_checks.check_tokens,
     fault_checks.check_statuses,
+    check_followed_rows,
+    check_exported_rows,
     retention_checks.check_final_rows,
     retention_checks.check_final_bills,
 )

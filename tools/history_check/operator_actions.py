@@ -1,12 +1,14 @@
 """Applies the events that the testbed does not know to its running cluster."""
 
 import json
+import os
+import random
 import shlex
 import socket
 import subprocess
 import threading
 import tomllib
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from .clients import read_clock_us
@@ -55,6 +57,8 @@ class Operator:
             "revoke_token": self._revoke_token,
             "add_shard": self._add_shard,
             "upload": self._upload_records,
+            "flip_bits": self._flip_bits,
+            "publish": self._publish_revision,
         }
         schedule = []
         for event in events:
@@ -101,6 +105,20 @@ class Operator:
         start_us = read_clock_us()
         self._run_command("token", "revoke", TOKEN_NAME, self._config_option)
         self.operations.append(Operation(event["kind"], start_us, read_clock_us(), 200, None))
+
+    def _flip_bits(self, event: Row) -> None:
+        directory = self._cluster["nodes"][event["node"]]["data_directory"]
+        paths = [Path(parent, name) for parent, _, names in os.walk(directory) for name in names]
+        for path in random.choices(paths, k=event["count"]):
+            # The node may delete or truncate the file meanwhile, and some files are empty.
+            with suppress(FileNotFoundError, ValueError), path.open("r+b") as file:
+                offset = random.randrange(os.fstat(file.fileno()).st_size)
+                [byte] = os.pread(file.fileno(), 1, offset)
+                os.pwrite(file.fileno(), bytes([byte ^ 1 << random.randrange(8)]), offset)
+
+    def _publish_revision(self, event: Row) -> None:
+        self._run_command("init", "--renew-certificates", f"--output={self._config_path.parent}")
+        self._run_command(event["kind"], "--timeout=3", self._config_option)
 
     def _upload_records(self, event: Row) -> None:
         """Replayed packets keep their true times, so a router with a stepped clock records none."""

@@ -13,6 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from .clients import Clients, read_clock_us
+from .followers import Followers
 from .history import Fault, History, Row, Setup
 from .operator_actions import Operator, install_launcher
 from .prefixes import select_sample_prefix
@@ -116,25 +117,30 @@ def record_clients(
     run_directory: Path,
     testbed: subprocess.Popen[bytes],
     has_dump: bool,
-    reads_ports: bool,
+    retains_all_epochs: bool,
 ) -> tuple[History, Row]:
-    """`reads_ports` requires that every epoch is recorded and retained."""
     cluster = wait_for_json(run_directory / "cluster.json", "start_us", testbed)
     install_launcher(run_directory.with_name(PROGRAM_COPY_NAME), program)
     setup = build_setup(scenario, cluster)
     clients = Clients(cluster, setup)
     with ExitStack() as cleanup:
         operator = Operator(program, cluster, cleanup)
+        followers = Followers(program, cluster, setup, has_export=has_dump)
+        cleanup.callback(followers.stop_processes)
+        follower_loops = [partial(followers.run_followers, clients.stop_event)] * retains_all_epochs
         with clients.start_loops(
             has_dump,
+            *follower_loops,
             partial(clients.run_event_reader, run_directory / "router-events.jsonl"),
             partial(clients.run_token_client, operator.create_token()),
             partial(operator.apply_events, scenario["event"], clients.stop_event),
         ):
             summary = wait_for_json(run_directory / "summary.json", "epochs", testbed)
+        if retains_all_epochs:
+            clients.operations += followers.collect_output()
         recovery_us = read_clock_us()
         clients.read_all_epochs(has_dump)
-        if reads_ports:
+        if has_dump and retains_all_epochs:
             clients.read_each_epoch("ports", "ports")
         if operator.clock_steps:
             parameters = "&misdated=true&format=json&group_by=router"
@@ -161,7 +167,12 @@ def record_history(
     options.append("--keep-running")
     with start_testbed(program_copy, scenario_path, run_directory, options) as testbed:
         history, summary = record_clients(
-            program, scenario, run_directory, testbed, has_dump, reads_ports="--dump" in options
+            program,
+            scenario,
+            run_directory,
+            testbed,
+            has_dump,
+            retains_all_epochs="--no-check" not in options,
         )
     setup = history.setup
     setup.retention_us = compute_retention_us(testbed_options, setup.epoch_us)

@@ -6,6 +6,8 @@ A scenario may name several routers or collectors with `*`, and has further kind
     revoke        node, duration                   Revokes its key, and restarts it afterwards.
     revoke_token                                   Revokes the token of the read-only client.
     add_shard     delay_seconds                    Starts a shard. Other nodes need `kill` events.
+    flip_bits     node, count                      Flips random bits of its stored files.
+    publish                                        Renews all certificates in a new revision.
     upload        recorded_at                      Saves a batch with the build's `load_records`.
 """
 
@@ -52,7 +54,7 @@ def translate_event(event: Row) -> Iterator[Row]:
         yield {"at": event["at"], **restart}
     if event["kind"] in ("clock_step", "revoke"):
         yield {"at": event["at"] + event["duration"], **restart}
-    elif event["kind"] not in ("revoke_token", "add_shard", "upload"):
+    elif event["kind"] not in ("revoke_token", "add_shard", "upload", "flip_bits", "publish"):
         yield event
 
 
