@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -29,8 +30,15 @@ struct ApiContext {
 
   uint16_t get_local_shard() const { return collector_index / kReplicaCount; }
 
+  // The snapshot for a request about `range`. It includes the preceding epoch, which merge needs.
+  std::shared_ptr<PinnedSnapshot> pin_period(const EpochRange& range) const {
+    if (range.get_epoch_count() == 0) return nullptr;
+    return store.pin_epochs(std::max(range.first, kFirstTimedEpoch) - 1, range.last);
+  }
+
   // Returns the response body of call_shard.
-  std::string fetch_from_shard(uint16_t shard, const ApiRequest& request) const {
+  std::string fetch_from_shard(uint16_t shard, ApiRequest request) const {
+    request.is_resumable = true;
     std::string body;
     call_shard(shard, request, [&](std::string_view bytes) { body += bytes; });
     return body;

@@ -55,6 +55,7 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
     visit_verified_entries(file.get_entries(), ranges, make_handler(lock));
     return true;
   };
+  const SnapshotScope scope(context.pin_period(range));
   const std::vector<EpochIdentity> remaining_epochs = read_index_files(
       context.store, kTrafficRollup, read_epoch_identities(context.store, range.first, range.last),
       threads, request.cancellation, read_rollup);

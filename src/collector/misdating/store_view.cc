@@ -18,6 +18,19 @@ std::vector<EpochSnapshotPointer> StoreView::read_retained(Epoch first, Epoch la
   return snapshots;
 }
 
+std::vector<StoredObject> StoreView::read_quorum_objects(Epoch epoch,
+                                                         const std::vector<ObjectKind>& kinds) {
+  std::vector<ObjectKind> read_kinds = kinds;
+  read_kinds.push_back(ObjectKind::kMisdatedList);
+  const auto snapshot = std::make_shared<const EpochSnapshot>(
+      EpochSnapshot{.epoch = epoch, .objects = store_.read_quorum_objects(epoch, read_kinds)});
+  std::vector<StoredObject> objects = select_objects(snapshot)->objects;
+  std::erase_if(objects, [&](const StoredObject& object) {
+    return std::ranges::count(kinds, object.id.kind) == 0;
+  });
+  return objects;
+}
+
 std::string StoreView::get_cache_directory(Epoch epoch) {
   std::string path = store_.get_cache_directory(epoch);
   if (dating_ == Dating::kCorrect) return path;

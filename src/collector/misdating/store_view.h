@@ -23,6 +23,11 @@ class StoreView final : public ObjectStore {
   std::vector<EpochDigest> read_quorum_digests(Epoch first, Epoch last) override {
     return store_.read_quorum_digests(first, last);
   }
+  std::vector<StoredObject> read_quorum_objects(Epoch epoch,
+                                                const std::vector<ObjectKind>& kinds) override;
+  std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch first, Epoch last) override {
+    return store_.pin_epochs(first, last);
+  }
   void write_quorum(const StoredObject& object) override { store_.write_quorum(object); }
   void report_corruption(const ObjectId& id) override { store_.report_corruption(id); }
   std::string get_cache_directory(Epoch epoch) override;

@@ -62,10 +62,12 @@ void run_collector(const CollectorNodeOptions& options) {
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);
+  WorkerExecutor copy_executor(runtime);
   WorkerExecutor version_executor(runtime);
-  Replica replica({options.index, timing, maintenance, deployment.get_shard_layout()},
-                  {runtime.get_transport(), local_store, write_executor, scrub_executor},
-                  runtime.get_time_us());
+  Replica replica(
+      {options.index, timing, maintenance, deployment.get_shard_layout()},
+      {runtime.get_transport(), local_store, write_executor, scrub_executor, copy_executor},
+      runtime.get_time_us());
   ReplicatedStore store(replica, local_store, options.node.data_directory, [&](auto task) {
     runtime.post_task([&runtime, task = std::move(task)] { task(runtime.get_time_us()); });
   });
@@ -80,7 +82,8 @@ void run_collector(const CollectorNodeOptions& options) {
   const absl::Cleanup stop_threads = [&] {
     store.close();
     // Their tasks use objects that are destroyed before the executors.
-    for (WorkerExecutor* executor : {&version_executor, &write_executor, &scrub_executor}) {
+    for (WorkerExecutor* executor :
+         {&version_executor, &write_executor, &scrub_executor, &copy_executor}) {
       executor->stop();
     }
   };

@@ -6,6 +6,7 @@
 #include "collector/query/groups/group_writer.h"
 #include "collector/query/request/request_body.h"
 #include "common/base/cancellation.h"
+#include "common/base/heap.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -48,16 +49,16 @@ Aggregator::Aggregator(const ClusterScanner& scanner, uint64_t hash_seed)
     : scanner_(scanner),
       layout_(scanner.get_query().grouping, hash_seed),
       rollup_(RollupReader::choose_table(scanner.get_query().source, layout_.get_grouping())),
-      shard_request_(scanner.get_shard_request()) {
+      shard_request_(scanner.get_shard_request()),
+      admission_(*scanner.get_limits().aggregation_limiter, std::try_to_lock) {
   shard_request_.parameters.emplace("hash_seed", std::to_string(hash_seed));
   if (layout_.get_grouping().distinct) {
     shard_request_.parameters.emplace("distinct_format", std::to_string(kDistinctFormatVersion));
   }
-  ConcurrencyLimiter& limiter = *scanner.get_limits().aggregation_limiter;
-  if (limiter.lock_unless_stopped(scanner.get_cancellation()))
-    admission_ = {limiter, std::adopt_lock};
-  check_not_cancelled(scanner.get_cancellation());
 }
+
+// Freed tables stay in their threads' arenas, where they count against the memory limit.
+Aggregator::~Aggregator() { trim_heap(SIZE_MAX); }
 
 uint64_t Aggregator::get_bucket_seed() const {
   return shard_request_.get_flag(kSavedBucketsParameter) ? kSavedBucketSeed
@@ -166,21 +167,40 @@ std::optional<uint64_t> Aggregator::try_fill_table(const BucketSet& buckets,
   }
 }
 
+std::optional<uint64_t> Aggregator::try_aggregate(const BucketSet& buckets, size_t memory_bytes,
+                                                  const TableHandler& handle_table) const {
+  for (int attempt = 1;; ++attempt) {
+    GroupTable table(layout_, memory_bytes);
+    try {
+      const std::optional<uint64_t> revision = try_fill_table(buckets, table);
+      if (revision) handle_table(table);
+      return revision;
+    } catch (const InterruptedResponseError&) {
+      if (attempt == kMaxResponseAttemptCount) throw;
+    }
+  }
+}
+
 std::optional<uint64_t> Aggregator::aggregate_buckets(const BucketSet& buckets,
                                                       const TableHandler& handle_table) const {
   const size_t memory_bytes = scanner_.get_limits().group_memory_bytes;
   const size_t bucket_count = buckets.count_buckets();
   std::optional<uint64_t> revision;
+  // Waiting in the middle of a scan would block other shards, which may hold their own limiters.
+  if (!admission_ && bucket_count > 0) {
+    revision = try_aggregate(buckets, scanner_.get_limits().get_small_group_bytes(), handle_table);
+    if (revision) return revision;
+    admission_ =
+        wait_for_admission(*scanner_.get_limits().aggregation_limiter, scanner_.get_cancellation());
+  }
   // A partition has the next `partition_size` buckets. All partitions are about equally large, so
   // after an overflow the later ones keep the reduced size.
   for (size_t begin = 0, partition_size = bucket_count; begin < bucket_count;) {
     size_t index = 0;
     const BucketSet partition =
         buckets.select_buckets([&](size_t /*bucket*/) { return index++ - begin < partition_size; });
-    GroupTable table(layout_, memory_bytes);
-    revision = try_fill_table(partition, table);
+    revision = try_aggregate(partition, memory_bytes, handle_table);
     if (revision) {
-      handle_table(table);
       begin += partition_size;
       continue;
     }

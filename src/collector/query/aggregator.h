@@ -22,9 +22,10 @@ class Aggregator {
   // The version of the frames for distinct values, which a request to a shard states.
   static constexpr int64_t kDistinctFormatVersion = 2;
 
-  // Waits until the aggregation limiter admits it. All shards must use one `hash_seed`.
+  // All shards must use one `hash_seed`.
   explicit Aggregator(const ClusterScanner& scanner,
                       uint64_t hash_seed = generate_hash_seed() & INT64_MAX);
+  ~Aggregator();
 
   // Passes the groups to `handle_group` on several threads, and returns their count. With
   // `top_rows`, it may omit the groups that those would not keep.
@@ -41,7 +42,8 @@ class Aggregator {
   ScanSummary compute_bounds(Field counter, const TableHandler& handle_table) const;
 
   // Passes tables that together hold the groups of `buckets` to `handle_table`, one at a time.
-  // Returns the revision of the last scan, or nothing if `buckets` is empty.
+  // Waits for the aggregation limiter unless the groups are few. Returns the revision of the last
+  // scan, or nothing if `buckets` is empty.
   std::optional<uint64_t> aggregate_buckets(const BucketSet& buckets,
                                             const TableHandler& handle_table) const;
 
@@ -58,6 +60,9 @@ class Aggregator {
   uint64_t get_bucket_seed() const;
   // Returns the revision, or nothing if `table` has overflowed.
   std::optional<uint64_t> try_fill_table(const BucketSet& buckets, GroupTable& table) const;
+  // Passes the filled table to `handle_table`. Starts again if a shard's response is interrupted.
+  std::optional<uint64_t> try_aggregate(const BucketSet& buckets, size_t memory_bytes,
+                                        const TableHandler& handle_table) const;
   uint64_t visit_groups(const GroupTable& table, const TopRows* top_rows,
                         const GroupHandler& handle_group) const;
 
@@ -65,7 +70,7 @@ class Aggregator {
   const GroupLayout layout_;
   const std::optional<RollupReader> rollup_;
   ApiRequest shard_request_;
-  std::unique_lock<ConcurrencyLimiter> admission_;
+  mutable std::unique_lock<ConcurrencyLimiter> admission_;
 };
 
 }  // namespace flowstitch::collector

@@ -3,6 +3,8 @@
 #include <exception>
 #include <mutex>
 
+#include "common/api/resumed_rows.h"
+
 namespace flowstitch::collector {
 
 ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_service,
@@ -10,17 +12,45 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
                                std::vector<uint16_t> remote_shards)
     : context_(context),
       limits_(std::move(limits)),
-      local_scanner_{context.store, merge_service, limits_.threads},
+      local_scanner_{context.store, merge_service, limits_.threads, limits_.get_open_epoch_bytes()},
       shard_request_(std::move(request)),
       query_(std::move(query)),
-      remote_shards_(std::move(remote_shards)) {
+      remote_shards_(std::move(remote_shards)),
+      admission_(wait_for_admission(*limits_.query_limiter, get_cancellation())),
+      snapshot_(context.pin_period(query_.source.range)) {
   shard_request_.path += kShardPathSuffix;
+  shard_request_.is_resumable = true;
   set_epoch_range(shard_request_, query_.source.range);
 }
 
 uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
                                      const DecoderFactory& make_decoder,
                                      const RollupSource& local_rollups) const {
+  const auto call_shard = [&](uint16_t shard, const ApiRequest& shard_request,
+                              size_t thread_index) {
+    RowStreamDecoder decoder = make_decoder(thread_index);
+    context_.call_shard(shard, shard_request,
+                        [&](std::string_view bytes) { decoder.add_bytes(bytes); });
+    decoder.check_end();
+  };
+  return run_on_shards(std::move(request), handle_local_rows, local_rollups, call_shard);
+}
+
+void ClusterScanner::stream_shards(const SelectionHandler& handle_local_rows,
+                                   const RemoteRowHandler& handle_remote_rows) const {
+  const auto call_shard = [&](uint16_t shard, const ApiRequest& request, size_t thread_index) {
+    stream_resumed_rows(std::bind_front(std::cref(context_.call_shard), shard), request,
+                        query_.source.kind,
+                        [&](auto rows) { handle_remote_rows(rows, thread_index); });
+  };
+  run_on_shards(shard_request_, handle_local_rows, {}, call_shard);
+}
+
+uint64_t ClusterScanner::run_on_shards(ApiRequest request,
+                                       const SelectionHandler& handle_local_rows,
+                                       const RollupSource& local_rollups,
+                                       const ShardCaller& call_shard) const {
+  const SnapshotScope scope(snapshot_);
   std::stop_source stop_source;
   const std::stop_callback forward_cancellation(get_cancellation(),
                                                 [&] { stop_source.request_stop(); });
@@ -33,10 +63,7 @@ uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler&
       return;
     }
     lower_thread_priority(limits_.threads.nice_increment);
-    RowStreamDecoder decoder = make_decoder(limits_.threads.thread_count + index);
-    context_.call_shard(remote_shards_[index], request,
-                        [&](std::string_view bytes) { decoder.add_bytes(bytes); });
-    decoder.check_end();
+    call_shard(remote_shards_[index], request, limits_.threads.thread_count + index);
   };
 
   std::exception_ptr first_error;

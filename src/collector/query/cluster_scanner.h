@@ -17,13 +17,16 @@ inline constexpr const char* kShardPathSuffix = "/shard";
 class ClusterScanner {
  public:
   using DecoderFactory = std::function<RowStreamDecoder(size_t thread_index)>;
+  using RemoteRowHandler = std::function<void(std::span<const FlowRow> rows, size_t thread_index)>;
 
-  // `query` is the parsed `request`.
+  // `query` is the parsed `request`. Waits for admission, and then pins the local shard's epochs.
+  // Throws UnavailableError.
   ClusterScanner(const ApiContext& context, MergeService& merge_service, QueryLimits limits,
                  ApiRequest request, Query query, std::vector<uint16_t> remote_shards);
 
   const Deployment& get_deployment() const { return context_.deployment; }
   ObjectStore& get_store() const { return context_.store; }
+  const std::shared_ptr<PinnedSnapshot>& get_snapshot() const { return snapshot_; }
   const QueryLimits& get_limits() const { return limits_; }
   const Query& get_query() const { return query_; }
   const ApiRequest& get_shard_request() const { return shard_request_; }
@@ -36,14 +39,25 @@ class ClusterScanner {
   uint64_t scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
                        const DecoderFactory& make_decoder,
                        const RollupSource& local_rollups = {}) const;
+  // The same for unordered rows. If a remote replica fails, another one continues without repeats.
+  void stream_shards(const SelectionHandler& handle_local_rows,
+                     const RemoteRowHandler& handle_remote_rows) const;
 
  private:
+  using ShardCaller =
+      std::function<void(uint16_t shard, const ApiRequest& request, size_t thread_index)>;
+
+  uint64_t run_on_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
+                         const RollupSource& local_rollups, const ShardCaller& call_shard) const;
+
   const ApiContext& context_;
   const QueryLimits limits_;
   const ShardScanner local_scanner_;
   ApiRequest shard_request_;
   const Query query_;
   const std::vector<uint16_t> remote_shards_;
+  const std::unique_lock<ConcurrencyLimiter> admission_;
+  const std::shared_ptr<PinnedSnapshot> snapshot_;
 };
 
 }  // namespace flowstitch::collector

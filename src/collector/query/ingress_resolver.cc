@@ -13,17 +13,22 @@ constexpr size_t kMaxCachedHistoryCount = 16;
 }  // namespace
 
 EpochHistoryPointer IngressResolver::get_history(Epoch epoch) {
-  const std::lock_guard lock(mutex_);
-  if (histories_.contains(epoch)) return histories_.at(epoch);
-  // Manifests decide only whether a history is complete, so they need not be parsed here.
-  const auto routes = std::make_shared<EpochSnapshot>(EpochSnapshot{.epoch = epoch});
-  for (const EpochSnapshotPointer& snapshot : store_.read_quorum(epoch, epoch)) {
-    std::ranges::copy_if(
-        snapshot->objects, std::back_inserter(routes->objects),
-        [](const StoredObject& object) { return object.id.kind == ObjectKind::kRoutingHistory; });
+  {
+    const std::lock_guard lock(mutex_);
+    if (histories_.contains(epoch)) return histories_.at(epoch);
   }
-  if (histories_.size() == kMaxCachedHistoryCount) histories_.erase(histories_.begin());
-  return histories_[epoch] = history_builder_.build_history(*add_earlier_history(store_, routes));
+  // Manifests decide only whether a history is complete, so they need not be read here.
+  const auto routes = std::make_shared<EpochSnapshot>(EpochSnapshot{
+      .epoch = epoch, .objects = store_.read_quorum_objects(epoch, {ObjectKind::kRoutingHistory})});
+  EpochHistoryPointer history =
+      history_builder_.build_history(*add_earlier_history(store_, routes));
+  const std::lock_guard lock(mutex_);
+  if (histories_.emplace(epoch, history).second) cached_epochs_.push_back(epoch);
+  if (cached_epochs_.size() > kMaxCachedHistoryCount) {
+    histories_.erase(cached_epochs_.front());
+    cached_epochs_.pop_front();
+  }
+  return history;
 }
 
 std::vector<RouterId> IngressResolver::find_ingress_routers(Epoch epoch, const Context& context) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <mutex>
 #include <vector>
@@ -24,6 +25,7 @@ class IngressResolver {
   HistoryBuilder& history_builder_;
   std::mutex mutex_;
   std::map<Epoch, EpochHistoryPointer> histories_;
+  std::deque<Epoch> cached_epochs_;  // In the order of their insertion.
 };
 
 }  // namespace flowstitch::collector

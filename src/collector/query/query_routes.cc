@@ -16,12 +16,11 @@
 #include "collector/query/result_writer.h"
 #include "collector/query/row_search.h"
 #include "collector/query/shard_response.h"
+#include "common/base/memory_limit.h"
 
 namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kMaxQueryThreadCount = 8;
-constexpr int kQueryNiceIncrement = 10;
 constexpr const char* kSkipUnmergedParameter = "skip_unmerged";
 
 // By ResultFormat.
@@ -99,6 +98,7 @@ struct QueryEndpoint {
   void write_body(const std::shared_ptr<const ClusterScanner>& scanner,
                   const PeriodCoverage& coverage,
                   const std::shared_ptr<const ComputedResult>& result, const ByteSink& sink) const {
+    const SnapshotScope scope(scanner->get_snapshot());
     IngressResolver resolver(context.store, context.history_builder);
     ResultWriter writer(scanner->get_query(),
                         {.router_names = context.deployment.get_router_names(),
@@ -123,13 +123,15 @@ struct QueryEndpoint {
     Query query = parse_query(request, kind, context.deployment, context.get_time_us());
     if (request.get_flag(kSkipUnmergedParameter)) remove_unmerged_end(query.source.range);
     request.parameters.erase(kSkipUnmergedParameter);  // The other shards get the resulting range.
-    const PeriodCoverage coverage = coverage_provider.get_period_coverage(query.source.range);
     std::vector<uint16_t> remote_shards;
     for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
       if (shard != context.get_local_shard()) remote_shards.push_back(shard);
     }
     const auto scanner = std::make_shared<const ClusterScanner>(
         context, merge_service, limits, request, std::move(query), remote_shards);
+    const SnapshotScope scope(scanner->get_snapshot());
+    const PeriodCoverage coverage =
+        coverage_provider.get_period_coverage(scanner->get_query().source.range);
     const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner));
     if (!is_streamed(scanner->get_query())) check_coverage_current(coverage);
     return {
@@ -199,7 +201,7 @@ void add_endpoint_routes(const QueryEndpoint& endpoint, const std::string& path,
 ApiRoutes make_query_routes(const ApiContext& context, const CoverageProvider& coverage,
                             MergeService& merge_service, const QueryLimits& limits) {
   // With one limiter for both, two collectors that wait for each other's shard would deadlock.
-  const QueryLimits shard_limits{limits.threads, limits.group_memory_bytes};
+  const QueryLimits shard_limits{limits.threads, limits.group_memory_bytes, limits.max_query_count};
   ApiRoutes routes = {make_epoch_route(context, merge_service)};
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kFlows},
                       "/v1/flows", "Search merged flows: one row per flow and epoch", routes);
@@ -210,8 +212,8 @@ ApiRoutes make_query_routes(const ApiContext& context, const CoverageProvider& c
 
 ApiRoutes make_query_routes(const ApiContext& context, const CoverageProvider& coverage,
                             MergeService& merge_service) {
-  const ThreadOptions threads{get_usable_core_count(kMaxQueryThreadCount), kQueryNiceIncrement};
-  return make_query_routes(context, coverage, merge_service, {threads});
+  return make_query_routes(context, coverage, merge_service,
+                           compute_query_limits(read_memory_limit_bytes()));
 }
 
 }  // namespace flowstitch::collector

@@ -35,14 +35,11 @@ void stream_rows(const ClusterScanner& scanner, const ThreadRowHandler& handle_r
     handle_rows(rows.first(std::min(rows.size(), remaining_count)), thread_index);
     return rows.size() < remaining_count;
   };
-  scanner.scan_shards(
-      scanner.get_shard_request(),
+  scanner.stream_shards(
       [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
         return pass_rows(reader.get_batch().read_rows(rows, unused_columns), thread_index);
       },
-      [&](size_t thread_index) {
-        return RowStreamDecoder([&, thread_index](auto rows) { pass_rows(rows, thread_index); });
-      });
+      pass_rows);
 }
 
 uint64_t find_top_rows(const ClusterScanner& scanner, TopRows& top_rows) {

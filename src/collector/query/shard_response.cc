@@ -22,10 +22,9 @@ void write_frame(FrameType type, std::string_view payload, const ByteSink& sink)
 }
 
 GroupRequest parse_group_request(const ApiRequest& request, const Query& query) {
-  // Status 503 lets a collector of release 0.3.0 try a replica that has not been upgraded.
-  if (request.get_integer("partition_count", 1, INT64_MAX) > 1 ||
-      (query.grouping.distinct && request.get_integer("distinct_format", 0, INT64_MAX) !=
-                                      Aggregator::kDistinctFormatVersion)) {
+  // Status 503 makes the caller try another replica.
+  if (query.grouping.distinct &&
+      request.get_integer("distinct_format", 0, INT64_MAX) != Aggregator::kDistinctFormatVersion) {
     throw UnavailableError("this aggregation needs the same release on all collectors");
   }
   GroupRequest group_request{
@@ -81,9 +80,7 @@ std::vector<ApiParameter> get_shard_parameters() {
           {"distinct_format", "Version of the frames for distinct values", "integer"},
           {"bounds", "Return the bounds of the buckets, and the groups if they are few", "boolean"},
           {kSavedBucketsParameter, "Use the buckets of the saved bounds", "boolean"},
-          {kBucketSetSizeParameter, "Size of the bucket set at the end of the body", "integer"},
-          {"partition_index", "Sent by release 0.3.0, and ignored", "integer"},
-          {"partition_count", "Sent by release 0.3.0. Only 1 is supported", "integer"}};
+          {kBucketSetSizeParameter, "Size of the bucket set at the end of the body", "integer"}};
 }
 
 std::function<void(const ByteSink&)> make_shard_body_writer(

@@ -20,7 +20,6 @@ struct IndexEntry {
   RecordPosition position;
   uint64_t checksum = 0;
   uint32_t size = 0;
-  bool is_verified = false;  // By this process; not stored.
 };
 
 using IndexEntries = std::map<ObjectId, IndexEntry>;

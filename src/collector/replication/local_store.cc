@@ -8,6 +8,7 @@
 #include "common/base/invariant.h"
 #include "common/base/parallel.h"
 #include "common/protocol/fence.h"
+#include "common/storage/readable_memory.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -16,6 +17,8 @@ constexpr size_t kMaxLoadedIndexCount = 128;
 constexpr size_t kMinWriteBytesPerThread = size_t{4} << 20;
 // Bounds the time for which one call of write_index_files delays the writing of objects.
 constexpr int kMaxIndexWriteCount = 64;
+// A snapshot's copies stay correct. Verifying the disk again only starts a repair before the scrub.
+constexpr int64_t kVerificationIntervalUs = kSecondUs;
 
 // The oldest retained epoch is not served, because merge needs an epoch's predecessor.
 Epoch skip_oldest_epoch(Epoch first_retained_epoch) {
@@ -33,10 +36,29 @@ WriteTimes compute_write_times(int64_t elapsed_us, std::span<const ObjectRecord>
   return times;
 }
 
+// Empty if the stored content is corrupt. A mapping shows later changes of its file, so readers get
+// a copy, which is the one in `cached` if that has the object.
+std::optional<SharedBytes> copy_verified_content(const ObjectRecord& record,
+                                                 const EpochSnapshotPointer& cached) {
+  if (!is_memory_readable(record.content.view())) return std::nullopt;
+  if (cached) {
+    const auto object =
+        std::ranges::lower_bound(cached->objects, record.info.id, {}, &StoredObject::id);
+    if (object != cached->objects.end() && object->id == record.info.id &&
+        object->content.view() == record.content.view()) {
+      return object->content;
+    }
+  }
+  SharedBytes copy{std::string(record.content.view())};
+  if (compute_checksum(copy.view()) != record.info.checksum) return std::nullopt;
+  return copy;
+}
+
 }  // namespace
 
 template <typename Visit>
 auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
+  std::optional<StoredEpoch::Index> unloaded_index;  // Destroyed after the lock is released.
   const std::scoped_lock lock(mutex_);
   std::invoke_result_t<Visit, StoredEpoch&> result{};
   if (const auto entry = epochs_.find(epoch); entry != epochs_.end()) {
@@ -46,7 +68,7 @@ auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
       unindexed_epochs_.insert(epoch);
       ++loss_count_;
     }
-    limit_loaded_indexes(epoch);
+    unloaded_index = limit_loaded_indexes(epoch);
   }
   return result;
 }
@@ -105,7 +127,18 @@ std::vector<EpochSelection> LocalStore::select_epochs(Epoch first, Epoch last, s
   return selections;
 }
 
+uint64_t LocalStore::sum_digests(Epoch first, Epoch last) const {
+  const std::scoped_lock lock(mutex_);
+  uint64_t digest = 0;
+  for (auto entry = epochs_.lower_bound(first); entry != epochs_.end() && entry->first <= last;
+       ++entry) {
+    digest += entry->second.get_digest();
+  }
+  return digest;
+}
+
 std::pair<EpochSelection, std::vector<ObjectId>> LocalStore::read_inventory(Epoch epoch) {
+  load_index(epoch);
   auto inventory = visit_epoch(epoch, [](StoredEpoch& stored) {
     std::vector<ObjectId> ids = stored.list_ids(std::nullopt);
     return std::pair(stored.select_all(), std::move(ids));
@@ -122,25 +155,73 @@ bool LocalStore::contains_object(const ObjectId& id) {
   return visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.contains_object(id); });
 }
 
-std::optional<uint64_t> LocalStore::find_verified_checksum(const ObjectId& id) {
-  return visit_epoch(id.epoch,
-                     [&](StoredEpoch& stored) { return stored.find_verified_checksum(id); });
-}
-
-std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id) {
-  auto record = visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.read_object(id); });
-  if (!record || has_checksum(record->content.view(), record->info.checksum)) return record;
-  return visit_epoch(id.epoch, [&](StoredEpoch& stored) {
-    stored.discard_object(id);
-    return std::optional<ObjectRecord>();
+// Waits for the disk without the lock, which every upload needs.
+void LocalStore::load_index(Epoch epoch) {
+  if (!visit_epoch(epoch, [](StoredEpoch& stored) { return !stored.is_index_loaded(); })) return;
+  std::optional<EpochIndex> index = read_index_file(disk_, epoch, IndexParts::kAll);
+  if (!index) return;
+  for (const auto& [segment, size] : index->segment_sizes) {
+    disk_.get_used_bytes(get_segment_path(epoch, segment));  // Caches the inode.
+  }
+  visit_epoch(epoch, [&](StoredEpoch& stored) {
+    stored.load_index_from(*std::move(index));
+    return true;
   });
 }
 
+void LocalStore::discard_object(const ObjectId& id) {
+  visit_epoch(id.epoch, [&](StoredEpoch& stored) {
+    stored.discard_object(id);
+    return true;
+  });
+}
+
+std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id) {
+  load_index(id.epoch);
+  auto record = visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.map_object(id); });
+  if (!record || has_checksum(record->content.view(), record->info.checksum)) return record;
+  discard_object(id);
+  return std::nullopt;
+}
+
+std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selection,
+                                                   std::span<const ObjectKind> kinds) {
+  load_index(selection.epoch);
+  const std::vector<ObjectRecord> records = visit_epoch(
+      selection.epoch, [&](StoredEpoch& stored) { return stored.map_objects(selection, kinds); });
+  const EpochSnapshotPointer cached = snapshots_.find_entry(selection.epoch).snapshot;
+  std::vector<StoredObject> objects;
+  for (const ObjectRecord& record : records) {
+    const ObjectId& id = record.info.id;
+    if (id.kind == ObjectKind::kBatch) {
+      objects.push_back({id, record.content});
+    } else if (std::optional<SharedBytes> copy = copy_verified_content(record, cached)) {
+      objects.push_back({id, *std::move(copy)});
+    } else {
+      discard_object(id);
+    }
+  }
+  return objects;
+}
+
 EpochSnapshotPointer LocalStore::make_snapshot(const EpochSelection& selection) {
-  auto snapshot = visit_epoch(selection.epoch,
-                              [&](StoredEpoch& stored) { return stored.make_snapshot(selection); });
-  return snapshot ? snapshot
-                  : std::make_shared<const EpochSnapshot>(EpochSnapshot{selection.epoch});
+  const int64_t now_us = get_elapsed_us();
+  const uint64_t loss_count = loss_count_;
+  const SnapshotCache::Entry cached = snapshots_.find_entry(selection.epoch);
+  // After a loss, an equal digest may belong to a snapshot that maps the corrupt record of a batch.
+  if (cached.snapshot && cached.snapshot->digest == selection.compute_total_digest() &&
+      cached.loss_count == loss_count &&
+      now_us - cached.verification_us < kVerificationIntervalUs) {
+    return cached.snapshot;
+  }
+  auto snapshot = std::make_shared<EpochSnapshot>(
+      EpochSnapshot{.epoch = selection.epoch, .objects = read_objects(selection, {})});
+  for (const StoredObject& object : snapshot->objects)
+    snapshot->digest += hash_object_id(object.id);
+  if (!snapshot->objects.empty()) {
+    snapshots_.add_entry({snapshot, now_us, loss_count, snapshot->count_copied_bytes()});
+  }
+  return snapshot;
 }
 
 std::set<Epoch> LocalStore::take_epochs_with_loss() {
@@ -336,6 +417,7 @@ void LocalStore::remove_epoch(Epoch epoch) {
     std::erase(loaded_epochs_, epoch);
     resized_epochs_.erase(epoch);
   }
+  snapshots_.remove_epoch(epoch);
   previously_resized_epochs_.erase(epoch);
   open_segments_.erase(epoch);
   disk_.remove_path(get_epoch_directory(epoch));
@@ -343,13 +425,14 @@ void LocalStore::remove_epoch(Epoch epoch) {
   epoch_bytes_.erase(epoch);
 }
 
-void LocalStore::limit_loaded_indexes(Epoch used_epoch) {
-  if (!loaded_epochs_.empty() && loaded_epochs_.front() == used_epoch) return;
+std::optional<StoredEpoch::Index> LocalStore::limit_loaded_indexes(Epoch used_epoch) {
+  if (!loaded_epochs_.empty() && loaded_epochs_.front() == used_epoch) return std::nullopt;
   std::erase(loaded_epochs_, used_epoch);
   loaded_epochs_.push_front(used_epoch);
-  if (loaded_epochs_.size() <= kMaxLoadedIndexCount) return;
-  epochs_.at(loaded_epochs_.back()).unload_index();
+  if (loaded_epochs_.size() <= kMaxLoadedIndexCount) return std::nullopt;
+  const Epoch oldest_epoch = loaded_epochs_.back();
   loaded_epochs_.pop_back();
+  return epochs_.at(oldest_epoch).unload_index();
 }
 
 }  // namespace flowstitch::collector

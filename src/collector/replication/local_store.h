@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 
+#include "collector/replication/snapshot_cache.h"
 #include "collector/replication/stored_epoch.h"
 
 namespace flowstitch::collector {
@@ -23,7 +24,7 @@ struct EpochUsage {
 };
 
 // One replica's durable objects. Thread-safe, but the methods that change files must not run
-// concurrently with each other. No reader waits for a write or a sync.
+// concurrently with each other. No reader waits for a write or a sync, and no writer for a read.
 class LocalStore {
  public:
   explicit LocalStore(Disk& disk, StoreOptions options = {});
@@ -36,16 +37,19 @@ class LocalStore {
 
   // The newest `max_count` non-empty epochs in [first, last], ascending.
   std::vector<EpochSelection> select_epochs(Epoch first, Epoch last, size_t max_count = SIZE_MAX);
+  uint64_t sum_digests(Epoch first, Epoch last) const;
   // The objects of one epoch and their sorted ids, at the same moment.
   std::pair<EpochSelection, std::vector<ObjectId>> read_inventory(Epoch epoch);
   std::vector<ObjectId> list_ids(Epoch epoch, ObjectKind kind);
   bool contains_object(const ObjectId& id);
-  // Like read_verified_object, but reads the content only once per process.
-  std::optional<uint64_t> find_verified_checksum(const ObjectId& id);
   // Empty if the object is missing or fails its checksum, which discards it.
   std::optional<ObjectRecord> read_verified_object(const ObjectId& id);
-  // Has no objects if the epoch does not exist.
+  // Has no objects if the epoch does not exist. Omits and discards corrupt objects, except for
+  // batches, which their readers verify.
   EpochSnapshotPointer make_snapshot(const EpochSelection& selection);
+  // The objects of `kinds` in that snapshot. Empty `kinds` stand for all kinds.
+  std::vector<StoredObject> read_objects(const EpochSelection& selection,
+                                         std::span<const ObjectKind> kinds);
 
   // Rises whenever a durable object is found missing or corrupt.
   uint64_t get_loss_count() const { return loss_count_; }
@@ -66,6 +70,7 @@ class LocalStore {
   // See ObjectStore for both.
   Epoch get_first_served_epoch() const;
   std::vector<EpochDigest> list_served_epochs(Epoch first, Epoch last);
+  Disk& get_disk() const { return disk_; }
   uint64_t get_used_bytes() const { return used_bytes_; }
   // Makes measure_epochs measure the epoch's directory again.
   void mark_size_changed(Epoch epoch);
@@ -96,6 +101,8 @@ class LocalStore {
   // Calls `visit` under the lock. Returns a default value if the epoch does not exist.
   template <typename Visit>
   auto visit_epoch(Epoch epoch, Visit visit);
+  void load_index(Epoch epoch);
+  void discard_object(const ObjectId& id);
   void start_clock();
   void write_epoch(Epoch epoch, std::span<const ObjectRecord> records);
   void append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
@@ -104,7 +111,7 @@ class LocalStore {
   void measure_resized_epochs();
   void mark_and_remove_epochs(const std::function<void()>& remove_epochs);
   void remove_epoch(Epoch epoch);
-  void limit_loaded_indexes(Epoch used_epoch);
+  std::optional<StoredEpoch::Index> limit_loaded_indexes(Epoch used_epoch);
 
   Disk& disk_;
   const StoreOptions options_;
@@ -114,6 +121,7 @@ class LocalStore {
   std::atomic<Epoch> first_undeleted_epoch_ = kFirstTimedEpoch;
   std::atomic<Epoch> first_shard_epoch_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
+  SnapshotCache snapshots_;
 
   mutable std::mutex mutex_;
   std::map<Epoch, StoredEpoch> epochs_;

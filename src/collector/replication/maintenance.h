@@ -1,6 +1,7 @@
 #pragma once
 
 #include "collector/replication/retention_policy.h"
+#include "collector/replication/scrubber.h"
 #include "common/base/task_executor.h"
 
 namespace flowstitch::collector {
@@ -22,6 +23,7 @@ class Maintenance {
         timing_(timing),
         store_(store),
         retention_(timing, options.retention_us, options.retention_bytes, store),
+        scrubber_(store),
         write_executor_(write_executor),
         scrub_executor_(scrub_executor) {}
 
@@ -37,14 +39,13 @@ class Maintenance {
   Timing timing_;
   LocalStore& store_;
   RetentionPolicy retention_;
+  Scrubber scrubber_;
   TaskExecutor& write_executor_;
   TaskExecutor& scrub_executor_;
   int64_t last_tick_us_ = 0;
   int64_t next_retention_us_ = 0;  // Both are INT64_MAX while their task runs.
   int64_t next_scrub_us_ = 0;
   int64_t scrub_start_us_ = 0;
-  Epoch scrub_end_ = 0;  // The pass has yet to list the epochs before this one.
-  std::vector<ObjectId> scrub_ids_;
   uint64_t scrubbed_bytes_ = 0;
 };
 

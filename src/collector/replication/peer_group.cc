@@ -10,18 +10,22 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
-constexpr size_t kFetchWindow = 32;
+// Copies fill only a part of the send queue, so that no other message is discarded for them.
+constexpr size_t kMaxQueuedCopyBytes = size_t{12} << 20;
+constexpr size_t kCopyBytesPerTask = size_t{4} << 20;
+constexpr size_t kFetchWindow = 256;
 
 }  // namespace
 
 PeerGroup::PeerGroup(uint16_t collector_index, const Timing& timing, Transport& transport,
-                     LocalStore& store, ObjectWriter& writer)
+                     LocalStore& store, ObjectWriter& writer, TaskExecutor& copy_executor)
     : self_(collector_index % kReplicaCount),
       first_collector_index_(collector_index - self_),
       retry_interval_us_(get_retry_interval_us(timing)),
       transport_(transport),
       store_(store),
-      writer_(writer) {}
+      writer_(writer),
+      copy_executor_(copy_executor) {}
 
 std::array<ReplicaIndex, 2> PeerGroup::get_peers() const {
   return {static_cast<ReplicaIndex>((self_ + 1) % kReplicaCount),
@@ -93,16 +97,51 @@ void PeerGroup::send_fetch_requests(int64_t now_us) {
   }
 }
 
+size_t PeerGroup::get_queued_bytes(ReplicaIndex peer) const {
+  return transport_.get_queued_bytes({Role::kCollector, get_collector_index(peer)});
+}
+
 void PeerGroup::handle_fetch_request(ReplicaIndex peer, std::string_view encoded_ids) {
-  for (const ObjectId& id : decode_object_ids(encoded_ids)) {
-    std::optional<ObjectRecord> record = store_.read_verified_object(id);
-    if (!record) continue;
-    pb::Replication message;
-    message.mutable_copy()->set_id(encode_object_id(id));
-    message.mutable_copy()->set_checksum(record->info.checksum);
-    message.mutable_copy()->set_min_age_us(store_.get_min_age_us(id));
-    send_message(peer, std::move(message), std::move(record->content));
-  }
+  auto& ids = copy_queues_[peer].ids;
+  for (const ObjectId& id : decode_object_ids(encoded_ids)) ids.insert(id);
+  // A peer exceeds its window only after a timeout, and then repeats what it still needs.
+  while (ids.size() > kFetchWindow) ids.erase(std::prev(ids.end()));
+  start_copies(peer);
+}
+
+void PeerGroup::send_requested_copies() {
+  for (const ReplicaIndex peer : get_peers()) start_copies(peer);
+}
+
+void PeerGroup::start_copies(ReplicaIndex peer) {
+  CopyQueue& queue = copy_queues_[peer];
+  if (queue.is_reading || queue.ids.empty() || get_queued_bytes(peer) > kMaxQueuedCopyBytes) return;
+  queue.is_reading = true;
+  const auto records = std::make_shared<std::map<ObjectId, std::optional<ObjectRecord>>>();
+  copy_executor_.submit_task(
+      [&store = store_, records, ids = queue.ids] {
+        size_t byte_count = 0;
+        for (auto id = ids.begin(); id != ids.end() && byte_count < kCopyBytesPerTask; ++id) {
+          const auto& record = (*records)[*id] = store.read_verified_object(*id);
+          if (record) byte_count += record->info.size;
+        }
+      },
+      [this, peer, records, &queue](int64_t /*now_us*/) {
+        for (auto& [id, record] : *records) {
+          queue.ids.erase(id);
+          if (record) send_copy(peer, *std::move(record));
+        }
+        queue.is_reading = false;
+        start_copies(peer);
+      });
+}
+
+void PeerGroup::send_copy(ReplicaIndex peer, ObjectRecord record) {
+  pb::Replication message;
+  message.mutable_copy()->set_id(encode_object_id(record.info.id));
+  message.mutable_copy()->set_checksum(record.info.checksum);
+  message.mutable_copy()->set_min_age_us(store_.get_min_age_us(record.info.id));
+  send_message(peer, std::move(message), std::move(record.content));
 }
 
 void PeerGroup::handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,

@@ -21,7 +21,7 @@ inline int64_t get_retry_interval_us(const Timing& timing) {
 class PeerGroup {
  public:
   PeerGroup(uint16_t collector_index, const Timing& timing, Transport& transport, LocalStore& store,
-            ObjectWriter& writer);
+            ObjectWriter& writer, TaskExecutor& copy_executor);
 
   std::array<ReplicaIndex, 2> get_peers() const;
   uint16_t get_collector_index(ReplicaIndex replica) const {
@@ -48,6 +48,8 @@ class PeerGroup {
                        bool is_urgent);
   void send_fetch_requests(int64_t now_us);
   void handle_fetch_request(ReplicaIndex peer, std::string_view encoded_ids);
+  // Reads requested objects off the event loop, as fast as the connections send them.
+  void send_requested_copies();
   void handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,
                    const SharedBytes& content);
 
@@ -61,6 +63,14 @@ class PeerGroup {
     bool has_timed_out = false;  // Until its next copy. The other peer is then asked as well.
   };
 
+  struct CopyQueue {
+    std::set<ObjectId, std::greater<>> ids;  // Requested by the peer and not read yet.
+    bool is_reading = false;
+  };
+
+  void start_copies(ReplicaIndex peer);
+  void send_copy(ReplicaIndex peer, ObjectRecord record);
+  size_t get_queued_bytes(ReplicaIndex peer) const;
   // True if a request to `peer` for `id` would be redundant.
   bool is_requested(ReplicaIndex peer, const ObjectId& id) const;
 
@@ -70,8 +80,10 @@ class PeerGroup {
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter& writer_;
+  TaskExecutor& copy_executor_;
   std::array<uint64_t, kReplicaCount> incarnations_{};
   std::array<FetchQueue, kReplicaCount> queues_;
+  std::array<CopyQueue, kReplicaCount> copy_queues_;
   pb::ReplicaState own_state_;
   uint64_t message_count_ = 0;
   uint64_t last_request_id_ = 0;

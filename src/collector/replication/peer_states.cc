@@ -16,11 +16,7 @@ void PeerStates::add_message(ReplicaIndex peer, const pb::Replication& message) 
   if (position < known.position) return;
   known.position = position;
   known.state_us = store_.get_elapsed_us();
-  if (message.has_state()) {
-    known.state = message.state();
-  } else if (message.has_sync_request()) {  // Releases up to 0.3.0 vote by deleting.
-    known.state.set_first_unexpired_epoch(message.sync_request().first_retained_epoch());
-  }
+  known.state = message.state();
 }
 
 bool PeerStates::has_contact_within(ReplicaIndex peer, int64_t interval_us) const {

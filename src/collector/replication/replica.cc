@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "collector/replication/digest_comparison.h"
 #include "common/base/log.h"
 
 namespace flowstitch::collector {
@@ -19,7 +20,8 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       store_(environment.store),
       writer_(store_, environment.write_executor, get_retry_interval_us(timing_),
               [this](int64_t end_us) { advance_all(end_us); }),
-      peers_(options.collector_index, timing_, transport_, store_, writer_),
+      peers_(options.collector_index, timing_, transport_, store_, writer_,
+             environment.copy_executor),
       peer_states_(timing_, store_),
       maintenance_(options.maintenance, timing_, store_, environment.write_executor,
                    environment.scrub_executor),
@@ -155,6 +157,7 @@ void Replica::advance_all(int64_t now_us) {
   for (SyncSession& session : anti_entropy_sessions_) session.advance_sync(now_us);
   for (QuorumRead& read : reads_) advance_read(now_us, read);
   peers_.send_fetch_requests(now_us);
+  peers_.send_requested_copies();
   send_acknowledgements();
   finish_reads(now_us);
 }
@@ -201,7 +204,10 @@ void Replica::handle_sync_request(int64_t now_us, ReplicaIndex peer,
   handle_losses();  // A reply that omits a lost object must come from a new incarnation.
   reply.set_requester_incarnation(header.incarnation());
   reply.set_known_requester_incarnation(peers_.get_incarnations()[peer]);
-  reply.set_is_caught_up(is_caught_up(request.first_epoch(), request.last_epoch()));
+  const Epoch first = request.older_ranges().empty()
+                          ? request.first_epoch()
+                          : request.older_ranges().rbegin()->first_epoch();
+  reply.set_is_caught_up(is_caught_up(first, request.last_epoch()));
   if (auto proof = witness_.find_proof(peer, header.incarnation())) {
     *reply.mutable_handover() = std::move(*proof);
   }

@@ -5,6 +5,7 @@
 #include "collector/replication/handover.h"
 #include "collector/replication/maintenance.h"
 #include "collector/replication/peer_states.h"
+#include "collector/replication/quorum_result.h"
 #include "collector/replication/replica_health.h"
 #include "common/base/shard_layout.h"
 #include "common/protocol/upload.pb.h"
@@ -24,24 +25,10 @@ struct ReplicaEnvironment {
   LocalStore& store;
   TaskExecutor& write_executor;
   TaskExecutor& scrub_executor;
+  TaskExecutor& copy_executor = scrub_executor;  // Reads the objects that peers request.
 };
 
-struct QuorumResult {
-  std::string error;  // Empty on success.
-  std::vector<EpochSelection> selections;
-  uint64_t loss_count = 0;  // Of the store, when the selections were valid.
-  Epoch first = 0;          // The range that was read.
-  Epoch last = 0;
-  Epoch first_shared_epoch = 0;  // The selections omit the earlier timed epochs.
-};
-
-// Thread-safe. Throws UnavailableError if the read failed or an object has been lost or deleted
-// since.
-std::vector<EpochSnapshotPointer> make_snapshots(LocalStore& store, const QuorumResult& result);
-// The same for the digests of the served epochs.
-std::vector<EpochDigest> make_digests(const LocalStore& store, const QuorumResult& result);
-
-// One replica of a shard. docs/collector.md describes the protocol.
+// One replica of a shard. docs/internals/replication.md describes the protocol.
 class Replica final : public StateMachine {
  public:
   using QuorumHandler = std::function<void(int64_t now_us, QuorumResult result)>;

@@ -51,12 +51,12 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
   }
   supersede_incarnation(upload.known_incarnation());
   if (is_deferred(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
-  const std::optional<uint64_t> stored_checksum = store_.find_verified_checksum(id);
-  if (stored_checksum && stored_checksum != upload.checksum() && is_router_object(id)) {
+  const std::optional<ObjectRecord> stored = store_.read_verified_object(id);
+  if (stored && stored->info.checksum != upload.checksum() && is_router_object(id)) {
     log_error("refusing {}: it is stored with other content", format_object_id(id));
     return send_upload_reply(source, id, pb::UploadReply::REFUSED);
   }
-  if (!stored_checksum && !writer_.is_pending(id)) {
+  if (!stored && !writer_.is_pending(id)) {
     if (!has_same_shards(id, upload)) {
       return send_upload_reply(source, id, pb::UploadReply::DEFERRED,
                                shards_.get_shard_count(id.epoch + 1));

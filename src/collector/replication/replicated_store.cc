@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "collector/replication/pinned_snapshot.h"
+
 namespace flowstitch::collector {
 
 void ReplicatedStore::open() {
@@ -32,7 +34,20 @@ std::vector<EpochDigest> ReplicatedStore::read_quorum_digests(Epoch first, Epoch
   return make_digests(store_, wait_for_read(first, last));
 }
 
+std::vector<StoredObject> ReplicatedStore::read_quorum_objects(
+    Epoch epoch, const std::vector<ObjectKind>& kinds) {
+  return read_selected_objects(store_, wait_for_read(epoch, epoch), kinds);
+}
+
+std::shared_ptr<PinnedSnapshot> ReplicatedStore::pin_epochs(Epoch first, Epoch last) {
+  if (first > last) return nullptr;
+  QuorumResult result = wait_for_read(first, last);
+  if (!result.error.empty()) throw UnavailableError("{}", result.error);
+  return std::make_shared<PinnedSnapshot>(store_, std::move(result));
+}
+
 void ReplicatedStore::write_quorum(const StoredObject& object) {
+  if (const auto snapshot = SnapshotScope::get_snapshot()) snapshot->exclude_epoch(object.id.epoch);
   const QuorumResult result = wait_for_result([this, object](int64_t now_us, auto handler) {
     replica_.write_quorum(now_us, object, std::move(handler));
   });
@@ -55,6 +70,9 @@ std::string ReplicatedStore::get_cache_path(Epoch epoch) {
 }
 
 QuorumResult ReplicatedStore::wait_for_read(Epoch first, Epoch last) {
+  if (const auto snapshot = SnapshotScope::get_snapshot()) {
+    if (auto result = snapshot->select_epochs(store_, first, last)) return *std::move(result);
+  }
   return wait_for_result([this, first, last](int64_t now_us, auto handler) {
     replica_.read_quorum(now_us, first, last, std::move(handler));
   });

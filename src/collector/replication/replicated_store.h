@@ -28,6 +28,9 @@ class ReplicatedStore final : public ObjectStore {
   EpochSnapshotPointer read_local(Epoch epoch) override;
   std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override;
   std::vector<EpochDigest> read_quorum_digests(Epoch first, Epoch last) override;
+  std::vector<StoredObject> read_quorum_objects(Epoch epoch,
+                                                const std::vector<ObjectKind>& kinds) override;
+  std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch first, Epoch last) override;
   void write_quorum(const StoredObject& object) override;
   void report_corruption(const ObjectId& id) override;
   std::string get_cache_directory(Epoch epoch) override;

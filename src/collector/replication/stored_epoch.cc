@@ -7,12 +7,8 @@
 #include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
-namespace {
 
-// An epoch's digest is the sum of these, so it does not depend on the order of arrival.
-uint64_t hash_id(const ObjectId& id) { return compute_checksum(encode_object_id(id)); }
-
-}  // namespace
+uint64_t hash_object_id(const ObjectId& id) { return compute_checksum(encode_object_id(id)); }
 
 bool EpochSelection::contains_object(const ObjectId& id, RecordPosition position) const {
   return (segment_sizes && segment_sizes->contains(position.segment) &&
@@ -22,7 +18,7 @@ bool EpochSelection::contains_object(const ObjectId& id, RecordPosition position
 
 uint64_t EpochSelection::compute_total_digest() const {
   uint64_t total_digest = digest;
-  for (const ObjectId& id : later_ids) total_digest += hash_id(id);
+  for (const ObjectId& id : later_ids) total_digest += hash_object_id(id);
   return total_digest;
 }
 
@@ -45,16 +41,8 @@ StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
   digest_ = summary.digest;
   object_count_ = summary.object_count;
   write_times_ = summary.write_times;
-  if (summary.segment_sizes != segment_sizes_) read_entries();
+  if (summary.segment_sizes != segment_sizes_) read_entries(read_stored_index());
   shared_segment_sizes_ = std::make_shared<SegmentSizes>(segment_sizes_);
-}
-
-std::optional<uint64_t> StoredEpoch::find_verified_checksum(const ObjectId& id) {
-  if (!contains_object(id)) return std::nullopt;
-  IndexEntry& entry = index_->entries.at(id);
-  if (verify_entry(entry)) return entry.checksum;
-  discard_object(id);
-  return std::nullopt;
 }
 
 std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
@@ -67,30 +55,22 @@ std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
   return ids;
 }
 
-std::optional<ObjectRecord> StoredEpoch::read_object(const ObjectId& id) {
+std::optional<ObjectRecord> StoredEpoch::map_object(const ObjectId& id) {
   if (!contains_object(id)) return std::nullopt;
   const IndexEntry& entry = index_->entries.at(id);
   return ObjectRecord{{id, entry.checksum, entry.size}, map_content(entry)};
 }
 
-EpochSnapshotPointer StoredEpoch::make_snapshot(const EpochSelection& selection) {
-  Index& index = load_index();
-  if (index.snapshot && index.snapshot->digest == selection.digest && selection.later_ids.empty()) {
-    return index.snapshot;
-  }
-  EpochSnapshot snapshot{epoch_};
-  std::vector<ObjectId> corrupt_ids;
-  for (auto& [id, entry] : index.entries) {
-    if (!selection.contains_object(id, entry.position)) continue;
-    if (id.kind != ObjectKind::kBatch && !verify_entry(entry)) {
-      corrupt_ids.push_back(id);
-      continue;
+std::vector<ObjectRecord> StoredEpoch::map_objects(const EpochSelection& selection,
+                                                   std::span<const ObjectKind> kinds) {
+  std::vector<ObjectRecord> records;
+  for (const auto& [id, entry] : load_index().entries) {
+    if ((kinds.empty() || std::ranges::count(kinds, id.kind) > 0) &&
+        selection.contains_object(id, entry.position)) {
+      records.push_back({{id, entry.checksum, entry.size}, map_content(entry)});
     }
-    snapshot.digest += hash_id(id);
-    snapshot.objects.push_back({id, map_content(entry)});
   }
-  for (const ObjectId& id : corrupt_ids) discard_object(id);
-  return index.snapshot = std::make_shared<const EpochSnapshot>(std::move(snapshot));
+  return records;
 }
 
 EpochIndex StoredEpoch::copy_index() {
@@ -104,8 +84,8 @@ void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
   segment_sizes_[segment] = segment_size;
   shared_segment_sizes_ = std::make_shared<SegmentSizes>(segment_sizes_);
   for (const auto& [info, offset] : objects) {
-    const IndexEntry entry{{segment, offset}, info.checksum, info.size, true};
-    if (index.entries.emplace(info.id, entry).second) digest_ += hash_id(info.id);
+    const IndexEntry entry{{segment, offset}, info.checksum, info.size};
+    if (index.entries.emplace(info.id, entry).second) digest_ += hash_object_id(info.id);
   }
   object_count_ = index.entries.size();
 }
@@ -122,26 +102,31 @@ void StoredEpoch::discard_object(const ObjectId& id) {
   log_error("{} at offset {} of {} is corrupt; restoring it from the other replicas",
             format_object_id(id), position.offset, get_segment_path(epoch_, position.segment));
   discarded_positions_.insert(position);
-  index_->snapshot.reset();
-  digest_ -= hash_id(id);
+  digest_ -= hash_object_id(id);
   --object_count_;
   has_loss_ = true;
 }
 
+void StoredEpoch::load_index_from(EpochIndex stored) {
+  if (index_) return;
+  const uint64_t expected_digest = digest_;
+  read_entries(std::move(stored));
+  has_loss_ |= digest_ != expected_digest;
+}
+
 StoredEpoch::Index& StoredEpoch::load_index() {
-  if (!index_) {
-    const uint64_t expected_digest = digest_;
-    read_entries();
-    has_loss_ |= digest_ != expected_digest;
-  }
+  if (!index_) load_index_from(read_stored_index());
   return *index_;
 }
 
-void StoredEpoch::read_entries() {
+EpochIndex StoredEpoch::read_stored_index() const {
+  return read_index_file(disk_, epoch_, IndexParts::kAll).value_or(EpochIndex());
+}
+
+void StoredEpoch::read_entries(EpochIndex stored) {
   for (auto& [segment, size] : segment_sizes_) {
     size = std::min(size, disk_.get_used_bytes(get_segment_path(epoch_, segment)));
   }
-  EpochIndex stored = read_index_file(disk_, epoch_, IndexParts::kAll).value_or(EpochIndex());
   const auto is_truncated = [&](const auto& indexed_segment) {
     const auto& [segment, size] = indexed_segment;
     return !segment_sizes_.contains(segment) || segment_sizes_.at(segment) < size;
@@ -154,7 +139,7 @@ void StoredEpoch::read_entries() {
     return discarded_positions_.contains(entry.second.position);
   });
   digest_ = 0;
-  for (const auto& [id, entry] : stored.entries) digest_ += hash_id(id);
+  for (const auto& [id, entry] : stored.entries) digest_ += hash_object_id(id);
   object_count_ = stored.entries.size();
   index_ = Index{std::move(stored.entries)};
 }
@@ -169,7 +154,7 @@ void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
   ObjectFileScan scan = scan_object_file(tail.view());
   for (const auto& [info, offset] : scan.objects) {
     if (has_valid_content(tail.view(), {info, offset})) {
-      entries[info.id] = {{segment, begin + offset}, info.checksum, info.size, true};
+      entries[info.id] = {{segment, begin + offset}, info.checksum, info.size};
     } else {
       scan.unreadable_bytes += info.size;
     }
@@ -178,13 +163,6 @@ void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
     log_warning("{} has {} unreadable bytes, from an interrupted write or corruption", path,
                 scan.unreadable_bytes);
   }
-}
-
-bool StoredEpoch::verify_entry(IndexEntry& entry) {
-  if (!entry.is_verified) {
-    entry.is_verified = has_checksum(map_content(entry).view(), entry.checksum);
-  }
-  return entry.is_verified;
 }
 
 // Content that is missing from the file comes back short, and then fails its checksum.

@@ -19,15 +19,24 @@ struct EpochSelection {
   uint64_t compute_total_digest() const;
 };
 
+// An epoch's digest is the sum of these, so it does not depend on the order of arrival.
+uint64_t hash_object_id(const ObjectId& id);
+
 std::string get_segment_path(Epoch epoch, uint32_t segment);
 
 // The durable objects of one epoch on one replica. Its index is loaded on demand. Not thread-safe.
 class StoredEpoch {
  public:
+  struct Index {
+    IndexEntries entries;
+    std::map<uint32_t, SharedBytes> mappings;  // By segment.
+  };
+
   // Syncs and verifies whatever an earlier process appended after it wrote the index file.
   StoredEpoch(Disk& disk, Epoch epoch);
 
   EpochSelection select_all() const { return {epoch_, digest_, shared_segment_sizes_}; }
+  uint64_t get_digest() const { return digest_; }
   size_t get_object_count() const { return object_count_; }
   bool is_index_loaded() const { return index_.has_value(); }
   // Empty if neither the index file nor add_write_times has stated them.
@@ -36,14 +45,13 @@ class StoredEpoch {
   bool take_loss() { return std::exchange(has_loss_, false); }
 
   bool contains_object(const ObjectId& id) { return load_index().entries.contains(id); }
-  // The object's checksum. Verifies the content once per process, and discards it if corrupt.
-  std::optional<uint64_t> find_verified_checksum(const ObjectId& id);
   // Sorted. With `kind`, only objects of that kind.
   std::vector<ObjectId> list_ids(std::optional<ObjectKind> kind);
-  // Does not verify the content.
-  std::optional<ObjectRecord> read_object(const ObjectId& id);
-  // Verifies and, if corrupt, discards every object but batches, which have their own checksums.
-  EpochSnapshotPointer make_snapshot(const EpochSelection& selection);
+  // Neither reads nor verifies any content.
+  std::optional<ObjectRecord> map_object(const ObjectId& id);
+  // The same, sorted by id. Empty `kinds` stand for all kinds.
+  std::vector<ObjectRecord> map_objects(const EpochSelection& selection,
+                                        std::span<const ObjectKind> kinds);
   EpochIndex copy_index();
 
   void add_objects(uint32_t segment, uint64_t segment_size,
@@ -52,19 +60,16 @@ class StoredEpoch {
   void add_write_times(const WriteTimes& times);
   void discard_object(const ObjectId& id);
   uint32_t allocate_segment() { return next_segment_++; }
-  void unload_index() { index_.reset(); }
+  // Takes the content of the index file from a caller that has read it without holding a lock.
+  void load_index_from(EpochIndex stored);
+  // Returns the index, so that the caller can unmap its segments without holding a lock.
+  std::optional<Index> unload_index() { return std::exchange(index_, std::nullopt); }
 
  private:
-  struct Index {
-    IndexEntries entries;
-    std::map<uint32_t, SharedBytes> mappings;  // By segment.
-    EpochSnapshotPointer snapshot;             // The last one made.
-  };
-
   Index& load_index();
-  void read_entries();
+  EpochIndex read_stored_index() const;
+  void read_entries(EpochIndex stored);
   void scan_segment(uint32_t segment, uint64_t begin, uint64_t end, IndexEntries& entries);
-  bool verify_entry(IndexEntry& entry);
   SharedBytes map_content(const IndexEntry& entry);
 
   Disk& disk_;

@@ -19,31 +19,6 @@ std::vector<ObjectId> subtract_ids(const std::vector<ObjectId>& ids,
   return remainder;
 }
 
-std::optional<Epoch> find_newest_difference(const pb::SyncRequest& request,
-                                            Epoch first_retained_epoch, LocalStore& store) {
-  if (request.epochs_size() != request.digests_size()) {
-    throw InputError("a sync request has {} epochs and {} digests", request.epochs_size(),
-                     request.digests_size());
-  }
-  std::map<Epoch, uint64_t, std::greater<>> digest_differences;
-  for (int index = 0; index < request.epochs_size(); ++index) {
-    digest_differences[request.epochs(index)] = request.digests(index);
-  }
-  // The newest difference lies within one more epoch than the request lists. Without that limit,
-  // the catch-up of an empty replica takes time quadratic in the number of epochs.
-  for (const auto& [first, last] :
-       {std::pair(request.first_epoch(), std::min(request.last_epoch(), kFirstTimedEpoch - 1)),
-        std::pair(std::max(request.first_epoch(), first_retained_epoch), request.last_epoch())}) {
-    for (const auto& selection : store.select_epochs(first, last, request.epochs_size() + 1)) {
-      digest_differences[selection.epoch] -= selection.digest;
-    }
-  }
-  for (const auto& [epoch, difference] : digest_differences) {
-    if (difference != 0 && !is_expired(epoch, first_retained_epoch)) return epoch;
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 SyncSession::SyncSession(const SyncScope& scope, const Timing& timing, LocalStore& store,
@@ -60,6 +35,7 @@ void SyncSession::restart() {
   first_shared_epoch_ = kFirstTimedEpoch;
   peer_incarnation_ = 0;
   selections_.clear();
+  older_ranges_.clear();
   transfer_.reset();
   request_.reset();
 }
@@ -74,8 +50,9 @@ void SyncSession::advance_sync(int64_t now_us) {
   if (transfer_) advance_transfer(now_us);
   if (request_) {
     if (has_elapsed(now_us, request_us_, retry_interval_us_)) send_request(now_us, *request_);
-  } else if (!transfer_ && !is_finished()) {
-    send_comparison(now_us);
+  } else if (!transfer_) {
+    skip_equal_ranges();
+    if (!is_finished()) send_comparison(now_us);
   }
 }
 
@@ -93,7 +70,7 @@ void SyncSession::handle_reply(int64_t now_us, uint64_t peer_incarnation,
     transfer_->peer_missing_count = reply.missing_count();
     if (is_expired(transfer_->selection.epoch, reply.first_retained_epoch())) transfer_.reset();
   } else {
-    handle_comparison(reply);
+    handle_comparison(now_us, reply);
     progress_us_ = now_us;
   }
   request_.reset();
@@ -144,29 +121,61 @@ void SyncSession::send_request(int64_t now_us, pb::SyncRequest request) {
   peers_.send_message(scope_.peer, std::move(message));
 }
 
+SyncSession::ComparedRange SyncSession::select_range(Epoch first, Epoch end) const {
+  auto selections = store_.select_epochs(first, end - 1, kMaxComparedEpochCount);
+  if (selections.size() == kMaxComparedEpochCount) first = selections.front().epoch;
+  return {first, end, std::move(selections)};
+}
+
+// The peer holds the same objects in the epochs of `range` from `first` on.
+void SyncSession::accept_epochs(const ComparedRange& range, Epoch first) {
+  end_ = first;
+  if (scope_.mode != SyncMode::kQuorumRead) return;
+  std::copy_if(range.selections.rbegin(), range.selections.rend(), std::back_inserter(selections_),
+               [&](const EpochSelection& selection) {
+                 return selection.epoch >= first &&
+                        !is_expired(selection.epoch, first_shared_epoch_);
+               });
+}
+
+void SyncSession::skip_equal_ranges() {
+  for (; !older_ranges_.empty() && older_ranges_.front().end == end_; older_ranges_.pop_front()) {
+    accept_epochs(older_ranges_.front(), older_ranges_.front().first);
+  }
+}
+
 void SyncSession::send_comparison(int64_t now_us) {
-  compared_ = store_.select_epochs(scope_.first, end_ - 1, kMaxComparedEpochCount);
+  const bool has_equal_ranges = !older_ranges_.empty();
+  listed_range_ = select_range(has_equal_ranges ? older_ranges_.front().end : scope_.first, end_);
   pb::SyncRequest request;
   request.set_request_id(peers_.allocate_request_id());
-  request.set_first_epoch(compared_.size() == kMaxComparedEpochCount ? compared_.front().epoch
-                                                                     : scope_.first);
+  request.set_first_epoch(listed_range_.first);
   request.set_last_epoch(end_ - 1);
-  for (const EpochSelection& selection : compared_) {
+  for (const EpochSelection& selection : listed_range_.selections) {
     request.add_epochs(selection.epoch);
     request.add_digests(selection.digest);
+  }
+  for (Epoch end = listed_range_.first; !has_equal_ranges && end > scope_.first;) {
+    const ComparedRange& range = older_ranges_.emplace_back(select_range(scope_.first, end));
+    pb::RangeDigest& summary = *request.add_older_ranges();
+    summary.set_first_epoch(end = range.first);
+    for (const EpochSelection& selection : range.selections) {
+      summary.set_digest(summary.digest() + selection.digest);
+    }
   }
   send_request(now_us, std::move(request));
 }
 
-void SyncSession::handle_comparison(const pb::SyncReply& reply) {
-  end_ = reply.has_difference() ? reply.epoch() + 1 : request_->first_epoch();
-  for (auto selection = compared_.rbegin(); selection != compared_.rend(); ++selection) {
-    if (scope_.mode == SyncMode::kQuorumRead && selection->epoch >= end_ &&
-        !is_expired(selection->epoch, reply.first_retained_epoch())) {
-      selections_.push_back(*selection);
+void SyncSession::handle_comparison(int64_t now_us, const pb::SyncReply& reply) {
+  for (int index = request_->older_ranges_size() - 1; index >= 0; --index) {
+    if (index >= reply.is_range_equal_size() || !reply.is_range_equal(index)) {
+      older_ranges_.erase(older_ranges_.begin() + index);
     }
   }
+  accept_epochs(listed_range_, reply.has_difference() ? reply.epoch() + 1 : listed_range_.first);
   if (!reply.has_difference()) return;
+  peers_.fetch_objects(now_us, scope_.peer, decode_object_ids(reply.older_ids()),
+                       scope_.mode == SyncMode::kCatchUp);
   const std::vector<ObjectId> peer_ids = decode_object_ids(reply.ids());
   const auto [selection, local_ids] = store_.read_inventory(reply.epoch());
   transfer_ = {selection};
@@ -174,24 +183,6 @@ void SyncSession::handle_comparison(const pb::SyncReply& reply) {
   if (scope_.mode != SyncMode::kQuorumRead) return;
   transfer_->offered_ids = subtract_ids(local_ids, peer_ids);
   transfer_->peer_missing_count = transfer_->offered_ids.size();
-}
-
-pb::SyncReply answer_sync_request(int64_t now_us, ReplicaIndex peer, const pb::SyncRequest& request,
-                                  LocalStore& store, PeerGroup& peers) {
-  pb::SyncReply reply;
-  reply.set_request_id(request.request_id());
-  reply.set_first_retained_epoch(
-      std::max(request.first_retained_epoch(), store.get_first_retained_epoch()));
-  // Releases up to 0.3.0 offer objects without is_offer.
-  reply.set_missing_count(
-      peers.fetch_objects(now_us, peer, decode_object_ids(request.offered_ids()), false));
-  if (request.is_offer()) return reply;
-  if (const auto epoch = find_newest_difference(request, reply.first_retained_epoch(), store)) {
-    reply.set_has_difference(true);
-    reply.set_epoch(*epoch);
-    reply.set_ids(encode_object_ids(store.read_inventory(*epoch).second));
-  }
-  return reply;
 }
 
 }  // namespace flowstitch::collector

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "collector/replication/peer_group.h"
 
 namespace flowstitch::collector {
@@ -18,8 +20,9 @@ struct SyncScope {
 };
 
 // Reconciles a range of epochs with one peer, newest first. It compares digests until an epoch
-// differs, copies that epoch's objects as of that comparison, and goes on below it. Objects that
-// arrive later do not prolong it.
+// differs, copies that epoch's objects as of that comparison, and goes on below it. The first
+// request also has one digest for each range of older epochs, and equal ranges are skipped, so an
+// equal period of any length takes one round trip. Objects that arrive later do not prolong it.
 class SyncSession {
  public:
   SyncSession(const SyncScope& scope, const Timing& timing, LocalStore& store, PeerGroup& peers);
@@ -51,11 +54,20 @@ class SyncSession {
     size_t missing_count = SIZE_MAX;  // On either replica.
   };
 
+  struct ComparedRange {
+    Epoch first = 0;
+    Epoch end = 0;
+    std::vector<EpochSelection> selections;  // As the request stated them.
+  };
+
+  ComparedRange select_range(Epoch first, Epoch end) const;
+  void accept_epochs(const ComparedRange& range, Epoch first);
+  void skip_equal_ranges();
   void advance_transfer(int64_t now_us);
   void send_request(int64_t now_us, pb::SyncRequest request);
   void send_offer(int64_t now_us);
   void send_comparison(int64_t now_us);
-  void handle_comparison(const pb::SyncReply& reply);
+  void handle_comparison(int64_t now_us, const pb::SyncReply& reply);
 
   SyncScope scope_;
   int64_t retry_interval_us_;
@@ -71,12 +83,10 @@ class SyncSession {
 
   // A repeated request is identical, so that a late reply to it is still usable.
   std::optional<pb::SyncRequest> request_;
-  std::vector<EpochSelection> compared_;  // What request_ states.
+  ComparedRange listed_range_;  // request_ states the digest of each of its epochs.
+  // Newest first. Once the first reply has arrived, only the equal ones remain.
+  std::deque<ComparedRange> older_ranges_;
   int64_t request_us_ = 0;
 };
-
-// The peer's side of a session, except for the incarnations and is_caught_up.
-pb::SyncReply answer_sync_request(int64_t now_us, ReplicaIndex peer, const pb::SyncRequest& request,
-                                  LocalStore& store, PeerGroup& peers);
 
 }  // namespace flowstitch::collector

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "common/base/error.h"
+
 namespace flowstitch {
 
 inline constexpr size_t kMaxRequestBodyBytes = size_t{16} << 20;
@@ -23,6 +25,15 @@ inline constexpr int kHttpLengthRequired = 411;
 inline constexpr int kHttpContentTooLarge = 413;
 inline constexpr int kHttpInternalError = 500;
 inline constexpr int kHttpUnavailable = 503;
+
+// A response ended after a part of its body had been passed on.
+class InterruptedResponseError : public UnavailableError {
+ public:
+  using UnavailableError::UnavailableError;
+};
+
+// How often a caller sends a request whose response is interrupted.
+inline constexpr int kMaxResponseAttemptCount = 4;
 
 // The getters throw InputError for a malformed, out-of-range or repeated value.
 struct ApiRequest {

@@ -15,8 +15,8 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kMaxApiConnectionCount = 512;
-constexpr int kMaxRunningHandlerCount = 64;
-constexpr int kMaxBulkRequestCount = 24;
+constexpr int kMaxRunningHandlerCount = 128;
+constexpr int kMaxBulkRequestCount = 64;
 
 const HttpParameters kDefaultHeaders = {
     {"Cache-Control", "no-store"},

@@ -1,51 +1,57 @@
 #include "common/api_client/client.h"
 
+#include <algorithm>
+#include <atomic>
 #include <thread>
 
 #include "common/api/json_text.h"
-#include "common/base/error.h"
+#include "common/base/cancellation.h"
 #include "common/base/sleep.h"
 #include "common/http/client.h"
 
 namespace flowstitch {
 namespace {
 
-// A paused collector's kernel accepts connections, so only a timeout of the TLS handshake reveals
-// it. The first round passes over it quickly; the second allows for slow hosts and networks.
-constexpr int64_t kConnectTimeoutsUs[] = {500 * kMillisecondUs, 5 * kSecondUs};
+// A paused collector's kernel accepts connections and requests, so only the timeout of a probe
+// reveals it. The first round passes over it quickly; the second allows for slow hosts and
+// networks.
+constexpr int64_t kShortProbeTimeoutUs = 600 * kMillisecondUs;
+constexpr int64_t kLongProbeTimeoutUs = 5 * kSecondUs;
 constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent until it ends.
-constexpr std::chrono::seconds kProbeInterval{2};
-constexpr int64_t kProbeTimeoutPerConnectTimeout = 10;
-constexpr const char* kProbePath = "/healthz";
-// The consecutive requests of one query need only one probe.
-constexpr int64_t kMaxUnprobedIdleUs = 5 * kMillisecondUs;
-constexpr size_t kMaxIdleConnectionCount = 4;  // Per collector.
+constexpr std::chrono::milliseconds kProbeInterval{250};
 
-// Tells a slow answer from a collector that was paused after the handshake, by probing it on a
-// second connection until `stop` is requested.
-void abort_if_unresponsive(const std::stop_token& stop, HttpClientOptions options,
-                           HttpClient& client) {
-  options.connect_timeout_us *= kProbeTimeoutPerConnectTimeout;
-  options.read_timeout_us = options.connect_timeout_us;
-  while (sleep_unless_stopped(stop, kProbeInterval)) {
-    try {
-      HttpClient(options).send_request({.path = kProbePath});
-    } catch (const Error&) {
-      if (!stop.stop_requested()) client.abort_requests();
-      return;
-    }
+// Tells a slow answer from a paused collector, by probing it on a second connection until `stop` is
+// requested. The more work an abort would discard, the longer the timeout.
+void abort_if_unresponsive(const std::stop_token& stop, const HttpClientOptions& options,
+                           const std::atomic<int64_t>& min_timeout_us, HttpClient& client) {
+  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+  if (!sleep_unless_stopped(stop, kProbeInterval)) return;
+  try {
+    HttpClient prober(options);
+    const std::stop_callback abort_probe(stop, [&] { prober.abort_requests(); });
+    do {
+      const int64_t elapsed_us = read_clock_us(CLOCK_MONOTONIC) - start_us;
+      prober.probe_connection(
+          kProbePath, std::clamp(elapsed_us / 2, min_timeout_us.load(), kLongProbeTimeoutUs));
+    } while (sleep_unless_stopped(stop, kProbeInterval));
+  } catch (const Error&) {
+    if (!stop.stop_requested()) client.abort_requests();
   }
 }
 
 // Aborts `client` if the request is cancelled or the collector stops answering.
 HttpResponse send_monitored_request(HttpClient& client, const HttpClientOptions& options,
-                                    const ApiRequest& request, const ByteSink& sink) {
+                                    int64_t probe_timeout_us, const ApiRequest& request,
+                                    const ByteSink& sink) {
   const std::stop_callback abort_on_cancellation(request.cancellation,
                                                  [&] { client.abort_requests(); });
-  std::jthread prober(abort_if_unresponsive, options, std::ref(client));
+  std::atomic<int64_t> min_timeout_us = probe_timeout_us;
+  std::jthread prober(abort_if_unresponsive, std::cref(options), std::cref(min_timeout_us),
+                      std::ref(client));
   const auto receive_bytes = [&](std::string_view bytes) {
     // No failover is possible any more, so a caller that cannot resume must wait.
     if (!request.is_resumable) prober.request_stop();
+    min_timeout_us = kLongProbeTimeoutUs;
     sink(bytes);
   };
   return client.send_request({.method = request.method,
@@ -55,7 +61,24 @@ HttpResponse send_monitored_request(HttpClient& client, const HttpClientOptions&
                              receive_bytes);
 }
 
+std::vector<HttpClientOptions> list_client_options(const std::vector<Address>& addresses,
+                                                   const std::string& authority_path,
+                                                   const std::string& token) {
+  std::vector<HttpClientOptions> options;
+  for (const Address& address : addresses) {
+    options.push_back({.address = address,
+                       .tls = {.authority_path = authority_path},
+                       .bearer_token = token,
+                       .read_timeout_us = kReadTimeoutUs});
+  }
+  return options;
+}
+
 }  // namespace
+
+ApiClient::ApiClient(const std::vector<Address>& addresses, const std::string& authority_path,
+                     const std::string& token)
+    : pool_(list_client_options(addresses, authority_path, token)) {}
 
 void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
   if (request.body.size() > kMaxRequestBodyBytes) {
@@ -67,23 +90,23 @@ void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
     has_received_bytes = true;
     sink(bytes);
   };
-  const size_t first_index = preferred_index_;
-  std::string failures;
-  for (const int64_t connect_timeout_us : kConnectTimeoutsUs) {
+  ConnectionPool::Failures failures;
+  for (const int64_t timeout_us : {kShortProbeTimeoutUs, kLongProbeTimeoutUs}) {
     failures.clear();
-    for (size_t offset = 0; offset < addresses_.size(); ++offset) {
-      const size_t index = (first_index + offset) % addresses_.size();
+    while (const auto connection =
+               pool_.take_connection(failures, timeout_us, request.cancellation)) {
       try {
-        send_request(index, connect_timeout_us, request, tracking_sink);
-        preferred_index_ = index;
-        return;
+        return send_request(*connection, timeout_us, request, tracking_sink);
       } catch (const UnavailableError& error) {
-        if (has_received_bytes || request.cancellation.stop_requested()) throw;
-        failures += fmt::format("\n  {}", error.what());
+        if (has_received_bytes) throw InterruptedResponseError("{}", error.what());
+        failures[connection->collector_index] = error.what();
       }
     }
+    check_not_cancelled(request.cancellation);
   }
-  throw UnavailableError("no collector answered {}:{}", request.path, failures);
+  std::string causes;
+  for (const auto& [collector_index, message] : failures) causes += "\n  " + message;
+  throw UnavailableError("no collector answered {}:{}", request.path, causes);
 }
 
 std::string ApiClient::fetch(const ApiRequest& request) const {
@@ -92,54 +115,13 @@ std::string ApiClient::fetch(const ApiRequest& request) const {
   return body;
 }
 
-// The probe reveals a paused collector as early as a handshake would, at a fraction of its cost.
-std::shared_ptr<HttpClient> ApiClient::take_connection(size_t address_index,
-                                                       const HttpClientOptions& options) const {
-  IdleClient newest;
-  {
-    const std::lock_guard lock(mutex_);
-    auto& clients = idle_clients_[address_index];
-    std::erase_if(clients,
-                  [](const IdleClient& idle) { return !idle.client->has_open_connection(); });
-    if (!clients.empty()) {
-      newest = std::move(clients.back());
-      clients.pop_back();
-    }
-  }
-  const auto& [client, response_time_us] = newest;
-  if (!client) return std::make_shared<HttpClient>(options);
-  try {
-    client->check_key_not_revoked();
-    if (read_clock_us(CLOCK_MONOTONIC) - response_time_us > kMaxUnprobedIdleUs) {
-      client->probe_connection(kProbePath);
-    }
-  } catch (const UnavailableError&) {
-    const std::lock_guard lock(mutex_);
-    idle_clients_.erase(address_index);  // The next attempt opens a new connection.
-    throw;
-  }
-  return client;
-}
-
-void ApiClient::keep_connection(size_t address_index, std::shared_ptr<HttpClient> client) const {
-  const std::lock_guard lock(mutex_);
-  auto& clients = idle_clients_[address_index];
-  if (client->has_open_connection() && clients.size() < kMaxIdleConnectionCount) {
-    clients.push_back({std::move(client), read_clock_us(CLOCK_MONOTONIC)});
-  }
-}
-
-void ApiClient::send_request(size_t address_index, int64_t connect_timeout_us,
+void ApiClient::send_request(ConnectionPool::Connection connection, int64_t probe_timeout_us,
                              const ApiRequest& request, const ByteSink& sink) const {
-  const Address& address = addresses_[address_index];
-  const HttpClientOptions options{.address = address,
-                                  .tls = {.authority_path = authority_path_},
-                                  .bearer_token = token_,
-                                  .connect_timeout_us = connect_timeout_us,
-                                  .read_timeout_us = kReadTimeoutUs};
-  std::shared_ptr<HttpClient> client = take_connection(address_index, options);
-  const HttpResponse response = send_monitored_request(*client, options, request, sink);
-  keep_connection(address_index, std::move(client));
+  const HttpClientOptions& options = pool_.get_options(connection.collector_index);
+  const Address& address = options.address;
+  const HttpResponse response =
+      send_monitored_request(*connection.client, options, probe_timeout_us, request, sink);
+  pool_.keep_connection(std::move(connection), response.status == kHttpOk);
   if (response.status == kHttpOk) return;
   const std::string message = parse_error_body(response.body);
   switch (response.status) {

@@ -13,6 +13,13 @@ class ConcurrencyLimiter {
 
   void lock() { lock_unless_stopped({}); }
 
+  bool try_lock() {
+    const std::lock_guard lock(mutex_);
+    if (free_count_ == 0) return false;
+    --free_count_;
+    return true;
+  }
+
   // Returns false, without a lock, if `stop` is requested while the caller waits.
   bool lock_unless_stopped(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);

@@ -2,7 +2,10 @@
 
 #include <malloc.h>
 
+#include <algorithm>
 #include <climits>
+
+#include "common/base/memory_limit.h"
 
 namespace flowstitch {
 
@@ -20,7 +23,8 @@ void limit_arena_padding(int max_bytes) {
 void limit_heap_arenas(int max_arena_count) { mallopt(M_ARENA_MAX, max_arena_count); }
 
 void trim_heap(size_t max_free_bytes) {
-  if (mallinfo2().fordblks > max_free_bytes) malloc_trim(0);
+  static const size_t max_allowed_bytes = read_memory_limit_bytes() / 8;
+  if (mallinfo2().fordblks > std::min(max_free_bytes, max_allowed_bytes)) malloc_trim(0);
 }
 
 }  // namespace flowstitch

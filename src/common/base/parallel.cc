@@ -8,6 +8,8 @@
 #include <future>
 #include <vector>
 
+#include "common/base/snapshot_scope.h"
+
 namespace flowstitch {
 
 size_t get_usable_core_count(size_t limit) {
@@ -21,7 +23,8 @@ void lower_thread_priority(int nice_increment) { std::ignore = nice(nice_increme
 void run_tasks(size_t task_count, const ThreadOptions& options,
                const std::function<void(size_t task_index, size_t thread_index)>& run_task) {
   std::atomic<size_t> next_task = 0;
-  const auto run_thread = [&](size_t thread_index) {
+  const auto run_thread = [&, snapshot = SnapshotScope::get_snapshot()](size_t thread_index) {
+    const SnapshotScope scope(snapshot);
     lower_thread_priority(options.nice_increment);
     try {
       for (size_t task = next_task++; task < task_count; task = next_task++) {

@@ -38,8 +38,16 @@ class HttpClient::Implementation {
 
   bool has_open_connection() { return is_reusable_ && !is_aborted_ && !has_server_closed(); }
 
-  void probe_connection(const std::string& path) {
-    exchange_messages({.path = path}, {}, options_.connect_timeout_us);
+  void probe_connection(const std::string& path, int64_t timeout_us) {
+    describe_request({.path = path});
+    if (has_open_connection()) {
+      check_key_not_revoked();
+      exchange_messages({.path = path}, {}, timeout_us);
+    } else {
+      is_reusable_ = false;
+      open_connection(timeout_us);
+      is_reusable_ = is_unused_ = true;
+    }
   }
 
   void check_key_not_revoked() {
@@ -60,11 +68,18 @@ class HttpClient::Implementation {
  private:
   static constexpr size_t kReadBytes = size_t{64} << 10;
 
-  HttpResponse exchange_messages(const HttpRequest& request, const HttpBodySink& sink,
-                                 int64_t timeout_us) {
+  void describe_request(const HttpRequest& request) {
     description_ = fmt::format("{} https://{}{}", request.method, format_address(options_.address),
                                request.path);
-    if (!std::exchange(is_reusable_, false) || has_server_closed()) open_connection();
+  }
+
+  HttpResponse exchange_messages(const HttpRequest& request, const HttpBodySink& sink,
+                                 int64_t timeout_us) {
+    describe_request(request);
+    if (!std::exchange(is_reusable_, false) || has_server_closed()) {
+      open_connection(options_.connect_timeout_us);
+    }
+    is_unused_ = false;
     write_request(request, timeout_us);
     return read_response(sink, timeout_us);
   }
@@ -91,11 +106,13 @@ class HttpClient::Implementation {
   }
 
   bool has_server_closed() {
-    pollfd entry{stream_->next_layer().socket().native_handle(), POLLIN};
+    // An unused connection is readable because of the server's session tickets.
+    const short events = is_unused_ ? POLLRDHUP : POLLIN;
+    pollfd entry{stream_->next_layer().socket().native_handle(), events};
     return poll(&entry, 1, 0) != 0;
   }
 
-  void open_connection() {
+  void open_connection(int64_t timeout_us) {
     stream_.emplace(io_context_, tls_context_);
     buffer_.clear();
     buffer_.reserve(kReadBytes);
@@ -104,10 +121,10 @@ class HttpClient::Implementation {
         asio::ip::tcp::resolver(io_context_)
             .resolve(options_.address.host, std::to_string(options_.address.port), error);
     check_success(error);
-    run_operation(options_.connect_timeout_us,
+    run_operation(timeout_us,
                   [&](auto handler) { stream_->next_layer().async_connect(endpoints, handler); });
     stream_->next_layer().socket().set_option(asio::ip::tcp::no_delay(true), error);
-    run_operation(options_.connect_timeout_us, [&](auto handler) {
+    run_operation(timeout_us, [&](auto handler) {
       stream_->async_handshake(asio::ssl::stream_base::client, handler);
     });
     check_key_not_revoked();
@@ -156,6 +173,7 @@ class HttpClient::Implementation {
   boost::beast::flat_buffer buffer_;
   std::string description_;  // Of the current request, for error messages.
   bool is_reusable_ = false;
+  bool is_unused_ = false;  // No request has followed the handshake.
   std::atomic<bool> is_aborted_ = false;
 };
 
@@ -170,10 +188,8 @@ HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBody
 
 bool HttpClient::has_open_connection() { return implementation_->has_open_connection(); }
 
-void HttpClient::check_key_not_revoked() { implementation_->check_key_not_revoked(); }
-
-void HttpClient::probe_connection(const std::string& path) {
-  implementation_->probe_connection(path);
+void HttpClient::probe_connection(const std::string& path, int64_t timeout_us) {
+  implementation_->probe_connection(path, timeout_us);
 }
 
 void HttpClient::abort_requests() { implementation_->abort_requests(); }

@@ -38,10 +38,9 @@ class HttpClient {
 
   // Whether the next request can use the connection of the previous one.
   bool has_open_connection();
-  // These check the open connection as a handshake would, and throw UnavailableError. For a probe,
-  // the server must answer a GET of `path`, with any status, within connect_timeout_us.
-  void check_key_not_revoked();
-  void probe_connection(const std::string& path);
+  // Checks that the server runs and is trusted: by a handshake, or on an open connection by a GET
+  // of `path`, with any status. Each step must end within `timeout_us`. Throws UnavailableError.
+  void probe_connection(const std::string& path, int64_t timeout_us);
 
   // Makes the running send_request and all later ones fail. Thread-safe.
   void abort_requests();

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "common/base/snapshot_scope.h"
 #include "common/protocol/object.h"
 #include "common/protocol/retention.h"
 
@@ -19,7 +21,17 @@ struct EpochDigest {
 struct EpochSnapshot {
   Epoch epoch = 0;
   uint64_t digest = 0;
-  std::vector<StoredObject> objects;  // Sorted by id. Contents are 8-byte aligned file mappings.
+  // Sorted by id. A batch is an 8-byte aligned file mapping, whose sections BatchReader verifies.
+  // Any other content is a verified copy in memory.
+  std::vector<StoredObject> objects;
+
+  size_t count_copied_bytes() const {
+    size_t byte_count = 0;
+    for (const StoredObject& object : objects) {
+      if (object.id.kind != ObjectKind::kBatch) byte_count += object.content.size();
+    }
+    return byte_count;
+  }
 };
 
 using EpochSnapshotPointer = std::shared_ptr<const EpochSnapshot>;
@@ -62,6 +74,25 @@ class ObjectStore {
       digests.push_back({snapshot->epoch, snapshot->digest});
     }
     return digests;
+  }
+
+  // The objects of `kinds` that read_retained returns for `epoch`. A replica reads no others.
+  virtual std::vector<StoredObject> read_quorum_objects(Epoch epoch,
+                                                        const std::vector<ObjectKind>& kinds) {
+    std::vector<StoredObject> objects;
+    for (const auto& snapshot : read_retained(epoch, epoch)) {
+      for (const StoredObject& object : snapshot->objects) {
+        if (std::ranges::count(kinds, object.id.kind) > 0) objects.push_back(object);
+      }
+    }
+    return objects;
+  }
+
+  // Compares [first, last] with a quorum once. Within a SnapshotScope of the result, quorum reads
+  // of these epochs return the objects of that moment without a round trip, except in an epoch that
+  // the scope has written to. Null if the store has no replicas. Throws as read_retained does.
+  virtual std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch /*first*/, Epoch /*last*/) {
+    return nullptr;
   }
 
   // Returns once two replicas hold `object`. Throws UnavailableError.

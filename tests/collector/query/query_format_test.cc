@@ -173,8 +173,17 @@ TEST(QueryCancellationTest, ReachesTheOtherShards) {
   EXPECT_TRUE(is_shard_cancelled);
 }
 
-TEST(QueryCancellationTest, EndsTheWaitForOtherAggregations) {
+TEST(QueryAdmissionTest, SmallAggregationDoesNotWaitForLargeOnes) {
   ShardedApi api(1, {.aggregation_limiter = std::make_shared<ConcurrencyLimiter>(0)});
+  EXPECT_NE(api.fetch("/v1/flows", {{"total", "true"}}).find(R"("bytes":0)"), std::string::npos);
+}
+
+TEST(QueryCancellationTest, EndsTheWaitForOtherAggregations) {
+  ShardedApi api(1, {.group_memory_bytes = 32,
+                     .aggregation_limiter = std::make_shared<ConcurrencyLimiter>(0)});
+  const int64_t time_us = Timing().get_start_us(ShardedApi::kFirstEpoch + 1) + kSecondUs;
+  api.save_records(ShardedApi::kFirstEpoch + 1,
+                   {make_single_part_record({}, {.router = 0}, {1, 40, time_us, time_us})});
   const std::jthread client([&] {
     std::this_thread::sleep_for(std::chrono::milliseconds(20));
     api.cancellation.request_stop();

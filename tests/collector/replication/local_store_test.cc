@@ -33,7 +33,7 @@ TEST(LocalStoreTest, ParallelWritesKeepSelectionsExactAndSurviveARestart) {
 
   LocalStore restarted(*disk);
   for (const auto& [info, content, min_age_us] : make_large_records(0, 14)) {
-    EXPECT_EQ(restarted.find_verified_checksum(info.id), info.checksum);
+    EXPECT_EQ(restarted.read_verified_object(info.id).value().info.checksum, info.checksum);
   }
 }
 

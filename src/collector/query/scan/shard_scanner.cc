@@ -15,6 +15,9 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kMaxOpenEpochCount = 64;  // Bounds the number of file mappings.
+// A scan is costly once its threads together have used this much CPU time.
+constexpr int64_t kMaxCheapScanCpuUs = 100 * kMillisecondUs;
+constexpr int kCostlyScanNiceIncrement = 19;
 
 // One run of ShardScanner::scan_rows.
 class ShardScan {
@@ -59,9 +62,12 @@ class ShardScan {
   void scan_selected_batches() {
     std::ranges::sort(selections_, {},
                       [](const BatchSelection& selection) { return selection.identity.epoch; });
+    size_t epoch_bytes = scanner_.open_epoch_bytes;  // Unknown until an epoch has been opened.
     for (std::span rest(selections_); !rest.empty() && !is_finished_;) {
-      const size_t count = std::min(rest.size(), kMaxOpenEpochCount);
-      scan_epochs(rest.first(count));
+      const size_t count =
+          std::clamp<size_t>(scanner_.open_epoch_bytes / std::max<size_t>(epoch_bytes, 1), 1,
+                             std::min(rest.size(), kMaxOpenEpochCount));
+      epoch_bytes = scan_epochs(rest.first(count));
       rest = rest.subspan(count);
     }
   }
@@ -72,7 +78,8 @@ class ShardScan {
     std::vector<uint32_t> batch_indexes;
   };
 
-  void scan_epochs(std::span<BatchSelection> selections) {
+  // Returns the size of the copied objects of the largest epoch.
+  size_t scan_epochs(std::span<BatchSelection> selections) {
     std::vector<MergedEpochPointer> epochs(selections.size());
     // At the normal priority, because other requests wait for a merge that this starts.
     run_tasks(
@@ -88,8 +95,10 @@ class ShardScan {
           }
         });
     std::vector<std::pair<const MergedEpoch*, uint32_t>> batches;
+    size_t epoch_bytes = 0;
     for (size_t index = 0; index < epochs.size(); ++index) {
       if (!epochs[index]) continue;  // It has expired.
+      epoch_bytes = std::max(epoch_bytes, epochs[index]->get_snapshot().count_copied_bytes());
       std::vector<uint32_t> batch_indexes = std::move(selections[index].batch_indexes);
       if (batch_indexes.empty()) {
         batch_indexes.resize(epochs[index]->get_batch_count());
@@ -105,14 +114,24 @@ class ShardScan {
             scan_batch(batch, &batches[index].first->get_snapshot(), thread_index);
           });
     });
+    return epoch_bytes;
+  }
+
+  // run_tasks uses threads of its own if there is a nice increment, so no caller is affected.
+  void add_cpu_time(int64_t cpu_us) {
+    if ((cpu_us_ += cpu_us) > kMaxCheapScanCpuUs && scanner_.threads.nice_increment > 0) {
+      lower_thread_priority(kCostlyScanNiceIncrement);
+    }
   }
 
   void scan_batch(MergedBatch& batch, const EpochSnapshot* snapshot, size_t thread_index) {
     check_not_cancelled(cancellation_);
+    const int64_t start_cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
     FieldReader reader(batch, snapshot, source_.as_table.get());
     filter_batch(reader, source_.filter, [&](RowSelection rows) {
       if (!is_finished_ && !handle_rows_(reader, rows, thread_index)) is_finished_ = true;
     });
+    add_cpu_time(read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_us);
   }
 
   const ShardScanner& scanner_;
@@ -120,6 +139,7 @@ class ShardScan {
   const std::stop_token& cancellation_;
   const SelectionHandler& handle_rows_;
   std::atomic<bool> is_finished_ = false;
+  std::atomic<int64_t> cpu_us_ = 0;
   std::mutex mutex_;
   std::vector<BatchSelection> selections_;
 };

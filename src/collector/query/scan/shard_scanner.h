@@ -36,7 +36,8 @@ struct RollupSource {
 struct ShardScanner {
   ObjectStore& store;
   MergeService& merge_service;
-  ThreadOptions threads;
+  ThreadOptions threads;  // With a nice increment, a costly scan continues at the lowest priority.
+  size_t open_epoch_bytes = SIZE_MAX;  // Approximately limits the copied objects of open epochs.
 
   // Passes the rows of `source` to `handle_rows`, and returns a hash of the revisions of the
   // scanned epochs. Throws UnavailableError, also within one batch of a cancellation.

@@ -1,0 +1,75 @@
+#include "collector/replication/quorum_result.h"
+
+#include <algorithm>
+#include <iterator>
+
+#include "common/base/error.h"
+
+namespace flowstitch::collector {
+namespace {
+
+void check_read_result(const LocalStore& store, const QuorumResult& result) {
+  if (!result.error.empty()) throw UnavailableError("{}", result.error);
+  if (store.get_loss_count() != result.loss_count) {
+    throw UnavailableError("this replica is restoring a corrupt object");
+  }
+  if (has_served_epoch_before(store, result.first, result.last, result.first_shared_epoch) ||
+      store.has_evicted_epoch(result.first, result.last)) {
+    throw UnavailableError("the shard's retention changed during the request; retry");
+  }
+  if (lacks_served_epochs(store, result.first, result.last)) {
+    throw UnavailableError("{}", describe_deleted_epochs(store));
+  }
+}
+
+}  // namespace
+
+std::vector<EpochSnapshotPointer> make_snapshots(LocalStore& store, const QuorumResult& result) {
+  std::vector<EpochSnapshotPointer> snapshots;
+  for (const EpochSelection& selection : result.selections) {
+    if (is_expired(selection.epoch, store.get_first_shard_epoch())) continue;
+    EpochSnapshotPointer snapshot = store.make_snapshot(selection);
+    if (!snapshot->objects.empty()) snapshots.push_back(std::move(snapshot));
+  }
+  check_read_result(store, result);
+  return snapshots;
+}
+
+std::vector<EpochDigest> make_digests(const LocalStore& store, const QuorumResult& result) {
+  check_read_result(store, result);
+  std::vector<EpochDigest> digests;
+  for (const EpochSelection& selection : result.selections) {
+    if (is_expired(selection.epoch, store.get_first_served_epoch())) continue;
+    digests.push_back({selection.epoch, selection.compute_total_digest()});
+  }
+  return digests;
+}
+
+std::vector<StoredObject> read_selected_objects(LocalStore& store, const QuorumResult& result,
+                                                std::span<const ObjectKind> kinds) {
+  std::vector<StoredObject> objects;
+  for (const EpochSelection& selection : result.selections) {
+    if (is_expired(selection.epoch, store.get_first_shard_epoch())) continue;
+    std::ranges::move(store.read_objects(selection, kinds), std::back_inserter(objects));
+  }
+  check_read_result(store, result);
+  return objects;
+}
+
+bool has_served_epoch_before(const LocalStore& store, Epoch first, Epoch last, Epoch end) {
+  first = std::max(first, store.get_first_shard_epoch());
+  return first <= last && first < end;
+}
+
+bool lacks_served_epochs(const LocalStore& store, Epoch first, Epoch last) {
+  return has_served_epoch_before(store, first, last, store.get_first_retained_epoch());
+}
+
+std::string describe_deleted_epochs(const LocalStore& store) {
+  return fmt::format(
+      "this replica's size limit has deleted the epochs before {}; ask another replica of its "
+      "shard, or use a later `from`",
+      store.get_first_retained_epoch());
+}
+
+}  // namespace flowstitch::collector

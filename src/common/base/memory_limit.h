@@ -1,0 +1,12 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace flowstitch {
+
+// The memory that this process may use: the host's, or the lowest limit of its control group and
+// that group's ancestors. Tests pass another `root` of /proc and /sys.
+uint64_t read_memory_limit_bytes(const std::string& root = "/");
+
+}  // namespace flowstitch
