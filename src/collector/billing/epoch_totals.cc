@@ -29,8 +29,8 @@ std::optional<pb::PortTotals> sum_ports(std::span<const ResourceId* const> ports
     const PortCount* count = find_port_count(routers, *port);
     if (count == nullptr) continue;
     ++listed_count;
-    counted_us += routers[port->router].counted_us;
-    is_complete = is_complete && routers[port->router].is_complete;
+    counted_us += count->counted_us;
+    is_complete = is_complete && count->is_complete;
     // What leaves the network through a port is inbound for the customer behind it.
     totals.set_inbound_bytes(totals.inbound_bytes() + count->egress.bytes);
     totals.set_outbound_bytes(totals.outbound_bytes() + count->ingress.bytes);

@@ -31,6 +31,7 @@ std::string encode_batch_overlay(std::span<const uint32_t> states,
   append_field([](const auto& flow) { return flow.counters.bytes; });
   append_field([](const auto& flow) { return flow.counters.first_us; });
   append_field([](const auto& flow) { return flow.counters.last_us - flow.counters.first_us; });
+  append_field([](const auto& flow) { return flow.unproven_bytes; });
   return output;
 }
 
@@ -39,7 +40,9 @@ BatchOverlay::BatchOverlay(std::string_view bytes, uint32_t record_count) {
   flow_rows_ = RankBitmap(cursor, record_count);
   states_ = Column(cursor, record_count);
   override_rows_ = RankBitmap(cursor, record_count);
-  for (Column& column : overrides_) column = Column(cursor, override_rows_.get_rank(record_count));
+  const uint32_t override_count = override_rows_.get_rank(record_count);
+  for (Column& column : overrides_) column = Column(cursor, override_count);
+  unproven_bytes_ = Column(cursor, override_count);
 }
 
 void BatchOverlay::apply_overrides(BatchColumn column, RowSelection rows, uint64_t* values) const {

@@ -34,6 +34,7 @@ struct FlowOverride {
   Counters counters;
   uint32_t row = 0;
   uint8_t tcp_flags = 0;
+  uint64_t unproven_bytes = 0;
 };
 
 // `states` has RecordState::pack of each row. The result is empty if merge changed nothing.
@@ -52,6 +53,10 @@ class BatchOverlay {
   const Column& get_states() const { return states_; }
   // Turns the records' `values` of `column` into those of the flows that they represent.
   void apply_overrides(BatchColumn column, RowSelection rows, uint64_t* values) const;
+  // Of the flow that `row` represents.
+  uint64_t get_unproven_bytes(uint32_t row) const {
+    return override_rows_.get_bit(row) ? unproven_bytes_.get_value(override_rows_.get_rank(row)) : 0;
+  }
 
   static constexpr std::array kOverriddenColumns = {BatchColumn::kTcpFlags, BatchColumn::kPackets,
                                                     BatchColumn::kBytes, BatchColumn::kFirstUs,
@@ -62,6 +67,7 @@ class BatchOverlay {
   Column states_;
   RankBitmap override_rows_;
   std::array<Column, kOverriddenColumns.size()> overrides_;
+  Column unproven_bytes_;
 };
 
 }  // namespace flowstitch::collector

@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "common/base/invariant.h"
+#include "common/flow/translation.h"
 
 namespace flowstitch::collector {
 
@@ -34,6 +35,7 @@ void FlowResolver::write_changes() {
   size_t contributor_count = 0;
   for (const Contribution& contribution : contributions_) {
     flow.tcp_flags |= contribution.tcp_flags;
+    flow.unproven_bytes += contribution.unproven_bytes;
     if (contribution.counted.packets == 0) continue;
     add_counters(contribution.counted, flow.counters);
     ++contributor_count;
@@ -56,7 +58,9 @@ void FlowResolver::write_changes() {
   if (contributor_count == 0) {
     flow.counters = {0, 0, primary.recorded.first_us, primary.recorded.last_us};
   }
-  if (flow.counters == primary.recorded && flow.tcp_flags == primary.tcp_flags) return;
+  if (flow.counters == primary.recorded && flow.tcp_flags == primary.tcp_flags && flow.unproven_bytes == 0) {
+return;
+}
   flow.row = primary.record.row;
   BatchChanges& changes = changes_[primary.record.batch_index];
   const std::lock_guard lock(changes.override_mutex);
@@ -90,6 +94,9 @@ void FlowResolver::resolve_flow(RecordGroup group) {
         add_counters(*part, contribution.counted);
       } else {
         contribution.removed_parts |= 1 << index;
+        if (!part->is_translated && !is_translation(part->context)) {
+ contribution.unproven_bytes += part->bytes;
+}
       }
     }
   }

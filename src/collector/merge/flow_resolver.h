@@ -36,6 +36,7 @@ class FlowResolver {
     bool is_translated = true;  // All of its parts are.
     Counters recorded;
     Counters counted;
+    uint64_t unproven_bytes = 0;
   };
 
   void read_group(RecordGroup group);

@@ -100,6 +100,7 @@ void MergedBatch::apply_states(RowSelection rows) {
     const RecordState state = unpack_record_state(states[index]);
     FlowRow& row = rows_[index];
     row.status = state.status;
+    if (kind_ == RowKind::kFlows) row.unproven_bytes = overlay_->get_unproven_bytes(rows[index]);
     if (kind_ == RowKind::kFlows || state.removed_parts == 0) continue;
     reader_.read_values(rows[index], record);
     for (size_t part = 0; part < record.parts.size(); ++part) {

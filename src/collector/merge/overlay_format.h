@@ -7,7 +7,7 @@
 
 namespace flowstitch::collector {
 
-inline constexpr SectionFormat kOverlayFormat{{'F', 'S', 'O', 'V'}, 2};
+inline constexpr SectionFormat kOverlayFormat{{'F', 'S', 'O', 'V'}, 3};
 
 struct OverlayHeader {
   uint64_t revision = 0;

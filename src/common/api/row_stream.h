@@ -25,6 +25,8 @@ enum class FrameType : uint16_t {
 
 void append_frame(FrameType type, std::string_view payload, std::string& output);
 void append_row_frames(std::span<const FlowRow> rows, RowKind kind, std::string& output);
+// The same for another collector, which also gets each flow's unproven_bytes.
+void append_shard_row_frames(std::span<const FlowRow> rows, RowKind kind, std::string& output);
 
 // Decodes a response body that arrives in pieces of any size.
 class RowStreamDecoder {

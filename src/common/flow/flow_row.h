@@ -34,6 +34,8 @@ struct FlowRow {
   Context context;
   uint8_t tcp_flags = 0;
   RecordStatus status = RecordStatus::kUnique;
+  // Of a merged flow: recorded bytes that `counters` omits, because they may repeat counted ones.
+  uint64_t unproven_bytes = 0;
 
   bool operator==(const FlowRow&) const = default;
 };

@@ -29,6 +29,8 @@ enum class Field {
   // Records only.
   kMergedPackets,
   kMergedBytes,
+  // Flows only.
+  kUnprovenBytes,
   // Groups only.
   kFlows,
   kDistinct,
@@ -112,6 +114,8 @@ inline uint64_t get_field_value(Field field, const FlowRow& row, const DerivedVa
       return row.merged_packets;
     case Field::kMergedBytes:
       return row.merged_bytes;
+    case Field::kUnprovenBytes:
+      return row.unproven_bytes;
     case Field::kFlows:
       return derived.flow_count;
     case Field::kDistinct:

@@ -136,10 +136,12 @@ void check_records(const FlowRow& flow, const std::vector<FlowRow>& all_records)
     EXPECT_EQ(record.status, record.merged_packets > 0 ? status : RecordStatus::kDuplicate);
     total.merged_packets += record.merged_packets;
     total.merged_bytes += record.merged_bytes;
+    total.unproven_bytes += record.counters.bytes - record.merged_bytes;
     total.tcp_flags |= record.tcp_flags;
   }
   EXPECT_EQ(flow.counters.packets, total.merged_packets);
   EXPECT_EQ(flow.counters.bytes, total.merged_bytes);
+  EXPECT_EQ(flow.unproven_bytes, total.unproven_bytes);
   EXPECT_EQ(flow.tcp_flags, total.tcp_flags);
 }
 

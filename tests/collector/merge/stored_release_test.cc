@@ -31,6 +31,21 @@ std::map<Epoch, SharedBytes> load_stored_release(ObjectStore& store) {
   return overlays;
 }
 
+// Converts an overlay of format version 2, which lacks the column of unproven bytes.
+SharedBytes convert_stored_overlay(const SharedBytes& overlay, size_t batch_count) {
+  const SectionReader reader(overlay.view(), {kOverlayFormat.magic, 2});
+  SectionWriter writer(kOverlayFormat);
+  for (size_t index = 0; index <= batch_count; ++index) {
+    const std::string_view section = reader.read_section(index);
+    writer.get_output() += section;
+    if (index != kOverlayHeaderSection && !section.empty()) {
+      append_column({0}, ColumnEncoding::kSparse, writer.get_output());
+    }
+    writer.end_section();
+  }
+  return SharedBytes(writer.finish_file());
+}
+
 TEST(StoredReleaseTest, MergesItsEpochsToTheSameRevisionsAndRows) {
   const Deployment deployment =
       load_deployment(std::string(kReleaseDirectory) + "/deployment.toml");
@@ -41,11 +56,14 @@ TEST(StoredReleaseTest, MergesItsEpochsToTheSameRevisionsAndRows) {
   MergeService service(deployment.timing, store, histories);
   size_t row_count = 0;
   for (const auto& [epoch, overlay] : load_stored_release(store)) {
-    const MergedEpoch expected({store.read_local(epoch), store.read_local(epoch - 1)}, overlay);
+    const MergeInput input{store.read_local(epoch), store.read_local(epoch - 1)};
+    const MergedEpoch expected(input, convert_stored_overlay(overlay, input.get_batches().size()));
     const MergedEpochPointer actual = service.read_epochs(epoch, epoch).at(0);
     ASSERT_EQ(actual->get_revision(), expected.get_revision());
     for (const RowKind kind : {RowKind::kFlows, RowKind::kRecords}) {
-      EXPECT_TRUE(read_rows(*actual, kind) == read_rows(expected, kind)) << epoch;
+      std::vector<FlowRow> rows = read_rows(*actual, kind);
+      for (FlowRow& row : rows) row.unproven_bytes = 0;
+      EXPECT_TRUE(rows == read_rows(expected, kind)) << epoch;
     }
     row_count += expected.get_flow_count();
   }

@@ -153,6 +153,7 @@ std::vector<Field> list_result_fields(const Query& query) {
     std::vector<Field> fields = list_fields_through(
         query.source.kind == RowKind::kFlows ? Field::kIngressRouters : Field::kMergedBytes);
     if (query.source.as_table) fields.insert(fields.end(), {Field::kSrcAs, Field::kDstAs});
+    if (query.source.kind == RowKind::kFlows) fields.push_back(Field::kUnprovenBytes);
     return fields;
   }
   std::vector<Field> fields;
