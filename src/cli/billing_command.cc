@@ -21,11 +21,12 @@ void send_registration(BillingOptions& options) {
   request.parameters.emplace("file_name", options.table_path);
   request.body = read_file(options.table_path, kMaxRequestBodyBytes);
   const std::string response = make_api_client(options.client).fetch(request);
-  const auto ignored_columns = nlohmann::json::parse(response).at("ignored_columns");
+  const auto result = nlohmann::ordered_json::parse(response);
+  const auto& ignored_columns = result.at("ignored_columns");
   if (!ignored_columns.empty()) {
     log_warning("{}: ignored columns: {}", options.table_path, ignored_columns.dump());
   }
-  write_standard_output(response);
+  write_standard_output(result.contains("changes") ? result.dump(2) + "\n" : response);
 }
 
 void run_billing(const CLI::App& command, BillingOptions& options) {
@@ -66,14 +67,28 @@ void add_billing_command(CLI::App& app) {
       ->add_flag_callback(
           "--ports", [&parameters] { parameters.emplace("ports", "true"); },
           "List the ports instead");
-  add_action("register", "Assign prefixes or ports to customers")
-      ->add_option("file", options->table_path,
-                   "Table of customer,prefix or customer,router,port, optionally with from,to")
-      ->required();
-  add_action("withdraw", "End the assignment of prefixes or ports")
-      ->add_option("file", options->table_path,
-                   "Table of prefix or router,port, optionally with from,to")
-      ->required();
+  const auto add_flag = [&](CLI::App* action, const std::string& flag, const std::string& name,
+                            const std::string& description) {
+    action->add_flag_callback(
+        flag, [&parameters, name] { parameters.emplace(name, "true"); }, description);
+  };
+  const auto add_table_action = [&](const char* name, const char* description,
+                                    const std::string& columns) {
+    CLI::App* action = add_action(name, description);
+    action
+        ->add_option("file", options->table_path,
+                     "Table of " + columns + ", optionally with from,to")
+        ->required();
+    add_flag(action, "--dry-run", "dry_run", "Save nothing, and list the changes");
+    return action;
+  };
+  CLI::App* registration = add_table_action("register", "Assign prefixes or ports to customers",
+                                            "customer,prefix or customer,router,port");
+  add_flag(registration, "--replace", "replace",
+           "Take the file as the whole list of prefixes, or of ports, from now on");
+  add_flag(registration, "--reinstate", "reinstate",
+           "Let rows undo a withdrawal or an end in the past");
+  add_table_action("withdraw", "End the assignment of prefixes or ports", "prefix or router,port");
   command.callback([&command, options] { run_billing(command, *options); });
 }
 

@@ -25,7 +25,7 @@ ApiResponse format_statements(std::span<const Statement> statements, TableFormat
       {"customer", "inbound_bytes", "outbound_bytes", "inbound_p95_bps", "outbound_p95_bps",
        "billable_bps", "interval_count", "min_coverage", "expected_coverage", "missing_epoch_count",
        "basis", "partial_interval_count", "measured_flow_coverage", "byte_coverage",
-       "unmeasured_epoch_count", "partial_byte_coverage"},
+       "unmeasured_epoch_count", "partial_byte_coverage", "unproven_bytes", "sum_p95_bps"},
       format);
   for (const Statement& statement : statements) {
     const Usage& usage = statement.usage;
@@ -39,17 +39,19 @@ ApiResponse format_statements(std::span<const Statement> statements, TableFormat
                     truncate_coverage(usage.get_flow_coverage()),
                     truncate_coverage(usage.get_byte_coverage()),
                     usage.epoch_count - usage.byte_coverage.epoch_count,
-                    truncate_coverage(usage.byte_coverage.get_share())});
+                    truncate_coverage(usage.byte_coverage.get_share()), usage.bytes.unproven,
+                    statement.sum_rates.compute_95th_percentile()});
   }
   return writer.take_response();
 }
 
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format) {
-  TableWriter writer({"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage",
-                      "expected_coverage", "epoch_count", "missing_epoch_count", "basis", "seconds",
-                      "is_partial", "inbound_bps", "outbound_bps", "measured_flow_coverage",
-                      "byte_coverage", "unmeasured_epoch_count", "partial_byte_coverage"},
-                     format);
+  TableWriter writer(
+      {"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage", "expected_coverage",
+       "epoch_count", "missing_epoch_count", "basis", "seconds", "is_partial", "inbound_bps",
+       "outbound_bps", "measured_flow_coverage", "byte_coverage", "unmeasured_epoch_count",
+       "partial_byte_coverage", "unproven_bytes"},
+      format);
   for (const Statement& statement : statements) {
     for (const BillingInterval& interval : statement.intervals) {
       const Usage& usage = interval.usage;
@@ -64,10 +66,28 @@ ApiResponse format_intervals(std::span<const Statement> statements, TableFormat 
                       truncate_coverage(usage.get_flow_coverage()),
                       truncate_coverage(usage.get_byte_coverage()),
                       usage.epoch_count - usage.byte_coverage.epoch_count,
-                      truncate_coverage(usage.byte_coverage.get_share())});
+                      truncate_coverage(usage.byte_coverage.get_share()), usage.bytes.unproven});
     }
   }
   return writer.take_response();
+}
+
+Json describe_changes(const RegistrationPlan& plan, const Deployment& deployment) {
+  const auto describe_customer = [](const std::string& name) {
+    return name.empty() ? Json() : Json(name);
+  };
+  Json rows = Json::array();
+  for (const auto& [assignment, previous_customer] : plan.changes) {
+    Json& row = rows.emplace_back();
+    if (plan.basis == Basis::kPort)
+      row["router"] = describe_router(deployment, assignment.router());
+    row[get_basis_name(plan.basis)] = assignment.resource();
+    row["from"] = format_time(assignment.from_us());
+    row["to"] = assignment.to_us() == kOpenEndUs ? Json() : Json(format_time(assignment.to_us()));
+    row["previous_customer"] = describe_customer(previous_customer);
+    row["customer"] = describe_customer(assignment.customer());
+  }
+  return rows;
 }
 
 ApiResponse format_assignments(const Registry& registry, Basis basis, const Deployment& deployment,

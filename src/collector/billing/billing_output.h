@@ -2,6 +2,7 @@
 #pragma once
 
 #include "collector/api/table_writer.h"
+#include "collector/billing/registration_plan.h"
 #include "collector/billing/statement.h"
 #include "common/config/deployment.h"
 
@@ -9,6 +10,8 @@ namespace flowstitch::collector {
 
 ApiResponse format_statements(std::span<const Statement> statements, TableFormat format);
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format);
+
+nlohmann::ordered_json describe_changes(const RegistrationPlan& plan, const Deployment& deployment);
 
 // The assignments of `basis` that remain after overrides, as a table that can be registered again.
 ApiResponse format_assignments(const Registry& registry, Basis basis, const Deployment& deployment,

@@ -81,13 +81,20 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
   if (context.get_local_shard() != kRegistryShard) {
     return {context.fetch_from_shard(kRegistryShard, request)};
   }
+  const RegistrationMode mode{request.get_flag("replace"), request.get_flag("reinstate"),
+                              request.get_flag("dry_run")};
+  if (request.get_flag("withdraw") && (mode.replaces_list || mode.reinstates)) {
+    throw InputError("withdraw cannot be combined with replace or reinstate");
+  }
   RegistrationTable table = parse_registration_table(
       request.body,
       {request.get_text("file_name").value_or("registration"), request.get_flag("withdraw"),
        context.get_time_us(), context.deployment.get_router_names()});
   nlohmann::ordered_json result{{"prefix_count", table.registration.prefix_assignments_size()},
                                 {"port_count", table.registration.port_assignments_size()}};
-  result["changed_count"] = service.add_registration(std::move(table.registration));
+  const RegistrationPlan plan = service.add_registration(std::move(table.registration), mode);
+  result["changed_count"] = plan.changed_count;
+  if (mode.is_dry_run) result["changes"] = describe_changes(plan, context.deployment);
   result["ignored_columns"] = table.ignored_columns;
   // Each request's thread may use another arena, which would keep these buffers for ever.
   if (request.body.size() >= kMinTrimmedTableBytes) trim_heap(0);
@@ -100,6 +107,11 @@ ApiRoute make_register_route(const ApiContext& context, BillingService& service)
       .path = "/v1/customers",
       .summary = "Register or withdraw prefixes or ports",
       .parameters = {{"withdraw", "Assign them to no customer", "boolean"},
+                     {"replace",
+                      "From now on, end every assignment of the same basis that the table omits",
+                      "boolean"},
+                     {"reinstate", "Let rows undo a withdrawal or an end in the past", "boolean"},
+                     {"dry_run", "Save nothing, and list the changes", "boolean"},
                      {"file_name", "Names the table in error messages"}},
       .handle =
           [&](const ApiRequest& request) { return handle_registration(context, service, request); },

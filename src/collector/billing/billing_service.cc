@@ -26,15 +26,21 @@ class TotalsCursor {
     list_.set_next_epoch(day.first);
   }
 
-  // Call for each epoch, ascending. The result is valid until the next call, or null.
+  // Call for each epoch of the shard, ascending. The result is valid until the next call, or null.
   const pb::EpochTotals* read_totals(Epoch epoch) {
-    if (epoch == list_.next_epoch()) {
+    if (list_.next_epoch() != 0 && epoch >= list_.next_epoch()) {
       list_ = read_list_({epoch, last_});
       position_ = 0;
     }
     const bool has_totals =
         position_ < list_.totals_size() && list_.totals(position_).epoch() == epoch;
     return has_totals ? &list_.totals(position_++) : nullptr;
+  }
+
+  // Whether a bill needs totals of `epoch`, the last one read, that are still to be computed.
+  bool awaits_totals(Epoch epoch, bool lacks_account) const {
+    return std::ranges::binary_search(list_.stale_epochs(), epoch) ||
+           (lacks_account && std::ranges::binary_search(list_.reassigned_epochs(), epoch));
   }
 
  private:
@@ -89,20 +95,21 @@ std::shared_ptr<const Registry> BillingService::read_registry() {
   return remote_registry_;
 }
 
-size_t BillingService::add_registration(pb::Registration registration) {
+RegistrationPlan BillingService::add_registration(pb::Registration table,
+                                                  const RegistrationMode& mode) {
   const auto before = store_.read_registry();
-  remove_unchanged_assignments(*before, registration);
-  const size_t changed_count =
-      registration.prefix_assignments_size() + registration.port_assignments_size();
-  if (changed_count == 0) return 0;
+  RegistrationPlan plan =
+      plan_registration(*before, std::move(table), mode, context_.get_time_us());
+  if (plan.changed_count == 0) return plan;
+  pb::Registration& registration = plan.registration;
   const Registry after(SharedBytes(std::string(before->get_registrations().view()) +
                                    registration.SerializeAsString()));
   check_customer_names(*before, after);
   check_final_totals(*before, after);
   const std::vector<uint64_t>& head_ids = before->get_version().head_ids;
   registration.mutable_predecessor_ids()->Assign(head_ids.begin(), head_ids.end());
-  store_.append_registration(registration);
-  return changed_count;
+  if (!mode.is_dry_run) store_.append_registration(registration);
+  return plan;
 }
 
 void BillingService::check_final_totals(const Registry& before, const Registry& after) {
@@ -120,15 +127,15 @@ void BillingService::check_final_totals(const Registry& before, const Registry& 
 }
 
 pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, int64_t timeout_us) {
-  if (timeout_us > 0 && range.last >= context_.store.get_first_served_epoch()) {
+  pb::EpochTotalsList list;
+  if (range.last >= context_.store.get_first_served_epoch()) {
     const auto registry = read_registry();
     AccountTable table(*registry);
     const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
     const auto should_stop = [&] { return read_clock_us(CLOCK_MONOTONIC) >= deadline_us; };
     run_tasks(1, kLowPriority,
-              [&](size_t, size_t) { updater_.update_totals(range, table, should_stop); });
+              [&](size_t, size_t) { list = updater_.update_totals(range, table, should_stop); });
   }
-  pb::EpochTotalsList list;
   size_t list_bytes = 0;
   const SavedTotals saved = store_.read_totals(range);
   for (const auto& [epoch, totals] : saved.by_epoch) {
@@ -177,7 +184,14 @@ std::optional<std::vector<Statement>> BillingService::try_compute_statements(
           return std::nullopt;
         }
       }
-      builder.add_epoch(epoch, shard_totals);
+      const bool lacks_account = !builder.add_epoch(epoch, shard_totals);
+      for (const TotalsCursor& cursor : cursors) {
+        if (!cursor.awaits_totals(epoch, lacks_account)) continue;
+        throw UnavailableError(
+            "the billing totals from {} on are still being computed, as after a backdated "
+            "registration; retry later",
+            format_time(timing_.get_start_us(epoch)));
+      }
     }
   }
   return builder.take_statements();

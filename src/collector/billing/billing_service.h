@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <thread>
 
+#include "collector/billing/registration_plan.h"
 #include "collector/billing/statement.h"
 #include "collector/billing/totals_updater.h"
 
@@ -28,9 +29,9 @@ class BillingService {
   void update_totals(Epoch last, const std::function<bool()>& should_stop);
 
   std::shared_ptr<const Registry> read_registry();
-  // Only on kRegistryShard. Saves the assignments that change anything and returns their number.
+  // Only on kRegistryShard. Saves the assignments that change anything.
   // Throws InputError if totals that cannot be recomputed would change.
-  size_t add_registration(pb::Registration registration);
+  RegistrationPlan add_registration(pb::Registration table, const RegistrationMode& mode);
 
   // This shard's totals for a range within one day, brought up to date for at most `timeout_us`.
   pb::EpochTotalsList read_shard_totals(const EpochRange& range, int64_t timeout_us);

@@ -62,14 +62,24 @@ void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
   flows.scan_rows(RowKind::kFlows, [&](std::span<const FlowRow> rows) {
     for (const FlowRow& row : rows) {
       const NumericKey key = make_numeric_key(row.key);
-      bytes[std::min(table.find_account(key.destination), account_count)].inbound +=
-          row.counters.bytes;
-      bytes[std::min(table.find_account(key.source), account_count)].outbound += row.counters.bytes;
+      AccountBytes& receiver = bytes[std::min(table.find_account(key.destination), account_count)];
+      AccountBytes& sender = bytes[std::min(table.find_account(key.source), account_count)];
+      receiver.inbound += row.counters.bytes;
+      sender.outbound += row.counters.bytes;
+      receiver.unproven += row.unproven_bytes;
+      sender.unproven += row.unproven_bytes;
       byte_count += row.counters.bytes;
     }
   });
   for (AccountId account = 0; account < account_count; ++account) {
-    if (bytes[account].inbound == 0 && bytes[account].outbound == 0) continue;
+    if (bytes[account].inbound == 0 && bytes[account].outbound == 0 &&
+        bytes[account].unproven == 0) {
+      continue;
+    }
+    if (bytes[account].unproven > 0) {
+      totals.mutable_unproven_bytes()->Resize(totals.account_keys_size(), 0);
+      totals.add_unproven_bytes(bytes[account].unproven);
+    }
     totals.add_account_keys(table.get_key(account));
     totals.add_inbound_bytes(bytes[account].inbound);
     totals.add_outbound_bytes(bytes[account].outbound);
@@ -160,8 +170,10 @@ std::optional<AccountBytes> TotalsReader::find_prefix_bytes(AccountId account) c
                         totals_->dense_outbound_bytes(entry->second)};
   }
   if (const auto entry = positions.find(table_.get_key(account)); entry != positions.end()) {
-    return AccountBytes{totals_->inbound_bytes(entry->second),
-                        totals_->outbound_bytes(entry->second)};
+    return AccountBytes{
+        totals_->inbound_bytes(entry->second), totals_->outbound_bytes(entry->second),
+        entry->second < totals_->unproven_bytes_size() ? totals_->unproven_bytes(entry->second)
+                                                       : 0};
   }
   return was_account_known(account) ? std::optional(AccountBytes{}) : std::nullopt;
 }

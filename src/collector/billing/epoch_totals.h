@@ -20,6 +20,7 @@ void add_port_totals(std::span<const RouterCounters> routers, const AccountTable
 struct AccountBytes {
   uint64_t inbound = 0;
   uint64_t outbound = 0;
+  uint64_t unproven = 0;  // FlowRow::unproven_bytes of both directions.
 };
 
 // Looks up accounts in one shard's totals, one epoch after another. Not thread-safe.

@@ -11,17 +11,6 @@
 namespace flowstitch::collector {
 namespace {
 
-bool has_assignment(const Registry& registry, Basis basis,
-                    const pb::CustomerAssignment& assignment) {
-  const auto transfers = registry.get_transfers(make_resource_id(basis, assignment));
-  const auto next =
-      std::ranges::upper_bound(transfers, assignment.from_us(), {}, &Registry::Transfer::time_us);
-  if (next != transfers.end() && next->time_us < assignment.to_us()) return false;
-  const AccountId owner = next == transfers.end() ? kNoAccount : next->previous_owner;
-  return owner == kNoAccount ? assignment.customer().empty()
-                             : registry.get_accounts()[owner].customer == assignment.customer();
-}
-
 // The customers that hold a resource at some time.
 std::unordered_set<std::string_view> list_customers(const Registry& registry) {
   std::unordered_set<std::string_view> customers;
@@ -45,15 +34,6 @@ int64_t find_next_transfer_us(const Registry& registry, int64_t time_us) {
 }
 
 }  // namespace
-
-void remove_unchanged_assignments(const Registry& registry, pb::Registration& registration) {
-  for (const Basis basis : kBases) {
-    auto& assignments = get_assignments(registration, basis);
-    const auto is_unchanged = [&](const auto& row) { return has_assignment(registry, basis, row); };
-    assignments.erase(std::remove_if(assignments.begin(), assignments.end(), is_unchanged),
-                      assignments.end());
-  }
-}
 
 void check_customer_names(const Registry& before, const Registry& after) {
   const auto known_customers = list_customers(before);

@@ -8,9 +8,6 @@
 
 namespace flowstitch::collector {
 
-// Removes the assignments that `registry` already has, so that a repeated request stores nothing.
-void remove_unchanged_assignments(const Registry& registry, pb::Registration& registration);
-
 // Throws InputError if a customer that is new in `after` differs from another one only by letter
 // case or spacing.
 void check_customer_names(const Registry& before, const Registry& after);

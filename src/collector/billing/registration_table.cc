@@ -127,7 +127,12 @@ class RegistrationParser {
     }
     assignment.set_from_us(get_time_us(row, kFromColumn).value_or(options_.now_us));
     assignment.set_to_us(get_time_us(row, kToColumn).value_or(kOpenEndUs));
-    add_period(assignment);
+    if (!options_.is_withdrawal && !row.has_value(kFromColumn) &&
+        assignment.to_us() <= options_.now_us) {
+      assignment.set_from_us(assignment.to_us());  // The row only ends an earlier assignment.
+    } else {
+      add_period(assignment);
+    }
   }
 
   pb::Registration take_registration() {

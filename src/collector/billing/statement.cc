@@ -73,7 +73,7 @@ StatementBuilder::StatementBuilder(const Registry& registry, const Timing& timin
     if (!is_selected || interval_counts[id] == 0) continue;
     total_count += interval_counts[id];
     const PercentileTracker rates(interval_counts[id]);
-    statements_.push_back({id, {accounts[id], rates, rates}});
+    statements_.push_back({id, {accounts[id], rates, rates, rates}});
   }
   const size_t max_count = lists_intervals_ ? kMaxListedIntervalCount : kMaxIntervalCount;
   if (total_count > max_count) {
@@ -82,7 +82,7 @@ StatementBuilder::StatementBuilder(const Registry& registry, const Timing& timin
   }
 }
 
-void StatementBuilder::add_epoch(Epoch epoch,
+bool StatementBuilder::add_epoch(Epoch epoch,
                                  std::span<const pb::EpochTotals* const> shard_totals) {
   const int64_t start_us = timing_.get_start_us(epoch);
   if (start_us >= interval_start_us_ + kBillingIntervalUs) {
@@ -90,11 +90,14 @@ void StatementBuilder::add_epoch(Epoch epoch,
     interval_start_us_ = start_us - start_us % kBillingIntervalUs;
   }
   reader_.set_epoch(start_us, shard_totals);
+  bool has_all_accounts = true;
   for (OpenStatement& open : statements_) {
     if (const auto usage = reader_.find_usage(open.account_id)) {
       open.interval_usage.add_usage(*usage);
+      has_all_accounts = has_all_accounts && usage->missing_epoch_count == 0;
     }
   }
+  return has_all_accounts;
 }
 
 std::vector<Statement> StatementBuilder::take_statements() {
@@ -119,6 +122,8 @@ void StatementBuilder::close_interval() {
     statement.usage.add_usage(usage);
     statement.inbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.inbound));
     statement.outbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.outbound));
+    statement.sum_rates.add_rate(
+        interval.compute_bits_per_second(usage.bytes.inbound + usage.bytes.outbound));
     statement.partial_interval_count += interval.is_partial ? 1 : 0;
     if (lists_intervals_) statement.intervals.push_back(interval);
   }

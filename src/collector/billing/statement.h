@@ -45,6 +45,7 @@ struct Statement {
   Account account;
   PercentileTracker inbound_rates;
   PercentileTracker outbound_rates;
+  PercentileTracker sum_rates;  // Of both directions together.
   Usage usage;
   size_t partial_interval_count = 0;
   std::vector<BillingInterval> intervals;  // Ascending. Only if they were requested.
@@ -64,7 +65,8 @@ class StatementBuilder {
                    bool has_earlier_epochs);
 
   // Call for each epoch of the range, ascending. See UsageReader::set_epoch.
-  void add_epoch(Epoch epoch, std::span<const pb::EpochTotals* const> shard_totals);
+  // Returns false if the epoch is missing for a selected account.
+  bool add_epoch(Epoch epoch, std::span<const pb::EpochTotals* const> shard_totals);
 
   // Sorted by account.
   std::vector<Statement> take_statements();

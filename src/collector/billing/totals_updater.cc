@@ -11,14 +11,21 @@ constexpr int64_t kReportDeadlineUs = 30 * kSecondUs;
 // Dense totals of these merge rules may have been invoiced, so later rules do not replace them.
 constexpr uint32_t kDenseMergeRulesVersion = 1;
 
+// A previous digest of 0 means that retention has deleted that epoch; the saved totals stay.
+bool has_same_records(const TotalsHeader& saved, uint64_t digest, uint64_t previous_digest) {
+  return saved.digest == digest &&
+         (previous_digest == 0 || saved.previous_digest == previous_digest);
+}
+
 }  // namespace
 
-void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
-                                  const std::function<bool()>& should_stop) {
+pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
+                                                 const std::function<bool()>& should_stop) {
   const auto epochs = context_.store.list_local_epochs(range.first - 1, range.last);
-  if (epochs.empty()) return;
+  pb::EpochTotalsList outdated;
+  if (epochs.empty()) return outdated;
   std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(range.first);
-  for (size_t index = 0; index < epochs.size() && !should_stop(); ++index) {
+  for (size_t index = 0; index < epochs.size(); ++index) {
     const auto [epoch, digest] = epochs[index];
     table.set_time(context_.deployment.timing.get_start_us(epoch));
     if (epoch < range.first || !(table.has_accounts(Basis::kPrefix) || has_port_accounts(table))) {
@@ -34,6 +41,14 @@ void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
         has_same_inputs(*header, digest, previous_digest, table)) {
       continue;
     }
+    if (should_stop()) {
+      if (header != nullptr && !has_same_records(*header, digest, previous_digest)) {
+        outdated.add_stale_epochs(epoch);
+      } else if (header == nullptr || !has_same_inputs(*header, digest, previous_digest, table)) {
+        outdated.add_reassigned_epochs(epoch);
+      }
+      continue;
+    }
     std::optional<pb::EpochTotals> totals;
     try {
       totals = compute_totals(epoch, table, header);
@@ -44,13 +59,13 @@ void TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
     }
     if (totals) store_.write_totals(*totals, saved->next_sequence);
   }
+  return outdated;
 }
 
 bool TotalsUpdater::has_port_accounts(const AccountTable& table) const {
   return context_.get_local_shard() == kRegistryShard && table.has_accounts(Basis::kPort);
 }
 
-// A previous digest of 0 means that retention has deleted that epoch; the saved totals stay.
 // Totals from later merge rules stay, so that replicas do not alternate during an upgrade.
 bool TotalsUpdater::has_same_inputs(const TotalsHeader& saved, uint64_t digest,
                                     uint64_t previous_digest, AccountTable& table) const {
@@ -58,8 +73,7 @@ bool TotalsUpdater::has_same_inputs(const TotalsHeader& saved, uint64_t digest,
   const uint64_t prefix_digest =
       saved.is_dense ? table.get_dense_digest() : table.get_digest(Basis::kPrefix);
   const uint64_t port_digest = has_port_accounts(table) ? table.get_digest(Basis::kPort) : 0;
-  return saved.digest == digest &&
-         (previous_digest == 0 || saved.previous_digest == previous_digest) &&
+  return has_same_records(saved, digest, previous_digest) &&
          saved.merge_rules_version >= min_rules_version && saved.prefix_digest == prefix_digest &&
          (saved.is_dense ||
           saved.port_digest == port_digest);  // Dense totals predate port counters.

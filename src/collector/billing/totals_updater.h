@@ -22,10 +22,11 @@ class TotalsUpdater {
 
   // Recomputes the outdated totals of `range` until `should_stop` returns true. The oldest come
   // first, because retention deletes their flows first.
-  // Skips an unavailable epoch that has no totals. `range` must have ended and lie within one day.
+  // The result has no totals, but names the epochs that remain outdated.
+  // `range` must have ended and lie within one day.
   // Changes the time of `table`.
-  void update_totals(const EpochRange& range, AccountTable& table,
-                     const std::function<bool()>& should_stop);
+  pb::EpochTotalsList update_totals(const EpochRange& range, AccountTable& table,
+                                    const std::function<bool()>& should_stop);
 
  private:
   bool has_port_accounts(const AccountTable& table) const;

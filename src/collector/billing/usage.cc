@@ -27,6 +27,7 @@ std::optional<double> MeasuredShare::get_share() const {
 void Usage::add_usage(const Usage& other) {
   bytes.inbound += other.bytes.inbound;
   bytes.outbound += other.bytes.outbound;
+  bytes.unproven += other.bytes.unproven;
   min_coverage = std::min(min_coverage, other.min_coverage);
   coverage_sum += other.coverage_sum;
   flow_coverage.add_share(other.flow_coverage);

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxCollectedCopyCount = 100'000;
 // Turns kDiscardHop and kNoRouter into small numbers.
 constexpr RouterId kStoredHopOffset = 2;
+constexpr uint64_t kHasUnprovenBytesBit = 4;  // Between the status and the version.
 
 FlowRow read_flow_copy(const SortKey& key, PostingType type, Epoch epoch, int64_t epoch_us,
                        ByteCursor& cursor) {
@@ -29,7 +30,8 @@ FlowRow read_flow_copy(const SortKey& key, PostingType type, Epoch epoch, int64_
     *hop = read_varint(cursor) - kStoredHopOffset;
   }
   const uint64_t version_and_status = read_varint(cursor);
-  flow.version = version_and_status >> 2;
+  flow.version = version_and_status >> 3;
+  if ((version_and_status & kHasUnprovenBytesBit) != 0) flow.unproven_bytes = read_varint(cursor);
   flow.status = static_cast<RecordStatus>(version_and_status & 3);
   flow.merged_packets = flow.counters.packets = read_varint(cursor);
   flow.merged_bytes = flow.counters.bytes = read_varint(cursor);
@@ -80,7 +82,10 @@ void append_flow_copy(const FlowRow& flow, PostingType type, int64_t epoch_us,
   for (const RouterId hop : {flow.context.previous, flow.context.router, flow.context.next}) {
     append_varint(static_cast<RouterId>(hop + kStoredHopOffset), output);
   }
-  append_varint(uint64_t{flow.version} << 2 | static_cast<uint64_t>(flow.status), output);
+  append_varint(uint64_t{flow.version} << 3 | (flow.unproven_bytes > 0 ? kHasUnprovenBytesBit : 0) |
+                    static_cast<uint64_t>(flow.status),
+                output);
+  if (flow.unproven_bytes > 0) append_varint(flow.unproven_bytes, output);
   append_varint(flow.counters.packets, output);
   append_varint(flow.counters.bytes, output);
   // Both differences are modulo 2^64, so any time can be stored.

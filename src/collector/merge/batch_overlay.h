@@ -55,7 +55,8 @@ class BatchOverlay {
   void apply_overrides(BatchColumn column, RowSelection rows, uint64_t* values) const;
   // Of the flow that `row` represents.
   uint64_t get_unproven_bytes(uint32_t row) const {
-    return override_rows_.get_bit(row) ? unproven_bytes_.get_value(override_rows_.get_rank(row)) : 0;
+    return override_rows_.get_bit(row) ? unproven_bytes_.get_value(override_rows_.get_rank(row))
+                                       : 0;
   }
 
   static constexpr std::array kOverriddenColumns = {BatchColumn::kTcpFlags, BatchColumn::kPackets,

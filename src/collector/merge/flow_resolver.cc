@@ -58,9 +58,10 @@ void FlowResolver::write_changes() {
   if (contributor_count == 0) {
     flow.counters = {0, 0, primary.recorded.first_us, primary.recorded.last_us};
   }
-  if (flow.counters == primary.recorded && flow.tcp_flags == primary.tcp_flags && flow.unproven_bytes == 0) {
-return;
-}
+  if (flow.counters == primary.recorded && flow.tcp_flags == primary.tcp_flags &&
+      flow.unproven_bytes == 0) {
+    return;
+  }
   flow.row = primary.record.row;
   BatchChanges& changes = changes_[primary.record.batch_index];
   const std::lock_guard lock(changes.override_mutex);
@@ -95,8 +96,8 @@ void FlowResolver::resolve_flow(RecordGroup group) {
       } else {
         contribution.removed_parts |= 1 << index;
         if (!part->is_translated && !is_translation(part->context)) {
- contribution.unproven_bytes += part->bytes;
-}
+          contribution.unproven_bytes += part->bytes;
+        }
       }
     }
   }

@@ -53,7 +53,8 @@ void ResultWriter::write_start(const std::string& summary_json) {
 void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index) {
   ThreadState& thread = threads_[thread_index];
   if (query_.format == ResultFormat::kBinary) {
-    append_row_frames(rows, query_.source.kind, thread.buffer);
+    const auto append_frames = uses_shard_frames_ ? append_shard_row_frames : append_row_frames;
+    append_frames(rows, query_.source.kind, thread.buffer);
   } else {
     for (const FlowRow& row : rows) append_line(row, {}, thread);
   }

@@ -18,6 +18,8 @@ class ResultWriter {
   ResultWriter(const Query& query, RowFormatOptions format_options, size_t thread_count,
                const ByteSink& sink);
 
+  // Binary rows then include the fields that only collectors read.
+  void use_shard_frames() { uses_shard_frames_ = true; }
   // Sent with the first rows. Until then, a failure lets the client try another replica.
   void write_start(const std::string& summary_json);
   // Threads with different indexes may call these at once.
@@ -44,6 +46,7 @@ class ResultWriter {
   std::mutex sink_mutex_;
   std::string unsent_start_;
   bool has_written_row_ = false;
+  bool uses_shard_frames_ = false;
 };
 
 }  // namespace flowstitch::collector

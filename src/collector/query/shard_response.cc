@@ -63,6 +63,7 @@ void write_shard_groups(const ClusterScanner& scanner, const GroupRequest& reque
 void write_shard_rows(const ClusterScanner& scanner, const ByteSink& sink) {
   const Query& query = scanner.get_query();
   ResultWriter writer(query, {}, scanner.get_thread_count(), sink);
+  writer.use_shard_frames();
   if (query.order) {
     TopRows top_rows(*query.order, query.offset + query.limit);
     writer.write_start(fmt::format(R"({{"row_count":{}}})", find_top_rows(scanner, top_rows)));

@@ -48,7 +48,8 @@ size_t get_wire_size(const FlowRow& row, RowLayout layout) {
 // All of `rows` have one epoch and one IP version.
 void append_row_frame(std::span<const FlowRow> rows, RowLayout layout, std::string& output) {
   const size_t rows_size = rows.size() * get_wire_size(rows.front(), layout);
-  const std::array<uint8_t, 2> row_type = {rows.front().key.ip_version, static_cast<uint8_t>(layout)};
+  const std::array<uint8_t, 2> row_type = {rows.front().key.ip_version,
+                                           static_cast<uint8_t>(layout)};
   const auto payload_size = static_cast<uint32_t>(sizeof(Epoch) + sizeof row_type + rows_size);
   append_value(FrameHeader{.type = FrameType::kRows, .payload_size = payload_size}, output);
   append_value(rows.front().epoch, output);
@@ -83,7 +84,8 @@ void append_frame(FrameType type, std::string_view payload, std::string& output)
 }
 
 void append_row_frames(std::span<const FlowRow> rows, RowKind kind, std::string& output) {
-  split_into_frames(rows, kind == RowKind::kRecords ? RowLayout::kRecord : RowLayout::kFlow, output);
+  split_into_frames(rows, kind == RowKind::kRecords ? RowLayout::kRecord : RowLayout::kFlow,
+                    output);
 }
 
 void append_shard_row_frames(std::span<const FlowRow> rows, RowKind kind, std::string& output) {
@@ -140,7 +142,8 @@ void RowStreamDecoder::decode_rows(std::string_view payload) {
   const auto layout = cursor.read_value<RowLayout>();
   shared_fields.key.ip_version = ip_version;
   const size_t row_size = get_wire_size(shared_fields, layout);
-  if ((ip_version != 4 && ip_version != 6) || layout > RowLayout::kFlowWithUnprovenBytes || cursor.get_remaining_size() % row_size != 0) {
+  if ((ip_version != 4 && ip_version != 6) || layout > RowLayout::kFlowWithUnprovenBytes ||
+      cursor.get_remaining_size() % row_size != 0) {
     throw Error("invalid row frame with ip_version {} and {} bytes", ip_version, payload.size());
   }
   rows_.assign(cursor.get_remaining_size() / row_size, shared_fields);

@@ -24,7 +24,7 @@ std::string_view get_field_name(Field field) {
                                                                   "ingress_routers",
                                                                   "merged_packets",
                                                                   "merged_bytes",
-"unproven_bytes",
+                                                                  "unproven_bytes",
                                                                   "flows",
                                                                   "distinct",
                                                                   "start_us",

@@ -33,7 +33,9 @@ class BillingTest : public testing::Test {
                   histories,
                   [&test] { return test.now_us_; },
                   [&test](uint16_t shard, const ApiRequest& request, const ByteSink& sink) {
-                    sink(test.send_request(request, shard));
+                    ApiRequest sent = request;
+                    if (test.is_update_timeout_over_) sent.parameters.erase("timeout_us");
+                    sink(test.send_request(sent, shard));
                   }} {}
 
     PeriodCoverage get_period_coverage(const EpochRange& range) const override {
@@ -66,6 +68,11 @@ class BillingTest : public testing::Test {
   std::string register_table(const std::string& table, const char* withdraw = "false") {
     return send_request(
         {"POST", "/v1/customers", {{"withdraw", withdraw}, {"file_name", "c.csv"}}, table});
+  }
+
+  nlohmann::json post_table(const std::string& table, Parameters parameters) {
+    return nlohmann::json::parse(
+        send_request({"POST", "/v1/customers", std::move(parameters), table}));
   }
 
   // Returns CSV without its header.
@@ -132,6 +139,7 @@ class BillingTest : public testing::Test {
   PeriodCoverage coverage_{1, 1};
   Epoch first_retained_epoch_ = kFirstTimedEpoch;  // Of the other shard.
   std::function<void()> concurrent_action_;        // Runs once, while totals are being computed.
+  bool is_update_timeout_over_ = false;            // For requests to the other shard.
   uint16_t sequence_ = 0;
   std::array<Shard, 2> shards_{Shard(*this, 0), Shard(*this, kReplicaCount)};
 };

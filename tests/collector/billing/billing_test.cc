@@ -19,7 +19,7 @@ TEST_F(BillingTest, AttributesBytesByLongestPrefixOverAllShards) {
   EXPECT_EQ(read_statements(),
             "=narrow,0,3000,0,400,400,1,0.5,0.75,0\nwide,3000,600,400,80,400,1,0.5,0.75,0\n");
   EXPECT_EQ(read_rows("/v1/billing", {{"customer", "=narrow"}}),
-            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1,\n");
+            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1,,0,400\n");
 }
 
 TEST_F(BillingTest, FollowsEffectiveDatesAndMarksEpochsWithoutTotals) {
@@ -93,6 +93,55 @@ TEST_F(BillingTest, KeepsTotalsWhoseFlowsOnlyAnotherShardHasDeleted) {
   EXPECT_THROW(register_table("customer,prefix,from\na,11.0.0.0/8,2027-01-01\n"), InputError);
   register_table("customer,prefix,from\na,11.0.0.0/8,2027-01-01T00:01Z\n");
   EXPECT_EQ(read_statements(), "a,0,600,0,80,80,1,1.0,1.0,0\n");
+}
+
+TEST_F(BillingTest, BillsAShardThatWasAddedDuringThePeriod) {
+  for (size_t index = kReplicaCount; index < deployment_.collectors.size(); ++index) {
+    deployment_.collectors[index].first_epoch = kFirstEpoch + 2;
+  }
+  register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  for (const int minute : {0, 1}) add_flow(0, minute, "10.0.0.1", "1.1.1.1", 100);
+  add_flow(1, 1, "10.0.0.1", "1.1.1.1", 100);  // The new shard's copy of its predecessor epoch.
+  for (const int minute : {2, 3}) add_flows(minute, 1000);
+  now_us_ = kJanuaryUs + 240 * kSecondUs;
+  EXPECT_EQ(read_columns({"outbound_bytes", "missing_epoch_count"}), "4200,0\n");
+}
+
+TEST_F(BillingTest, FailsOnlyTheBillsWhoseTotalsAreStillToBeComputed) {
+  register_table("customer,prefix,from\nold,1.0.0.0/8,2027-01-01\n");
+  add_flows(0, 300);
+  read_statements();
+  is_update_timeout_over_ = true;
+  register_table("customer,prefix,from\nnew,10.0.0.0/8,2027-01-01\n");
+  EXPECT_THROW(read_statements(), UnavailableError);
+  EXPECT_EQ(read_columns({"inbound_bytes"}, {{"customer", "old"}}), "600\n");
+  add_flows(0, 50);
+  EXPECT_THROW(read_statements({{"customer", "old"}}), UnavailableError);
+  is_update_timeout_over_ = false;
+  EXPECT_EQ(read_columns({"inbound_bytes", "outbound_bytes"}), "0,700\n700,0\n");
+}
+
+TEST_F(BillingTest, StatesUnprovenBytesOnlyInTheBillOfTheirCustomer) {
+  register_table(
+      "customer,prefix,from\na,9.0.0.0/8,2027-01-01\nb,10.0.0.0/8,2027-01-01\nc,11.0.0.0/"
+      "8,2027-01-01\n");
+  add_flow(0, 0, "9.0.0.1", "11.0.0.1", 70);
+  FlowRecord record{.key = {{10, 0, 0, 1}, {1, 1, 1, 1}}, .context = {.router = 0}};
+  const Counters counters{5, 500, kJanuaryUs + kSecondUs, kJanuaryUs + 9 * kSecondUs};
+  record.parts = {{counters, {64, 64}}, {counters, {60, 60}}};
+  shards_[0].store.write_quorum({{kFirstEpoch, ObjectKind::kBatch},
+                                 SharedBytes(encode_batch({.epoch = kFirstEpoch}, {&record, 1}))});
+  EXPECT_EQ(read_columns({"outbound_bytes", "unproven_bytes"}), "70,0\n500,500\n0,0\n");
+}
+
+TEST_F(BillingTest, AddsBothDirectionsBeforeThePercentileOfTheirSum) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  for (const int minute : {0, 5}) {
+    add_flow(0, minute, "10.0.0.1", "1.1.1.1", minute == 0 ? 600 : 150);
+    add_flow(1, minute, "1.1.1.1", "10.0.0.1", minute == 0 ? 75 : 450);
+  }
+  now_us_ = kJanuaryUs + 360 * kSecondUs;
+  EXPECT_EQ(read_columns({"inbound_p95_bps", "outbound_p95_bps", "sum_p95_bps"}), "60,80,90\n");
 }
 
 class LongEpochBillingTest : public BillingTest {

@@ -67,7 +67,62 @@ TEST_F(RegistrationTest, StoresOnlyTheRowsThatChangeAnything) {
   EXPECT_EQ(shards_[0].store.read_local(kPermanentEpoch)->objects.size(), 1);
   EXPECT_EQ(count_changes(table + "c,12.0.0.0/8,\n"), 1);
   EXPECT_EQ(count_changes("prefix,from\n10.0.0.0/8,2030-01-01\n13.0.0.0/8,\n", "true"), 1);
-  EXPECT_EQ(count_changes(table), 1);
+  expect_input_error([&] { count_changes(table); }, "was ended as of 2030-01-01");
+}
+
+TEST_F(RegistrationTest, EndsAnAssignmentAtTheToOfALaterRow) {
+  const std::string header = "customer,prefix,from,to\n";
+  register_table(header + "a,10.0.0.0/8,2026-01-01,\n");
+  for (const auto& [from, to] :
+       std::vector<std::pair<std::string, std::string>>{{"2026-01-01", "2029-01-01"},
+                                                        {"", "2028-01-01"},
+                                                        {"", "2028-06-01"},
+                                                        {"", "2026-06-01"}}) {
+    const std::string table = fmt::format("{}a,10.0.0.0/8,{},{}\n", header, from, to);
+    for (const int changed_count : {1, 0})
+      EXPECT_EQ(post_table(table, {})["changed_count"], changed_count);
+    EXPECT_EQ(read_rows("/v1/customers"),
+              "a,10.0.0.0/8,2026-01-01T00:00:00Z," + to + "T00:00:00Z\n");
+  }
+}
+
+TEST_F(RegistrationTest, KeepsARenewalWhenTheFirstContractIsRegisteredAgain) {
+  const std::string table = "customer,router,port,from,to\na,ams,1,2026-01-01,2028-01-01\n";
+  register_table(table);
+  register_table("customer,router,port,from\na,ams,1,2028-01-01\n");
+  EXPECT_EQ(post_table(table, {})["changed_count"], 0);
+}
+
+TEST_F(RegistrationTest, RefusesAnOutdatedListAfterEachKindOfEnding) {
+  const std::string table = "customer,prefix,from\na,10.0.0.0/8,2026-01-01\n";
+  register_table(table);
+  for (const auto& [ending, parameters] : std::vector<std::pair<std::string, Parameters>>{
+           {"prefix\n10.0.0.0/8\n", {{"withdraw", "true"}}},
+           {table, {{"withdraw", "true"}}},
+           {"customer,prefix,to\na,10.0.0.0/8,2026-06-01\n", {}},
+           {"customer,prefix\nb,10.0.0.0/8\n", {}},
+           {"customer,prefix\nb,11.0.0.0/8\n", {{"replace", "true"}}}}) {
+    post_table(ending, parameters);
+    now_us_ += kDayUs;
+    expect_input_error([&] { register_table(table); }, "would undo that");
+    EXPECT_EQ(post_table(table, {{"reinstate", "true"}})["changed_count"], 1);
+  }
+}
+
+TEST_F(RegistrationTest, ReplacesTheListOfOneBasisFromNowOn) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2026-01-01\nb,11.0.0.0/8,2026-01-01\n");
+  register_table("customer,router,port,from\na,ams,1,2026-01-01\n");
+  const std::string table = "customer,prefix\nb,11.0.0.0/8\n";
+  EXPECT_EQ(post_table(table, {{"replace", "true"}, {"dry_run", "true"}})["changes"].dump(),
+            R"([{"customer":null,"from":"2027-01-01T00:01:00Z","prefix":"10.0.0.0/8",)"
+            R"("previous_customer":"a","to":null}])");
+  EXPECT_EQ(post_table(table, {{"replace", "true"}})["changed_count"], 1);
+  now_us_ += kDayUs;
+  register_table("customer,prefix\na,10.0.0.0/8\n");
+  EXPECT_EQ(read_rows("/v1/customers"),
+            "a,10.0.0.0/8,2026-01-01T00:00:00Z,2027-01-01T00:01:00Z\n"
+            "a,10.0.0.0/8,2027-01-02T00:01:00Z,\nb,11.0.0.0/8,2026-01-01T00:00:00Z,\n");
+  EXPECT_EQ(read_rows("/v1/customers", {{"ports", "true"}}), "a,ams,1,2026-01-01T00:00:00Z,\n");
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 
 #include "collector/merge/merge_service.h"
 #include "common/base/file_mapping.h"
+#include "common/batch/column.h"
 #include "common/config/deployment.h"
 #include "common/storage/object_file.h"
 #include "tests/collector/merge/merged_rows.h"
