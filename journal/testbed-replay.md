@@ -53,3 +53,23 @@ flow's size is now weighted by the time that it has left, with a mean weight of 
 With 400 routers on the same two cores, appending to one of 29,000 buckets missed the cache, and `advance_flow` took
 8.5 CPU seconds per epoch. Two levels cut that to 3.5. `bench/testbed/replay/run` has the cache to itself and shows no gain:
 4.3 to 5.0 million packets per CPU second before, and 4.6 to 5.5 after.
+
+## A worker with one router
+
+Every worker generated all traffic, 22 million packets/s at the design target. A worker now tests each flow once, when it starts,
+against the union of all routes of the run, and skips it if it cannot pass a local router.
+
+`flowstitch generate --routers 1000 --flows 55000000 --seed 1 --epoch-seconds 20 --epochs 1 --budget 150000 --link-changes 5`
+gives that rate, and `build/replay_bench SCENARIO --busiest` replays its busiest router, which receives 2.37 million packets/s.
+These are single runs of a clang `-O1` build on two shared cores.
+
+| Change | Cores |
+|---|--:|
+| The flow filter | 1.06 and 1.12 |
+| Also the fast path for pairs that no link change affects, and fewer start times; under a load of 8 | 1.03 |
+
+So the busiest router does not yet fit one core. The filter and the draw of each flow's pair take a quarter of the time. Not tried:
+ending a path at its last local router, and numbering flows by pair so that a worker need not visit the others.
+
+The sampled oracle chose flows by a hash of their id, so it had to read every record. It now samples a range of client ports,
+which the collectors can select, and takes each router's record count from a grouped query.

@@ -228,7 +228,10 @@ TEST_F(QueryFormatTest, RefusesInvalidParameters) {
     EXPECT_THROW(api_.fetch("/v1/flows", {parameter}), InputError)
         << parameter.first << "=" << parameter.second;
   }
-  for (const char* list : {"", "prefix\n", "10.0.0.1\nexample.org\n"}) {
+  for (const char* list : {"", "prefix\n"}) {
+    EXPECT_EQ(api_.fetch("/v1/flows", {}, list), "") << list;
+  }
+  for (const char* list : {"Not found\n", "10.0.0.1\nexample.org\n"}) {
     EXPECT_THROW(api_.fetch("/v1/flows", {}, list), InputError) << list;
   }
 }
