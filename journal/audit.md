@@ -119,6 +119,6 @@ These come from rereading the user documents. Each is stated there.
 | A wrong clock dates records before an expired epoch. | They are saved, but not served. |
 | A router is not restarted before an added shard begins. | Its records are refused, and reported as a gap. |
 | The export's host loses power, or a late batch lowers a counter. | The export omits up to 32,768 flows, or keeps the higher counter. |
-| A controller's key is revoked. | Its etcd certificate stays valid until that authority is replaced. |
+| A controller's key is revoked. | etcd refuses its new connections, but keeps an open one until that member restarts. |
 
 Packets from outside with the addresses of two tunnel endpoints went unrecorded without a gap; `36c52f7` fixes that.
