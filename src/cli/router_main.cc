@@ -18,6 +18,19 @@ void add_live_router_options(CLI::App& command) {
       .add_option("--capture-buffer-kib", live_options->capture_buffer_kib,
                   "Total size of the kernel's capture rings; by default 896 for each CPU")
       ->check(CLI::Range(4, 1 << 20));
+  command
+      .add_option("--pin-directory", live_options->pin_directory,
+                  "Directory on a bpf file system that keeps the port counters between processes")
+      ->capture_default_str();
+  command
+      .add_option_function<std::string>(
+          "--remove-port-counters",
+          [](const std::string& directory) {
+            router::remove_all_port_counters(directory);
+            throw CLI::Success();
+          },
+          "Stop and delete the port counters in this pin directory, and exit")
+      ->type_name("DIRECTORY");
   command.add_flag("--classic-tc", live_options->uses_classic_tc,
                    "Attach the capture filters to the clsact qdisc even if the kernel has tcx");
   command.add_flag(

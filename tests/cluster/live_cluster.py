@@ -91,9 +91,9 @@ class LiveCluster:
             for index in range(count):
                 self.start_node("management", f"{role}-{index}", PROGRAM, role, f"--index={index}")
 
-    def start_router(self, name):
+    def start_router(self, name, *extra_options):
         command = ["setpriv", "--bounding-set=-all,+bpf,+net_admin,+perfmon", PROGRAM, "router"]
-        options = [self.interfaces_option, f"--name={name}", "--trust-clock"]
+        options = [self.interfaces_option, f"--name={name}", "--trust-clock", *extra_options]
         options += [f"--memory-directory={self.directory}"]
         if name == "b":
             options += ["--classic-tc"]

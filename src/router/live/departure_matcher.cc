@@ -117,9 +117,14 @@ bool DepartureMatcher::try_match_departure(const CapturedPacket& packet) {
 void DepartureMatcher::expire_packets(int64_t expiry_us) {
   std::erase_if(departures_,
                 [&](const Entry& departure) { return match_certain_arrival(departure); });
-  // A departure is decided before an arrival that directly preceded it expires.
+  // A departure is decided before the arrival that it may match expires.
+  const bool has_expiring_packet = get_earliest_time_us() < expiry_us;
   std::erase_if(departures_, [&](const Entry& departure) {
-    const bool is_due = departure.packet.time_us < expiry_us + 2 * kMaxTimerTickUs;
+    const Entry* arrival = has_expiring_packet && departure.summary.fragment_offset == 0
+                               ? find_translated_datagram(departure)
+                               : nullptr;
+    const bool is_due = departure.packet.time_us < expiry_us + 2 * kMaxTimerTickUs ||
+                        (arrival != nullptr && arrival->packet.time_us < expiry_us);
     if (is_due) decide_departure(departure);
     return is_due;
   });

@@ -15,6 +15,8 @@ bool wait_for_result(const std::future<void>& future, std::chrono::milliseconds 
 }  // namespace
 
 void EpochExporter::add_closed_epoch(EpochState state) {
+  if (complete_manifest_)
+    complete_manifest_(state.checkpoint.epoch(), *state.checkpoint.mutable_manifest());
   upload_all_epochs();
   start_encoding(std::move(state));
   awaits_measurement_ = true;

@@ -19,6 +19,7 @@ class EpochExporter {
   // from any thread, once they would survive the end of the process.
   using UploadHandler =
       std::function<void(std::vector<UploadObject> objects, std::function<void()> remove_files)>;
+  using ManifestHandler = std::function<void(Epoch, pb::Manifest&)>;
 
   // Without `uses_threads`, the call that adds an epoch also encodes it.
   EpochExporter(const ExportOptions& options, bool uses_threads, UploadHandler handle_upload)
@@ -26,6 +27,9 @@ class EpochExporter {
 
   // Applies to the epochs that are added later.
   void set_shards(const ShardLayout& shards) { options_.shards = shards; }
+
+  // `handler` may add to the manifest in each call of add_closed_epoch.
+  void set_manifest_handler(ManifestHandler handler) { complete_manifest_ = std::move(handler); }
 
   // Uploads all earlier epochs first. This one is not uploaded before finish_measurement.
   void add_closed_epoch(EpochState state);
@@ -61,6 +65,7 @@ class EpochExporter {
   ExportOptions options_;
   bool uses_threads_;
   UploadHandler handle_upload_;
+  ManifestHandler complete_manifest_;
   std::deque<ClosedEpoch> epochs_;  // There are several only after a recovery.
   bool awaits_measurement_ = false;
 };

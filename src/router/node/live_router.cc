@@ -1,8 +1,17 @@
 #include "router/node/live_router.h"
 
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <filesystem>
+
 #include "common/base/heap.h"
 #include "router/node/clock_monitor.h"
 #include "router/node/interface_updates.h"
+#include "router/node/port_reporter.h"
 
 namespace flowstitch::router {
 namespace {
@@ -10,10 +19,45 @@ namespace {
 // Keeping the encoder's buffers would take 3 MiB, which the capture queue needs.
 constexpr size_t kRetainedHeapBytes = size_t{128} << 10;
 constexpr int64_t kLiveTickUs = 5 * kMillisecondUs;
+constexpr std::string_view kPinDirectoryPrefix = "flowstitch-router-";
+
+// An abstract socket address belongs to the network namespace, and is free once its process ends.
+FileDescriptor lock_router_name(const std::string& name) {
+  FileDescriptor lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{AF_UNIX};
+  ("flowstitch-router-" + name).copy(address.sun_path + 1, sizeof(address.sun_path) - 1);
+  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) == 0)
+    return lock;
+  if (errno != EADDRINUSE) throw Error("cannot lock the router's name: {}", strerror(errno));
+  throw Error("another process of router \"{}\" is running in this network namespace", name);
+}
+
+// Returns nullptr if no port has a name.
+std::shared_ptr<PortCounters> open_port_counters(std::string name, const LiveRouterOptions& options,
+                                                 const InterfaceMap& map, const Timing& timing) {
+  // A bpf file system allows no dot in a name.
+  std::ranges::replace_if(
+      name, [](char letter) { return letter == '.' || letter == '/'; }, ':');
+  const std::string directory =
+      fmt::format("{}/{}{}", options.pin_directory, kPinDirectoryPrefix, name);
+  if (map.port_names.size() > 1)
+    return std::make_shared<PortCounters>(
+        PortCounterOptions{directory, map, timing, options.uses_classic_tc});
+  remove_port_counters(directory);
+  return nullptr;
+}
 
 }  // namespace
 
+void remove_all_port_counters(const std::string& pin_directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(pin_directory)) {
+    if (entry.path().filename().string().starts_with(kPinDirectoryPrefix))
+      remove_port_counters(entry.path());
+  }
+}
+
 void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& live_options) {
+  const FileDescriptor lock = lock_router_name(options.name);
   retain_freed_memory(kRetainedHeapBytes);
   run_router(options, [&](const Deployment& deployment, RouterId router, int64_t /*now_us*/) {
     const auto clock = std::make_shared<ClockMonitor>(deployment.timing.clock_error_us,
@@ -21,13 +65,16 @@ void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& 
     LiveCaptureOptions capture_options{
         read_interface_map(live_options.interfaces_path, deployment.get_router_names(), router),
         live_options.capture_buffer_kib, nullptr, live_options.uses_classic_tc};
+    capture_options.ports = open_port_counters(options.name, live_options,
+                                               capture_options.interfaces, deployment.timing);
     const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces_path, router,
                                                             capture_options.interfaces.port_names);
     capture_options.take_interface_update =
         std::bind_front(&InterfaceUpdates::take_update, updates);
     return Capture{open_live_source(capture_options), kLiveTickUs,
                    std::bind_front(&ClockMonitor::read_error_us, clock),
-                   std::bind_front(&InterfaceUpdates::apply_deployment, updates)};
+                   std::bind_front(&InterfaceUpdates::apply_deployment, updates),
+                   capture_options.ports};
   });
 }
 

@@ -44,6 +44,7 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       latest_us_(now_us),
       clock_error_us_(options.timing.clock_error_us),
       next_report_us_(now_us) {
+  exporter_.set_manifest_handler(environment_.complete_manifest);
   endpoints_.recover_list(options.recovery_directory, environment_.source);
   recover_and_start(now_us);
   // An earlier process may have exported any epoch that has ended in true time, with a full budget.

@@ -45,6 +45,8 @@ struct RouterEnvironment {
   // Needed with a recovery directory. Runs a task once the objects of all earlier calls of
   // handle_closed_epoch are in the spool.
   std::function<void(std::function<void()> task)> run_after_spooling;
+  // Optional. Adds to the manifest of each epoch that this process closes.
+  EpochExporter::ManifestHandler complete_manifest;
 };
 
 // The router's side of control.proto around a Recorder. Each tick also processes queued packets.

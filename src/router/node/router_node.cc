@@ -6,6 +6,7 @@
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
 #include "router/node/event_log.h"
+#include "router/node/port_reporter.h"
 #include "router/node/recovery_directory.h"
 #include "router/node/router.h"
 
@@ -98,6 +99,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   RouterOptions router_options = get_router_options(options, deployment, self.index, start_us);
   router_options.recovery_directory = recovery_directory.get_path();
   router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;
+  if (capture.ports) report_port_counters(capture.ports, router_options, environment, start_us);
   Router router(router_options, std::move(environment), start_us);
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     node_directory = next.deployment.get_node_directory(self);

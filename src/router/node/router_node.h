@@ -11,6 +11,8 @@
 
 namespace flowstitch::router {
 
+class PortCounters;
+
 struct RouterNodeOptions {
   NodeOptions node;
   std::string name;
@@ -27,6 +29,7 @@ struct Capture {
   std::function<int64_t()> read_clock_error_us;
   // Optional. Called for each new revision. Throws Error.
   std::function<void(const Deployment&)> apply_deployment;
+  std::shared_ptr<PortCounters> ports;  // Optional.
 };
 
 using CaptureFactory = std::function<Capture(const Deployment&, RouterId router, int64_t now_us)>;

@@ -104,10 +104,9 @@ TEST_P(LivePorts, APacketThatTheDriverRefusesIsNotTransmitted) {
 }
 
 TEST_P(LivePorts, FramesThatXdpTakesAreAGap) {
-  run_ip(
-      "link add in1 up type veth peer name peer1\nlink set peer1 up\nroute add 2001::5 dev peer1\n"
-      "neighbor add 2001::5 lladdr 02:00:00:00:00:09 dev peer1\nlink set in0 down name peer2\nlink "
-      "set peer2 up");
+  run_ip("link add in1 up type veth peer name peer1\nlink set peer1 up");
+  run_ip("route add 2001::5 dev peer1\nneighbor add 2001::5 lladdr 02:00:00:00:00:09 dev peer1");
+  run_ip("link set in0 down\nlink set in0 name peer2 up");
   open_source();
   wait_for_second_sample();
   const int64_t initial_gap_us = measure_gap_us();
@@ -146,7 +145,9 @@ TEST(CounterComparison, ToleratesDelayedHardwareCountersAndFindsABypass) {
 TEST_P(LivePorts, AFlowtableOnAVlanIsAGapInTheFlowsButNotInThePorts) {
   if (!try_shell("ip link add in1 up link in0 type vlan id 5")) GTEST_SKIP();
   use_ipv4();
-  run_ip("route replace 198.51.100.1 dev in1");
+  run_ip(
+      "route replace 198.51.100.1 dev in1\nneighbor add 198.51.100.1 lladdr 02:00:00:00:00:02 dev "
+      "in1");
   run_shell(
       "nft 'add table inet t; add flowtable inet t f { hook ingress priority 0; devices = { in0, "
       "out0 }; }'");
