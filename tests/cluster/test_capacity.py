@@ -57,6 +57,6 @@ def test_matrix_estimates_the_true_demands_and_plan_accepts_it(cluster, tmp_path
     assert json.loads((tmp_path / "plan.json").read_text())["min_coverage"] == 1
 
 
-def test_period_without_counters_or_above_the_limit_is_refused(cluster):
+def test_period_of_any_length_is_answered_unless_it_has_no_counters(cluster):
     cluster.run_client("matrix", "--epoch", cluster.first_epoch - 1000, expected_status=2)
-    cluster.run_client("matrix", "--links", "--from=10d", expected_status=2)
+    cluster.run_client("matrix", "--links", "--from=10d", expected_status=0)

@@ -9,3 +9,7 @@ endforeach()
 
 add_executable(write_epochs write_epochs.cc)
 target_link_libraries(write_epochs PRIVATE flowstitch_collector_replication flowstitch_common_batch)
+
+add_executable(write_history write_history.cc)
+target_include_directories(write_history PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(write_history PRIVATE flowstitch_collector_replication flowstitch_common_batch)

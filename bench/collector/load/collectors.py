@@ -95,10 +95,11 @@ class ApiConnection:
         self.connection = http.client.HTTPSConnection(address, context=context)
         self.token = (config_path.parent / "operator/api.token").read_text().strip()
 
-    def measure_request(self, target: str) -> Measurement:
+    def measure_request(self, target: str, request_body: bytes | None = None) -> Measurement:
         """The result has no CPU time."""
         start = time.monotonic()
-        self.connection.request("GET", target, headers={"Authorization": f"Bearer {self.token}"})
+        headers = {"Authorization": f"Bearer {self.token}"}
+        self.connection.request("POST" if request_body else "GET", target, request_body, headers)
         response = self.connection.getresponse()
         body = response.read().decode()
         if response.status != http.client.OK:

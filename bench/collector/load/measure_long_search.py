@@ -1,74 +1,114 @@
-"""Search a long period for a rare address, with a warm and with a cold page cache."""
+"""Time searches and aggregations of old epochs, with a cold and with a warm page cache."""
 
 import argparse
-import os
-import tempfile
+import random
+import statistics
+import struct
 import time
-from pathlib import Path
+from collections import Counter
 
-from collectors import (
-    EPOCH_SECONDS,
-    LOADER,
-    Collectors,
-    measure_command,
-    read_cpu_seconds,
-    run_collectors,
+from collectors import ApiConnection, read_cpu_seconds
+from stored_history import (
+    EPOCHS_PER_HOUR,
+    GROUPING_NAMES,
+    SEARCH_NAMES,
+    StoredHistory,
+    add_history_options,
+    evict_cached_pages,
+    open_history,
+    read_disk_bytes,
+    wait_until_idle,
 )
-from measure_collector import print_figure
 
-RECORDS_PER_ROUTER = 30_000
-WARM_REPEATS = 7
-
-
-def upload_epochs(collectors: Collectors, seed: int, epochs: range) -> tuple[str, int]:
-    """Return the rare address and its number of flows."""
-    workload = [seed, epochs.start, collectors.router_count, len(epochs)]
-    command = [LOADER, "upload-period", collectors.get_config_path(), *workload]
-    (expected,) = measure_command(command).parse_rows()
-    return expected["searched_address"], expected["searched_flow_count"]
+WARM_REPEATS = 3
+SCAN_FILTER = "filter=packets+%3E+0"  # Holds for every flow, but no rollup can evaluate it.
 
 
-def measure_search_ms(
-    collectors: Collectors, epochs: range, address: str, flow_count: int
-) -> float:
-    period = ["--from", epochs.start * EPOCH_SECONDS, "--to", epochs.stop * EPOCH_SECONDS]
-    measurement = collectors.measure_query([*period, "--address", address, "--format", "jsonl"])
-    if (row_count := len(measurement.parse_rows())) != flow_count:
-        raise SystemExit(f"the search returned {row_count} rows, expected {flow_count}")
-    return measurement.wall_seconds * 1e3
+def encode_as_table() -> bytes:
+    """Return 75,000 autonomous systems in 450,000 ranges, in the form that the command sends."""
+    generator = random.Random(1)
+    parts = [b"FSAS\1\0\0\0"]
+    for ip_version, layout, starts, count in (
+        (4, ">I", range(0, 1 << 32, 256), 400_000),
+        (6, ">I12x", range(1 << 29, 1 << 30), 50_000),
+    ):
+        for start in sorted(generator.sample(starts, count)):
+            as_number = struct.pack("<I", generator.randrange(1, 75_000))
+            parts.append(bytes([ip_version]) + struct.pack(layout, start) + as_number)
+    return b"".join(parts)
 
 
-def evict_cached_pages(directory: Path) -> None:
-    for path in filter(Path.is_file, directory.rglob("*")):
-        with path.open("rb") as file:
-            os.fsync(file)
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+def list_targets(history: StoredHistory) -> dict[str, str]:
+    flows = f"/v1/flows?epoch={history.first_epoch}&epoch_count={history.epoch_count}"
+    targets = {
+        name: f"{flows}&address={text}" for name, text in zip(SEARCH_NAMES, history.addresses)
+    }
+    for field in ("protocol", "dst_port", "src_addr", "src_as"):
+        targets[field] = f"{flows}&group_by={field}&top=10"
+    targets["links"] = flows.replace("flows", "links") + "&limit=10"
+    for field in ("dst_port", "src_as", "dst_as"):
+        targets[f"{field}:scan"] = f"{flows}&group_by={field}&top=10&{SCAN_FILTER}"
+    return targets
+
+
+def wait_for_indexes(history: StoredHistory) -> None:
+    collectors = history.collectors
+    directory = collectors.get_data_directory(0) / "epochs"
+    end_epoch = history.first_epoch + history.epoch_count
+    with history.run_replicas():
+        for epoch in range(end_epoch - 1, history.first_epoch - 1, -EPOCHS_PER_HOUR):
+            for name in ("address.index", "flow.rollup", "traffic.rollup"):
+                while not (directory / f"{epoch}/cache/hour.{name}").exists():
+                    read_cpu_seconds(collectors.process_id)  # Fails if the process has ended.
+                    time.sleep(0.2)
+        print(f"derived data: {read_cpu_seconds(collectors.process_id):.1f} CPU s")
+        collectors.measure_request(list_targets(history)["absent"])  # Saves the coverage.
+        wait_until_idle(collectors.process_id)
+    sizes: Counter[str] = Counter()
+    for path in directory.rglob("*.*"):
+        sizes["batches" if path.suffix == ".objects" else path.name] += path.stat().st_size
+    flow_count = history.epoch_count * history.router_count * history.record_count
+    print("bytes per flow:", {name: round(size / flow_count, 3) for name, size in sizes.items()})
+
+
+def measure_target(history: StoredHistory, name: str, target: str) -> None:
+    """The replicas are started anew, because mapped pages cannot be evicted."""
+    collectors = history.collectors
+    body = encode_as_table() if "_as" in name else None
+    target += "&format=csv" + (f"&as_table_bytes={len(body)}" if body else "")
+    with history.run_replicas():
+        wait_until_idle(collectors.process_id)
+        evict_cached_pages(collectors.get_data_directory(0))
+        connection = ApiConnection(collectors.get_config_path())
+        disk_bytes = -read_disk_bytes(collectors.process_id)
+        cold = connection.measure_request(target, body)
+        disk_bytes += read_disk_bytes(collectors.process_id)
+        cpu_seconds = -read_cpu_seconds(collectors.process_id)
+        warm = [connection.measure_request(target, body) for _ in range(WARM_REPEATS)]
+        cpu_seconds += read_cpu_seconds(collectors.process_id)
+    header, *rows = (line.split(",") for line in cold.output.splitlines())
+    if (answer_name := name.removesuffix(":scan")) in SEARCH_NAMES + GROUPING_NAMES:
+        history.check_answer(answer_name, [int(row[header.index("bytes")]) for row in rows])
+    warm_seconds = statistics.median(measurement.wall_seconds for measurement in warm)
+    print(
+        f"{name}: {len(rows)} rows, cold {cold.wall_seconds * 1e3:.1f} ms {disk_bytes >> 10} KiB, "
+        f"warm {warm_seconds * 1e3:.1f} ms {cpu_seconds / WARM_REPEATS * 1e3:.0f} CPU ms",
+        flush=True,
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "--routers", type=int, default=400, help="each has 30,000 records per epoch"
-    )
-    parser.add_argument("--epochs", type=int, default=60)
-    parser.add_argument("--seed", type=int, default=1)
+    add_history_options(parser)
+    parser.add_argument("--queries", nargs="*", help="names as printed; the default is all")
+    parser.add_argument("--no-wait", action="store_true", help="do not wait for the hours' files")
     arguments = parser.parse_args()
-    end_epoch = int(time.time()) // EPOCH_SECONDS
-    epochs = range(end_epoch - arguments.epochs, end_epoch)
-    with tempfile.TemporaryDirectory() as directory:
-        with run_collectors(Path(directory), arguments.routers) as collectors:
-            search = (epochs, *upload_epochs(collectors, arguments.seed, epochs))
-            measure_search_ms(collectors, *search)  # Waits for the remaining merges.
-            record_count = arguments.routers * RECORDS_PER_ROUTER * len(epochs)
-            rate = record_count / read_cpu_seconds(collectors.process_id) / 1e6
-            print_figure("ingest and merge", [rate], "M records/CPU s")
-            warm_ms = [measure_search_ms(collectors, *search) for _ in range(WARM_REPEATS)]
-            print_figure("warm search", warm_ms, "wall ms")
-        evict_cached_pages(Path(directory))
-        with run_collectors(Path(directory), arguments.routers) as collectors:
-            # The upload waits for startup.
-            upload_epochs(collectors, arguments.seed, range(end_epoch, end_epoch + 1))
-            print_figure("cold search", [measure_search_ms(collectors, *search)], "wall ms")
+    history = open_history(arguments)
+    if not arguments.no_wait:
+        wait_for_indexes(history)
+    targets = list_targets(history)
+    for name in targets if arguments.queries is None else arguments.queries:
+        measure_target(history, name, targets[name])
 
 
 if __name__ == "__main__":

@@ -29,14 +29,15 @@ inline uint32_t permute_number(uint32_t number) {
 
 // Sources and destinations have log-uniform ranks up to a million, 15% of flows are IPv6, both
 // ports are random, and packet counts are Pareto distributed.
-inline std::vector<FlowRecord> generate_records(uint64_t seed, Epoch epoch, RouterId router) {
+inline std::vector<FlowRecord> generate_records(uint64_t seed, Epoch epoch, RouterId router,
+                                                size_t record_count = kRecordsPerRouter) {
   std::mt19937_64 random(mix_hash(mix_hash(mix_hash(2, seed), epoch), router));
   const auto draw_share = [&] { return std::uniform_real_distribution<>()(random); };
   const auto draw_rank = [&](double limit) {
     return static_cast<uint32_t>(std::pow(limit, draw_share()));
   };
   const Timing timing;
-  std::vector<FlowRecord> records(kRecordsPerRouter);
+  std::vector<FlowRecord> records(record_count);
   // Independent ports would give two records the same key in 4% of epochs of 5 million.
   uint32_t record_number = mix_hash(seed, epoch) + router * kRecordsPerRouter;
   for (FlowRecord& record : records) {

@@ -1,6 +1,8 @@
 #include "common/address_list/as_table.h"
 
 #include <algorithm>
+#include <bit>
+#include <numeric>
 
 #include "common/address_list/address_notation.h"
 #include "common/address_list/as_rows.h"
@@ -15,6 +17,7 @@ namespace {
 // The magic and the format version. Each boundary follows as its IP version (1 byte), address (4 or
 // 16 bytes) and AS number (4 bytes).
 constexpr std::string_view kEncodedTableHeader("FSAS\1\0\0\0", 8);
+constexpr size_t kEncodedIpv4BoundaryBytes = 9;
 
 }  // namespace
 
@@ -48,6 +51,7 @@ AsTable::AsTable(std::vector<AsEntry> entries) {
     open_entries.push_back(entry);
   }
   while (!open_entries.empty()) close_innermost_entry();
+  build_slots();
 }
 
 void AsTable::add_boundary(const NumericAddress& first, uint32_t as_number) {
@@ -57,9 +61,30 @@ void AsTable::add_boundary(const NumericAddress& first, uint32_t as_number) {
   }
 }
 
+void AsTable::build_slots() {
+  const size_t slot_count = std::bit_ceil(boundaries_.size() + 2);
+  slot_shift_ = 64 - std::countr_zero(slot_count);
+  slot_begins_.resize(slot_count + 1);
+  for (const Boundary& boundary : boundaries_) ++slot_begins_[get_slot(boundary.first) + 1];
+  std::partial_sum(slot_begins_.begin(), slot_begins_.end(), slot_begins_.begin());
+}
+
 uint32_t AsTable::find_as_number(const NumericAddress& address) const {
-  const auto next = std::ranges::upper_bound(boundaries_, address, {}, &Boundary::first);
+  const size_t slot = get_slot(address);
+  const auto next = std::ranges::upper_bound(boundaries_.begin() + slot_begins_[slot],
+                                             boundaries_.begin() + slot_begins_[slot + 1], address,
+                                             {}, &Boundary::first);
   return next == boundaries_.begin() ? 0 : std::prev(next)->as_number;
+}
+
+void AsTable::find_as_numbers(std::span<const NumericAddress> addresses,
+                              uint64_t* as_numbers) const {
+  for (const NumericAddress& address : addresses) {
+    const uint32_t begin = slot_begins_[get_slot(address)];
+    __builtin_prefetch(boundaries_.data() + begin);
+    __builtin_prefetch(boundaries_.data() + begin - (begin > 0));
+  }
+  for (const NumericAddress& address : addresses) *as_numbers++ = find_as_number(address);
 }
 
 std::string AsTable::encode_table() const {
@@ -75,8 +100,11 @@ std::string AsTable::encode_table() const {
 
 AsTable AsTable::decode_table(std::string_view bytes) {
   AsTable table;
+  table.boundaries_.reserve(bytes.size() / kEncodedIpv4BoundaryBytes);
   for (ByteCursor cursor(bytes); cursor.get_remaining_size() > 0;) {
     const auto ip_version = cursor.read_value<uint8_t>();
+    if (ip_version != 4 && ip_version != 6)
+      throw InputError("the encoded AS table has IP version {}", ip_version);
     const size_t size = get_address_bit_count(ip_version) / 8;
     if (cursor.get_remaining_size() < size + sizeof(uint32_t)) {
       throw InputError("the encoded AS table is truncated");
@@ -89,6 +117,7 @@ AsTable AsTable::decode_table(std::string_view bytes) {
     }
     table.boundaries_.push_back({first, cursor.read_value<uint32_t>()});
   }
+  table.build_slots();
   return table;
 }
 

@@ -112,8 +112,7 @@ void FieldReader::read_values(Field field, RowSelection rows, ValueBlock& values
     case Field::kSrcAs:
     case Field::kDstAs: {
       const auto find_numbers = [&](std::span<NumericAddress> addresses, uint64_t* numbers) {
-        for (const NumericAddress& address : addresses)
-          *numbers++ = as_table_->find_as_number(address);
+        as_table_->find_as_numbers(addresses, numbers);
       };
       const Endpoint endpoint = get_endpoint(field);
       return convert_addresses(endpoint, rows, find_numbers,
