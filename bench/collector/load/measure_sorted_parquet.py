@@ -51,7 +51,8 @@ def write_sorted_files(history: StoredHistory, peer: DuckDbPeer) -> None:
     for name in ("src", "dst"):
         path = peer.directory / f"by_{name}.parquet"
         peer.run_statements(
-            f"COPY (FROM '{peer.directory}/part-*.parquet' ORDER BY {name}_high, {name}_low, epoch) "
+            f"COPY (FROM '{peer.directory}/part-*.parquet' "
+            f"ORDER BY {name}_high, {name}_low, epoch) "
             f"TO '{path}' (COMPRESSION zstd, PARQUET_VERSION v2)",
             f"CREATE VIEW by_{name} AS FROM '{path}'",
         )
@@ -103,9 +104,7 @@ def main() -> None:
             cold, *warm = (measure_statement(statement) for _ in range(1 + WARM_REPEATS))
         history.check_answer(name, [int(line.split(",")[0]) for line in cold.output.splitlines()])
         warm_seconds = statistics.median(measurement.wall_seconds for measurement in warm)
-        print(
-            f"DuckDB {name}: cold {cold.wall_seconds * 1e3:.1f} ms, warm {warm_seconds * 1e3:.1f} ms"
-        )
+        print(f"{name}: cold {cold.wall_seconds * 1e3:.1f} ms, warm {warm_seconds * 1e3:.1f} ms")
 
 
 if __name__ == "__main__":

@@ -86,7 +86,8 @@ class IndexedQueryTest : public testing::Test {
   static std::multiset<std::string> fetch_lines(ShardedApi& api, ShardedApi::Parameters parameters,
                                                 const std::string& path = "/v1/flows",
                                                 Epoch offset = 0, Epoch epoch_count = 180) {
-    const std::string as_table = "10.0.0.0/24 64500\n10.0.2.0/23 64501\n2001:db8::/120 64502\n";
+    const std::string as_table =
+        "10.0.0.0/24 64500\n10.0.2.0/23 64501\n2001:db8::/120 4200000000\n";
     parameters.insert({{"epoch", std::to_string(kFirst + offset)},
                        {"epoch_count", std::to_string(epoch_count)},
                        {"as_table_bytes", std::to_string(as_table.size())}});

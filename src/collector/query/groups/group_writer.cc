@@ -1,14 +1,20 @@
 #include "collector/query/groups/group_writer.h"
 
+#include <algorithm>
+#include <bit>
+
 namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kBufferedWordCount = 1000;
 constexpr unsigned kMaxDenseKeyWidth = 16;
+// Above all public AS numbers. Greater keys are hashed.
+constexpr uint64_t kMaxDenseKeyCount = 1 << 19;
 
 bool is_dense_grouping(const Grouping& grouping) {
   if (grouping.keys.size() != 1 || grouping.distinct) return false;
   const Field field = grouping.keys[0].field;
+  if (is_as_field(field)) return true;
   return get_key_width(field) <= kMaxDenseKeyWidth && !is_address_field(field) &&
          !is_constant_in_batch(field);
 }
@@ -67,9 +73,9 @@ void GroupWriter::add_rows(FieldReader& reader, RowSelection rows) {
 }
 
 void GroupWriter::add_totals(std::span<const KeyValue> key, const GroupTotals& totals) {
-  if (!has_dense_key_) return buffer_totals(key, totals);
-  dense_totals_.resize(size_t{1} << kMaxDenseKeyWidth);
-  dense_totals_[static_cast<uint16_t>(key[0].number)] += totals;
+  if (!has_dense_key_ || key[0].number >= kMaxDenseKeyCount) return buffer_totals(key, totals);
+  if (key[0].number >= dense_totals_.size()) dense_totals_.resize(std::bit_ceil(key[0].number + 1));
+  dense_totals_[key[0].number] += totals;
 }
 
 void GroupWriter::buffer_totals(std::span<const KeyValue> key, const GroupTotals& totals) {
@@ -78,7 +84,6 @@ void GroupWriter::buffer_totals(std::span<const KeyValue> key, const GroupTotals
 }
 
 void GroupWriter::add_to_dense_totals(FieldReader& reader, RowSelection rows) {
-  dense_totals_.resize(size_t{1} << kMaxDenseKeyWidth);
   ValueBlock keys;
   ValueBlock packets;
   ValueBlock bytes;
@@ -86,7 +91,12 @@ void GroupWriter::add_to_dense_totals(FieldReader& reader, RowSelection rows) {
   reader.read_values(Field::kPackets, rows, packets);
   reader.read_values(Field::kBytes, rows, bytes);
   for (size_t index = 0; index < rows.size(); ++index) {
-    dense_totals_[static_cast<uint16_t>(keys[index])] += {1, packets[index], bytes[index]};
+    const GroupTotals totals{1, packets[index], bytes[index]};
+    if (keys[index] < dense_totals_.size()) [[likely]] {
+      dense_totals_[keys[index]] += totals;
+    } else {
+      add_totals(std::array{KeyValue{keys[index]}}, totals);
+    }
   }
 }
 
@@ -102,12 +112,14 @@ void GroupWriter::flush_stripe(size_t stripe) {
 
 void GroupWriter::flush_buffers(std::span<GroupWriter> writers, size_t writer_index) {
   GroupWriter& writer = writers[writer_index];
-  const size_t key_count = writer.has_dense_key_ ? size_t{1} << kMaxDenseKeyWidth : 0;
+  size_t key_count = 0;
+  for (const GroupWriter& source : writers)
+    key_count = std::max(key_count, source.dense_totals_.size());
   const size_t end = key_count * (writer_index + 1) / writers.size();
   for (size_t key = key_count * writer_index / writers.size(); key < end; ++key) {
     GroupTotals totals{};
     for (const GroupWriter& source : writers) {
-      if (!source.dense_totals_.empty()) totals += source.dense_totals_[key];
+      if (key < source.dense_totals_.size()) totals += source.dense_totals_[key];
     }
     if (totals.flow_count > 0) writer.buffer_totals(std::array{KeyValue{key}}, totals);
   }

@@ -37,7 +37,7 @@ class GroupWriter {
 
   GroupTable& table_;
   const GroupLayout& layout_;
-  // If the key is one field of up to 16 bits, it is an index into dense_totals_.
+  // If the key is an AS or one field of up to 16 bits, it is an index into dense_totals_.
   bool has_dense_key_;
   std::vector<GroupTotals> dense_totals_;
   std::vector<uint64_t> entries_;
