@@ -1,0 +1,40 @@
+# Snapshots, failover and admission between distant sites
+
+## Problem
+
+At 80 ms, an absent address took 8.4 s over 15 days and a frequent one 769 s: a comparison took a round trip per 512 epochs and was
+repeated for each matching epoch. A mapping was trusted after one check, so a flipped bit billed 139 MB for 5 MB.
+
+## Options
+
+Rejected options were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Comparison | One digest per older range of 512 epochs, which 0.4.0 peers ignore | All 21,600 digests: 260 KB, several round trips in slow start |
+| Sharing the snapshot | A scope that `run_tasks` threads inherit | A parameter through every service: more explicit, but changes every signature |
+| Flipped bits | Verified copies of all objects but batches | Verifying the mapping at each read: cached readers keep the corrupt mapping after the repair |
+| Paused replica | Probe and fail over | Sending each slow request twice doubles every heavy scan |
+| Small aggregations | Try a small table, then wait and scan again | Waiting in mid-scan can deadlock two shards |
+| Cost | Lowest priority after 0.1 s of CPU time | Slots per batch, which a slow client would hold |
+
+## Measurements
+
+One run on two shared cores, with a development build and three network namespaces 80 ms apart (TUN devices, MTU 65,000).
+The data is far smaller than the targets', 0.4.0 was not run beside it, and no change was timed by itself.
+The build also had up to eight connections per peer for copies, which is not in this release.
+
+| Case | Data | Median | Maximum |
+|---|---|---|---|
+| Coverage | 700 epochs of 16 flows | 0.11 s | 0.11 s |
+| Absent address | The same | 0.33 s | 0.36 s |
+| Address in every fifth epoch | The same | 0.33 s | 0.48 s cold; 4.1 s for the first request after the start |
+| One address in one epoch | 8 routers, two shards | 0.23 s | 0.30 s |
+| With another shard's replica paused | The same | 0.86 s | 0.98 s |
+| With the client's collector paused | The same | 1.76 s | 1.77 s |
+| Beside 24 heavy queries | The same | 0.63 s | 1.86 s |
+| Longest gap between saved batches, beside scans | The same | | 0.145 s; 0.103 s idle |
+| Refill of 106 MB, including the start | The same | 39 MB/s | 43 MB/s |
+
+The paused collector, the search beside heavy queries and the refill miss their targets of 1.5 s, twice the idle time and 250 MB/s.
+The refill was too short to show a sustained rate. Its suspected limit is Linux's 4 MiB send buffer per connection.
