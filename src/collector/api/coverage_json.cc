@@ -39,6 +39,8 @@ Json describe_optional(const std::optional<Value>& value) {
 void add_figures(const CoverageTotals& totals, Json& object) {
   const auto& flows = totals.flow_coverage;
   object["record_count"] = totals.record_count;
+  object["has_misdated_records"] = totals.has_misdated_records;
+  object["is_complete"] = totals.is_complete;
   object["peak_utilization"] = totals.peak_utilization;
   object["measured_flow_coverage"] = flows ? Json(flows->coverage) : Json();
   object["measured_flow_coverage_interval"] =
@@ -136,6 +138,7 @@ Json describe_period_totals(const Timing& timing, const EpochRange& range,
                  {"epoch_count", epoch_count},
                  {"reported_epoch_count", period.find_epochs(range).size()},
                  {"pre_deployment_epoch_count", period.count_pre_deployment_epochs(range)},
+                 {"missing_epoch_count", totals.missing_epoch_count},
                  {"worst_epoch", describe_optional(totals.worst_epoch)},
                  {"is_final", period.is_final(range)}};
   add_figures(totals, result);

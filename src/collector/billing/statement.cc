@@ -94,7 +94,7 @@ bool StatementBuilder::add_epoch(Epoch epoch,
   for (OpenStatement& open : statements_) {
     if (const auto usage = reader_.find_usage(open.account_id)) {
       open.interval_usage.add_usage(*usage);
-      has_all_accounts = has_all_accounts && usage->missing_epoch_count == 0;
+      has_all_accounts = has_all_accounts && (usage->missing_epoch_count == 0 || usage->is_outage);
     }
   }
   return has_all_accounts;

@@ -30,6 +30,7 @@ void Usage::add_usage(const Usage& other) {
   bytes.unproven += other.bytes.unproven;
   min_coverage = std::min(min_coverage, other.min_coverage);
   coverage_sum += other.coverage_sum;
+  unmeasured_loss_sum += other.unmeasured_loss_sum;
   flow_coverage.add_share(other.flow_coverage);
   byte_coverage.add_share(other.byte_coverage);
   epoch_count += other.epoch_count;
@@ -42,7 +43,7 @@ std::optional<double> Usage::get_flow_coverage() const {
   const std::optional<double> share = flow_coverage.get_share();
   if (!share) return std::nullopt;
   const double billed_count = epoch_count - missing_epoch_count;
-  return *share * billed_count / (billed_count + lost_epoch_count);
+  return *share * (billed_count - unmeasured_loss_sum) / (billed_count + lost_epoch_count);
 }
 
 std::optional<double> Usage::get_byte_coverage() const {
@@ -98,6 +99,13 @@ Usage UsageReader::get_prefix_usage(AccountId account) const {
   }
   const bool is_recorded = usage.coverage_sum > 0 || usage.bytes.inbound + usage.bytes.outbound > 0;
   usage.recorded_epoch_count = is_recorded ? 1 : 0;
+  if (usage.missing_epoch_count > 0) return usage;
+  if (!is_recorded && usage.flow_coverage.epoch_count == 0) {
+    usage.missing_epoch_count = usage.lost_epoch_count = 1;
+    usage.is_outage = true;
+  } else if (usage.flow_coverage.epoch_count == 0) {
+    usage.unmeasured_loss_sum = 1 - usage.coverage_sum;
+  }
   return usage;
 }
 

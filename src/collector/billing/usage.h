@@ -31,6 +31,9 @@ struct Usage {
   uint32_t recorded_epoch_count = 0;  // Epochs in which anything was recording for this account.
   uint32_t lost_epoch_count =
       0;  // The missing epochs of a prefix account since the deployment began.
+  // Of 1 - expected_coverage, over the billed epochs without a measured flow coverage.
+  double unmeasured_loss_sum = 0;
+  bool is_outage = false;  // Of one epoch: it is missing although it has totals.
 
   void add_usage(const Usage& other);
   double get_expected_coverage() const { return coverage_sum / epoch_count; }

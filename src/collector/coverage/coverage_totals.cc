@@ -5,16 +5,27 @@
 namespace flowstitch::collector {
 namespace {
 
+bool has_gap_reason(const pb::CoverageSummary& summary, pb::Gap::Reason reason) {
+  return std::any_of(summary.gaps().begin(), summary.gaps().end(), [&](const pb::Gap& gap) { return gap.reason() == reason; });
+}
+
+bool is_unrecorded(const EpochFigures& epoch) {
+  return epoch.record_count == 0 && epoch.expected_coverage == 0;
+}
+
 // Long flows stay in the sample, so the errors of successive epochs are correlated. The weighted
-// means of their limits hold for any correlation. An epoch without an estimate has the mean weight.
+// means of their limits hold for any correlation. An epoch without an estimate has the mean weight,
+// and the lesser of the mean coverage and its own expected_coverage.
 std::optional<FlowCoverageEstimate> sum_flow_coverage(std::span<const EpochFigures> epochs,
                                                       uint64_t epoch_count) {
   FlowCoverageEstimate total{.upper_limit = 0};
   double measured_count = 0;
   double unmeasured_bound_sum = 0;
+  double unmeasured_upper_sum = 0;
   for (const EpochFigures& epoch : epochs) {
     if (!epoch.flow_coverage) {
       unmeasured_bound_sum += epoch.unlisted_path_coverage;
+      unmeasured_upper_sum += is_unrecorded(epoch) ? 0 : 1;
       continue;
     }
     const FlowCoverageEstimate& estimate = *epoch.flow_coverage;
@@ -26,16 +37,18 @@ std::optional<FlowCoverageEstimate> sum_flow_coverage(std::span<const EpochFigur
     total.upper_limit += estimate.flow_count * estimate.upper_limit;
   }
   if (measured_count == 0) return std::nullopt;
-  const double unmeasured_count = static_cast<double>(epochs.size()) - measured_count;
   const auto compute_mean = [&](double weighted_sum, double unmeasured_sum) {
     return (weighted_sum / total.flow_count * measured_count + unmeasured_sum) /
            static_cast<double>(epoch_count);
   };
   total.lower_limit = compute_mean(total.lower_limit, unmeasured_bound_sum);
-  total.upper_limit = compute_mean(total.upper_limit, unmeasured_count);
-  total.coverage = std::max(
-      total.lower_limit,
-      compute_mean(total.coverage, unmeasured_count * (total.coverage / total.flow_count)));
+  total.upper_limit = compute_mean(total.upper_limit, unmeasured_upper_sum);
+  double unmeasured_sum = 0;
+  for (const EpochFigures& epoch : epochs) {
+    if (epoch.flow_coverage) continue;
+    unmeasured_sum += std::min(total.coverage / total.flow_count, epoch.expected_coverage);
+  }
+  total.coverage = std::max(total.lower_limit, compute_mean(total.coverage, unmeasured_sum));
   return total;
 }
 
@@ -62,6 +75,8 @@ double estimate_held_share(const EpochFigures& epoch) {
 EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
     : epoch(summary.epoch()),
       is_final(summary.is_final()),
+      is_complete(!has_gap_reason(summary, pb::Gap::NO_MANIFEST) && !has_gap_reason(summary, pb::Gap::FENCED) && !has_gap_reason(summary, pb::Gap::MISSING_BATCH)),
+      has_misdated_records(summary.has_misdated_records() || has_gap_reason(summary, pb::Gap::CLOCK_ERROR)),
       record_count(summary.record_count()),
       peak_utilization(summary.peak_utilization()),
       min_listed_coverage(summary.min_listed_coverage()),
@@ -83,8 +98,11 @@ EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
 CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count,
                            uint64_t pre_deployment_count) {
   CoverageTotals totals;
+  totals.missing_epoch_count = epoch_count - pre_deployment_count - epochs.size() + std::ranges::count_if(epochs, is_unrecorded);
   if (epochs.empty()) return totals;
+  totals.has_misdated_records = std::ranges::any_of(epochs, &EpochFigures::has_misdated_records);
   if (epochs.size() == epoch_count) {
+    totals.is_complete = std::ranges::all_of(epochs, &EpochFigures::is_complete);
     totals.min_listed_coverage = totals.unlisted_path_coverage = 1;
     totals.byte_coverage = compute_byte_coverage(epochs);
   }
@@ -116,7 +134,7 @@ void CoveragePeriod::add_period(const CoveragePeriod& period) {
 }
 
 void CoveragePeriod::add_block(const pb::CoverageBlock& block) {
-  for (const pb::CoverageSummary& summary : block.summaries()) add_summary(summary);
+  for (const pb::CoverageSummary& summary : block.summaries()) epochs_.emplace_back(summary);
   for (int index = 0; index < block.gaps_size(); ++index) {
     add_gap(block.gaps(index), block.gap_epoch_counts(index));
   }

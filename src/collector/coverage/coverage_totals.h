@@ -21,6 +21,8 @@ struct EpochFigures {
 
   Epoch epoch;
   bool is_final;
+  bool is_complete;  // Every router's manifest and batches are saved.
+  bool has_misdated_records;  // Proven, or possible after a clock error.
   uint64_t record_count;
   double peak_utilization;
   double min_listed_coverage;
@@ -34,6 +36,9 @@ struct EpochFigures {
 // The figures of a range of epochs. An epoch without a report has coverage 0.
 struct CoverageTotals {
   std::optional<Epoch> worst_epoch;
+  uint64_t missing_epoch_count = 0;  // Since the deployment began: unreported, or nothing recorded.
+  bool is_complete = false;
+  bool has_misdated_records = false;
   uint64_t record_count = 0;
   double peak_utilization = 0;
   double min_listed_coverage = 0;

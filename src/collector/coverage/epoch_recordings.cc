@@ -124,6 +124,11 @@ bool hides_contexts(pb::Gap::Reason reason) {
          reason != pb::Gap::MISSING_BATCH;
 }
 
+// A later process uploads such a manifest for an epoch in which only the kernel counted.
+bool has_only_port_readings(const pb::Manifest& manifest) {
+  return !manifest.port_readings().empty() && manifest.record_budget() == 0;
+}
+
 class RecordingsReader {
  public:
   RecordingsReader(const CoverageConfig& config, const EpochSnapshot& snapshot)
@@ -172,6 +177,10 @@ class RecordingsReader {
         find_or_add_gap(id.source, pb::Gap::INVALID_MANIFEST);
         continue;
       }
+      if (has_only_port_readings(manifests_[id.source].back().manifest)) {
+        manifests_[id.source].pop_back();
+        continue;
+      }
       const uint32_t key_id = manifests_[id.source].back().manifest.hash_key_id();
       ++key_counts[key_id];
       if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
@@ -190,7 +199,10 @@ class RecordingsReader {
     if (recording.is_active && !recording.has_manifest) {
       find_or_add_gap(router, is_fenced_[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
     }
-    if (!manifests_[router].empty()) add_manifests(router, manifests_[router]);
+    // Port readings alone give a NOT_RECORDING gap of the whole epoch.
+    if (!manifests_[router].empty() || (recording.has_manifest && router_gaps_[router].empty())) {
+      add_manifests(router, manifests_[router]);
+    }
   }
 
   void add_manifests(RouterId router, const std::vector<DecodedManifest>& manifests) {

@@ -60,7 +60,7 @@ uint64_t compute_report_revision(const EpochSnapshot& snapshot) {
   uint64_t revision = snapshot.epoch << 8 | kCoverageSummaryFormatVersion;
   for (const auto& [id, content] : snapshot.objects) {
     if (id.kind == ObjectKind::kManifest || id.kind == ObjectKind::kRoutingHistory ||
-        id.kind == ObjectKind::kFence) {
+        id.kind == ObjectKind::kFence || id.kind == ObjectKind::kMisdatedList) {
       const std::array<uint64_t, 5> fields = {id.epoch, static_cast<uint64_t>(id.kind), id.source,
                                               id.incarnation, id.sequence};
       revision = XXH3_64bits_withSeed(fields.data(), sizeof(fields), revision);
@@ -117,6 +117,7 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
       });
   summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot) && !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);
+  summary_.set_has_misdated_records(std::ranges::any_of(snapshot.objects, [](const StoredObject& object) { return object.id.kind == ObjectKind::kMisdatedList; }));
   add_router_totals(recordings_, summary_);
   summary_.mutable_gaps()->Assign(recordings_.gaps.begin(), recordings_.gaps.end());
   *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::UNASSIGNED);

@@ -16,7 +16,7 @@ inline constexpr uint32_t kCoverageSummaryFormatVersion = 2;
 inline constexpr uint64_t kMaxPathCount = 100'000'000;
 inline constexpr size_t kMaxReportThreadCount = 8;
 
-// Equal for snapshots that have the same manifests, routing histories and fences.
+// Equal for snapshots that have the same manifests, routing histories, fences and misdated lists.
 uint64_t compute_report_revision(const EpochSnapshot& snapshot);
 
 // Whether `snapshot` has a manifest or a fence for every active router.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <set>
 #include <utility>
 
 #include "common/base/error.h"
@@ -18,7 +19,7 @@ using Deadline = std::chrono::steady_clock::time_point;
 constexpr Epoch kBlockEpochCount = 64;
 static_assert(kMaxFetchedSummaryCount % kBlockEpochCount == 0);
 constexpr size_t kReaderThreadCount = 4;
-constexpr uint32_t kCoverageBlockFormatVersion = 1;
+constexpr uint32_t kCoverageBlockFormatVersion = 2;
 // Fewer summaries of recent epochs are computed, because an unresponsive replica would delay them.
 constexpr ptrdiff_t kMinFetchedSummaryCount = 4;
 // The time that one call spends on summaries that it can do without.
@@ -49,7 +50,12 @@ pb::CoverageBlock encode_block(uint64_t digest, std::span<const CoverageSummaryP
   block.set_format_version(kCoverageBlockFormatVersion);
   block.set_digest(digest);
   for (const CoverageSummaryPointer& summary : summaries) {
-    (*block.add_summaries() = *summary).clear_gaps();
+    pb::CoverageSummary& copy = *block.add_summaries() = *summary;
+    copy.clear_gaps();
+    std::set<pb::Gap::Reason> reasons;
+    for (const pb::Gap& gap : summary->gaps()) {
+      if (reasons.insert(gap.reason()).second) copy.add_gaps()->set_reason(gap.reason());
+    }
   }
   for (const auto& [total, epoch_count] : period.rank_gaps()) {
     *block.add_gaps() = total;

@@ -33,19 +33,27 @@ struct PathEnd {
 using Observations = std::span<const Observation>;  // Those of one flow.
 using RouterManifests = std::vector<std::pair<RouterId, pb::MeasuredManifest>>;
 
+// Such a manifest carries only port readings, and names no hash key.
+bool has_no_duration(const pb::MeasuredManifest& manifest) {
+  return manifest.measurement().begin_us() == manifest.measurement().end_us();
+}
+
 // Routers with different hash keys sample different flows, so only the most common key counts.
 RouterManifests read_sampled_manifests(const Timing& timing, const EpochSnapshot& snapshot,
                                        size_t router_count) {
   std::map<uint32_t, RouterManifests> manifests_by_key;
+  RouterManifests empty_manifests;
   for (const StoredObject& object : snapshot.objects) {
     if (auto manifest = parse_measured_manifest(timing, object, router_count)) {
-      RouterManifests& manifests = manifests_by_key[manifest->hash_key_id()];
+      RouterManifests& manifests = has_no_duration(*manifest) ? empty_manifests : manifests_by_key[manifest->hash_key_id()];
       manifests.emplace_back(object.id.source, std::move(*manifest));
     }
   }
   if (manifests_by_key.empty()) return {};
   const auto get_count = [](const auto& entry) { return entry.second.size(); };
-  return std::move(std::ranges::max_element(manifests_by_key, {}, get_count)->second);
+  RouterManifests manifests = std::move(std::ranges::max_element(manifests_by_key, {}, get_count)->second);
+  manifests.insert(manifests.end(), empty_manifests.begin(), empty_manifests.end());
+  return manifests;
 }
 
 // A flow that re-enters has a lower TTL the second time. A router may see a packet that it discards
@@ -88,7 +96,9 @@ class AuditSample::Builder {
     }
     std::vector<Observation> observations;
     for (const auto& [router, manifest] : manifests) {
-      is_complete_[router] = is_measurement_complete(timing, manifest);
+      if (!has_no_duration(manifest)) {
+is_complete_[router] = is_measurement_complete(timing, manifest);
+}
       --unread_manifest_counts_[router];
       read_list(router, manifest.measurement(), observations);
     }

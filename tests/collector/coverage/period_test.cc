@@ -222,6 +222,51 @@ TEST_F(PeriodTest, CountsBytesAgainAfterAFailureAndAfterAChangeOfThePreviousEpoc
   EXPECT_EQ(read_byte_coverage(), 0.5);
 }
 
+TEST_F(PeriodTest, IsCompleteOnlyWithAllManifestsEvenInSavedBlocks) {
+  constexpr EpochRange kBlock{kEpoch, kEpoch + 63};
+  inputs.save_objects(store);
+  save_late_manifest(kEpoch + 1, store);
+  store.write_quorum({{kEpoch + 1, ObjectKind::kMisdatedList}});
+  now_us = kTiming.get_end_us(kEpoch + 100);
+  while (periods.list_cached_summaries(kBlock, SummaryUnit::kBlock).blocks().empty()) {
+    periods.prepare_blocks();
+  }
+  RestartedServices restarted(*this, store, fetch_no_summaries);
+  const CoveragePeriod period = restarted.periods.read_period(kBlock);
+  EXPECT_TRUE(period.is_final(kBlock));
+  EXPECT_TRUE(period.sum_range({kEpoch, kEpoch}).is_complete);
+  EXPECT_FALSE(period.sum_range({kEpoch, kEpoch}).has_misdated_records);
+  EXPECT_FALSE(period.sum_range({kEpoch, kEpoch + 1}).is_complete);
+  EXPECT_TRUE(period.sum_range({kEpoch, kEpoch + 1}).has_misdated_records);
+}
+
+TEST_F(PeriodTest, PortReadingsAloneGiveANotRecordingGap) {
+  transit_manifest.clear_periods();
+  transit_manifest.clear_record_budget();
+  transit_manifest.set_hash_key_id(transit_manifest.hash_key_id() + 1);
+  transit_manifest.add_port_readings();
+  inputs.save_objects(store);
+  const CoverageSummaryPointer summary = summaries.get_summary(kEpoch);
+  ASSERT_EQ(summary->gaps_size(), 1);
+  EXPECT_EQ(summary->gaps(0).reason(), pb::Gap::NOT_RECORDING);
+  EXPECT_EQ(summary->gaps(0).duration_us(), kTiming.epoch_us);
+}
+
+TEST(CoverageTotals, CountsEpochsInWhichNoRouterRecordedAsMissing) {
+  std::vector<EpochFigures> epochs(8, EpochFigures(pb::CoverageSummary()));
+  for (EpochFigures& epoch : std::span(epochs).first(5)) {
+    epoch.flow_coverage = {.flow_count = 100, .coverage = 1, .lower_limit = 0.9};
+    epoch.expected_coverage = 1;
+  }
+  const CoverageTotals totals = sum_figures(epochs, 8);
+  EXPECT_DOUBLE_EQ(totals.flow_coverage->coverage, 0.625);
+  EXPECT_DOUBLE_EQ(totals.flow_coverage->upper_limit, 0.625);
+  EXPECT_EQ(totals.missing_epoch_count, 3);
+  for (EpochFigures& epoch : epochs) epoch.expected_coverage = 1;  // Idle, but recording.
+  EXPECT_EQ(sum_figures(epochs, 8).flow_coverage->coverage, 1);
+  EXPECT_EQ(sum_figures(epochs, 8).missing_epoch_count, 0);
+}
+
 TEST(CoverageTotals, WeightsEpochsByFlowsAndCountsUnreportedOnesAsMissing) {
   std::vector<EpochFigures> epochs(2, EpochFigures(pb::CoverageSummary()));
   epochs[0].flow_coverage = {.flow_count = 300, .coverage = 1, .lower_limit = 0.9};
