@@ -6,7 +6,8 @@ namespace flowstitch::collector {
 namespace {
 
 bool has_gap_reason(const pb::CoverageSummary& summary, pb::Gap::Reason reason) {
-  return std::any_of(summary.gaps().begin(), summary.gaps().end(), [&](const pb::Gap& gap) { return gap.reason() == reason; });
+  return std::any_of(summary.gaps().begin(), summary.gaps().end(),
+                     [&](const pb::Gap& gap) { return gap.reason() == reason; });
 }
 
 bool is_unrecorded(const EpochFigures& epoch) {
@@ -75,8 +76,11 @@ double estimate_held_share(const EpochFigures& epoch) {
 EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
     : epoch(summary.epoch()),
       is_final(summary.is_final()),
-      is_complete(!has_gap_reason(summary, pb::Gap::NO_MANIFEST) && !has_gap_reason(summary, pb::Gap::FENCED) && !has_gap_reason(summary, pb::Gap::MISSING_BATCH)),
-      has_misdated_records(summary.has_misdated_records() || has_gap_reason(summary, pb::Gap::CLOCK_ERROR)),
+      is_complete(!has_gap_reason(summary, pb::Gap::NO_MANIFEST) &&
+                  !has_gap_reason(summary, pb::Gap::FENCED) &&
+                  !has_gap_reason(summary, pb::Gap::MISSING_BATCH)),
+      has_misdated_records(summary.has_misdated_records() ||
+                           has_gap_reason(summary, pb::Gap::CLOCK_ERROR)),
       record_count(summary.record_count()),
       peak_utilization(summary.peak_utilization()),
       min_listed_coverage(summary.min_listed_coverage()),
@@ -98,7 +102,8 @@ EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
 CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_count,
                            uint64_t pre_deployment_count) {
   CoverageTotals totals;
-  totals.missing_epoch_count = epoch_count - pre_deployment_count - epochs.size() + std::ranges::count_if(epochs, is_unrecorded);
+  totals.missing_epoch_count = epoch_count - pre_deployment_count - epochs.size() +
+                               std::ranges::count_if(epochs, is_unrecorded);
   if (epochs.empty()) return totals;
   totals.has_misdated_records = std::ranges::any_of(epochs, &EpochFigures::has_misdated_records);
   if (epochs.size() == epoch_count) {

@@ -21,7 +21,7 @@ struct EpochFigures {
 
   Epoch epoch;
   bool is_final;
-  bool is_complete;  // Every router's manifest and batches are saved.
+  bool is_complete;           // Every router's manifest and batches are saved.
   bool has_misdated_records;  // Proven, or possible after a clock error.
   uint64_t record_count;
   double peak_utilization;

@@ -15,6 +15,8 @@
 namespace flowstitch::collector {
 namespace {
 
+struct PathLimitReached {};
+
 std::vector<bool> list_active_flags(const EpochRecordings& recordings) {
   std::vector<bool> is_active;
   for (const RouterRecording& router : recordings.routers) is_active.push_back(router.is_active);
@@ -96,6 +98,7 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
                          const EpochHistoryPointer& history)
     : timing_(config.timing),
       thread_count_(config.thread_count),
+      max_path_count_(config.max_path_count),
       recordings_(read_recordings(config, snapshot)),
       paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_)),
       egresses_(config.router_count) {
@@ -117,16 +120,18 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
       });
   summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot) && !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);
-  summary_.set_has_misdated_records(std::ranges::any_of(snapshot.objects, [](const StoredObject& object) { return object.id.kind == ObjectKind::kMisdatedList; }));
+  summary_.set_has_misdated_records(std::ranges::any_of(
+      snapshot.objects,
+      [](const StoredObject& object) { return object.id.kind == ObjectKind::kMisdatedList; }));
   add_router_totals(recordings_, summary_);
   summary_.mutable_gaps()->Assign(recordings_.gaps.begin(), recordings_.gaps.end());
   *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::UNASSIGNED);
 
   const AuditSample sample(timing_, snapshot, config.router_count, routers_without_batches);
   add_measurements(snapshot, sample);
-  evaluate_paths(sample);
   const NetworkBound bound = compute_network_bound(get_walk_inputs());
   summary_.set_unlisted_path_coverage(bound.coverage);
+  evaluate_paths(sample);
   add_network_gaps(bound, summary_);
   if (has_earlier_release) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
   const double min_coverage = get_min_coverage(summary_);
@@ -148,10 +153,18 @@ std::optional<double> EpochReport::get_pair_coverage(RouterId ingress, RouterId 
 }
 
 double EpochReport::get_egress_coverage(RouterId egress) const {
+  if (egresses_[egress].path_coverages.empty()) return 0;
   return std::ranges::min(egresses_[egress].pair_coverages);
 }
 
 void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const {
+  if (egresses_[egress].path_coverages.empty()) {
+    PathEvaluator evaluator(recordings_);
+    paths_.visit_paths(egress, [&](const RoutedPath& path) {
+      visit_path(path, evaluator.evaluate_path(path).coverage);
+    });
+    return;
+  }
   auto coverage = egresses_[egress].path_coverages.begin();
   paths_.visit_paths(egress, [&](const RoutedPath& path) { visit_path(path, *coverage++); });
 }
@@ -197,17 +210,14 @@ void EpochReport::evaluate_paths(const AuditSample& sample) {
 
 EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress,
                                                        std::span<const double> pair_weights) {
-  const size_t max_path_count = kMaxPathCount / get_edge_routers().size();
+  const size_t max_path_count = max_path_count_ / get_edge_routers().size();
   EgressCoverage result{.pair_coverages = std::vector(egresses_.size(), HUGE_VAL)};
   std::vector<double> path_counts(egresses_.size());
   std::vector<double> coverage_sums(egresses_.size());
   std::vector<std::pair<RouterId, PathLoss>> ingress_losses;
   PathEvaluator evaluator(recordings_);
-  paths_.visit_paths(egress, [&](const RoutedPath& path) {
-    if (result.path_coverages.size() == max_path_count) {
-      throw Error("epoch {} has more than {} paths to router {}", summary_.epoch(), max_path_count,
-                  egress);
-    }
+  const auto add_path = [&](const RoutedPath& path) {
+    if (result.path_coverages.size() == max_path_count) throw PathLimitReached();
     const PathEvaluation& evaluation = evaluator.evaluate_path(path);
     const RouterId ingress = path.routers.front();
     result.path_coverages.push_back(evaluation.coverage);
@@ -215,7 +225,18 @@ EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress,
     path_counts[ingress] += 1;
     coverage_sums[ingress] += evaluation.coverage;
     for (const PathLoss& loss : evaluation.losses) ingress_losses.emplace_back(ingress, loss);
-  });
+  };
+  try {
+    paths_.visit_paths(egress, add_path);
+  } catch (const PathLimitReached&) {
+    // The bound for all walks holds for every path, and needs no enumeration.
+    result.path_coverages.clear();
+    ingress_losses.clear();
+    for (const RouterId ingress : get_edge_routers()) {
+      result.pair_coverages[ingress] = coverage_sums[ingress] = summary_.unlisted_path_coverage();
+      path_counts[ingress] = 1;
+    }
+  }
   result.path_coverages.shrink_to_fit();
   egresses_[egress] = std::move(result);
 

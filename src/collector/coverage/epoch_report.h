@@ -13,7 +13,6 @@
 namespace flowstitch::collector {
 
 inline constexpr uint32_t kCoverageSummaryFormatVersion = 2;
-inline constexpr uint64_t kMaxPathCount = 100'000'000;
 inline constexpr size_t kMaxReportThreadCount = 8;
 
 // Equal for snapshots that have the same manifests, routing histories, fences and misdated lists.
@@ -32,7 +31,8 @@ class EpochReport {
  public:
   using Visitor = std::function<void(const RoutedPath& path, double coverage)>;
 
-  // Throws Error if an egress router has more than its equal share of kMaxPathCount paths.
+  // An egress router with more than its equal share of config.max_path_count paths contributes
+  // unlisted_path_coverage to the summary, and no path count. visit_paths evaluates its paths.
   EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
               const EpochHistoryPointer& history);
 
@@ -46,7 +46,7 @@ class EpochReport {
   // The result of compute_pair_bounds for the edge routers. The first call computes it.
   const PairMatrix& get_pair_bounds() const;
 
-  // The least coverage of the paths to the edge router `egress`.
+  // The least coverage of the paths to the edge router `egress`; 0 if they exceed the path limit.
   double get_egress_coverage(RouterId egress) const;
 
   // Visits the paths to the edge router `egress`.
@@ -71,6 +71,7 @@ class EpochReport {
 
   Timing timing_;
   size_t thread_count_;
+  uint64_t max_path_count_;
   EpochRecordings recordings_;
   std::vector<LinkLoss> link_losses_;
   PathEnumerator paths_;

@@ -45,13 +45,15 @@ RouterManifests read_sampled_manifests(const Timing& timing, const EpochSnapshot
   RouterManifests empty_manifests;
   for (const StoredObject& object : snapshot.objects) {
     if (auto manifest = parse_measured_manifest(timing, object, router_count)) {
-      RouterManifests& manifests = has_no_duration(*manifest) ? empty_manifests : manifests_by_key[manifest->hash_key_id()];
+      RouterManifests& manifests =
+          has_no_duration(*manifest) ? empty_manifests : manifests_by_key[manifest->hash_key_id()];
       manifests.emplace_back(object.id.source, std::move(*manifest));
     }
   }
   if (manifests_by_key.empty()) return {};
   const auto get_count = [](const auto& entry) { return entry.second.size(); };
-  RouterManifests manifests = std::move(std::ranges::max_element(manifests_by_key, {}, get_count)->second);
+  RouterManifests manifests =
+      std::move(std::ranges::max_element(manifests_by_key, {}, get_count)->second);
   manifests.insert(manifests.end(), empty_manifests.begin(), empty_manifests.end());
   return manifests;
 }
@@ -97,8 +99,8 @@ class AuditSample::Builder {
     std::vector<Observation> observations;
     for (const auto& [router, manifest] : manifests) {
       if (!has_no_duration(manifest)) {
-is_complete_[router] = is_measurement_complete(timing, manifest);
-}
+        is_complete_[router] = is_measurement_complete(timing, manifest);
+      }
       --unread_manifest_counts_[router];
       read_list(router, manifest.measurement(), observations);
     }
