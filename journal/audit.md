@@ -1,3 +1,30 @@
+# Audit of the work toward release 0.5.0
+
+No issue is resolved, and main probably fails CI. `.ci/run` was not run as a whole; clang-tidy and the sanitizers were not run.
+
+## Fix first
+Tests of a clang build at 40a80bb, partly under load averages of 80 to 200. The causes were not examined:
+- Unit suites collector_query, common_api and router_live (RandomForwarding, unbatched) failed.
+- test_export.py had 2 failures. One expects the log line "retrying", which resumed streams may no longer cause.
+- test_web_page.py had 5 failures and test_web_history.py 1; test_alerts.py and test_live_forwarding.py had fixture errors.
+- test_capacity.py had 1 failure; a later fix was not verified. Commits after 40a80bb had no combined run.
+
+## State by issue
+No speed or coverage target is shown to be met.
+
+| Issue | On main | Missed |
+|---|---|---|
+| 22 | Order-independent capture, pinned port counters, `unproven_bytes`, alerts, chrony, unit paths | Doubtful tunnel and NAT rows; the speed targets; the README's capture figures are still unbatched |
+| 23 | Exports, AS tables, registrations, bills across shards, verified reads, resumed streams, missing epochs, status, etcd revocation of new connections | The 12 by 12 grid was not run; its fallback has only a small unit test. A period with 3 of 8 epochs missing states 62.5%, above the true 61%. |
+| 24 | Nothing | All. Unfinished work is commit 7f57bc7, with 5 failing unit tests. Its LP reaches `plan`'s 0.633 on rings, but mid-epoch repairs lower that to 0.48. |
+| 25 | Snapshots, admission, address index, rollups, AS lookup, a flow filter per worker, sampled read-back | The pipeline (scheduler only: 7419076) and the 21-machine run. The busiest router's generator needs 1.03 cores (`replay_bench SCENARIO --busiest`). |
+| 26 | Realistic addresses | The option is commit 83fcaf8; the comparison gave no figures. |
+| 27 | `publish`, `query --follow`, `register --replace` and `--dry-run`, the web page, a tutorial | `billing close` and the other billing items. The live test of `publish` is commit 3dc5943; it was relaxed after a failure, without review. |
+| 28 | Followers, site faults and bit flips in the history check | The audit itself. Only the `crashes` scenario passed, in mid-round. Docs, CHANGELOG and journal are incomplete for capture, billing and coverage. |
+
+The four named commits are in main's history, but not in its tree.
+An upload test now expects a late shard's batch to wait instead of being refused; that change had no independent review.
+
 # Audit of release 0.4.0
 
 ## Problem
