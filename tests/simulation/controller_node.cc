@@ -94,7 +94,7 @@ void start_controller(Cluster& cluster, Process& process) {
   FiberExecutor& etcd_executor = process.add_executor(kMillisecondUs);
   const controller::ControllerEnvironment environment{
       process, process.add_component<RemoteEtcd>(cluster, host, etcd_executor), etcd_executor,
-      process.add_executor(100 * kMillisecondUs),
+      process.add_executor(100 * kMillisecondUs), process.add_executor(100 * kMillisecondUs),
       [&](int64_t) { return start_counted_deadline(cluster.scheduler.draw_integer(0, 60)); }};
   cluster.controllers[host.id.index] =
       &process.add_component<controller::Controller>(config, environment);
