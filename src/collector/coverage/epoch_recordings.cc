@@ -8,6 +8,7 @@
 
 #include "common/base/hash_ranges.h"
 #include "common/base/parallel.h"
+#include "common/flow/class_table.h"
 #include "common/protocol/format_versions.h"
 #include "common/protocol/manifest.pb.h"
 #include "common/protocol/message.h"
@@ -124,6 +125,12 @@ bool hides_contexts(pb::Gap::Reason reason) {
          reason != pb::Gap::MISSING_BATCH;
 }
 
+using HashFunctionId = std::pair<uint32_t, uint64_t>;
+
+HashFunctionId get_hash_function_id(const pb::Manifest& manifest) {
+  return {manifest.hash_key_id(), manifest.class_table_id()};
+}
+
 class RecordingsReader {
  public:
   RecordingsReader(const CoverageConfig& config, const EpochSnapshot& snapshot)
@@ -137,6 +144,7 @@ class RecordingsReader {
 
   EpochRecordings read_all() {
     decode_objects();
+    if (hash_key_id_.second != kNoClassTableId) recordings_.class_count = kClassCount;
     run_tasks(config_.router_count, {config_.thread_count},
               [&](size_t index, size_t /*thread_index*/) { add_router(index); });
     for (const auto& gaps : router_gaps_) {
@@ -158,7 +166,7 @@ class RecordingsReader {
  private:
   // Also finds the most common hash key.
   void decode_objects() {
-    std::map<uint32_t, size_t> key_counts;
+    std::map<HashFunctionId, size_t> key_counts;
     for (const StoredObject& object : snapshot_.objects) {
       const ObjectId& id = object.id;
       if (id.kind == ObjectKind::kFence && id.sequence < config_.router_count) {
@@ -172,7 +180,7 @@ class RecordingsReader {
         find_or_add_gap(id.source, pb::Gap::INVALID_MANIFEST);
         continue;
       }
-      const uint32_t key_id = manifests_[id.source].back().manifest.hash_key_id();
+      const HashFunctionId key_id = get_hash_function_id(manifests_[id.source].back().manifest);
       ++key_counts[key_id];
       if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
     }
@@ -249,7 +257,7 @@ class RecordingsReader {
     if (is_repeated || decoded.manifest.clock_error_us() > config_.timing.clock_error_us) {
       return pb::Gap::CLOCK_ERROR;
     }
-    if (decoded.manifest.hash_key_id() != hash_key_id_) return pb::Gap::HASH_KEY;
+    if (get_hash_function_id(decoded.manifest) != hash_key_id_) return pb::Gap::HASH_KEY;
     return std::nullopt;
   }
 
@@ -283,7 +291,7 @@ class RecordingsReader {
   const EpochSnapshot& snapshot_;
   std::vector<std::vector<DecodedManifest>> manifests_;  // By router; only the valid ones.
   std::vector<bool> is_fenced_;
-  uint32_t hash_key_id_ = 0;
+  HashFunctionId hash_key_id_;
   std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
   std::mutex recording_indexes_mutex_;
   std::map<ContextRecording, uint32_t> recording_indexes_;

@@ -36,10 +36,11 @@ using RouterManifests = std::vector<std::pair<RouterId, pb::MeasuredManifest>>;
 // Routers with different hash keys sample different flows, so only the most common key counts.
 RouterManifests read_sampled_manifests(const Timing& timing, const EpochSnapshot& snapshot,
                                        size_t router_count) {
-  std::map<uint32_t, RouterManifests> manifests_by_key;
+  std::map<std::pair<uint32_t, uint64_t>, RouterManifests> manifests_by_key;
   for (const StoredObject& object : snapshot.objects) {
     if (auto manifest = parse_measured_manifest(timing, object, router_count)) {
-      RouterManifests& manifests = manifests_by_key[manifest->hash_key_id()];
+      RouterManifests& manifests =
+          manifests_by_key[{manifest->hash_key_id(), manifest->class_table_id()}];
       manifests.emplace_back(object.id.source, std::move(*manifest));
     }
   }

@@ -23,12 +23,32 @@ void validate_load(const pb::RouterLoad& load) {
     throw InputError("a load report has {} contexts, {} flow counts and {} new flow counts",
                      load.hops_size(), load.flow_counts_size(), load.new_flow_counts_size());
   }
+  if (!load.class_flow_counts().empty() &&
+      load.class_flow_counts_size() != load.hops_size() * int64_t{kClassCount}) {
+    throw InputError("a load report has {} contexts and {} class flow counts", load.hops_size(),
+                     load.class_flow_counts_size());
+  }
   if (load.record_budget() == 0 || load.time_us() < 0 || !std::isfinite(load.new_flow_weight()) ||
       !(load.retained_share() > 0)) {
     throw InputError(
         "a load report has record_budget {}, time_us {}, new_flow_weight {} and retained_share {}",
         load.record_budget(), load.time_us(), load.new_flow_weight(), load.retained_share());
   }
+}
+
+void add_class_schedule(ClassDistributor& distributor, const ControllerConfig& config,
+                        Proposal& proposal) {
+  PlanRequest& request = proposal.request;
+  const pb::ClassTableSchedule schedule =
+      distributor.choose_schedule(request.now_us, request.delivery_us, proposal.predecessor);
+  if (schedule.id() == kNoClassTableId && schedule.next_id() == kNoClassTableId) return;
+  *proposal.info.mutable_class_tables() = schedule;
+  request.needs_version |=
+      proposal.predecessor &&
+      schedule.next_id() != proposal.predecessor->get_info().class_tables().next_id();
+  request.has_classes = config.uses_address_classes && schedule.next_id() != kNoClassTableId &&
+                        (schedule.id() != kNoClassTableId ||
+                         config.timing.get_epoch(request.now_us) >= schedule.next_epoch());
 }
 
 void require_role(NodeId source, Role role, std::string_view message_kind) {
@@ -105,6 +125,7 @@ void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport
   if (leader_ && endpoints) {
     transport_.send_message({Role::kRouter, router}, make_message(Channel::kControl, *endpoints));
   }
+  if (leader_) class_tables_.handle_report(now_us, router, report);
   if (leader_) leader_->handle_report(now_us, router);
   if (report.has_load() && samples_.size() < kMaxSamplesPerRouter * config_.get_router_count()) {
     samples_.push_back({router, report.incarnation(), std::move(*report.mutable_load())});
@@ -136,8 +157,9 @@ void Controller::apply_topology(const pb::TopologyUpdate& update) {
 }
 
 void Controller::start_planning(int64_t now_us) {
-  const std::optional<Proposal> proposal =
+  std::optional<Proposal> proposal =
       leader_ ? leader_->make_proposal(now_us, routes_) : std::nullopt;
+  if (proposal) add_class_schedule(class_tables_, config_, *proposal);
   const int64_t interval_us =
       get_report_interval_us(config_.timing) / kEvaluationsPerReportInterval;
   const bool is_required = proposal && proposal->request.needs_version &&
@@ -156,6 +178,7 @@ void Controller::start_planning(int64_t now_us) {
       [this, proposal, result, term = leader_ ? leader_->get_term() : 0](int64_t end_us) {
         is_planning_ = false;
         if (!proposal || !leader_ || leader_->get_term() != term) return;
+        if (result->class_table) class_tables_.offer_table(*result->class_table);
         const std::optional<VersionCause> cause =
             leader_->handle_plan(end_us, *proposal, std::move(*result));
         if (cause) ++version_counts_[*cause];

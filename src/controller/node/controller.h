@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/classes/class_distributor.h"
 #include "controller/node/endpoint_directory.h"
 #include "controller/node/leader.h"
 
@@ -55,6 +56,7 @@ class Controller : public StateMachine {
   TaskExecutor& planner_executor_;
   RouterTracker routers_;
   EndpointDirectory endpoints_;
+  ClassDistributor class_tables_{config_, routers_, transport_};
   Election election_;
   Replanner replanner_;  // For the tasks of planner_executor_ only.
   std::unique_ptr<Leader> leader_;

@@ -44,12 +44,14 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
       held_ranges_(config.get_router_count()),
       topology_(config.topology) {
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
+  if (config.uses_address_classes) class_learner_.emplace(config);
 }
 
 void Replanner::add_observations(const RoutesPointer& routes, std::span<const LoadSample> samples) {
   if (!routes_) change_routes(routes);
   for (const auto& [router, incarnation, load] : samples) {
     estimator_.add_load(router, incarnation, load);
+    if (class_learner_) class_learner_->add_load(router, load);
     tables_[router] = {load.time_us(), load.record_count(), load.record_budget(),
                        load.retained_share()};
   }
@@ -132,6 +134,7 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
 PlanResult Replanner::update_plan(const PlanRequest& request) {
   const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
+  if (request.has_classes) return update_class_plan(request, traffic);
   if (!request.current) return plan_first_version(make_network(request, traffic));
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
@@ -144,6 +147,56 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
     set_tables(request.current->tables, result);
   if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
   result.needed_budgets = needed_budgets_;
+  return result;
+}
+
+PlanResult Replanner::update_class_plan(const PlanRequest& request,
+                                        std::span<const TrafficEstimate> traffic) {
+  class_planner_.set_topology(topology_, config_.edge_routers,
+                              class_learner_->get_router_classes());
+  ClassInput input{make_network(request, traffic)};
+  for (const TrafficEstimate& entry : traffic)
+    input.shares.push_back(class_learner_->get_shares(entry.context));
+  if (request.current) {
+    estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
+    input.current = class_planner_.decode_levels(*request.current);
+  }
+  const std::vector<VersionMove> moves = class_planner_.list_moves(input, request.versions);
+  input.forecast = input.current ? forecast_tables({config_.timing, request.now_us,
+                                                    request.delivery_us, tables_, traffic, moves})
+                                 : make_steady_forecast(input.network);
+  input.forecast.relative_error = kForecastError;
+
+  PlanResult result{.class_table = class_learner_->build_due_table(request.now_us)};
+  PlanAssessment current;
+  if (input.current) {
+    current = class_planner_.assess_levels(input, *input.current);
+    update_history(request, current.evaluation);
+    least_cost_ = std::min(least_cost_, current.cost);
+    result.evaluation = current.evaluation;
+  }
+  const bool must_change =
+      !input.current || !request.may_keep_ranges || current.evaluation.has_overlap;
+  if (must_change || is_solve_due(request, current.cost)) {
+    const ClassLevels levels = class_planner_.improve_levels(input, [this] {
+      return start_deadline(get_report_interval_us(config_.timing) / int64_t{kClassCount});
+    });
+    PlanAssessment plan = class_planner_.assess_levels(input, levels);
+    const bool is_accepted =
+        must_change || current.cost - plan.cost >
+                           std::max(compute_version_cost(request),
+                                    current.has_overflow ? 0 : kMinHeadroomGain * current.cost);
+    last_solve_us_ = request.now_us;
+    least_cost_ = is_accepted ? plan.cost : current.cost;
+    is_converged_ = !is_accepted || !plan.has_overflow;
+    if (is_accepted) {
+      result.move_cause = current.has_overflow ? VersionCause::kLoad : VersionCause::kImprovement;
+      result.moved_share = plan.moved_share;
+      result.evaluation = std::move(plan.evaluation);
+      set_tables(class_planner_.encode_levels(input.network, levels), result);
+    }
+  }
+  if (request.needs_version && !result.tables) set_tables(request.current->tables, result);
   return result;
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/classes/class_planner.h"
 #include "controller/node/held_ranges.h"
 #include "controller/node/version_cause.h"
 #include "controller/planner/online_planner.h"
@@ -36,6 +37,7 @@ struct PlanRequest {
   bool needs_version = false;    // Otherwise a plan is returned only if it pays for a version.
   bool may_defer = false;        // Only a route change needs the version.
   bool may_keep_ranges = false;  // The ranges of `current` agree with `modes`.
+  bool has_classes = false;      // The routers apply a class table.
 };
 
 struct PlanResult {
@@ -43,8 +45,9 @@ struct PlanResult {
   std::string compressed_tables;
   std::optional<VersionCause> move_cause;  // Absent if the ranges stay as they are.
   double moved_share = 0;
-  PlanEvaluation evaluation;           // Of the new assignment, or else of the current one.
-  std::vector<double> needed_budgets;  // For full coverage, indexed by RouterId; may be empty.
+  PlanEvaluation evaluation;              // Of the new assignment, or else of the current one.
+  std::vector<double> needed_budgets;     // For full coverage, indexed by RouterId; may be empty.
+  std::optional<ClassTable> class_table;  // A new one for the routers.
 };
 
 // Returns a check that expires `duration_us` after this call.
@@ -68,6 +71,8 @@ class Replanner {
                          std::span<const TrafficEstimate> traffic) const;
   Forecast make_forecast(const PlanRequest& request,
                          std::span<const TrafficEstimate> traffic) const;
+  PlanResult update_class_plan(const PlanRequest& request,
+                               std::span<const TrafficEstimate> traffic);
   PlanResult plan_first_version(const PlanInput& network);
   void update_history(const PlanRequest& request, const PlanEvaluation& evaluation);
   bool was_lossless_recently(int64_t now_us) const;
@@ -86,6 +91,8 @@ class Replanner {
   OnlinePlanner planner_;
   LoadEstimator estimator_;
   HeldRanges held_ranges_;
+  std::optional<ClassLearner> class_learner_;
+  ClassPlanner class_planner_;
   std::vector<TableState> tables_;  // Indexed by RouterId.
 
   RoutesPointer routes_;

@@ -182,7 +182,8 @@ VertexLevels solve_levels(const PlanningProblem& problem, const CostModel& costs
                    .allows_inversion = scope == OrderScope::kNone,
                    .duplicate_cost = costs.extra_record_cost,
                    .router_costs = costs.routers,
-                   .router_loads = std::vector<EpochCounts>(problem.graph.get_router_count())};
+                   .router_loads = costs.other_class_counts};
+  model.router_loads.resize(problem.graph.get_router_count());
   add_context_terms(problem, order, costs, current.has_value(), model);
   for (const OrderArc& arc : order.arcs) {
     const LevelVariable& upstream = model.variables[arc.upstream];

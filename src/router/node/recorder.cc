@@ -45,6 +45,7 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
   const NumberedHashKey initial_key = assignment.get_key(epoch_);
   hash_key_id_ = initial_key.id;
   sampler_.set_hash_key(initial_key.bytes);
+  get_classifier().select_table(assignment.get_class_table_id(epoch_));
   if (recovered) {
     resume_epoch(std::move(*recovered));
   } else {
@@ -201,6 +202,11 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
   if (const NumberedHashKey& key = assignment_.get_key(epoch_); key.id != hash_key_id_) {
     sampler_.set_hash_key(key.bytes);
     hash_key_id_ = key.id;
+  }
+  if (const uint64_t id = assignment_.get_class_table_id(epoch_);
+      id != get_classifier().get_table_id()) {
+    get_classifier().select_table(id);
+    sampler_.get_meter().clear_sample();
   }
 }
 

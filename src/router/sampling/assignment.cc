@@ -59,6 +59,9 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
                            ? NumberedHashKey{}
                            : find_hash_key(hash_keys, schedule.next_key_id());
     current.next_key_epoch = schedule.next_key_epoch();
+    current.class_table_id = message.class_tables().id();
+    current.next_class_table_id = message.class_tables().next_id();
+    current.next_class_table_epoch = message.class_tables().next_epoch();
   }
   return current;
 }
@@ -75,6 +78,9 @@ pb::Assignment encode_assignment(const RouterAssignment& assignment) {
   schedule.set_key_id(assignment.key.id);
   schedule.set_next_key_id(assignment.next_key.id);
   schedule.set_next_key_epoch(assignment.next_key_epoch);
+  message.mutable_class_tables()->set_id(assignment.class_table_id);
+  message.mutable_class_tables()->set_next_id(assignment.next_class_table_id);
+  message.mutable_class_tables()->set_next_epoch(assignment.next_class_table_epoch);
   return message;
 }
 

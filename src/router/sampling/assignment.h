@@ -41,7 +41,13 @@ struct RouterAssignment {
   NumberedHashKey next_key;  // Applies from `next_key_epoch`, unless its id is 0.
   Epoch next_key_epoch = 0;
   int64_t release_us = INT64_MAX;  // From this time on, the released versions were redundant.
+  uint64_t class_table_id = 0;
+  uint64_t next_class_table_id = 0;
+  Epoch next_class_table_epoch = 0;
 
+  uint64_t get_class_table_id(Epoch epoch) const {
+    return epoch >= next_class_table_epoch ? next_class_table_id : class_table_id;
+  }
   const NumberedHashKey& get_key(Epoch epoch) const {
     return next_key.id != 0 && epoch >= next_key_epoch ? next_key : key;
   }

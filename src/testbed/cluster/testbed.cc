@@ -219,7 +219,8 @@ class TestbedRun {
     const auto& controller_arguments =
         options_.node_arguments[static_cast<size_t>(ProcessRole::kController)];
     OracleOptions oracle_options = {
-        .allows_overlap = std::ranges::count(controller_arguments, "--allow-overlap") > 0,
+        .allows_overlap = std::ranges::count(controller_arguments, "--allow-overlap") > 0 ||
+                          std::ranges::count(controller_arguments, "--address-classes") > 0,
         .computes_table_space = options_.computes_offline_coverage};
     EpochRowReader read_sample = read_rows;
     if (options_.sample_divisor > 1 && scenario_.capture_path.empty()) {

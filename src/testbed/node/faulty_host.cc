@@ -19,6 +19,7 @@ std::string identify_message(const Message& message) {
   if (message.channel != Channel::kControl) return std::string(message.header.view());
   auto assignment = parse_proto<pb::Assignment>(message.header.view());
   for (pb::VersionRanges& version : *assignment.mutable_versions()) version.clear_ranges();
+  if (assignment.has_class_table()) assignment.mutable_class_table()->clear_buckets();
   return assignment.SerializeAsString();
 }
 
