@@ -1,0 +1,37 @@
+# Capture with batched delivery, and port counters
+
+## Problem
+
+The filters remembered one arrival per CPU. A NAPI poll runs the ingress hook for a whole list first, so behind NAT rows were
+up to 42% too high. Plain TAP and veth interfaces never batch, so no test saw it. Port counts came from the same rings.
+
+## Joining arrivals and departures
+
+| Option | Built | Result |
+|---|---|---|
+| A record from each hook, joined in the process | Only for changed or delayed packets | Doubles the ring traffic and needs a lookup per packet |
+| A table of 2,048 pending arrivals per CPU | Yes | A collision costs only a departure record |
+| A time limit on completing a record | No | A stalled virtual CPU breaks it; compare-and-swap needs no assumption |
+
+A late packet used to raise the clock error, which cost all flows. It now gets a translation record.
+
+## Counting ports
+
+| Hook | Why not |
+|---|---|
+| tc egress | Precedes the queue, so it bills what a shaper drops |
+| `net_dev_start_xmit` alone | Counts again what a busy driver returns |
+| `net_dev_xmit` alone | The packet may be freed already |
+| `netif_receive_skb` for arrivals | Does not run for macvlan, and cannot read paged headers |
+
+These were rejected by reasoning, not measured. We use tc ingress and both transmit tracepoints. Their cost is not measured.
+
+## What failed
+
+- A loop over 512 VLAN tags took the verifier 60 to 75 ms per program. Two nested loops that only repeat a global function
+  take 4 to 7 ms.
+- The compiler cache did not see changes to the embedded objects, hence the digest headers.
+- Linux 6.18 forwarded frames with up to 8 priority tags, not with any number as we had assumed.
+- The differential test found that a first fragment matched a smaller packet of its flow with identification 0.
+- Under emulation it found arrivals that expired before their translated fragments were decided.
+- Two of its failures went away once it compared with what was delivered, and allowed a discard to keep its untranslated key.
