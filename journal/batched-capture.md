@@ -35,3 +35,11 @@ These were rejected by reasoning, not measured. We use tc ingress and both trans
 - The differential test found that a first fragment matched a smaller packet of its flow with identification 0.
 - Under emulation it found arrivals that expired before their translated fragments were decided.
 - Two of its failures went away once it compared with what was delivered, and allowed a discard to keep its untranslated key.
+
+## Results
+
+299 of 300 seeds pass, batched and unbatched. Seed 267 labels one delivered packet as discarded; its counts and ports are right.
+We suspect that a first fragment matched another waiting packet with identification 0. It is not fixed.
+
+At 14 cores, three runs recorded every packet. Three runs beside the seeds lost 0.5% to 1.8% to full rings. We suspect that the
+reading thread waits for the kernel's RTNL lock when it lists interfaces, but have not measured that.
