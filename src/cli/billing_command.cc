@@ -26,12 +26,23 @@ void send_registration(BillingOptions& options) {
   if (!ignored_columns.empty()) {
     log_warning("{}: ignored columns: {}", options.table_path, ignored_columns.dump());
   }
+  if (result.contains("unknown_ports")) {
+    log_warning(
+        "{}: no router has recently reported the ports {}; `flowstitch matrix --ports` lists the "
+        "known ones",
+        options.table_path, result.at("unknown_ports").dump());
+  }
   write_standard_output(result.contains("changes") ? result.dump(2) + "\n" : response);
 }
 
 void run_billing(const CLI::App& command, BillingOptions& options) {
   ApiRequest& request = options.request;
   options.period.apply_to(request);
+  if (command.got_subcommand("close")) {
+    request.method = "POST";
+    request.path = "/v1/billing/close";
+    return write_standard_output(make_api_client(options.client).fetch(request));
+  }
   if (!command.get_subcommands().empty()) request.path = "/v1/customers";
   if (command.got_subcommand("withdraw")) request.parameters.emplace("withdraw", "true");
   if (!options.table_path.empty()) return send_registration(options);
@@ -50,7 +61,10 @@ void add_billing_command(CLI::App& app) {
         "--" + name, [&parameters, name](const auto& value) { parameters.emplace(name, value); },
         description);
   };
-  add_parameter("month", "UTC calendar month as YYYY-MM. Default: the current one");
+  add_parameter("month", "Calendar month as YYYY-MM. Default: the current one");
+  command.add_option_function<std::string>(
+      "--time-zone", [&parameters](const auto& value) { parameters.emplace("time_zone", value); },
+      "That of the month, such as Europe/Amsterdam. Default: UTC");
   add_parameter("customer", "Only this customer");
   command.add_flag_callback(
       "--intervals", [&parameters] { parameters.emplace("intervals", "true"); },
@@ -89,6 +103,7 @@ void add_billing_command(CLI::App& app) {
   add_flag(registration, "--reinstate", "reinstate",
            "Let rows undo a withdrawal or an end in the past");
   add_table_action("withdraw", "End the assignment of prefixes or ports", "prefix or router,port");
+  add_action("close", "Freeze the bills of --month, or of --from and --to, for ever");
   command.callback([&command, options] { run_billing(command, *options); });
 }
 

@@ -61,6 +61,12 @@ def test_ports_are_billed_their_true_bytes(cluster, tmp_path):
         assert {key: statements[f"at {key[0]}"][key[1]] for key in expected} == expected
         assert {row["min_coverage"] for row in statements.values()} == {1}
 
+    assert "recently reported" not in run_flowstitch(*command).stderr
+    router, _ = next(iter(expected))
+    table_path.write_text(f"customer,router,port\ntypo,{router},egde\n")
+    assert f'["{router}:egde"]' in run_flowstitch(*command, "--dry-run", "--replace").stderr
+    assert "typo" not in cluster.run_client("billing", "customers", "--ports")
+
     table_path.write_text("customer,prefix\na,172.16.20.0/2\n")
     assert f"{table_path}:2: prefix" in run_flowstitch(*command, expected_status=2).stderr
 
@@ -76,6 +82,10 @@ def test_totals_of_release_0_3_0_are_read_without_their_flows(tmp_path):
             stack.enter_context(collectors.run_replica(index))
         options = [f"--from={start}", f"--to={start + 8}", "--format=json"]
         [statement] = json.loads(wait_until(lambda: collectors.try_client("billing", *options), 60))
+        wait_until(lambda: collectors.try_client("billing", "close", *options), 60)
+    with collectors.run_replica(0), collectors.run_replica(1), collectors.run_replica(2):
+        bills = json.loads(wait_until(lambda: collectors.try_client("billing", *options), 60))
+    assert bills == [{**statement, "is_closed": True}]
     flows = parse_json_lines((release / "flows.jsonl").read_text())
     assert statement["inbound_bytes"] == sum(row["bytes"] for row in flows)
     assert (statement["min_coverage"], statement["missing_epoch_count"]) == (1, 0)

@@ -1,10 +1,13 @@
 #include "collector/billing/billing_output.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "collector/api/coverage_json.h"
+#include "common/formats/text_table.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -18,15 +21,99 @@ Json truncate_coverage(std::optional<double> coverage) {
 
 const char* get_basis_name(Basis basis) { return basis == Basis::kPrefix ? "prefix" : "port"; }
 
+// Three digits and an SI prefix, such as 1.23G.
+std::string format_short_count(uint64_t count) {
+  auto value = static_cast<double>(count);
+  size_t power = 0;
+  for (; value >= 999.5; ++power) value /= 1000;
+  return power == 0 ? std::to_string(count) : fmt::format("{:.3g}{}", value, " kMGTPE"[power]);
+}
+
+std::string format_short_coverage(const Json& share) {
+  return share.is_null() ? "-" : format_coverage(share.get<double>());
+}
+
+ApiResponse format_bill_table(const Json& bills) {
+  std::vector<TextRow> rows{
+      {"customer", "basis", "inbound", "outbound", "unproven", "p95_bps", "sum_bps", "coverage"}};
+  size_t incomplete_count = 0;
+  for (const Json& bill : bills) {
+    TextRow& row = rows.emplace_back();
+    for (const char* column : {"customer", "basis"})
+      row.push_back(bill.at(column).get<std::string>());
+    for (const char* column :
+         {"inbound_bytes", "outbound_bytes", "unproven_bytes", "billable_bps", "sum_p95_bps"})
+      row.push_back(format_short_count(bill.at(column).get<uint64_t>()));
+    row.push_back(format_short_coverage(bill.at("byte_coverage")));
+    incomplete_count += bill.at("missing_epoch_count").get<uint64_t>() > 0 ? 1 : 0;
+  }
+  std::string table = format_text_table("<<>>>>>>", rows);
+  if (incomplete_count > 0)
+    table += fmt::format("{} of {} bills have missing epochs; --format csv shows all columns.\n",
+                         incomplete_count, bills.size());
+  return {std::move(table), "text/plain; charset=utf-8"};
+}
+
+ApiResponse format_interval_table(std::span<const Statement> statements) {
+  std::vector<TextRow> rows{
+      {"customer", "basis", "start", "seconds", "in_bps", "out_bps", "coverage"}};
+  for (const Statement& statement : statements) {
+    for (const BillingInterval& interval : statement.intervals) {
+      const Usage& usage = interval.usage;
+      rows.push_back({statement.account.customer, get_basis_name(statement.account.basis),
+                      format_time(interval.start_us),
+                      std::to_string(interval.recorded_us / kSecondUs),
+                      format_short_count(interval.compute_bits_per_second(usage.bytes.inbound)),
+                      format_short_count(interval.compute_bits_per_second(usage.bytes.outbound)),
+                      format_short_coverage(truncate_coverage(usage.get_byte_coverage()))});
+    }
+  }
+  return {format_text_table("<<<>>>>", rows), "text/plain; charset=utf-8"};
+}
+
+std::vector<std::string> list_bill_columns() {
+  return {"customer",
+          "inbound_bytes",
+          "outbound_bytes",
+          "inbound_p95_bps",
+          "outbound_p95_bps",
+          "billable_bps",
+          "interval_count",
+          "min_coverage",
+          "expected_coverage",
+          "missing_epoch_count",
+          "basis",
+          "partial_interval_count",
+          "measured_flow_coverage",
+          "byte_coverage",
+          "unmeasured_epoch_count",
+          "partial_byte_coverage",
+          "unproven_bytes",
+          "sum_p95_bps",
+          "is_closed"};
+}
+
 }  // namespace
 
-ApiResponse format_statements(std::span<const Statement> statements, TableFormat format) {
-  TableWriter writer(
-      {"customer", "inbound_bytes", "outbound_bytes", "inbound_p95_bps", "outbound_p95_bps",
-       "billable_bps", "interval_count", "min_coverage", "expected_coverage", "missing_epoch_count",
-       "basis", "partial_interval_count", "measured_flow_coverage", "byte_coverage",
-       "unmeasured_epoch_count", "partial_byte_coverage", "unproven_bytes", "sum_p95_bps"},
-      format);
+ApiResponse format_bills(const std::string& bills, const std::optional<std::string>& customer,
+                         TableFormat format) {
+  Json selection = Json::parse(bills);
+  std::erase_if(selection.get_ref<Json::array_t&>(), [&](const Json& bill) {
+    return customer && bill.at("customer").get<std::string>() != *customer;
+  });
+  if (format == TableFormat::kText) return format_bill_table(selection);
+  const std::vector<std::string> columns = list_bill_columns();
+  TableWriter writer(columns, format);
+  for (Json& bill : selection) {
+    std::vector<Json> values;
+    for (const std::string& column : columns) values.push_back(bill[column]);
+    writer.add_row(values);
+  }
+  return writer.take_response();
+}
+
+std::string encode_bills(std::span<const Statement> statements, bool is_closed) {
+  TableWriter writer(list_bill_columns(), TableFormat::kJson);
   for (const Statement& statement : statements) {
     const Usage& usage = statement.usage;
     const uint64_t inbound_bps = statement.inbound_rates.compute_95th_percentile();
@@ -40,12 +127,13 @@ ApiResponse format_statements(std::span<const Statement> statements, TableFormat
                     truncate_coverage(usage.get_byte_coverage()),
                     usage.epoch_count - usage.byte_coverage.epoch_count,
                     truncate_coverage(usage.byte_coverage.get_share()), usage.bytes.unproven,
-                    statement.sum_rates.compute_95th_percentile()});
+                    statement.sum_rates.compute_95th_percentile(), is_closed});
   }
-  return writer.take_response();
+  return writer.take_response().body;
 }
 
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format) {
+  if (format == TableFormat::kText) return format_interval_table(statements);
   TableWriter writer(
       {"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage", "expected_coverage",
        "epoch_count", "missing_epoch_count", "basis", "seconds", "is_partial", "inbound_bps",

@@ -8,7 +8,11 @@
 
 namespace flowstitch::collector {
 
-ApiResponse format_statements(std::span<const Statement> statements, TableFormat format);
+// A JSON array with one object per statement.
+std::string encode_bills(std::span<const Statement> statements, bool is_closed);
+// `bills` is a result of encode_bills.
+ApiResponse format_bills(const std::string& bills, const std::optional<std::string>& customer,
+                         TableFormat format);
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format);
 
 nlohmann::ordered_json describe_changes(const RegistrationPlan& plan, const Deployment& deployment);

@@ -1,10 +1,10 @@
 #include "collector/billing/billing_routes.h"
 
-#include <absl/time/time.h>
-
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "collector/billing/billing_output.h"
+#include "collector/billing/billing_period.h"
 #include "collector/billing/registration_table.h"
 #include "common/api/json_text.h"
 #include "common/base/error.h"
@@ -16,21 +16,12 @@ namespace {
 constexpr int64_t kMaxPeriodDays = 366;
 constexpr size_t kMinTrimmedTableBytes = size_t{1} << 20;
 
-// Without other parameters the period is the current calendar month.
-EpochRange parse_period(ApiRequest request, const Timing& timing, int64_t now_us) {
-  const auto month_text = request.get_text("month");
-  const bool has_range =
-      request.get_text("from") || request.get_text("to") || request.get_text("epoch");
-  if (month_text && has_range) throw InputError("month cannot be combined with from, to or epoch");
-  if (!has_range) {
-    auto month = absl::ToCivilMonth(absl::FromUnixMicros(now_us), absl::UTCTimeZone());
-    if (month_text && !absl::ParseCivilTime(*month_text, &month)) {
-      throw InputError("month '{}' must have the form YYYY-MM", *month_text);
-    }
-    request.parameters.emplace("from", absl::FormatCivilTime(absl::CivilDay(month)));
-    request.parameters.emplace("to", absl::FormatCivilTime(absl::CivilDay(month + 1)));
-  }
-  EpochRange range = parse_epoch_range(request, timing, now_us, 30 * kDayUs);
+// Routers upload the port counts of an outage up to 14 epochs late.
+constexpr Epoch kClosingDelayEpochCount = 15;
+
+// The ended epochs of the requested period.
+EpochRange parse_period(const ApiRequest& request, const Timing& timing, int64_t now_us) {
+  EpochRange range = parse_billing_period(request, timing, now_us);
   range.last = std::min(range.last, timing.get_epoch(now_us) - 1);
   if (range.get_epoch_count() > timing.get_epoch(kMaxPeriodDays * kDayUs) + 1) {
     throw InputError("a billing period is limited to {} days", kMaxPeriodDays);
@@ -44,22 +35,78 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
     const StatementRequest selection{
         parse_period(request, context.deployment.timing, context.get_time_us()),
         request.get_text("customer"), request.get_flag("intervals")};
-    const std::vector<Statement> statements =
-        service.compute_statements(selection, request.cancellation);
-    return selection.lists_intervals ? format_intervals(statements, format)
-                                     : format_statements(statements, format);
+    if (selection.lists_intervals) {
+      return format_intervals(service.compute_statements(selection, request.cancellation), format);
+    }
+    std::optional<std::string> bills = service.find_closed_bills(selection.range);
+    if (!bills)
+      bills = encode_bills(service.compute_statements(selection, request.cancellation),
+                           /*is_closed=*/false);
+    return format_bills(*bills, selection.customer, format);
   };
   return add_table_formats(
       {.method = "GET",
        .path = "/v1/billing",
        .summary = "Bytes and the 95th percentile per customer",
-       .parameters = add_time_range_parameters(
-           {{"month", "A UTC calendar month as YYYY-MM. Default: the current one"},
-            {"customer", "Only this customer"},
+       .parameters = add_billing_period_parameters(
+           {{"customer", "Only this customer"},
             {"intervals", "List the five-minute totals instead", "boolean"}}),
        .handle = handle,
        .response_description = "One row per customer and basis, or per interval, with its coverage",
        .is_bulk = true});
+}
+
+ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
+  const auto handle = [&](const ApiRequest& request) -> ApiResponse {
+    if (context.get_local_shard() != kRegistryShard)
+      return {context.fetch_from_shard(kRegistryShard, request)};
+    const Timing& timing = context.deployment.timing;
+    const int64_t now_us = context.get_time_us();
+    const EpochRange range = parse_period(request, timing, now_us);
+    if (range.last + kClosingDelayEpochCount >= timing.get_epoch(now_us)) {
+      throw InputError("only a month or period that ended at least {} epochs ago can be closed",
+                       kClosingDelayEpochCount);
+    }
+    const bool was_closed = service.find_closed_bills(range).has_value();
+    if (!was_closed) {
+      service.close_period(range,
+                           encode_bills(service.compute_statements({range}, request.cancellation),
+                                        /*is_closed=*/true));
+    }
+    const nlohmann::ordered_json result{{"from", format_time(timing.get_start_us(range.first))},
+                                        {"to", format_time(timing.get_end_us(range.last))},
+                                        {"was_closed", was_closed}};
+    return {format_json(result) + "\n"};
+  };
+  return {.method = "POST",
+          .path = "/v1/billing/close",
+          .summary = "Freeze the bills of a month or period",
+          .parameters = add_billing_period_parameters({}),
+          .handle = handle,
+          .response_description = "from, to and was_closed, once two replicas have saved the bills",
+          .is_bulk = true};
+}
+
+// The ports of `table` that this replica's manifests of the last few epochs do not list.
+std::set<std::string> list_unknown_ports(const ApiContext& context, const pb::Registration& table) {
+  constexpr size_t kSearchedEpochCount = 3;
+  if (table.port_assignments().empty()) return {};
+  std::set<std::pair<RouterId, std::string>> ports;
+  for (const auto& row : table.port_assignments()) ports.emplace(row.router(), row.resource());
+  const Deployment& deployment = context.deployment;
+  const auto epochs = context.store.list_local_epochs(
+      kFirstTimedEpoch, deployment.timing.get_epoch(context.get_time_us()));
+  for (const EpochDigest& entry :
+       std::span(epochs).last(std::min(epochs.size(), kSearchedEpochCount))) {
+    const auto routers = read_router_counters(
+        deployment.timing, *context.store.read_local(entry.epoch), deployment.routers.size());
+    std::erase_if(
+        ports, [&](const auto& port) { return routers[port.first].ports.contains(port.second); });
+  }
+  std::set<std::string> names;
+  for (const auto& [router, port] : ports)
+    names.insert(deployment.routers[router].name + ":" + port);
+  return names;
 }
 
 ApiRoute make_list_route(const ApiContext& context, BillingService& service) {
@@ -92,6 +139,9 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
        context.get_time_us(), context.deployment.get_router_names()});
   nlohmann::ordered_json result{{"prefix_count", table.registration.prefix_assignments_size()},
                                 {"port_count", table.registration.port_assignments_size()}};
+  if (const auto ports = list_unknown_ports(context, table.registration); !ports.empty()) {
+    result["unknown_ports"] = ports;
+  }
   const RegistrationPlan plan = service.add_registration(std::move(table.registration), mode);
   result["changed_count"] = plan.changed_count;
   if (mode.is_dry_run) result["changes"] = describe_changes(plan, context.deployment);
@@ -160,6 +210,7 @@ ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service
   routes.push_back(make_list_route(context, service));
   routes.push_back(make_register_route(context, service));
   routes.push_back(make_statement_route(context, service));
+  routes.push_back(make_close_route(context, service));
   return routes;
 }
 

@@ -50,6 +50,18 @@ class TotalsCursor {
   int position_ = 0;
 };
 
+void check_closed_periods(const Registry& before, const Registry& after, const Timing& timing) {
+  for (const pb::ClosedPeriod& period : before.get_closed_periods()) {
+    const auto change = find_first_change(before, after, timing.get_start_us(period.first_epoch()));
+    const int64_t end_us = timing.get_end_us(period.last_epoch());
+    if (!change || change->time_us >= end_us) continue;
+    throw InputError(
+        "the bill of customer {} until {} is closed; a change of its addresses or ports needs a "
+        "later date",
+        quote_text(change->customer), format_time(end_us));
+  }
+}
+
 }  // namespace
 
 BillingService::BillingService(const ApiContext& context, const CoverageProvider& coverage,
@@ -105,11 +117,35 @@ RegistrationPlan BillingService::add_registration(pb::Registration table,
   const Registry after(SharedBytes(std::string(before->get_registrations().view()) +
                                    registration.SerializeAsString()));
   check_customer_names(*before, after);
+  check_closed_periods(*before, after, timing_);
   check_final_totals(*before, after);
   const std::vector<uint64_t>& head_ids = before->get_version().head_ids;
   registration.mutable_predecessor_ids()->Assign(head_ids.begin(), head_ids.end());
   if (!mode.is_dry_run) store_.append_registration(registration);
   return plan;
+}
+
+void BillingService::close_period(const EpochRange& range, const std::string& bills) {
+  pb::Registration registration;
+  registration.set_format_version(kBillingFormatVersion);
+  const std::vector<uint64_t> head_ids = store_.read_registry()->get_version().head_ids;
+  registration.mutable_predecessor_ids()->Assign(head_ids.begin(), head_ids.end());
+  pb::ClosedPeriod& period = *registration.add_closed_periods();
+  period.set_first_epoch(range.first);
+  period.set_last_epoch(range.last);
+  period.set_bills(bills);
+  store_.append_registration(registration);
+}
+
+std::optional<std::string> BillingService::find_closed_bills(const EpochRange& range) {
+  const auto has_range = [&](const pb::ClosedPeriod& period) {
+    return EpochRange{period.first_epoch(), period.last_epoch()} == range;
+  };
+  if (std::ranges::none_of(read_registry()->get_closed_periods(), has_range)) return std::nullopt;
+  if (context_.get_local_shard() == kRegistryShard) return store_.find_closed_bills(range);
+  ApiRequest request{.path = "/v1/billing"};
+  set_epoch_range(request, range);
+  return context_.fetch_from_shard(kRegistryShard, request);
 }
 
 void BillingService::check_final_totals(const Registry& before, const Registry& after) {

@@ -32,6 +32,10 @@ class BillingService {
   // Only on kRegistryShard. Saves the assignments that change anything.
   // Throws InputError if totals that cannot be recomputed would change.
   RegistrationPlan add_registration(pb::Registration table, const RegistrationMode& mode);
+  // Only on kRegistryShard. Saves `bills` for ever; they count unless `range` is closed already.
+  void close_period(const EpochRange& range, const std::string& bills);
+  // The JSON that close_period saved for exactly this range.
+  std::optional<std::string> find_closed_bills(const EpochRange& range);
 
   // This shard's totals for a range within one day, brought up to date for at most `timeout_us`.
   pb::EpochTotalsList read_shard_totals(const EpochRange& range, int64_t timeout_us);

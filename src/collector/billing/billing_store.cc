@@ -31,16 +31,16 @@ Proto parse_object(const StoredObject& object) {
   return proto;
 }
 
-// A Registration message with only the entry that describes `object`.
+// `object` without frozen bills, and with the entry that describes it.
 std::string encode_registration_entry(const StoredObject& object) {
-  const auto registration = parse_object<pb::Registration>(object);
+  auto registration = parse_object<pb::Registration>(object);
   const std::string id = encode_object_id(object.id);
-  pb::Registration message;
-  pb::RegistrationEntry& entry = *message.add_entries();
+  for (pb::ClosedPeriod& period : *registration.mutable_closed_periods()) period.clear_bills();
+  pb::RegistrationEntry& entry = *registration.add_entries();
   entry.set_id(XXH3_64bits(id.data(), id.size()));
   entry.set_prefix_assignment_count(registration.prefix_assignments_size());
   *entry.mutable_predecessor_ids() = registration.predecessor_ids();
-  return message.SerializeAsString();
+  return registration.SerializeAsString();
 }
 
 TotalsHeader make_header(const pb::EpochTotals& totals) {
@@ -78,7 +78,6 @@ std::shared_ptr<const Registry> BillingStore::read_registry() {
   std::string registrations;
   std::vector<ObjectId> ids;
   for (const StoredObject& object : objects) {
-    registrations += object.content.view();
     registrations += encode_registration_entry(object);
     ids.push_back(object.id);
   }
@@ -94,6 +93,16 @@ void BillingStore::append_registration(const pb::Registration& registration) {
   if (!objects.empty() && objects.back().content.view() == content) return;
   write_object(kPermanentEpoch, ObjectKind::kCustomer, get_next_sequence(objects),
                std::move(content));
+}
+
+std::optional<std::string> BillingStore::find_closed_bills(const EpochRange& range) const {
+  for (const StoredObject& object : read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer)) {
+    const auto registration = parse_object<pb::Registration>(object);
+    for (const pb::ClosedPeriod& period : registration.closed_periods()) {
+      if (EpochRange{period.first_epoch(), period.last_epoch()} == range) return period.bills();
+    }
+  }
+  return std::nullopt;
 }
 
 SavedTotals BillingStore::read_totals(const EpochRange& range) {

@@ -55,6 +55,8 @@ class BillingStore {
   // Of all registrations, in the order in which they were saved. Cheap while there is no new one.
   std::shared_ptr<const Registry> read_registry();
   void append_registration(const pb::Registration& registration);
+  // Those of the first ClosedPeriod with exactly this range.
+  std::optional<std::string> find_closed_bills(const EpochRange& range) const;
 
   // `range` must lie within one day. Parses only objects whose headers are not cached.
   SavedTotals read_totals(const EpochRange& range);

@@ -67,6 +67,8 @@ RegistryVersion get_registry_version(const pb::EpochTotals& totals) {
 
 Registry::Registry(SharedBytes registrations) : registrations_(std::move(registrations)) {
   auto registration = parse_proto<pb::Registration>(registrations_.view());
+  closed_periods_.assign(registration.closed_periods().begin(),
+                         registration.closed_periods().end());
   std::set<uint64_t> head_ids;
   for (const pb::RegistrationEntry& entry : registration.entries()) {
     registration_ids_.push_back(entry.id());

@@ -88,6 +88,7 @@ class Registry {
   explicit Registry(SharedBytes registrations);
 
   const SharedBytes& get_registrations() const { return registrations_; }
+  std::span<const pb::ClosedPeriod> get_closed_periods() const { return closed_periods_; }
   const RegistryVersion& get_version() const { return version_; }
   // Whether this registry has every prefix assignment of `version`.
   bool includes_version(const RegistryVersion& version) const;
@@ -117,6 +118,7 @@ class Registry {
 
   SharedBytes registrations_;
   RegistryVersion version_;
+  std::vector<pb::ClosedPeriod> closed_periods_;
   std::vector<uint64_t> registration_ids_;  // Sorted.
   std::vector<Account> accounts_;
   std::vector<Resource> resources_;

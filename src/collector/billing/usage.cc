@@ -8,7 +8,8 @@ namespace {
 // A coverage of 0 does not tell how much was missed, so it counts as not measured.
 MeasuredShare make_epoch_share(uint64_t held_count, double coverage) {
   const auto count = static_cast<double>(held_count);
-  return coverage > 0 ? MeasuredShare{count, count / coverage, 1} : MeasuredShare{};
+  return coverage > 0 ? MeasuredShare{count, count / coverage, 1, count / coverage}
+                      : MeasuredShare{.peak_count = count};
 }
 
 }  // namespace
@@ -17,6 +18,7 @@ void MeasuredShare::add_share(const MeasuredShare& other) {
   held_count += other.held_count;
   total_count += other.total_count;
   epoch_count += other.epoch_count;
+  peak_count = std::max(peak_count, other.peak_count);
 }
 
 std::optional<double> MeasuredShare::get_share() const {
@@ -47,7 +49,12 @@ std::optional<double> Usage::get_flow_coverage() const {
 }
 
 std::optional<double> Usage::get_byte_coverage() const {
-  return byte_coverage.epoch_count == epoch_count ? byte_coverage.get_share() : std::nullopt;
+  const uint32_t unmeasured_count = epoch_count - byte_coverage.epoch_count;
+  if (unmeasured_count == 0) return byte_coverage.get_share();
+  if (unmeasured_count >= byte_coverage.epoch_count || byte_coverage.peak_count == 0)
+    return std::nullopt;
+  return byte_coverage.held_count /
+         (byte_coverage.total_count + unmeasured_count * byte_coverage.peak_count);
 }
 
 void UsageReader::set_epoch(int64_t start_us,

@@ -14,6 +14,7 @@ struct MeasuredShare {
   double held_count = 0;
   double total_count = 0;
   uint32_t epoch_count = 0;
+  double peak_count = 0;  // The greatest known count of an epoch, measured or not.
 
   void add_share(const MeasuredShare& other);
   std::optional<double> get_share() const;
@@ -39,7 +40,8 @@ struct Usage {
   double get_expected_coverage() const { return coverage_sum / epoch_count; }
   // A lost epoch counts with coverage 0 and the mean weight.
   std::optional<double> get_flow_coverage() const;
-  // A lower bound for all epochs, so it is empty unless each of them was measured.
+  // An unmeasured epoch counts with coverage 0 and the weight of the busiest epoch. Empty unless
+  // most epochs were measured.
   std::optional<double> get_byte_coverage() const;
 };
 

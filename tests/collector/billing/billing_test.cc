@@ -19,7 +19,7 @@ TEST_F(BillingTest, AttributesBytesByLongestPrefixOverAllShards) {
   EXPECT_EQ(read_statements(),
             "=narrow,0,3000,0,400,400,1,0.5,0.75,0\nwide,3000,600,400,80,400,1,0.5,0.75,0\n");
   EXPECT_EQ(read_rows("/v1/billing", {{"customer", "=narrow"}}),
-            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1,,0,400\n");
+            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1,,0,400,false\n");
 }
 
 TEST_F(BillingTest, FollowsEffectiveDatesAndMarksEpochsWithoutTotals) {
@@ -142,6 +142,38 @@ TEST_F(BillingTest, AddsBothDirectionsBeforeThePercentileOfTheirSum) {
   }
   now_us_ = kJanuaryUs + 360 * kSecondUs;
   EXPECT_EQ(read_columns({"inbound_p95_bps", "outbound_p95_bps", "sum_p95_bps"}), "60,80,90\n");
+}
+
+TEST_F(BillingTest, KeepsTheBillsOfAClosedMonthInItsTimeZone) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2026-12-01\n");
+  for (const int minute : {-61, -60}) add_flows(minute, minute == -60 ? 300 : 7);
+  const Parameters month{{"month", "2027-01"}, {"time_zone", "Europe/Amsterdam"}};
+  expect_input_error([&] { send_request({"POST", "/v1/billing/close", month}); }, "that ended");
+  now_us_ += 32 * kDayUs;
+  send_request({"POST", "/v1/billing/close", month});
+  add_flows(5, 1000);
+  register_table("customer,prefix,from\nb,1.0.0.0/8,2027-01-01\n");
+  expect_input_error([&] { register_table("prefix,from\n10.0.0.0/8,2027-01-20\n", "true"); },
+                     "until 2027-01-31T23:00:00Z is closed");
+  send_request({"POST", "/v1/billing/close", month});
+  const std::vector<std::string> columns{"customer", "outbound_bytes", "is_closed"};
+  EXPECT_EQ(read_columns(columns, month), "a,600,true\n");
+  EXPECT_EQ(read_columns(columns, {{"month", "2027-01"}}), "a,2000,false\nb,0,false\n");
+  expect_input_error([&] { read_statements({{"time_zone", "Europe/Atlantis"}}); }, "tzdata");
+}
+
+TEST_F(BillingTest, CountsAnUnmeasuredEpochAsTheLossOfTheBusiestOne) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  for (const int minute : {0, 1, 2}) {
+    add_flows(minute, minute == 0 ? 3'000'000'000 : 2'000'000'000);
+    coverage_.byte_coverage = minute < 2 ? std::optional(1.0) : std::nullopt;
+    now_us_ = kTiming.get_end_us(kFirstEpoch + minute);
+    read_statements();
+  }
+  EXPECT_EQ(read_columns({"byte_coverage", "unmeasured_epoch_count"}), "0.625,1\n");
+  const std::string table = send_request({"GET", "/v1/billing", {{"format", "table"}}});
+  EXPECT_LE(table.find('\n'), 80);
+  EXPECT_NE(table.find(" 14G "), std::string::npos) << table;
 }
 
 class LongEpochBillingTest : public BillingTest {
