@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <future>
 #include <thread>
 
@@ -31,8 +32,15 @@ class ServerTest : public testing::Test {
 
   // Serves POST /v1/test on a free port. The deployment only supplies certificates.
   Address start_server(std::function<ApiResponse(const ApiRequest&)> handle) {
+    // A server reloads its files, so only one with copies keeps a replaced key, as a thief would.
+    TlsFiles tls = deployment_.get_tls_files({Role::kCollector, 0});
+    for (std::string* path : {&tls.certificate_path, &tls.key_path}) {
+      const std::string copy_path = *path + std::to_string(servers_.size());
+      std::filesystem::copy_file(*path, copy_path);
+      *path = copy_path;
+    }
     servers_.push_back(std::make_unique<ApiServer>(
-        Address{kHost, 0}, deployment_.get_tls_files({Role::kCollector, 0}), kToken,
+        Address{kHost, 0}, tls, kToken,
         ApiRoutes{{"POST", "/v1/test", "", {{"name"}}, std::move(handle)}}));
     return {kHost, servers_.back()->get_port()};
   }
