@@ -85,6 +85,13 @@ def register_customers(cluster):
         cluster.run_client("billing", "register", path)
 
 
+def announce_translation(cluster):
+    """Returns once all routers know that b translates addresses."""
+    cluster.network.run_command("b", "nft", "add rule t nat ip daddr 10.9.255.1 snat to 10.8.0.1")
+    cluster.network.run_command("client", *TRAFFIC_COMMAND, "burst", "10.9.255.1", 1, 1, 100, 64)
+    cluster.wait_for_tunnel_endpoints(len(ROUTERS), ["10.8.0.1"])
+
+
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("live-billing")
@@ -105,6 +112,7 @@ def cluster(tmp_path_factory):
         for router in ROUTERS:
             cluster.start_router(router, f"--pin-directory={pin_directory}")
         cluster.wait_for_recording(ROUTERS)
+        announce_translation(cluster)
         # The first plan divides the flows among all routers.
         cluster.processes["controller-0"].send_signal(signal.SIGSTOP)
         register_customers(cluster)
@@ -176,6 +184,22 @@ def test_port_bills_are_exact_and_no_row_is_too_high(cluster, sent_cases, seed):
     row_bytes = sum(row["bytes"] for row in rows if row["dst_addr"] == case.destination)
     for byte_count in (row_bytes, bills["prefix"]["inbound_bytes"]):
         assert byte_count <= sent_bytes if case.stop_signal else byte_count == sent_bytes, case
+
+
+def test_translated_rows_raise_no_bill_while_the_nat_router_is_down(cluster, sent_cases):
+    case = Case("10.9.255.2", "b", 100, False, signal.SIGKILL, "b")
+    epochs, _ = send_case(cluster, case)
+    cluster.wait_for_report(lambda report: report["is_final"], f"--epoch={epochs[-1]}")
+    rows = cluster.query_rows([{"epoch": epoch} for epoch in epochs])
+    rows = [row for row in rows if row["dst_addr"] == case.destination]
+    translated_rows = [row for row in rows if row["src_addr"] == "10.8.0.1"]
+    assert {(row["bytes"], row["unproven_bytes"]) for row in translated_rows} == {(0, 400)}
+    period = [f"--from={epochs.start * EPOCH_SECONDS}", f"--to={epochs.stop * EPOCH_SECONDS}"]
+    [bill] = json.loads(
+        cluster.run_client("billing", *period, "--customer=prefix", "--format=json")
+    )
+    assert bill["inbound_bytes"] == 400 * (len(rows) - len(translated_rows)) > 0
+    assert bill["unproven_bytes"] == 400 * len(translated_rows)
 
 
 def test_a_second_process_of_a_router_is_refused(cluster, tmp_path):

@@ -39,7 +39,7 @@ class EpochMerger {
               const MergeOptions& options)
       : input_(input),
         options_(options),
-        start_us_(timing.get_start_us(input.get_epoch())),
+        timing_(timing),
         selector_(timing, input.get_epoch(),
                   input.is_legacy() ? add_cache(may_share_path) : PathPredicate(),
                   {.current = has_batch_with_ttls(input.get_batches()),
@@ -48,16 +48,19 @@ class EpochMerger {
 
   std::string merge_batches() {
     open_batches();
+    const SecondKeys second_keys(input_, timing_,
+                                 batches_.empty() ? 0 : batches_[0].get_info().shard);
     const size_t partition_size =
         options_.partition_size.value_or(choose_partition_size(changes_.size()));
     KeyPartitions partitions(get_own_batches(), partition_size, batches_.size());
     std::vector<BatchKeys> keys(options_.threads.thread_count);
     run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t thread_index) {
       keys[thread_index].decode_batch(batches_[index]);
-      partitions.add_batch(index, keys[thread_index],
-                           compute_ttl_classes(batches_[index], selector_.get_prover()));
+      std::vector<TtlClass> classes = compute_ttl_classes(batches_[index], selector_.get_prover());
+      if (index < changes_.size()) second_keys.mark_rows(batches_[index], classes);
+      partitions.add_batch(index, keys[thread_index], std::move(classes));
     });
-    resolve_flows(partitions);
+    resolve_flows(partitions, second_keys);
     return write_overlay();
   }
 
@@ -78,10 +81,10 @@ class EpochMerger {
     });
   }
 
-  void resolve_flows(const KeyPartitions& partitions) {
+  void resolve_flows(const KeyPartitions& partitions, const SecondKeys& second_keys) {
     const size_t thread_count = options_.threads.thread_count;
     std::vector groupers(thread_count, KeyGrouper(batches_, changes_.size(), partitions));
-    std::vector resolvers(thread_count, FlowResolver(batches_, changes_, selector_));
+    std::vector resolvers(thread_count, FlowResolver(batches_, changes_, selector_, second_keys));
     const auto resolve_partition = [&](size_t partition, size_t thread_index) {
       groupers[thread_index].find_groups(
           partition, [&](RecordGroup group) { resolvers[thread_index].resolve_flow(group); });
@@ -116,7 +119,7 @@ class EpochMerger {
 
   const MergeInput& input_;
   const MergeOptions options_;
-  const int64_t start_us_;
+  const Timing timing_;
   const PartSelector selector_;
   std::vector<BatchReader> batches_;  // This epoch's, then the previous epoch's.
   std::vector<BatchChanges> changes_;

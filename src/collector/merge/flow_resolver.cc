@@ -9,8 +9,11 @@
 namespace flowstitch::collector {
 
 FlowResolver::FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
-                           PartSelector selector)
-    : batches_(batches), changes_(changes), selector_(std::move(selector)) {}
+                           PartSelector selector, const SecondKeys& second_keys)
+    : batches_(batches),
+      changes_(changes),
+      selector_(std::move(selector)),
+      second_keys_(second_keys) {}
 
 void FlowResolver::read_group(RecordGroup group) {
   contributions_.clear();
@@ -86,6 +89,9 @@ void FlowResolver::resolve_flow(RecordGroup group) {
   if (group[0].reference.batch_index >= changes_.size()) return;  // It ended in the previous epoch.
   read_group(group);
   selector_.select_parts(parts_, previous_parts_);
+  for (MergePart& part : parts_) {
+    if (second_keys_.matches_record(group[0].record->key, part.context)) part.is_counted = false;
+  }
   const MergePart* part = parts_.data();
   for (Contribution& contribution : contributions_) {
     for (size_t index = 0; index < contribution.part_count; ++index, ++part) {

@@ -7,6 +7,7 @@
 #include "collector/merge/batch_overlay.h"
 #include "collector/merge/key_grouper.h"
 #include "collector/merge/part_selector.h"
+#include "collector/merge/second_keys.h"
 
 namespace flowstitch::collector {
 
@@ -23,7 +24,7 @@ class FlowResolver {
   // `changes` has one element per batch of the epoch. The previous epoch's batches follow those in
   // `batches`.
   FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
-               PartSelector selector);
+               PartSelector selector, const SecondKeys& second_keys);
 
   void resolve_flow(RecordGroup group);
 
@@ -46,6 +47,7 @@ class FlowResolver {
   std::span<const BatchReader> batches_;
   std::span<BatchChanges> changes_;
   PartSelector selector_;
+  const SecondKeys& second_keys_;
   std::vector<Contribution> contributions_;
   std::vector<MergePart> parts_;  // In the order of contributions_.
   std::vector<MergePart> previous_parts_;

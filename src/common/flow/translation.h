@@ -10,6 +10,9 @@ namespace flowstitch {
 // The previous hop of a translation record. Its next hop is kNoRouter.
 inline constexpr RouterId kTranslationHop = kDiscardHop;
 
+// Divides the shedding priority of a translation record, so that a full table sheds it last.
+inline constexpr uint32_t kTranslationPriorityDivisor = 16;
+
 inline bool is_translation(const Context& context) { return context.previous == kTranslationHop; }
 
 }  // namespace flowstitch

@@ -1,1 +1,1 @@
-add_module(MODULES common/topology LIBRARIES protobuf::libprotobuf-lite)
+add_module(MODULES common/flow common/topology LIBRARIES protobuf::libprotobuf-lite)

@@ -54,7 +54,7 @@ class Controller : public StateMachine {
   ObjectSaver saver_;
   TaskExecutor& planner_executor_;
   RouterTracker routers_;
-  EndpointDirectory endpoints_;
+  EndpointDirectory endpoints_{config_.retired_routers};
   Election election_;
   Replanner replanner_;  // For the tasks of planner_executor_ only.
   std::unique_ptr<Leader> leader_;

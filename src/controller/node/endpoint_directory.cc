@@ -15,7 +15,8 @@ std::optional<pb::Assignment> EndpointDirectory::handle_report(int64_t now_us, R
   const std::vector<std::string> addresses = read_endpoint_addresses(report.tunnel_endpoints());
   first_report_us_ = first_report_us_.value_or(now_us);
   const bool is_complete = list_.is_complete() || now_us - *first_report_us_ >= kCollectionUs;
-  if (addresses != router_addresses_[router] || is_complete != list_.is_complete()) {
+  if (update_translator(now_us, router, report.tunnel_endpoints()) ||
+      addresses != router_addresses_[router] || is_complete != list_.is_complete()) {
     router_addresses_[router] = addresses;
     list_.set_is_complete(is_complete);
     rebuild_list();
@@ -27,7 +28,30 @@ std::optional<pb::Assignment> EndpointDirectory::handle_report(int64_t now_us, R
   return answer;
 }
 
+bool EndpointDirectory::update_translator(int64_t now_us, RouterId router,
+                                          const pb::TunnelEndpointList& reported) {
+  // A restarted router reports no prefix until it translates again.
+  constexpr int64_t kIdleTimeoutUs = 3600 * kSecondUs;
+  if (reported.translators().empty() && !translators_.contains(router)) return false;
+  TranslatorState& state = translators_[router];
+  const TranslatedPrefixes former = state.prefixes;
+  if (reported.translators().empty()) {
+    state.idle_since_us = state.idle_since_us.value_or(now_us);
+    if (now_us - *state.idle_since_us >= kIdleTimeoutUs) state.prefixes = {};
+  } else {
+    state.idle_since_us.reset();
+    state.prefixes.add_prefixes(reported.translators(0));
+  }
+  return state.prefixes != former;
+}
+
 void EndpointDirectory::rebuild_list() {
+  list_.clear_translators();
+  for (const auto& [router, state] : translators_) {
+    if (!retired_routers_.contains(router))
+      *list_.add_translators() = state.prefixes.encode_prefixes(router);
+  }
+  for (const RouterId router : retired_routers_) list_.add_translators()->set_router(router);
   list_.clear_addresses();
   list_.clear_digest();
   for (const auto& [router, addresses] : router_addresses_) {

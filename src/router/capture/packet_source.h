@@ -8,6 +8,10 @@
 
 #include "common/base/context.h"
 
+namespace flowstitch {
+class TranslatedPrefixes;
+}  // namespace flowstitch
+
 namespace flowstitch::router {
 
 // Values of the tcpdump.org LINKTYPE registry.
@@ -70,6 +74,9 @@ class PacketSource {
   virtual std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const { return {}; }
   // Takes those of all routers, so that the source can leave out their outer headers.
   virtual void set_tunnel_endpoints(const std::vector<std::string>& /*addresses*/) {}
+  // Of the packets that this router has translated in transit. Null if the source sees no such
+  // change.
+  virtual const TranslatedPrefixes* get_translated_prefixes() const { return nullptr; }
 };
 
 }  // namespace flowstitch::router

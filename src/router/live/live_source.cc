@@ -73,6 +73,10 @@ class LiveSource : public PacketSource {
     return monitor_.get_tunnel_endpoints();
   }
 
+  const TranslatedPrefixes* get_translated_prefixes() const override {
+    return &resolver_.get_translated_prefixes();
+  }
+
   void set_tunnel_endpoints(const std::vector<std::string>& addresses) override {
     endpoints_.set_addresses(addresses);
   }

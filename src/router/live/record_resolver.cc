@@ -71,7 +71,7 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
   if (uses_sent_key || before.key == after.key || !is_router(output.neighbor))
     return queue_packet(recorded, output);
   // No later router sees the original key, so its path ends here.
-  has_translated_ = true;
+  translated_prefixes_.add_translation(before.key, after.key);
   queue_packet(recorded, {InterfaceRole::Kind::kCaptured, kNoRouter});
   // No later router records such a fragment.
   if (after.fragment_offset != 0 && has_ports(after.key.protocol)) return;
@@ -98,7 +98,7 @@ void RecordResolver::queue_unmatched(const CapturedPacket& sent, bool was_discar
   if (!is_router(monitor_.find_role(sent.output_index, time_us).neighbor)) return;
   // The translation record keeps the next routers' records from counting the packet again.
   if (was_discarded) return queue_translation(sent, time_us);
-  if (!has_translated_ || !is_router(sent.input.neighbor)) return;
+  if (translated_prefixes_.is_empty() || !is_router(sent.input.neighbor)) return;
   queue_translation(sent, time_us);
   handle_drop_(
       {.begin_us = time_us, .end_us = time_us + 1, .packet_count = 1, .is_address_rewrite = true});

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "common/protocol/translated_prefixes.h"
 #include "router/live/departure_matcher.h"
 #include "router/live/interface_monitor.h"
 #include "router/live/packet_queue.h"
@@ -28,6 +29,7 @@ class RecordResolver {
   void expire_packets(int64_t expiry_us) { matcher_.expire_packets(expiry_us); }
   bool has_waiting_arrival() const { return matcher_.has_waiting_arrival(); }
   int64_t get_earliest_waiting_us() const { return matcher_.get_earliest_time_us(); }
+  const TranslatedPrefixes& get_translated_prefixes() const { return translated_prefixes_; }
 
  private:
   bool read_packet(const CaptureRecord& record, uint32_t cpu, int64_t time_us,
@@ -46,7 +48,7 @@ class RecordResolver {
   PacketQueue& queue_;
   const DropHandler handle_drop_;
   DepartureMatcher matcher_;
-  bool has_translated_ = false;
+  TranslatedPrefixes translated_prefixes_;
 };
 
 }  // namespace flowstitch::router

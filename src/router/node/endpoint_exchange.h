@@ -1,24 +1,23 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <string>
 
+#include "common/protocol/manifest.pb.h"
 #include "common/protocol/tunnel_endpoints.h"
 #include "router/capture/packet_source.h"
 
 namespace flowstitch::router {
 
-// Passes tunnel endpoints between a packet source and the controllers.
+// Passes tunnel endpoints and translated prefixes between a packet source and the controllers.
 class EndpointExchange {
  public:
-  void add_to_report(const PacketSource& source, pb::RouterReport& report) const {
-    const auto addresses = source.get_local_tunnel_endpoints();
-    if (!addresses) return;
-    report.mutable_tunnel_endpoints()->mutable_addresses()->Add(addresses->begin(),
-                                                                addresses->end());
-    report.mutable_tunnel_endpoints()->set_digest(digest_);
-  }
+  explicit EndpointExchange(RouterId router) : router_(router) {}
+
+  void add_to_report(const PacketSource& source, pb::RouterReport& report) const;
+  void add_to_manifest(const PacketSource& source, pb::Manifest& manifest) const;
 
   // A recovered router records before it hears a controller, so it needs its predecessor's list.
   // Later lists are saved in `recovery_directory` too, unless that is empty.
@@ -29,8 +28,10 @@ class EndpointExchange {
  private:
   void save_list() const;
 
+  RouterId router_;
   std::string saved_list_path_;
   std::set<std::string> addresses_;
+  std::map<uint32_t, pb::Translator> translators_;  // By router.
   uint64_t digest_ = 0;
 };
 

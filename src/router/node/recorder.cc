@@ -238,8 +238,8 @@ void Recorder::update_checkpoint() {
 }
 
 EpochState Recorder::finish_epoch() {
-  handle_epoch_end_(epoch_, sampler_);
   EpochState state{make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_id_)), files_};
+  handle_epoch_end_(epoch_, sampler_, *state.checkpoint.mutable_manifest());
   write_measurement(sampler_.get_meter(), sampler_.get_table(), state.checkpoint);
   return state;
 }

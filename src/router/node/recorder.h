@@ -30,8 +30,9 @@ struct RecorderOptions {
 // how often process_packets is called.
 class Recorder {
  public:
-  // Called at the end of each epoch, while the sampler still holds its records.
-  using EpochHandler = std::function<void(Epoch, const Sampler&)>;
+  // Called at the end of each epoch, while the sampler still holds its records. May add to the
+  // manifest.
+  using EpochHandler = std::function<void(Epoch, const Sampler&, pb::Manifest&)>;
 
   // `exporter` receives the closed epochs. The references must outlive the recorder.
   Recorder(const RecorderOptions& options, PacketSource& source, EpochExporter& exporter,

@@ -215,7 +215,8 @@ void Router::adopt_assignment(int64_t effective_us, RouterAssignment assignment)
   send_report(false);
 }
 
-void Router::finish_epoch(Epoch epoch, const Sampler& sampler) {
+void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest) {
+  endpoints_.add_to_manifest(environment_.source, manifest);
   totals_.add_epoch(sampler);
   previous_peak_queue_share_ = std::exchange(peak_queue_share_, 0);
   if (sampler.get_retained_share() < 1) {

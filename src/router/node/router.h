@@ -81,7 +81,7 @@ class Router final : public StateMachine {
   void check_clock(int64_t now_us);
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
   void adopt_deferred_assignment();
-  void finish_epoch(Epoch epoch, const Sampler& sampler);
+  void finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest);
   void upload_epoch(std::vector<UploadObject> objects, std::function<void()> remove_files);
   void send_report(bool includes_load);
   void request_version();
@@ -92,7 +92,7 @@ class Router final : public StateMachine {
   std::map<uint32_t, HashKey> hash_keys_;
   EpochExporter exporter_;
   Recorder recorder_;
-  EndpointExchange endpoints_;
+  EndpointExchange endpoints_{options_.sampler.router};
   RouterAssignment assignment_;
   std::optional<DeferredAssignment> deferred_;
   ClosedEpochTotals totals_;

@@ -208,8 +208,7 @@ void Sampler::record_translations() {
 // Merge needs a window and TTLs that span all packets, so the record has one part. Without the
 // record it could count them twice, so a full table sheds it after 15 of 16 other records.
 void Sampler::record_translation(const CountedPacket& packet, ContextIndex context, FlowHash hash) {
-  constexpr uint32_t kPriorityDivisor = 16;
-  hash.priority /= kPriorityDivisor;
+  hash.priority /= kTranslationPriorityDivisor;
   const SlotIndex slot = table_.find_slot(packet.parsed.key, context, hash, kNoSlot);
   if (slot == kNoSlot) {
     const uint32_t version = selection_.get_newest_version();

@@ -1,0 +1,105 @@
+#include "collector/merge/second_keys.h"
+
+#include <netinet/in.h>
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "common/flow/translation.h"
+#include "common/protocol/manifest.pb.h"
+#include "common/protocol/message.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// Whether `object` describes a process that saved a record of every packet that it translated in
+// the epoch.
+bool has_all_translations(const StoredObject& object, const MergeInput& input, const Timing& timing,
+                          uint16_t shard) {
+  pb::Manifest manifest;
+  const std::string_view content = object.content.view();
+  if (!manifest.ParseFromArray(content.data(), static_cast<int>(content.size()))) return false;
+  const auto is_saved = [&](const pb::BatchReference& batch) {
+    ObjectId id = object.id;
+    id.kind = ObjectKind::kBatch;
+    id.sequence = batch.sequence();
+    return batch.shard() != shard ||
+           std::ranges::binary_search(input.get_batches(), id, {}, &StoredObject::id);
+  };
+  const auto lasts_to_end = [&](const pb::RecordingPeriod& period) {
+    return period.end_us() == timing.get_end_us(input.get_epoch());
+  };
+  return manifest.recording_since_us() <= timing.get_start_us(input.get_epoch()) &&
+         std::ranges::any_of(manifest.periods(), lasts_to_end) &&
+         std::ranges::all_of(manifest.drops(), &pb::DropPeriod::is_address_rewrite) &&
+         manifest.retained_share() * kTranslationPriorityDivisor > 1 &&
+         std::ranges::all_of(manifest.batches(), is_saved);
+}
+
+}  // namespace
+
+SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t shard) {
+  const auto manifests = get_objects(input.snapshot, ObjectKind::kManifest);
+  std::map<uint32_t, TranslatedPrefixes> translators;
+  for (const StoredObject& object : manifests) {
+    try {
+      const auto manifest = parse_proto<pb::KeyChangeManifest>(object.content.view());
+      for (const std::string& bytes : manifest.key_changes().tunnel_endpoints()) {
+        IpAddress address{};
+        std::memcpy(&address, bytes.data(), std::min(bytes.size(), sizeof address));
+        tunnel_endpoints_.insert(make_numeric_address(address, bytes.size() == 4 ? 4 : 6));
+      }
+      for (const pb::Translator& translator : manifest.key_changes().translators()) {
+        translators[translator.router()].add_prefixes(translator);
+      }
+    } catch (const InputError&) {
+      continue;  // The coverage report has a gap for an invalid manifest.
+    }
+  }
+  for (const StoredObject& object : manifests) {
+    if (translators.contains(object.id.source) &&
+        has_all_translations(object, input, timing, shard)) {
+      translators.erase(object.id.source);
+    }
+  }
+  for (const auto& [router, prefixes] : translators) unrecorded_translations_.push_back(prefixes);
+}
+
+bool SecondKeys::matches_record(const FlowKey& key, const Context& context) const {
+  // A packet that has just entered the network has passed no other router.
+  const bool follows_router = context.previous != kNoRouter;
+  const auto matches_key = [&](const TranslatedPrefixes& prefixes) {
+    return prefixes.matches_key(key);
+  };
+  if (follows_router && std::ranges::any_of(unrecorded_translations_, matches_key)) return true;
+  if (!tunnel_endpoints_.contains(make_numeric_address(key.src_addr, key.ip_version))) return false;
+  const bool is_ip_in_ip = key.protocol == IPPROTO_IPIP || key.protocol == IPPROTO_IPV6;
+  if (is_ip_in_ip && key.ip_version == 6 && follows_router)
+    return true;  // SRv6 sends to any address.
+  return tunnel_endpoints_.contains(make_numeric_address(key.dst_addr, key.ip_version)) &&
+         (is_ip_in_ip || key.protocol == IPPROTO_UDP || key.protocol == IPPROTO_GRE ||
+          key.protocol == IPPROTO_ESP);
+}
+
+void SecondKeys::mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const {
+  if (unrecorded_translations_.empty() && tunnel_endpoints_.empty()) return;
+  const AddressDictionary& sources = batch.get_sources();
+  std::vector<bool> is_candidate_source(sources.get_size(), !unrecorded_translations_.empty());
+  auto endpoint = tunnel_endpoints_.begin();
+  for (uint32_t index = 0; index < sources.get_size() && endpoint != tunnel_endpoints_.end();
+       ++index) {
+    const NumericAddress source = sources.get_address(index);
+    while (endpoint != tunnel_endpoints_.end() && *endpoint < source) ++endpoint;
+    if (endpoint != tunnel_endpoints_.end() && *endpoint == source)
+      is_candidate_source[index] = true;
+  }
+  const Context transit_context{.previous = 0};
+  for (uint32_t row = 0; row < classes.size(); ++row) {
+    if (!is_candidate_source[batch.get_source_index(row)]) continue;
+    if (matches_record(batch.read_key(row).get_flow_key(), transit_context))
+      classes[row] = kSelfConflictingClass;
+  }
+}
+
+}  // namespace flowstitch::collector

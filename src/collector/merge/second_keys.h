@@ -1,0 +1,30 @@
+#pragma once
+
+#include <set>
+#include <span>
+#include <vector>
+
+#include "collector/merge/merge_input.h"
+#include "collector/merge/ttl_classes.h"
+#include "common/base/time.h"
+#include "common/protocol/translated_prefixes.h"
+
+namespace flowstitch::collector {
+
+// Recognizes records whose packets may also count under another flow key: the outer headers of the
+// routers' own tunnels, and the output of a NAT router whose translation records are incomplete.
+class SecondKeys {
+ public:
+  // Reads the manifests of `input`, whose batches are those of `shard`.
+  SecondKeys(const MergeInput& input, const Timing& timing, uint16_t shard);
+
+  bool matches_record(const FlowKey& key, const Context& context) const;
+  // Sets the class of each row that may match to kSelfConflictingClass.
+  void mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const;
+
+ private:
+  std::set<NumericAddress> tunnel_endpoints_;
+  std::vector<TranslatedPrefixes> unrecorded_translations_;
+};
+
+}  // namespace flowstitch::collector

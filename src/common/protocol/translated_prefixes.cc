@@ -1,0 +1,105 @@
+#include "common/protocol/translated_prefixes.h"
+
+#include <algorithm>
+#include <bit>
+#include <string>
+
+#include "common/base/error.h"
+
+namespace flowstitch {
+namespace {
+
+constexpr int kPrefixBitCount = 128;
+
+__uint128_t read_address_bits(const void* address, size_t size) {
+  __uint128_t bits = 0;
+  for (size_t index = 0; index < size; ++index) {
+    bits |= __uint128_t{static_cast<const uint8_t*>(address)[index]}
+            << (kPrefixBitCount - 8 - 8 * index);
+  }
+  return bits;
+}
+
+}  // namespace
+
+TranslatedPrefixes::Prefix TranslatedPrefixes::make_host_prefix(const FlowKey& key,
+                                                                bool is_source) {
+  const int length = key.ip_version == 6 ? kPrefixBitCount : 32;
+  return {is_source, key.ip_version == 6,
+          read_address_bits(is_source ? &key.src_addr : &key.dst_addr, length / 8), length};
+}
+
+int TranslatedPrefixes::get_common_length(const Prefix& first, const Prefix& second) {
+  if (first.is_source != second.is_source || first.is_ipv6 != second.is_ipv6) return -1;
+  const __uint128_t difference = first.bits ^ second.bits;
+  const auto high = static_cast<uint64_t>(difference >> 64);
+  const int equal_bit_count =
+      high != 0 ? std::countl_zero(high) : 64 + std::countl_zero(static_cast<uint64_t>(difference));
+  return std::min({equal_bit_count, first.length, second.length});
+}
+
+bool TranslatedPrefixes::contains_prefix(const Prefix& prefix) const {
+  const auto next = std::ranges::upper_bound(prefixes_, prefix);
+  return next != prefixes_.begin() && get_common_length(next[-1], prefix) == next[-1].length;
+}
+
+void TranslatedPrefixes::add_prefix(Prefix prefix) {
+  while (true) {
+    if (prefix.length < kPrefixBitCount) prefix.bits &= ~(~__uint128_t{0} >> prefix.length);
+    if (contains_prefix(prefix)) return;
+    std::erase_if(prefixes_, [&](const Prefix& other) {
+      return get_common_length(prefix, other) == prefix.length;
+    });
+    prefixes_.insert(std::ranges::upper_bound(prefixes_, prefix), prefix);
+    if (prefixes_.size() <= kMaxPrefixCount) return;
+    // Host bits are compared, because the two IP versions share the limit.
+    int min_host_bit_count = kPrefixBitCount + 1;
+    for (size_t index = 1; index < prefixes_.size(); ++index) {
+      const int length = get_common_length(prefixes_[index - 1], prefixes_[index]);
+      const int host_bit_count = (prefixes_[index].is_ipv6 ? kPrefixBitCount : 32) - length;
+      if (length < 0 || host_bit_count >= min_host_bit_count) continue;
+      min_host_bit_count = host_bit_count;
+      prefix = prefixes_[index];
+      prefix.length = length;
+    }
+  }
+}
+
+void TranslatedPrefixes::add_translation(const FlowKey& received, const FlowKey& sent) {
+  const bool is_source = received.src_addr != sent.src_addr ||
+                         (received.dst_addr == sent.dst_addr && received.src_port != sent.src_port);
+  add_prefix(make_host_prefix(sent, is_source));
+}
+
+void TranslatedPrefixes::add_prefixes(const pb::Translator& translator) {
+  for (const pb::TranslatedPrefix& prefix : translator.prefixes()) {
+    const size_t size = prefix.address().size();
+    if ((size != 4 && size != 16) || prefix.length() > 8 * size) {
+      throw InputError("a translated prefix has {} bytes and the length {}", size, prefix.length());
+    }
+    add_prefix({prefix.is_source(), size == 16, read_address_bits(prefix.address().data(), size),
+                static_cast<int>(prefix.length())});
+  }
+}
+
+bool TranslatedPrefixes::matches_key(const FlowKey& key) const {
+  return contains_prefix(make_host_prefix(key, true)) ||
+         contains_prefix(make_host_prefix(key, false));
+}
+
+pb::Translator TranslatedPrefixes::encode_prefixes(RouterId router) const {
+  pb::Translator translator;
+  translator.set_router(router);
+  for (const Prefix& prefix : prefixes_) {
+    pb::TranslatedPrefix& message = *translator.add_prefixes();
+    for (int shift = 8; shift <= (prefix.is_ipv6 ? kPrefixBitCount : 32); shift += 8) {
+      message.mutable_address()->push_back(
+          static_cast<char>(prefix.bits >> (kPrefixBitCount - shift)));
+    }
+    message.set_length(prefix.length);
+    message.set_is_source(prefix.is_source);
+  }
+  return translator;
+}
+
+}  // namespace flowstitch

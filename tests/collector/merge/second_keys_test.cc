@@ -1,0 +1,118 @@
+#include "collector/merge/second_keys.h"
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+
+#include <random>
+
+#include "collector/merge/epoch_merger.h"
+#include "common/protocol/manifest.pb.h"
+#include "tests/collector/merge/merged_rows.h"
+#include "tests/support/memory_object_store.h"
+#include "tests/support/record_builder.h"
+
+namespace flowstitch::collector {
+namespace {
+
+class SecondKeysTest : public testing::Test {
+ protected:
+  static constexpr Timing kKeyTiming{};
+  static constexpr Epoch kKeyEpoch = 30'000'000;
+  static constexpr RouterId kNatRouter = 1;
+  static constexpr FlowKey kPrivateKey{
+      .src_addr = {10, 0, 0, 1}, .dst_addr = {192, 0, 2, 1}, .protocol = IPPROTO_UDP};
+  static constexpr FlowKey kPublicKey{
+      .src_addr = {203, 0, 113, 1}, .dst_addr = {192, 0, 2, 1}, .protocol = IPPROTO_UDP};
+  using RowBytes = std::vector<std::pair<uint64_t, uint64_t>>;  // Counted and unproven.
+
+  SecondKeysTest() {
+    TranslatedPrefixes prefixes;
+    prefixes.add_translation(kPrivateKey, kPublicKey);
+    *neighbor_manifest_.mutable_key_changes()->add_translators() =
+        prefixes.encode_prefixes(kNatRouter);
+    nat_manifest_.set_retained_share(1);
+    nat_manifest_.add_periods()->set_end_us(kKeyTiming.get_end_us(kKeyEpoch));
+  }
+
+  // Merges one record of 100 bytes.
+  RowBytes merge_record(const FlowKey& key, RouterId previous,
+                        const std::map<RouterId, pb::Manifest>& manifests) {
+    MemoryObjectStore store;
+    FlowRecord record{.key = key, .context = {previous, 2, kNoRouter}};
+    const int64_t time_us = kKeyTiming.get_start_us(kKeyEpoch) + kSecondUs;
+    record.parts = {{{1, 100, time_us, time_us}, {60, 60}}};
+    save_batches(store, {.epoch = kKeyEpoch}, {record});
+    for (const auto& [router, manifest] : manifests) {
+      store.write_quorum(
+          {{kKeyEpoch, ObjectKind::kManifest, router}, SharedBytes(manifest.SerializeAsString())});
+    }
+    const MergeInput input{store.read_local(kKeyEpoch)};
+    const MergedEpoch merged(input, SharedBytes(merge_epoch(input, kKeyTiming, {})));
+    RowBytes bytes;
+    for (const FlowRow& row : read_rows(merged, RowKind::kFlows))
+      bytes.emplace_back(row.counters.bytes, row.unproven_bytes);
+    return bytes;
+  }
+
+  const RowBytes counted_{{100, 0}};
+  const RowBytes unproven_{{0, 100}};
+  pb::Manifest neighbor_manifest_;
+  pb::Manifest nat_manifest_;
+};
+
+TEST_F(SecondKeysTest, CountsNoTranslatedAddressWhileItsRouterIsAbsent) {
+  EXPECT_EQ(merge_record(kPublicKey, kNatRouter, {{2, neighbor_manifest_}}), unproven_);
+  EXPECT_EQ(merge_record(kPrivateKey, kNatRouter, {{2, neighbor_manifest_}}), counted_);
+  EXPECT_EQ(merge_record(kPublicKey, kNoRouter, {{2, neighbor_manifest_}}), counted_);
+}
+
+TEST_F(SecondKeysTest, TrustsOnlyANatRouterThatRecordedTheWholeEpoch) {
+  const auto merge_beside = [&](const pb::Manifest& manifest) {
+    return merge_record(kPublicKey, kNatRouter, {{2, neighbor_manifest_}, {kNatRouter, manifest}});
+  };
+  EXPECT_EQ(merge_beside(nat_manifest_), counted_);
+  std::vector<pb::Manifest> incomplete(5, nat_manifest_);
+  incomplete[0].set_recording_since_us(kKeyTiming.get_start_us(kKeyEpoch) + 1);
+  incomplete[1].mutable_periods(0)->set_end_us(kKeyTiming.get_end_us(kKeyEpoch) - 1);
+  incomplete[2].add_drops();
+  incomplete[3].set_retained_share(0.05);
+  incomplete[4].add_batches();
+  for (const pb::Manifest& manifest : incomplete) EXPECT_EQ(merge_beside(manifest), unproven_);
+}
+
+TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenTwoTunnelEndpoints) {
+  pb::Manifest sender;
+  pb::Manifest receiver;
+  sender.mutable_key_changes()->add_tunnel_endpoints(std::string{10, 0, 0, 1});
+  receiver.mutable_key_changes()->add_tunnel_endpoints(std::string{'\xC0', 0, 2, 1});
+  EXPECT_EQ(merge_record(kPrivateKey, 0, {{0, sender}, {3, receiver}}), unproven_);
+  EXPECT_EQ(merge_record(kPrivateKey, 0, {{0, sender}}), counted_);
+  EXPECT_EQ(merge_record(kPublicKey, 0, {{0, sender}, {3, receiver}}), counted_);
+  FlowKey session_key = kPrivateKey;
+  session_key.protocol = IPPROTO_TCP;
+  EXPECT_EQ(merge_record(session_key, 0, {{0, sender}, {3, receiver}}), counted_);
+}
+
+TEST(TranslatedPrefixesTest, KeepsEveryAddressOfALargePoolAndNoOtherNetwork) {
+  std::mt19937 random(1);
+  TranslatedPrefixes prefixes;
+  std::vector<FlowKey> keys;
+  for (int index = 0; index < 5000; ++index) {
+    FlowKey& key = keys.emplace_back(FlowKey{.dst_addr = {100, 64}});
+    key.ip_version = index % 2 == 0 ? 4 : 6;
+    key.dst_addr[2] = random();
+    key.dst_addr[key.ip_version == 4 ? 3 : 15] = random();
+    prefixes.add_translation({.ip_version = key.ip_version}, key);
+  }
+  const pb::Translator message = prefixes.encode_prefixes(1);
+  EXPECT_LE(message.prefixes_size(), TranslatedPrefixes::kMaxPrefixCount);
+  TranslatedPrefixes decoded;
+  decoded.add_prefixes(message);
+  EXPECT_EQ(decoded, prefixes);
+  for (const FlowKey& key : keys) ASSERT_TRUE(decoded.matches_key(key));
+  EXPECT_FALSE(decoded.matches_key({.dst_addr = {100, 65, 0, 1}}));
+  EXPECT_FALSE(decoded.matches_key({.src_addr = keys[0].dst_addr}));
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
