@@ -90,6 +90,7 @@ def announce_translation(cluster):
     cluster.network.run_command("b", "nft", "add rule t nat ip daddr 10.9.255.1 snat to 10.8.0.1")
     cluster.network.run_command("client", *TRAFFIC_COMMAND, "burst", "10.9.255.1", 1, 1, 100, 64)
     cluster.wait_for_tunnel_endpoints(len(ROUTERS), ["10.8.0.1"])
+    cluster.network.run_command("server", "nft", "reset counter t delivered")
 
 
 @pytest.fixture(scope="module")
