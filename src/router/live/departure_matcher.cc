@@ -40,11 +40,12 @@ bool may_precede(const auto& arrival, const auto& departure) {
 bool DepartureMatcher::has_same_headers(const Entry& arrival, const Entry& departure) {
   const PacketSummary& received = arrival.summary;
   const PacketSummary& sent = departure.summary;
+  const bool is_split =
+      sent.is_fragment || (arrival.packet.aggregate && !departure.packet.aggregate);
   return received.key == sent.key &&
          get_stable_identification(received) == get_stable_identification(sent) &&
-         (received.ip_size == sent.ip_size || received.is_fragment ||
-          (received.ip_size > sent.ip_size &&
-           (sent.is_fragment || (arrival.packet.aggregate && !departure.packet.aggregate))));
+         (received.is_fragment || (received.ip_size == sent.ip_size && !sent.is_fragment) ||
+          (received.ip_size > sent.ip_size && is_split));
 }
 
 bool DepartureMatcher::is_forwarded_copy(const Entry& arrival, const Entry& departure) {

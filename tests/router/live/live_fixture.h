@@ -64,6 +64,10 @@ inline Frame add_destination_options(Frame packet, size_t size) {
   Frame options(size);
   options[0] = std::exchange(packet[6], IPPROTO_DSTOPTS);
   options[1] = size / 8 - 1;
+  // Linux 7.3 reads a forwarded aggregate's TCP header length here, and drops it if that is
+  // below 20.
+  const Frame experimental_option{0x1E, 6, 0, 0, 0x50};
+  if (size >= 16) std::ranges::copy(experimental_option, &options[8]);
   packet.insert(packet.begin() + 40, options.begin(), options.end());
   store_big_endian_16(packet, 4, packet.size() - 40);
   return packet;
