@@ -14,8 +14,8 @@ import {amendState, getState, getStates, updateState} from './state.js';
 const INTERVAL_US = 300e6;
 const PAGE_STATE = 'bill_page';
 const HEADINGS = [
-  'Customer', 'Basis', 'Billable rate', '95th in', '95th out', 'Bytes in', 'Bytes out',
-  'Flow coverage', 'Byte coverage', 'Lower bound', 'Missing epochs'
+  'Customer', 'Basis', 'Billable rate', '95th in', '95th out', '95th sum', 'Bytes in', 'Bytes out',
+  'Unproven', 'Flow coverage', 'Byte coverage', 'Lower bound', 'Missing epochs'
 ];
 
 const chartPanel = new Panel({'bill-chart': createBillChart});
@@ -94,7 +94,7 @@ function createBillTable({period, bills: allBills}) {
   }
   const matchingBills = filterBills(allBills);
   const bills = slicePage(matchingBills, PAGE_STATE);
-  const table = createTable(HEADINGS, bills.map(listBillCells), [2, 3, 4, 5, 6, 10]);
+  const table = createTable(HEADINGS, bills.map(listBillCells), [2, 3, 4, 5, 6, 7, 8, 12]);
   const keys = bills.map(({customer, basis}) => `${basis} ${customer}`);
   makeSelectable([...table.tBodies[0].rows], keys, bills.findIndex(isSelected), (index) => {
     updateState(getBillState(bills[index]));
@@ -102,7 +102,8 @@ function createBillTable({period, bills: allBills}) {
   const pager = createPager(PAGE_STATE, matchingBills.length);
   const fetchFile = () => fetchCsv('billing', getEpochParameters(period));
   pager.append(createDownloadButton('Download all bills as CSV', 'bills.csv', fetchFile));
-  return [createNote(format.formatTimeRange(period)), pager, createScrollArea(table)];
+  const suffix = allBills[0].is_closed ? ', closed' : '';
+  return [createNote(format.formatTimeRange(period) + suffix), pager, createScrollArea(table)];
 }
 
 /** @param {Usage} usage Its `partial_byte_coverage` omits the epochs whose bytes are unknown. */
@@ -121,8 +122,9 @@ function listBillCells(bill) {
   return [
     bill.customer,
     bill.basis,
-    ...[bill.billable_bps, bill.inbound_p95_bps, bill.outbound_p95_bps].map(format.formatRate),
-    ...[bill.inbound_bytes, bill.outbound_bytes].map(format.formatBytes),
+    ...[bill.billable_bps, bill.inbound_p95_bps, bill.outbound_p95_bps, bill.sum_p95_bps].map(
+        format.formatRate),
+    ...[bill.inbound_bytes, bill.outbound_bytes, bill.unproven_bytes].map(format.formatBytes),
     createCoverageMarker(bill.measured_flow_coverage),
     createCoverageMarker(bill.partial_byte_coverage, describeOmittedEpochs(bill)),
     createCoverageMarker(bill.min_coverage),

@@ -156,6 +156,9 @@ interface Bill extends Usage {
   inbound_p95_bps: number;
   outbound_p95_bps: number;
   billable_bps: number;
+  sum_p95_bps: number;
+  unproven_bytes: number;
+  is_closed: boolean;
 }
 
 interface BillingInterval extends Usage {

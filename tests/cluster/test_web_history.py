@@ -81,8 +81,8 @@ def test_a_past_day_can_be_selected(page, url):
 
 def test_traffic_view_asks_for_the_whole_period(page, url):
     page.open_url(url, view="traffic", **{"from": "30h", "to": "1h"})
-    page.wait_for_text("#links", "Peak")
-    page.wait_for_text("#demands", "Ingress")
+    page.wait_for_text("#links", "traffic counters")  # The stored epochs have none.
+    page.wait_until_loaded()
     for route in ("links", "matrix"):
         [request] = page.list_requests(route)
         assert int(request["epoch_count"]) >= 29 * 60
