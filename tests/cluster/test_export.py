@@ -19,6 +19,7 @@ ROUTER_COUNT = 5
 # Far above the time to detect a paused collector, and far below the client's read timeout.
 EXPORT_TIMEOUT_SECONDS = 90
 MESSAGES_PER_BURST = 50  # Fits into a default receive buffer.
+MIN_STREAM_BYTES = 10_000  # More than an idle connection holds.
 
 
 def get_queued_bytes(port):
@@ -120,6 +121,8 @@ class RelayedExport:
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log, bufsize=0)
         self.pipe = stack.enter_context(process).stdout
         self.process = process
+        deployment = tomllib.loads(collectors.get_config_path().read_text())
+        self.api_addresses = [collector["api_address"] for collector in deployment["collector"]]
         stack.callback(process.kill)
 
     def relay_burst(self):
@@ -133,6 +136,18 @@ class RelayedExport:
             body = self.pipe.read(int.from_bytes(header[2:], "big") - len(header))
             self.sender.sendto(header + body, ("127.0.0.1", self.port))
         return True
+
+    def find_serving_replica(self):
+        """The index of the collector whose answer waits in the exporter's socket."""
+        pattern = rf"^(\d+) +\d+ +\S+ +(\S+) .*pid={self.process.pid},"
+
+        def list_waiting_peers():
+            table = subprocess.check_output(["ss", "-Htnp", "state", "established"], text=True)
+            sockets = re.findall(pattern, table, re.MULTILINE)
+            return [peer for byte_count, peer in sockets if int(byte_count) > MIN_STREAM_BYTES]
+
+        [peer] = wait_until(list_waiting_peers)
+        return self.api_addresses.index(peer)
 
     def count_log_entries(self, text):
         return self.log_path.read_text().count(text)
@@ -172,17 +187,20 @@ def test_continuous_export_is_exact_when_collectors_fail_in_the_middle_of_an_epo
         uploaded_bytes = upload_epoch(first_epoch)
         export = RelayedExport(stack, collectors, port)
         with export.interrupt_epoch(first_epoch):
-            os.kill(process_ids[0], signal.SIGKILL)
+            killed_index = export.find_serving_replica()
+            os.kill(process_ids[killed_index], signal.SIGKILL)
 
-        stack.enter_context(collectors.run_replica(0))
+        process_ids[killed_index] = stack.enter_context(collectors.run_replica(killed_index))
         # A part of the epoch would fit the socket buffers, so the exporter must not start early.
         export.process.send_signal(signal.SIGSTOP)
         uploaded_bytes += upload_epoch(first_epoch + 1)
         export.process.send_signal(signal.SIGCONT)
-        wait_until(lambda: (tmp_path / "collector-0.log").read_text().count("caught up") >= 2)
+        log_path = tmp_path / f"collector-{killed_index}.log"
+        wait_until(lambda: log_path.read_text().count("caught up") >= 2)
         with export.interrupt_epoch(first_epoch + 1):
-            os.kill(process_ids[1], signal.SIGSTOP)
-            stack.callback(os.kill, process_ids[1], signal.SIGCONT)
+            paused_id = process_ids[export.find_serving_replica()]
+            os.kill(paused_id, signal.SIGSTOP)
+            stack.callback(os.kill, paused_id, signal.SIGCONT)
 
         options = ["--config", config_path, "--from=1h", "--group-by=epoch", "--format=json"]
         rows = json.loads(run_flowstitch("query", *options).stdout)["rows"]

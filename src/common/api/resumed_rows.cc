@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "common/api/row_stream.h"
+#include "common/base/log.h"
 #include "common/batch/numeric_key.h"
 
 namespace flowstitch {
@@ -114,8 +115,9 @@ void stream_resumed_rows(const RequestSender& send_request, ApiRequest request, 
       break;
     } catch (const RowLimitReached&) {
       return;
-    } catch (const InterruptedResponseError&) {
+    } catch (const InterruptedResponseError& error) {
       if (attempt == kMaxResponseAttemptCount || request.cancellation.stop_requested()) throw;
+      log_warning("{}; retrying", error.what());
     }
     delivered.start_response();
     request.parameters.erase("limit");  // Another response would select other rows.
