@@ -37,15 +37,17 @@ class Cluster:
             collector.send_signal(signal_number)
 
 
-def create_network() -> None:
+def create_network(queue_count: int = 1) -> None:
     if subprocess.check_output(["ip", "link", "show", "up"]):
         raise SystemExit("the network namespace is in use; start the benchmark's run script")
     for setting in ("ipv4/ip_forward", "ipv6/conf/all/forwarding"):
         Path("/proc/sys/net", setting).write_text("1")
     commands = ["link set lo up", "route add blackhole 172.16.4.0/24"]
     for name, peer in [("input", "source"), ("plain-in", "plain-source")]:
+        queues = f"numtxqueues {queue_count} numrxqueues {queue_count}"
         commands += [
-            f"link add {name} up address {INPUT_MAC_ADDRESS} type veth peer name {peer}",
+            f"link add {name} up address {INPUT_MAC_ADDRESS} {queues}"
+            f" type veth peer name {peer} {queues}",
             f"link set dev {peer} up",
         ]
     for index, name in [(0, "plain-out"), (2, "output"), (3, "to-b")]:
@@ -83,7 +85,7 @@ def stop_process(process: subprocess.Popen[bytes]) -> None:
 
 
 def start_cluster(
-    cleanup: ExitStack, epoch_seconds: int, keeps_controller: bool = False
+    cleanup: ExitStack, epoch_seconds: int, keeps_controller: bool = False, has_ports: bool = False
 ) -> Cluster:
     """Return once the router records."""
 
@@ -93,7 +95,9 @@ def start_cluster(
 
     Path("links.csv").write_text("source,target,weight\na,b,1\nb,c,1\nc,d,1\n")
     Path("demands.csv").write_text("source,target,flows\na,a,1000\na,d,400000\n")
-    Path("interfaces.csv").write_text("interface,neighbor\n*put,external\nto-b,b\n*,ignore\n")
+    port = "customer" if has_ports else ""
+    rows = ["interface,neighbor,port", f"*put,external,{port}", "to-b,b,", "*,ignore,"]
+    Path("interfaces.csv").write_text("\n".join(rows))
     run_flowstitch(
         "init",
         "--output=deployment",
@@ -112,6 +116,12 @@ def start_cluster(
     options = ["--interfaces=interfaces.csv", "--trust-clock", f"--event-log={events_path}"]
     memory_directory = cleanup.enter_context(TemporaryDirectory(dir="/dev/shm"))
     options += [f"--memory-directory={memory_directory}", f"--metrics-address={METRICS_ADDRESS}"]
+    if has_ports:
+        pin_directory = cleanup.enter_context(TemporaryDirectory())
+        subprocess.run(["mount", "-t", "bpf", "bpf", pin_directory], check=True)
+        cleanup.callback(subprocess.call, ["umount", pin_directory])
+        cleanup.callback(run_flowstitch, "router", "--remove-port-counters", pin_directory)
+        options.append(f"--pin-directory={pin_directory}")
     router = start_node("router", "router", "--name=a", *options)
     wait_until(lambda: events_path.exists() and "recording" in events_path.read_text(), "recording")
     if not keeps_controller:

@@ -1,6 +1,7 @@
 """Saturate kernel forwarding, and print the CPU time that each flow meter adds per packet.
 
-`kernel_ns` is the extra time of the forwarding CPUs, and `process_ns` that of the meter.
+Packets arrive in batches. `kernel_ns` is the extra time of the polling threads, and
+`process_ns` that of the meter.
 `ratio` compares the forwarding rate with that of a path without capture. `read` is the share of
 the packets that the router read, and `counted` the share that its records or refusals hold.
 `coverage` is the least of the path through this router alone, and `ring` the greatest used share
@@ -21,6 +22,7 @@ from contextlib import ExitStack, chdir
 from dataclasses import dataclass
 from pathlib import Path
 
+from batched_paths import attach_empty_filters, enable_batching, read_path_work
 from collectors import read_cpu_seconds
 from live_router import (
     BUILD_DIRECTORY,
@@ -52,6 +54,7 @@ plugin_buffer_size: 102400
 plugin_pipe_size: 102400000
 """
 PEER_COMMANDS = {
+    "empty-filters": "sleep infinity",
     "softflowd": "softflowd -d -i input -m 200000 -v 10 -n 127.0.0.1:4739 -p pid -c none",
     "pmacctd": "pmacctd -i input -f pmacctd.conf",
     "nfpcapd": "nfpcapd -i input -s 128 -w .",
@@ -68,10 +71,12 @@ class Workload:
     pauses_reader: bool = False
     changes_versions: bool = False
     kills_router: bool = False
+    has_ports: bool = False
 
 
 WORKLOADS = {
     "alternating": Workload(network=NEIGHBOR_NETWORK, slice_ms=100),
+    "alternating-owned": Workload(slice_ms=100),
     "quarter-owned": Workload(network=NEIGHBOR_NETWORK),
     "all-owned": Workload(),
     "tcp": Workload(protocol=socket.IPPROTO_TCP),
@@ -82,6 +87,7 @@ WORKLOADS = {
     "one-packet-flows": Workload(flow_count=0),
     "blackhole": Workload(network=BLACKHOLE_NETWORK),
     "crash": Workload(kills_router=True),
+    "named-ports": Workload(slice_ms=100, has_ports=True),
     "version-changes": Workload(changes_versions=True),
 }
 
@@ -105,6 +111,7 @@ def send_traffic(
 ) -> tuple[int, str]:
     """Return the number of packets on the captured path, and the measured figures."""
     initial_cpu_ns = read_tree_cpu_ns(meter.pid)
+    initial_work = read_path_work()
     with start_sender(workload, thread_count) as sender:
         while workload.pauses_reader and sender.poll() is None:
             time.sleep(0.7)
@@ -117,13 +124,16 @@ def send_traffic(
             drain_command = [str(PROGRAM), "drain", "a", "--timeout=1", CONFIG_OPTION]
             subprocess.run(drain_command + drain_options, capture_output=True)
             drain_options = [] if drain_options else ["--return"]
-        (count, sending_us), (plain_count, plain_us) = json.loads(sender.communicate()[0])
+        (_, sending_us), (_, plain_us) = json.loads(sender.communicate()[0])
+    time.sleep(PAUSE_SECONDS)
+    captured, plain = (final - initial for final, initial in zip(read_path_work(), initial_work))
+    count = captured.packet_count
     process_ns = (read_tree_cpu_ns(meter.pid) - initial_cpu_ns) / count
-    packet_ns = 1000 * sending_us / count
-    figures = f"mpps={1000 * thread_count / packet_ns:.2f} process_ns={process_ns:.0f}"
-    if plain_count:
-        plain_ns = 1000 * plain_us / plain_count
-        figures += f" kernel_ns={packet_ns - plain_ns:.0f} ratio={plain_ns / packet_ns:.3f}"
+    figures = f"mpps={thread_count * count / sending_us:.2f} process_ns={process_ns:.0f}"
+    if plain_us:
+        plain_ns = plain.cpu_ns / plain.packet_count
+        figures += f" plain_ns={plain_ns:.0f} kernel_ns={captured.cpu_ns / count - plain_ns:.0f}"
+        figures += f" ratio={count / sending_us * plain_us / plain.packet_count:.3f}"
     return count, figures
 
 
@@ -188,6 +198,8 @@ def measure_peer(name: str, thread_count: int) -> str:
     Path("pmacctd.conf").write_text(PMACCT_CONFIG)
     with ExitStack() as cleanup:
         peer = start_process(cleanup, name, *PEER_COMMANDS[name].split())
+        if name == "empty-filters":
+            attach_empty_filters(cleanup)
         time.sleep(2)
         if peer.poll() is not None:
             raise SystemExit(Path(f"{name}.log").read_text())
@@ -197,40 +209,39 @@ def measure_peer(name: str, thread_count: int) -> str:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    thread_count = max(1, len(os.sched_getaffinity(0)) * 7 // 8)
     parser.add_argument(
-        "cases",
-        nargs="*",
-        metavar="NAME:THREADS",
-        default=[f"{name}:{thread_count}" for name in WORKLOADS]
-        + [f"{name}:1" for name in ["alternating", *PEER_COMMANDS]],
-        help=f"NAME is one of {', '.join([*WORKLOADS, *PEER_COMMANDS])}",
+        "--threads",
+        type=int,
+        default=max(1, len(os.sched_getaffinity(0)) * 7 // 16),
+        help="the number of senders, and of polling threads",
     )
-    cases = [case.partition(":")[::2] for case in parser.parse_args().cases]
-    for name, threads in cases:
-        if name not in [*WORKLOADS, *PEER_COMMANDS] or not threads.isdigit():
-            parser.error(f"unknown case {name}:{threads}")
-    create_network()
+    names = [*WORKLOADS, *PEER_COMMANDS]
+    parser.add_argument("cases", nargs="*", default=names, help=f"any of {', '.join(names)}")
+    options = parser.parse_args()
+    if unknown_cases := set(options.cases) - set(names):
+        parser.error(f"unknown cases {sorted(unknown_cases)}")
+    create_network(options.threads)
+    enable_batching(options.threads)
     with tempfile.TemporaryDirectory() as directory, chdir(directory):
-        router_cases = [(name, int(threads)) for name, threads in cases if name in WORKLOADS]
-        for changes_versions, group in itertools.groupby(
-            router_cases, lambda case: WORKLOADS[case[0]].changes_versions
+        for (changes_versions, has_ports), group in itertools.groupby(
+            (name for name in options.cases if name in WORKLOADS),
+            lambda name: (WORKLOADS[name].changes_versions, WORKLOADS[name].has_ports),
         ):
             with chdir(tempfile.mkdtemp(dir=directory)), ExitStack() as cleanup:
-                cluster = start_cluster(cleanup, EPOCH_SECONDS, keeps_controller=changes_versions)
+                cluster = start_cluster(cleanup, EPOCH_SECONDS, changes_versions, has_ports)
                 time.sleep(1.5)  # The first epoch is partial.
-                for name, count in group:
+                for name in group:
                     if WORKLOADS[name].kills_router:
-                        figures = measure_crash(cleanup, cluster, WORKLOADS[name], count)
+                        figures = measure_crash(cleanup, cluster, WORKLOADS[name], options.threads)
                     else:
-                        figures = measure_router(cluster, WORKLOADS[name], count)
-                    print(name, count, figures, flush=True)
+                        figures = measure_router(cluster, WORKLOADS[name], options.threads)
+                    print(name, figures, flush=True)
         # Without tcx the router leaves an empty qdisc, which would slow the other meters.
         for interface in ("input", "output"):
             subprocess.run(["tc", "qdisc", "del", "dev", interface, "clsact"], capture_output=True)
-        for name, threads in cases:
+        for name in options.cases:
             if name in PEER_COMMANDS:
-                print(name, threads, measure_peer(name, int(threads)), flush=True)
+                print(name, measure_peer(name, options.threads), flush=True)
 
 
 if __name__ == "__main__":
