@@ -1,0 +1,52 @@
+// A step keeps one kind of derived data current. See docs/internals/pipeline.md.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <stop_token>
+#include <string>
+
+#include "common/base/time.h"
+
+namespace flowstitch::collector {
+
+// Each worker runs one task at a time, so a step delays only the steps of its own worker.
+enum class Worker {
+  kReport,  // Short tasks that depend on no other shard.
+  kMerge,
+  kRemote,  // Tasks that wait for other shards.
+  kTotals,  // This worker and the next have a lower priority than queries.
+  kIndex,
+};
+
+inline constexpr std::array kWorkers = {Worker::kReport, Worker::kMerge, Worker::kRemote,
+                                        Worker::kTotals, Worker::kIndex};
+
+// One run of a step, for the epochs [first, last]. They may have no objects.
+struct StepTask {
+  Epoch first = 0;
+  Epoch last = 0;
+  int64_t unchanged_us = 0;  // Since the last arrival in these epochs or in the preceding one.
+  std::stop_token stop;
+};
+
+enum class StepResult { kDone, kRetry };
+
+struct Step {
+  std::string name;  // Unique; a label of the metrics.
+  Worker worker = Worker::kTotals;
+  Epoch epoch_count = 1;             // Of a task. Its first epoch is a multiple of this.
+  int64_t delay_us = 0;              // From the end of a task's last epoch until it is due.
+  int64_t debounce_us = 0;           // The least StepTask::unchanged_us.
+  size_t startup_count = SIZE_MAX;  // So many of the newest stored epochs get tasks after a start.
+  // If positive, the step runs at this interval, without epochs, and ignores arrivals. This is for
+  // inputs outside the local store: the clock and the other shards.
+  int64_t interval_us = 0;
+  // Must be cheap if its output is current. After kRetry or an exception, the task runs again with
+  // exponential backoff, or after the next arrival.
+  std::function<StepResult(const StepTask&)> run_task;
+};
+
+}  // namespace flowstitch::collector
