@@ -49,7 +49,8 @@ void Pipeline::mark_outdated(Epoch epoch) {
   change_condition_.notify_all();
 }
 
-void Pipeline::request_task(std::string_view step_name, Epoch epoch, int64_t timeout_us, int64_t shared_timeout_us) {
+void Pipeline::request_task(std::string_view step_name, Epoch epoch, int64_t timeout_us,
+                            int64_t shared_timeout_us) {
   // set_steps may replace the schedule during the wait.
   const auto find_schedule = [&]() -> StepSchedule* {
     for (StepState& state : steps_) {
@@ -115,7 +116,8 @@ StepResult Pipeline::try_run_task(StepState& state, const StepTask& task) {
     if (const int64_t now_us = read_monotonic_us_(); now_us >= state.next_warning_us) {
       state.next_warning_us = now_us + kStepWarningIntervalUs;
       log_warning("step {} failed{} and will be retried: {}", step.name,
-                  step.interval_us > 0 ? "" : fmt::format(" for epoch {}", task.first), error.what());
+                  step.interval_us > 0 ? "" : fmt::format(" for epoch {}", task.first),
+                  error.what());
     }
     const std::lock_guard lock(mutex_);
     ++state.failure_count;
@@ -143,8 +145,10 @@ void Pipeline::collect_metrics(Metrics& metrics) const {
     };
     add_metric("pipeline_pending_tasks", "Tasks of a step that are waiting or running",
                static_cast<double>(state.schedule.get_pending_count()));
-    add_metric("pipeline_seconds_total", "Time spent in a step", convert_to_seconds(state.run_time_us));
-    add_metric("pipeline_failures_total", "Failed runs of a step", static_cast<double>(state.failure_count));
+    add_metric("pipeline_seconds_total", "Time spent in a step",
+               convert_to_seconds(state.run_time_us));
+    add_metric("pipeline_failures_total", "Failed runs of a step",
+               static_cast<double>(state.failure_count));
   }
 }
 

@@ -20,7 +20,9 @@ class Pipeline {
  public:
   using Clock = std::function<int64_t()>;  // Returns microseconds. Thread-safe.
 
-  explicit Pipeline(const Timing& timing, Clock read_monotonic_us = [] { return read_clock_us(CLOCK_MONOTONIC); });
+  explicit Pipeline(
+      const Timing& timing,
+      Clock read_monotonic_us = [] { return read_clock_us(CLOCK_MONOTONIC); });
 
   // Replaces all steps, and adds their tasks for the epochs in `store`. No worker may be running.
   void set_steps(std::vector<Step> steps, ObjectStore& store, Clock read_wall_us);
@@ -32,7 +34,8 @@ class Pipeline {
   // Makes the task of `step_name` for `epoch` due at once, and waits for its run for `timeout_us`.
   // The wait also ends `shared_timeout_us` after the first request for the same inputs, so that a
   // slow task delays only the first callers.
-  void request_task(std::string_view step_name, Epoch epoch, int64_t timeout_us, int64_t shared_timeout_us);
+  void request_task(std::string_view step_name, Epoch epoch, int64_t timeout_us,
+                    int64_t shared_timeout_us);
 
   // Runs the newest due task of `worker` and returns 0, or returns the microseconds until the next
   // call is needed. Calls for one worker must not overlap.

@@ -37,9 +37,9 @@ enum class StepResult { kDone, kRetry };
 struct Step {
   std::string name;  // Unique; a label of the metrics.
   Worker worker = Worker::kTotals;
-  Epoch epoch_count = 1;             // Of a task. Its first epoch is a multiple of this.
-  int64_t delay_us = 0;              // From the end of a task's last epoch until it is due.
-  int64_t debounce_us = 0;           // The least StepTask::unchanged_us.
+  Epoch epoch_count = 1;            // Of a task. Its first epoch is a multiple of this.
+  int64_t delay_us = 0;             // From the end of a task's last epoch until it is due.
+  int64_t debounce_us = 0;          // The least StepTask::unchanged_us.
   size_t startup_count = SIZE_MAX;  // So many of the newest stored epochs get tasks after a start.
   // If positive, the step runs at this interval, without epochs, and ignores arrivals. This is for
   // inputs outside the local store: the clock and the other shards.

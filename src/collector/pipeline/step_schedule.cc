@@ -19,7 +19,8 @@ StepSchedule::StepSchedule(const Timing& timing, Step step)
 void StepSchedule::mark_outdated(int64_t now_us, Epoch epoch) {
   if (step_.interval_us > 0) return;
   PendingTask& task = tasks_[align_epoch(epoch)];
-  task = {.change_us = now_us, .due_us = now_us + step_.debounce_us, .is_requested = task.is_requested};
+  task = {
+      .change_us = now_us, .due_us = now_us + step_.debounce_us, .is_requested = task.is_requested};
 }
 
 int64_t StepSchedule::request_task(int64_t now_us, Epoch epoch) {
@@ -38,7 +39,8 @@ std::optional<StepSchedule::NextTask> StepSchedule::find_next_task(const Pipelin
   std::optional<NextTask> next;
   for (const auto& [first, task] : tasks_) {
     const int64_t end_us = timing_.get_start_us(first + step_.epoch_count);
-    const int64_t wait_us = std::max(task.due_us - now.monotonic_us, end_us - now.wall_us + step_.delay_us);
+    const int64_t wait_us =
+        std::max(task.due_us - now.monotonic_us, end_us - now.wall_us + step_.delay_us);
     if (wait_us <= 0 || task.is_requested) return NextTask{first, 0};
     if (!next || wait_us < next->wait_us) next = {first, wait_us};
   }

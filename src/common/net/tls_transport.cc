@@ -11,6 +11,9 @@ constexpr int64_t kMinBackoffUs = 50 * kMillisecondUs;
 constexpr int64_t kMaxBackoffUs = kSecondUs;
 constexpr size_t kMaxRouterQueueBytes = size_t{4} << 20;
 constexpr size_t kMaxServerQueueBytes = 2 * kMaxMessageBytes;
+// Linux limits a connection's send buffer to 4 MiB, which allows about 35 MB/s at 80 ms.
+constexpr size_t kMaxCopyConnectionCount = 7;
+constexpr size_t kCongestedQueueBytes = size_t{1} << 20;
 
 asio::ssl::context create_tls_context(const TlsFiles& files) {
   asio::ssl::context context = load_tls_context(files);
@@ -79,13 +82,35 @@ void TlsTransport::send_message(NodeId destination, Message message) {
     ++discarded_message_count_;
     return;
   }
-  peer.connection->send_message(std::move(message));
+  const bool is_copy = message.channel == Channel::kReplication && !message.payload.empty();
+  Connection& connection = is_copy ? select_copy_connection(destination, peer) : *peer.connection;
+  connection.send_message(std::move(message));
+}
+
+// Returns the connection with the shortest queue, or a new one if all are congested.
+Connection& TlsTransport::select_copy_connection(NodeId destination, Peer& peer) {
+  Connection* selected = peer.connection.get();
+  for (const auto& connection : peer.copy_connections) {
+    if (connection->get_queued_bytes() <= selected->get_queued_bytes()) selected = connection.get();
+  }
+  const std::optional<Address> address = deployment_->get_listen_address(destination);
+  if (address && selected->get_queued_bytes() > kCongestedQueueBytes &&
+      peer.copy_connections.size() < kMaxCopyConnectionCount) {
+    peer.copy_connections.push_back(create_connection(asio::ip::tcp::socket(io_context_)));
+    selected = peer.copy_connections.back().get();
+    selected->start_client(destination, *address, 0);
+  }
+  return *selected;
 }
 
 size_t TlsTransport::get_queued_bytes(NodeId destination) const {
   const auto entry = peers_.find(destination);
-  const bool is_connected = entry != peers_.end() && entry->second.connection;
-  return is_connected ? entry->second.connection->get_queued_bytes() : 0;
+  if (entry == peers_.end() || !entry->second.connection) return 0;
+  size_t queued_bytes = entry->second.connection->get_queued_bytes();
+  for (const auto& connection : entry->second.copy_connections) {
+    queued_bytes += connection->get_queued_bytes();
+  }
+  return queued_bytes;
 }
 
 void TlsTransport::collect_metrics(Metrics& metrics) const {
@@ -110,6 +135,7 @@ bool TlsTransport::is_key_revoked(const std::string& key_digest) {
 
 void TlsTransport::handle_open(const std::shared_ptr<Connection>& connection) {
   const NodeId node = *connection->get_peer();
+  if (std::ranges::count(peers_[node].copy_connections, connection) > 0) return;
   const auto previous = std::exchange(peers_[node].connection, connection);
   // Two servers may connect to each other at once, so their earlier connection stays readable.
   if (previous && previous != connection && !deployment_->get_listen_address(node)) {
@@ -142,7 +168,9 @@ void TlsTransport::handle_close(const Connection& connection, const std::string&
     return;
   }
   Peer& peer = peers_[*node];
+  std::erase_if(peer.copy_connections, [&](const auto& copy) { return copy.get() == &connection; });
   if (peer.connection.get() != &connection) return;
+  for (const auto& copy : std::exchange(peer.copy_connections, {})) copy->close(reason);
   if (std::exchange(peer.last_error, reason) != reason) {
     log_warning("no connection to {} at {}: {}", deployment_->get_node_name(*node), address,
                 reason);

@@ -11,7 +11,8 @@
 
 namespace flowstitch {
 
-// Keeps one connection per peer for sending. Connects on demand, with exponential backoff.
+// Keeps one connection per peer for sending, and more for a replica's copies. Connects on demand,
+// with exponential backoff.
 class TlsTransport final : public Transport, private ConnectionObserver {
  public:
   using Receiver = std::function<void(NodeId source, const Message& message)>;
@@ -35,6 +36,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
  private:
   struct Peer {
     std::shared_ptr<Connection> connection;
+    std::vector<std::shared_ptr<Connection>> copy_connections;
     int64_t backoff_us = 0;
     int64_t next_connect_us = 0;  // By the monotonic clock.
     std::string last_error;       // A repeated error is logged once.
@@ -47,6 +49,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void handle_close(const Connection& connection, const std::string& reason) override;
   std::shared_ptr<Connection> create_connection(asio::ip::tcp::socket socket);
   void start_listening(const Address& address);
+  Connection& select_copy_connection(NodeId destination, Peer& peer);
   void accept_connection();
 
   asio::io_context& io_context_;
