@@ -15,7 +15,7 @@ struct PeriodCoverage {
   std::string json;              // An object with all figures, the period and its gaps.
   std::optional<Epoch> first_reported_epoch;
   // The estimated share of the flows that are held, and its 99% confidence interval. Empty if no
-  // epoch has a sampled flow.
+  // epoch has a sampled flow, or if an epoch is missing.
   std::optional<double> measured_flow_coverage;
   std::optional<std::array<double, 2>> measured_flow_coverage_interval;
   // A lower bound. Empty if an epoch's ingress bytes are unknown or it has not been merged yet.

@@ -70,17 +70,26 @@ class PathWriter {
   std::string buffer_;
 };
 
+// `visit_path` may lower selection.below.
 void visit_matching_paths(const EpochReport& report, const PathSelection& selection,
                           const EpochReport::Visitor& visit_path) {
+  const auto is_below = [&](double coverage) {
+    return !selection.below || coverage < selection.below;
+  };
+  PathEvaluator evaluator(report.get_recordings());
   for (const RouterId egress : report.get_edge_routers()) {
     if (selection.egress && egress != selection.egress) continue;
-    if (selection.below && report.get_egress_coverage(egress) >= selection.below) continue;
-    report.visit_paths(egress, [&](const RoutedPath& path, double coverage) {
-      if ((!selection.below || coverage < selection.below) &&
-          (!selection.ingress || path.routers.front() == selection.ingress) &&
+    const double min_coverage = report.get_egress_coverage(egress);
+    if (!is_below(min_coverage)) continue;
+    report.get_paths().visit_paths(egress, [&](const RoutedPath& path) {
+      const RouterId ingress = path.routers.front();
+      if ((!selection.ingress || ingress == selection.ingress) &&
+          is_below(report.get_pair_coverage(ingress, egress).value_or(0)) &&
           (!selection.router || std::ranges::count(path.routers, *selection.router) > 0)) {
-        visit_path(path, coverage);
+        const double coverage = report.compute_path_coverage(path, evaluator);
+        if (is_below(coverage)) visit_path(path, coverage);
       }
+      return is_below(min_coverage);
     });
   }
 }

@@ -43,9 +43,9 @@ void Usage::add_usage(const Usage& other) {
 
 std::optional<double> Usage::get_flow_coverage() const {
   const std::optional<double> share = flow_coverage.get_share();
-  if (!share) return std::nullopt;
+  if (!share || lost_epoch_count > 0) return std::nullopt;
   const double billed_count = epoch_count - missing_epoch_count;
-  return *share * (billed_count - unmeasured_loss_sum) / (billed_count + lost_epoch_count);
+  return *share * (billed_count - unmeasured_loss_sum) / billed_count;
 }
 
 std::optional<double> Usage::get_byte_coverage() const {

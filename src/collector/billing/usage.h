@@ -38,7 +38,7 @@ struct Usage {
 
   void add_usage(const Usage& other);
   double get_expected_coverage() const { return coverage_sum / epoch_count; }
-  // A lost epoch counts with coverage 0 and the mean weight.
+  // Empty if an epoch is lost, because nothing bounds the number of its flows.
   std::optional<double> get_flow_coverage() const;
   // An unmeasured epoch counts with coverage 0 and the weight of the busiest epoch. Empty unless
   // most epochs were measured.

@@ -17,16 +17,13 @@ bool is_unrecorded(const EpochFigures& epoch) {
 // Long flows stay in the sample, so the errors of successive epochs are correlated. The weighted
 // means of their limits hold for any correlation. An epoch without an estimate has the mean weight,
 // and the lesser of the mean coverage and its own expected_coverage.
-std::optional<FlowCoverageEstimate> sum_flow_coverage(std::span<const EpochFigures> epochs,
-                                                      uint64_t epoch_count) {
+std::optional<FlowCoverageEstimate> sum_flow_coverage(std::span<const EpochFigures> epochs) {
   FlowCoverageEstimate total{.upper_limit = 0};
   double measured_count = 0;
   double unmeasured_bound_sum = 0;
-  double unmeasured_upper_sum = 0;
   for (const EpochFigures& epoch : epochs) {
     if (!epoch.flow_coverage) {
       unmeasured_bound_sum += epoch.unlisted_path_coverage;
-      unmeasured_upper_sum += is_unrecorded(epoch) ? 0 : 1;
       continue;
     }
     const FlowCoverageEstimate& estimate = *epoch.flow_coverage;
@@ -38,12 +35,12 @@ std::optional<FlowCoverageEstimate> sum_flow_coverage(std::span<const EpochFigur
     total.upper_limit += estimate.flow_count * estimate.upper_limit;
   }
   if (measured_count == 0) return std::nullopt;
+  const auto epoch_count = static_cast<double>(epochs.size());
   const auto compute_mean = [&](double weighted_sum, double unmeasured_sum) {
-    return (weighted_sum / total.flow_count * measured_count + unmeasured_sum) /
-           static_cast<double>(epoch_count);
+    return (weighted_sum / total.flow_count * measured_count + unmeasured_sum) / epoch_count;
   };
   total.lower_limit = compute_mean(total.lower_limit, unmeasured_bound_sum);
-  total.upper_limit = compute_mean(total.upper_limit, unmeasured_upper_sum);
+  total.upper_limit = compute_mean(total.upper_limit, epoch_count - measured_count);
   double unmeasured_sum = 0;
   for (const EpochFigures& epoch : epochs) {
     if (epoch.flow_coverage) continue;
@@ -120,7 +117,8 @@ CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_
     totals.expected_coverage += epoch.expected_coverage;
   }
   totals.expected_coverage /= static_cast<double>(epoch_count);
-  totals.flow_coverage = sum_flow_coverage(epochs, epoch_count - pre_deployment_count);
+  // Nothing bounds the number of flows in a missing epoch.
+  if (totals.missing_epoch_count == 0) totals.flow_coverage = sum_flow_coverage(epochs);
   totals.worst_epoch = std::ranges::min_element(epochs, {}, [](const EpochFigures& epoch) {
                          return std::pair(estimate_held_share(epoch), epoch.expected_coverage);
                        })->epoch;

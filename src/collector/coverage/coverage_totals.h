@@ -44,7 +44,7 @@ struct CoverageTotals {
   double min_listed_coverage = 0;
   double unlisted_path_coverage = 0;
   double expected_coverage = 0;
-  std::optional<FlowCoverageEstimate> flow_coverage;
+  std::optional<FlowCoverageEstimate> flow_coverage;  // Empty if an epoch is missing.
   std::optional<double> byte_coverage;
 
   double get_min_coverage() const { return std::min(min_listed_coverage, unlisted_path_coverage); }

@@ -44,7 +44,7 @@ struct CoverageConfig {
   size_t thread_count = 1;  // Does not affect the result.
   // False before a router was added to the deployment and after it was retired.
   std::function<bool(RouterId, Epoch)> is_router_active = [](RouterId, Epoch) { return true; };
-  uint64_t max_path_count = 100'000'000;  // That one report evaluates ahead of requests.
+  size_t max_exact_class_count = 32'768;  // See PathClassifier.
 
   uint32_t count_active_routers(Epoch epoch) const;
 };

@@ -5,9 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <deque>
 #include <set>
 
-#include "collector/coverage/path_evaluation.h"
+#include "collector/coverage/path_classes.h"
 #include "common/base/error.h"
 #include "common/base/invariant.h"
 #include "common/base/parallel.h"
@@ -15,7 +16,10 @@
 namespace flowstitch::collector {
 namespace {
 
-struct PathLimitReached {};
+// Larger counts lose their precision in JSON.
+uint64_t limit_path_count(double path_count) {
+  return static_cast<uint64_t>(std::min(path_count, 0x1p53));
+}
 
 std::vector<bool> list_active_flags(const EpochRecordings& recordings) {
   std::vector<bool> is_active;
@@ -89,19 +93,21 @@ bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapsh
 struct EpochReport::EgressTotals {
   double weight_sum = 0;
   double coverage_sum = 0;
+  double path_count = 0;
+  double full_path_count = 0;
   // Indexed like the gaps of the summary.
   std::vector<double> loss_sums;
-  std::vector<uint32_t> lossy_path_counts;
+  std::vector<double> lossy_path_counts;
 };
 
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
                          const EpochHistoryPointer& history)
     : timing_(config.timing),
       thread_count_(config.thread_count),
-      max_path_count_(config.max_path_count),
+      max_exact_class_count_(config.max_exact_class_count),
       recordings_(read_recordings(config, snapshot)),
       paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_)),
-      egresses_(config.router_count) {
+      pair_coverages_(config.router_count) {
   summary_.set_format_version(kCoverageSummaryFormatVersion);
   summary_.set_epoch(snapshot.epoch);
   summary_.set_snapshot_digest(snapshot.digest);
@@ -148,25 +154,25 @@ const PairMatrix& EpochReport::get_pair_bounds() const {
 }
 
 std::optional<double> EpochReport::get_pair_coverage(RouterId ingress, RouterId egress) const {
-  const double coverage = egresses_[egress].pair_coverages[ingress];
+  const double coverage = pair_coverages_[egress][ingress];
   return std::isinf(coverage) ? std::nullopt : std::optional(coverage);
 }
 
 double EpochReport::get_egress_coverage(RouterId egress) const {
-  if (egresses_[egress].path_coverages.empty()) return 0;
-  return std::ranges::min(egresses_[egress].pair_coverages);
+  return std::ranges::min(pair_coverages_[egress]);
+}
+
+double EpochReport::compute_path_coverage(const RoutedPath& path, PathEvaluator& evaluator) const {
+  if (pair_coverages_[path.routers.back()][path.routers.front()] == 1) return 1;
+  return evaluator.evaluate_path(path).coverage;
 }
 
 void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const {
-  if (egresses_[egress].path_coverages.empty()) {
-    PathEvaluator evaluator(recordings_);
-    paths_.visit_paths(egress, [&](const RoutedPath& path) {
-      visit_path(path, evaluator.evaluate_path(path).coverage);
-    });
-    return;
-  }
-  auto coverage = egresses_[egress].path_coverages.begin();
-  paths_.visit_paths(egress, [&](const RoutedPath& path) { visit_path(path, *coverage++); });
+  PathEvaluator evaluator(recordings_);
+  paths_.visit_paths(egress, [&](const RoutedPath& path) {
+    visit_path(path, compute_path_coverage(path, evaluator));
+    return true;
+  });
 }
 
 void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample) {
@@ -191,61 +197,53 @@ void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSam
 
 void EpochReport::evaluate_paths(const AuditSample& sample) {
   const std::vector<RouterId>& edge_routers = get_edge_routers();
-  std::vector<std::vector<const AuditFlow*>> flows_by_egress(egresses_.size());
+  std::vector<std::vector<const AuditFlow*>> flows_by_egress(pair_coverages_.size());
   for (const AuditFlow& flow : sample.get_flows()) {
     if (!flow.is_from_router) flows_by_egress[flow.egress].push_back(&flow);
   }
   // All pairs share one more flow, so that a pair without sampled flows still counts.
   const double min_weight = 1 / std::pow(edge_routers.size(), 2);
   std::vector<EgressTotals> totals(edge_routers.size());
-  run_tasks(totals.size(), {thread_count_}, [&](size_t index, size_t /*thread_index*/) {
-    std::vector<double> pair_weights(egresses_.size(), min_weight);
+  std::deque<PathClassifier> classifiers;
+  while (classifiers.size() < thread_count_) {
+    classifiers.emplace_back(timing_, summary_.epoch(), recordings_, max_exact_class_count_);
+  }
+  run_tasks(totals.size(), {thread_count_}, [&](size_t index, size_t thread_index) {
+    std::vector<double> pair_weights(pair_coverages_.size(), min_weight);
     for (const AuditFlow* flow : flows_by_egress[edge_routers[index]]) {
       pair_weights[flow->ingress] += flow->pair_weight;
     }
-    totals[index] = evaluate_egress(edge_routers[index], pair_weights);
+    totals[index] = evaluate_egress(edge_routers[index], pair_weights, classifiers[thread_index]);
   });
   summarize_paths(totals);
 }
 
 EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress,
-                                                       std::span<const double> pair_weights) {
-  const size_t max_path_count = max_path_count_ / get_edge_routers().size();
-  EgressCoverage result{.pair_coverages = std::vector(egresses_.size(), HUGE_VAL)};
-  std::vector<double> path_counts(egresses_.size());
-  std::vector<double> coverage_sums(egresses_.size());
-  std::vector<std::pair<RouterId, PathLoss>> ingress_losses;
-  PathEvaluator evaluator(recordings_);
-  const auto add_path = [&](const RoutedPath& path) {
-    if (result.path_coverages.size() == max_path_count) throw PathLimitReached();
-    const PathEvaluation& evaluation = evaluator.evaluate_path(path);
-    const RouterId ingress = path.routers.front();
-    result.path_coverages.push_back(evaluation.coverage);
-    result.pair_coverages[ingress] = std::min(result.pair_coverages[ingress], evaluation.coverage);
-    path_counts[ingress] += 1;
-    coverage_sums[ingress] += evaluation.coverage;
-    for (const PathLoss& loss : evaluation.losses) ingress_losses.emplace_back(ingress, loss);
-  };
-  try {
-    paths_.visit_paths(egress, add_path);
-  } catch (const PathLimitReached&) {
-    // The bound for all walks holds for every path, and needs no enumeration.
-    result.path_coverages.clear();
-    ingress_losses.clear();
-    for (const RouterId ingress : get_edge_routers()) {
-      result.pair_coverages[ingress] = coverage_sums[ingress] = summary_.unlisted_path_coverage();
-      path_counts[ingress] = 1;
-    }
-  }
-  result.path_coverages.shrink_to_fit();
-  egresses_[egress] = std::move(result);
-
+                                                       std::span<const double> pair_weights,
+                                                       PathClassifier& classifier) {
+  const size_t router_count = pair_coverages_.size();
+  std::vector<double>& min_coverages = pair_coverages_[egress] =
+      std::vector(router_count, HUGE_VAL);
+  std::vector<double> path_counts(router_count);
+  std::vector<double> coverage_sums(router_count);
+  std::vector<std::pair<RouterId, PathLoss>> ingress_losses;  // Summed over a class's paths.
   EgressTotals totals{.loss_sums = std::vector<double>(summary_.gaps_size()),
-                      .lossy_path_counts = std::vector<uint32_t>(summary_.gaps_size())};
+                      .lossy_path_counts = std::vector<double>(summary_.gaps_size())};
+  EgressRoutes routes(paths_, egress);
+  classifier.visit_classes(routes, [&](const PathClass& paths) {
+    min_coverages[paths.ingress] = std::min(min_coverages[paths.ingress], paths.coverage);
+    path_counts[paths.ingress] += paths.path_count;
+    coverage_sums[paths.ingress] += paths.path_count * paths.coverage;
+    totals.path_count += paths.path_count;
+    if (paths.coverage == 1) totals.full_path_count += paths.path_count;
+    for (const PathLoss& loss : paths.losses) {
+      const size_t gap_index = std::min(loss.gap_index, recordings_.gaps.size());
+      totals.lossy_path_counts[gap_index] += paths.path_count;
+      ingress_losses.push_back({paths.ingress, {gap_index, paths.path_count * loss.share}});
+    }
+  });
   for (const auto& [ingress, loss] : ingress_losses) {
-    const size_t gap_index = std::min(loss.gap_index, recordings_.gaps.size());
-    ++totals.lossy_path_counts[gap_index];
-    totals.loss_sums[gap_index] += pair_weights[ingress] * loss.share / path_counts[ingress];
+    totals.loss_sums[loss.gap_index] += pair_weights[ingress] * loss.share / path_counts[ingress];
   }
   for (const RouterId ingress : get_edge_routers()) {
     if (path_counts[ingress] == 0) continue;
@@ -257,27 +255,25 @@ EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress,
 
 void EpochReport::summarize_paths(const std::vector<EgressTotals>& totals) {
   double min_coverage = 1;
-  for (const EgressCoverage& egress : egresses_) {
-    for (const double coverage : egress.pair_coverages) {
-      min_coverage = std::min(min_coverage, coverage);
-    }
-    summary_.set_path_count(summary_.path_count() + egress.path_coverages.size());
-    summary_.set_full_path_count(summary_.full_path_count() +
-                                 std::ranges::count(egress.path_coverages, 1.0));
+  for (const RouterId egress : get_edge_routers()) {
+    min_coverage = std::min(min_coverage, get_egress_coverage(egress));
   }
   summary_.set_min_listed_coverage(min_coverage);
-  double weight_sum = 0;
-  double coverage_sum = 0;
-  for (const EgressTotals& total : totals) {
-    weight_sum += total.weight_sum;
-    coverage_sum += total.coverage_sum;
-  }
+  const auto sum_totals = [&](double EgressTotals::*field) {
+    double sum = 0;
+    for (const EgressTotals& total : totals) sum += total.*field;
+    return sum;
+  };
+  summary_.set_path_count(limit_path_count(sum_totals(&EgressTotals::path_count)));
+  summary_.set_full_path_count(limit_path_count(sum_totals(&EgressTotals::full_path_count)));
+  const double weight_sum = sum_totals(&EgressTotals::weight_sum);
   const double divisor = weight_sum > 0 ? weight_sum : 1;
-  summary_.set_expected_coverage(coverage_sum / divisor);
+  summary_.set_expected_coverage(sum_totals(&EgressTotals::coverage_sum) / divisor);
   for (const EgressTotals& total : totals) {
     for (int index = 0; index < summary_.gaps_size(); ++index) {
       pb::Gap& gap = *summary_.mutable_gaps(index);
-      gap.set_path_count(gap.path_count() + total.lossy_path_counts[index]);
+      gap.set_path_count(
+          limit_path_count(static_cast<double>(gap.path_count()) + total.lossy_path_counts[index]));
       gap.set_expected_loss(gap.expected_loss() + total.loss_sums[index] / divisor);
     }
   }

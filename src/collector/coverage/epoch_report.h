@@ -8,6 +8,7 @@
 
 #include "collector/coverage/epoch_recordings.h"
 #include "collector/coverage/path_enumerator.h"
+#include "collector/coverage/path_evaluation.h"
 #include "collector/coverage/walk_bounds.h"
 
 namespace flowstitch::collector {
@@ -26,19 +27,20 @@ inline double get_min_coverage(const pb::CoverageSummary& summary) {
   return std::min(summary.min_listed_coverage(), summary.unlisted_path_coverage());
 }
 
+class PathClassifier;
+
 // The coverage of every path of one epoch. Immutable and thread-safe.
 class EpochReport {
  public:
   using Visitor = std::function<void(const RoutedPath& path, double coverage)>;
 
-  // An egress router with more than its equal share of config.max_path_count paths contributes
-  // unlisted_path_coverage to the summary, and no path count. visit_paths evaluates its paths.
   EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
               const EpochHistoryPointer& history);
 
   // It has no merged_byte_count, which SummaryService adds.
   const pb::CoverageSummary& get_summary() const { return summary_; }
   const EpochRecordings& get_recordings() const { return recordings_; }
+  const PathEnumerator& get_paths() const { return paths_; }
   const std::vector<RouterId>& get_edge_routers() const { return paths_.get_edge_routers(); }
 
   // The least coverage of the listed paths between two edge routers; empty if there is none.
@@ -46,18 +48,15 @@ class EpochReport {
   // The result of compute_pair_bounds for the edge routers. The first call computes it.
   const PairMatrix& get_pair_bounds() const;
 
-  // The least coverage of the paths to the edge router `egress`; 0 if they exceed the path limit.
+  // The least coverage of the paths to the edge router `egress`.
   double get_egress_coverage(RouterId egress) const;
 
-  // Visits the paths to the edge router `egress`.
+  // `evaluator` belongs to the calling thread, and uses get_recordings().
+  double compute_path_coverage(const RoutedPath& path, PathEvaluator& evaluator) const;
+  // Evaluates and visits the paths to the edge router `egress`.
   void visit_paths(RouterId egress, const Visitor& visit_path) const;
 
  private:
-  struct EgressCoverage {
-    std::vector<double> path_coverages;  // In the order of enumeration.
-    std::vector<double> pair_coverages;  // Indexed by ingress; infinite without a path.
-  };
-
   struct EgressTotals;
 
   void add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample);
@@ -66,16 +65,17 @@ class EpochReport {
     return {timing_, summary_.epoch(), recordings_, link_losses_, thread_count_};
   }
   // `pair_weights` is indexed by ingress. Threads may call it for different egress routers at once.
-  EgressTotals evaluate_egress(RouterId egress, std::span<const double> pair_weights);
+  EgressTotals evaluate_egress(RouterId egress, std::span<const double> pair_weights,
+                               PathClassifier& classifier);
   void summarize_paths(const std::vector<EgressTotals>& totals);
 
   Timing timing_;
   size_t thread_count_;
-  uint64_t max_path_count_;
+  size_t max_exact_class_count_;
   EpochRecordings recordings_;
   std::vector<LinkLoss> link_losses_;
   PathEnumerator paths_;
-  std::vector<EgressCoverage> egresses_;  // Indexed by RouterId.
+  PairMatrix pair_coverages_;  // Indexed by egress and ingress; infinite without a path.
   pb::CoverageSummary summary_;
   mutable std::once_flag pair_bounds_flag_;
   mutable PairMatrix pair_bounds_;

@@ -16,103 +16,83 @@ void add_state(std::vector<uint64_t>& states, size_t state_index, size_t state_c
   states[state_index / kWordBits] |= uint64_t{1} << state_index % kWordBits;
 }
 
+// The last `hop_count` elements of `routers` receive the path from `router` on, which is a shortest
+// one in the states of `group`. Returns false once `visit_path` has.
+bool visit_longer_paths(EgressRoutes& routes, RouterId router, const StateGroup& group,
+                        std::span<RouterId> routers, size_t hop_count,
+                        const PathVisitor& visit_path) {
+  routers.last(hop_count).front() = router;
+  bool continues =
+      !routes.is_edge(router) || visit_path({routers.last(hop_count), group.intervals});
+  routes.visit_previous_hops(router, group, [&](RouterId previous, const StateGroup& remaining) {
+    continues = continues &&
+                visit_longer_paths(routes, previous, remaining, routers, hop_count + 1, visit_path);
+  });
+  return continues;
+}
+
 }  // namespace
 
-// Walks backwards from one egress router over the links that are shortest in some state.
-class PathEnumerator::Search {
- public:
-  Search(const PathEnumerator& enumerator, const PathVisitor& visit_path)
-      : enumerator_(enumerator),
-        first_state_(*enumerator.history_->states.front()),
-        visit_path_(visit_path),
-        word_count_(enumerator.all_states_.size()),
-        routers_(first_state_.get_router_count()),
-        common_states_(word_count_) {}
-
-  void visit_paths(RouterId egress) {
-    find_shortest_links(egress);
-    extend_path(egress, 1, get_entry(enumerator_.all_states_));
+EgressRoutes::EgressRoutes(const PathEnumerator& enumerator, RouterId egress)
+    : enumerator_(enumerator),
+      egress_(egress),
+      word_count_(enumerator.all_states_.size()),
+      common_states_(word_count_) {
+  const auto& states = enumerator_.history_->states;
+  std::map<const uint64_t*, StateSet> states_by_distances;  // Most states share their distances.
+  for (size_t index = 0; index < states.size(); ++index) {
+    add_state(states_by_distances[states[index]->get_distances_to(egress).data()], index,
+              states.size());
   }
-
- private:
-  using IntervalsByStates = std::map<StateSet, std::vector<TimeInterval>>;
-
-  void find_shortest_links(RouterId egress) {
-    const auto& states = enumerator_.history_->states;
-    std::map<const uint64_t*, StateSet> states_by_distances;  // Most states share their distances.
-    for (size_t index = 0; index < states.size(); ++index) {
-      add_state(states_by_distances[states[index]->get_distances_to(egress).data()], index,
-                states.size());
-    }
-    const std::vector groups(states_by_distances.begin(), states_by_distances.end());
-    link_offsets_.resize(routers_.size() + 1);
-    for (const auto& [link, up_states] : enumerator_.links_) {
-      for (const auto& [distances, group_states] : groups) {
-        if (distances[link.target] + link.weight != distances[link.source]) continue;
-        size_t& link_count = link_offsets_[link.target + 1];
-        if (link_count == 0 || link_sources_.back() != link.source) {
-          ++link_count;
-          link_sources_.push_back(link.source);
-          link_states_.resize(link_states_.size() + word_count_);
-        }
-        const std::span shortest_states = std::span(link_states_).last(word_count_);
-        for (size_t word = 0; word < word_count_; ++word) {
-          shortest_states[word] |= up_states[word] & group_states[word];
-        }
+  const std::vector groups(states_by_distances.begin(), states_by_distances.end());
+  link_offsets_.resize(states[0]->get_router_count() + 1);
+  for (const auto& [link, up_states] : enumerator_.links_) {
+    for (const auto& [distances, group_states] : groups) {
+      if (distances[link.target] + link.weight != distances[link.source]) continue;
+      size_t& link_count = link_offsets_[link.target + 1];
+      if (link_count == 0 || link_sources_.back() != link.source) {
+        ++link_count;
+        link_sources_.push_back(link.source);
+        link_states_.resize(link_states_.size() + word_count_);
       }
-    }
-    std::partial_sum(link_offsets_.begin(), link_offsets_.end(), link_offsets_.begin());
-  }
-
-  // `entry` has the states in which the path from `router` on is a shortest one.
-  void extend_path(RouterId router, size_t hop_count, const IntervalsByStates::value_type& entry) {
-    const auto& [states, intervals] = entry;
-    const std::span routers = std::span(routers_).last(hop_count);
-    routers.front() = router;
-    if (first_state_.is_edge(router)) visit_path_({routers, intervals});
-    for (size_t link = link_offsets_[router]; link < link_offsets_[router + 1]; ++link) {
-      uint64_t kept_bits = 0;
-      uint64_t removed_bits = 0;
+      const std::span shortest_states = std::span(link_states_).last(word_count_);
       for (size_t word = 0; word < word_count_; ++word) {
-        common_states_[word] = states[word] & link_states_[link * word_count_ + word];
-        kept_bits |= common_states_[word];
-        removed_bits |= common_states_[word] ^ states[word];
+        shortest_states[word] |= up_states[word] & group_states[word];
       }
-      if (kept_bits == 0) continue;
-      extend_path(link_sources_[link], hop_count + 1,
-                  removed_bits == 0 ? entry : get_entry(common_states_));
     }
   }
+  std::partial_sum(link_offsets_.begin(), link_offsets_.end(), link_offsets_.begin());
+}
 
-  const IntervalsByStates::value_type& get_entry(const StateSet& states) {
-    const auto [entry, is_new] = intervals_.try_emplace(states);
-    if (!is_new) return *entry;
-    std::vector<TimeInterval> intervals;
-    for (size_t index = 0; index < enumerator_.state_intervals_.size(); ++index) {
-      if ((states[index / kWordBits] >> index % kWordBits & 1) == 0) continue;
-      std::ranges::copy(enumerator_.state_intervals_[index], std::back_inserter(intervals));
-    }
-    std::ranges::sort(intervals);
-    std::vector<TimeInterval>& joined = entry->second;
-    for (const TimeInterval& interval : intervals) {
-      if (joined.empty() || interval.first_us > joined.back().last_us) joined.push_back(interval);
-      joined.back().last_us = std::max(joined.back().last_us, interval.last_us);
-    }
-    return *entry;
+const StateGroup* EgressRoutes::restrict_group(const StateGroup& group, size_t link) {
+  uint64_t kept_bits = 0;
+  uint64_t removed_bits = 0;
+  for (size_t word = 0; word < word_count_; ++word) {
+    common_states_[word] = group.states[word] & link_states_[link * word_count_ + word];
+    kept_bits |= common_states_[word];
+    removed_bits |= common_states_[word] ^ group.states[word];
   }
+  if (kept_bits == 0) return nullptr;
+  return removed_bits == 0 ? &group : &find_group(common_states_);
+}
 
-  const PathEnumerator& enumerator_;
-  const RoutingState& first_state_;
-  const PathVisitor& visit_path_;
-  const size_t word_count_;
-  // The shortest links, grouped by target. link_states_ has word_count_ words for each.
-  std::vector<size_t> link_offsets_;
-  std::vector<RouterId> link_sources_;
-  std::vector<uint64_t> link_states_;
-  std::vector<RouterId> routers_;  // The current path occupies the end.
-  StateSet common_states_;
-  IntervalsByStates intervals_;
-};
+const StateGroup& EgressRoutes::find_group(const StateSet& states) {
+  StateGroup& group = groups_[states];
+  if (!group.states.empty()) return group;
+  group.states = states;
+  std::vector<TimeInterval> intervals;
+  for (size_t index = 0; index < enumerator_.state_intervals_.size(); ++index) {
+    if ((states[index / kWordBits] >> index % kWordBits & 1) == 0) continue;
+    std::ranges::copy(enumerator_.state_intervals_[index], std::back_inserter(intervals));
+  }
+  std::ranges::sort(intervals);
+  std::vector<TimeInterval>& joined = group.intervals;
+  for (const TimeInterval& interval : intervals) {
+    if (joined.empty() || interval.first_us > joined.back().last_us) joined.push_back(interval);
+    joined.back().last_us = std::max(joined.back().last_us, interval.last_us);
+  }
+  return group;
+}
 
 PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history,
                                const std::vector<bool>& is_active)
@@ -143,7 +123,9 @@ PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPo
 }
 
 void PathEnumerator::visit_paths(RouterId egress, const PathVisitor& visit_path) const {
-  Search(*this, visit_path).visit_paths(egress);
+  EgressRoutes routes(*this, egress);
+  std::vector<RouterId> routers(history_->states[0]->get_router_count());
+  visit_longer_paths(routes, egress, routes.get_all_states(), routers, 1, visit_path);
 }
 
 }  // namespace flowstitch::collector

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -30,8 +31,16 @@ struct RoutedPath {
   }
 };
 
-// The path is valid only during the call.
-using PathVisitor = std::function<void(const RoutedPath&)>;
+// The path is valid only during the call. Returns false to end the enumeration.
+using PathVisitor = std::function<bool(const RoutedPath&)>;
+
+using StateSet = std::vector<uint64_t>;  // One bit per routing state.
+
+// The routing states that contain a path.
+struct StateGroup {
+  StateSet states;
+  std::vector<TimeInterval> intervals;  // As in RoutedPath.
+};
 
 // Lists the distinct paths of all routing states of an epoch. Thread-safe.
 class PathEnumerator {
@@ -46,8 +55,7 @@ class PathEnumerator {
   void visit_paths(RouterId egress, const PathVisitor& visit_path) const;
 
  private:
-  class Search;
-  using StateSet = std::vector<uint64_t>;  // One bit per routing state.
+  friend class EgressRoutes;
 
   struct HistoryLink {
     Link link;
@@ -59,6 +67,43 @@ class PathEnumerator {
   StateSet all_states_;
   std::vector<HistoryLink> links_;  // Sorted by (target, source).
   std::vector<std::vector<TimeInterval>> state_intervals_;
+};
+
+// The links that are on a shortest path to one egress router in some state. Not thread-safe.
+class EgressRoutes {
+ public:
+  EgressRoutes(const PathEnumerator& enumerator, RouterId egress);
+
+  RouterId get_egress() const { return egress_; }
+  bool is_edge(RouterId router) const { return enumerator_.history_->states[0]->is_edge(router); }
+  // Equal groups have equal addresses, which last as long as this object.
+  const StateGroup& get_all_states() { return find_group(enumerator_.all_states_); }
+
+  // Calls `visit(previous, remaining_group)` for each router that forwards to `router` in some
+  // states of `group`. `visit` may call this function.
+  template <typename Visitor>
+  void visit_previous_hops(RouterId router, const StateGroup& group, const Visitor& visit) {
+    for (size_t link = link_offsets_[router]; link < link_offsets_[router + 1]; ++link) {
+      if (const StateGroup* remaining = restrict_group(group, link)) {
+        visit(link_sources_[link], *remaining);
+      }
+    }
+  }
+
+ private:
+  // Null if `link` is shortest in no state of `group`.
+  const StateGroup* restrict_group(const StateGroup& group, size_t link);
+  const StateGroup& find_group(const StateSet& states);
+
+  const PathEnumerator& enumerator_;
+  const RouterId egress_;
+  const size_t word_count_;
+  // The links, grouped by target. link_states_ has word_count_ words for each.
+  std::vector<size_t> link_offsets_;
+  std::vector<RouterId> link_sources_;
+  std::vector<uint64_t> link_states_;
+  StateSet common_states_;
+  std::map<StateSet, StateGroup> groups_;
 };
 
 }  // namespace flowstitch::collector

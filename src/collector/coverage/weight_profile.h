@@ -22,6 +22,12 @@ struct ProfileSegment {
   TimelineId timeline = kAlwaysZero;
 
   bool operator==(const ProfileSegment&) const = default;
+
+  template <typename Hasher>
+  // NOLINTNEXTLINE(readability-identifier-naming): Abseil requires this name.
+  friend Hasher AbslHashValue(Hasher hasher, const ProfileSegment& segment) {
+    return Hasher::combine(std::move(hasher), uint64_t{segment.last_hash} << 32 | segment.timeline);
+  }
 };
 
 // The segments partition the hash space, and adjacent ones have different timelines.

@@ -43,6 +43,13 @@ FlowTally tally_flows(const Timing& timing, const AuditSample& sample,
   return tally;
 }
 
+// No sample shows the flows of a time in which all routers were down.
+double estimate_sampled_time_share(const Timing& timing, std::span<const RouterCounters> routers) {
+  const int64_t counted_us =
+      std::ranges::max_element(routers, {}, &RouterCounters::counted_us)->counted_us;
+  return static_cast<double>(counted_us) / static_cast<double>(timing.epoch_us);
+}
+
 uint64_t count_ingress_bytes(const RouterCounters& router) {
   uint64_t byte_count = 0;
   for (const auto& [context, count] : router.contexts) {
@@ -61,8 +68,10 @@ std::optional<FlowCoverageEstimate> estimate_flow_coverage(
     const Timing& timing, const AuditSample& sample, std::span<const RouterCounters> routers) {
   const FlowTally tally = tally_flows(timing, sample, routers);
   if (tally.sampled_count == 0) return std::nullopt;
+  const double time_share = estimate_sampled_time_share(timing, routers);
+  if (time_share == 0) return std::nullopt;
   const double judged_count = tally.recorded_count + tally.missing_count;
-  const double flow_count = judged_count + tally.uncertain_count;
+  const double flow_count = (judged_count + tally.uncertain_count) / time_share;
   const double coverage = tally.recorded_count / judged_count;
   // The variance is greatest if the missing flows are those with the greatest weight.
   const double sample_size = judged_count / tally.max_weight;
@@ -72,7 +81,7 @@ std::optional<FlowCoverageEstimate> estimate_flow_coverage(
   return FlowCoverageEstimate{
       .sampled_flow_count = tally.sampled_count,
       .flow_count = flow_count,
-      .coverage = coverage,
+      .coverage = coverage * time_share,
       .lower_limit = min_recorded_count / (flow_count + tally.hidden_count),
       .upper_limit = 1 - min_missing_count / (flow_count + tally.hidden_count)};
 }

@@ -233,8 +233,8 @@ TEST_F(BillingTest, ClaimsNoCoverageForUnmeasuredAndMissingEpochs) {
   EXPECT_EQ(read_columns(columns, {{"from", "2m"}}), "1.0,null,1.0,1\n");
   add_flows(4, 300);
   now_us_ += 120 * kSecondUs;
-  EXPECT_EQ(read_columns(columns), "0.75,null,1.0,4\n");
-  EXPECT_EQ(read_columns(columns, {{"from", "2m"}}), "0.5,null,null,2\n");
+  EXPECT_EQ(read_columns(columns), "null,null,1.0,4\n");
+  EXPECT_EQ(read_columns(columns, {{"from", "2m"}}), "null,null,null,2\n");
 }
 
 // Both registrations read the same predecessor, and one arrives after the totals became final.

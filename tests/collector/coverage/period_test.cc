@@ -259,8 +259,7 @@ TEST(CoverageTotals, CountsEpochsInWhichNoRouterRecordedAsMissing) {
     epoch.expected_coverage = 1;
   }
   const CoverageTotals totals = sum_figures(epochs, 8);
-  EXPECT_DOUBLE_EQ(totals.flow_coverage->coverage, 0.625);
-  EXPECT_DOUBLE_EQ(totals.flow_coverage->upper_limit, 0.625);
+  EXPECT_FALSE(totals.flow_coverage.has_value());
   EXPECT_EQ(totals.missing_epoch_count, 3);
   for (EpochFigures& epoch : epochs) epoch.expected_coverage = 1;  // Idle, but recording.
   EXPECT_EQ(sum_figures(epochs, 8).flow_coverage->coverage, 1);
@@ -278,7 +277,7 @@ TEST(CoverageTotals, WeightsEpochsByFlowsAndCountsUnreportedOnesAsMissing) {
   EXPECT_DOUBLE_EQ(sum_figures(epochs, 2).flow_coverage->coverage, 0.9);
   EXPECT_DOUBLE_EQ(sum_figures(epochs, 2).flow_coverage->lower_limit, 0.8);
   EXPECT_EQ(sum_figures(epochs, 2).byte_coverage, 0.8);
-  EXPECT_DOUBLE_EQ(sum_figures(epochs, 3).flow_coverage->coverage, 0.6);
+  EXPECT_FALSE(sum_figures(epochs, 3).flow_coverage.has_value());
   EXPECT_DOUBLE_EQ(sum_figures(epochs, 9, 7).flow_coverage->coverage, 0.9);
   EXPECT_EQ(sum_figures(epochs, 3).byte_coverage, std::nullopt);
 }

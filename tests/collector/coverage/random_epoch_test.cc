@@ -35,8 +35,13 @@ class RandomEpoch {
     const EpochReport report(
         {.timing = inputs_.timing, .router_count = kRouterCount, .thread_count = 2}, snapshot,
         builder.build_history(snapshot));
+    const EpochReport bounded(
+        {.timing = inputs_.timing, .router_count = kRouterCount, .max_exact_class_count = 0},
+        snapshot, builder.build_history(snapshot));
     std::set<RouterPath> paths;
     double min_coverage = 1;
+    std::map<std::pair<uint32_t, pb::Gap::Reason>, uint64_t> lossy_path_counts;
+    PathEvaluator evaluator(report.get_recordings());
     for (const RouterId egress : report.get_edge_routers()) {
       std::map<RouterId, std::optional<double>> pair_coverages;
       report.visit_paths(egress, [&](const RoutedPath& routed_path, double coverage) {
@@ -49,18 +54,33 @@ class RandomEpoch {
         min_coverage = std::min(min_coverage, coverage);
         pair_coverages[path[0]] = std::min(pair_coverages[path[0]].value_or(1), coverage);
         seen_coverages.insert(coverage);
+        for (const PathLoss& loss : evaluator.evaluate_path(routed_path).losses) {
+          const pb::Gap gap = loss.gap_index == kUnassignedGapIndex
+                                  ? make_gap(kNoRouter, pb::Gap::UNASSIGNED)
+                                  : report.get_recordings().gaps[loss.gap_index];
+          ++lossy_path_counts[{gap.router(), gap.reason()}];
+        }
       });
       for (const RouterId ingress : report.get_edge_routers()) {
         EXPECT_EQ(report.get_pair_coverage(ingress, egress), pair_coverages[ingress]);
+        EXPECT_LE(bounded.get_pair_coverage(ingress, egress).value_or(0),
+                  pair_coverages[ingress].value_or(0) + 1e-12);
       }
     }
     const pb::CoverageSummary& summary = report.get_summary();
     EXPECT_EQ(paths.size(), window_starts_.size());
     EXPECT_EQ(summary.path_count(), paths.size());
     EXPECT_EQ(summary.min_listed_coverage(), min_coverage);
-    double explained_share = summary.expected_coverage();
-    for (const pb::Gap& gap : summary.gaps()) explained_share += gap.expected_loss();
-    EXPECT_NEAR(explained_share, paths.empty() ? 0 : 1, 1e-9);
+    EXPECT_EQ(bounded.get_summary().path_count(), paths.size());
+    EXPECT_EQ(bounded.get_summary().min_listed_coverage() == 1, min_coverage == 1);
+    for (const pb::Gap& gap : summary.gaps()) {
+      EXPECT_EQ(gap.path_count(), (lossy_path_counts[{gap.router(), gap.reason()}]));
+    }
+    for (const pb::CoverageSummary& checked : {summary, bounded.get_summary()}) {
+      double explained_share = checked.expected_coverage();
+      for (const pb::Gap& gap : checked.gaps()) explained_share += gap.expected_loss();
+      EXPECT_NEAR(explained_share, paths.empty() ? 0 : 1, 1e-9);
+    }
   }
 
  private:

@@ -217,19 +217,6 @@ TEST_F(ReportTest, ARetiredRouterHasNoGapAndNoPath) {
   EXPECT_FALSE(reports.has_current_rules(summary));
 }
 
-TEST_F(ReportTest, StatesTheWalkBoundBeyondThePathLimit) {
-  transit_manifest.set_retained_share(0.5);
-  inputs.save_objects(store);
-  ReportService service({.timing = kTiming, .router_count = 3, .max_path_count = 2}, store,
-                        history_builder, get_time_us);
-  const EpochReportPointer report = service.get_report(kEpoch);
-  EXPECT_EQ(report->get_summary().min_listed_coverage(), 0.75);
-  std::vector<double> coverages;
-  report->visit_paths(2,
-                      [&](const RoutedPath&, double coverage) { coverages.push_back(coverage); });
-  EXPECT_EQ(coverages, (std::vector{1.0, 0.75}));
-}
-
 TEST_F(ReportTest, PublishesAtTheEpochsEndIfAllInputsAreSaved) {
   inputs.save_objects(store);
   --now_us;

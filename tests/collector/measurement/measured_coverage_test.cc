@@ -114,6 +114,40 @@ TEST(MeasuredCoverage, CountsFlowsThatWereLostOnALinkAsMissing) {
   EXPECT_DOUBLE_EQ(EpochMeasurement(network.make_inputs()).estimate_coverage().coverage, 0.999);
 }
 
+TEST(MeasuredCoverage, IncludesLinkLossThatNeitherTestReveals) {
+  MeasuredNetwork network(kMeasuredRouterCount, 0);
+  network.add_flows(990, {.path = {0, 1}});
+  network.add_flows(10, {.path = {0}, .exit = 1, .is_recorded = false});
+  EpochInputs inputs = network.make_inputs();
+  inputs.add_drop(inputs.manifests.find(1)->second, 100, 101);  // Its counters prove nothing.
+  const EpochMeasurement measurement(inputs);
+  EXPECT_TRUE(find_link_losses(measurement.sample, measurement.routers).empty());
+  EXPECT_DOUBLE_EQ(measurement.estimate_coverage().coverage, 0.99);
+}
+
+TEST(MeasuredCoverage, IngressBytesIncludeLinkLossBelowTheDetectionThreshold) {
+  MeasuredNetwork network(kMeasuredRouterCount, 40);
+  network.add_flows(100, {.path = {0, 1}, .offset_us = 10});
+  network.add_flows(3, {.path = {0}, .exit = 1, .is_recorded = false});
+  const EpochMeasurement measurement(network.make_inputs());
+  EXPECT_TRUE(find_link_losses(measurement.sample, measurement.routers).empty());
+  const std::vector<RouterId> edge_routers = {0, 1};
+  EXPECT_EQ(sum_ingress_bytes(measurement.routers, edge_routers).value().byte_count, 10'300);
+}
+
+TEST(MeasuredCoverage, CountsTheTimeInWhichAllRoutersWereDownAsMissing) {
+  MeasuredNetwork network(kMeasuredRouterCount, 0);
+  network.add_flows(3000, {.path = {0, 1}});
+  EpochInputs inputs = network.make_inputs();
+  for (auto& [router, manifest] : inputs.manifests) {
+    manifest.mutable_measurement()->set_end_us(inputs.start_us + 750);
+  }
+  const FlowCoverageEstimate estimate = EpochMeasurement(inputs).estimate_coverage();
+  EXPECT_EQ(estimate.coverage, 0.75);
+  EXPECT_LT(estimate.lower_limit, 0.75);
+  EXPECT_EQ(estimate.flow_count, 4000);
+}
+
 TEST(MeasuredCoverage, TheSampleRevealsLinkLossThatBoundaryPacketsHide) {
   MeasuredNetwork network(kMeasuredRouterCount, 0);
   network.add_flows(100, {.path = {0, 1}, .offset_us = 10});
