@@ -28,6 +28,7 @@ ApiResponse serve_period(const CoverageSources& sources, const ApiRequest& reque
                                        kDefaultEpochCount * timing.epoch_us);
   const auto point_count = static_cast<uint64_t>(
       request.get_integer("points", 1, kMaxPointCount).value_or(kDefaultPointCount));
+  const SnapshotScope scope(context.pin_period(range));
   CoveragePeriod period = sources.periods.read_period(
       {std::max(range.first, sources.get_first_retained_epoch()), range.last});
   if (const auto epochs = period.get_epochs(); !epochs.empty() && !request.get_text("epoch")) {

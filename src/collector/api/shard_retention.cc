@@ -4,9 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/error.h"
-#include "common/base/log.h"
 #include "common/base/parallel.h"
-#include "common/base/sleep.h"
 #include "common/protocol/retention.h"
 
 namespace flowstitch::collector {
@@ -27,9 +25,8 @@ Json fetch_replica_description(const ApiContext& context, uint16_t shard) {
   return Json::parse(context.fetch_from_shard(shard, {.path = "/v1/replica"}));
 }
 
-// Releases up to 0.3.0 omit the field.
 Epoch get_first_continuous_epoch(const Json& replica) {
-  return replica.value("first_continuous_epoch", Epoch{0});
+  return replica.at("first_continuous_epoch").get<Epoch>();
 }
 
 // Returns the first epoch of `range` that `shard` holds, or the one after `range`.
@@ -138,23 +135,16 @@ void check_epoch_retained(const ApiContext& context, const CoverageProvider& cov
   }
 }
 
-RetentionMonitor::RetentionMonitor(const ApiContext& context)
-    : context_(context), thread_(std::bind_front(&RetentionMonitor::poll_shards, this)) {}
-
-void RetentionMonitor::poll_shards(const std::stop_token& stop) {
-  const std::chrono::microseconds interval(context_.deployment.timing.epoch_us /
-                                           kRetentionPollsPerEpoch);
-  const Epoch first =
-      std::max(kFirstTimedEpoch, get_first_shard_epoch(context_, context_.get_local_shard()));
-  do {
-    try {
-      first_retained_epoch_ = find_first_retained_epoch(context_, first);
-    } catch (const UnavailableError&) {
-      continue;  // /v1/status shows the state of that shard.
-    } catch (const std::exception& error) {
-      log_warning("cannot read the retention of the other shards: {}", error.what());
-    }
-  } while (sleep_unless_stopped(stop, interval));
+Step RetentionMonitor::make_poll_step() {
+  const auto poll_shards = [this](const StepTask& /*task*/) {
+    const Epoch first = get_first_shard_epoch(context_, context_.get_local_shard());
+    first_retained_epoch_ = find_first_retained_epoch(context_, std::max(kFirstTimedEpoch, first));
+    return StepResult::kDone;
+  };
+  return {.name = "shard_retention",
+          .worker = Worker::kRetention,
+          .interval_us = context_.deployment.timing.epoch_us / kRetentionPollsPerEpoch,
+          .run_task = poll_shards};
 }
 
 }  // namespace flowstitch::collector

@@ -2,10 +2,10 @@
 // Shards apply retention separately, and an epoch is whole only until the first one deletes it.
 
 #include <atomic>
-#include <thread>
 
 #include "collector/api/api_context.h"
 #include "collector/api/coverage_provider.h"
+#include "collector/pipeline/step.h"
 
 namespace flowstitch::collector {
 
@@ -27,21 +27,20 @@ Epoch skip_expiring_epochs(const ApiContext& context, Epoch first);
 // Throws UnavailableError unless every shard still holds `epoch`, and hence all later epochs.
 void check_epoch_retained(const ApiContext& context, const CoverageProvider& coverage, Epoch epoch);
 
-// Polls the other shards on its own thread, for requests that must not depend on their
-// availability.
+// Polls the other shards, for requests that must not depend on their availability.
 class RetentionMonitor {
  public:
-  explicit RetentionMonitor(const ApiContext& context);
+  explicit RetentionMonitor(const ApiContext& context) : context_(context) {}
+
+  // It uses this object.
+  Step make_poll_step();
 
   // As of the last successful poll. Thread-safe.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
 
  private:
-  void poll_shards(const std::stop_token& stop);
-
   const ApiContext& context_;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;
-  std::jthread thread_;
 };
 
 }  // namespace flowstitch::collector

@@ -130,7 +130,7 @@ Json describe_replica(const ApiContext& context, const StatusSources& sources, u
     const int64_t start_us = context.get_time_us();
     Json replica = Json::parse(sources.fetch_replica_status(index));
     const int64_t end_us = std::max(context.get_time_us(), start_us);
-    const int64_t time_us = replica.value("time_us", start_us);  // Absent up to release 0.3.0.
+    const int64_t time_us = replica.at("time_us");
     // The part of the difference that the round trip cannot explain.
     replica["clock_offset_us"] = time_us - std::clamp(time_us, start_us, end_us);
     return replica;

@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include "collector/billing/registration_checks.h"
-#include "common/base/log.h"
 #include "common/base/parallel.h"
-#include "common/base/sleep.h"
 #include "common/formats/text.h"
 #include "common/protocol/message.h"
 
@@ -73,10 +71,19 @@ BillingService::BillingService(const ApiContext& context, const CoverageProvider
       store_(context.store, timing_),
       updater_(context, coverage, merge_service, store_) {}
 
-void BillingService::start_background_updates() {
-  thread_ = std::jthread([this](const std::stop_token& stop_token) {
-    run_tasks(1, kLowPriority, [&](size_t, size_t) { run_background_updates(stop_token); });
-  });
+// Replica r runs r + 1 epochs behind, so it normally finds the totals of replica 0 and does
+// nothing.
+Step BillingService::make_totals_step() {
+  const auto update_ended_epochs = [this](const StepTask& task) {
+    const Epoch lag = 2 + context_.collector_index % kReplicaCount;
+    update_totals(timing_.get_epoch(context_.get_time_us()) - lag,
+                  [&] { return task.stop.stop_requested(); });
+    return StepResult::kDone;
+  };
+  return {.name = "billing_totals",
+          .worker = Worker::kTotals,
+          .interval_us = timing_.epoch_us,
+          .run_task = update_ended_epochs};
 }
 
 void BillingService::update_totals(Epoch last, const std::function<bool()>& should_stop) {
@@ -247,20 +254,6 @@ pb::EpochTotalsList BillingService::fetch_totals(uint16_t shard, const EpochRang
   request.parameters.emplace("timeout_us", std::to_string(timeout_us));
   set_epoch_range(request, range);
   return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
-}
-
-// Replica r runs r + 1 epochs behind, so it normally finds the totals of replica 0 and does
-// nothing.
-void BillingService::run_background_updates(const std::stop_token& stop_token) {
-  const auto should_stop = [&] { return stop_token.stop_requested(); };
-  const Epoch lag = 2 + context_.collector_index % kReplicaCount;
-  while (sleep_unless_stopped(stop_token, std::chrono::microseconds(timing_.epoch_us))) {
-    try {
-      update_totals(timing_.get_epoch(context_.get_time_us()) - lag, should_stop);
-    } catch (const std::exception& error) {
-      if (!should_stop()) log_warning("cannot update the billing totals: {}", error.what());
-    }
-  }
 }
 
 }  // namespace flowstitch::collector

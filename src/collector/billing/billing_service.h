@@ -3,11 +3,11 @@
 #include <memory>
 #include <mutex>
 #include <stop_token>
-#include <thread>
 
 #include "collector/billing/registration_plan.h"
 #include "collector/billing/statement.h"
 #include "collector/billing/totals_updater.h"
+#include "collector/pipeline/step.h"
 
 namespace flowstitch::collector {
 
@@ -22,9 +22,8 @@ class BillingService {
   BillingService(const ApiContext& context, const CoverageProvider& coverage,
                  MergeService& merge_service, size_t max_list_bytes = size_t{8} << 20);
 
-  // Calls update_totals on a thread of its own until destruction.
-  void start_background_updates();
-  void stop_background_updates() { thread_ = {}; }
+  // Calls update_totals once per epoch, because a registration on another shard can outdate any.
+  Step make_totals_step();
   // Saves totals for each retained epoch through `last` whose flows or customers have changed.
   void update_totals(Epoch last, const std::function<bool()>& should_stop);
 
@@ -49,7 +48,6 @@ class BillingService {
   bool has_earlier_epochs(Epoch epoch) const;
   pb::EpochTotalsList fetch_totals(uint16_t shard, const EpochRange& range, int64_t timeout_us);
   void check_final_totals(const Registry& before, const Registry& after);
-  void run_background_updates(const std::stop_token& stop_token);
 
   const ApiContext& context_;
   const CoverageProvider& coverage_;
@@ -59,7 +57,6 @@ class BillingService {
   TotalsUpdater updater_;
   std::mutex remote_registry_mutex_;
   std::shared_ptr<const Registry> remote_registry_;  // The last answer of kRegistryShard.
-  std::jthread thread_;
 };
 
 }  // namespace flowstitch::collector

@@ -69,9 +69,9 @@ void UsageReader::set_epoch(int64_t start_us,
   uint64_t byte_count = 0;
   for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
     shard_readers_[shard].set_totals(shard_totals[shard], start_us);
-    has_deployment_begun_ |= shard_totals[shard] != nullptr;
     const pb::EpochTotals& totals =
         shard_totals[shard] != nullptr ? *shard_totals[shard] : pb::EpochTotals::default_instance();
+    has_deployment_begun_ |= totals.flow_count() > 0 || totals.expected_coverage() > 0;
     flow_coverage = std::min(flow_coverage, totals.measured_flow_coverage());
     byte_coverage = std::min(byte_coverage, totals.byte_coverage());
     flow_count += totals.flow_count();
@@ -108,7 +108,8 @@ Usage UsageReader::get_prefix_usage(AccountId account) const {
   usage.recorded_epoch_count = is_recorded ? 1 : 0;
   if (usage.missing_epoch_count > 0) return usage;
   if (!is_recorded && usage.flow_coverage.epoch_count == 0) {
-    usage.missing_epoch_count = usage.lost_epoch_count = 1;
+    usage.missing_epoch_count = 1;
+    usage.lost_epoch_count = has_deployment_begun_ ? 1 : 0;
     usage.is_outage = true;
   } else if (usage.flow_coverage.epoch_count == 0) {
     usage.unmeasured_loss_sum = 1 - usage.coverage_sum;

@@ -48,7 +48,7 @@ struct Usage {
 // Combines the totals of all shards, one epoch after another. Not thread-safe.
 class UsageReader {
  public:
-  // Unless `has_deployment_begun`, it begins with the first epoch that has totals.
+  // Unless `has_deployment_begun`, it begins with the first epoch in which a router recorded.
   UsageReader(const Registry& registry, bool has_deployment_begun)
       : table_(registry), has_deployment_begun_(has_deployment_begun) {}
 

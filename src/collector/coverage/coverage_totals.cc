@@ -10,10 +10,6 @@ bool has_gap_reason(const pb::CoverageSummary& summary, pb::Gap::Reason reason) 
                      [&](const pb::Gap& gap) { return gap.reason() == reason; });
 }
 
-bool is_unrecorded(const EpochFigures& epoch) {
-  return epoch.record_count == 0 && epoch.expected_coverage == 0;
-}
-
 // Long flows stay in the sample, so the errors of successive epochs are correlated. The weighted
 // means of their limits hold for any correlation. An epoch without an estimate has the mean weight,
 // and the lesser of the mean coverage and its own expected_coverage.
@@ -100,7 +96,7 @@ CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_
                            uint64_t pre_deployment_count) {
   CoverageTotals totals;
   totals.missing_epoch_count = epoch_count - pre_deployment_count - epochs.size() +
-                               std::ranges::count_if(epochs, is_unrecorded);
+                               std::ranges::count_if(epochs, &EpochFigures::is_unrecorded);
   if (epochs.empty()) return totals;
   totals.has_misdated_records = std::ranges::any_of(epochs, &EpochFigures::has_misdated_records);
   if (epochs.size() == epoch_count) {
@@ -141,6 +137,11 @@ void CoveragePeriod::add_block(const pb::CoverageBlock& block) {
   for (int index = 0; index < block.gaps_size(); ++index) {
     add_gap(block.gaps(index), block.gap_epoch_counts(index));
   }
+}
+
+void CoveragePeriod::set_first_deployment_epoch(Epoch epoch) {
+  first_deployment_epoch_ = epoch;
+  std::erase_if(epochs_, [&](const EpochFigures& figures) { return figures.epoch < epoch; });
 }
 
 uint64_t CoveragePeriod::count_pre_deployment_epochs(const EpochRange& range) const {

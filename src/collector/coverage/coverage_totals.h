@@ -19,6 +19,8 @@ namespace flowstitch::collector {
 struct EpochFigures {
   explicit EpochFigures(const pb::CoverageSummary& summary);
 
+  bool is_unrecorded() const { return record_count == 0 && expected_coverage == 0; }
+
   Epoch epoch;
   bool is_final;
   bool is_complete;           // Every router's manifest and batches are saved.
@@ -67,8 +69,8 @@ class CoveragePeriod {
   void add_summary(const pb::CoverageSummary& summary);
   void add_period(const CoveragePeriod& period);
   void add_block(const pb::CoverageBlock& block);
-  // The oldest epoch that the deployment ever stored, if retention has not deleted it.
-  void set_first_deployment_epoch(Epoch epoch) { first_deployment_epoch_ = epoch; }
+  // Omits the earlier epochs, in none of which a router has recorded.
+  void set_first_deployment_epoch(Epoch epoch);
   // Counts a stored epoch that is omitted because its report has not been computed yet.
   void add_pending_epoch() { ++pending_epoch_count_; }
   // No input is awaited for earlier epochs.

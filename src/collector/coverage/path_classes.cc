@@ -5,6 +5,12 @@
 #include <utility>
 
 namespace flowstitch::collector {
+namespace {
+
+// Beyond this many classes per router, paths with equal weights are joined whatever their gaps are.
+constexpr size_t kMaxAttributedClassesPerRouter = 32;
+
+}  // namespace
 
 PathClassifier::PathClassifier(const Timing& timing, Epoch epoch, const EpochRecordings& recordings,
                                size_t max_exact_class_count)
@@ -60,11 +66,14 @@ PathClassifier::Suffix PathClassifier::extend_suffix(uint32_t index, RouterId pr
 }
 
 void PathClassifier::add_or_join_suffix(const Suffix& suffix) {
-  const bool needs_equality =
+  const bool needs_equal_profile =
       suffixes_.size() < max_exact_class_count_ || suffix.profile == &covered_;
+  const bool needs_equal_gaps =
+      needs_equal_profile &&
+      suffixes_.size() < kMaxAttributedClassesPerRouter * recordings_.routers.size();
   const auto [entry, is_new] = longest_indexes_.try_emplace(
-      {suffix.router, suffix.next, suffix.states, needs_equality ? suffix.profile : nullptr,
-       needs_equality ? suffix.gap_digest : 0},
+      {suffix.router, suffix.next, suffix.states, needs_equal_profile ? suffix.profile : nullptr,
+       needs_equal_gaps ? suffix.gap_digest : 0},
       suffixes_.size());
   if (is_new) return suffixes_.push_back(suffix);
   Suffix& joined = suffixes_[entry->second];

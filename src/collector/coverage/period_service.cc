@@ -8,6 +8,7 @@
 #include <set>
 #include <utility>
 
+#include "common/base/cancellation.h"
 #include "common/base/error.h"
 #include "common/base/parallel.h"
 
@@ -16,7 +17,6 @@ namespace {
 
 using Deadline = std::chrono::steady_clock::time_point;
 
-constexpr Epoch kBlockEpochCount = 64;
 static_assert(kMaxFetchedSummaryCount % kBlockEpochCount == 0);
 constexpr size_t kReaderThreadCount = 4;
 constexpr uint32_t kCoverageBlockFormatVersion = 2;
@@ -24,6 +24,7 @@ constexpr uint32_t kCoverageBlockFormatVersion = 2;
 constexpr ptrdiff_t kMinFetchedSummaryCount = 4;
 // The time that one call spends on summaries that it can do without.
 constexpr std::chrono::milliseconds kOptionalWorkDuration{500};
+constexpr std::chrono::hours kBlockPreparationDuration{1};
 // The time, summed over its threads, for which a request for a long period computes old reports.
 constexpr int64_t kLongPeriodReportBudgetUs = 2 * kSecondUs;
 constexpr int64_t kUnlimitedBudgetUs = INT64_MAX / 2;  // A backward clock step adds to a budget.
@@ -102,23 +103,20 @@ class PeriodService::Reader {
     return block;
   }
 
-  // Sums the block from summaries, so that this replica has those too. Returns false instead of
-  // computing a report after the deadline.
-  bool prepare_block(Digests epochs) {
+  // Sums the block from summaries, so that this replica has those too.
+  bool prepare_block(Digests epochs, const std::stop_token& stop) {
     const auto block = std::make_shared<Block>(Block{service_.compute_block_digest(epochs), true});
     std::vector<CoverageSummaryPointer> summaries = find_local_summaries(epochs);
     add_peer_summaries(epochs, summaries);
     for (size_t index = 0; index < epochs.size(); ++index) {
-      if (!has_current_rules(summaries[index]) && !has_time()) return false;
+      check_not_cancelled(stop);
       summaries[index] = complete_summary(epochs[index].epoch, summaries[index]);
     }
-    if (!are_settled(summaries)) return true;
+    if (!are_settled(summaries)) return false;
     for (const CoverageSummaryPointer& summary : summaries) block->period.add_summary(*summary);
     service_.keep_block(epochs, block);
-    if (range_.last < first_awaited_epoch_) {
-      service_.summaries_.get_cache().save_block(
-          epochs.back().epoch, encode_block(block->digest, summaries, block->period));
-    }
+    service_.summaries_.get_cache().save_block(
+        epochs.back().epoch, encode_block(block->digest, summaries, block->period));
     return true;
   }
 
@@ -242,10 +240,13 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
 }
 
 void PeriodService::mark_deployment_start(Epoch requested_first, CoveragePeriod& period) {
-  if (period.get_epochs().empty()) return;
-  const Epoch first = period.get_epochs()[0].epoch;
-  if (first <= requested_first || !store_.list_local_epochs(kFirstTimedEpoch, first - 1).empty())
+  const auto epochs = period.get_epochs();
+  const auto recorded = std::ranges::find_if_not(epochs, &EpochFigures::is_unrecorded);
+  if (recorded == epochs.end() || recorded->epoch <= requested_first ||
+      period.get_pending_epoch_count() > 0)
     return;
+  const Epoch first = epochs[0].epoch;
+  if (!store_.list_local_epochs(kFirstTimedEpoch, first - 1).empty()) return;
   const auto has_withdrawn_epochs = [&] {
     return store_.get_first_served_epoch() > kFirstTimedEpoch;
   };
@@ -256,7 +257,7 @@ void PeriodService::mark_deployment_start(Epoch requested_first, CoveragePeriod&
   } catch (const UnavailableError&) {
     return;  // The earlier epochs then count as lost, which only understates.
   }
-  if (!has_withdrawn_epochs()) period.set_first_deployment_epoch(first);
+  if (!has_withdrawn_epochs()) period.set_first_deployment_epoch(recorded->epoch);
 }
 
 pb::CoverageSummaryList PeriodService::list_cached_summaries(const EpochRange& range,
@@ -278,33 +279,22 @@ pb::CoverageSummaryList PeriodService::list_cached_summaries(const EpochRange& r
   return list;
 }
 
-void PeriodService::prepare_blocks() {
-  const std::vector<EpochDigest> digests =
-      store_.list_local_epochs(kFirstTimedEpoch, summaries_.get_first_awaited_epoch() - 1);
-  if (digests.empty()) return;
-  summaries_.get_cache().evict_summaries_before(digests[0].epoch);
-  {
-    const std::lock_guard lock(mutex_);
-    blocks_.erase(blocks_.begin(), blocks_.lower_bound(get_aligned_range(digests[0].epoch).first));
-  }
-  const std::vector<Digests> blocks = split_epochs(digests, kBlockEpochCount);
-  const MergeWait wait{kOptionalWorkDuration};
+bool PeriodService::prepare_block(Epoch epoch, const std::stop_token& stop) {
+  const EpochRange range = get_aligned_range(epoch);
+  const std::vector<EpochDigest> epochs = store_.list_local_epochs(range.first, range.last);
+  if (epochs.empty()) return true;
+  if (const BlockPointer block = find_block(epochs); block && block->is_prepared) return true;
   std::atomic<int64_t> report_budget_us = kUnlimitedBudgetUs;
-  for (auto epochs = blocks.rbegin(); epochs != blocks.rend(); ++epochs) {
-    const EpochRange range = get_aligned_range(epochs->front().epoch);
-    if (range.first > next_prepared_epoch_) continue;
-    if (const BlockPointer block = find_block(*epochs); block && block->is_prepared) continue;
-    if (std::chrono::steady_clock::now() > wait.deadline ||
-        summaries_.get_cache().has_save_backlog()) {
-      return;
-    }
-    next_prepared_epoch_ = range.first - 1;  // A block that fails must not hold up the others.
-    if (!Reader(*this, range, wait, wait.deadline, report_budget_us).prepare_block(*epochs)) {
-      next_prepared_epoch_ = range.first;
-      return;
-    }
-  }
-  next_prepared_epoch_ = UINT64_MAX;
+  const Deadline deadline = std::chrono::steady_clock::now() + kBlockPreparationDuration;
+  return Reader(*this, range, {kOptionalWorkDuration}, deadline, report_budget_us)
+      .prepare_block(epochs, stop);
+}
+
+void PeriodService::evict_expired_epochs() {
+  const Epoch first = store_.get_first_served_epoch();
+  summaries_.get_cache().evict_summaries_before(first);
+  const std::lock_guard lock(mutex_);
+  blocks_.erase(blocks_.begin(), blocks_.lower_bound(get_aligned_range(first).first));
 }
 
 // Includes the preceding epoch, on which the merged bytes of the first one depend.

@@ -12,6 +12,7 @@
 
 namespace flowstitch::collector {
 
+inline constexpr Epoch kBlockEpochCount = 64;
 // The greatest range of one PeerSummaryFunction call.
 inline constexpr Epoch kMaxFetchedSummaryCount = 1024;
 
@@ -33,15 +34,18 @@ class PeriodService {
   // reports for only a few seconds, and counts the others as pending. Throws UnavailableError.
   CoveragePeriod read_period(EpochRange range, const MergeWait& wait = {kReportMergeWait});
 
-  // If `period` starts after `requested_first` because the deployment did, records that in it.
+  // The deployment starts with the first epoch in which a router recorded. If that follows
+  // `requested_first`, records it in `period`.
   void mark_deployment_start(Epoch requested_first, CoveragePeriod& period);
 
   // Implements PeerSummaryFunction. Computes nothing and needs no quorum.
   pb::CoverageSummaryList list_cached_summaries(const EpochRange& range, SummaryUnit unit);
 
-  // Sums and saves some of the blocks that have no file, newest first. Call it periodically, from
-  // one thread, so that no request needs to.
-  void prepare_blocks();
+  // Sums and saves the block that contains `epoch`, so that no request needs to. Returns false if
+  // a summary is still incomplete.
+  bool prepare_block(Epoch epoch, const std::stop_token& stop = {});
+  // Frees the memory of the blocks and summaries that retention has withdrawn.
+  void evict_expired_epochs();
 
  private:
   class Reader;
@@ -49,7 +53,7 @@ class PeriodService {
 
   struct Block {
     uint64_t digest = 0;
-    bool is_prepared = false;  // prepare_blocks has nothing to do for it.
+    bool is_prepared = false;  // It has a file.
     CoveragePeriod period;
   };
   using BlockPointer = std::shared_ptr<const Block>;
@@ -65,7 +69,6 @@ class PeriodService {
   SummaryService& summaries_;
   ObjectStore& store_;
   const PeerSummaryFunction fetch_peer_summaries_;
-  Epoch next_prepared_epoch_ = UINT64_MAX;  // prepare_blocks continues at or before it.
 
   std::mutex mutex_;
   std::map<Epoch, BlockPointer> blocks_;  // By their first possible epoch.

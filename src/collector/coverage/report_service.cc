@@ -17,7 +17,7 @@ constexpr int64_t kInputPollIntervalUs = 50 * kMillisecondUs;
 constexpr int64_t kQuietIntervalsPerEpoch = 300;
 constexpr int64_t kMaxQuietIntervalUs = 200 * kMillisecondUs;
 constexpr int64_t kMaxWaitInQuietIntervals = 15;
-// With its paths, one report can take hundreds of megabytes.
+// With the ranges of 150,000 contexts, one report takes tens of megabytes.
 constexpr size_t kMaxCachedReportCount = 2;
 
 // How long after an epoch's end a report is published although manifests are missing.
@@ -83,7 +83,7 @@ EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapsho
                                                     int64_t idle_us) {
   const Timing& timing = config_.timing;
   const int64_t quiet_us =
-      snapshot->epoch + 1 == timing.get_epoch(get_time_us_())
+      snapshot->epoch + 1 == timing.get_epoch(get_time_us_()) && !SnapshotScope::get_snapshot()
           ? std::min(timing.epoch_us / kQuietIntervalsPerEpoch, kMaxQuietIntervalUs)
           : 0;
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
@@ -114,26 +114,32 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
   const std::shared_ptr<CachedReport> cached = get_cached_report(snapshot->epoch);
   const std::lock_guard report_lock(cached->mutex);
   if (cached->report) {
+    if (is_current(cached->report->get_summary(), snapshot)) return cached->report;
     // A concurrent request may have read the store later and reached this point first.
-    const bool is_superseded =
-        !snapshot->objects.empty() && snapshot->objects.size() < cached->object_count;
-    if (is_superseded || is_current(cached->report->get_summary(), snapshot)) return cached->report;
+    if (!snapshot->objects.empty() && snapshot->objects.size() < cached->object_count) {
+      return SnapshotScope::get_snapshot() ? compute_report(snapshot) : cached->report;
+    }
   }
   snapshot =
       wait_for_inputs(snapshot, std::min(cached->next_revision_us - get_time_us_(), kMaxIdleUs));
   cached->report.reset();
-  const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
   const int64_t start_us = get_time_us_();
-  cached->report =
-      std::make_shared<EpochReport>(config_, *inputs, history_builder_.build_history(*inputs));
+  cached->report = compute_report(snapshot);
   cached->object_count = snapshot->objects.size();
   const int64_t compute_us = std::max<int64_t>(get_time_us_() - start_us, 0);
   cached->next_revision_us = start_us + (1 + kIdleTimePerComputeTime) * compute_us;
+  return cached->report;
+}
 
+EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& snapshot) {
+  const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
+  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+  auto report =
+      std::make_shared<EpochReport>(config_, *inputs, history_builder_.build_history(*inputs));
   const std::lock_guard lock(mutex_);
   ++report_count_;
-  total_compute_us_ += compute_us;
-  return cached->report;
+  total_compute_us_ += read_clock_us(CLOCK_MONOTONIC) - start_us;
+  return report;
 }
 
 std::shared_ptr<ReportService::CachedReport> ReportService::get_cached_report(Epoch epoch) {

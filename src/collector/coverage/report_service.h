@@ -24,7 +24,7 @@ class ReportService {
   void wait_for_publication_time() const;
 
   // Both return nullptr until the report is published. The result reflects every object of
-  // `snapshot`, and possibly later ones.
+  // `snapshot`. It may reflect later ones, except within a SnapshotScope, whose scan omits those.
   EpochReportPointer get_report(Epoch epoch);
   EpochReportPointer publish_report(EpochSnapshotPointer snapshot);
 
@@ -53,6 +53,7 @@ class ReportService {
 
   int64_t find_publication_time_us(const EpochSnapshot& snapshot) const;
   EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t idle_us);
+  EpochReportPointer compute_report(const EpochSnapshotPointer& snapshot);
   std::shared_ptr<CachedReport> get_cached_report(Epoch epoch);
 
   const CoverageConfig config_;

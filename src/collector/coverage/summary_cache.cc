@@ -74,11 +74,6 @@ void SummaryCache::save_block(Epoch last_epoch, const pb::CoverageBlock& block) 
   }
 }
 
-bool SummaryCache::has_save_backlog() {
-  const std::lock_guard lock(mutex_);
-  return unsaved_summaries_.size() >= kMaxSavedCountPerCall;
-}
-
 CoverageSummaryPointer SummaryCache::find_summary(Epoch epoch) {
   std::unique_lock lock(mutex_);
   for (const auto* summaries : {&summaries_, &unsaved_summaries_}) {

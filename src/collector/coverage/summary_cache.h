@@ -31,8 +31,6 @@ class SummaryCache {
 
   // Writes a limited number of the unsaved summaries, newest first. Logs failures.
   void save_summaries();
-  // Whether the next call of save_summaries reaches its limit.
-  bool has_save_backlog();
 
   // A block's file lies in the directory of its last epoch. A missing or corrupt file gives an
   // empty block, and a failed write is logged.

@@ -3,7 +3,7 @@
 namespace flowstitch::collector {
 namespace {
 
-constexpr Epoch kAwaitedEpochCount = 10;
+constexpr const char* kByteCountStepName = "byte_count";
 
 // Counting starts a merge, which each further manifest would outdate.
 bool is_worth_merging(const pb::CoverageSummary& summary, const Timing& timing, int64_t now_us) {
@@ -12,12 +12,21 @@ bool is_worth_merging(const pb::CoverageSummary& summary, const Timing& timing, 
 
 }  // namespace
 
-SummaryService::SummaryService(ReportService& reports, ObjectStore& store,
-                               MergedByteCounter::CountFunction count_merged_bytes)
+SummaryService::SummaryService(ReportService& reports, ObjectStore& store, Pipeline& pipeline,
+                               ByteCounter count_merged_bytes)
     : reports_(reports),
       store_(store),
       cache_(store),
-      byte_counter_(std::move(count_merged_bytes)) {}
+      pipeline_(pipeline),
+      count_merged_bytes_(std::move(count_merged_bytes)) {}
+
+Step SummaryService::make_byte_count_step() {
+  return {.name = kByteCountStepName,
+          .worker = Worker::kByteCount,
+          .startup_count = 0,
+          .needs_request = true,
+          .run_task = std::bind_front(&SummaryService::count_bytes, this)};
+}
 
 CoverageSummaryPointer SummaryService::get_summary(Epoch epoch, const MergeWait& wait) {
   if (epoch >= reports_.get_open_epoch()) return nullptr;
@@ -46,29 +55,46 @@ Epoch SummaryService::get_first_awaited_epoch() const {
 
 CoverageSummaryPointer SummaryService::update_merged_bytes(const CoverageSummaryPointer& summary,
                                                            const MergeWait& wait) {
-  if (!summary->has_byte_counts()) return summary;
-  const Epoch epoch = summary->epoch();
-  const uint64_t counted_digest = summary->byte_counts().previous_epoch_digest();
-  // The predecessor of the oldest served epoch is not listed, and no longer changes.
-  const std::vector<EpochDigest> previous = store_.list_local_epochs(epoch - 1, epoch - 1);
-  const uint64_t previous_digest = previous.empty() ? counted_digest : previous[0].digest;
-  const bool was_counted = !awaits_merged_bytes(*summary);
-  if (was_counted && previous_digest == counted_digest) return summary;
-
-  std::optional<uint64_t> byte_count;
+  if (has_current_bytes(*summary)) return summary;
   if (is_worth_merging(*summary, reports_.get_timing(), reports_.get_time_us())) {
-    byte_count = byte_counter_.request_count(epoch, summary->revision() ^ previous_digest,
-                                             wait.duration, wait.deadline);
+    const auto timeout = std::chrono::duration_cast<std::chrono::microseconds>(
+        wait.deadline - std::chrono::steady_clock::now());
+    pipeline_.request_task(kByteCountStepName, summary->epoch(), timeout.count(),
+                           wait.duration.count());
   }
-  if (!byte_count && !was_counted) return summary;
   const auto updated = std::make_shared<pb::CoverageSummary>(*summary);
-  pb::ByteCounts& counts = *updated->mutable_byte_counts();
-  counts.clear_merged_byte_count();
-  if (!byte_count) return updated;
-  counts.set_merged_byte_count(*byte_count);
-  counts.set_previous_epoch_digest(previous_digest);
-  cache_.add_summary(updated);
+  updated->mutable_byte_counts()->clear_merged_byte_count();
+  const CoverageSummaryPointer counted = cache_.find_summary(summary->epoch());
+  if (counted && counted->revision() == summary->revision() && has_current_bytes(*counted)) {
+    *updated->mutable_byte_counts() = counted->byte_counts();
+  }
   return updated;
+}
+
+// The digest is read before the flows, so a change during the count outdates its result.
+StepResult SummaryService::count_bytes(const StepTask& task) {
+  const CoverageSummaryPointer summary = publish_summary(reports_.read_epoch(task.first));
+  if (!summary || has_current_bytes(*summary)) return StepResult::kDone;
+  const auto counted = std::make_shared<pb::CoverageSummary>(*summary);
+  pb::ByteCounts& counts = *counted->mutable_byte_counts();
+  counts.set_previous_epoch_digest(find_previous_digest(task.first).value_or(0));
+  counts.set_merged_byte_count(count_merged_bytes_(task.first, task.stop));
+  const CoverageSummaryPointer latest = cache_.find_summary(task.first);
+  if (latest && latest->revision() == counted->revision()) cache_.add_summary(counted);
+  return StepResult::kDone;
+}
+
+std::optional<uint64_t> SummaryService::find_previous_digest(Epoch epoch) const {
+  const std::vector<EpochDigest> previous = store_.list_local_epochs(epoch - 1, epoch - 1);
+  return previous.empty() ? std::nullopt : std::optional(previous[0].digest);
+}
+
+// Also true for a summary that needs none.
+bool SummaryService::has_current_bytes(const pb::CoverageSummary& summary) const {
+  if (!summary.has_byte_counts()) return true;
+  const uint64_t counted_digest = summary.byte_counts().previous_epoch_digest();
+  return !awaits_merged_bytes(summary) &&
+         find_previous_digest(summary.epoch()).value_or(counted_digest) == counted_digest;
 }
 
 CoverageSummaryPointer SummaryService::publish_summary(const EpochSnapshotPointer& snapshot) {
@@ -83,7 +109,8 @@ CoverageSummaryPointer SummaryService::publish_summary(const EpochSnapshotPointe
   } else {
     return nullptr;
   }
-  summary->set_snapshot_digest(snapshot->digest);
+  // A report of later objects keeps their digest, so that it never stands for these.
+  if (reports_.is_current(*summary, snapshot)) summary->set_snapshot_digest(snapshot->digest);
   if (is_stored) cache_.add_summary(summary);
   return summary;
 }

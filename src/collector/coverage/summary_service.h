@@ -1,15 +1,22 @@
 #pragma once
 
-#include "collector/coverage/merged_byte_counter.h"
+#include <chrono>
+#include <functional>
+#include <stop_token>
+
 #include "collector/coverage/report_service.h"
 #include "collector/coverage/summary_cache.h"
+#include "collector/pipeline/pipeline.h"
 
 namespace flowstitch::collector {
 
+// A report is final after this many epochs, even if a router has sent no manifest.
+inline constexpr Epoch kAwaitedEpochCount = 10;
+
 // How long one request waits for merged bytes, over all of its epochs.
 struct MergeWait {
-  MergedByteCounter::Clock::duration duration{};
-  MergedByteCounter::Clock::time_point deadline = MergedByteCounter::Clock::now() + duration;
+  std::chrono::microseconds duration{};
+  std::chrono::steady_clock::time_point deadline = std::chrono::steady_clock::now() + duration;
 };
 
 // A report is due within 2 s, so it waits only briefly. A query needs the merge anyway.
@@ -24,8 +31,15 @@ inline bool awaits_merged_bytes(const pb::CoverageSummary& summary) {
 // counted. Thread-safe; calls block and throw UnavailableError without a quorum.
 class SummaryService {
  public:
-  SummaryService(ReportService& reports, ObjectStore& store,
-                 MergedByteCounter::CountFunction count_merged_bytes);
+  // Sums the merged flows of all shards. Blocks, and throws UnavailableError.
+  using ByteCounter = std::function<uint64_t(Epoch, const std::stop_token&)>;
+
+  SummaryService(ReportService& reports, ObjectStore& store, Pipeline& pipeline,
+                 ByteCounter count_merged_bytes);
+
+  // The pipeline must run this step, so that no report depends on the duration of a merge or on
+  // another shard.
+  Step make_byte_count_step();
 
   // Returns nullptr until the report is published.
   CoverageSummaryPointer get_summary(Epoch epoch, const MergeWait& wait = {kReportMergeWait});
@@ -44,11 +58,16 @@ class SummaryService {
  private:
   CoverageSummaryPointer publish_summary(const EpochSnapshotPointer& snapshot);
   CoverageSummaryPointer apply_finality(const CoverageSummaryPointer& summary) const;
+  StepResult count_bytes(const StepTask& task);
+  // Empty if the predecessor of `epoch` is not listed: it is empty, or no longer changes.
+  std::optional<uint64_t> find_previous_digest(Epoch epoch) const;
+  bool has_current_bytes(const pb::CoverageSummary& summary) const;
 
   ReportService& reports_;
   ObjectStore& store_;
   SummaryCache cache_;
-  MergedByteCounter byte_counter_;
+  Pipeline& pipeline_;
+  const ByteCounter count_merged_bytes_;
 };
 
 }  // namespace flowstitch::collector

@@ -10,13 +10,14 @@
 #include "collector/billing/billing_routes.h"
 #include "collector/capacity/capacity_routes.h"
 #include "collector/capacity/traffic_rollup.h"
-#include "collector/coverage/coverage_refresher.h"
+#include "collector/coverage/coverage_steps.h"
 #include "collector/index/flow_index_builders.h"
-#include "collector/index/index_updater.h"
-#include "collector/merge/background_merger.h"
+#include "collector/index/index_steps.h"
+#include "collector/merge/overlay_step.h"
 #include "collector/node/misdated_queries.h"
 #include "collector/query/query_routes.h"
 #include "common/api/openapi.h"
+#include "common/base/memory_limit.h"
 #include "common/base/parallel.h"
 
 namespace flowstitch::collector {
@@ -56,7 +57,11 @@ std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
     if (snapshot->digest == identity.digest) return snapshot;
     throw UnavailableError("epoch {} has changed", identity.epoch);
   };
-  auto builders = make_flow_index_builders(context.store, context.deployment.timing, open_epoch);
+  AddressIndexOptions options;
+  options.run_memory_bytes =
+      std::min<size_t>(options.run_memory_bytes, read_memory_limit_bytes() / 8);
+  auto builders =
+      make_flow_index_builders(context.store, context.deployment.timing, open_epoch, options);
   builders.push_back(make_traffic_rollup_builder(context.deployment, context.store, read_snapshot));
   return builders;
 }
@@ -82,34 +87,42 @@ class CollectorApi final : public ApiServices {
         reports_(make_coverage_config(deployment_, context_.get_local_shard()), store_,
                  history_builder_, context_.get_time_us),
         merge_service_(deployment_.timing, store_, history_builder_),
-        background_merger_(std::in_place, merge_service_, store_, deployment_.timing),
-        index_updater_(start_index_updater(store_, deployment_.timing, context_.get_time_us,
-                                           make_index_builders(context_, merge_service_))),
+        pipeline_(deployment_.timing),
+        subscription_(environment.arrivals, std::bind_front(&Pipeline::mark_outdated, &pipeline_)),
         summaries_(
-            reports_, store_,
+            reports_, store_, pipeline_,
             std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
         periods_(reports_, summaries_, store_,
                  std::bind_front(fetch_peer_summaries, std::cref(context_))),
         billing_(context_, coverage_, merge_service_),
         misdated_queries_(context_, environment.misdated_store),
         routes_(make_routes(environment)) {
-    billing_.start_background_updates();
+    pipeline_.set_steps(make_steps(), store_, context_.get_time_us);
+    pipeline_threads_.emplace(pipeline_);
   }
 
   const ApiRoutes& get_routes() const override { return routes_; }
 
   void collect_metrics(Metrics& metrics) const override {
-    coverage_refresher_->collect_metrics(metrics);
+    coverage_steps_.collect_metrics(metrics);
+    pipeline_.collect_metrics(metrics);
   }
 
-  void stop_background_work() override {
-    billing_.stop_background_updates();
-    coverage_refresher_.reset();
-    index_updater_ = {};
-    background_merger_.reset();
-  }
+  void stop_background_work() override { pipeline_threads_.reset(); }
 
  private:
+  std::vector<Step> make_steps() {
+    const Timing& timing = deployment_.timing;
+    std::vector<Step> steps = {make_overlay_step(merge_service_, store_, timing),
+                               retention_monitor_.make_poll_step(), billing_.make_totals_step()};
+    for (const auto& group :
+         {coverage_steps_.make_steps(),
+          make_index_steps(store_, timing, make_index_builders(context_, merge_service_))}) {
+      steps.insert(steps.end(), group.begin(), group.end());
+    }
+    return steps;
+  }
+
   ApiRoutes make_routes(const ApiEnvironment& environment) {
     const CoverageSources coverage_sources{
         context_, reports_, summaries_, periods_,
@@ -142,16 +155,16 @@ class CollectorApi final : public ApiServices {
   RetentionMonitor retention_monitor_;
   ReportService reports_;
   MergeService merge_service_;
-  std::optional<BackgroundMerger> background_merger_;
-  std::jthread index_updater_;
+  Pipeline pipeline_;
+  const ArrivalNotifier::Subscription subscription_;
   SummaryService summaries_;
   PeriodService periods_;
   ClusterCoverage coverage_{context_, periods_};
-  std::optional<CoverageRefresher> coverage_refresher_{std::in_place, reports_, summaries_,
-                                                       periods_};
+  CoverageSteps coverage_steps_{reports_, summaries_, periods_};
   BillingService billing_;
   MisdatedQueries misdated_queries_;
   ApiRoutes routes_;
+  std::optional<PipelineThreads> pipeline_threads_;  // Last, because they use the other members.
 };
 
 }  // namespace

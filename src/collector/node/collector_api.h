@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "collector/api/status_routes.h"
+#include "collector/pipeline/arrival_notifier.h"
 #include "common/net/node_runtime.h"
 
 namespace flowstitch::collector {
@@ -15,6 +16,7 @@ struct ApiEnvironment {
   NodeRuntime& runtime;
   ObjectStore& store;
   ObjectStore& misdated_store;
+  ArrivalNotifier& arrivals;  // Of both stores.
   const VersionService& versions;
   RevisionServer& revisions;
   std::function<ReplicaHealth()> get_replica_health;

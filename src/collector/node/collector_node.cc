@@ -58,7 +58,11 @@ void run_collector(const CollectorNodeOptions& options) {
   const NodeId self{Role::kCollector, options.index};
   NodeRuntime runtime(deployment, self, runtime_options);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
-  LocalStore local_store(*disk, {thread_count, timing});
+  ArrivalNotifier arrivals;
+  LocalStore local_store(
+      *disk, {.write_thread_count = thread_count,
+              .timing = timing,
+              .handle_arrival = std::bind_front(&ArrivalNotifier::notify_listeners, &arrivals)});
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);
@@ -87,8 +91,9 @@ void run_collector(const CollectorNodeOptions& options) {
       executor->stop();
     }
   };
-  api.emplace(loaded, ApiEnvironment{options.index, runtime, dated_store, misdated_store, versions,
-                                     revisions, std::bind_front(&Replica::get_health, &replica)});
+  api.emplace(loaded,
+              ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals,
+                             versions, revisions, std::bind_front(&Replica::get_health, &replica)});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;

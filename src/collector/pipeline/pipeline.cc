@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "common/base/error.h"
 #include "common/base/log.h"
 #include "common/base/parallel.h"
 
@@ -22,7 +23,6 @@ Pipeline::Pipeline(const Timing& timing, Clock read_monotonic_us)
 void Pipeline::set_steps(std::vector<Step> steps, ObjectStore& store, Clock read_wall_us) {
   std::unique_lock lock(mutex_);
   read_wall_us_ = std::move(read_wall_us);
-  steps_.clear();
   for (Step& step : steps) steps_.push_back({StepSchedule(timing_, std::move(step))});
   lock.unlock();
   // The steps already receive arrivals, so none is lost during this call.
@@ -35,7 +35,6 @@ void Pipeline::set_steps(std::vector<Step> steps, ObjectStore& store, Clock read
       state.schedule.mark_outdated(now_us, stored.epoch);
     }
   }
-  completion_condition_.notify_all();
 }
 
 void Pipeline::mark_outdated(Epoch epoch) {
@@ -51,24 +50,18 @@ void Pipeline::mark_outdated(Epoch epoch) {
 
 void Pipeline::request_task(std::string_view step_name, Epoch epoch, int64_t timeout_us,
                             int64_t shared_timeout_us) {
-  // set_steps may replace the schedule during the wait.
-  const auto find_schedule = [&]() -> StepSchedule* {
-    for (StepState& state : steps_) {
-      if (state.schedule.get_step().name == step_name) return &state.schedule;
-    }
-    return nullptr;
-  };
   std::unique_lock lock(mutex_);
-  if (find_schedule() == nullptr) return;
+  const auto state = std::ranges::find_if(steps_, [&](const StepState& candidate) {
+    return candidate.schedule.get_step().name == step_name;
+  });
+  if (state == steps_.end()) return;
   const int64_t now_us = read_monotonic_us_();
-  const int64_t waited_us = now_us - find_schedule()->request_task(now_us, epoch);
+  const int64_t waited_us = now_us - state->schedule.request_task(now_us, epoch);
   ++change_count_;
   change_condition_.notify_all();
   const std::chrono::microseconds timeout(std::min(timeout_us, shared_timeout_us - waited_us));
-  completion_condition_.wait_for(lock, timeout, [&] {
-    const StepSchedule* schedule = find_schedule();
-    return schedule == nullptr || !schedule->is_requested(epoch);
-  });
+  completion_condition_.wait_for(lock, timeout,
+                                 [&] { return !state->schedule.is_requested(epoch); });
 }
 
 Pipeline::Selection Pipeline::select_task(Worker worker, const PipelineTime& now) {
@@ -113,7 +106,10 @@ StepResult Pipeline::try_run_task(StepState& state, const StepTask& task) {
     return step.run_task(task);
   } catch (const std::exception& error) {
     if (task.stop.stop_requested()) return StepResult::kRetry;
-    if (const int64_t now_us = read_monotonic_us_(); now_us >= state.next_warning_us) {
+    // /v1/status shows the loss of a quorum.
+    const bool is_unavailable = dynamic_cast<const UnavailableError*>(&error) != nullptr;
+    if (const int64_t now_us = read_monotonic_us_();
+        !is_unavailable && now_us >= state.next_warning_us) {
       state.next_warning_us = now_us + kStepWarningIntervalUs;
       log_warning("step {} failed{} and will be retried: {}", step.name,
                   step.interval_us > 0 ? "" : fmt::format(" for epoch {}", task.first),
@@ -155,7 +151,7 @@ void Pipeline::collect_metrics(Metrics& metrics) const {
 PipelineThreads::PipelineThreads(Pipeline& pipeline) {
   for (const Worker worker : kWorkers) {
     threads_.emplace_back([&pipeline, worker](const std::stop_token& stop) {
-      if (worker >= Worker::kTotals) lower_thread_priority(kBackgroundNiceIncrement);
+      if (worker >= Worker::kSummary) lower_thread_priority(kBackgroundNiceIncrement);
       pipeline.run_worker(stop, worker);
     });
   }

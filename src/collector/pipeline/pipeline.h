@@ -24,10 +24,11 @@ class Pipeline {
       const Timing& timing,
       Clock read_monotonic_us = [] { return read_clock_us(CLOCK_MONOTONIC); });
 
-  // Replaces all steps, and adds their tasks for the epochs in `store`. No worker may be running.
+  // Sets the steps, and adds their tasks for the epochs in `store`. Call it once, before any worker
+  // runs.
   void set_steps(std::vector<Step> steps, ObjectStore& store, Clock read_wall_us);
 
-  // Call it when `epoch` has gained an object or lost a derived file. It also outdates the next
+  // Call it when `epoch` has gained an object. It also outdates the next
   // epoch, whose merged flows depend on this one. Waits for no task.
   void mark_outdated(Epoch epoch);
 

@@ -14,15 +14,18 @@ namespace flowstitch::collector {
 
 // Each worker runs one task at a time, so a step delays only the steps of its own worker.
 enum class Worker {
-  kReport,  // Short tasks that depend on no other shard.
+  kReport,
   kMerge,
-  kRemote,  // Tasks that wait for other shards.
-  kTotals,  // This worker and the next have a lower priority than queries.
+  kByteCount,  // This worker and the next wait for other shards.
+  kRetention,
+  kSummary,  // This worker and the later ones have a lower priority than queries.
+  kTotals,
   kIndex,
 };
 
-inline constexpr std::array kWorkers = {Worker::kReport, Worker::kMerge, Worker::kRemote,
-                                        Worker::kTotals, Worker::kIndex};
+inline constexpr std::array kWorkers = {Worker::kReport,    Worker::kMerge,   Worker::kByteCount,
+                                        Worker::kRetention, Worker::kSummary, Worker::kTotals,
+                                        Worker::kIndex};
 
 // One run of a step, for the epochs [first, last]. They may have no objects.
 struct StepTask {
@@ -41,6 +44,7 @@ struct Step {
   int64_t delay_us = 0;             // From the end of a task's last epoch until it is due.
   int64_t debounce_us = 0;          // The least StepTask::unchanged_us.
   size_t startup_count = SIZE_MAX;  // So many of the newest stored epochs get tasks after a start.
+  bool needs_request = false;       // If set, only Pipeline::request_task adds a task.
   // If positive, the step runs at this interval, without epochs, and ignores arrivals. This is for
   // inputs outside the local store: the clock and the other shards.
   int64_t interval_us = 0;

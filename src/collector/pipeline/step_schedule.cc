@@ -17,7 +17,8 @@ StepSchedule::StepSchedule(const Timing& timing, Step step)
 }
 
 void StepSchedule::mark_outdated(int64_t now_us, Epoch epoch) {
-  if (step_.interval_us > 0) return;
+  if (step_.interval_us > 0 || (step_.needs_request && !tasks_.contains(align_epoch(epoch))))
+    return;
   PendingTask& task = tasks_[align_epoch(epoch)];
   task = {
       .change_us = now_us, .due_us = now_us + step_.debounce_us, .is_requested = task.is_requested};

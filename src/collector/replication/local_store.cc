@@ -322,6 +322,7 @@ void LocalStore::append_to_segment(Epoch epoch, std::span<const ObjectRecord> re
     stored.add_write_times(compute_write_times(get_elapsed_us(), records));
     return resized_epochs_.insert(epoch).second;
   });
+  options_.handle_arrival(epoch);
 }
 
 void LocalStore::write_index_files() {

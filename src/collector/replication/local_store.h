@@ -15,6 +15,8 @@ struct StoreOptions {
   Timing timing;
   // Thread-safe. A time daemon neither steps nor slews the default clock.
   std::function<int64_t()> read_monotonic_us = [] { return read_clock_us(CLOCK_MONOTONIC_RAW); };
+  // Thread-safe. Called once new objects of an epoch are durable and readable.
+  std::function<void(Epoch)> handle_arrival = [](Epoch) {};
 };
 
 struct EpochUsage {

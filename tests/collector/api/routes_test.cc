@@ -160,7 +160,8 @@ TEST_F(RoutesTest, ConfirmsAnotherShardsDeletionByAQuorumRead) {
   context_.call_shard = [&](uint16_t /*shard*/, const ApiRequest& request, const ByteSink& sink) {
     sink(responses.at(request.path).dump());
   };
-  responses["/v1/replica"]["oldest_us"] = kTiming.get_start_us(kEpoch + 50);
+  responses["/v1/replica"] = {{"oldest_us", kTiming.get_start_us(kEpoch + 50)},
+                              {"first_continuous_epoch", 0}};
   EXPECT_EQ(find_first_retained_epoch(context_, kEpoch + 60), kEpoch + 60);
   Json& quorum_epochs = responses["/v1/epochs"]["epochs"] = Json::array();
   EXPECT_EQ(find_first_retained_epoch(context_, kEpoch), kEpoch + 50);

@@ -63,7 +63,9 @@ struct LineNetwork {
   std::function<int64_t()> get_time_us = [this] { return now_us.load(); };
   ReportService reports{{kTiming, 3}, store, history_builder, get_time_us};
   std::function<uint64_t()> count_merged_bytes = [] { return 0; };
-  SummaryService summaries{reports, store, [this](auto&&...) { return count_merged_bytes(); }};
+  Pipeline pipeline{kTiming};
+  SummaryService summaries{reports, store, pipeline,
+                           [this](auto&&...) { return count_merged_bytes(); }};
   PeriodService periods{reports, summaries, store,
                         [](auto, auto) { return pb::CoverageSummaryList(); }};
 };

@@ -2,6 +2,7 @@
 
 #include <latch>
 
+#include "collector/coverage/coverage_steps.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "tests/collector/coverage/line_network.h"
@@ -17,7 +18,7 @@ pb::CoverageSummaryList fetch_no_summaries(const EpochRange& /*range*/, SummaryU
 struct RestartedServices {
   RestartedServices(LineNetwork& network, ObjectStore& store, PeerSummaryFunction fetch_summaries)
       : reports({LineNetwork::kTiming, 3}, store, network.history_builder, network.get_time_us),
-        summaries(reports, store, {}),
+        summaries(reports, store, network.pipeline, {}),
         periods(reports, summaries, store, std::move(fetch_summaries)) {}
 
   ReportService reports;
@@ -50,6 +51,8 @@ class PeriodTest : public testing::Test, public LineNetwork {
       measurement.set_following_byte_count(30);
     }
     inputs.save_objects(store);
+    pipeline.set_steps({summaries.make_byte_count_step()}, store, get_time_us);
+    threads.emplace(pipeline);
   }
 
   std::optional<double> read_byte_coverage(const MergeWait& wait = {std::chrono::minutes(1)}) {
@@ -59,6 +62,8 @@ class PeriodTest : public testing::Test, public LineNetwork {
   static uint64_t read_record_count(PeriodService& service) {
     return sum_figures(service.read_period(kRange).get_epochs(), kEpochCount).record_count;
   }
+
+  std::optional<PipelineThreads> threads;
 };
 
 TEST_F(PeriodTest, SumsGapsOverCachedBlocksAndNoticesLateManifests) {
@@ -77,8 +82,16 @@ TEST_F(PeriodTest, SumsGapsOverCachedBlocksAndNoticesLateManifests) {
 
 TEST_F(PeriodTest, PreparesOldEpochsAheadOfRequests) {
   for (const Epoch age : {500, 900}) save_late_manifest(kEpoch - age, store);
-  for (int call = 0; call < 3; ++call) periods.prepare_blocks();
+  CoverageSteps steps(reports, summaries, periods);
+  std::vector<Step> undelayed_steps = steps.make_steps();
+  for (Step& step : undelayed_steps) step.debounce_us = 0;
+  pipeline.set_steps(undelayed_steps, store, get_time_us);
+  while (pipeline.run_due_task(Worker::kReport) == 0) continue;
+  EXPECT_EQ(get_report_count(reports), 0);
+  while (pipeline.run_due_task(Worker::kSummary) == 0) continue;
   EXPECT_EQ(get_report_count(reports), 2);
+  EXPECT_EQ(
+      periods.list_cached_summaries({kEpoch - 1000, kEpoch}, SummaryUnit::kBlock).blocks_size(), 2);
 }
 
 TEST_F(PeriodTest, RecomputesOnlyCorruptAndOutdatedSummariesAfterARestart) {
@@ -122,9 +135,7 @@ TEST_F(PeriodTest, SavedBlocksReplaceTheSummariesUntilAnEpochChanges) {
   constexpr EpochRange kBlock{kEpoch - 128, kEpoch - 65};
   save_epochs_without_manifests(store);
   periods.read_period(kRange);
-  while (periods.list_cached_summaries(kBlock, SummaryUnit::kBlock).blocks().empty()) {
-    periods.prepare_blocks();
-  }
+  ASSERT_TRUE(periods.prepare_block(kBlock.first));
   const auto list_gaps = [&](PeriodService& service) {
     std::vector<std::pair<std::string, uint64_t>> gaps;
     for (const auto& [total, epoch_count] : service.read_period(kBlock).rank_gaps()) {
@@ -176,6 +187,7 @@ TEST_F(PeriodTest, TellsEpochsBeforeTheDeploymentFromLostAndDeletedOnes) {
   };
   inputs.save_objects(store);
   save_late_manifest(kEpoch - 5, store);
+  EpochInputs(kTiming, kEpoch - 7, topology).save_objects(store);  // Only the feed was running.
   EXPECT_EQ(count_early_epochs({kEpoch - 8, kEpoch}), 3);
   EXPECT_EQ(count_early_epochs({kEpoch - 3, kEpoch}), 0);
   store.set_first_served_epoch(kEpoch - 4);
@@ -228,9 +240,7 @@ TEST_F(PeriodTest, IsCompleteOnlyWithAllManifestsEvenInSavedBlocks) {
   save_late_manifest(kEpoch + 1, store);
   store.write_quorum({{kEpoch + 1, ObjectKind::kMisdatedList}});
   now_us = kTiming.get_end_us(kEpoch + 100);
-  while (periods.list_cached_summaries(kBlock, SummaryUnit::kBlock).blocks().empty()) {
-    periods.prepare_blocks();
-  }
+  ASSERT_TRUE(periods.prepare_block(kBlock.first));
   RestartedServices restarted(*this, store, fetch_no_summaries);
   const CoveragePeriod period = restarted.periods.read_period(kBlock);
   EXPECT_TRUE(period.is_final(kBlock));
@@ -271,6 +281,7 @@ TEST(CoverageTotals, WeightsEpochsByFlowsAndCountsUnreportedOnesAsMissing) {
   epochs[0].flow_coverage = {.flow_count = 300, .coverage = 1, .lower_limit = 0.9};
   epochs[1].flow_coverage = {.flow_count = 100, .coverage = 0.6, .lower_limit = 0.5};
   for (EpochFigures& epoch : epochs) {
+    epoch.record_count = 60;
     epoch.ingress_bytes = {90, 15, 5};
     epoch.merged_byte_count = 80;
   }

@@ -3,6 +3,9 @@
 #include "common/base/hash_ranges.h"
 #include "tests/collector/coverage/line_network.h"
 
+// This program has no replicated store, which defines the real one.
+class flowstitch::PinnedSnapshot {};
+
 namespace flowstitch::collector {
 namespace {
 
@@ -158,12 +161,6 @@ TEST_F(ReportTest, RouterOfAnEarlierReleaseBoundsNoUnlistedPathWhateverTheFeedSa
   EXPECT_EQ(summary.gaps().rbegin()->reason(), pb::Gap::DISCARD);
 }
 
-TEST_F(ReportTest, EpochWithAnEarlierReleaseAwaitsItsRoutingHistory) {
-  transit_manifest.clear_measurement();
-  inputs.has_history = false;
-  EXPECT_FALSE(publish_summary().is_final());
-}
-
 TEST_F(ReportTest, ReportsTheUnownedRemainderOfDiscardedTraffic) {
   add_traffic({0, 1}, kDiscardHop);
   const pb::CoverageSummary summary = publish_summary();
@@ -248,6 +245,17 @@ TEST_F(ReportTest, ReflectsEveryManifestThatWasSavedBeforeTheRequest) {
     arrived.save_objects(store);
     EXPECT_EQ(summaries.get_summary(kEpoch)->manifest_count(), arrived.manifests.size());
   }
+}
+
+TEST_F(ReportTest, APinnedRequestGetsNoReportOfLaterObjects) {
+  auto late_manifest = inputs.manifests.extract(1);
+  inputs.save_objects(store);
+  const EpochSnapshotPointer pinned = reports.read_epoch(kEpoch);
+  inputs.manifests.insert(std::move(late_manifest));
+  ASSERT_EQ(publish_summary().min_listed_coverage(), 1);
+  EXPECT_EQ(reports.publish_report(pinned)->get_summary().min_listed_coverage(), 1);
+  const SnapshotScope scope(std::make_shared<PinnedSnapshot>());
+  EXPECT_EQ(reports.publish_report(pinned)->get_summary().min_listed_coverage(), 0.5);
 }
 
 TEST_F(ReportTest, UsesOnlyEarlierRoutesForAnEpochWithoutAHistory) {

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "collector/merge/background_merger.h"
-#include "collector/merge/merge_schedule.h"
+#include "collector/merge/overlay_step.h"
+#include "collector/pipeline/pipeline.h"
 #include "common/base/file.h"
 #include "common/protocol/routing.pb.h"
 #include "tests/collector/merge/merged_rows.h"
@@ -139,33 +139,28 @@ TEST_F(MergeServiceTest, SplitsALongPeriodIntoConsecutiveParts) {
   EXPECT_EQ(service_.split_period(5, INT64_MAX), expected);
 }
 
-TEST_F(MergeServiceTest, BackgroundMergerPreparesAnEpochWithoutARequest) {
-  const BackgroundMerger merger(service_, store_, kTiming);
+TEST_F(MergeServiceTest, TheOverlayStepMergesSoonerOnceAllManifestsHaveArrived) {
+  int64_t now_us = 0;
+  Pipeline pipeline(kTiming, [&] { return now_us; });
+  pipeline.set_steps({make_overlay_step(service_, store_, kTiming)}, store_,
+                     [] { return kTiming.get_end_us(kEpoch); });
+  const auto is_merged_after = [&](int64_t duration_ms) {
+    now_us += duration_ms * kMillisecondUs;
+    while (pipeline.run_due_task(Worker::kMerge) == 0) continue;
+    return read_status().flow_count.has_value();
+  };
+  store_.write_quorum({{kEpoch - 1, ObjectKind::kManifest}});
   save_packet(0, 10, 100);
-  const int64_t deadline_us = read_clock_us() + 60 * kSecondUs;
-  while (!read_status().flow_count && read_clock_us() < deadline_us) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
-  EXPECT_EQ(read_status().flow_count, 1);
-}
+  pipeline.mark_outdated(kEpoch);
+  EXPECT_FALSE(is_merged_after(100));
+  EXPECT_TRUE(is_merged_after(100));
 
-TEST(MergeScheduleTest, WaitsUntilAnEpochStopsChangingAndThenRevisesTheNextOneFirst) {
-  MergeSchedule schedule(10, 100, [](Epoch) { return false; });
-  schedule.update_digests(0, {{7, 1}, {8, 1}});
-  schedule.update_digests(90, {{7, 2}, {8, 1}});
-  EXPECT_EQ(schedule.pop_due_epoch(189), std::nullopt);
-  schedule.update_digests(190, {{7, 2}, {8, 1}});
-  EXPECT_EQ(schedule.pop_due_epoch(190), 8);
-  EXPECT_EQ(schedule.pop_due_epoch(190), 7);
-  EXPECT_EQ(schedule.pop_due_epoch(1000), std::nullopt);
-}
-
-TEST(MergeScheduleTest, MergesSoonerOnceAllManifestsHaveArrived) {
-  MergeSchedule schedule(10, 100, [](Epoch epoch) { return epoch == 7; });
-  schedule.update_digests(0, {{7, 1}, {9, 1}});
-  EXPECT_EQ(schedule.pop_due_epoch(9), std::nullopt);
-  EXPECT_EQ(schedule.pop_due_epoch(10), 7);
-  EXPECT_EQ(schedule.pop_due_epoch(99), std::nullopt);
+  store_.write_quorum({{kEpoch, ObjectKind::kManifest}});
+  store_.write_quorum({{kEpoch, ObjectKind::kRoutingHistory}});
+  save_packet(1, 20, 100);
+  pipeline.mark_outdated(kEpoch);
+  EXPECT_FALSE(is_merged_after(99));
+  EXPECT_TRUE(is_merged_after(1));
 }
 
 }  // namespace

@@ -97,6 +97,18 @@ TEST_F(PipelineTest, APeriodicStepIgnoresArrivals) {
   EXPECT_EQ(run_after(1).size(), 1);
 }
 
+TEST_F(PipelineTest, AnArrivalAddsNoTaskToAStepThatNeedsARequestButRepeatsARunningOne) {
+  set_step({.needs_request = true});
+  handle_task_ = [&] {
+    if (started_epochs_.size() == 1) pipeline_.mark_outdated(kEpoch - 2);
+    return StepResult::kDone;
+  };
+  pipeline_.mark_outdated(kEpoch - 2);
+  EXPECT_EQ(run_after(0), Epochs{});
+  pipeline_.request_task("test", kEpoch - 2, 0, 0);
+  EXPECT_EQ(run_after(0), (Epochs{kEpoch - 2, kEpoch - 2}));
+}
+
 TEST_F(PipelineTest, ARequestSkipsTheDebounceAndOnlyTheFirstCallersWait) {
   constexpr int64_t kLongTimeoutUs = 600 * kSecondUs;
   set_step({.debounce_us = kLongTimeoutUs});

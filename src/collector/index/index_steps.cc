@@ -1,0 +1,35 @@
+#include "collector/index/index_steps.h"
+
+#include <algorithm>
+
+namespace flowstitch::collector {
+
+std::vector<Step> make_index_steps(ObjectStore& store, const Timing& timing,
+                                   const std::vector<IndexBuilder>& builders) {
+  const auto update_files = [&store, builders](const StepTask& task) {
+    // The predecessor of the oldest served epoch is not listed, so that epoch has no identity.
+    const Epoch first = std::max(task.first, store.get_first_served_epoch() + 1);
+    const std::vector<EpochIdentity> epochs =
+        list_epoch_identities(store.list_local_epochs(first - 1, task.last), first);
+    const bool is_whole_hour = task.last + 1 - first == kEpochsPerHour;
+    for (const IndexBuilder& builder : builders) {
+      for (const EpochIdentity& identity : epochs) builder.update_epoch(identity, task.stop);
+      if (is_whole_hour && !epochs.empty()) builder.update_hour(epochs, task.stop);
+    }
+    return StepResult::kDone;
+  };
+  const int64_t debounce_us = timing.epoch_us / 4;
+  return {{.name = "epoch_index",
+           .worker = Worker::kIndex,
+           .debounce_us = debounce_us,
+           .startup_count = kEpochsPerHour + 1,
+           .run_task = update_files},
+          {.name = "hour_index",
+           .worker = Worker::kIndex,
+           .epoch_count = kEpochsPerHour,
+           .delay_us = timing.epoch_us,
+           .debounce_us = debounce_us,
+           .run_task = update_files}};
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <vector>
+
+#include "collector/index/index_builder.h"
+#include "collector/pipeline/step.h"
+
+namespace flowstitch::collector {
+
+// They run `builders` on the epochs and the ended hours that have stopped changing. `store` must
+// outlive them.
+std::vector<Step> make_index_steps(ObjectStore& store, const Timing& timing,
+                                   const std::vector<IndexBuilder>& builders);
+
+}  // namespace flowstitch::collector
