@@ -19,9 +19,6 @@ from generated_captures import generate_capture
 MAX_UNDERSTATEMENT = 0.01
 # Of the worst epoch, under link events and surges for which the tables have room.
 MAX_MISSING_SHARE_UNDER_CHURN = 0.01
-# On small-realistic, the controller does not reach that target in every run, as docs/performance.md
-# states. Such a run is an expected failure up to this share.
-MAX_TOLERATED_MISSING_SHARE = 0.05
 
 
 def assert_reports_are_tight(summary):
@@ -46,12 +43,8 @@ def test_shared_scenario_passes_the_independent_checker(name, tmp_path):
     assert verdict["violation_count"] == 0
     if name != "small-realistic":
         assert_reports_are_tight(summary)
-    missing_share = verdict["worst_missing_flow_share"]
-    if name == "small-realistic" and missing_share > MAX_MISSING_SHARE_UNDER_CHURN:
-        assert missing_share <= MAX_TOLERATED_MISSING_SHARE
-        pytest.xfail(f"{missing_share:.2%} missing; target {MAX_MISSING_SHARE_UNDER_CHURN:.0%}")
     if name != "small-faults":
-        assert missing_share <= MAX_MISSING_SHARE_UNDER_CHURN
+        assert verdict["worst_missing_flow_share"] <= MAX_MISSING_SHARE_UNDER_CHURN
 
 
 @requires_shared

@@ -93,7 +93,10 @@ void start_controller(Cluster& cluster, Process& process) {
   config.fence_after_epochs = 2;
   FiberExecutor& etcd_executor = process.add_executor(kMillisecondUs);
   const controller::ControllerEnvironment environment{
-      process, process.add_component<RemoteEtcd>(cluster, host, etcd_executor), etcd_executor,
+      process,
+      process.add_component<RemoteEtcd>(cluster, host, etcd_executor),
+      etcd_executor,
+      process.add_executor(100 * kMillisecondUs),
       process.add_executor(100 * kMillisecondUs),
       [&](int64_t) { return start_counted_deadline(cluster.scheduler.draw_integer(0, 60)); }};
   cluster.controllers[host.id.index] =

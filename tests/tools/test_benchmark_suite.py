@@ -14,6 +14,10 @@ EPOCH = {
     "merged_byte_count": 5000,
     "table_space_coverage": 1,
     "offline_coverage": 1,
+    "offline_min_coverage": 1,
+    "min_steady_coverage": 1,
+    "min_listed_coverage": 1,
+    "max_surge_factor": 1,
     "best_total_coverage": 1,
     "is_offline_plan_converged": True,
     "unavoidable_regret": 0,
@@ -61,3 +65,12 @@ def test_three_losses_add_up_and_only_avoidable_regret_misses_a_target(tmp_path)
     assert (result.returncode, result.stdout.count("MISSED")) == (1, 2)
     assert report_epochs(tmp_path, {}, loss | {"unavoidable_regret": 0.029}).returncode == 0
     assert report_epochs(tmp_path, {}, loss | {"down_router_share": 0.01}).returncode == 0
+
+
+def test_only_a_large_surge_excuses_one_epoch_with_a_low_worst_path(tmp_path):
+    shortfall = {"min_steady_coverage": 0.8, "max_surge_factor": 3}
+    result = report_epochs(tmp_path, {}, {}, {}, shortfall)
+    assert (result.returncode, result.stdout.count("MISSED")) == (1, 1)
+    excused = shortfall | {"max_surge_factor": 4}
+    assert report_epochs(tmp_path, {}, {}, {}, excused).returncode == 0
+    assert report_epochs(tmp_path, {}, {}, excused, excused).returncode == 1

@@ -1,7 +1,7 @@
 // Runs a production controller against model tables in simulated time, on the flows, forwarding,
 // link events and surges of a scenario. Node faults are ignored. Prints one CSV row per epoch.
 //
-// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [offline]
+// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [offline]
 //
 // `offline` prints the missing share of the offline plan instead, which is the reference for
 // regret.
@@ -37,8 +37,13 @@ std::vector<Demand> count_epoch_demands(const testbed::Scenario& scenario, size_
   return demands;
 }
 
+PlannerOptions parse_options(const std::set<std::string>& flags) {
+  return {.min_coverage_cap = flags.contains("cap-0") ? 0.0 : 1.0,
+          .allow_overlap = flags.contains("overlap")};
+}
+
 // Averages over the routes at a few evenly spaced times of each epoch.
-void print_offline_results(const testbed::Scenario& scenario) {
+void print_offline_results(const testbed::Scenario& scenario, const std::set<std::string>& flags) {
   fmt::print("offline_missing_share,offline_min_coverage\n");
   for (size_t epoch_index = 0; epoch_index < scenario.epoch_count; ++epoch_index) {
     std::map<std::vector<Link>, int> sample_counts;
@@ -53,7 +58,7 @@ void print_offline_results(const testbed::Scenario& scenario) {
     double missing_share = 0;
     double min_coverage = 1;
     for (const auto& [links, sample_count] : sample_counts) {
-      Planner planner;
+      Planner planner(parse_options(flags));
       PlanInput input{{scenario.topology.router_names, links}, list_edge_routers(demands)};
       input.loads = planner.compute_context_loads(input.topology, demands);
       for (const double budget : scenario.record_budgets) input.routers.push_back({budget});
@@ -73,7 +78,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                           .topology = scenario.topology,
                           .record_budgets = scenario.record_budgets,
                           .edge_routers = list_edge_routers(scenario.demands),
-                          .planner = {.allow_overlap = flags.contains("overlap")},
+                          .planner = parse_options(flags),
                           .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
   if (get_report_interval_us(config.timing) % kMillisecondUs != 0) {
     throw InputError(
@@ -91,7 +96,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                         .load_source = &network});
   fmt::print(
       "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage,"
-      "unowned_share,free_slot_share,duplicate_slot_share\n");
+      "unowned_share,free_slot_share,duplicate_slot_share,min_steady_coverage\n");
   size_t change_count = 0;
   for (int64_t time_us = 0; time_us < scenario.get_duration_us();) {
     while (change_count < scenario.link_changes.size() &&
@@ -103,10 +108,10 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
     if (time_us % scenario.epoch_us != 0) continue;
     const EpochResult& result = network.get_results().at(time_us / scenario.epoch_us - 1);
     const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
-    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.6f}\n", result.missing_share,
+    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.6f},{:.4f}\n", result.missing_share,
                result.extra_record_share, result.ingress_only_missing_share, newest.version(),
                newest.min_coverage(), result.unowned_share, result.free_slot_share,
-               result.duplicate_slot_share);
+               result.duplicate_slot_share, result.min_steady_coverage);
     fflush(stdout);
   }
   cluster.run_epochs(0.5);
@@ -122,15 +127,16 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
 
 int main(int argument_count, char** arguments) {
   if (argument_count < 2) {
-    fmt::print(stderr,
-               "usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [offline]\n");
+    fmt::print(
+        stderr,
+        "usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [offline]\n");
     return 2;
   }
   try {
     const auto scenario = flowstitch::testbed::load_scenario(arguments[1]);
     const std::set<std::string> flags(arguments + 2, arguments + argument_count);
     if (flags.contains("offline")) {
-      flowstitch::controller::print_offline_results(scenario);
+      flowstitch::controller::print_offline_results(scenario, flags);
     } else {
       flowstitch::controller::print_control_results(scenario, flags);
     }

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <utility>
 
+#include "bench/controller/control/steady_coverage.h"
 #include "testbed/scenario/random.h"
 
 namespace flowstitch::controller {
@@ -64,7 +65,11 @@ void FlowNetwork::forward_packet(const ModelPacket& packet) {
 
 void FlowNetwork::close_epoch() {
   const double flow_share = 1 / static_cast<double>(flows_.size());
+  const size_t epoch_index = results_.size();
   EpochResult& result = results_.emplace_back();
+  result.min_steady_coverage = estimate_min_steady_coverage(
+      scenario_, routes_, epoch_index, start_us_ + scenario_.get_epoch_span(epoch_index).begin_us,
+      tables_);
   std::vector<bool> is_recorded(flows_.size());
   std::vector<double> ingress_counts(tables_.size());
   for (const Flow& flow : flows_) ++ingress_counts[flow.selector.source];
@@ -100,6 +105,7 @@ void FlowNetwork::advance_time(int64_t now_us) {
   for (; !packets_.empty() && packets_.back().time_us < now_us; packets_.pop_back()) {
     forward_packet(packets_.back());
   }
+  for (ModelTable& table : tables_) table.start_due_versions(now_us);
   if (now_us - start_us_ < scenario_.get_epoch_span(results_.size()).end_us) return;
   close_epoch();
   if (results_.size() < scenario_.epoch_count) open_epoch();

@@ -10,7 +10,7 @@
 
 namespace flowstitch::controller {
 
-// All are shares of the epoch's flows.
+// Unless stated, these are shares of the epoch's flows.
 struct EpochResult {
   double missing_share = 0;
   double extra_record_share = 0;
@@ -19,6 +19,7 @@ struct EpochResult {
   // Of the tables that were full at some time, the slots that end free or with a duplicate.
   double free_slot_share = 0;
   double duplicate_slot_share = 0;
+  double min_steady_coverage = 0;  // A share of the hash space.
 };
 
 // Calls visit(cohort, flow_id) for each flow of the epoch, by ascending id.

@@ -17,8 +17,27 @@ bool contains_position(const router::RangesByHops& ranges, uint32_t hops, uint32
 }  // namespace
 
 void ModelTable::accept_assignment(int64_t now_us, const pb::Assignment& message) {
+  received_ = router::join_assignment(received_, message, {{1, HashKey{}}});
+  start_due_versions(now_us);
+}
+
+void ModelTable::start_due_versions(int64_t now_us) {
+  if (received_.versions == assignment_.versions) return;
   const uint32_t former_version = assignment_.get_newest_version();
-  assignment_ = router::join_assignment(assignment_, message, {{1, HashKey{}}});
+  const int64_t boundary_us = timing_.get_end_us(timing_.get_epoch(now_us));
+  const router::RouterAssignment due =
+      now_us < boundary_us - timing_.get_guard_us()
+          ? router::omit_boundary_versions(received_, boundary_us, former_version)
+          : received_;
+  if (due.versions == assignment_.versions) return;
+  for (const router::RouterVersionPointer& version : std::exchange(assignment_, due).versions) {
+    if (version->number >= due.get_oldest_version()) break;
+    const auto successor =
+        std::ranges::find(epoch_versions_, due.versions.front(), &router::ReceivedVersion::version);
+    release_times_us_[version->number] = successor == epoch_versions_.end()
+                                             ? now_us
+                                             : std::max(due.release_us, successor->receipt_us);
+  }
   for (auto& [hops, state] : contexts_) state.required_ranges.clear();
   for (const router::RouterVersionPointer& version : assignment_.versions) {
     if (version->number > former_version) epoch_versions_.push_back({version, now_us});
@@ -34,7 +53,27 @@ void ModelTable::accept_assignment(int64_t now_us, const pb::Assignment& message
         !contains_hash(contexts_[record.hops].required_ranges, record.first_packet.position);
   }
   has_released_ranges_ = true;
-  if (priority_limit_ < kHashSpaceSize) revoke_released_ranges();
+  if (priority_limit_ < kHashSpaceSize ||
+      due.versions.front()->cutover_us == boundary_us - timing_.epoch_us) {
+    revoke_released_ranges();
+  }
+}
+
+uint64_t ModelTable::find_recorded_times(int64_t start_us, uint32_t hops, uint32_t position) const {
+  const auto state = contexts_.find(hops);
+  if (state == contexts_.end() || contains_hash(state->second.withdrawn_ranges, position)) return 0;
+  const auto get_bits_before = [&](int64_t time_us) {
+    const int64_t count = std::max<int64_t>(time_us - start_us, 0) * 64 / timing_.epoch_us;
+    return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
+  };
+  uint64_t mask = 0;
+  for (const auto& [version, receipt_us] : epoch_versions_) {
+    if (!contains_position(version->ranges, hops, position)) continue;
+    const auto end = end_times_us_.find(version->number);
+    mask |= ~get_bits_before(receipt_us) &
+            (end == end_times_us_.end() ? ~uint64_t{0} : get_bits_before(end->second));
+  }
+  return mask;
 }
 
 void ModelTable::erase_records(const std::function<bool(const Record&)>& matches) {
@@ -47,6 +86,7 @@ void ModelTable::erase_records(const std::function<bool(const Record&)>& matches
 void ModelTable::revoke_released_ranges() {
   if (!std::exchange(has_released_ranges_, false)) return;
   for (auto& [hops, state] : contexts_) state.recorded_ranges = state.required_ranges;
+  end_times_us_.merge(release_times_us_);
   erase_records(&Record::is_optional);
 }
 
@@ -129,7 +169,7 @@ pb::RouterLoad ModelTable::make_load(int64_t now_us) const {
   load.set_time_us(now_us);
   load.set_record_count(std::ranges::count(records_, false, &Record::is_optional));
   load.set_record_budget(record_budget_);
-  load.set_retained_share(compute_hash_share({{0, priority_limit_}}));
+  load.set_retained_share(get_retained_share());
   load.set_new_flow_weight(1);
   for (const auto& [hops, state] : contexts_) {
     if (state.flow_count == 0) continue;

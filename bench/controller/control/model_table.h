@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "common/base/hash_ranges.h"
 #include "common/protocol/control.pb.h"
 #include "router/sampling/withdrawal.h"
 
@@ -21,13 +22,19 @@ struct ModelPacket {
 class ModelTable {
  public:
   ModelTable(const Timing& timing, uint32_t record_budget)
-      : record_budget_(record_budget), withdrawal_policy_(timing, record_budget) {}
+      : timing_(timing), record_budget_(record_budget), withdrawal_policy_(timing, record_budget) {}
 
   void accept_assignment(int64_t now_us, const pb::Assignment& message);
+  // Starts the versions whose cutover is the next boundary, if that is at most a guard interval
+  // away.
+  void start_due_versions(int64_t now_us);
   // `is_first` marks the flow's first packet at this router in the epoch, and `is_new` a flow that
   // the router did not see in the preceding epoch. Returns true if the context owns the packet.
   bool add_packet(const ModelPacket& packet, uint32_t hops, bool is_first, bool is_new);
   bool has_overflowed() const { return has_overflowed_; }
+  double get_retained_share() const { return compute_hash_share({{0, priority_limit_}}); }
+  // One bit for each 64th of the epoch from `start_us` in which a report would count the hash.
+  uint64_t find_recorded_times(int64_t start_us, uint32_t hops, uint32_t position) const;
   // Empties the table, and returns the flow index of each record.
   std::vector<uint32_t> close_epoch();
   pb::RouterLoad make_load(int64_t now_us) const;
@@ -56,9 +63,14 @@ class ModelTable {
   std::vector<router::EvictableRecord> list_records(const router::RangesByHops& ranges) const;
   void withdraw_moved_ranges(int64_t now_us);
 
+  Timing timing_;
   uint32_t record_budget_;
   router::WithdrawalPolicy withdrawal_policy_;
-  router::RouterAssignment assignment_;
+  router::RouterAssignment received_;
+  router::RouterAssignment assignment_;  // The part of received_ that has started.
+  // By version. A period ends at its release only if the table revokes it.
+  router::ReleaseTimes release_times_us_;
+  router::ReleaseTimes end_times_us_;
   std::vector<router::ReceivedVersion> epoch_versions_;
   std::unordered_map<uint32_t, ContextState> contexts_;
   std::vector<Record> records_;                          // A heap.

@@ -12,13 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from suite_results import Summary, format_results, list_targets
+from suite_results import Summary, format_results, list_epochs, list_steady_targets, list_targets
 from suite_scenarios import (
     SCENARIO_SETS,
     Scale,
     Scenario,
     list_real_topologies,
     list_scenarios,
+    scale_routers,
     write_scenario,
 )
 
@@ -33,6 +34,7 @@ def list_testbed_options(arguments: argparse.Namespace, scenario: Scenario) -> l
         f"--check-sample={flow_count // MAX_CHECKED_FLOW_COUNT + 1}",
         f"--shards={flow_count // MAX_FLOWS_PER_SHARD + 1}",
         *(["--controller-option=--allow-overlap"] if arguments.allow_overlap else []),
+        f"--controller-option=--min-coverage-cap={arguments.min_coverage_cap}",
         *arguments.testbed_options,
     ]
 
@@ -65,7 +67,11 @@ def print_results(arguments: argparse.Namespace, scenarios: list[Scenario]) -> i
         summary = json.loads((directory / "run/summary.json").read_text())
         summaries[scenario.name] = summary
         failures += [f"{scenario.name}: {violation}" for violation in summary["violations"]]
-    targets = list_targets(summaries.values(), arguments.allow_overlap)
+    if arguments.set == "steady":
+        targets = list_steady_targets(list_epochs(summaries.values()))
+    else:
+        protects_worst_path = arguments.min_coverage_cap == 1
+        targets = list_targets(summaries.values(), arguments.allow_overlap, protects_worst_path)
     if summaries:
         print(format_results(summaries, targets))
     for failure in failures:
@@ -82,17 +88,20 @@ def parse_arguments() -> argparse.Namespace:
     add_option("--topologies", type=Path, help="directory of real topologies; adds two scenarios")
     add_option("--only", default="", help="run the scenarios whose name contains this text")
     add_option("--flow-scale", type=float, default=1, help="multiplies flows and budgets")
+    add_option("--router-scale", type=float, default=1, help="multiplies routers and flows")
     add_option("--time-scale", type=float, default=1, help="multiplies the epoch and all delays")
     add_option("--epochs", type=int, default=5, help="epochs per scenario")
     add_option("--jobs", type=int, default=1, help="scenarios that run at once")
     add_option("--allow-overlap", action="store_true", help="start the controllers with it")
+    add_option("--min-coverage-cap", type=float, default=1, help="start the controllers with it")
     add_option("--generate-only", action="store_true", help="write the scenarios and stop")
     add_option("--report-only", action="store_true", help="print the results of an earlier run")
     add_option("--program", type=Path, default=Path(__file__).parents[3] / "build/flowstitch")
     add_option("testbed_options", nargs="*", help="after --, for `flowstitch testbed`")
     arguments = parser.parse_args()
-    if min(arguments.flow_scale, arguments.time_scale, arguments.epochs, arguments.jobs) <= 0:
-        parser.error("--flow-scale, --time-scale, --epochs and --jobs must be positive")
+    scales = (arguments.flow_scale, arguments.router_scale, arguments.time_scale)
+    if min(*scales, arguments.epochs, arguments.jobs) <= 0:
+        parser.error("the three scales, --epochs and --jobs must be positive")
     if arguments.topologies and not arguments.topologies.is_dir():
         parser.error(f"--topologies {arguments.topologies} is not a directory")
     return arguments
@@ -104,6 +113,7 @@ def main() -> int:
     topology_paths = list_real_topologies(arguments.program, directory) if directory else []
     scenarios = list_scenarios(arguments.set, topology_paths)
     scenarios = [scenario for scenario in scenarios if arguments.only in scenario.name]
+    scenarios = [scale_routers(scenario, arguments.router_scale) for scenario in scenarios]
     if not scenarios:
         sys.exit(f"no scenario of the {arguments.set} set has {arguments.only!r} in its name")
     if not arguments.report_only:

@@ -9,6 +9,8 @@ Summary = dict[str, Any]
 
 COMPLETE_COVERAGE = 1 - 1e-6
 MAX_MODERATE_LOAD = 2  # Flows offered to a router, as a multiple of its budget.
+MAX_MODERATE_SURGE_FACTOR = 3
+FIRST_SETTLED_EPOCH_INDEX = 2
 
 
 class EpochResult:
@@ -28,6 +30,11 @@ class EpochResult:
         self.avoidable_regret = self.regret - self.unavoidable_regret
         self.has_router_fault: bool = fields["down_router_share"] > 0
         self.has_complete_plan: bool = fields["offline_coverage"] >= COMPLETE_COVERAGE
+        self.has_large_surge: bool = fields["max_surge_factor"] > MAX_MODERATE_SURGE_FACTOR
+        # Null if the report's routing history is incomplete, which proves nothing about any path.
+        self.min_steady_coverage: float = fields["min_steady_coverage"] or 0
+        self.offline_min_coverage: float = fields["offline_min_coverage"]
+        self.worst_path_shortfall = self.offline_min_coverage - self.min_steady_coverage
 
 
 @dataclass(frozen=True)
@@ -61,19 +68,50 @@ def list_epochs(summaries: Iterable[Summary]) -> list[EpochResult]:
 
 def list_regret_targets(epochs: list[EpochResult]) -> list[Target]:
     complete = [epoch for epoch in epochs if epoch.has_complete_plan]
-    others = [epoch for epoch in epochs if not epoch.has_complete_plan]
     missing_shares = [epoch.avoidable_regret for epoch in complete]
     byte_shares = [epoch.missing_byte_share - epoch.unavoidable_regret for epoch in complete]
-    first_regrets = [epoch.avoidable_regret for epoch in others if epoch.index == 0]
-    later_regrets = [epoch.avoidable_regret for epoch in others if epoch.index > 0]
+    regrets = [epoch.avoidable_regret for epoch in epochs if not epoch.has_complete_plan]
     deficits = [epoch.missing_share - epoch.ingress_only_loss for epoch in epochs]
     return [
         Target("Missing flows where the offline plan is complete", missing_shares, 0.0001),
         Target("Missing bytes where the offline plan is complete", byte_shares, 0.0015),
-        Target("Regret in other epochs, after the first", later_regrets, 0.01),
-        Target("Regret in other epochs, median", first_regrets + later_regrets, 0.002, median),
-        Target("Regret in other epochs, first epoch", first_regrets, 0.02),
+        Target("Regret in other epochs, worst", regrets, 0.01),
+        Target("Regret in other epochs, median", regrets, 0.002, median),
         Target("Missing flows beyond those of ingress-only recording", deficits, 0),
+    ]
+
+
+def list_worst_path_targets(epochs: list[EpochResult]) -> list[Target]:
+    targets = []
+    for name, is_complete in (("complete", True), ("incomplete", False)):
+        group = [epoch for epoch in epochs if epoch.has_complete_plan == is_complete]
+        shortfalls = [epoch.worst_path_shortfall for epoch in group]
+        moderate = [epoch.worst_path_shortfall for epoch in group if not epoch.has_large_surge]
+        prefix = f"Worst path's shortfall, {name} plan"
+        targets += [
+            Target(f"{prefix}, median", shortfalls, 0.05, median, ".3f"),
+            Target(f"{prefix}, no large surge", moderate, 0.15, max, ".3f"),
+        ]
+    return targets
+
+
+def list_extra_record_targets(epochs: list[EpochResult]) -> list[Target]:
+    shares = [epoch.fields["extra_record_share"] for epoch in epochs]
+    return [
+        Target("Extra records, median", shares, 0.05, median),
+        Target("Extra records, worst", shares, 0.2),
+    ]
+
+
+def list_steady_targets(epochs: list[EpochResult]) -> list[Target]:
+    """For the scenarios without events."""
+    epochs = [epoch for epoch in epochs if epoch.index >= FIRST_SETTLED_EPOCH_INDEX]
+    shortfalls = [epoch.worst_path_shortfall for epoch in epochs]
+    extra_shares = [epoch.fields["extra_record_share"] for epoch in epochs]
+    return [
+        Target("Worst path's shortfall", shortfalls, 0.03, max, ".3f"),
+        Target("Regret", [epoch.regret for epoch in epochs], 0.01),
+        Target("Extra records", extra_shares, 0.02),
     ]
 
 
@@ -103,21 +141,28 @@ def list_overflow_targets(epochs: list[EpochResult]) -> list[Target]:
     ]
 
 
-def list_targets(summaries: Iterable[Summary], allows_overlap: bool) -> list[Target]:
+def list_targets(
+    summaries: Iterable[Summary], allows_overlap: bool, protects_worst_path: bool
+) -> list[Target]:
     all_epochs = list_epochs(summaries)
-    epochs = [epoch for epoch in all_epochs if not epoch.has_router_fault]
+    epochs = [epoch for epoch in all_epochs if epoch.index > 0 and not epoch.has_router_fault]
     delays = [epoch.fields["report_delay_seconds"] or float("inf") for epoch in all_epochs]
-    delay_target = Target("Seconds until the complete report", delays, 10, max, ".2f")
+    targets = list_regret_targets(epochs)
+    if protects_worst_path:
+        targets += list_worst_path_targets(epochs)
     if not allows_overlap:
-        return [*list_regret_targets(epochs), *list_overflow_targets(epochs), delay_target]
-    excesses = [epoch.missing_share - epoch.table_space_loss for epoch in epochs]
-    return [Target("Missing flows beyond the table space bound", excesses, 0.01), delay_target]
+        targets += [*list_extra_record_targets(epochs), *list_overflow_targets(epochs)]
+    return [*targets, Target("Seconds until the complete report", delays, 10, max, ".2f")]
 
 
 def format_scenario_table(summaries: dict[str, Summary]) -> str:
-    """Has one row per scenario, which describes the epoch that misses the most flows."""
+    """Has one row per scenario, which describes the epoch that misses the most flows.
+
+    The three minimums are medians over the epochs after the first.
+    """
     titles = ("missing", "tables", "contexts", "regret", "unavoidable", "ingress only", "run bytes")
-    lines = [f"{'scenario':<20}" + "".join(f"{title:>13}" for title in titles) + "  replay lag"]
+    titles += ("steady min", "offline min", "listed min", "replay lag")
+    lines = [f"{'scenario':<20}" + "".join(f"{title:>13}" for title in titles)]
     for name, summary in summaries.items():
         epoch = max(list_epochs([summary]), key=lambda result: result.missing_share)
         shares = (
@@ -130,7 +175,10 @@ def format_scenario_table(summaries: dict[str, Summary]) -> str:
             summary["missing_byte_share"],
         )
         cells = "".join(f"{share:>13.3%}" for share in shares)
-        lines.append(f"{name:<20}{cells}{summary['max_replay_lag_seconds']:>10.2f} s")
+        later_epochs = list_epochs([summary])[1:] or [epoch]
+        for key in ("min_steady_coverage", "offline_min_coverage", "min_listed_coverage"):
+            cells += f"{median(result.fields[key] or 0 for result in later_epochs):>13.3f}"
+        lines.append(f"{name:<20}{cells}{summary['max_replay_lag_seconds']:>11.2f} s")
     return "\n".join(lines)
 
 
@@ -143,6 +191,16 @@ def format_results(summaries: dict[str, Summary], targets: list[Target]) -> str:
         shares = [summary[key] for summary in summaries.values()]
         lines.append(f"{title}: median {median(shares):.3%}, worst {max(shares):.3%}")
     epochs = list_epochs(summaries.values())
+    bounds = [
+        epoch.min_steady_coverage
+        for epoch in epochs
+        if epoch.index > 0 and not epoch.has_router_fault
+    ]
+    if bounds:
+        lines.append(
+            "Worst steady path, after the first epoch and without router faults: "
+            f"median {median(bounds):.3f}, worst {min(bounds):.3f}"
+        )
     shares = [epoch.fields["extra_record_share"] for epoch in epochs]
     lines.append(
         f"Extra records in all tables: median {median(shares):.1%}, worst {max(shares):.1%}"

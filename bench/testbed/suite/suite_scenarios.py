@@ -4,6 +4,7 @@ import json
 import subprocess
 import zlib
 from dataclasses import dataclass, replace
+from itertools import product
 from pathlib import Path
 
 EPOCH_SECONDS = 60
@@ -30,6 +31,7 @@ class Scenario:
     packets_per_flow: int = 8
     topology_path: Path | None = None  # Replaces family and router_count.
     kills_collector: bool = False
+    is_realistic: bool = True  # Otherwise every flow follows a shortest path to its egress.
 
 
 @dataclass(frozen=True)
@@ -77,7 +79,21 @@ DESIGN_TARGET = [
         kills_collector=True,
     )
 ]
-SCENARIO_SETS = {"development": DEVELOPMENT, "reporting": REPORTING, "design-target": DESIGN_TARGET}
+STEADY = [
+    Scenario(family, family, USUAL, 1.5, 0.0, 0, (3, 3), (1, 8), 0, is_realistic=False)
+    for family in ("mesh", "rings", "dense")
+]
+HIERARCHIES = [
+    Scenario(f"hierarchy-{index}", "hierarchy", USUAL, skew, local_share, 300, (3, 3), (1, 8))
+    for index, (skew, local_share) in enumerate(product((1.0, 1.1, 1.2), (0.0, 0.2)))
+]
+SCENARIO_SETS = {
+    "development": DEVELOPMENT,
+    "reporting": REPORTING,
+    "steady": STEADY,
+    "hierarchies": HIERARCHIES,
+    "design-target": DESIGN_TARGET,
+}
 
 # For the real topologies of one set, in order.
 REAL_TOPOLOGY_SCENARIOS = [
@@ -108,12 +124,23 @@ def list_scenarios(set_name: str, topology_paths: list[Path]) -> list[Scenario]:
     ]
 
 
+def scale_routers(scenario: Scenario, factor: float) -> Scenario:
+    """Keeps the flows per router. A real topology stays as it is."""
+    if scenario.topology_path:
+        return scenario
+    return replace(
+        scenario,
+        router_count=round(scenario.router_count * factor),
+        flow_count=round(scenario.flow_count * factor),
+    )
+
+
 def list_generate_options(scenario: Scenario, scale: Scale) -> list[str]:
     event_count = scenario.link_events_per_hour * scale.epoch_count * EPOCH_SECONDS / 3600
     network = [f"--family={scenario.family}", f"--routers={scenario.router_count}"]
     return [
         *([f"--topology={scenario.topology_path}"] if scenario.topology_path else network),
-        "--realistic",
+        "--realistic" if scenario.is_realistic else "--ideal",
         f"--flows={round(scenario.flow_count * scale.flows)}",
         f"--budget={round(scenario.record_budget * scale.flows)}",
         f"--epochs={scale.epoch_count}",

@@ -40,6 +40,19 @@ std::string format_assignment(const Json& controller, int64_t now_us) {
       100 * version.at("planned_peak_utilization").get<double>());
 }
 
+std::string format_alternatives(const Json& controller) {
+  const Json other = controller.value("alternatives", Json());
+  if (other.is_null()) return "";
+  const double cost = other.at("total_coverage_with_cap_0").get<double>() -
+                      other.at("total_coverage").get<double>();
+  return fmt::format(
+      "Alternatives  the worst path costs {:.2f}% of all flows; --min-coverage-cap 0 reaches {}\n"
+      "              --allow-overlap reaches {} on the worst path and {} of all flows\n",
+      100 * cost, format_coverage(other.at("total_coverage_with_cap_0")),
+      format_coverage(other.at("min_coverage_with_overlap")),
+      format_coverage(other.at("total_coverage_with_overlap")));
+}
+
 // Omits a table that has only its header.
 std::string format_section(std::string_view title, std::string_view alignments,
                            const std::vector<TextRow>& rows) {
@@ -90,7 +103,7 @@ std::string format_controller(const Json& controller, int64_t now_us) {
                                               format_age(controller.at("received_us"), now_us));
   return fmt::format("Controller    {}\nTopology feed last update: {}\n", state,
                      format_age(controller.at("last_feed_update_us"), now_us)) +
-         format_assignment(controller, now_us) +
+         format_assignment(controller, now_us) + format_alternatives(controller) +
          format_inactive_routers(controller.at("routers"), now_us) +
          format_routers_without_key(controller) + format_limiting_routers(controller.at("routers"));
 }

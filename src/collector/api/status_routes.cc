@@ -37,6 +37,7 @@ Json describe_version(const Deployment& deployment, const pb::VersionInfo& versi
           {"next_hash_key", keys.next_key_id() == 0 ? Json() : next_key},
           {"drained_routers", describe_router_list(version.drained_routers())},
           {"fenced_routers", describe_router_list(version.fenced_routers())},
+          {"unreachable_routers", describe_router_list(version.unreachable_routers())},
           {"planned_min_coverage", version.min_coverage()},
           {"planned_total_coverage", version.total_coverage()},
           {"planned_peak_utilization", version.peak_utilization()},
@@ -48,6 +49,15 @@ Json describe_versions(const Deployment& deployment, const Versions& versions) {
   Json list = Json::array();
   for (const auto& version : versions) list.push_back(describe_version(deployment, version));
   return list;
+}
+
+Json describe_alternatives(const pb::ControllerStatus& status) {
+  if (!status.has_alternatives()) return nullptr;
+  const pb::PlanAlternatives& other = status.alternatives();
+  return {{"total_coverage", other.total_coverage()},
+          {"total_coverage_with_cap_0", other.total_coverage_with_cap_0()},
+          {"min_coverage_with_overlap", other.min_coverage_with_overlap()},
+          {"total_coverage_with_overlap", other.total_coverage_with_overlap()}};
 }
 
 Json describe_controller(const Deployment& deployment, const std::optional<LeaderStatus>& leader) {
@@ -79,6 +89,7 @@ Json describe_controller(const Deployment& deployment, const std::optional<Leade
           {"last_feed_update_us", describe_time(status.last_feed_update_us())},
           {"requested_hash_key_id", status.requested_hash_key_id()},
           {"versions", describe_versions(deployment, status.versions())},
+          {"alternatives", describe_alternatives(status)},
           {"routers", std::move(routers)}};
 }
 

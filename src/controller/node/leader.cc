@@ -47,6 +47,12 @@ std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
   return std::nullopt;
 }
 
+void add_unreachable_routers(std::span<const RouterMode> modes, pb::VersionInfo& info) {
+  for (RouterId router = 0; router < modes.size(); ++router) {
+    if (modes[router] == RouterMode::kFrozen) info.add_unreachable_routers(router);
+  }
+}
+
 // A router's weight is its share of the records that full coverage would add.
 void add_budget_advice(std::span<const double> needed_budgets, pb::ControllerStatus& status) {
   double total_increase = 0;
@@ -92,7 +98,7 @@ const pb::VersionInfo& Leader::get_newest_info() const {
 }
 
 std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointer& routes) const {
-  if (!publisher_.is_idle() || !choose_cutover_us(now_us)) return {};
+  if (!publisher_.is_idle()) return {};
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   const bool is_blocked = rollout_.is_blocked(now_us);
   if (versions.size() >= kMaxUnreleasedVersionCount && !is_blocked) return {};
@@ -117,9 +123,8 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   proposal.request.needs_version = proposal.cause.has_value();
   proposal.request.may_keep_ranges =
       !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
-  proposal.request.may_defer = proposal.cause == VersionCause::kTopology &&
-                               proposal.request.may_keep_ranges && !is_blocked &&
-                               !config_.cuts_over_at_epoch_boundaries;
+  const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
+  proposal.request.needs_boundary = choose_cutover_us(now_us) == boundary_us;
   return proposal;
 }
 
@@ -180,16 +185,16 @@ pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
   return schedule;
 }
 
-std::optional<int64_t> Leader::choose_cutover_us(int64_t now_us) const {
+int64_t Leader::choose_cutover_us(int64_t now_us) const {
   const pb::VersionInfo& newest = get_newest_info();
   if (newest.version() == 0) return now_us;
   const int64_t delivery_us = rollout_.get_delivery_us();
   const int64_t cutover_us =
       std::max(now_us + delivery_us, config_.get_credible_cutover_us(now_us, newest.cutover_us()));
-  if (!config_.cuts_over_at_epoch_boundaries) return cutover_us;
   const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
-  if (boundary_us - now_us > delivery_us + get_report_interval_us(config_.timing)) return {};
-  return boundary_us;
+  // Routers defer the version for the boundary, and therefore all later ones.
+  return config_.cuts_over_at_epoch_boundaries || newest.cutover_us() == boundary_us ? boundary_us
+                                                                                     : cutover_us;
 }
 
 // Routers hold greater numbers if both etcd and the collectors have lost their data.
@@ -224,13 +229,18 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   info.set_commit_us(now_us);
   const int64_t earliest_cutover_us =
       std::max(now_us, config_.get_credible_cutover_us(now_us, get_newest_info().cutover_us()));
-  info.set_cutover_us(last_result_.move_cause
-                          ? choose_cutover_us(now_us).value_or(earliest_cutover_us)
-                          : earliest_cutover_us);
+  const Timing& timing = config_.timing;
+  const int64_t move_us = last_result_.is_for_boundary
+                              ? timing.get_end_us(timing.get_epoch(proposal.request.now_us))
+                              : choose_cutover_us(now_us);
+  info.set_cutover_us(std::max(earliest_cutover_us, last_result_.move_cause ? move_us : 0));
   info.set_min_coverage(evaluation.min_coverage);
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);
   info.set_moved_share(last_result_.moved_share);
+  if (evaluation.has_overlap && !config_.planner.allow_overlap) {
+    add_unreachable_routers(proposal.request.modes, info);
+  }
 
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   stored.set_oldest_version(versions.empty() ? info.version() : versions.front()->get_number());

@@ -41,13 +41,14 @@ class Leader {
                                           PlanResult result);
 
   uint64_t get_term() const { return term_; }
+  bool expects_loss() const { return last_result_.evaluation.min_coverage < kFullCoverage; }
   pb::ControllerStatus make_status(int64_t now_us) const;
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
   bool can_rotate_key(int64_t now_us, uint32_t key_id) const;
-  std::optional<int64_t> choose_cutover_us(int64_t now_us) const;
+  int64_t choose_cutover_us(int64_t now_us) const;
   uint32_t choose_version_number() const;
   const pb::VersionInfo& get_newest_info() const;
   std::string_view get_router_state(int64_t now_us, RouterId router) const;

@@ -14,13 +14,30 @@ namespace {
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
 constexpr int64_t kRoutineSolvesPerEpoch = 12;
 // A gain below this share of the present loss is within the noise of the estimates.
-constexpr double kMinRelativeGain = 0.005;
+constexpr double kMinRelativeGain = 0.01;
 // The same for a plan whose whole cost is the risk of an overflow, which noise changes far more.
 constexpr double kMinHeadroomGain = 0.1;
 // Route changes are averaged over this many epochs to predict their future rate.
 constexpr double kRerouteMemoryEpochCount = 4;
-// A former owner keeps large flows, and those that have had no packet since the move.
-constexpr double kEvictableShare = 0.7;
+// The standard deviation of a table's future load, relative to that load. Surges and reroutes cause
+// most of it, so it leaves room for them. Under a lasting overload, such room would cost flows.
+constexpr double kForecastError = 0.2;
+constexpr double kOverloadForecastError = 0.02;
+// Under a lasting overload, a move in mid-epoch also lowers the bounds of the paths that it
+// touches.
+constexpr double kOverloadExtraRecordCost = 0.1;
+// No move restores what the worst path has already lost in the open epoch.
+constexpr double kOpenWorstPathWeight = 1;
+// Each active version that moves ranges leaves less room for an urgent one.
+constexpr double kCostFactorPerMove = 2;
+// Under a lasting overload, a smaller relative change of a plan's loss is noise of the estimates.
+constexpr double kLossNoise = 0.1;
+// So is this much of a gain in the minimum coverage, unless the gain reaches the cap.
+constexpr double kMinCoverageNoise = 0.01;
+
+bool has_loss_changed(double former_coverage, double coverage) {
+  return std::abs(coverage - former_coverage) > kLossNoise * (1 - former_coverage) + kVersionCost;
+}
 
 // The share of all hops that differ between two routings of the same flows.
 double compute_rerouted_share(std::span<const ContextLoad> before,
@@ -42,6 +59,7 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
       planner_(config.planner, config.get_router_count(), config.edge_routers, config.demands),
       estimator_(config.timing, config.get_router_count(), !config.demands.empty()),
       held_ranges_(config.get_router_count()),
+      schedule_(config.timing),
       topology_(config.topology) {
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
 }
@@ -115,18 +133,32 @@ PlanInput Replanner::make_network(const PlanRequest& request,
 }
 
 Forecast Replanner::make_forecast(const PlanRequest& request,
-                                  std::span<const TrafficEstimate> traffic) const {
-  // Eviction loses some flows, so only a plan for a lasting overload counts on it.
-  const bool is_overloaded = planner_.has_lossy_result() && !was_lossless_recently(request.now_us);
-  const double evictable_share = is_overloaded ? kEvictableShare : 0;
-  Forecast forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
-                                       traffic, held_ranges_.get_moves(), evictable_share});
+                                  std::span<const TrafficEstimate> traffic,
+                                  bool is_for_boundary) const {
+  const bool is_overloaded = has_lasting_overload(request.now_us);
+  Forecast forecast;
+  if (is_for_boundary) {
+    forecast = make_steady_forecast(make_network(request, traffic));
+  } else {
+    forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
+                                traffic, held_ranges_.get_moves()});
+    forecast.extra_record_cost = is_overloaded ? kOverloadExtraRecordCost : kExtraRecordCost;
+    forecast.worst_path_weight = kOpenWorstPathWeight;
+  }
   // A rerouted flow is off its planned path until the next version arrives.
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
   forecast.rerouted_flow_share = rerouted_share_ * delivery_share;
-  forecast.relative_error = kForecastError;
+  forecast.relative_error = is_overloaded ? kOverloadForecastError : kForecastError;
   return forecast;
+}
+
+SolveRequest Replanner::make_solve_request(const PlanRequest& request, const ControlInput& input,
+                                           SolveSchedule::DueStep due) const {
+  const bool is_last_solve = due.step == SolveSchedule::Step::kShortSolve;
+  return {planner_.make_steady_input(input),
+          is_last_solve && request.target ? *request.target : input.current, due.duration_us,
+          /*compares_alternatives=*/is_last_solve};
 }
 
 PlanResult Replanner::update_plan(const PlanRequest& request) {
@@ -136,12 +168,20 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
-  const ControlInput input{make_network(request, traffic), make_forecast(request, traffic),
-                           held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
-                           was_lossless_recently(request.now_us)};
-  PlanResult result = choose_plan(request, input);
-  if (request.needs_version && !result.tables && !overlap_start_us_)
-    set_tables(request.current->tables, result);
+  const SolveSchedule::DueStep due = schedule_.take_due_step(request.now_us, request.delivery_us);
+  const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
+  const bool is_for_boundary = is_decision_due || request.needs_boundary;
+  ControlInput input{make_network(request, traffic),
+                     make_forecast(request, traffic, is_for_boundary),
+                     held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
+                     was_lossless_recently(request.now_us)};
+  if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
+  PlanResult result = choose_plan(request, input, is_decision_due);
+  result.is_for_boundary = is_for_boundary;
+  if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
+    result.solve = make_solve_request(request, input, due);
+  }
+  if (request.needs_version && !result.tables) set_tables(request.current->tables, result);
   if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
   result.needed_budgets = needed_budgets_;
   return result;
@@ -175,66 +215,86 @@ void Replanner::update_history(const PlanRequest& request, const PlanEvaluation&
     last_lossless_us_ = request.now_us;
   }
   if (!traffic_start_us_ && evaluation.peak_utilization > 0) traffic_start_us_ = request.now_us;
-  if (!evaluation.has_overlap || config_.planner.allow_overlap) {
-    overlap_start_us_.reset();
-  } else if (!overlap_start_us_) {
-    overlap_start_us_ = request.now_us;
-  }
 }
 
 bool Replanner::was_lossless_recently(int64_t now_us) const {
   return !has_elapsed(now_us, last_lossless_us_, config_.timing.epoch_us);
 }
 
-// Each unreleased move leaves less room for an urgent one, so the cost doubles with each.
-double Replanner::compute_version_cost(const PlanRequest& request) const {
-  const double cost = kVersionCost + kMinRelativeGain * (1 - assessed_coverage_);
+bool Replanner::has_lasting_overload(int64_t now_us) const {
+  return assessed_coverage_ < kFullCoverage && !was_lossless_recently(now_us);
+}
+
+double Replanner::compute_version_cost(const PlanRequest& request,
+                                       const PlanAssessment& current) const {
+  const double cost = kVersionCost + kMinRelativeGain * (current.cost - current.worst_path_cost);
   const auto is_move = [](const VersionPointer& version) {
     return version->get_info().moved_share() > 0;
   };
   const auto move_count = std::ranges::count_if(std::span(request.versions).subspan(1), is_move);
-  return std::ldexp(cost, static_cast<int>(move_count));
+  return cost * std::pow(kCostFactorPerMove, move_count);
 }
 
-bool Replanner::is_solve_due(const PlanRequest& request, double current_cost) const {
-  const double version_cost = compute_version_cost(request);
-  if (current_cost <= version_cost) return false;
+bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput& input,
+                                 const PlanImprovement& improvement) const {
+  const PlanAssessment& current = improvement.current;
+  const PlanAssessment& planned = improvement.plan.assessment;
+  const double min_gain = std::max(compute_version_cost(request, current),
+                                   current.is_lossless() ? kMinHeadroomGain * current.cost : 0);
+  const double noise_gain = std::clamp(
+      current.worst_path_cost - planned.worst_path_cost, 0.0,
+      std::min(kMinCoverageNoise * input.forecast.worst_path_weight, planned.worst_path_cost));
+  return planned.cost + min_gain + noise_gain < current.cost;
+}
+
+// Only an overflow or a gap justifies a move before the boundary.
+bool Replanner::is_solve_due(const PlanRequest& request, const PlanAssessment& current) const {
+  const double version_cost = compute_version_cost(request, current);
+  if (current.cost <= version_cost || current.is_lossless()) return false;
   // Routers report at different times, and a rate needs two reports. A plan for the loads of only
   // some routers would have to be undone.
   const int64_t startup_us = 2 * get_report_interval_us(config_.timing);
   if (traffic_start_us_ && !has_elapsed(request.now_us, *traffic_start_us_, startup_us)) {
     return false;
   }
-  return !is_converged_ || current_cost > least_cost_ + version_cost ||
-         has_elapsed(request.now_us, last_solve_us_,
-                     config_.timing.epoch_us / kRoutineSolvesPerEpoch);
+  if (!is_converged_) return true;
+  // An optimal plan fills its tables, so only a change of its loss shows an event.
+  if (has_lasting_overload(request.now_us)) {
+    return has_loss_changed(solved_evaluation_.total_coverage, current.evaluation.total_coverage) ||
+           has_loss_changed(solved_evaluation_.min_coverage, current.evaluation.min_coverage);
+  }
+  return current.cost > least_cost_ + version_cost ||
+         (current.has_overflow && has_elapsed(request.now_us, last_solve_us_,
+                                              config_.timing.epoch_us / kRoutineSolvesPerEpoch));
 }
 
-PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput& input) {
+PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput& input,
+                                  bool is_decision_due) {
   PlanAssessment current = planner_.assess_current_plan(input);
   update_history(request, current.evaluation);
-  // Duplicates often cost fewer flows than their repair, and most links return within seconds.
-  const bool is_repair_due =
-      overlap_start_us_ && (!request.may_defer || has_elapsed(request.now_us, *overlap_start_us_,
-                                                              config_.timing.epoch_us / 2));
-  const bool must_change = !request.may_keep_ranges || has_unplanned_links_ || is_repair_due;
+  const bool has_new_owners = !request.may_keep_ranges || has_unplanned_links_;
+  const bool needs_repair = current.needs_repair;
   least_cost_ = std::min(least_cost_, current.cost);
-  if (!must_change && !is_solve_due(request, current.cost))
-    return {.evaluation = std::move(current.evaluation)};
+  const bool needs_search =
+      has_new_owners || is_decision_due ||
+      (needs_repair ? request.needs_boundary : is_solve_due(request, current));
+  if (!needs_search && !needs_repair) return {.evaluation = std::move(current.evaluation)};
 
-  PlanImprovement improvement = planner_.improve_plan(input, [this] { return start_stage(); });
+  PlanImprovement improvement = needs_search
+                                    ? planner_.improve_plan(input, [this] { return start_stage(); })
+                                    : planner_.remove_overlaps(input);
+  const bool is_accepted =
+      has_new_owners || needs_repair || pays_for_version(request, input, improvement);
   current = std::move(improvement.current);
-  const double cost = improvement.plan.assessment.cost;
-  const bool is_lossless = !current.has_overflow && current.evaluation.min_coverage >= 1;
-  const double min_gain =
-      std::max(compute_version_cost(request), is_lossless ? kMinHeadroomGain * current.cost : 0);
-  const bool is_accepted = must_change || cost + min_gain < current.cost;
-  last_solve_us_ = request.now_us;
-  least_cost_ = is_accepted ? cost : current.cost;
-  is_converged_ = improvement.is_converged;
-  has_recent_fit_ = true;
+  if (needs_search) {
+    const PlanAssessment& chosen = is_accepted ? improvement.plan.assessment : current;
+    last_solve_us_ = request.now_us;
+    least_cost_ = chosen.cost;
+    solved_evaluation_ = chosen.evaluation;
+    is_converged_ = improvement.is_converged || !is_accepted;
+    has_recent_fit_ = true;
+  }
   if (!is_accepted) return {.evaluation = std::move(current.evaluation)};
-  overlap_start_us_.reset();
   if (std::exchange(has_unplanned_links_, false))
     return make_result(improvement.plan, VersionCause::kTopology);
   return make_result(improvement.plan,
@@ -242,7 +302,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
 }
 
 PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) const {
-  CHECK_INVARIANT(!plan.assessment.evaluation.has_overlap || config_.planner.allow_overlap,
+  CHECK_INVARIANT(!plan.assessment.needs_repair,
                   "the ranges of a plan with cause {} overlap on a planned path",
                   get_cause_name(cause));
   PlanResult result{.move_cause = cause,

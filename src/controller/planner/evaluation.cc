@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/base/hash_ranges.h"
+#include "controller/planner/cuts.h"
 #include "controller/planner/overlap.h"
 #include "controller/planner/path_coverage.h"
 #include "controller/planner/union_coverage.h"
@@ -35,24 +36,25 @@ double compute_peak_utilization(const PlanInput& input, std::span<const double> 
 }
 
 PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges) {
-  const std::vector<double> widths = compute_widths(problem.graph, ranges);
+  std::vector<double> widths = compute_widths(problem.graph, ranges);
   PlanEvaluation evaluation;
   evaluation.has_overlap = has_overlap(problem.graph, ranges);
   evaluation.router_loads = compute_router_loads(problem, widths);
   evaluation.peak_utilization = compute_peak_utilization(problem.input, evaluation.router_loads);
+  AdditiveWidths additive{std::move(widths)};
+  if (evaluation.has_overlap) additive = compute_additive_widths(problem.graph, ranges);
+  widths = std::move(additive.widths);
   const double record_count =
-      std::reduce(evaluation.router_loads.begin(), evaluation.router_loads.end());
-  if (evaluation.has_overlap) {
-    const UnionCoverage coverage = compute_union_coverage(problem, ranges);
-    evaluation.min_coverage = coverage.minimum;
-    evaluation.total_coverage = coverage.total;
-    return evaluation;
-  }
+      std::transform_reduce(widths.begin(), widths.end(), problem.flow_counts.begin(), 0.0);
   evaluation.min_coverage = compute_min_coverage(problem.graph, widths);
   // Measured flow counts are not exactly conserved along a path, hence the limits.
   evaluation.total_coverage =
       std::clamp(problem.total_flow_count > 0 ? record_count / problem.total_flow_count : 0,
                  evaluation.min_coverage, 1.0);
+  if (additive.is_exact) return evaluation;
+  const UnionCoverage coverage = compute_union_coverage(problem, ranges);
+  evaluation.min_coverage = std::max(evaluation.min_coverage, coverage.minimum);
+  evaluation.total_coverage = std::max(evaluation.total_coverage, coverage.total);
   return evaluation;
 }
 

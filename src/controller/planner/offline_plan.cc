@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <optional>
 
 #include "common/base/deadline.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/time.h"
 #include "common/formats/network_files.h"
+#include "controller/planner/alternatives.h"
 #include "controller/planner/context_graph.h"
 #include "controller/planner/failure_analysis.h"
 #include "controller/planner/objective.h"
@@ -23,11 +25,13 @@ constexpr int kPlanFormatVersion = 1;
 constexpr size_t kMaxSummaryRowCount = 10;
 constexpr double kUsableTimeShare = 0.95;
 constexpr double kBudgetSearchTimeShare = 0.1;
-constexpr double kRepairTimeShare = 0.05;  // For each stage of the repair of one link failure.
+constexpr double kAlternativeTimeShare = 0.1;  // For each of two solves.
+constexpr double kRepairTimeShare = 0.05;      // For each stage of the repair of one link failure.
 
 struct PlanReport {
   Plan plan;
   std::vector<double> full_coverage_budgets;  // By router.
+  std::optional<Alternatives> alternatives;   // Absent at full coverage.
   std::vector<LinkFailure> link_failures;
 };
 
@@ -59,6 +63,11 @@ nlohmann::ordered_json build_plan_header(const PlanInput& input, const PlanRepor
          {"budget", std::llround(input.routers[router].record_budget)},
          {"expected_record_count", std::llround(evaluation.router_loads[router])},
          {"full_coverage_budget", std::llround(report.full_coverage_budgets[router])}});
+  }
+  if (const std::optional<Alternatives>& other = report.alternatives) {
+    header["alternatives"] = {{"total_coverage_with_cap_0", other->total_coverage_with_cap_0},
+                              {"min_coverage_with_overlap", other->min_coverage_with_overlap},
+                              {"total_coverage_with_overlap", other->total_coverage_with_overlap}};
   }
   for (const LinkFailure& failure : report.link_failures) {
     header["link_failures"].push_back(
@@ -137,6 +146,20 @@ std::string format_limits(const PlanInput& input, const PlanReport& report) {
          format_list("Budgets that would give full coverage", budget_lines);
 }
 
+std::string format_alternatives(const PlannerOptions& options, const Alternatives& other) {
+  std::string text;
+  if (options.min_coverage_cap > 0) {
+    text += fmt::format(
+        "The worst path costs {:.4f} of total coverage: --min-coverage-cap 0 reaches {:.4f}.\n",
+        other.total_coverage_with_cap_0 - other.total_coverage, other.total_coverage_with_cap_0);
+  }
+  if (!options.allow_overlap) {
+    text += fmt::format("--allow-overlap reaches {:.4f} on the worst path and {:.4f} in total.\n",
+                        other.min_coverage_with_overlap, other.total_coverage_with_overlap);
+  }
+  return text;
+}
+
 std::string format_link_failures(const PlanInput& input, std::span<const LinkFailure> failures) {
   if (failures.empty()) return "";
   const auto format_link = [&](const Link& link) {
@@ -172,6 +195,7 @@ std::string format_summary(const OfflinePlanRequest& request, const PlanInput& i
     text += fmt::format("{:.0f} flows have no route and are not counted.\n", flow_count);
   }
   if (evaluation.has_overlap) text += "Ranges overlap: some flows are recorded more than once.\n";
+  if (report.alternatives) text += format_alternatives(request.options, *report.alternatives);
   if (!report.plan.is_converged) text += "A longer --time-limit may give a better plan.\n";
   return text + format_limits(input, report) + format_link_failures(input, report.link_failures);
 }
@@ -216,7 +240,17 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
   PlanReport report;
   report.full_coverage_budgets =
       planner.compute_full_coverage_budgets(input, make_deadline(kBudgetSearchTimeShare));
-  report.plan = planner.solve(input, make_deadline(0.5), make_deadline(1));
+  const double plan_share = 1 - 2 * kAlternativeTimeShare;
+  report.plan = planner.solve(input, make_deadline(0.5), make_deadline(plan_share));
+  if (report.plan.evaluation.min_coverage < kFullCoverage) {
+    const int64_t remaining_us =
+        solve_start_us + convert_to_us(solve_seconds) - read_clock_us(CLOCK_MONOTONIC);
+    const double limit_seconds = convert_to_seconds(remaining_us) / 2;
+    report.alternatives =
+        solve_alternatives(input, request.options, report.plan, [&](double share) {
+          return make_deadline_check(CLOCK_MONOTONIC, convert_to_us(share * limit_seconds));
+        });
+  }
   if (report.plan.limiting_routers.empty()) {
     std::ranges::transform(input.routers, report.full_coverage_budgets.begin(),
                            &RouterCapacity::record_budget);

@@ -16,8 +16,6 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr double kMinLimitingWeight = 0.001;
-// The weight of minimum path coverage in a plan's score. Total coverage has weight 1.
-constexpr double kMinCoverageWeight = 4;
 // What a plan must gain to give up protection against reroutes.
 constexpr double kMinOverflowReduction = 0.2;
 constexpr double kMinPatternGain = 1e-4;
@@ -67,12 +65,6 @@ Candidate make_trimmed_candidate(const PlanningProblem& problem, RangesByContext
     ranges[id] = trim_ranges(ranges[id], problem.get_usable_budget(router) / router_loads[router]);
   }
   return make_candidate(problem, std::move(ranges), overloaded_budgets);
-}
-
-double compute_score(const PlanningProblem& problem, const Candidate& candidate) {
-  return kMinCoverageWeight *
-             std::min(candidate.evaluation.min_coverage, problem.options.min_coverage_cap) +
-         candidate.evaluation.total_coverage;
 }
 
 LevelPlan solve_level_plan(const PlanningProblem& problem, const CostModel& costs,
@@ -137,7 +129,8 @@ Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes
   const ConflictGraph* conflicts = routes.get_conflicts(problem.deadline_check);
   if (conflicts == nullptr) return best;
   const auto keep_better = [&](Candidate candidate) {
-    if (compute_score(problem, candidate) > compute_score(problem, best) + kMinPatternGain)
+    if (compute_plan_score(candidate.evaluation, problem.options) >
+        compute_plan_score(best.evaluation, problem.options) + kMinPatternGain)
       best = std::move(candidate);
   };
 
@@ -198,6 +191,11 @@ std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& inpu
 std::vector<ContextLoad> Planner::compute_context_loads(const Topology& topology,
                                                         std::span<const Demand> demands) {
   return implementation_->routes.compute_context_loads(topology, demands);
+}
+
+double compute_plan_score(const PlanEvaluation& evaluation, const PlannerOptions& options) {
+  return kWorstPathWeight * std::min(evaluation.min_coverage, options.min_coverage_cap) +
+         evaluation.total_coverage;
 }
 
 std::vector<Demand> make_uniform_demands(std::span<const RouterCapacity> routers,

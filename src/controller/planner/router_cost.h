@@ -76,7 +76,7 @@ struct CostModel {
   double extra_record_cost = 0;
 };
 
-// For one whole epoch at `network.loads`, with empty tables and free moves.
+// For whole epochs at `network.loads`, with empty tables and moves that need no table space.
 Forecast make_steady_forecast(const PlanInput& network);
 
 // For a plan that must fit a whole epoch into the budgets.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/base/hash_ranges.h"
+#include "controller/planner/cuts.h"
 #include "controller/planner/overlap.h"
 
 namespace flowstitch::controller {
@@ -14,22 +15,43 @@ namespace {
 // A smaller remainder is the LP's rounding error, and goes to the preceding slice.
 constexpr uint64_t kRoundingHashCount = 1024;
 
-// Starts with the first slice and always continues with the most similar pattern, so that
-// contexts own few, long ranges.
-void order_by_similarity(std::vector<Slice>& slices, size_t context_count) {
-  constexpr size_t kWordBitCount = 64;
-  std::vector<std::vector<uint64_t>> member_sets;
-  for (const Slice& slice : slices) {
-    std::vector<uint64_t>& words = member_sets.emplace_back(context_count / kWordBitCount + 1);
-    for (const ContextId id : *slice.pattern)
-      words[id / kWordBitCount] |= uint64_t{1} << id % kWordBitCount;
+constexpr size_t kWordBitCount = 64;
+using MemberSet = std::vector<uint64_t>;  // One bit per routed context.
+
+void insert_member(ContextId id, MemberSet& members) {
+  members[id / kWordBitCount] |= uint64_t{1} << id % kWordBitCount;
+}
+
+MemberSet find_current_owners(const PlanningProblem& problem, double position) {
+  const auto hash = static_cast<uint32_t>(
+      std::min(static_cast<uint64_t>(position * kHashSpaceSize), kHashSpaceSize - 1));
+  MemberSet owners(problem.graph.get_routed_count() / kWordBitCount + 1);
+  for (ContextId id = 0; id < problem.graph.get_routed_count(); ++id) {
+    if (contains_hash(problem.current_ranges[id], hash)) insert_member(id, owners);
   }
-  for (size_t next = 1; next < slices.size(); ++next) {
+  return owners;
+}
+
+// Always continues with the pattern that is most similar to the current owners of the next hashes,
+// so that few ranges move. Without current ranges it compares with the preceding pattern, so that
+// contexts own few, long ranges.
+void order_by_similarity(const PlanningProblem& problem, std::vector<Slice>& slices) {
+  std::vector<MemberSet> member_sets;
+  for (const Slice& slice : slices) {
+    member_sets.emplace_back(problem.graph.get_routed_count() / kWordBitCount + 1);
+    for (const ContextId id : *slice.pattern) insert_member(id, member_sets.back());
+  }
+  double position = 0;
+  for (size_t next = 0; next < slices.size(); position += slices[next++].width) {
+    const double half_width = (1 - position) / static_cast<double>(slices.size() - next) / 2;
+    const MemberSet reference = problem.has_current_ranges
+                                    ? find_current_owners(problem, position + half_width)
+                                    : member_sets[std::max<size_t>(next, 1) - 1];
     std::pair<size_t, size_t> nearest(SIZE_MAX, next);
     for (size_t other = next; other < slices.size(); ++other) {
       size_t distance = 0;
-      for (size_t word = 0; word < member_sets[other].size(); ++word) {
-        distance += std::popcount(member_sets[next - 1][word] ^ member_sets[other][word]);
+      for (size_t word = 0; word < reference.size(); ++word) {
+        distance += std::popcount(reference[word] ^ member_sets[other][word]);
       }
       nearest = std::min(nearest, {distance, other});
     }
@@ -70,8 +92,12 @@ void assign_spare_ranges(const PlanningProblem& problem, RangesByContext& ranges
     const std::vector<uint64_t> masks = group.compute_masks(routed_ranges);
     const std::vector<uint64_t> before = predict_covered_masks(graph, masks, Direction::kUpstream);
     const std::vector<uint64_t> after = predict_covered_masks(graph, masks, Direction::kDownstream);
+    const CutSlices cuts = find_cut_slices(graph, masks);
+    const uint64_t cut_mask = problem.options.allow_overlap ? cuts.mask : 0;
     for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
-      group.append_ranges(~(before[id] | after[id]), ranges[id]);
+      const ContextArc arc = graph.get_arc(id);
+      const uint64_t crossed = cuts.upstream_masks[arc.tail] & ~cuts.upstream_masks[arc.head];
+      group.append_ranges((crossed & cut_mask) | ~(before[id] | after[id] | cut_mask), ranges[id]);
     }
   }
   clear_excluded_ranges(problem, ranges);
@@ -79,7 +105,7 @@ void assign_spare_ranges(const PlanningProblem& problem, RangesByContext& ranges
 
 RangesByContext lay_out_slices(const PlanningProblem& problem, std::vector<Slice> slices) {
   RangesByContext ranges(problem.graph.get_context_count());
-  order_by_similarity(slices, problem.graph.get_routed_count());
+  order_by_similarity(problem, slices);
   uint64_t begin = 0;
   for (const Slice& slice : slices) {
     uint64_t end = begin + std::llround(slice.width * static_cast<double>(kHashSpaceSize));

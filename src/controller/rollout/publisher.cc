@@ -85,16 +85,17 @@ void Publisher::advance_versions(int64_t now_us) {
 }
 
 void Publisher::release_versions(int64_t now_us) {
-  const std::optional<uint32_t> version =
-      is_releasing_ ? std::nullopt : rollout_.find_releasable_version(now_us);
-  if (!version) return;
+  const std::optional<Rollout::Release> release =
+      is_releasing_ ? std::nullopt : rollout_.find_release(now_us);
+  if (!release) return;
   is_releasing_ = true;
-  election_.release_versions_before(*version, [this, version, now_us](int64_t commit_us) {
-    is_releasing_ = false;
-    rollout_.release_versions_before(*version, now_us);
-    log_info("released the versions before {}, {:.3f} s after it was sent", *version,
-             convert_to_seconds(commit_us - rollout_.get_send_us(*version)));
-  });
+  election_.release_versions_before(
+      release->version, [this, release = *release](int64_t commit_us) {
+        is_releasing_ = false;
+        rollout_.release_versions_before(release.version, release.time_us);
+        log_info("released the versions before {}, {:.3f} s after it was sent", release.version,
+                 convert_to_seconds(commit_us - rollout_.get_send_us(release.version)));
+      });
 }
 
 }  // namespace flowstitch::controller

@@ -125,9 +125,9 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
   });
 }
 
-std::optional<uint32_t> Rollout::find_releasable_version(int64_t now_us) {
+std::optional<Rollout::Release> Rollout::find_release(int64_t now_us) {
   const int64_t guard_us = config_.timing.get_guard_us();
-  std::optional<uint32_t> releasable;
+  std::optional<Release> release;
   for (size_t index = 1; index < versions_.size(); ++index) {
     const Version& version = *versions_[index];
     std::optional<int64_t>& held_us = progress_[version.get_number()].held_us;
@@ -141,11 +141,14 @@ std::optional<uint32_t> Rollout::find_releasable_version(int64_t now_us) {
     const int64_t cutover_us =
         config_.get_credible_cutover_us(now_us, version.get_info().cutover_us());
     // One guard interval allows for the difference between two clocks, and reports deduct another.
-    if (now_us >= std::max(*held_us, cutover_us) + 2 * guard_us) {
-      releasable = version.get_number();
-    }
+    if (now_us < std::max(*held_us, cutover_us) + 2 * guard_us) continue;
+    // At a boundary, the new owners record the guard interval before it, and no report's window
+    // spans it.
+    const bool holds_whole_epoch =
+        cutover_us % config_.timing.epoch_us == 0 && *held_us + 2 * guard_us <= cutover_us;
+    release = {version.get_number(), holds_whole_epoch ? cutover_us : now_us};
   }
-  return releasable;
+  return release;
 }
 
 bool Rollout::is_reachable(int64_t now_us, RouterId router) const {

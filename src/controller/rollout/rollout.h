@@ -21,7 +21,7 @@ class Rollout {
 
   // `version` must be committed, saved and newer than the others.
   void add_version(int64_t now_us, VersionPointer version);
-  // The release must be committed. `release_us` is when find_releasable_version returned `version`.
+  // The release must be committed, and come from find_release.
   void release_versions_before(uint32_t version, int64_t release_us);
 
   // Call after the tracker has accepted a report.
@@ -31,8 +31,11 @@ class Rollout {
   // Returns true if a restarted router waits for a leadership check later than `passed_check`.
   bool send_assignments(int64_t now_us, uint64_t passed_check);
 
-  // The newest version whose predecessors may be released now.
-  std::optional<uint32_t> find_releasable_version(int64_t now_us);
+  struct Release {
+    uint32_t version = 0;  // The newest one whose predecessors may be released now.
+    int64_t time_us = 0;   // Since when they have been redundant.
+  };
+  std::optional<Release> find_release(int64_t now_us);
 
   // False if the router sends no reports, or acknowledges nothing that it is sent.
   bool is_reachable(int64_t now_us, RouterId router) const;

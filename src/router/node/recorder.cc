@@ -72,11 +72,26 @@ void Recorder::resume_epoch(EpochState state) {
   sampler_.start_epoch(timing_.get_start_us(epoch_), std::move(*state.records));
 }
 
+// The versions whose cutover is the next epoch boundary start one guard interval before it, so that
+// a packet whose timestamps straddle it has an owner. Their ranges then take almost no table space
+// in the closing epoch.
 void Recorder::schedule_assignment(int64_t effective_us, RouterAssignment assignment) {
-  if (scheduled_assignments_.size() == kMaxScheduledAssignmentCount) {
+  while (!scheduled_assignments_.empty() &&
+         (scheduled_assignments_.size() >= kMaxScheduledAssignmentCount ||
+          scheduled_assignments_.back().effective_us > effective_us)) {
     scheduled_assignments_.pop_back();
   }
-  scheduled_assignments_.push_back({effective_us, std::move(assignment)});
+  const RouterAssignment& previous =
+      scheduled_assignments_.empty() ? assignment_ : scheduled_assignments_.back().assignment;
+  const int64_t boundary_us = timing_.get_end_us(timing_.get_epoch(effective_us));
+  const int64_t deferred_us = boundary_us - timing_.get_guard_us();
+  RouterAssignment immediate =
+      effective_us < deferred_us
+          ? omit_boundary_versions(assignment, boundary_us, previous.get_newest_version())
+          : assignment;
+  const bool is_deferred = immediate.versions.size() < assignment.versions.size();
+  scheduled_assignments_.push_back({effective_us, std::move(immediate)});
+  if (is_deferred) scheduled_assignments_.push_back({deferred_us, std::move(assignment)});
 }
 
 void Recorder::report_clock_error(int64_t now_us, int64_t error_us) {
@@ -290,7 +305,11 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
     if (version->number < assignment_.get_oldest_version()) release_version(version);
   }
   select_versions();
-  if (sampler_.get_retained_share() < 1) revoke_released_versions();
+  // After a cutover at the boundary, the new owners hold the whole epoch.
+  const bool has_boundary_cutover =
+      !assignment_.versions.empty() &&
+      assignment_.versions.front()->cutover_us == timing_.get_start_us(epoch_);
+  if (sampler_.get_retained_share() < 1 || has_boundary_cutover) revoke_released_versions();
 }
 
 // Release times never decrease, so no period that has ended claims a record that is erased later. A

@@ -63,6 +63,15 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
   return current;
 }
 
+RouterAssignment omit_boundary_versions(RouterAssignment assignment, int64_t boundary_us,
+                                        uint32_t started_version) {
+  while (assignment.versions.size() > 1 && assignment.get_newest_version() > started_version &&
+         assignment.versions.back()->cutover_us == boundary_us) {
+    assignment.versions.pop_back();
+  }
+  return assignment;
+}
+
 pb::Assignment encode_assignment(const RouterAssignment& assignment) {
   pb::Assignment message;
   for (const RouterVersionPointer& version : assignment.versions) {

@@ -54,6 +54,11 @@ struct RouterAssignment {
 RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment& message,
                                  const std::map<uint32_t, HashKey>& hash_keys);
 
+// Omits the newest versions whose cutover is `boundary_us`, except the oldest one and those up to
+// `started_version`.
+RouterAssignment omit_boundary_versions(RouterAssignment assignment, int64_t boundary_us,
+                                        uint32_t started_version);
+
 // The message from which join_assignment restores the versions and keys of `assignment`.
 pb::Assignment encode_assignment(const RouterAssignment& assignment);
 pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops);

@@ -84,6 +84,7 @@ OrderedJson describe_figures(const ObservedEpoch& epoch) {
   return {
       {"min_coverage", convert_to_json(figures.min_coverage)},
       {"min_listed_coverage", convert_to_json(figures.min_listed_coverage)},
+      {"min_steady_coverage", convert_to_json(epoch.min_steady_coverage)},
       {"unlisted_path_coverage", convert_to_json(figures.unlisted_path_coverage)},
       {"measured_flow_coverage", convert_to_json(figures.measured_flow_coverage)},
       {"measured_flow_coverage_interval", convert_to_json(figures.measured_flow_coverage_interval)},
@@ -112,11 +113,22 @@ OrderedJson describe_references(const OfflineResult& offline, const EpochVerdict
   const double early_shed_share = compute_share(offline.early_shed_flow_count,
                                                 verdict.true_flow_count * verdict.sample_divisor);
   return {{"offline_coverage", coverage},
+          {"offline_min_coverage", offline.min_coverage},
           {"offline_planned_coverage", offline.planned_coverage},
           {"best_total_coverage", offline.best_total_coverage},
           {"is_offline_plan_converged", offline.is_converged},
           {"table_space_coverage", convert_to_json(verdict.table_space_coverage)},
           {"unavoidable_regret", std::max(0.0, early_shed_share - (1 - coverage))}};
+}
+
+double find_max_surge_factor(const Scenario& scenario, size_t epoch_index) {
+  double factor = 1;
+  for (const Scenario::Surge& surge : scenario.surges) {
+    if (surge.span.intersect(scenario.get_epoch_span(epoch_index)).get_length_us() > 0) {
+      factor = std::max(factor, surge.factor);
+    }
+  }
+  return factor;
 }
 
 OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
@@ -129,6 +141,7 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
                        {"report_delay_seconds", convert_to_json(delays.complete_report)},
                        {"query_delay_seconds", convert_to_json(delays.query)},
                        {"report_count", summary.observations.epochs[index].reports.size()},
+                       {"max_surge_factor", find_max_surge_factor(scenario, index)},
                        {"down_router_share",
                         compute_share(down_routers.size(), scenario.topology.get_router_count())}};
   epoch.update(describe_figures(summary.observations.epochs[index]));

@@ -42,14 +42,15 @@ std::string ResultClient::get_body(const std::string& path, HttpParameters param
 }
 
 std::optional<ObservedReport> ResultClient::read_report(Epoch epoch, Listing listing,
-                                                        bool keeps_json) {
+                                                        bool keeps_json,
+                                                        const PathVisitor& visit_path) {
   HttpParameters parameters = {{"epoch", std::to_string(epoch)}};
   if (listing != Listing::kNone) parameters.emplace_back("paths", "true");
   if (listing == Listing::kIncompletePaths) parameters.emplace_back("below", "1");
   std::optional<ReportParser> parser;
   std::string json;
   try_get_body("/v1/report", parameters, [&](std::string_view bytes) {
-    if (!parser) parser.emplace(router_names_);
+    if (!parser) parser.emplace(router_names_, visit_path);
     parser->add_bytes(bytes);
     if (keeps_json) json += bytes;
   });
@@ -100,8 +101,9 @@ std::map<uint32_t, ObservedVersion> ResultClient::read_versions(int64_t from_us,
     // The time of sending is stored with the next version, so the newest one may lack it.
     const Json send_us = version.value("send_us", Json());
     const int64_t time_us = send_us.is_number() && send_us > 0 ? send_us : version.at("commit_us");
-    versions[version.at("version")] = {version.at("link_event_count"), version.at("cause"),
-                                       time_us - start_us};
+    versions[version.at("version")] = {
+        version.at("link_event_count"), version.at("cause"), time_us - start_us,
+        version.value("unreachable_routers", std::vector<std::string>())};
   }
   return versions;
 }

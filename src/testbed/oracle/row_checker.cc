@@ -145,7 +145,13 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
                         std::min(epoch_index_ + 1, truth_.get_scenario().epoch_count - 1));
   for (const auto& [version, routers] : routers_by_version) {
     const auto entry = observations_.versions.find(version);
-    if (routers.size() <= paths.size() || entry == observations_.versions.end()) continue;
+    if (entry == observations_.versions.end()) continue;
+    // Promise 1 excludes the routers that the version names as unreachable.
+    const size_t owner_count = std::ranges::count_if(routers, [&](RouterId router) {
+      return std::ranges::count(entry->second.unreachable_routers,
+                                truth_.get_scenario().topology.router_names[router]) == 0;
+    });
+    if (owner_count <= paths.size()) continue;
     if (std::ranges::all_of(paths, [&](const RouterPath& path) {
           return truth_.get_routes().is_routed(entry->second.link_event_count, path);
         })) {

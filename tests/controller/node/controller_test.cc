@@ -34,6 +34,14 @@ ControllerConfig make_config() {
   return config;
 }
 
+PlanEvaluation solve_offline(const ControllerConfig& config, std::span<const Demand> demands) {
+  Planner planner(config.planner);
+  PlanInput input{config.topology, config.edge_routers,
+                  planner.compute_context_loads(config.topology, demands)};
+  for (const double budget : config.record_budgets) input.routers.push_back({budget});
+  return planner.solve(input).evaluation;
+}
+
 class ControllerTest : public testing::Test {
  protected:
   void start_cluster(const ControllerConfig& config) {
@@ -53,12 +61,15 @@ class ControllerTest : public testing::Test {
     return coverage;
   }
 
-  void run_without_gaps(double epoch_count) {
+  // Returns the least share of hashes that a path of kSource had.
+  double run_and_measure_coverage(double epoch_count) {
     double coverage = 1;
     cluster_->run_epochs(epoch_count,
                          [&] { coverage = std::min(coverage, compute_min_coverage()); });
-    EXPECT_EQ(coverage, 1);
+    return coverage;
   }
+
+  void run_without_gaps(double epoch_count) { EXPECT_EQ(run_and_measure_coverage(epoch_count), 1); }
 
   std::optional<pb::VersionInfo> find_version(std::string_view cause) const {
     const std::vector<pb::VersionInfo> versions = cluster_->list_versions();
@@ -271,9 +282,11 @@ TEST_F(ControllerTest, NewLeaderMovesAlmostNothingUnderUnchangedLoad) {
     demands[0].flow_count = flow_count;
     cluster_ = std::make_unique<ModelCluster>(config, demands);
     cluster_->run_epochs(2);
+    const double planned_coverage =
+        flow_count < 500'000 ? 1 : solve_offline(config, demands).min_coverage - 0.03;
     const auto measure_shed_count_per_epoch = [&](double epoch_count) {
       const double initial_count = cluster_->sum_shed_counts();
-      run_without_gaps(epoch_count);
+      EXPECT_GE(run_and_measure_coverage(epoch_count), planned_coverage);
       return (cluster_->sum_shed_counts() - initial_count) / epoch_count;
     };
     const double former_shed_count = measure_shed_count_per_epoch(1);

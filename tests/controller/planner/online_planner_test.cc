@@ -28,11 +28,12 @@ struct ReplanCase {
     return Planner().solve(input, {}, start_short_stage()).assignment;
   }
 
-  PlanImprovement improve_plan(const RangeAssignment& current,
-                               const PlannerOptions& options = {}) const {
+  PlanImprovement improve_plan(const RangeAssignment& current, const PlannerOptions& options = {},
+                               const RangeAssignment* target = nullptr) const {
     OnlinePlanner planner(options, input.routers.size(), input.edge_routers, network.demands);
     planner.set_topology(network.topology);
-    return planner.improve_plan({input, forecast, current, current}, start_short_stage);
+    return planner.improve_plan({input, forecast, current, current, false, target},
+                                start_short_stage);
   }
 
   TestNetwork network;
@@ -44,6 +45,30 @@ RangeAssignment select_router_ranges(RangeAssignment assignment, RouterId router
   std::erase_if(assignment,
                 [&](const ContextRanges& entry) { return entry.context.router != router; });
   return assignment;
+}
+
+// True if a context gains a hash that a frozen router owns on one of its paths.
+bool gains_frozen_hash(const ReplanCase& replan, const RangeAssignment& before,
+                       const RangeAssignment& after) {
+  const auto find_ranges = [](const RangeAssignment& assignment, Context context) {
+    const auto entry = std::ranges::find(assignment, context, &ContextRanges::context);
+    return entry == assignment.end() ? HashRanges() : entry->ranges;
+  };
+  bool has_conflict = false;
+  visit_paths(replan.network, [&](const std::vector<Context>& path, double /*flow_count*/) {
+    HashRanges frozen;
+    for (const Context& context : path) {
+      if (replan.input.routers[context.router].mode != RouterMode::kFrozen) continue;
+      frozen = unite_ranges(frozen, find_ranges(before, context));
+    }
+    if (frozen.empty()) return;
+    for (const Context& context : path) {
+      const HashRanges gained =
+          subtract_ranges(find_ranges(after, context), find_ranges(before, context));
+      has_conflict |= !intersect_ranges(gained, frozen).empty();
+    }
+  });
+  return has_conflict;
 }
 
 TEST(OnlinePlanner, StaysValidThroughRandomEventsAndRouterModes) {
@@ -62,12 +87,20 @@ TEST(OnlinePlanner, StaysValidThroughRandomEventsAndRouterModes) {
         if (random() % 12 == 0) capacity.mode = static_cast<RouterMode>(1 + random() % 2);
       }
       const AssessedPlan plan = replan.improve_plan(assignment).plan;
+      // The only overlaps are those that the former ranges have with a frozen router.
+      RangeAssignment active = plan.assignment;
+      std::erase_if(active, [&](const ContextRanges& entry) {
+        return replan.input.routers[entry.context.router].mode == RouterMode::kFrozen;
+      });
+      EXPECT_FALSE(evaluate_by_enumeration(network, active).has_overlap);
+      EXPECT_FALSE(gains_frozen_hash(replan, assignment, plan.assignment));
       assignment = plan.assignment;
       const PlanEvaluation expected = evaluate_by_enumeration(network, assignment);
       const PlanEvaluation& actual = plan.assessment.evaluation;
-      EXPECT_FALSE(expected.has_overlap);
       EXPECT_LE(actual.min_coverage, expected.min_coverage + 1e-9);
-      EXPECT_LE(actual.total_coverage, expected.total_coverage + 1e-3);
+      // With an overlap, the total is an estimate from sampled paths.
+      EXPECT_LE(actual.total_coverage,
+                expected.total_coverage + (expected.has_overlap ? 0.02 : 1e-3));
       for (size_t router = 0; router < expected.router_loads.size(); ++router) {
         EXPECT_NEAR(actual.router_loads[router], expected.router_loads[router], 0.01);
       }
@@ -139,6 +172,7 @@ TEST(OnlinePlanner, MakesRoomForDiscardedFlows) {
   const RangeAssignment first = replan.solve_offline();
   replan.input.loads.push_back({{kNoRouter, 0, kDiscardHop}, 80'000});
   replan.forecast = make_steady_forecast(replan.input);
+  replan.forecast.relative_error = 0.2;
   const PlanImprovement improvement = replan.improve_plan(first);
   EXPECT_NEAR(improvement.current.evaluation.peak_utilization, 1.3, 0.01);
   EXPECT_LT(improvement.plan.assessment.evaluation.peak_utilization, 0.9);
@@ -148,11 +182,48 @@ TEST(OnlinePlanner, LeavesAnOverloadedLevelPlanAndNearlyReachesTheOfflinePlan) {
   const ReplanCase replan(make_network({.site_count = 24, .chord_count = 4}, 2), 50'000);
   OnlinePlanner planner({}, replan.input.routers.size(), replan.input.edge_routers, {});
   planner.set_topology(replan.network.topology);
-  const PlanImprovement first = replan.improve_plan(planner.plan_unknown_traffic(replan.input));
-  const PlanImprovement second = replan.improve_plan(first.plan.assignment);
+  const PlannerOptions options{.min_coverage_cap = 0};
+  const PlanImprovement first =
+      replan.improve_plan(planner.plan_unknown_traffic(replan.input), options);
+  const PlanImprovement second = replan.improve_plan(first.plan.assignment, options);
   const double offline_coverage = Planner().solve(replan.input).evaluation.total_coverage;
   EXPECT_LT(first.current.evaluation.total_coverage, offline_coverage - 0.05);
   EXPECT_GT(second.plan.assessment.evaluation.total_coverage, offline_coverage - 0.01);
+}
+
+TEST(OnlinePlanner, ReachesBothFiguresOfTheOfflinePlanWithItAsTarget) {
+  ReplanCase replan(make_network({.site_count = 24, .chord_count = 4}, 2), 50'000);
+  replan.forecast = make_steady_forecast(replan.input);
+  OnlinePlanner planner({}, replan.input.routers.size(), replan.input.edge_routers, {});
+  planner.set_topology(replan.network.topology);
+  const Plan offline = Planner().solve(replan.input);
+  const PlanImprovement improvement =
+      replan.improve_plan(planner.plan_unknown_traffic(replan.input), {}, &offline.assignment);
+  const PlanEvaluation& actual = improvement.plan.assessment.evaluation;
+  EXPECT_LT(improvement.current.evaluation.min_coverage, offline.evaluation.min_coverage - 0.1);
+  EXPECT_GT(actual.min_coverage, offline.evaluation.min_coverage - 0.01);
+  EXPECT_GT(actual.total_coverage, offline.evaluation.total_coverage - 0.01);
+}
+
+TEST(OnlinePlanner, RemovesAnOverlapOnlyIfBothOwnersAreReachable) {
+  ReplanCase replan(make_line({{0, 2, 15'000}}), 100'000);
+  const RangeAssignment current = {{{kNoRouter, 0, 1}, get_all_hashes()},
+                                   {{0, 1, 2}, get_all_hashes()}};
+  OnlinePlanner planner({}, 3, replan.input.edge_routers, replan.network.demands);
+  planner.set_topology(replan.network.topology);
+  const ControlInput reachable{replan.input, replan.forecast, current, current};
+  EXPECT_TRUE(planner.assess_current_plan(reachable).needs_repair);
+  const PlanEvaluation repaired =
+      evaluate_by_enumeration(replan.network, planner.remove_overlaps(reachable).plan.assignment);
+  EXPECT_FALSE(repaired.has_overlap);
+  EXPECT_EQ(repaired.min_coverage, 1);
+
+  replan.input.routers[1].mode = RouterMode::kFrozen;
+  const ControlInput frozen{replan.input, replan.forecast, current, current};
+  EXPECT_FALSE(planner.assess_current_plan(frozen).needs_repair);
+  RangeAssignment kept = replan.improve_plan(current).plan.assignment;
+  std::erase_if(kept, [](const ContextRanges& entry) { return entry.context.router == 1; });
+  EXPECT_EQ(evaluate_by_enumeration(replan.network, kept).min_coverage, 1);
 }
 
 TEST(TrafficMatrix, LearnsLocalTrafficThatAGravityModelMisses) {

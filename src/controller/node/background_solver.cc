@@ -1,0 +1,57 @@
+#include "controller/node/background_solver.h"
+
+#include <cmath>
+#include <utility>
+
+#include "common/base/log.h"
+#include "common/base/time.h"
+
+namespace flowstitch::controller {
+
+BackgroundSolver::BackgroundSolver(const PlannerOptions& options, TaskExecutor& executor,
+                                   DeadlineFactory start_deadline)
+    : options_(options),
+      planner_(options),
+      executor_(executor),
+      start_deadline_(std::move(start_deadline)) {}
+
+DeadlineCheck BackgroundSolver::start_deadline(int64_t duration_us) const {
+  return [this, is_expired = start_deadline_ ? start_deadline_(duration_us) : DeadlineCheck()] {
+    return is_cancelled_ || (is_expired && is_expired());
+  };
+}
+
+void BackgroundSolver::start_solve(SolveRequest request) {
+  if (std::exchange(is_solving_, true)) return;
+  const auto input = std::make_shared<const SolveRequest>(std::move(request));
+  const auto plan = std::make_shared<Plan>();
+  executor_.submit_task(
+      [this, input, plan] {
+        *plan = planner_.solve(input->network, start_deadline(input->duration_us / 2),
+                               start_deadline(input->duration_us), input->start);
+      },
+      [this, input, plan](int64_t /*now_us*/) {
+        is_solving_ = false;
+        log_info(
+            "solved for the measured loads within {:.1f} s: coverage {:.4f} minimum and {:.5f} "
+            "total",
+            convert_to_seconds(input->duration_us), plan->evaluation.min_coverage,
+            plan->evaluation.total_coverage);
+        result_ = {plan, &plan->assignment};
+        if (input->compares_alternatives) start_alternatives(input, plan);
+      });
+}
+
+void BackgroundSolver::start_alternatives(std::shared_ptr<const SolveRequest> request,
+                                          std::shared_ptr<const Plan> plan) {
+  const auto result = std::make_shared<Alternatives>();
+  executor_.submit_task(
+      [this, result, request = std::move(request), plan = std::move(plan)] {
+        *result = solve_alternatives(request->network, options_, *plan, [&](double share) {
+          return start_deadline(std::llround(share * static_cast<double>(request->duration_us)));
+        });
+      },
+      [this, result](int64_t /*now_us*/) { alternatives_ = *result; });
+}
+
+}  // namespace flowstitch::controller

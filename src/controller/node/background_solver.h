@@ -1,0 +1,55 @@
+// Runs the planner of `flowstitch plan` on measured loads, on a thread of its own, so that it never
+// delays the answer to an event.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "common/base/task_executor.h"
+#include "controller/planner/alternatives.h"
+
+namespace flowstitch::controller {
+
+// Returns a check that expires `duration_us` after this call.
+using DeadlineFactory = std::function<DeadlineCheck(int64_t duration_us)>;
+
+struct SolveRequest {
+  PlanInput network;
+  RangeAssignment start;
+  int64_t duration_us = 0;
+  bool compares_alternatives = false;  // Two further solves of the same duration follow the result.
+};
+
+// All methods are for the event loop. The executor must stop before this object is destroyed.
+class BackgroundSolver {
+ public:
+  BackgroundSolver(const PlannerOptions& options, TaskExecutor& executor,
+                   DeadlineFactory start_deadline);
+
+  // Does nothing while an earlier solve runs.
+  void start_solve(SolveRequest request);
+  // Makes the running solve and all later ones return at once.
+  void cancel_solves() { is_cancelled_ = true; }
+  // Null before the first result.
+  const std::shared_ptr<const RangeAssignment>& get_result() const { return result_; }
+  // Of the last request that asked for them.
+  const std::optional<Alternatives>& get_alternatives() const { return alternatives_; }
+
+ private:
+  DeadlineCheck start_deadline(int64_t duration_us) const;
+  void start_alternatives(std::shared_ptr<const SolveRequest> request,
+                          std::shared_ptr<const Plan> plan);
+
+  PlannerOptions options_;
+  Planner planner_;  // For the tasks of executor_ only.
+  TaskExecutor& executor_;
+  DeadlineFactory start_deadline_;
+  std::atomic<bool> is_cancelled_ = false;
+  bool is_solving_ = false;
+  std::shared_ptr<const RangeAssignment> result_;
+  std::optional<Alternatives> alternatives_;
+};
+
+}  // namespace flowstitch::controller
