@@ -90,7 +90,8 @@ void FlowResolver::resolve_flow(RecordGroup group) {
   read_group(group);
   selector_.select_parts(parts_, previous_parts_);
   for (MergePart& part : parts_) {
-    if (second_keys_.matches_record(group[0].record->key, part.context)) part.is_counted = false;
+    if (second_keys_.matches_part(group[0].record->key, part.context, part.first_us))
+      part.is_counted = false;
   }
   const MergePart* part = parts_.data();
   for (Contribution& contribution : contributions_) {

@@ -57,20 +57,24 @@ SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t s
       continue;  // The coverage report has a gap for an invalid manifest.
     }
   }
-  for (const StoredObject& object : manifests) {
-    if (translators.contains(object.id.source) &&
-        has_all_translations(object, input, timing, shard)) {
-      translators.erase(object.id.source);
-    }
+  for (const auto& [router, prefixes] : translators) {
+    const bool is_complete =
+        std::ranges::any_of(manifests, [&, source = router](const StoredObject& object) {
+          return object.id.source == source && has_all_translations(object, input, timing, shard);
+        });
+    // The NAT router's clock may date the epoch's last packets in the next epoch.
+    const int64_t since_us =
+        is_complete ? timing.get_end_us(input.get_epoch()) - 2 * timing.clock_error_us : INT64_MIN;
+    unrecorded_translations_.push_back({prefixes, since_us});
+    earliest_unrecorded_us_ = std::min(earliest_unrecorded_us_, since_us);
   }
-  for (const auto& [router, prefixes] : translators) unrecorded_translations_.push_back(prefixes);
 }
 
-bool SecondKeys::matches_record(const FlowKey& key, const Context& context) const {
+bool SecondKeys::matches_part(const FlowKey& key, const Context& context, int64_t first_us) const {
   // A packet that has just entered the network has passed no other router.
   const bool follows_router = context.previous != kNoRouter;
-  const auto matches_key = [&](const TranslatedPrefixes& prefixes) {
-    return prefixes.matches_key(key);
+  const auto matches_key = [&](const UnrecordedTranslations& translations) {
+    return first_us >= translations.since_us && translations.prefixes.matches_key(key);
   };
   if (follows_router && std::ranges::any_of(unrecorded_translations_, matches_key)) return true;
   if (!tunnel_endpoints_.contains(make_numeric_address(key.src_addr, key.ip_version))) return false;
@@ -85,19 +89,20 @@ bool SecondKeys::matches_record(const FlowKey& key, const Context& context) cons
 void SecondKeys::mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const {
   if (unrecorded_translations_.empty() && tunnel_endpoints_.empty()) return;
   const AddressDictionary& sources = batch.get_sources();
-  std::vector<bool> is_candidate_source(sources.get_size(), !unrecorded_translations_.empty());
+  std::vector<bool> is_endpoint(sources.get_size());
   auto endpoint = tunnel_endpoints_.begin();
   for (uint32_t index = 0; index < sources.get_size() && endpoint != tunnel_endpoints_.end();
        ++index) {
     const NumericAddress source = sources.get_address(index);
     while (endpoint != tunnel_endpoints_.end() && *endpoint < source) ++endpoint;
-    if (endpoint != tunnel_endpoints_.end() && *endpoint == source)
-      is_candidate_source[index] = true;
+    if (endpoint != tunnel_endpoints_.end() && *endpoint == source) is_endpoint[index] = true;
   }
   const Context transit_context{.previous = 0};
   for (uint32_t row = 0; row < classes.size(); ++row) {
-    if (!is_candidate_source[batch.get_source_index(row)]) continue;
-    if (matches_record(batch.read_key(row).get_flow_key(), transit_context))
+    const auto first_us =
+        static_cast<int64_t>(batch.get_column(BatchColumn::kFirstUs).get_value(row));
+    if (first_us < earliest_unrecorded_us_ && !is_endpoint[batch.get_source_index(row)]) continue;
+    if (matches_part(batch.read_key(row).get_flow_key(), transit_context, first_us))
       classes[row] = kSelfConflictingClass;
   }
 }

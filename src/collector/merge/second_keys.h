@@ -18,13 +18,19 @@ class SecondKeys {
   // Reads the manifests of `input`, whose batches are those of `shard`.
   SecondKeys(const MergeInput& input, const Timing& timing, uint16_t shard);
 
-  bool matches_record(const FlowKey& key, const Context& context) const;
+  bool matches_part(const FlowKey& key, const Context& context, int64_t first_us) const;
   // Sets the class of each row that may match to kSelfConflictingClass.
   void mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const;
 
  private:
+  struct UnrecordedTranslations {
+    TranslatedPrefixes prefixes;
+    int64_t since_us;
+  };
+
   std::set<NumericAddress> tunnel_endpoints_;
-  std::vector<TranslatedPrefixes> unrecorded_translations_;
+  std::vector<UnrecordedTranslations> unrecorded_translations_;
+  int64_t earliest_unrecorded_us_ = INT64_MAX;
 };
 
 }  // namespace flowstitch::collector

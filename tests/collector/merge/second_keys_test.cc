@@ -39,8 +39,7 @@ class SecondKeysTest : public testing::Test {
                         const std::map<RouterId, pb::Manifest>& manifests) {
     MemoryObjectStore store;
     FlowRecord record{.key = key, .context = {previous, 2, kNoRouter}};
-    const int64_t time_us = kKeyTiming.get_start_us(kKeyEpoch) + kSecondUs;
-    record.parts = {{{1, 100, time_us, time_us}, {60, 60}}};
+    record.parts = {{{1, 100, time_us_, time_us_}, {60, 60}}};
     save_batches(store, {.epoch = kKeyEpoch}, {record});
     for (const auto& [router, manifest] : manifests) {
       store.write_quorum(
@@ -56,6 +55,7 @@ class SecondKeysTest : public testing::Test {
 
   const RowBytes counted_{{100, 0}};
   const RowBytes unproven_{{0, 100}};
+  int64_t time_us_ = kKeyTiming.get_start_us(kKeyEpoch) + kSecondUs;
   pb::Manifest neighbor_manifest_;
   pb::Manifest nat_manifest_;
 };
@@ -78,6 +78,8 @@ TEST_F(SecondKeysTest, TrustsOnlyANatRouterThatRecordedTheWholeEpoch) {
   incomplete[3].set_retained_share(0.05);
   incomplete[4].add_batches();
   for (const pb::Manifest& manifest : incomplete) EXPECT_EQ(merge_beside(manifest), unproven_);
+  time_us_ = kKeyTiming.get_end_us(kKeyEpoch) - kKeyTiming.clock_error_us;
+  EXPECT_EQ(merge_beside(nat_manifest_), unproven_);
 }
 
 TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenTwoTunnelEndpoints) {
