@@ -321,7 +321,13 @@ def test_billing_keeps_its_customer_and_one_period_for_all_requests(page, open_v
     page.download_file("#bills", "bills.csv")
     requests = page.list_requests("billing")
     assert len(requests) >= 3 and not any("from" in request for request in requests)
-    assert len({(request["epoch"], request["epoch_count"]) for request in requests}) == 1
+    # The live view reloads its table periodically. No other request may choose a period.
+    periods = [(request["epoch"], request["epoch_count"]) for request in requests]
+    is_table = [
+        "intervals" not in request and request.get("format") != "csv" for request in requests
+    ]
+    assert set(periods) == {period for period, matches in zip(periods, is_table) if matches}
+    assert is_table.count(False) >= 2
 
 
 def test_failed_download_is_announced_after_its_button_was_replaced(page, open_view):
