@@ -103,7 +103,9 @@ void add_billing_command(CLI::App& app) {
   add_flag(registration, "--reinstate", "reinstate",
            "Let rows undo a withdrawal or an end in the past");
   add_table_action("withdraw", "End the assignment of prefixes or ports", "prefix or router,port");
-  add_action("close", "Freeze the bills of --month, or of --from and --to, for ever");
+  add_flag(add_action("close", "Freeze the bills of --month, or of --from and --to, for ever"),
+           "--allow-incomplete", "allow_incomplete",
+           "Close it although a router has not reported its last epoch");
   command.callback([&command, options] { run_billing(command, *options); });
 }
 

@@ -82,7 +82,9 @@ def test_totals_of_release_0_3_0_are_read_without_their_flows(tmp_path):
             stack.enter_context(collectors.run_replica(index))
         options = [f"--from={start}", f"--to={start + 8}", "--format=json"]
         [statement] = json.loads(wait_until(lambda: collectors.try_client("billing", *options), 60))
-        wait_until(lambda: collectors.try_client("billing", "close", *options), 60)
+        wait_until(
+            lambda: collectors.try_client("billing", "close", "--allow-incomplete", *options), 60
+        )
     with collectors.run_replica(0), collectors.run_replica(1), collectors.run_replica(2):
         bills = json.loads(wait_until(lambda: collectors.try_client("billing", *options), 60))
     assert bills == [{**statement, "is_closed": True}]

@@ -9,6 +9,7 @@
 #include "common/api/json_text.h"
 #include "common/base/error.h"
 #include "common/base/heap.h"
+#include "common/formats/text.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -56,6 +57,18 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
        .is_bulk = true});
 }
 
+// A router that is cut off may still hold records of the period, and then lacks its last epoch.
+void check_last_epoch(BillingService& service, const EpochRange& range, const ApiRequest& request) {
+  for (const Statement& statement :
+       service.compute_statements({{range.last, range.last}}, request.cancellation)) {
+    if (statement.usage.get_byte_coverage()) continue;
+    throw InputError(
+        "the last epoch of the period is incomplete for customer {}, so late records may change "
+        "its bill; wait for the routers that `flowstitch status` lists, or pass --allow-incomplete",
+        quote_text(statement.account.customer));
+  }
+}
+
 ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
   const auto handle = [&](const ApiRequest& request) -> ApiResponse {
     if (context.get_local_shard() != kRegistryShard)
@@ -69,6 +82,7 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
     }
     const bool was_closed = service.find_closed_bills(range).has_value();
     if (!was_closed) {
+      if (!request.get_flag("allow_incomplete")) check_last_epoch(service, range, request);
       service.close_period(range,
                            encode_bills(service.compute_statements({range}, request.cancellation),
                                         /*is_closed=*/true));
@@ -81,7 +95,9 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
   return {.method = "POST",
           .path = "/v1/billing/close",
           .summary = "Freeze the bills of a month or period",
-          .parameters = add_billing_period_parameters({}),
+          .parameters = add_billing_period_parameters(
+              {{"allow_incomplete", "Close it although a router has not reported its last epoch",
+                "boolean"}}),
           .handle = handle,
           .response_description = "from, to and was_closed, once two replicas have saved the bills",
           .is_bulk = true};

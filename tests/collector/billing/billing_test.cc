@@ -150,7 +150,10 @@ TEST_F(BillingTest, KeepsTheBillsOfAClosedMonthInItsTimeZone) {
   const Parameters month{{"month", "2027-01"}, {"time_zone", "Europe/Amsterdam"}};
   expect_input_error([&] { send_request({"POST", "/v1/billing/close", month}); }, "that ended");
   now_us_ += 32 * kDayUs;
-  send_request({"POST", "/v1/billing/close", month});
+  expect_input_error([&] { send_request({"POST", "/v1/billing/close", month}); }, "is incomplete");
+  Parameters forced_month = month;
+  forced_month.emplace("allow_incomplete", "true");
+  send_request({"POST", "/v1/billing/close", forced_month});
   add_flows(5, 1000);
   register_table("customer,prefix,from\nb,1.0.0.0/8,2027-01-01\n");
   expect_input_error([&] { register_table("prefix,from\n10.0.0.0/8,2027-01-20\n", "true"); },
@@ -172,6 +175,9 @@ TEST_F(BillingTest, CountsAnUnmeasuredEpochAsTheLossOfTheBusiestOne) {
   }
   EXPECT_EQ(read_columns({"byte_coverage", "unmeasured_epoch_count"}), "0.625,1\n");
   const std::string table = send_request({"GET", "/v1/billing", {{"format", "table"}}});
+  now_us_ += kDayUs;
+  EXPECT_NO_THROW(
+      send_request({"POST", "/v1/billing/close", {{"epoch", std::to_string(kFirstEpoch)}}}));
   EXPECT_LE(table.find('\n'), 80);
   EXPECT_NE(table.find(" 14G "), std::string::npos) << table;
 }
