@@ -127,6 +127,34 @@ TEST_F(RetentionTest, AWriteToAnEpochThatBothPeersHaveDeletedFails) {
   EXPECT_TRUE(error.starts_with("no quorum")) << error;
 }
 
+TEST_F(RetentionTest, AWriteFailsIfItsOnlyCopyIsDeletedMeanwhile) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  for (const uint16_t index : {0, 1}) start_replica(index, {.retention_bytes = 1});
+  run_for(kSecondUs);
+  const Epoch epoch = get_process(0).store->get_first_retained_epoch();
+  run_for(kTiming.get_end_us(kTiming.get_epoch(now_us_)) - now_us_ - kSecondUs / 10);
+  block_link(get_collector(0), get_collector(1));
+  block_link(get_collector(2), get_collector(1));
+  std::vector<Message> delayed_messages;
+  should_drop_message_ = [&](NodeId source, const Message& message) {
+    if (source == get_collector(2)) delayed_messages.push_back(message);
+    return source == get_collector(2);
+  };
+  std::optional<std::string> error;
+  Replica& replica = *get_process(0).replica;
+  replica.write_quorum(now_us_, {{epoch, ObjectKind::kVersion}, SharedBytes("version")},
+                       [&](int64_t, const QuorumResult& result) { error = result.error; });
+  while (get_process(0).store->get_first_retained_epoch() == epoch) run_for(kSecondUs / 50);
+  run_for(kSecondUs / 10);
+  ASSERT_EQ(error, std::nullopt);
+  should_drop_message_ = nullptr;
+  for (const Message& message : delayed_messages) {
+    replica.handle_message(now_us_, get_collector(2), message);
+  }
+  run_for(3 * kSecondUs);
+  EXPECT_NE(error.value_or(""), "");
+}
+
 // Stops working at its first deletion of an epoch, just after that has taken effect.
 class DiskThatFailsAtDeletion final : public Disk {
  public:
