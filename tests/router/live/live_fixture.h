@@ -43,6 +43,7 @@ struct Offload {
   static constexpr uint8_t kTcpOverIpv4 = 1;
   static constexpr uint8_t kUdpFragments = 3;
   static constexpr uint8_t kTcpOverIpv6 = 4;
+  static constexpr uint8_t kUdpSegments = 5;
 
   uint8_t needs_checksum = 0;
   uint8_t type = 0;

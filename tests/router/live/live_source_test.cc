@@ -32,6 +32,32 @@ TEST_P(LiveSource, CountsTheSegmentsOfAGsoPacket) {
   EXPECT_EQ(read_totals(), (Totals{41, 41 * 60 + 40 * 200 + 1}));
 }
 
+TEST_P(LiveSource, CountsTheSegmentsOfAUdpAggregate) {
+  open_source();
+  send_ip_packet(build_packet(key_, 48 + 40 * 200 + 1), {1, Offload::kUdpSegments, 0, 200, 54, 6});
+  EXPECT_EQ(read_totals(), (Totals{41, 41 * 48 + 40 * 200 + 1}));
+}
+
+// The host encapsulates an aggregate, and a veth returns it whole to the captured interface in1.
+TEST_P(LiveSource, EverySegmentInATunnelRepeatsAllHeaders) {
+  run_ip(
+      "link set in0 down\nlink set in0 name peer1 up\n"
+      "link add in1 address 02:00:00:00:00:04 type veth peer name peer2\n"
+      "link set in1 up\nlink set peer2 up\naddress add 2001::1 dev peer2 nodad\n"
+      "route add 2001::2 dev peer2 table 1\n"
+      "neighbor add 2001::2 lladdr 02:00:00:00:00:04 dev peer2\n"
+      "link add peer3 up type vxlan id 1 local 2001::1 remote 2001::2 dstport 4789 srcport 7 8\n"
+      "route add 2001::5 dev peer3\nneighbor add 2001::5 lladdr 02:00:00:00:00:09 dev peer3");
+  run_shell("ip -6 rule add to 2001::2 iif lo table 1");
+  key_.src_port = 7;
+  key_.dst_port = 4789;
+  open_source();
+  send_ip_packet(build_packet(make_key("2001::4", "2001::5", IPPROTO_TCP), 60 + 3 * 1000 + 1),
+                 {1, Offload::kTcpOverIpv6, 0, 1000, 54, 16});
+  constexpr int kTunnelHeaderSize = 40 + 8 + 8 + ETH_HLEN;
+  EXPECT_EQ(read_totals(), (Totals{4, 4 * (kTunnelHeaderSize + 60) + 3 * 1000 + 1}));
+}
+
 TEST_P(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
   use_ipv4();
   open_source(4);
@@ -92,8 +118,7 @@ TEST_P(LiveSource, CountsEveryPacketThatOverflowsTheBuffer) {
   for (int index = 0; index < 1000; ++index) send_packet(100);
   const Totals totals = read_totals();
   EXPECT_GT(totals.dropped_packet_count, 0);
-  EXPECT_EQ(totals.packet_count + totals.discarded_packet_count + totals.dropped_packet_count,
-            1000);
+  EXPECT_EQ(totals.packet_count + totals.dropped_packet_count, 1000);
   expect_working_capture();
 }
 
