@@ -1,7 +1,8 @@
 """Records and checks a history on three FRR routers with live capture, while a link flaps.
 
-By default some flows take a detour or are discarded, and each node is killed, paused or wiped.
-With --upgrade-from, the cluster starts on an older release and is upgraded node by node.
+Interfaces deliver packets in batches. A followed query and an export run beside the other clients.
+By default some flows take a detour, pass NAT or are discarded, and each node is killed, paused or
+wiped. With --upgrade-from, the cluster starts on an older release and is upgraded node by node.
 """
 
 import argparse
@@ -14,6 +15,7 @@ import shutil
 import signal
 import socket
 import sys
+import threading
 import time
 import tomllib
 from contextlib import ExitStack
@@ -24,6 +26,7 @@ from check_history import HISTORY_FILE_NAME, print_verdicts
 from cluster_support import PROGRAM
 from documented_commands import list_differences, run_commands
 from history_check.clients import Clients, read_clock_us
+from history_check.followers import Followers
 from history_check.history import Fault, History, Setup, write_history
 from live_cluster import EPOCH_SECONDS, TRAFFIC_COMMAND, LiveCluster
 from live_link_events import sleep_until
@@ -33,6 +36,8 @@ from live_network import LiveNetwork, poll_until
 CLONE_NEWNET = 0x40000000
 RECORD_BUDGET = 9000  # Less than an epoch's flows, so that the routers must share them.
 SAMPLE_PREFIX = "64.0.0.0/7"
+NAT_RULES = """add table ip nat; add chain ip nat forward { type filter hook forward priority 0; };
+add rule ip nat forward ip saddr 64.32.0.0/11 ip saddr set 198.51.100.9"""
 QUIET_EPOCH_COUNT = 8  # Before the first restart, and after the last.
 EPOCHS_PER_NODE = 3
 NODE_NAMES = [
@@ -85,10 +90,20 @@ class RestartableCluster(LiveCluster):
         return fault
 
 
+def enable_batched_delivery(network):
+    """A veth with GRO queues for a NAPI thread what a peer without TSO sends."""
+    script = """for path in /sys/class/net/to-*; do
+        ethtool -K ${path##*/} gro on tso off >/dev/null; echo 1 > $path/threaded
+    done"""
+    for host in [*ROUTER_IDS, "client"]:
+        network.run_command(host, "sh", "-ec", script)
+
+
 def start_cluster(cleanup, directory, program):
     """Moves this process into the management namespace, where it reaches the collectors."""
     network = LiveNetwork(cleanup, directory)
     network.create_hosts(list(ROUTER_IDS), [link[:2] for link in OSPF_LINKS])
+    enable_batched_delivery(network)
     with open(f"/run/netns/{network.get_namespace('management')}") as namespace:
         assert ctypes.CDLL(None).setns(namespace.fileno(), CLONE_NEWNET) == 0
     for router in ROUTER_IDS:
@@ -127,17 +142,34 @@ def flap_link(network, stop_event):
         network.run_ip("a", f"link set to-c {state}")
 
 
-def record_history(cluster, setup, restart_node, before_restarts=lambda: None):
-    """Calls `restart_node` with each node's name. It may return a Fault."""
+def record_history(cluster, setup, restart_node, before_restarts=lambda: None, old_program=None):
+    """Calls `restart_node` with each node's name. It may return a Fault.
+
+    With `old_program`, that exports until the collectors are upgraded, and the followers continue.
+    """
     truth_path = cluster.directory / "truth.json"
     end_us = setup.get_start_us(setup.list_epochs().stop)
     command = [sys.executable, Path(__file__).resolve().with_name("live_sender.py"), SERVER_ADDRESS]
     command += [setup.epoch_us, end_us, SAMPLE_PREFIX, truth_path]
     sender = cluster.network.start_process("client", "client", *command)
     clients = create_clients(cluster.directory / "deployment", setup)
+    access = {"config_path": cluster.directory / "deployment/deployment.toml"}
+    followers = Followers(PROGRAM, access, setup, has_export=True)
+    cluster.network.cleanup.callback(followers.stop_processes)
+    collectors_restarted = threading.Event()
+
+    def run_followers():
+        if old_program:
+            followers.start_process("export", old_program)
+            while not collectors_restarted.wait(1) and not clients.stop_event.is_set():
+                pass
+            followers.stop_processes()
+        followers.run_followers(clients.stop_event)
+
     faults = []
     with clients.start_loops(
         True,
+        run_followers,
         partial(clients.run_event_reader, cluster.directory / "router-events.jsonl"),
         partial(flap_link, cluster.network, clients.stop_event),
     ):
@@ -146,11 +178,15 @@ def record_history(cluster, setup, restart_node, before_restarts=lambda: None):
             sleep_until((epoch + random.random()) * EPOCH_SECONDS)
             if index == 0:
                 before_restarts()
+            if not name.startswith("collector"):
+                collectors_restarted.set()
             faults.append(restart_node(name))
         assert sender.wait() == 0
         time.sleep(4 * EPOCH_SECONDS)  # The feed delays the history by OSPF's convergence time.
+    clients.operations += followers.collect_output()
     recovery_us = read_clock_us()
     clients.read_all_epochs(includes_paths=True)
+    clients.read_whole_run()
     assert all(process.poll() is None for process in cluster.processes.values())
     # The kernel queues the packets of a paused router, so a short pause leaves no gap.
     faults = [item for item in faults if item and (item.kind, item.node[:6]) != ("pause", "router")]
@@ -188,7 +224,9 @@ def record_upgrade(cluster, setup, old_program):
             setup,
             lambda name: upgrade_times_us.update({name: cluster.upgrade_node(name)}),
             lambda: expected.update(run_commands(old_program, *arguments)),
+            old_program,
         )
+        cluster.run_client("publish")
         remove_lagging_answers(history, upgrade_times_us)
         return history, [
             f"{program}: {difference}"
@@ -223,6 +261,7 @@ def main():
             cluster.network.run_ip("a", "route add default via 10.0.1.2 table 1")
             cluster.network.run_ip("a", "rule add from 64.0.0.0/10 table 1")
             cluster.network.run_ip("c", "rule add from 65.0.0.0/10 blackhole")
+            cluster.network.run_command("b", "nft", NAT_RULES)
             history = record_history(cluster, setup, cluster.inject_fault)
     write_history(options.output / HISTORY_FILE_NAME, history)
     for difference in differences:

@@ -14,6 +14,7 @@ SECOND_US = 1_000_000
 FLOW = dict(src_addr="64.0.0.1", dst_addr="128.0.0.1", src_port=1, dst_port=2, protocol=6)
 FLOW.update(epoch=EPOCH, packets=2, bytes=100, first_us=10_400_000, last_us=10_500_000)
 ROW = dict(FLOW, router="a", version=1, status="unique", merged_packets=2, merged_bytes=100)
+ROW.update(unproven_bytes=0)
 COVERAGE = dict(record_count=1, is_final=True, min_coverage=0, expected_coverage=0.5)
 COVERAGE.update(first_epoch=0, pre_deployment_epoch_count=EPOCH)
 NO_COVERAGE = dict(record_count=0, is_final=False, min_coverage=0, expected_coverage=0)
@@ -41,7 +42,11 @@ ROUND = [
     ("ports", [dict(router="b", direction="ingress", bytes=100)]),
     ("router_totals", dict(rows=[dict(router="a", flows=1)])),
     ("total", dict(rows=[dict(bytes=100)])),
-    ("epoch_total", dict(rows=[dict(bytes=100)])),
+    ("epoch_total", dict(rows=[GROUP])),
+    ("period_totals", dict(rows=[dict(GROUP, epoch=EPOCH - 1), dict(GROUP, epoch=EPOCH)])),
+    ("run_flows", dict(rows=[ROW])),
+    ("run_scan", dict(rows=[GROUP])),
+    ("run_rollup", dict(rows=[GROUP])),
     *((kind, dict(rows=[GROUP])) for kind in TOP_KINDS),
     ("billing", [BILL]),
     ("epochs", EPOCHS),
@@ -168,6 +173,10 @@ CORRUPTIONS = [
     ("period_searches", set_field("period_search", "body", "rows", value=[])),
     ("period_searches", set_field(*PERIOD_COVERAGE, "min_coverage", value=1)),
     ("period_searches", set_field(*PERIOD_COVERAGE, "first_epoch", value=1)),
+    ("period_totals", set_field("period_totals", "body", "rows", 1, "packets", value=1)),
+    ("run_queries", set_field("run_flows", "body", "rows", value=[])),
+    ("run_queries", set_field("run_flows", "body", "rows", value=[ROW, ROW])),
+    ("run_queries", set_field("run_rollup", "body", "rows", 0, "bytes", value=99)),
     ("port_counters", set_field("ports", "body", 0, "bytes", value=99)),
     ("port_counters", set_field("ports", "body", 0, "bytes", value=201)),
     ("measured_bytes", set_field("billing", "body", 0, "partial_byte_coverage", value=0.51)),
@@ -231,6 +240,7 @@ def test_only_queries_require_the_quorum_of_another_shard():
     violations = checker.check_history(history)["refusals"].violations
     kinds = {violation.partition("(")[0] for violation in violations}
     expected = {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
+    expected |= {"period_totals", "run_flows", "run_scan", "run_rollup"}
     assert kinds == expected.union(TOP_KINDS, ["epoch_total", "period_search"])
 
 
@@ -266,6 +276,16 @@ def test_a_batch_that_was_saved_before_its_epoch_must_be_among_the_misdated_reco
     assert list_failed_checks(history) == []
     set_field("misdated_totals", "body", "rows", value=[])(history)
     assert list_failed_checks(history) == ["misdated_batches"]
+
+
+@pytest.mark.parametrize("reason, is_excused", [("fenced", True), ("overflow", False)])
+def test_only_a_fenced_router_adds_unlogged_records_to_a_final_answer(reason, is_excused):
+    history = build_history()
+    set_field("report", "body", "gaps", value=list_gaps(reason))(history)
+    set_field("total", "body", "rows", 0, "bytes", value=101)(history)
+    assert "final_rows" in list_failed_checks(history)
+    set_field("epochs", "body", "epochs", 0, "record_count", value=2)(history)
+    assert ("final_rows" not in list_failed_checks(history)) == is_excused
 
 
 def test_routes_tell_planned_paths_from_detours_and_reentries():

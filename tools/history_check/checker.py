@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from . import content_checks, fault_checks, measurement_checks, order_checks, retention_checks
 from .followers import check_exported_rows, check_followed_rows
 from .history import History
+from .index_checks import check_period_totals, check_run_queries
 
 CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     order_checks.check_monotonic_rows,
@@ -36,6 +37,8 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     fault_checks.check_port_counters,
     fault_checks.check_tokens,
     fault_checks.check_statuses,
+    check_period_totals,
+    check_run_queries,
     check_followed_rows,
     check_exported_rows,
     retention_checks.check_final_rows,

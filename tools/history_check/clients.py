@@ -26,8 +26,18 @@ REGISTRATIONS_PER_EPOCH = 2
 SEARCHED_ADDRESS_COUNT = 8
 VERSION_EPOCH_COUNT = 2000  # Half of them precede the run.
 PRE_RUN_EPOCH_COUNT = 200  # A search of a long period starts this early.
+MAX_TOTALS_EPOCH_COUNT = 120  # Includes a whole indexed hour.
 LATEST_EPOCH_PROBABILITY = 0.6
 UNPRUNED_GROUP_COUNT = 1001  # The least `top` for which a collector aggregates every group.
+# Each of these aggregations reads a rollup, unless SCAN_FILTER is added, which matches every flow.
+ROLLUP_QUERIES = (
+    "group_by=epoch,protocol",
+    "group_by=protocol,dst_port",
+    "group_by=router",
+    "group_by=dst_addr&order_by=bytes&top=10",
+    "group_by=src_addr&order_by=bytes&top=10",
+)
+SCAN_FILTER = "filter=packets%20%3C%201000000000000"
 
 
 def read_clock_us() -> int:
@@ -126,6 +136,9 @@ class Clients:
         read_route("router_totals", "records", "&format=json&group_by=router")
         read_route("total", "flows", f"&format=json&total=true&dst_addr={SERVER_PREFIX}")
         read_route("epoch_total", "flows", "&format=json&total=true")
+        first = max(self._setup.first_epoch, epoch - MAX_TOTALS_EPOCH_COUNT + 1)
+        parameters = f"&epoch_count={epoch + 1 - first}&format=json&group_by=epoch"
+        read_route("period_totals", "flows", parameters, first)
         field = random.choice(("src_addr", "dst_addr"))
         counter = random.choice(("flows", "packets", "bytes"))
         selections = {
@@ -156,6 +169,16 @@ class Clients:
         for collector in range(len(self._hosts)):
             for epoch in self._setup.list_epochs():
                 self.send_request(collector, kind, f"/v1/{route}?epoch={epoch}{parameters}", epoch)
+
+    def read_whole_run(self) -> None:
+        setup = self._setup
+        target = f"/v1/flows?epoch={setup.first_epoch}&epoch_count={setup.epoch_count}&format=json"
+        for query in ROLLUP_QUERIES:
+            self.send_request(0, "run_scan", f"{target}&{query}&{SCAN_FILTER}").argument = query
+        for collector in range(len(self._hosts)):
+            self.send_request(collector, "run_flows", f"{target}&address={setup.sample_prefix}")
+            for query in ROLLUP_QUERIES:
+                self.send_request(collector, "run_rollup", f"{target}&{query}").argument = query
 
     @contextmanager
     def start_loops(

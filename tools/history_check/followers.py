@@ -16,7 +16,9 @@ from .history import FlowKey, History, Operation, Row, Setup, get_flow_key
 from .order_checks import Results
 from .prefixes import is_in_prefix
 
-QUIET_SECONDS = 12  # Without output for this long, a follower is taken to have caught up.
+# Followers that print less than this have caught up. Live routers always record some flows.
+MAX_QUIET_BYTES = 32_768
+QUIET_SECONDS = 12
 RESTART_SECONDS = (4, 20)
 ADDRESS_ELEMENTS = {8: "src_addr", 12: "dst_addr", 27: "src_addr", 28: "dst_addr"}
 NUMBER_ELEMENTS = {7: "src_port", 11: "dst_port", 4: "protocol", 2: "packets", 1: "bytes"}
@@ -84,6 +86,13 @@ class Followers:
             self.stop_processes()
             self._start_processes()
 
+    def start_process(self, name: str, program: Path) -> None:
+        path = self._directory / name
+        options = [f"--state-directory={path}", *self._options, *self._commands[name]]
+        with open(f"{path}.out", "ab") as output, open(f"{path}.log", "ab") as log:
+            process = subprocess.Popen([program, name, *options], stdout=output, stderr=log)
+        self._processes[name] = process
+
     def stop_processes(self) -> None:
         processes, self._processes = self._processes, {}
         for process in processes.values():
@@ -93,8 +102,8 @@ class Followers:
 
     def collect_output(self) -> list[Operation]:
         paths = [self._directory / f"{name}.out" for name in self._commands]
-        sizes = None
-        while sizes != (sizes := [path.stat().st_size for path in paths]):
+        size = -MAX_QUIET_BYTES
+        while size + MAX_QUIET_BYTES <= (size := sum(path.stat().st_size for path in paths)):
             time.sleep(QUIET_SECONDS)
         self.stop_processes()
         bodies = {"followed": list(map(json.loads, paths[0].read_text().splitlines()))}
@@ -108,12 +117,8 @@ class Followers:
         return [Operation(kind, now_us, now_us, 200, rows) for kind, rows in bodies.items()]
 
     def _start_processes(self) -> None:
-        for name, options in self._commands.items():
-            path = self._directory / name
-            command = [str(self._program), name, f"--state-directory={path}", *self._options]
-            with open(f"{path}.out", "ab") as output, open(f"{path}.log", "ab") as log:
-                process = subprocess.Popen([*command, *options], stdout=output, stderr=log)
-            self._processes[name] = process
+        for name in self._commands:
+            self.start_process(name, self._program)
 
 
 def list_final_rows(history: History) -> list[Row]:

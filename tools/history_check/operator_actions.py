@@ -7,7 +7,9 @@ import shlex
 import socket
 import subprocess
 import threading
+import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -18,6 +20,10 @@ TOKEN_NAME = "analyst"
 OFFSET_FILE_NAME = "clock-offset-us"
 OFFSET_LEAD_SECONDS = 0.5  # The offset file is written this long before the node's restart.
 MAX_FAULT_LAG_US = 1_000_000
+MAX_REPAIR_ATTEMPT_COUNT = 20
+REPAIR_RETRY_SECONDS = 0.1
+REPAIR_THREAD_COUNT = 4
+INDEX_PATTERNS = ("*address.index", "*.rollup")
 LAUNCHER = """#!/bin/bash
 if [[ -f {offset_file} ]]; then
   set -- "${{@/#--clock-offset-us=*/--clock-offset-us=$(<{offset_file})}}"
@@ -58,6 +64,8 @@ class Operator:
             "add_shard": self._add_shard,
             "upload": self._upload_records,
             "flip_bits": self._flip_bits,
+            "repair": self._repair_batches,
+            "tear_indexes": self._tear_indexes,
             "publish": self._publish_revision,
         }
         schedule = []
@@ -115,6 +123,41 @@ class Operator:
                 offset = random.randrange(os.fstat(file.fileno()).st_size)
                 [byte] = os.pread(file.fileno(), 1, offset)
                 os.pwrite(file.fileno(), bytes([byte ^ 1 << random.randrange(8)]), offset)
+
+    def _repair_batches(self, event: Row) -> None:
+        """The first read of a corrupt section fails, and the testbed's oracle does not retry."""
+        cluster = self._cluster
+        url = cluster["api_urls"][int(event["node"].removeprefix("collector:"))]
+        command = [str(self._program), "query", f"--url={url}", "--format=csv"]
+        command += [f"--ca-file={cluster['authority_path']}"]
+        command += [f"--token-file={cluster['token_path']}"]
+
+        def read_rows(*options: str) -> None:
+            for _ in range(MAX_REPAIR_ATTEMPT_COUNT):
+                result = subprocess.run([*command, *options], capture_output=True, text=True)
+                if result.returncode == 0:
+                    return
+                time.sleep(REPAIR_RETRY_SECONDS)
+            raise RuntimeError(f"{url} did not repair the rows of {options}: {result.stderr}")
+
+        def read_epoch(epoch: int) -> None:
+            read_rows(f"--epoch={epoch}", "--records")
+            read_rows(f"--epoch={epoch}")
+
+        epochs = range(*(self._get_time_us(at) // cluster["epoch_us"] for at in (0, event["at"])))
+        with ThreadPoolExecutor(REPAIR_THREAD_COUNT) as pool:
+            list(pool.map(read_epoch, epochs))
+
+    def _tear_indexes(self, event: Row) -> None:
+        """The node must be down. Index files are not synced, so a renamed one can be short too."""
+        directory = Path(self._cluster["nodes"][event["node"]]["data_directory"])
+        paths = [path for pattern in INDEX_PATTERNS for path in directory.rglob(pattern)]
+        if not paths:
+            raise RuntimeError(f"{directory} has no index file for the event {event}")
+        for path in random.sample(paths, (len(paths) + 1) // 2):
+            os.truncate(path, random.randrange(path.stat().st_size + 1))
+            if random.getrandbits(1):
+                path.rename(f"{path}.partial")
 
     def _publish_revision(self, event: Row) -> None:
         self._run_command("init", "--renew-certificates", f"--output={self._config_path.parent}")

@@ -140,6 +140,8 @@ def record_clients(
             clients.operations += followers.collect_output()
         recovery_us = read_clock_us()
         clients.read_all_epochs(has_dump)
+        if retains_all_epochs:
+            clients.read_whole_run()
         if has_dump and retains_all_epochs:
             clients.read_each_epoch("ports", "ports")
         if operator.clock_steps:

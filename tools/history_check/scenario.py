@@ -7,6 +7,8 @@ A scenario may name several routers or collectors with `*`, and has further kind
     revoke_token                                   Revokes the token of the read-only client.
     add_shard     delay_seconds                    Starts a shard. Other nodes need `kill` events.
     flip_bits     node, count                      Flips random bits of its stored files.
+    repair        node                             Reads all its rows, which finds the flipped bits.
+    tear_indexes  node                             Truncates index files, as a crash can.
     publish                                        Renews all certificates in a new revision.
     upload        recorded_at                      Saves a batch with the build's `load_records`.
 """
@@ -21,6 +23,7 @@ from pathlib import Path
 from .history import REPLICAS_PER_SHARD, Row
 
 RESTART_SECONDS = 0.2
+OPERATOR_KINDS = "revoke_token add_shard upload flip_bits repair tear_indexes publish".split()
 
 
 def read_table(path: str) -> list[Row]:
@@ -54,7 +57,7 @@ def translate_event(event: Row) -> Iterator[Row]:
         yield {"at": event["at"], **restart}
     if event["kind"] in ("clock_step", "revoke"):
         yield {"at": event["at"] + event["duration"], **restart}
-    elif event["kind"] not in ("revoke_token", "add_shard", "upload", "flip_bits", "publish"):
+    elif event["kind"] not in OPERATOR_KINDS:
         yield event
 
 
