@@ -145,6 +145,7 @@ def add_shard_while_router_a_is_cut_off(cluster):
     shard_epoch = cluster.read_deployment()["collector"][3]["first_epoch"]
     poll_until(lambda: cluster.get_current_epoch() > shard_epoch)
     poll_until(lambda: cluster.list_nodes_behind() == ["router-a"])
+    assert "router-a" in cluster.read_status()["replicas"][0]["nodes_with_outdated_shards"]
     cluster.network.run_ip("management", "route del blackhole 10.200.1.2")
     cluster.wait_until_up_to_date()
     assert not any(row["nodes_with_outdated_shards"] for row in cluster.read_status()["replicas"])
@@ -163,17 +164,24 @@ def retire_router_and_revoke_token_while_a_collector_is_down(cluster, token_path
 
 
 def check_flows(cluster, reports, sent_flows):
-    """Merge may understate only a flow that a new version moved to another router in mid-epoch."""
+    """Merge may understate only a flow that a new version moved to another router in mid-epoch.
+
+    The records of such a flow still hold every packet, and its first row at least one record.
+    """
     records = cluster.query_rows(reports, "--records", f"--filter=src host {CLIENT_ADDRESS}")
     routers = defaultdict(set)
+    byte_counts = defaultdict(lambda: defaultdict(list))
     for record in records:
         routers[record["src_port"], record["epoch"]].add(record["router"])
+        byte_counts[record["src_port"]][record["epoch"]].append(record["bytes"])
     moved_ports = {port for (port, _), names in routers.items() if len(names) > 1}
     flows = cluster.query_flows(reports)
     assert flows.keys() == sent_flows.keys() and len(moved_ports) < len(flows) / 2
     for port, counters in flows.items():
         if port in moved_ports:
             assert all(count <= sent_count for count, sent_count in zip(counters, sent_flows[port]))
+            assert sum(map(sum, byte_counts[port].values())) >= sent_flows[port][1]
+            assert counters[1] >= max(byte_counts[port][min(byte_counts[port])])
         else:
             assert counters == sent_flows[port]
 
