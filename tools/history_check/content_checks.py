@@ -134,7 +134,10 @@ def check_pruned_groups(history: History) -> Results:
 
 
 def check_single_owner(history: History) -> Results:
-    """No two routers record a flow under one version that was planned for the epoch's routes."""
+    """No two routers record a flow under one version that was planned for the epoch's routes.
+
+    A version may keep an overlap with a router that it names as unreachable.
+    """
     setup = history.setup
     if setup.has_unplanned_paths and not history.true_flows:
         return
@@ -145,8 +148,8 @@ def check_single_owner(history: History) -> Results:
         if not flow["is_planned"]
         for offset in (-1, 0, 1)
     }
-    event_counts = {
-        row["version"]: row["link_event_count"]
+    versions = {
+        row["version"]: row
         for listing in history.list_answers("versions")
         for row in listing.body["versions"]
     }
@@ -160,7 +163,10 @@ def check_single_owner(history: History) -> Results:
         owners: dict[tuple[FlowKey, int], str] = {}
         for row in answer.body["rows"]:
             is_planned = (answer.epoch, get_flow_key(row)) not in unplanned_flows
-            if is_planned and event_counts.get(row["version"]) == event_count:
+            version = versions.get(row["version"], {})
+            if row["router"] in version.get("unreachable_routers", []):
+                continue
+            if is_planned and version.get("link_event_count") == event_count:
                 owner = owners.setdefault((get_flow_key(row), row["version"]), row["router"])
                 yield None if owner == row["router"] else f"{answer}: {owner} also recorded {row}"
 
