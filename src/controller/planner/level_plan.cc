@@ -11,6 +11,8 @@ constexpr uint64_t kHashesPerLevel = kHashSpaceSize / kMaxLevel;
 constexpr Level kUnknownLevel = -1;
 // Added to each context of a router that cannot record, so that idle paths avoid it too.
 constexpr double kMinExcludedFlowCount = 1;
+// Of moving the level of a link that is down across the whole hash space, as a share of a table.
+constexpr double kDownLinkMoveCost = 0.1;
 
 VertexLevels make_uniform_levels(const ContextGraph& graph, Level link_level) {
   VertexLevels levels(graph.get_vertex_count(), link_level);
@@ -139,6 +141,18 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
   });
 }
 
+// The last few flows of a failed link would otherwise move its level to an extreme, which overloads
+// one of its routers when the link returns.
+void add_down_link_move_costs(const PlanningProblem& problem, const LinkOrder& order,
+                              LevelModel& model) {
+  const std::vector<Link>& links = problem.graph.get_links();
+  for (VertexId vertex = 0; vertex < links.size(); ++vertex) {
+    if (links[vertex].is_up) continue;
+    model.variables[order.components[vertex]].move_cost +=
+        kDownLinkMoveCost * problem.input.routers[links[vertex].source].record_budget / kMaxLevel;
+  }
+}
+
 Level get_width(const VertexLevels& levels, const ContextArc& arc) {
   return std::max(levels[arc.head] - levels[arc.tail], 0);
 }
@@ -184,6 +198,7 @@ VertexLevels solve_levels(const PlanningProblem& problem, const CostModel& costs
                    .router_costs = costs.routers,
                    .router_loads = std::vector<EpochCounts>(problem.graph.get_router_count())};
   add_context_terms(problem, order, costs, current.has_value(), model);
+  if (current) add_down_link_move_costs(problem, order, model);
   for (const OrderArc& arc : order.arcs) {
     const LevelVariable& upstream = model.variables[arc.upstream];
     const LevelVariable& downstream = model.variables[arc.downstream];

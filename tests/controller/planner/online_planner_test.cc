@@ -140,6 +140,20 @@ TEST(OnlinePlanner, DrainingAnyOneRouterOfAHierarchyKeepsFullCoverage) {
   }
 }
 
+TEST(OnlinePlanner, TheLastFlowsOfAFailedLinkDoNotMoveItsRanges) {
+  const TestNetwork intact = make_line({{0, 2, 150'000}});
+  const RangeAssignment first = ReplanCase(intact, 100'000).solve_offline();
+  TestNetwork failed = intact;
+  connect_routers(failed.topology, 0, 1, 1, /*is_up=*/false);
+  failed.demands.push_back({1, 2, 150'000});
+  ReplanCase replan(failed, 100'000);
+  replan.input.loads.insert(replan.input.loads.end(), {{{kNoRouter, 0, 1}, 500}, {{0, 1, 2}, 500}});
+  replan.forecast = make_steady_forecast(replan.input);
+  replan.forecast.relative_error = 0.2;
+  const RangeAssignment second = replan.improve_plan(first).plan.assignment;
+  EXPECT_EQ(select_router_ranges(second, 0), select_router_ranges(first, 0));
+}
+
 TEST(OnlinePlanner, MovesLoadAwayFromATableThatIsAlreadyFull) {
   ReplanCase replan(make_line({{0, 2, 150'000}}), 100'000);
   replan.forecast.committed_counts[1].open = 95'000;
