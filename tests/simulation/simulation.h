@@ -31,7 +31,7 @@ enum class InjectedBug {
   kUnguardedCommit,      // etcd ignores the leadership condition.
   kNoReplicaCopies,      // Copies between replicas are lost.
   kWallClockAges,        // Retention measures the age of data with the wall clock.
-  kSingleRetentionVote,  // One replica's size limit withdraws an epoch from the whole shard.
+  kSingleRetentionVote,  // One replica's size limit expires an epoch on the whole shard.
   kWrongShardSeed,       // Routers divide flows among the shards differently.
 };
 

@@ -95,7 +95,7 @@ void StorageChecker::check_read(const ObservedRead& read,
                                 std::span<const EpochSnapshotPointer> snapshots) {
   checker_.increment_counter("quorum_read");
   const uint16_t shard = read.collector_index / kReplicaCount;
-  check_withdrawn_epochs(shard, read.first_served_epoch);
+  check_expired_epochs(shard, read.first_served_epoch);
   const auto add_violation = [&](const char* text, const ObjectId& id) {
     checker_.add_violation(Property::kDurable,
                            fmt::format("a read of collector {} {} {}", read.collector_index, text,
@@ -146,7 +146,7 @@ int64_t StorageChecker::find_origin_us(uint16_t shard, Epoch epoch) const {
   return is_misdated ? first_sync_us : timing_.get_end_us(epoch);
 }
 
-void StorageChecker::check_withdrawn_epochs(uint16_t shard, Epoch first_served_epoch) {
+void StorageChecker::check_expired_epochs(uint16_t shard, Epoch first_served_epoch) {
   const auto limits =
       std::span(setup_.limits).subspan(size_t{shard} * kReplicaCount, kReplicaCount);
   const int64_t now_us = scheduler_.get_time_us();

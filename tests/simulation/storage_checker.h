@@ -61,7 +61,7 @@ class StorageChecker {
 
   bool is_required(const ObservedRead& read, const ObservedObject& object) const;
   int64_t find_origin_us(uint16_t shard, Epoch epoch) const;
-  void check_withdrawn_epochs(uint16_t shard, Epoch first_served_epoch);
+  void check_expired_epochs(uint16_t shard, Epoch first_served_epoch);
 
   const Scheduler& scheduler_;
   Timing timing_;

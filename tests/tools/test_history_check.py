@@ -299,7 +299,7 @@ def test_routes_tell_planned_paths_from_detours_and_reentries():
 
 
 def build_retention_history():
-    """Collector 1 withdraws the epoch 2 s after its end, and keeps its bill."""
+    """Collector 1 expires the epoch 2 s after its end, and keeps its bill."""
     history = build_history()
     history.setup.retention_us = 2 * SECOND_US
     for kind, status, body in [
@@ -351,7 +351,7 @@ RETENTION_CORRUPTIONS = [
 ]
 
 
-def test_withdrawal_of_an_expired_epoch_passes():
+def test_omission_of_an_expired_epoch_passes():
     assert list_failed_checks(build_retention_history()) == []
     assert checker.check_history(build_retention_history())["deletion_order"].comparison_count == 1
 

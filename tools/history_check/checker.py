@@ -60,7 +60,7 @@ class Verdict:
 
 def check_history(history: History) -> dict[str, Verdict]:
     verdicts = {}
-    retained = retention_checks.remove_withdrawn_answers(history)
+    retained = retention_checks.remove_expired_answers(history)
     inputs = dict.fromkeys(CHECKS, retained)
     inputs |= dict.fromkeys(
         CLOCK_DEPENDENT_CHECKS, fault_checks.remove_wrong_clock_answers(retained)

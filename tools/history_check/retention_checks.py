@@ -1,6 +1,6 @@
-"""Checks that retention only withdraws whole epochs, oldest first, and changes no counter or bill.
+"""Checks that retention only expires whole epochs, oldest first, and changes no counter or bill.
 
-A *withdrawn* answer claims nothing about an epoch that is older than Setup.retention_us. All other
+An *expired* answer claims nothing about an epoch that is older than Setup.retention_us. All other
 answers, including every one that claims coverage, remain subject to all other checks.
 """
 
@@ -24,7 +24,7 @@ def has_claim(answer: Operation) -> bool:
     return any(coverage[name] for name in ("record_count", "min_coverage", "expected_coverage"))
 
 
-def is_withdrawn(history: History, answer: Operation) -> bool:
+def is_expired(history: History, answer: Operation) -> bool:
     statuses = (200, 404) if answer.kind in ("report", "routers") else (200,)
     return (
         answer.kind in CLAIM_KINDS
@@ -34,7 +34,7 @@ def is_withdrawn(history: History, answer: Operation) -> bool:
     )
 
 
-def remove_withdrawn_answers(history: History) -> History:
+def remove_expired_answers(history: History) -> History:
     max_counts: Counter[int] = Counter()
     for listing in history.list_answers("epochs"):
         max_counts |= Counter({listing.epoch: count_records(listing)["record_count"]})
@@ -50,21 +50,21 @@ def remove_withdrawn_answers(history: History) -> History:
     operations = [
         item
         for item in history.operations
-        if not is_withdrawn(history, item) and not is_partial_listing(item)
+        if not is_expired(history, item) and not is_partial_listing(item)
     ]
     return replace(history, operations=operations)
 
 
 def check_deletion_order(history: History) -> Results:
-    """A collector that has withdrawn a once served epoch serves no earlier epoch afterwards."""
+    """A collector that has expired a once served epoch serves no earlier epoch afterwards."""
     queries = history.list_answers(*QUERY_KINDS)
     claims = [answer for answer in queries if has_claim(answer)]
     for answer in queries:
-        if is_withdrawn(history, answer) and any(
+        if is_expired(history, answer) and any(
             claim.epoch == answer.epoch and claim.end_us < answer.start_us for claim in claims
         ):
             violations = (
-                f"{claim} serves an earlier epoch than the withdrawn {answer}"
+                f"{claim} serves an earlier epoch than the expired {answer}"
                 for claim in claims
                 if claim.collector == answer.collector
                 and claim.epoch < answer.epoch

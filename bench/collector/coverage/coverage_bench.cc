@@ -40,11 +40,12 @@ void add_version(EpochInputs& inputs, uint32_t version,
   std::map<RouterId, std::vector<ContextRanges>> tables;
   for (const ContextRanges& entry : assignment) tables[entry.context.router].push_back(entry);
   const int64_t send_us = version * kEventIntervalUs;
-  const int64_t release_us =
+  const int64_t deactivation_us =
       version == kEventCount ? kTiming.epoch_us : send_us + kEventIntervalUs + kMaxDelayUs;
   for (auto& [router, manifest] : inputs.manifests) {
     inputs.add_period(manifest, version + 1, version == 0 ? 0 : send_us + delays_us(random),
-                      std::min(release_us + delays_us(random), kTiming.epoch_us), tables[router]);
+                      std::min(deactivation_us + delays_us(random), kTiming.epoch_us),
+                      tables[router]);
   }
 }
 

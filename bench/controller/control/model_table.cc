@@ -34,9 +34,9 @@ void ModelTable::start_due_versions(int64_t now_us) {
     if (version->number >= due.get_oldest_version()) break;
     const auto successor =
         std::ranges::find(epoch_versions_, due.versions.front(), &router::ReceivedVersion::version);
-    release_times_us_[version->number] = successor == epoch_versions_.end()
-                                             ? now_us
-                                             : std::max(due.release_us, successor->receipt_us);
+    deactivation_times_us_[version->number] =
+        successor == epoch_versions_.end() ? now_us
+                                           : std::max(due.deactivation_us, successor->receipt_us);
   }
   for (auto& [hops, state] : contexts_) state.required_ranges.clear();
   for (const router::RouterVersionPointer& version : assignment_.versions) {
@@ -49,19 +49,19 @@ void ModelTable::start_due_versions(int64_t now_us) {
   }
   for (Record& record : records_) {
     record.is_optional =
-        (record.is_optional || record.first_packet.time_us >= assignment_.release_us) &&
+        (record.is_optional || record.first_packet.time_us >= assignment_.deactivation_us) &&
         !contains_hash(contexts_[record.hops].required_ranges, record.first_packet.position);
   }
-  has_released_ranges_ = true;
+  has_inactive_ranges_ = true;
   if (priority_limit_ < kHashSpaceSize ||
       due.versions.front()->cutover_us == boundary_us - timing_.epoch_us) {
-    revoke_released_ranges();
+    revoke_inactive_ranges();
   }
 }
 
 uint64_t ModelTable::find_recorded_times(int64_t start_us, uint32_t hops, uint32_t position) const {
   const auto state = contexts_.find(hops);
-  if (state == contexts_.end() || contains_hash(state->second.withdrawn_ranges, position)) return 0;
+  if (state == contexts_.end() || contains_hash(state->second.evicted_ranges, position)) return 0;
   const auto get_bits_before = [&](int64_t time_us) {
     const int64_t count = std::max<int64_t>(time_us - start_us, 0) * 64 / timing_.epoch_us;
     return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
@@ -83,10 +83,10 @@ void ModelTable::erase_records(const std::function<bool(const Record&)>& matches
   std::make_heap(records_.begin(), records_.end());
 }
 
-void ModelTable::revoke_released_ranges() {
-  if (!std::exchange(has_released_ranges_, false)) return;
+void ModelTable::revoke_inactive_ranges() {
+  if (!std::exchange(has_inactive_ranges_, false)) return;
   for (auto& [hops, state] : contexts_) state.recorded_ranges = state.required_ranges;
-  end_times_us_.merge(release_times_us_);
+  end_times_us_.merge(deactivation_times_us_);
   erase_records(&Record::is_optional);
 }
 
@@ -105,16 +105,16 @@ std::vector<router::EvictableRecord> ModelTable::list_records(
   return records;
 }
 
-void ModelTable::withdraw_moved_ranges(int64_t now_us) {
-  if (!withdrawal_policy_.is_attempt_due(now_us)) return;
-  const std::optional<router::Withdrawal> withdrawal = withdrawal_policy_.choose_withdrawal(
+void ModelTable::evict_moved_ranges(int64_t now_us) {
+  if (!range_eviction_policy_.is_attempt_due(now_us)) return;
+  const std::optional<router::RangeEviction> eviction = range_eviction_policy_.choose_eviction(
       now_us, epoch_versions_, std::bind_front(&ModelTable::list_records, this));
-  if (!withdrawal) return;
-  for (const auto& [hops, ranges] : withdrawal->ranges) {
-    contexts_[hops].withdrawn_ranges = unite_ranges(contexts_[hops].withdrawn_ranges, ranges);
+  if (!eviction) return;
+  for (const auto& [hops, ranges] : eviction->ranges) {
+    contexts_[hops].evicted_ranges = unite_ranges(contexts_[hops].evicted_ranges, ranges);
   }
   std::unordered_set<uint64_t> keys;
-  for (const uint32_t index : withdrawal->slots) keys.insert(records_[index].get_key());
+  for (const uint32_t index : eviction->slots) keys.insert(records_[index].get_key());
   erase_records([&](const Record& record) { return keys.contains(record.get_key()); });
 }
 
@@ -128,17 +128,16 @@ bool ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_fi
     return true;
   }
   if (!contains_hash(state.recorded_ranges, packet.position)) return false;
-  if (packet.priority >= priority_limit_ ||
-      contains_hash(state.withdrawn_ranges, packet.position)) {
+  if (packet.priority >= priority_limit_ || contains_hash(state.evicted_ranges, packet.position)) {
     return true;
   }
   last_times_us_[record.get_key()] = packet.time_us;
   records_.push_back(record);
   std::push_heap(records_.begin(), records_.end());
-  if (records_.size() > record_budget_) revoke_released_ranges();
+  if (records_.size() > record_budget_) revoke_inactive_ranges();
   if (records_.size() <= record_budget_) return true;
   has_overflowed_ = true;
-  withdraw_moved_ranges(packet.time_us);
+  evict_moved_ranges(packet.time_us);
   if (records_.size() <= record_budget_) return true;
   std::pop_heap(records_.begin(), records_.end());
   priority_limit_ = records_.back().first_packet.priority;
@@ -152,12 +151,12 @@ std::vector<uint32_t> ModelTable::close_epoch() {
   for (const Record& record : std::exchange(records_, {})) {
     flow_indexes.push_back(record.first_packet.flow_index);
   }
-  withdrawal_policy_.close_epoch(flow_indexes.size());
+  range_eviction_policy_.close_epoch(flow_indexes.size());
   last_times_us_.clear();
   priority_limit_ = kHashSpaceSize;
   has_overflowed_ = false;
-  revoke_released_ranges();
-  for (auto& [hops, state] : contexts_) state.withdrawn_ranges.clear();
+  revoke_inactive_ranges();
+  for (auto& [hops, state] : contexts_) state.evicted_ranges.clear();
   std::erase_if(epoch_versions_, [&](const router::ReceivedVersion& entry) {
     return entry.version->number < assignment_.get_oldest_version();
   });

@@ -6,7 +6,7 @@
 
 #include "common/base/hash_ranges.h"
 #include "common/protocol/control.pb.h"
-#include "router/sampling/withdrawal.h"
+#include "router/sampling/range_eviction.h"
 
 namespace flowstitch::controller {
 
@@ -22,7 +22,9 @@ struct ModelPacket {
 class ModelTable {
  public:
   ModelTable(const Timing& timing, uint32_t record_budget)
-      : timing_(timing), record_budget_(record_budget), withdrawal_policy_(timing, record_budget) {}
+      : timing_(timing),
+        record_budget_(record_budget),
+        range_eviction_policy_(timing, record_budget) {}
 
   void accept_assignment(int64_t now_us, const pb::Assignment& message);
   // Starts the versions whose cutover is the next boundary, if that is at most a guard interval
@@ -42,8 +44,8 @@ class ModelTable {
  private:
   struct ContextState {
     HashRanges required_ranges;
-    HashRanges recorded_ranges;  // Includes those of released versions.
-    HashRanges withdrawn_ranges;
+    HashRanges recorded_ranges;  // Includes those of deactivated versions.
+    HashRanges evicted_ranges;
     uint64_t flow_count = 0;
     uint64_t new_flow_count = 0;
   };
@@ -59,24 +61,24 @@ class ModelTable {
   };
 
   void erase_records(const std::function<bool(const Record&)>& matches);
-  void revoke_released_ranges();
+  void revoke_inactive_ranges();
   std::vector<router::EvictableRecord> list_records(const router::RangesByHops& ranges) const;
-  void withdraw_moved_ranges(int64_t now_us);
+  void evict_moved_ranges(int64_t now_us);
 
   Timing timing_;
   uint32_t record_budget_;
-  router::WithdrawalPolicy withdrawal_policy_;
+  router::RangeEvictionPolicy range_eviction_policy_;
   router::RouterAssignment received_;
   router::RouterAssignment assignment_;  // The part of received_ that has started.
   // By version. A period ends at its release only if the table revokes it.
-  router::ReleaseTimes release_times_us_;
-  router::ReleaseTimes end_times_us_;
+  router::DeactivationTimes deactivation_times_us_;
+  router::DeactivationTimes end_times_us_;
   std::vector<router::ReceivedVersion> epoch_versions_;
   std::unordered_map<uint32_t, ContextState> contexts_;
   std::vector<Record> records_;                          // A heap.
   std::unordered_map<uint64_t, int64_t> last_times_us_;  // By Record::get_key().
   uint64_t priority_limit_ = kHashSpaceSize;
-  bool has_released_ranges_ = false;
+  bool has_inactive_ranges_ = false;
   bool has_overflowed_ = false;
 };
 

@@ -76,7 +76,7 @@ class NullTransport : public Transport {
   size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
 };
 
-// A version arrives in the middle of each epoch, and releases its predecessor a quarter later.
+// A version arrives in the middle of each epoch, and deactivates its predecessor a quarter later.
 Message make_assignment(const Workload& workload, int64_t now_us) {
   const int64_t shifted_us = now_us + kTiming.epoch_us / 2;
   const auto newest = static_cast<uint32_t>(kTiming.get_epoch(shifted_us));

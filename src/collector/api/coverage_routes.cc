@@ -102,8 +102,8 @@ ApiResponse make_unpublished_response(Epoch epoch) {
           .status = kHttpNotFound};
 }
 
-// Call it after the read too: a read of an epoch that is withdrawn meanwhile finds no object.
-bool is_withdrawn(const CoverageSources& sources, Epoch epoch) {
+// Call it after the read too: a read of an epoch that expires meanwhile finds no object.
+bool is_expired(const CoverageSources& sources, Epoch epoch) {
   return epoch < std::max(sources.get_first_retained_epoch(),
                           sources.context.store.get_first_served_epoch());
 }
@@ -116,9 +116,9 @@ ApiResponse make_deleted_response(Epoch epoch) {
 ApiResponse serve_epoch(const CoverageSources& sources, ReportHandler handler,
                         const ApiRequest& request) {
   const Epoch epoch = select_epoch(sources, request);
-  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
+  if (is_expired(sources, epoch)) return make_deleted_response(epoch);
   const EpochReportPointer report = sources.reports.get_report(epoch);
-  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
+  if (is_expired(sources, epoch)) return make_deleted_response(epoch);
   if (!report) return make_unpublished_response(epoch);
   return handler(sources, report, request);
 }
@@ -129,9 +129,9 @@ ApiResponse serve_report(const CoverageSources& sources, const ApiRequest& reque
     return serve_epoch(sources, serve_paths, request);
   }
   const Epoch epoch = select_epoch(sources, request);
-  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
+  if (is_expired(sources, epoch)) return make_deleted_response(epoch);
   const CoverageSummaryPointer summary = sources.summaries.get_summary(epoch);
-  if (is_withdrawn(sources, epoch)) return make_deleted_response(epoch);
+  if (is_expired(sources, epoch)) return make_deleted_response(epoch);
   if (!summary) return make_unpublished_response(epoch);
   return {format_json(describe_summary(sources.context.deployment, *summary))};
 }
@@ -160,7 +160,7 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
             {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
            std::bind_front(serve_report, sources),
            "The report, with one path per line. Status 404 until it is published, and once "
-           "retention has withdrawn it"},
+           "it has expired"},
           {"GET",
            "/v1/report/pairs",
            "Coverage of each ingress-egress pair in one epoch",

@@ -109,7 +109,7 @@ Epoch skip_expiring_epochs(const ApiContext& context, Epoch first) {
   check_shard_existed(context, first);
   const Epoch first_protected = get_first_protected_epoch(context);
   if (first >= first_protected) return first;
-  // The latest first served epoch of a shard that has withdrawn any.
+  // The latest first served epoch of a shard on which any has expired.
   const Epoch boundary = find_latest_shard_epoch(context, [&](uint16_t shard) -> Epoch {
     const Epoch first_needed =
         std::max({first, kFirstTimedEpoch, get_first_shard_epoch(context, shard)});

@@ -20,7 +20,7 @@ ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes
 // Implements CoverageProvider::find_first_retained_epoch. Throws as the routes above do.
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first);
 
-// If a shard has withdrawn `first`, the epochs that follow are about to be withdrawn too. Returns
+// If `first` has expired on a shard, the epochs that follow are about to expire too. Returns
 // the first epoch from `first` on that is likely to be served until a query ends.
 Epoch skip_expiring_epochs(const ApiContext& context, Epoch first);
 

@@ -53,7 +53,7 @@ ContextRecording build_context_recording(const Timing& timing, Epoch epoch,
   for (uint64_t hash = 0; hash < kHashSpaceSize; hash = recording.segments.back().end) {
     HashSegment segment{kHashSpaceSize, static_cast<uint32_t>(recording.holdings.size())};
     JoinedPeriod joined;
-    bool is_withdrawn = false;
+    bool is_evicted = false;
     for (const AssignedPeriod& period : periods) {
       const auto range = std::ranges::upper_bound(period.ranges, hash, {}, &HashRange::end);
       if (range == period.ranges.end()) continue;
@@ -61,7 +61,7 @@ ContextRecording build_context_recording(const Timing& timing, Epoch epoch,
       if (hash < range->begin) continue;
       segment.is_assigned = true;
       if (period.begin_us == period.end_us) {
-        is_withdrawn |= period.manifest != nullptr && period.manifest->refused_packet_count() > 0;
+        is_evicted |= period.manifest != nullptr && period.manifest->refused_packet_count() > 0;
       } else if (period.manifest == joined.manifest && period.begin_us <= joined.end_us) {
         joined.end_us = std::max(joined.end_us, period.end_us);
       } else {
@@ -70,8 +70,8 @@ ContextRecording build_context_recording(const Timing& timing, Epoch epoch,
       }
     }
     add_holdings(timing, epoch, joined, recording.holdings);
-    // A retained share of 0 charges the loss of a withdrawn range to the router's overflow.
-    if (is_withdrawn && recording.holdings.size() == segment.first_holding_index) {
+    // A retained share of 0 charges the loss of an evicted range to the router's overflow.
+    if (is_evicted && recording.holdings.size() == segment.first_holding_index) {
       recording.holdings.push_back({timing.get_start_us(epoch), timing.get_end_us(epoch), 0});
     }
     segment.holding_count =

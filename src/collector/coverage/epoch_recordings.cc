@@ -39,13 +39,11 @@ DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object
            period.begin_us() <= period.end_us() &&
            period.end_us() <= timing.get_end_us(object.id.epoch);
   };
-  const auto is_withdrawal = [](const auto& period) {
-    return period.begin_us() == period.end_us();
-  };
+  const auto is_eviction = [](const auto& period) { return period.begin_us() == period.end_us(); };
   if (manifest.format_version() != kManifestFormatVersion ||
       !(manifest.retained_share() >= 0 && manifest.retained_share() <= 1) ||
       (manifest.retained_share() == 1 && manifest.refused_packet_count() > 0 &&
-       std::ranges::none_of(manifest.periods(), is_withdrawal)) ||
+       std::ranges::none_of(manifest.periods(), is_eviction)) ||
       !std::ranges::all_of(manifest.periods(), is_within_epoch) ||
       !std::ranges::all_of(manifest.drops(), is_within_epoch)) {
     throw InputError("manifest of router {} is inconsistent", object.id.source);

@@ -247,17 +247,17 @@ void PeriodService::mark_deployment_start(Epoch requested_first, CoveragePeriod&
     return;
   const Epoch first = epochs[0].epoch;
   if (!store_.list_local_epochs(kFirstTimedEpoch, first - 1).empty()) return;
-  const auto has_withdrawn_epochs = [&] {
+  const auto has_expired_epochs = [&] {
     return store_.get_first_served_epoch() > kFirstTimedEpoch;
   };
   try {
     // This replica may not have restored the earlier epochs yet.
-    if (has_withdrawn_epochs() || !store_.read_quorum_digests(kFirstTimedEpoch, first - 1).empty())
+    if (has_expired_epochs() || !store_.read_quorum_digests(kFirstTimedEpoch, first - 1).empty())
       return;
   } catch (const UnavailableError&) {
     return;  // The earlier epochs then count as lost, which only understates.
   }
-  if (!has_withdrawn_epochs()) period.set_first_deployment_epoch(recorded->epoch);
+  if (!has_expired_epochs()) period.set_first_deployment_epoch(recorded->epoch);
 }
 
 pb::CoverageSummaryList PeriodService::list_cached_summaries(const EpochRange& range,

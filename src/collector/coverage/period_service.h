@@ -44,7 +44,7 @@ class PeriodService {
   // Sums and saves the block that contains `epoch`, so that no request needs to. Returns false if
   // a summary is still incomplete.
   bool prepare_block(Epoch epoch, const std::stop_token& stop = {});
-  // Frees the memory of the blocks and summaries that retention has withdrawn.
+  // Frees the memory of the blocks and summaries that have expired.
   void evict_expired_epochs();
 
  private:

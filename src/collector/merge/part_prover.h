@@ -1,4 +1,5 @@
-// Proves that two record parts of one flow share no packet. The rules are in docs/merge.md.
+// Proves that two record parts of one flow share no packet. The rules are in
+// docs/internals/merge.md.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// Decides which parts of one flow's records count. The rules are in docs/merge.md.
+// Decides which parts of one flow's records count. The rules are in docs/internals/merge.md.
 #pragma once
 
 #include <cstdint>

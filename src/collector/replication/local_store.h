@@ -66,7 +66,7 @@ class LocalStore {
   // A replica can hold earlier epochs than one that it has deleted, after a clock step. Returns the
   // first served epoch after all such deletions before `open_epoch`.
   Epoch find_first_continuous_epoch(Epoch open_epoch);
-  // The shard has withdrawn the earlier timed epochs, although this replica may still hold them.
+  // The earlier timed epochs have expired on the shard, although this replica may still hold them.
   Epoch get_first_shard_epoch() const { return first_shard_epoch_; }
   void set_first_shard_epoch(Epoch epoch) { first_shard_epoch_ = epoch; }
   // See ObjectStore for both.

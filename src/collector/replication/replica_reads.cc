@@ -35,7 +35,7 @@ void Replica::advance_read(int64_t now_us, QuorumRead& read) {
 }
 
 // A peer cannot confirm the epochs that it has deleted, so those need the other peer. A read omits
-// the withdrawn epochs, but a write needs both copies even in one of those.
+// the expired epochs, but a write needs both copies even in one of those.
 bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) const {
   if (read.written_id && (is_expired(read.written_id->epoch, session.get_first_shared_epoch()) ||
                           !store_.contains_object(*read.written_id))) {

@@ -10,7 +10,7 @@ namespace {
 
 constexpr uint64_t kDefaultCapacityPercent = 90;
 // Epochs expire this far below the size limit. Replicas with equal limits have then agreed to
-// withdraw an epoch before the first of them must delete it.
+// expire an epoch before the first of them must delete it.
 constexpr uint64_t kExpiryMarginPercent = 1;
 
 // Only a wrong clock, now or earlier, explains a stored epoch from this one on.

@@ -38,7 +38,7 @@ class RetentionPolicy {
 
   // The getters are thread-safe.
 
-  // This replica's vote: the shard withdraws the epochs that two replicas regard as expired.
+  // This replica's vote: the shard omits the epochs that two replicas regard as expired.
   Epoch get_first_unexpired_epoch() const { return first_unexpired_epoch_; }
   // The number of epochs that the size limit has deleted before their retention age.
   uint64_t get_early_deletion_count() const { return early_deletion_count_; }

@@ -79,7 +79,7 @@ RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32
   oldest_version = std::max(
       oldest_version, decode_object(store, newest_object, parse_stored_version).oldest_version());
   for (auto entry = objects.lower_bound(oldest_version); entry != objects.end(); ++entry) {
-    recent.unreleased.push_back(decode_object(store, entry->second, decode_version));
+    recent.active.push_back(decode_object(store, entry->second, decode_version));
   }
   return recent;
 }
@@ -98,7 +98,7 @@ void copy_versions(ObjectStore& store, std::span<const VersionPointer> versions,
 
 std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first, Epoch last,
                                                 const std::stop_token& cancellation) {
-  // A version that is released early in an epoch is not copied into it.
+  // A version that is deactivated early in an epoch is not copied into it.
   first = std::max(first, kFirstTimedEpoch + 1) - 1;
   std::map<uint32_t, pb::StoredVersion> versions;
   const auto read_through = [&](Epoch part_last) {

@@ -11,12 +11,12 @@
 namespace flowstitch::collector {
 
 struct RecentVersions {
-  std::vector<VersionPointer> unreleased;  // Ascending. Empty if the shard has no version.
+  std::vector<VersionPointer> active;  // Ascending. Empty if the shard has no version.
   pb::StoreSummary summary;
 };
 
-// Finds the newest saved version and those before it that are not known to be released.
-// `oldest_version` is the oldest unreleased version that a leader has named, or 0.
+// Finds the newest saved version and those before it that are not known to be deactivated.
+// `oldest_version` is the oldest active version that a leader has named, or 0.
 RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32_t oldest_version);
 
 // Saves those of `versions` in `epoch` that this replica does not hold there.

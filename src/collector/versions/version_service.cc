@@ -44,7 +44,7 @@ void VersionService::handle_status(int64_t now_us, NodeId leader, pb::Controller
     const uint32_t known_version =
         status.versions().empty() ? 0 : status.versions().rbegin()->version();
     pb::StoreSummary summary = recent_->summary;
-    for (const VersionPointer& version : recent_->unreleased) {
+    for (const VersionPointer& version : recent_->active) {
       if (version->get_number() <= known_version) continue;
       summary.add_newer_versions(version->content.data(), version->content.size());
     }
@@ -86,7 +86,7 @@ void VersionService::start_read(int64_t now_us, bool should_copy) {
         try {
           result->recent =
               std::make_shared<RecentVersions>(read_recent_versions(store, epoch, oldest_version));
-          if (should_copy) copy_versions(store, result->recent->unreleased, epoch);
+          if (should_copy) copy_versions(store, result->recent->active, epoch);
         } catch (const Error& error) {
           result->error = error.what();
         }
@@ -106,11 +106,11 @@ void VersionService::start_read(int64_t now_us, bool should_copy) {
 }
 
 void VersionService::answer_requests(const Requests& requests) {
-  if (recent_->unreleased.empty()) return;
+  if (recent_->active.empty()) return;
   for (const auto& [router, incarnation] : requests) {
     transport_.send_message(
         {Role::kRouter, router},
-        make_message(Channel::kVersion, make_assignment(recent_->unreleased, router, incarnation)));
+        make_message(Channel::kVersion, make_assignment(recent_->active, router, incarnation)));
     ++confirmation_count_;
   }
 }
@@ -134,8 +134,8 @@ std::vector<pb::VersionInfo> VersionService::list_versions(
   std::vector<pb::VersionInfo> infos = read_version_infos(store_, first, last, cancellation);
   const std::scoped_lock lock(status_mutex_);
   if (infos.empty() || !leader_status_) return infos;
-  for (const pb::VersionInfo& unreleased : leader_status_->status.versions()) {
-    if (unreleased.version() == infos.back().version()) infos.back() = unreleased;
+  for (const pb::VersionInfo& active : leader_status_->status.versions()) {
+    if (active.version() == infos.back().version()) infos.back() = active;
   }
   return infos;
 }

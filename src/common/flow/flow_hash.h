@@ -35,7 +35,7 @@ struct FlowHash {
 };
 
 // AES-128 CBC-MAC over a prefix-free encoding of the flow key, which makes it a pseudorandom
-// function. docs/router.md gives the encoding. Not thread-safe.
+// function. docs/internals/router.md gives the encoding. Not thread-safe.
 class FlowHasher {
  public:
   static constexpr size_t kMaxKeyCount = 256;

@@ -1,5 +1,5 @@
 // Decides from times and TTLs whether two parts of one flow can hold the same packet. Routers and
-// merge rely on it alike; docs/merge.md states the assumptions.
+// merge rely on it alike; docs/internals/merge.md states the assumptions.
 #pragma once
 
 #include <cstdint>

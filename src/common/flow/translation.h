@@ -1,6 +1,6 @@
 // A transit router that changes the key of a packet, as NAT does, ends the original flow. It also
 // saves a translation record with the new key, whatever its hash, so that merge does not count the
-// packet again in a later router's record. See docs/merge.md.
+// packet again in a later router's record. See docs/internals/merge.md.
 #pragma once
 
 #include "common/base/context.h"

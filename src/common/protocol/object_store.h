@@ -42,7 +42,7 @@ class ObjectStore {
  public:
   virtual ~ObjectStore() = default;
 
-  // Answers omit the earlier timed epochs: the shard has withdrawn them or their predecessor,
+  // Answers omit the earlier timed epochs: they or their predecessor have expired on the shard,
   // without which merge could count a packet in two epochs.
   virtual Epoch get_first_served_epoch() = 0;
 

@@ -175,7 +175,7 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
       enqueue_upload(upload);
     }
   }
-  release_manifests(now_us, group);
+  enqueue_manifests(now_us, group);
 }
 
 void Uploader::add_destinations(Upload& upload) {
@@ -294,10 +294,10 @@ void Uploader::finish_upload(int64_t now_us, Upload& upload, std::string_view fa
   }
   --group.pending_count;
   group.finished_us = now_us;
-  release_manifests(now_us, group);
+  enqueue_manifests(now_us, group);
 }
 
-void Uploader::release_manifests(int64_t now_us, GroupProgress& group) {
+void Uploader::enqueue_manifests(int64_t now_us, GroupProgress& group) {
   const auto is_pending = [&](const ObjectId& id) { return !uploads_.at(id).has_result; };
   if (std::cmp_greater(group.pending_count,
                        std::ranges::count_if(group.waiting_manifests, is_pending))) {

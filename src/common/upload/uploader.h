@@ -102,7 +102,7 @@ class Uploader final : public StateMachine {
   void evaluate_replies(int64_t now_us, Upload& upload);
   // `failure_reason` is empty if the object is saved.
   void finish_upload(int64_t now_us, Upload& upload, std::string_view failure_reason);
-  void release_manifests(int64_t now_us, GroupProgress& group);
+  void enqueue_manifests(int64_t now_us, GroupProgress& group);
   void send_probes(int64_t now_us, uint16_t collector_index,
                    std::map<ObjectId, int64_t>& send_times);
   void send_queued(int64_t now_us);

@@ -34,7 +34,7 @@ VersionPointer encode_version(pb::StoredVersion stored, pb::RangeTables tables);
 pb::StoredVersion parse_stored_version(std::string_view content);
 VersionPointer decode_version(std::string_view content);
 
-// `versions` are the unreleased ones, ascending and not empty.
+// `versions` are the active ones, ascending and not empty.
 pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,
                                uint64_t router_incarnation);
 

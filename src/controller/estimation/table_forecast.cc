@@ -58,8 +58,8 @@ class TableForecaster {
   explicit TableForecaster(const ForecastInput& input)
       : input_(input),
         now_(convert_time(input.now_us)),
-        release_(convert_time(input.now_us + input.delivery_us + 2 * input.timing.get_guard_us())) {
-  }
+        deactivation_(
+            convert_time(input.now_us + input.delivery_us + 2 * input.timing.get_guard_us())) {}
 
   Forecast build_forecast() {
     for (const TableState& table : input_.tables) {
@@ -67,9 +67,9 @@ class TableForecaster {
           {is_open(table) ? table.record_count / table.retained_share : 0, 0});
     }
     for (const VersionMove& move : input_.moves) add_committed_move(move);
-    const EpochInterval rest{release_, 2};
+    const EpochInterval rest{deactivation_, 2};
     const FirstArrivals kept = compute_first_arrivals({}, rest);
-    const FirstArrivals gained = compute_first_arrivals({now_, release_}, {now_, rest.end});
+    const FirstArrivals gained = compute_first_arrivals({now_, deactivation_}, {now_, rest.end});
     for (const TrafficEstimate& traffic : input_.traffic) {
       const EpochCounts remaining = count_for_former_owner(kept, traffic);
       const EpochCounts total = count_for_new_owner(gained, traffic);
@@ -80,7 +80,7 @@ class TableForecaster {
       counts = clamp_counts(counts);
       record_count += counts.open;
     }
-    forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
+    forecast_.distinct_share = std::min(count_flows_before_deactivation() / record_count, 1.0);
     return std::move(forecast_);
   }
 
@@ -117,8 +117,8 @@ class TableForecaster {
     return arrivals.count_flows(traffic.new_flow_rate, {open_count, continued_count});
   }
 
-  double count_flows_before_release() const {
-    const FirstArrivals arrivals = compute_first_arrivals({}, {0, release_});
+  double count_flows_before_deactivation() const {
+    const FirstArrivals arrivals = compute_first_arrivals({}, {0, deactivation_});
     double flow_count = 1;
     for (const TrafficEstimate& traffic : input_.traffic) {
       if (traffic.context.previous == kNoRouter)
@@ -129,16 +129,16 @@ class TableForecaster {
 
   void add_committed_move(const VersionMove& move) {
     const bool is_oldest = &move == input_.moves.data();
-    const double cutover = std::min(convert_time(move.cutover_us), release_);
+    const double cutover = std::min(convert_time(move.cutover_us), deactivation_);
     const bool is_deferred = move.cutover_us % input_.timing.epoch_us == 0;
     const double receipt = is_deferred ? cutover : std::min(convert_time(move.commit_us), now_);
     const EpochInterval start = is_oldest ? EpochInterval() : EpochInterval{receipt, cutover};
     std::vector<FirstArrivals> gains;
     std::vector<FirstArrivals> losses;
     for (const TableState& table : input_.tables) {
-      gains.push_back(compute_first_arrivals(start, {get_report_time(table), release_}));
+      gains.push_back(compute_first_arrivals(start, {get_report_time(table), deactivation_}));
       losses.push_back(
-          compute_first_arrivals({}, {std::max(get_report_time(table), cutover), release_}));
+          compute_first_arrivals({}, {std::max(get_report_time(table), cutover), deactivation_}));
     }
     join_by_context(input_.traffic, std::span(move.changes),
                     [&](const TrafficEstimate& traffic, const RangeChange& change) {
@@ -157,7 +157,7 @@ class TableForecaster {
 
   const ForecastInput& input_;
   double now_;
-  double release_;  // Of a version that is published now.
+  double deactivation_;  // Of a version that is published now.
   Forecast forecast_;
 };
 

@@ -25,7 +25,7 @@ struct RangeChange {
 };
 
 // Routers start to record the gains at some time between commit and cutover. They stop recording
-// the losses at about the cutover, because a release applies retroactively.
+// the losses at about the cutover, because a deactivation applies retroactively.
 struct VersionMove {
   int64_t commit_us = 0;
   int64_t cutover_us = 0;
@@ -42,7 +42,7 @@ struct ForecastInput {
   int64_t delivery_us = 0;
   std::span<const TableState> tables;        // Indexed by RouterId.
   std::span<const TrafficEstimate> traffic;  // Ascending by Context::pack().
-  std::span<const VersionMove> moves;        // Of the unreleased versions. The first has no losses.
+  std::span<const VersionMove> moves;        // Of the active versions. The first has no losses.
 };
 
 // Assumes that rates stay as they are. Forecast::contexts has one entry for each of

@@ -95,7 +95,7 @@ class GatewayClient : public EtcdClient {
             decode_bytes(get_field(entry, "value"));
       }
     }
-    // A release only deletes. A commit must not wait for a compaction.
+    // A deactivation only deletes. A commit must not wait for a compaction.
     if (result.has_succeeded && !transaction.deletions.empty() && transaction.puts.empty())
       compact_history(result.revision);
     return result;

@@ -1,4 +1,4 @@
-// The decoded ranges of the unreleased versions.
+// The decoded ranges of the active versions.
 #pragma once
 
 #include <map>
@@ -19,7 +19,7 @@ class HeldRanges {
   // `versions` is ascending and not empty. Invalidates the results of all other methods.
   void set_versions(const std::vector<VersionPointer>& versions);
 
-  // Also decodes a version that is released.
+  // Also decodes a version that is deactivated.
   const RangeAssignment& get_assignment(const VersionPointer& version);
   const RangeAssignment& get_union() const { return union_; }
   std::span<const VersionMove> get_moves() const { return moves_; }

@@ -8,7 +8,7 @@ namespace flowstitch::controller {
 namespace {
 
 // Bounds the size of assignments, and how many owners record one flow.
-constexpr size_t kMaxUnreleasedVersionCount = 8;
+constexpr size_t kMaxActiveVersionCount = 8;
 constexpr uint32_t kFirstHashKeyId = 1;
 constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
 
@@ -101,10 +101,10 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   if (!publisher_.is_idle()) return {};
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   const bool is_blocked = rollout_.is_blocked(now_us);
-  if (versions.size() >= kMaxUnreleasedVersionCount && !is_blocked) return {};
+  if (versions.size() >= kMaxActiveVersionCount && !is_blocked) return {};
 
   // Every router holds the oldest version, so a plan that starts from it and freezes the
-  // unreachable routers restores their ranges and can be released without them.
+  // unreachable routers restores their ranges and can be deactivated without them.
   Proposal proposal{{.now_us = now_us,
                      .delivery_us = rollout_.get_delivery_us(),
                      .versions = versions,

@@ -34,7 +34,7 @@ void drain_router(const MaintenanceRequest& options) {
   run_on_any_member(deployment, [&] { request_drain(*etcd, router, !options.is_return); });
 
   const auto is_in_effect = [&] {
-    const std::vector<VersionPointer> versions = read_unreleased_versions(*etcd);
+    const std::vector<VersionPointer> versions = read_active_versions(*etcd);
     return !versions.empty() && std::ranges::all_of(versions, [&](const VersionPointer& version) {
       return std::ranges::binary_search(version->get_info().drained_routers(), router) !=
              options.is_return;
@@ -58,7 +58,7 @@ void rotate_key(const MaintenanceRequest& options) {
   const Deployment deployment = load_deployment(options.config_path);
   const auto etcd = make_gateway_client(deployment, deployment.get_operator_directory());
   // Fails before any key file changes if etcd is unreachable.
-  run_on_any_member(deployment, [&] { read_unreleased_versions(*etcd); });
+  run_on_any_member(deployment, [&] { read_active_versions(*etcd); });
   const uint32_t key_id = options.key_id != 0 ? options.key_id : add_hash_key(deployment);
   run_on_any_member(deployment, [&] { request_hash_key(*etcd, key_id); });
   fmt::print(

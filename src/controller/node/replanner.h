@@ -32,7 +32,7 @@ using RoutesPointer = std::shared_ptr<const Routes>;
 struct PlanRequest {
   int64_t now_us = 0;
   int64_t delivery_us = 0;  // How long an assignment takes to reach nearly all routers.
-  std::vector<VersionPointer> versions;  // The unreleased ones, ascending.
+  std::vector<VersionPointer> versions;  // The active ones, ascending.
   VersionPointer current;                // The version to start from, if any.
   std::vector<RouterMode> modes;         // Indexed by RouterId.
   bool needs_version = false;    // Otherwise a plan is returned only if it pays for a version.

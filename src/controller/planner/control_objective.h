@@ -21,7 +21,7 @@ struct PlanAssessment {
   bool is_lossless() const { return !has_overflow && evaluation.min_coverage >= kFullCoverage; }
 };
 
-// What a plan adds to one table after the release.
+// What a plan adds to one table after the deactivation.
 struct TableLoad {
   EpochCounts record_counts;  // By the measured loads, duplicates included.
   EpochCounts flow_counts;    // The flows that only these records hold, by the traffic matrix.
@@ -34,7 +34,7 @@ struct TableLoad {
 
 class ControlObjective {
  public:
-  // `held` is the union of the unreleased versions, and `model_counts` has the traffic matrix's
+  // `held` is the union of the active versions, and `model_counts` has the traffic matrix's
   // flows on each routed context. All arguments but `held` must outlive this object.
   ControlObjective(const PlanningProblem& problem, const Forecast& forecast,
                    const RangeAssignment& held, std::span<const double> model_counts,
@@ -85,7 +85,7 @@ class ControlObjective {
   RangesByContext held_ranges_;
   double flow_count_ = 0;         // In one epoch, by the traffic matrix.
   double unplanned_flow_share_;   // Discarded, on a detour or rerouted.
-  EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the release.
+  EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the deactivation.
 };
 
 }  // namespace flowstitch::controller

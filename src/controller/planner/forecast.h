@@ -16,9 +16,9 @@ struct EpochCounts {
 
 // The records that one context would need for the whole hash space.
 struct ContextForecast {
-  EpochCounts remaining_counts;  // For the flows that first appear after the release.
+  EpochCounts remaining_counts;  // For the flows that first appear after the deactivation.
   // What a new owner needs in addition: it records the flows in progress a second time, and also
-  // those that start between its receipt of the version and the release.
+  // those that start between its receipt of the version and the deactivation.
   EpochCounts move_counts;
 
   // The duplicates that a move causes. A former owner with room records until the epoch ends.
@@ -29,10 +29,11 @@ struct ContextForecast {
 
 struct Forecast {
   std::vector<ContextForecast> contexts;  // One for each entry of PlanInput::loads.
-  // By router, the flows that its table is offered until the release, whatever the version says.
+  // By router, the flows that its table is offered until the deactivation, whatever the version
+  // says.
   std::vector<EpochCounts> committed_counts;
-  double distinct_share = 1;       // Of all committed records, the share that is no duplicate.
-  double relative_error = 0;       // The standard deviation of a table's load after the release.
+  double distinct_share = 1;  // Of all committed records, the share that is no duplicate.
+  double relative_error = 0;  // The standard deviation of a table's load after the deactivation.
   double rerouted_flow_share = 0;  // At any instant, the flows on routes that no version has yet.
   double extra_record_cost = 0;    // Of each duplicate that a move causes, in flows.
   double worst_path_weight = 0;    // Of the minimum path coverage; total coverage has weight 1.

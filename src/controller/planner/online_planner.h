@@ -14,7 +14,7 @@ struct ControlInput {
   PlanInput network;  // With the topology of the last OnlinePlanner::set_topology call.
   Forecast forecast;
   const RangeAssignment& current;
-  const RangeAssignment& held;      // The union of the unreleased versions.
+  const RangeAssignment& held;      // The union of the active versions.
   bool is_overload_recent = false;  // The plan in force lost nothing less than an epoch ago.
   const RangeAssignment* target = nullptr;  // A result of Planner::solve for recent loads.
 };

@@ -62,7 +62,7 @@ void request_hash_key(EtcdClient& etcd, uint32_t key_id) {
   etcd.run_transaction({.puts = {{kHashKeyRequestKey, std::to_string(key_id)}}});
 }
 
-std::vector<VersionPointer> read_unreleased_versions(EtcdClient& etcd) {
+std::vector<VersionPointer> read_active_versions(EtcdClient& etcd) {
   return parse_versions(etcd.run_transaction({.reads = {make_prefix_range(kVersionPrefix)}}));
 }
 
@@ -110,7 +110,7 @@ bool ControlStore::commit_version(const Version& version) {
                           .puts = {{last_key, std::string(content)}}});
 }
 
-bool ControlStore::release_versions_before(uint32_t version) {
+bool ControlStore::deactivate_versions_before(uint32_t version) {
   return write_as_leader({.deletions = {{kVersionPrefix, get_version_prefix(version)}}});
 }
 

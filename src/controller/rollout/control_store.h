@@ -19,13 +19,13 @@ struct OperatorRequests {
 void request_drain(EtcdClient& etcd, RouterId router, bool is_drained);
 void request_hash_key(EtcdClient& etcd, uint32_t key_id);
 
-// The committed versions that are not released, ascending.
-std::vector<VersionPointer> read_unreleased_versions(EtcdClient& etcd);
+// The committed versions that are not deactivated, ascending.
+std::vector<VersionPointer> read_active_versions(EtcdClient& etcd);
 
 // What a controller inherits when it becomes the leader.
 struct Term {
   uint64_t number = 0;                   // Greater than that of every earlier leader.
-  std::vector<VersionPointer> versions;  // Committed and unreleased, ascending.
+  std::vector<VersionPointer> versions;  // Committed and active, ascending.
   OperatorRequests requests;
 };
 
@@ -45,7 +45,7 @@ class ControlStore {
 
   // Both return false if the term has ended.
   bool commit_version(const Version& version);
-  bool release_versions_before(uint32_t version);
+  bool deactivate_versions_before(uint32_t version);
 
  private:
   bool write_as_leader(EtcdTransaction transaction);

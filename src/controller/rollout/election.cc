@@ -72,8 +72,8 @@ void Election::commit_version(const VersionPointer& version, CommitHandler handl
                std::move(handle_commit));
 }
 
-void Election::release_versions_before(uint32_t version, CommitHandler handle_commit) {
-  submit_write([this, version] { return store_.release_versions_before(version); },
+void Election::deactivate_versions_before(uint32_t version, CommitHandler handle_commit) {
+  submit_write([this, version] { return store_.deactivate_versions_before(version); },
                std::move(handle_commit));
 }
 

@@ -25,7 +25,7 @@ class Election {
   void handle_tick(int64_t now_us);
 
   void commit_version(const VersionPointer& version, CommitHandler handle_commit);
-  void release_versions_before(uint32_t version, CommitHandler handle_commit);
+  void deactivate_versions_before(uint32_t version, CommitHandler handle_commit);
 
   // Leadership checks are numbered from 1. Whatever happened while get_started_check() returned N
   // precedes a moment of this controller's leadership once get_passed_check() exceeds N.

@@ -80,20 +80,20 @@ void Publisher::advance_versions(int64_t now_us) {
                convert_to_seconds(now_us - version->get_info().cause_us()));
     }
   }
-  release_versions(now_us);
+  deactivate_versions(now_us);
   if (rollout_.send_assignments(now_us, election_.get_passed_check())) election_.request_check();
 }
 
-void Publisher::release_versions(int64_t now_us) {
+void Publisher::deactivate_versions(int64_t now_us) {
   const std::optional<Rollout::Release> release =
-      is_releasing_ ? std::nullopt : rollout_.find_release(now_us);
+      is_deactivating_ ? std::nullopt : rollout_.find_release(now_us);
   if (!release) return;
-  is_releasing_ = true;
-  election_.release_versions_before(
+  is_deactivating_ = true;
+  election_.deactivate_versions_before(
       release->version, [this, release = *release](int64_t commit_us) {
-        is_releasing_ = false;
-        rollout_.release_versions_before(release.version, release.time_us);
-        log_info("released the versions before {}, {:.3f} s after it was sent", release.version,
+        is_deactivating_ = false;
+        rollout_.deactivate_versions_before(release.version, release.time_us);
+        log_info("deactivated the versions before {}, {:.3f} s after it was sent", release.version,
                  convert_to_seconds(commit_us - rollout_.get_send_us(release.version)));
       });
 }

@@ -10,7 +10,7 @@
 namespace flowstitch::controller {
 
 // Takes each version through its three steps: committed in etcd, saved on the collectors, sent.
-// Commits each release before it is sent.
+// Commits each deactivation before it is sent.
 class Publisher {
  public:
   // `committed` are the versions that the term inherits. They may never have been saved.
@@ -30,7 +30,7 @@ class Publisher {
  private:
   void start_saving(int64_t now_us);
   void forget_saves();
-  void release_versions(int64_t now_us);
+  void deactivate_versions(int64_t now_us);
 
   const ControllerConfig& config_;
   Election& election_;
@@ -42,7 +42,7 @@ class Publisher {
   std::vector<ObjectId> saving_ids_;
   Epoch save_epoch_ = 0;
   bool has_summary_ = false;
-  bool is_releasing_ = false;
+  bool is_deactivating_ = false;
 };
 
 }  // namespace flowstitch::controller

@@ -28,11 +28,11 @@ int64_t compute_retry_interval_us(const Timing& timing, int64_t pending_us) {
   return std::clamp(pending_us, interval_us, kMaxRetryIntervalCount * interval_us);
 }
 
-// The router ignores the ranges of the versions that it holds, so a release is a few bytes.
-Message make_assignment_message(std::span<const VersionPointer> versions, int64_t release_us,
+// The router ignores the ranges of the versions that it holds, so a deactivation is a few bytes.
+Message make_assignment_message(std::span<const VersionPointer> versions, int64_t deactivation_us,
                                 RouterId router, const RouterState& state) {
   pb::Assignment assignment = make_assignment(versions, router, state.incarnation);
-  assignment.set_release_us(release_us);
+  assignment.set_release_us(deactivation_us);
   for (pb::VersionRanges& version : *assignment.mutable_versions()) {
     if (version.version() <= state.newest_version) version.clear_ranges();
   }
@@ -53,10 +53,10 @@ void Rollout::add_version(int64_t now_us, VersionPointer version) {
   restart_deliveries();
 }
 
-void Rollout::release_versions_before(uint32_t version, int64_t release_us) {
+void Rollout::deactivate_versions_before(uint32_t version, int64_t deactivation_us) {
   CHECK_INVARIANT(progress_.contains(version),
                   "version {} is to become the oldest, but it was not sent", version);
-  release_us_ = release_us;
+  deactivation_us_ = deactivation_us;
   std::erase_if(versions_, [&](const auto& other) { return other->get_number() < version; });
   progress_.erase(progress_.begin(), progress_.lower_bound(version));
   restart_deliveries();
@@ -107,7 +107,7 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
       }
       delivery.last_send_us = now_us;
       transport_.send_message(destination,
-                              make_assignment_message(versions_, release_us_, router, state));
+                              make_assignment_message(versions_, deactivation_us_, router, state));
     }
   }
   return needs_check;

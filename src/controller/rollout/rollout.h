@@ -11,18 +11,18 @@
 
 namespace flowstitch::controller {
 
-// Delivers the unreleased versions and decides when older ones may be released.
+// Delivers the active versions and decides when older ones may be deactivated.
 //
 // Invariant: every recording router that is not fenced records at least its ranges of the oldest
-// unreleased version, so mixed versions overlap and leave no gap.
+// active version, so mixed versions overlap and leave no gap.
 class Rollout {
  public:
   Rollout(const ControllerConfig& config, const RouterTracker& routers, Transport& transport);
 
   // `version` must be committed, saved and newer than the others.
   void add_version(int64_t now_us, VersionPointer version);
-  // The release must be committed, and come from find_release.
-  void release_versions_before(uint32_t version, int64_t release_us);
+  // The deactivation must be committed, and come from find_release.
+  void deactivate_versions_before(uint32_t version, int64_t deactivation_us);
 
   // Call after the tracker has accepted a report.
   void handle_report(int64_t now_us, RouterId router);
@@ -32,7 +32,7 @@ class Rollout {
   bool send_assignments(int64_t now_us, uint64_t passed_check);
 
   struct Release {
-    uint32_t version = 0;  // The newest one whose predecessors may be released now.
+    uint32_t version = 0;  // The newest one whose predecessors may be deactivated now.
     int64_t time_us = 0;   // Since when they have been redundant.
   };
   std::optional<Release> find_release(int64_t now_us);
@@ -46,7 +46,7 @@ class Rollout {
   int64_t get_delivery_us() const;
 
   const std::vector<VersionPointer>& get_versions() const { return versions_; }
-  // When this leader first sent the unreleased `version`.
+  // When this leader first sent the active `version`.
   int64_t get_send_us(uint32_t version) const { return progress_.at(version).send_us; }
 
  private:
@@ -70,7 +70,7 @@ class Rollout {
   const RouterTracker& routers_;
   Transport& transport_;
   std::vector<VersionPointer> versions_;
-  int64_t release_us_ = 0;  // Of the last release; 0 before the first one of this term.
+  int64_t deactivation_us_ = 0;  // Of the last deactivation; 0 before the first one of this term.
   std::map<uint32_t, Progress> progress_;
   std::vector<Delivery> deliveries_;  // Indexed by RouterId.
   std::deque<int64_t> delay_samples_us_;

@@ -16,7 +16,7 @@ enum class ParseStatus : uint8_t {
   kNotIp,                // ARP, spanning tree, PPP control and so on.
   kTruncated,            // The captured bytes end before the IP addresses do.
   kMalformed,            // The IP version or the IPv4 header length is invalid.
-  kUnsupportedLinkType,  // See docs/router.md for the supported ones.
+  kUnsupportedLinkType,  // See docs/internals/router.md for the supported ones.
 };
 
 // Indexed by ParseStatus.

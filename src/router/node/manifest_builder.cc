@@ -60,10 +60,10 @@ std::vector<ReceivedVersion> ManifestBuilder::list_versions() const {
   return versions;
 }
 
-const RangesByHops& ManifestBuilder::withdraw_ranges(const RangesByHops& ranges) {
-  add_context_ranges(ranges, withdrawn_ranges_);
+const RangesByHops& ManifestBuilder::evict_ranges(const RangesByHops& ranges) {
+  add_context_ranges(ranges, evicted_ranges_);
   ++revision_;
-  return withdrawn_ranges_;
+  return evicted_ranges_;
 }
 
 void ManifestBuilder::add_drop(const CaptureDrop& drop) {
@@ -93,15 +93,15 @@ void ManifestBuilder::write_periods(Epoch epoch, pb::Manifest& manifest) const {
     message.set_end_us(end_us);
     *message.mutable_ranges() = encode_ranges(ranges);
   };
-  bool needs_withdrawal = !withdrawn_ranges_.empty();
+  bool needs_eviction_period = !evicted_ranges_.empty();
   for (const auto& [number, period] : periods_) {
     const int64_t begin_us = std::max(period.begin_us, timing_.get_start_us(epoch));
     const int64_t end_us = std::min(period.end_us, timing_.get_end_us(epoch));
     if (begin_us >= end_us) continue;
-    if (std::exchange(needs_withdrawal, false))
-      add_period(number, begin_us, begin_us, withdrawn_ranges_);
+    if (std::exchange(needs_eviction_period, false))
+      add_period(number, begin_us, begin_us, evicted_ranges_);
     add_period(number, begin_us, end_us,
-               subtract_context_ranges(period.version->ranges, withdrawn_ranges_));
+               subtract_context_ranges(period.version->ranges, evicted_ranges_));
   }
 }
 
@@ -160,7 +160,7 @@ void ManifestBuilder::forget_epoch(Epoch epoch) {
   }
   clock_errors_us_.erase(clock_errors_us_.begin(), clock_errors_us_.upper_bound(epoch));
   earlier_ = {};
-  withdrawn_ranges_.clear();
+  evicted_ranges_.clear();
   ++revision_;
 }
 

@@ -9,8 +9,8 @@
 #include "router/capture/packet_source.h"
 #include "router/node/checkpoint.pb.h"
 #include "router/sampling/assignment.h"
+#include "router/sampling/range_eviction.h"
 #include "router/sampling/sampler.h"
-#include "router/sampling/withdrawal.h"
 
 namespace flowstitch::router {
 
@@ -42,7 +42,7 @@ class ManifestBuilder {
   // The versions whose periods lie in the open epoch, ascending.
   std::vector<ReceivedVersion> list_versions() const;
   // Removes `ranges` from all periods of the open epoch. Returns all ranges that were so removed.
-  const RangesByHops& withdraw_ranges(const RangesByHops& ranges);
+  const RangesByHops& evict_ranges(const RangesByHops& ranges);
 
   void add_drop(const CaptureDrop& drop);
   // Applies to every unfinished epoch through `last_epoch`.
@@ -73,7 +73,7 @@ class ManifestBuilder {
   uint64_t revision_ = 0;
   int64_t recording_since_us_ = 0;
   std::map<uint32_t, Period> periods_;  // By version.
-  RangesByHops withdrawn_ranges_;
+  RangesByHops evicted_ranges_;
   std::vector<CaptureDrop> drops_;
   std::map<Epoch, int64_t> clock_errors_us_;
 };

@@ -31,7 +31,7 @@ Recorder::Recorder(const RecorderOptions& options, PacketSource& source, EpochEx
       handle_epoch_end_(std::move(handle_epoch_end)),
       sampler_(options.sampler, HashKey{}),
       manifest_(timing_, options.sampler.record_budget),
-      withdrawal_policy_(timing_, options.sampler.record_budget) {
+      range_eviction_policy_(timing_, options.sampler.record_budget) {
   if (timing_.epoch_us > UINT32_MAX) {
     throw InputError("epoch_seconds is {}, but a router supports at most {}",
                      convert_to_seconds(timing_.epoch_us), UINT32_MAX / kSecondUs);
@@ -163,8 +163,8 @@ void Recorder::record_packets(std::span<const Packet> packets) {
   const size_t margin =
       std::clamp<size_t>(table.get_capacity() / kFullTableMarginDivisor, 1, kReadPacketCount);
   while (!packets.empty()) {
-    if (!table.has_free_slots(margin)) revoke_released_versions();
-    if (!table.has_free_slots(margin)) withdraw_moved_ranges();
+    if (!table.has_free_slots(margin)) revoke_inactive_versions();
+    if (!table.has_free_slots(margin)) evict_moved_ranges();
     size_t count = packets.size();
     while (table.has_free_slots(margin) && !table.has_free_slots(count)) count /= 2;
     sampler_.process_packets(packets.first(count));
@@ -172,18 +172,18 @@ void Recorder::record_packets(std::span<const Packet> packets) {
   }
 }
 
-void Recorder::withdraw_moved_ranges() {
-  if (!withdrawal_policy_.is_attempt_due(limit_us_)) return;
+void Recorder::evict_moved_ranges() {
+  if (!range_eviction_policy_.is_attempt_due(limit_us_)) return;
   const std::vector<ReceivedVersion> versions = manifest_.list_versions();
-  const std::optional<Withdrawal> withdrawal =
-      withdrawal_policy_.choose_withdrawal(limit_us_, versions, [&](const RangesByHops& ranges) {
+  const std::optional<RangeEviction> eviction =
+      range_eviction_policy_.choose_eviction(limit_us_, versions, [&](const RangesByHops& ranges) {
         // The periods of a crashed predecessor still claim the earlier records.
         return sampler_.list_evictable_records(ranges, versions.front().receipt_us);
       });
-  if (!withdrawal) return;
-  const RangesByHops& ranges = manifest_.withdraw_ranges(withdrawal->ranges);
+  if (!eviction) return;
+  const RangesByHops& ranges = manifest_.evict_ranges(eviction->ranges);
   update_checkpoint();  // It must stop claiming the records before they are evicted.
-  sampler_.withdraw_ranges(ranges, withdrawal->slots);
+  sampler_.evict_ranges(ranges, eviction->slots);
 }
 
 // The closed and the open epoch together take little more memory than one full table, unless
@@ -266,10 +266,10 @@ void Recorder::finish_previous_measurement() {
 }
 
 void Recorder::close_epoch(int64_t now_us) {
-  for (auto& [version, release_us] : release_times_us_) release_us = processed_us_;
-  end_released_periods();
-  stop_released_versions();
-  withdrawal_policy_.close_epoch(sampler_.get_record_count());
+  for (auto& [version, deactivation_us] : deactivation_times_us_) deactivation_us = processed_us_;
+  end_inactive_periods();
+  stop_inactive_versions();
+  range_eviction_policy_.close_epoch(sampler_.get_record_count());
   EpochState closed = finish_epoch();
   ++epoch_;
   const bool has_stepped = closed.checkpoint.manifest().clock_error_us() > timing_.epoch_us;
@@ -302,54 +302,56 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
   }
   const RouterAssignment former = std::exchange(assignment_, std::move(assignment));
   for (const RouterVersionPointer& version : former.versions) {
-    if (version->number < assignment_.get_oldest_version()) release_version(version);
+    if (version->number < assignment_.get_oldest_version()) deactivate_version(version);
   }
   select_versions();
   // After a cutover at the boundary, the new owners hold the whole epoch.
   const bool has_boundary_cutover =
       !assignment_.versions.empty() &&
       assignment_.versions.front()->cutover_us == timing_.get_start_us(epoch_);
-  if (sampler_.get_retained_share() < 1 || has_boundary_cutover) revoke_released_versions();
+  if (sampler_.get_retained_share() < 1 || has_boundary_cutover) revoke_inactive_versions();
 }
 
-// Release times never decrease, so no period that has ended claims a record that is erased later. A
-// router whose ranges do not change may receive the successor only together with the release.
-void Recorder::release_version(const RouterVersionPointer& version) {
+// Deactivation times never decrease, so no period that has ended claims a record that is erased
+// later. A router whose ranges do not change may receive the successor only together with the
+// deactivation.
+void Recorder::deactivate_version(const RouterVersionPointer& version) {
   const RouterVersion& successor = *assignment_.versions.front();
-  last_release_us_ = std::max({last_release_us_, manifest_.get_begin_us(successor.number),
-                               std::min(assignment_.release_us, processed_us_)});
+  last_deactivation_us_ = std::max({last_deactivation_us_, manifest_.get_begin_us(successor.number),
+                                    std::min(assignment_.deactivation_us, processed_us_)});
   if (subtract_context_ranges(version->ranges, successor.ranges).empty()) {
-    return manifest_.end_period(last_release_us_, version->number);
+    return manifest_.end_period(last_deactivation_us_, version->number);
   }
-  released_versions_.push_back(version);
-  release_times_us_[version->number] = last_release_us_;
+  inactive_versions_.push_back(version);
+  deactivation_times_us_[version->number] = last_deactivation_us_;
 }
 
-// Frees the slots that the released versions have filled since they became redundant. The
+// Frees the slots that the deactivated versions have filled since they became redundant. The
 // checkpoint must stop claiming those records first.
-void Recorder::revoke_released_versions() {
-  if (release_times_us_.empty()) return;
-  end_released_periods();
+void Recorder::revoke_inactive_versions() {
+  if (deactivation_times_us_.empty()) return;
+  end_inactive_periods();
   update_checkpoint();
-  sampler_.revoke_released_versions();
-  release_times_us_.clear();
+  sampler_.revoke_inactive_versions();
+  deactivation_times_us_.clear();
 }
 
-void Recorder::end_released_periods() {
-  for (const auto& [version, time_us] : release_times_us_) manifest_.end_period(time_us, version);
+void Recorder::end_inactive_periods() {
+  for (const auto& [version, time_us] : deactivation_times_us_)
+    manifest_.end_period(time_us, version);
 }
 
-void Recorder::stop_released_versions() {
-  if (released_versions_.empty()) return;
-  released_versions_.clear();
-  release_times_us_.clear();
+void Recorder::stop_inactive_versions() {
+  if (inactive_versions_.empty()) return;
+  inactive_versions_.clear();
+  deactivation_times_us_.clear();
   select_versions();
 }
 
 void Recorder::select_versions() {
-  std::vector<RouterVersionPointer> versions = released_versions_;
+  std::vector<RouterVersionPointer> versions = inactive_versions_;
   std::ranges::copy(assignment_.versions, std::back_inserter(versions));
-  sampler_.set_versions(versions, release_times_us_);
+  sampler_.set_versions(versions, deactivation_times_us_);
 }
 
 void Recorder::schedule_cutover(const RouterVersion& previous, const RouterVersion& next) {

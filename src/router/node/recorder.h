@@ -54,7 +54,7 @@ class Recorder {
   void withhold_budget(uint32_t record_count) { sampler_.withhold_budget(record_count); }
   // Applies from the next epoch on.
   void set_next_record_budget(uint32_t record_budget) { next_record_budget_ = record_budget; }
-  // Ends recording at get_processed_us() and hands over the open epoch. No call may follow.
+  // Ends recording at get_processed_us() and exports the open epoch. No call may follow.
   void stop_recording();
 
   // Raises the clock error in the manifests from the open epoch through that of `now_us`.
@@ -82,7 +82,7 @@ class Recorder {
   int64_t get_next_boundary_us() const;
   void read_source();
   void record_packets(std::span<const Packet> packets);
-  void withdraw_moved_ranges();
+  void evict_moved_ranges();
   void limit_exporter_memory();
   void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);
@@ -95,10 +95,10 @@ class Recorder {
   void finish_previous_measurement();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
-  void release_version(const RouterVersionPointer& version);
-  void revoke_released_versions();
-  void end_released_periods();
-  void stop_released_versions();
+  void deactivate_version(const RouterVersionPointer& version);
+  void revoke_inactive_versions();
+  void end_inactive_periods();
+  void stop_inactive_versions();
   void select_versions();
   void schedule_cutover(const RouterVersion& previous, const RouterVersion& next);
 
@@ -119,16 +119,16 @@ class Recorder {
   int64_t processed_us_ = 0;
   uint32_t hash_key_id_ = 0;
   RouterAssignment assignment_;
-  // Released versions are recorded for the rest of the epoch while the table has room. A moved
+  // Deactivated versions are recorded for the rest of the epoch while the table has room. A moved
   // range then still has one owner for the whole epoch, whatever happens to its new owner.
-  std::vector<RouterVersionPointer> released_versions_;
-  ReleaseTimes release_times_us_;
-  int64_t last_release_us_ = 0;
-  WithdrawalPolicy withdrawal_policy_;
+  std::vector<RouterVersionPointer> inactive_versions_;
+  DeactivationTimes deactivation_times_us_;
+  int64_t last_deactivation_us_ = 0;
+  RangeEvictionPolicy range_eviction_policy_;
   std::deque<ScheduledAssignment> scheduled_assignments_;
   std::multimap<int64_t, Cutover> scheduled_cutovers_;
-  // A former owner records a range until the end of the epoch in which it receives the release.
-  // That is the epoch in which this router gains the range, or the next one.
+  // A former owner records a range until the end of the epoch in which it receives the
+  // deactivation. That is the epoch in which this router gains the range, or the next one.
   RangesByHops gained_in_epoch_;
   RangesByHops gained_in_previous_epoch_;
   uint64_t dropped_packet_count_ = 0;

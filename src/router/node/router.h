@@ -40,7 +40,7 @@ struct RouterEnvironment {
   std::function<int64_t()> read_clock_error_us;
   // Optional. Called once, when the router starts to record.
   std::function<void(int64_t now_us, uint32_t version)> handle_recording_start;
-  // Optional. Durably saves the record, before the objects that it counts are handed over.
+  // Optional. Durably saves the record, before the objects that it counts are exported.
   std::function<void(const StopRecord&)> save_stop_record;
   // Needed with a recovery directory. Runs a task once the objects of all earlier calls of
   // handle_closed_epoch are in the spool.

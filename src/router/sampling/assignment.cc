@@ -46,11 +46,11 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
   for (const pb::VersionRanges& version : message.versions()) {
     if (version.version() > previous_newest) current.versions.push_back(decode_version(version));
   }
-  const auto is_released = [&](const RouterVersionPointer& version) {
+  const auto is_deactivated = [&](const RouterVersionPointer& version) {
     return version->number < message.versions(0).version();
   };
-  if (std::erase_if(current.versions, is_released) > 0) {
-    current.release_us = message.release_us() == 0 ? INT64_MAX : message.release_us();
+  if (std::erase_if(current.versions, is_deactivated) > 0) {
+    current.deactivation_us = message.release_us() == 0 ? INT64_MAX : message.release_us();
   }
   if (current.get_newest_version() > previous_newest) {
     const pb::HashKeySchedule& schedule = message.hash_keys();

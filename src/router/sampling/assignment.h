@@ -27,8 +27,8 @@ struct RouterVersion {
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;
 
-// By number, the released versions that are still recorded, and when each became redundant.
-using ReleaseTimes = std::map<uint32_t, int64_t>;
+// By number, the deactivated versions that are still recorded, and when each became redundant.
+using DeactivationTimes = std::map<uint32_t, int64_t>;
 
 struct NumberedHashKey {
   uint32_t id = 0;
@@ -36,11 +36,12 @@ struct NumberedHashKey {
 };
 
 struct RouterAssignment {
-  std::vector<RouterVersionPointer> versions;  // The unreleased ones, ascending.
+  std::vector<RouterVersionPointer> versions;  // The active ones, ascending.
   NumberedHashKey key;
   NumberedHashKey next_key;  // Applies from `next_key_epoch`, unless its id is 0.
   Epoch next_key_epoch = 0;
-  int64_t release_us = INT64_MAX;  // From this time on, the released versions were redundant.
+  int64_t deactivation_us =
+      INT64_MAX;  // From this time on, the deactivated versions were redundant.
 
   const NumberedHashKey& get_key(Epoch epoch) const {
     return next_key.id != 0 && epoch >= next_key_epoch ? next_key : key;
@@ -49,7 +50,7 @@ struct RouterAssignment {
   uint32_t get_newest_version() const { return versions.empty() ? 0 : versions.back()->number; }
 };
 
-// Returns `current` with the newer versions of `message` and without those that it releases.
+// Returns `current` with the newer versions of `message` and without those that it deactivates.
 // Throws InputError if the message is malformed or names a key that is not in `hash_keys`.
 RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment& message,
                                  const std::map<uint32_t, HashKey>& hash_keys);

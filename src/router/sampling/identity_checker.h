@@ -17,7 +17,7 @@ struct CountedPacket {
 };
 
 // Proves that packets with different TTLs are different packets, and not two passes of one, by
-// comparing their identities. See RecordPart::lookback_level and docs/merge.md.
+// comparing their identities. See RecordPart::lookback_level and docs/internals/merge.md.
 //
 // A check costs a cache miss and room in the history, so their rate is limited. Most go to the
 // flows whose TTLs vary. A few go to new flows, in case their TTLs will vary.

@@ -11,7 +11,7 @@
 namespace flowstitch::router {
 
 // Assigns each packet to a part of its record, so that merge can prove most bytes to be counted
-// once. docs/merge.md gives the reasons for the rules:
+// once. docs/internals/merge.md gives the reasons for the rules:
 //
 // - Packets with different TTLs go to different parts, and so do checked and unchecked ones.
 // - A run of packets, which begins with the record, after an idle gap or at a cutover, starts with

@@ -33,7 +33,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       recent_flows_(get_sketch_register_count(options.record_budget)),
       selection_({}, contexts_),
       recently_gained_({}, contexts_),
-      withdrawn_({}, contexts_),
+      evicted_selection_({}, contexts_),
       table_(create_record_store(options.record_budget)),
       shedder_(options.record_budget, options.large_flow_share,
                get_sketch_register_count(options.record_budget)),
@@ -48,7 +48,7 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
     shedder_ = Shedder(budget, large_flow_share_, get_sketch_register_count(budget));
   }
   shedder_.start_epoch(table_);
-  withdrawn_ = Selection({}, contexts_);
+  evicted_selection_ = Selection({}, contexts_);
   splitter_.start_epoch(start_us, table_);
   std::swap(recent_flows_, epoch_flows_);
   epoch_flows_.clear();
@@ -59,31 +59,31 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
 }
 
 void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
-                           ReleaseTimes release_times_us) {
+                           DeactivationTimes deactivation_times_us) {
   selection_ = Selection(versions, contexts_);
-  release_times_us_ = std::move(release_times_us);
+  deactivation_times_us_ = std::move(deactivation_times_us);
   optional_record_count_ = 0;
-  if (release_times_us_.empty()) return;
+  if (deactivation_times_us_.empty()) return;
   table_.visit_slots([&](SlotIndex slot) { optional_record_count_ += is_record_optional(slot); });
 }
 
 bool Sampler::is_record_optional(SlotIndex slot) const {
-  const auto release = release_times_us_.find(
+  const auto deactivation = deactivation_times_us_.find(
       selection_.find_version(table_.get_context(slot), table_.get_hash(slot).position));
-  return release != release_times_us_.end() &&
-         epoch_start_us_ + table_.sum_parts(slot).first_us >= release->second;
+  return deactivation != deactivation_times_us_.end() &&
+         epoch_start_us_ + table_.sum_parts(slot).first_us >= deactivation->second;
 }
 
-void Sampler::revoke_released_versions() {
-  if (release_times_us_.empty()) return;
+void Sampler::revoke_inactive_versions() {
+  if (deactivation_times_us_.empty()) return;
   shedder_.erase_records(table_, std::bind_front(&Sampler::is_record_optional, this));
   optional_record_count_ = 0;
-  last_revoked_version_ = release_times_us_.rbegin()->first;
-  release_times_us_.clear();
+  last_revoked_version_ = deactivation_times_us_.rbegin()->first;
+  deactivation_times_us_.clear();
 }
 
-void Sampler::withdraw_ranges(RangesByHops ranges, std::span<const SlotIndex> slots) {
-  withdrawn_ = select_ranges(std::move(ranges));
+void Sampler::evict_ranges(RangesByHops ranges, std::span<const SlotIndex> slots) {
+  evicted_selection_ = select_ranges(std::move(ranges));
   shedder_.evict_records(table_, slots);
 }
 
@@ -342,13 +342,13 @@ inline CountedPacket Sampler::get_counted_packet(size_t index) const {
 void Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
                          uint32_t version) {
   if (version <= last_revoked_version_) return;
-  const bool is_offered = withdrawn_.contains_position(context, hash.position)
+  const bool is_offered = evicted_selection_.contains_position(context, hash.position)
                               ? shedder_.sample_large_flow(packet.parsed)
                               : shedder_.offer_packet(packet.parsed, hash);
   const SlotIndex slot =
       is_offered ? shedder_.admit_flow(table_, packet.parsed, context, hash, version) : kNoSlot;
   if (slot == kNoSlot) return shedder_.count_refusal(hash, 1, packet.parsed.ip_length);
-  optional_record_count_ += release_times_us_.contains(version);
+  optional_record_count_ += deactivation_times_us_.contains(version);
   const bool may_overlap_previous_epoch =
       packet.offset_us <= max_early_offset_us_ &&
       recently_gained_.contains_position(context, hash.position);

@@ -8,9 +8,9 @@
 #include "router/sampling/large_flow_share.h"
 #include "router/sampling/packet_batch.h"
 #include "router/sampling/part_splitter.h"
+#include "router/sampling/range_eviction.h"
 #include "router/sampling/selection.h"
 #include "router/sampling/shedder.h"
-#include "router/sampling/withdrawal.h"
 
 namespace flowstitch::router {
 
@@ -65,15 +65,15 @@ class Sampler {
     meter_.clear_sample();
   }
   // Records the union of the ascending `versions` from now on. A record is optional if only
-  // released versions own it, and its first packet is not earlier than their release.
+  // deactivated versions own it, and its first packet is not earlier than their deactivation.
   void set_versions(std::span<const RouterVersionPointer> versions,
-                    ReleaseTimes release_times_us = {});
-  // Erases the optional records. The released versions admit no further flow, but their remaining
-  // records go on counting.
-  void revoke_released_versions();
+                    DeactivationTimes deactivation_times_us = {});
+  // Erases the optional records. The deactivated versions admit no further flow, but their
+  // remaining records go on counting.
+  void revoke_inactive_versions();
   // Evicts `slots`, and refuses all but large flows in `ranges` until the epoch ends. `ranges`
   // includes those of earlier calls.
-  void withdraw_ranges(RangesByHops ranges, std::span<const SlotIndex> slots);
+  void evict_ranges(RangesByHops ranges, std::span<const SlotIndex> slots);
   // The records in `ranges` whose first packet is not before `min_first_us`, except the large ones.
   std::vector<EvictableRecord> list_evictable_records(const RangesByHops& ranges,
                                                       int64_t min_first_us);
@@ -170,8 +170,8 @@ class Sampler {
   DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
   Selection selection_;
   Selection recently_gained_;
-  Selection withdrawn_;
-  ReleaseTimes release_times_us_;
+  Selection evicted_selection_;
+  DeactivationTimes deactivation_times_us_;
   uint32_t last_revoked_version_ = 0;
   uint32_t optional_record_count_ = 0;
   FlowTable table_;

@@ -13,8 +13,8 @@ namespace flowstitch::testbed {
 // Faults that the testbed injects into one node. The defaults inject none.
 struct InjectedFaults {
   int64_t clock_offset_us = 0;
-  // Each version or release that this node sends to a router is delayed by one uniform draw from
-  // this interval. Messages to one router stay in order.
+  // Each version or deactivation that this node sends to a router is delayed by one uniform draw
+  // from this interval. Messages to one router stay in order.
   int64_t min_router_delay_us = 0;
   int64_t max_router_delay_us = 0;
   // A file of at least one byte. While its first byte is '1', all messages to and from other nodes

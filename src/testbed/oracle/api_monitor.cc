@@ -124,8 +124,8 @@ void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_
   EpochState& epoch = epochs_[epoch_index];
   CollectorView& view = epoch.views[collector_index];
   if (!report) {
-    const bool is_withdrawn = !view.revision.empty() && age_us > kReportDeadlineUs;
-    if (is_withdrawn) view.next_poll_us = INT64_MAX;
+    const bool is_expired = !view.revision.empty() && age_us > kReportDeadlineUs;
+    if (is_expired) view.next_poll_us = INT64_MAX;
     return;
   }
   report->received_us -= start_us_;

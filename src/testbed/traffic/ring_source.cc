@@ -33,7 +33,7 @@ RingSource::RingSource(const std::string& path, int64_t open_time_us)
 
 size_t RingSource::read_packets(std::span<router::Packet> packets, int64_t limit_us) {
   limit_us_ = limit_us;
-  if (earliest_held_us_ < limit_us) return release_held_packets(packets);
+  if (earliest_held_us_ < limit_us) return take_held_packets(packets);
   for (size_t visited_count = 0;; ++visited_count) {
     memory_.get_lane(lane_index_)
         .read_position.store(positions_[lane_index_], std::memory_order_release);
@@ -80,13 +80,13 @@ void RingSource::hold_entry(const RingEntry& entry) {
   earliest_held_us_ = std::min(earliest_held_us_, entry.get_arrival_us());
 }
 
-size_t RingSource::release_held_packets(std::span<router::Packet> packets) {
-  released_entries_.swap(held_entries_);
+size_t RingSource::take_held_packets(std::span<router::Packet> packets) {
+  taken_entries_.swap(held_entries_);
   held_entries_.clear();
   earliest_held_us_ = INT64_MAX;
   size_t packet_count = 0;
-  for (size_t offset = 0; offset < released_entries_.size();) {
-    const auto& entry = *reinterpret_cast<const RingEntry*>(&released_entries_[offset]);
+  for (size_t offset = 0; offset < taken_entries_.size();) {
+    const auto& entry = *reinterpret_cast<const RingEntry*>(&taken_entries_[offset]);
     if (entry.get_arrival_us() < limit_us_ && packet_count < packets.size()) {
       packets[packet_count++] = convert_to_packet(entry);
     } else {

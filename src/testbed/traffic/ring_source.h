@@ -26,7 +26,7 @@ class RingSource final : public router::PacketSource {
  private:
   size_t read_lane(size_t lane_index, std::span<router::Packet> packets);
   void hold_entry(const RingEntry& entry);
-  size_t release_held_packets(std::span<router::Packet> packets);
+  size_t take_held_packets(std::span<router::Packet> packets);
 
   RingMemory memory_;
   int64_t open_time_us_;
@@ -36,7 +36,7 @@ class RingSource final : public router::PacketSource {
   std::vector<router::CaptureDrop> drops_;
   // Copies of the entries that entered the network before the limit and arrive after it.
   std::vector<uint8_t> held_entries_;
-  std::vector<uint8_t> released_entries_;  // The data of held packets that were returned last.
+  std::vector<uint8_t> taken_entries_;  // The data of held packets that were returned last.
   int64_t earliest_held_us_ = INT64_MAX;
 };
 

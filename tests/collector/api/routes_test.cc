@@ -129,7 +129,7 @@ TEST_F(RoutesTest, OmitsEpochsThatAnotherShardHasDeleted) {
   }
 }
 
-TEST_F(RoutesTest, HasNoReportForAnEpochThatItsOwnShardHasWithdrawn) {
+TEST_F(RoutesTest, HasNoReportForAnEpochThatHasExpiredOnItsOwnShard) {
   store.set_first_served_epoch(kEpoch + 1);
   for (const char* path : {"/v1/report", "/v1/report/pairs", "/v1/report/routers"}) {
     EXPECT_EQ(call_route(path, {{"epoch", std::to_string(kEpoch)}}).status, kHttpNotFound) << path;

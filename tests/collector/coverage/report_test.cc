@@ -34,8 +34,8 @@ class ReportTest : public testing::Test, protected LineNetwork {
   // The edge routers take over the upper half in the middle of the epoch.
   void move_upper_half(int64_t overlap_us) {
     const int64_t receipt_us = kTiming.epoch_us / 2;
-    const int64_t release_us = receipt_us + overlap_us;
-    transit_manifest.mutable_periods(0)->set_end_us(inputs.start_us + release_us);
+    const int64_t deactivation_us = receipt_us + overlap_us;
+    transit_manifest.mutable_periods(0)->set_end_us(inputs.start_us + deactivation_us);
     inputs.add_period(transit_manifest, 2, receipt_us, kTiming.epoch_us, {});
     for (const RouterId edge : {0, 2}) {
       inputs.add_period(inputs.manifests.find(edge)->second, 2, receipt_us, kTiming.epoch_us,
@@ -44,7 +44,7 @@ class ReportTest : public testing::Test, protected LineNetwork {
   }
 };
 
-TEST_F(ReportTest, ClaimsExactlyOneIfAHandoverOverlapsByTheGuardInterval) {
+TEST_F(ReportTest, ClaimsExactlyOneIfAMoveOverlapsByTheGuardInterval) {
   move_upper_half(kTiming.get_guard_us());
   const pb::CoverageSummary summary = publish_summary();
   EXPECT_EQ(get_min_coverage(summary), 1);
@@ -64,7 +64,7 @@ TEST_F(ReportTest, WeightsRangesByTheRetainedShare) {
   EXPECT_EQ(expect_gap(1, pb::Gap::OVERFLOW, 0.75).refused_flow_count(), 7);
 }
 
-TEST_F(ReportTest, ChargesAWithdrawnRangeToTheOverflow) {
+TEST_F(ReportTest, ChargesAnEvictedRangeToTheOverflow) {
   transit_manifest.set_refused_flow_count(7);
   transit_manifest.set_refused_packet_count(7);
   transit_manifest.mutable_periods(0)->set_end_us(inputs.start_us);

@@ -105,7 +105,7 @@ TEST_F(RetentionTest, AWitnessDoesNotVouchForEpochsThatItHasDeleted) {
 }
 
 // Billing saves an epoch's totals while it is the second last.
-TEST_F(RetentionTest, TwoSizeLimitsWithdrawAllButTheLastTwoEpochs) {
+TEST_F(RetentionTest, TwoSizeLimitsExpireAllButTheLastTwoEpochs) {
   const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 1);
   for (const uint16_t index : {0, 1}) start_replica(index, {.retention_bytes = 1});
   run_for(kSecondUs / 10);

@@ -9,7 +9,7 @@
 namespace flowstitch {
 namespace {
 
-// The definition in docs/router.md, computed by OpenSSL's CBC mode.
+// The definition in docs/internals/router.md, computed by OpenSSL's CBC mode.
 FlowHash compute_reference_hash(const HashKey& hash_key, const FlowKey& key) {
   std::vector<uint8_t> message(key.src_addr.begin(), key.src_addr.begin() + 4);
   std::copy_n(key.dst_addr.begin(), 4, std::back_inserter(message));

@@ -71,7 +71,7 @@ TEST(FlowConservationTest, ScalesTransitContextsToIngressRate) {
   EXPECT_EQ(traffic[3].new_flow_rate, 50);
 }
 
-TEST(TableForecastTest, DividesEachEpochAtTheRelease) {
+TEST(TableForecastTest, DividesEachEpochAtTheDeactivation) {
   const Timing timing{.clock_error_us = 0, .path_delay_us = 0};
   const int64_t now_us = timing.get_start_us(1000) + 15 * kSecondUs;
   const std::vector<TableState> tables = {{now_us, 900, 10'000}};

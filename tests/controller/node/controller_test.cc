@@ -191,7 +191,7 @@ TEST_F(ControllerTest, FollowsFeedWhoseIncarnationFalls) {
   EXPECT_EQ(find_version("topology").value().feed_incarnation(), 10);
 }
 
-TEST_F(ControllerTest, CutoverFromClockThatWasAheadBlocksNoRelease) {
+TEST_F(ControllerTest, CutoverFromClockThatWasAheadBlocksNoDeactivation) {
   cluster_->set_controller_clock_offset(kSecondUs * 86'400 * 20);
   cluster_->run_epochs(0.2);
   request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);

@@ -62,18 +62,18 @@ TEST_F(ControlStoreTest, DeposedLeaderCommitsNothing) {
   EXPECT_GT(second_term.number, first_term.number);
   EXPECT_FALSE(first_.confirm_term());
   EXPECT_FALSE(first_.commit_version(*make_version(3)));
-  EXPECT_FALSE(first_.release_versions_before(2));
-  EXPECT_EQ(read_unreleased_versions(etcd_).size(), 2);
+  EXPECT_FALSE(first_.deactivate_versions_before(2));
+  EXPECT_EQ(read_active_versions(etcd_).size(), 2);
 }
 
-TEST_F(ControlStoreTest, NextTermInheritsUnreleasedVersionsAndRequests) {
+TEST_F(ControlStoreTest, NextTermInheritsActiveVersionsAndRequests) {
   request_drain(etcd_, 7, true);
   request_drain(etcd_, 70, true);
   request_drain(etcd_, 7, false);
   request_hash_key(etcd_, 3);
   ASSERT_TRUE(first_.run_campaign());
   for (uint32_t number = 9; number <= 11; ++number) first_.commit_version(*make_version(number));
-  first_.release_versions_before(10);
+  first_.deactivate_versions_before(10);
 
   const Term term = first_.run_campaign().value();
   ASSERT_EQ(term.versions.size(), 2);
@@ -91,7 +91,7 @@ TEST_F(ControlStoreTest, LargeVersionIsCommittedWholeOrNotAtAll) {
 
   const VersionPointer version = make_version(1, 2'000'000);
   ASSERT_TRUE(first_.commit_version(*version));
-  EXPECT_TRUE(read_unreleased_versions(etcd_).at(0)->content.view() == version->content.view());
+  EXPECT_TRUE(read_active_versions(etcd_).at(0)->content.view() == version->content.view());
 }
 
 TEST_F(ControlStoreTest, NoCommitFollowsOneWithAnUnknownOutcome) {

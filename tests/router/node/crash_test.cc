@@ -168,17 +168,17 @@ class CrashTest : public testing::Test, public Transport {
     std::vector<uint64_t> sent_counts(kCrashFlowCount);
     std::vector<uint64_t> claimed_counts(kCrashFlowCount);
     std::map<const pb::RecordingPeriod*, HashRanges> claimed_ranges;
-    HashRanges withdrawn_ranges;
+    HashRanges evicted_ranges;
     for (const pb::RecordingPeriod& period : manifest.periods()) {
       HashRanges& ranges = claimed_ranges[&period];
       for (const ContextRanges& entry : decode_range_table(0, period.ranges()))
         ranges = entry.ranges;
       if (period.begin_us() == period.end_us()) {
-        withdrawn_ranges = unite_ranges(withdrawn_ranges, ranges);
+        evicted_ranges = unite_ranges(evicted_ranges, ranges);
         continue;
       }
-      ASSERT_EQ(unite_ranges(ranges, withdrawn_ranges),
-                unite_ranges(get_version_ranges(period.version()), withdrawn_ranges));
+      ASSERT_EQ(unite_ranges(ranges, evicted_ranges),
+                unite_ranges(get_version_ranges(period.version()), evicted_ranges));
     }
     for (int64_t time_us = kCrashTiming.get_start_us(epoch);
          time_us < kCrashTiming.get_end_us(epoch); time_us += kPacketIntervalUs) {

@@ -97,7 +97,7 @@ class RouterTest : public testing::Test, public Transport {
                      uint64_t incarnation = kIncarnation, Role role = Role::kController) {
     pb::Assignment assignment;
     assignment.set_router_incarnation(incarnation);
-    assignment.set_release_us(release_ms_ * kMillisecondUs);
+    assignment.set_release_us(deactivation_ms_ * kMillisecondUs);
     assignment.mutable_hash_keys()->set_key_id(1);
     assignment.mutable_hash_keys()->MergeFrom(key_schedule_);
     for (const Version& version : versions) {
@@ -157,7 +157,7 @@ class RouterTest : public testing::Test, public Transport {
     return std::ranges::count(get_records(index), make_flow_key(flow), &FlowRecord::key) > 0;
   }
 
-  HashRanges get_withdrawn_ranges(size_t index) const {
+  HashRanges get_evicted_ranges(size_t index) const {
     const pb::RecordingPeriod period = get_manifest(index).periods().at(0);
     if (period.begin_us() < period.end_us()) return {};
     return decode_range_table(0, period.ranges()).at(0).ranges;
@@ -185,7 +185,7 @@ class RouterTest : public testing::Test, public Transport {
   QueueSource source_;
   std::map<uint32_t, HashKey> keys_ = {{1, kTestHashKey}, {2, {2}}};
   pb::HashKeySchedule key_schedule_;
-  int64_t release_ms_ = 0;
+  int64_t deactivation_ms_ = 0;
   int64_t clock_error_us_ = kTiming.clock_error_us;
   std::vector<pb::RouterReport> reports_;
   size_t version_request_count_ = 0;
@@ -247,13 +247,13 @@ TEST_F(RouterTest, FormerOwnerSplitsMovedRangesAtTheCutoverAndStopsAtTheEpochEnd
   EXPECT_EQ(get_periods(1), (std::vector<Numbers>{{2, 4000, 8000}}));
 }
 
-TEST_F(RouterTest, AFillingTableErasesWhatReleasedRangesAdmittedSinceTheRelease) {
+TEST_F(RouterTest, AFillingTableErasesWhatRangesAdmittedSinceTheirDeactivation) {
   add_packets({2099}, 20);
   add_packets({2100}, 90);
   add_packets({3500}, 130);
   send_versions(0, {{1, get_all_hashes()}});
   send_versions(1000, {{1, get_all_hashes()}, {2, kLowerHalf, 2000}});
-  release_ms_ = 2100;
+  deactivation_ms_ = 2100;
   send_versions(3000, {{2, kLowerHalf, 2000}});
   run_tick(3400);
   EXPECT_NEAR(reports_.back().load().record_count(), 20 + 70 / 2.0, 15);
@@ -273,9 +273,9 @@ TEST_F(RouterTest, AnEarlierVersionWithEqualRangesClaimsNoErasedRecord) {
   add_packets({2200}, 90);
   add_packets({3500}, 130);
   send_versions(0, {{1, get_all_hashes()}, {2, get_all_hashes()}, {3, kLowerHalf}});
-  release_ms_ = 1000;
+  deactivation_ms_ = 1000;
   send_versions(2500, {{2, get_all_hashes()}, {3, kLowerHalf}});
-  release_ms_ = 2100;
+  deactivation_ms_ = 2100;
   send_versions(3000, {{3, kLowerHalf}});
   run_tick(4000);
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {2, 0, 2100}, {3, 0, 4000}}));
@@ -288,12 +288,12 @@ TEST_F(RouterTest, AFullFormerOwnerEvictsTheMovedFlowsThatWentOnAfterTheVersionA
   send_versions(0, {{1, get_all_hashes()}});
   send_versions(1000, {{1, get_all_hashes()}, {2, kLowerHalf, 1200}});
   run_tick(4000);
-  const HashRanges withdrawn = get_withdrawn_ranges(0);
-  ASSERT_EQ(withdrawn.size(), 1);
-  EXPECT_GT(withdrawn[0].begin, kHashSpaceSize / 2);
-  EXPECT_EQ(withdrawn[0].end, kHashSpaceSize);
+  const HashRanges evicted = get_evicted_ranges(0);
+  ASSERT_EQ(evicted.size(), 1);
+  EXPECT_GT(evicted[0].begin, kHashSpaceSize / 2);
+  EXPECT_EQ(evicted[0].end, kHashSpaceSize);
   for (uint32_t flow = 0; flow < 90; ++flow) {
-    EXPECT_EQ(has_record(0, flow), flow >= 60 || !is_in_ranges(flow, withdrawn)) << flow;
+    EXPECT_EQ(has_record(0, flow), flow >= 60 || !is_in_ranges(flow, evicted)) << flow;
   }
   EXPECT_EQ(get_manifest(0).retained_share(), 1);
   EXPECT_NEAR(get_manifest(0).refused_flow_count(), 115 - get_records(0).size(), 1);
@@ -305,11 +305,11 @@ TEST_F(RouterTest, AFormerOwnerThatHadRoomLatelyShedsAndKeepsItsClaim) {
   send_versions(0, {{1, get_all_hashes()}});
   send_versions(5000, {{1, get_all_hashes()}, {2, kLowerHalf, 5200}});
   run_tick(8000);
-  EXPECT_TRUE(get_withdrawn_ranges(1).empty());
+  EXPECT_TRUE(get_evicted_ranges(1).empty());
   EXPECT_LT(get_manifest(1).retained_share(), 1);
 }
 
-TEST_F(RouterTest, AFullNewOwnerWithdrawsGainedRangesUntilTheEpochEndsAndKeepsLargeFlows) {
+TEST_F(RouterTest, AFullNewOwnerEvictsGainedRangesUntilTheEpochEndsAndKeepsLargeFlows) {
   add_packets({1500}, 90);
   for (uint32_t flow = 0; flow < 8; ++flow) source_.traffic.add_packet(2 * kSecondUs, flow, 9000);
   add_packets({2500}, 160);
@@ -317,22 +317,22 @@ TEST_F(RouterTest, AFullNewOwnerWithdrawsGainedRangesUntilTheEpochEndsAndKeepsLa
   send_versions(0, {{1, kLowerHalf}});
   send_versions(1000, {{2, get_all_hashes(), 1000}});
   run_tick(8000);
-  const HashRanges withdrawn = get_withdrawn_ranges(0);
-  ASSERT_EQ(withdrawn.size(), 1);
-  EXPECT_EQ(withdrawn[0].begin, kHashSpaceSize / 2);
+  const HashRanges evicted = get_evicted_ranges(0);
+  ASSERT_EQ(evicted.size(), 1);
+  EXPECT_EQ(evicted[0].begin, kHashSpaceSize / 2);
   for (uint32_t flow = 0; flow < 160; ++flow) {
-    EXPECT_TRUE(has_record(0, flow) || (flow >= 8 && is_in_ranges(flow, withdrawn))) << flow;
+    EXPECT_TRUE(has_record(0, flow) || (flow >= 8 && is_in_ranges(flow, evicted))) << flow;
   }
   EXPECT_EQ(get_manifest(0).retained_share(), 1);
   EXPECT_EQ(decode_range_table(0, get_manifest(0).periods().rbegin()->ranges()).at(0).ranges,
-            subtract_ranges(get_all_hashes(), withdrawn));
-  EXPECT_TRUE(get_withdrawn_ranges(1).empty());
+            subtract_ranges(get_all_hashes(), evicted));
+  EXPECT_TRUE(get_evicted_ranges(1).empty());
   EXPECT_EQ(get_records(1).size(), 90);
 }
 
-TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsRelease) {
+TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsDeactivation) {
   send_versions(0, {{1, kLowerHalf}});
-  release_ms_ = 2100;
+  deactivation_ms_ = 2100;
   send_versions(3000, {{2, kLowerHalf, 2000}});
   run_tick(4000);
   EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 3000}, {2, 3000, 4000}}));

@@ -1,5 +1,5 @@
 // Chooses what a full table gives up before it sheds: ranges that have moved in the open epoch,
-// whose flows another router probably holds too. See docs/router.md.
+// whose flows another router probably holds too. See docs/internals/router.md.
 #pragma once
 
 #include <functional>
@@ -23,25 +23,25 @@ struct EvictableRecord {
   int64_t last_us = 0;
 };
 
-struct Withdrawal {
+struct RangeEviction {
   RangesByHops ranges;          // The router no longer claims them in the open epoch.
   std::vector<uint32_t> slots;  // The records to evict, all of which lie in `ranges`.
 };
 
-class WithdrawalPolicy {
+class RangeEvictionPolicy {
  public:
   // Returns the table's records in `ranges`, except those that must stay.
   using RecordLister = std::function<std::vector<EvictableRecord>(const RangesByHops& ranges)>;
 
-  WithdrawalPolicy(const Timing& timing, uint32_t record_budget);
+  RangeEvictionPolicy(const Timing& timing, uint32_t record_budget);
 
   // False shortly after an attempt that has failed, because each attempt scans the table.
   bool is_attempt_due(int64_t now_us) const { return last_record_count_ > 0 || !is_repeat(now_us); }
   // For a full table. Returns nothing if too few records are likely duplicates. `versions` are all
   // those of the open epoch, ascending.
-  std::optional<Withdrawal> choose_withdrawal(int64_t now_us,
-                                              std::span<const ReceivedVersion> versions,
-                                              const RecordLister& list_records);
+  std::optional<RangeEviction> choose_eviction(int64_t now_us,
+                                               std::span<const ReceivedVersion> versions,
+                                               const RecordLister& list_records);
   void close_epoch(size_t record_count);
 
  private:
