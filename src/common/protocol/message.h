@@ -18,6 +18,7 @@ enum class Channel : uint8_t {
   kReplication = 4,  // Between the replicas of a shard.
   kVersion = 5,      // Between a router or controller and a collector's version service.
   kStatus = 6,       // Controller to collector.
+  kRevision = 7,     // Between any node and a collector, for revisions of the deployment.
 };
 
 struct Message {

@@ -8,8 +8,6 @@
 
 namespace flowstitch {
 
-inline constexpr Channel kRevisionChannel{7};
-
 // The period of a node's reports, and of its attempts to obtain or apply a revision.
 inline int64_t get_node_report_interval_us(const Timing& timing) {
   constexpr int64_t kReportsPerEpoch = 12;

@@ -28,14 +28,14 @@ uint64_t RevisionFollower::get_received_number() const {
 }
 
 void RevisionFollower::handle_message(int64_t now_us, NodeId source, const Message& message) {
-  if (message.channel != kRevisionChannel || source.role != Role::kCollector) return;
+  if (message.channel != Channel::kRevision || source.role != Role::kCollector) return;
   const auto header = parse_proto<pb::RevisionMessage>(message.header.view());
   if (header.offered_number() > get_received_number() &&
       has_elapsed(now_us, request_us_, get_node_report_interval_us(timing_))) {
     request_us_ = now_us;
     pb::RevisionMessage request;
     request.set_is_request(true);
-    runtime_.get_transport().send_message(source, make_message(kRevisionChannel, request));
+    runtime_.get_transport().send_message(source, make_message(Channel::kRevision, request));
   }
   if (header.payload_number() > get_received_number()) received_bytes_ = message.payload;
 }
@@ -144,7 +144,7 @@ void RevisionFollower::start_report(int64_t now_us) {
                report.set_applied_number(applied_.revision_number);
                report.set_certificate_expiry_us(certificate_expiry_us_);
                report.set_problem(problem_.empty() ? error : problem_);
-               send_report(make_message(kRevisionChannel, *header));
+               send_report(make_message(Channel::kRevision, *header));
              });
 }
 

@@ -25,7 +25,7 @@ RevisionServer::RevisionServer(const Deployment& deployment, NodeId self,
 }
 
 void RevisionServer::handle_message(int64_t now_us, NodeId source, const Message& message) {
-  if (message.channel != kRevisionChannel) return;
+  if (message.channel != Channel::kRevision) return;
   const auto header = parse_proto<pb::RevisionMessage>(message.header.view());
   if (header.has_report()) {
     send_offer(source, header.report());
@@ -40,7 +40,7 @@ void RevisionServer::handle_message(int64_t now_us, NodeId source, const Message
   if (transport_.get_queued_bytes(source) >= payload.size()) return;
   pb::RevisionMessage answer;
   answer.set_payload_number(revision->get_number());
-  transport_.send_message(source, make_message(kRevisionChannel, answer, payload));
+  transport_.send_message(source, make_message(Channel::kRevision, answer, payload));
 }
 
 void RevisionServer::handle_tick(int64_t now_us) {
@@ -61,7 +61,7 @@ void RevisionServer::send_offer(NodeId node, const pb::NodeReport& report) {
   if (node == self_ || report.received_number() >= offered_number_) return;
   pb::RevisionMessage offer;
   offer.set_offered_number(offered_number_);
-  transport_.send_message(node, make_message(kRevisionChannel, offer));
+  transport_.send_message(node, make_message(Channel::kRevision, offer));
 }
 
 bool RevisionServer::store_revision(const std::shared_ptr<const Revision>& revision) {
