@@ -113,6 +113,22 @@ def test_plan_for_a_generated_network_is_valid(tmp_path, family, budget, has_ful
     assert plan["min_coverage"] >= 0.1
 
 
+def test_states_what_the_worst_path_costs_and_what_overlap_recovers(tmp_path):
+    generate_scenario(tmp_path, "--family=rings", "--budget=1200", routers=40, flows=36000)
+    inputs = [tmp_path / "links.csv", "--demands", tmp_path / "demands.csv", "--time-limit=2"]
+    plan, summary = compute_plan(tmp_path, *inputs, "--budget=1200")
+    alternatives = plan["alternatives"]
+    assert alternatives["total_coverage_with_cap_0"] > plan["total_coverage"]
+    assert alternatives["total_coverage_with_overlap"] > plan["total_coverage"]
+    assert "The worst path costs" in summary
+    assert "--allow-overlap reaches" in summary
+
+    plan, _ = compute_plan(tmp_path, *inputs, "--budget=1200", "--allow-overlap")
+    expected_coverage = alternatives["min_coverage_with_overlap"]
+    assert plan["min_coverage"] == pytest.approx(expected_coverage, abs=0.05)
+    assert "alternatives" not in compute_plan(tmp_path, *inputs, "--budget=6000")[0]
+
+
 def assert_full_coverage_without_demands(directory, topology_path):
     plan, _ = compute_plan(directory, topology_path)
     assert (plan["min_coverage"], plan["has_overlap"]) == (1, False), topology_path

@@ -51,6 +51,8 @@ AssessedPlan replan_network(OnlinePlanner& planner, const TestNetwork& network,
                      current.assignment};
   planner.set_topology(network.topology);
   input.network.loads = std::move(loads);
+  input.forecast.extra_record_cost = kExtraRecordCost;
+  input.forecast.worst_path_weight = 1;
   input.network.routers.assign(router_count, {kBudget});
   for (const auto& [context, count] : input.network.loads) {
     input.forecast.contexts.push_back({{0.5 * count, count}, {0.3 * count, 0}});

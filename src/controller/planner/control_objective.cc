@@ -92,34 +92,34 @@ ControlObjective::Widths ControlObjective::measure_widths(const RangesByContext&
   return {owned, std::move(additive.widths), gap_share};
 }
 
-PlanEvaluation ControlObjective::evaluate_steady_epoch(const RangesByContext& ranges,
-                                                       const Widths& widths) const {
-  const ContextGraph& graph = problem_.graph;
-  PlanEvaluation evaluation{.router_loads = std::vector<double>(graph.get_router_count())};
+std::vector<double> ControlObjective::sum_steady_loads(const RangesByContext& ranges) const {
+  std::vector<double> loads(problem_.graph.get_router_count());
   for (const auto& [context, flow_count] : problem_.input.loads) {
-    const ContextId id = graph.find_context(context);
-    if (id == kNoContext) continue;
-    evaluation.router_loads[context.router] += flow_count * compute_hash_share(ranges[id]);
+    const ContextId id = problem_.graph.find_context(context);
+    if (id != kNoContext) loads[context.router] += flow_count * compute_hash_share(ranges[id]);
   }
-  evaluation.peak_utilization = compute_peak_utilization(problem_.input, evaluation.router_loads);
+  return loads;
+}
+
+double ControlObjective::evaluate_coverage(const Widths& widths, std::span<const double> open_counts, PlanEvaluation& evaluation) const {
   std::vector<double> recorded = deduct_shedding(widths, evaluation.router_loads);
   double recorded_count = flow_count_ * (1 - widths.gap_share);
   for (ContextId id = 0; id < recorded.size(); ++id) {
     if (is_exempt(id) && problem_.flow_counts[id] > 0) recorded[id] = 0;
     recorded_count -= (widths.additive[id] - recorded[id]) * model_counts_[id];
   }
-  evaluation.min_coverage = std::max(compute_min_coverage(graph, recorded), 0.0);
+  const auto [steady_minimum, open_minimum] =
+      compute_min_coverages(problem_.graph, recorded, deduct_shedding(widths, open_counts));
+  evaluation.min_coverage = std::max(steady_minimum, 0.0);
   evaluation.total_coverage =
       std::clamp(recorded_count / std::max(flow_count_, 1.0), evaluation.min_coverage, 1.0);
-  return evaluation;
+  return std::max(open_minimum, 0.0);
 }
 
-PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) const {
-  const ContextGraph& graph = problem_.graph;
-  const bool is_overlapping = has_overlap(graph, ranges);
+PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges, bool is_overlapping) const {
   const Widths widths = measure_widths(ranges, is_overlapping);
-  PlanAssessment assessment{.evaluation = evaluate_steady_epoch(ranges, widths)};
-  assessment.evaluation.has_overlap = is_overlapping;
+  PlanAssessment assessment{.evaluation = {.has_overlap = is_overlapping, .router_loads = sum_steady_loads(ranges)}};
+  assessment.evaluation.peak_utilization = compute_peak_utilization(problem_.input, assessment.evaluation.router_loads);
   assessment.needs_repair =
       is_overlapping && !problem_.options.allow_overlap && has_removable_overlap(problem_, ranges);
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
@@ -151,11 +151,10 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) co
          compute_retained_count(router, loads[router]));
   }
 
-  const double open_min_coverage =
-      compute_min_coverage(graph, deduct_shedding(widths, open_counts));
+  const double open_min_coverage = evaluate_coverage(widths, open_counts, assessment.evaluation);
   assessment.worst_path_cost =
       forecast_.worst_path_weight *
-      std::max(0.0, get_min_coverage_cap() - std::max(open_min_coverage, 0.0));
+      std::max(0.0, get_min_coverage_cap() - open_min_coverage);
   assessment.cost += assessment.worst_path_cost;
   // However narrow a gap is, reports list it.
   const bool has_planned_gap =

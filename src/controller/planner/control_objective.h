@@ -18,6 +18,7 @@ struct PlanAssessment {
   bool needs_repair = false;  // The ranges overlap where the options and router modes forbid it.
   double moved_share = 0;     // The flows in hashes that their context does not record yet.
 
+  double get_flow_cost() const { return cost - worst_path_cost; }
   bool is_lossless() const { return !has_overflow && evaluation.min_coverage >= kFullCoverage; }
 };
 
@@ -40,7 +41,8 @@ class ControlObjective {
                    const RangeAssignment& held, std::span<const double> model_counts,
                    const PathSample& paths);
 
-  PlanAssessment assess_ranges(const RangesByContext& ranges) const;
+  // `is_overlapping` is the result of has_overlap() for `ranges`.
+  PlanAssessment assess_ranges(const RangesByContext& ranges, bool is_overlapping) const;
 
   // `moved_width` is the part of `width` that the context does not hold yet.
   TableLoad compute_context_load(ContextId id, double width, double moved_width) const;
@@ -73,7 +75,9 @@ class ControlObjective {
   };
 
   Widths measure_widths(const RangesByContext& ranges, bool is_overlapping) const;
-  PlanEvaluation evaluate_steady_epoch(const RangesByContext& ranges, const Widths& widths) const;
+  std::vector<double> sum_steady_loads(const RangesByContext& ranges) const;
+  // Sets the coverage of `evaluation` from its router_loads. Returns the open epoch's minimum.
+  double evaluate_coverage(const Widths& widths, std::span<const double> open_counts, PlanEvaluation& evaluation) const;
   std::vector<double> deduct_shedding(const Widths& widths,
                                       std::span<const double> offered_counts) const;
 

@@ -14,15 +14,15 @@
 namespace flowstitch::controller {
 namespace {
 
-// A plan with less than this share of another one's cost is better even if a surge ends early.
-constexpr double kDecisiveCostRatio = 0.5;
-// In a new overload, a level plan with less than this share of the present cost is published at
-// once.
-constexpr double kUrgentCostRatio = 0.95;
+// A plan that saves this share of another one's missing flows is better even if a surge ends early.
+constexpr double kDecisiveSaving = 0.5;
+// In a new overload, a level plan that saves this share is published at once.
+constexpr double kUrgentSaving = 0.05;
 // The traffic matrix values gaps, so a plan without any needs only one iteration per fit.
 constexpr int kLossyFitIterationCount = 3;
 // The room that the linear program leaves in a table, in standard deviations of random arrivals.
-constexpr double kBudgetMarginDeviationCount = 2;
+constexpr double kBudgetMarginDeviationCount = 3;
+constexpr double kMaxBudgetMargin = 0.1;  // As a share of the budget.
 
 // The unknown load of a transit router is a sum over its n edge neighbors, so its relative error is
 // sqrt(n) times smaller than theirs, and it needs that much less headroom.
@@ -49,7 +49,7 @@ class OnlinePlanner::PlanSelection {
   void add_ranges(RangesByContext ranges) {
     const PlanningProblem& problem = objective_->get_problem();
     restore_frozen_ranges(problem, ranges);
-    PlanAssessment assessment = objective_->assess_ranges(ranges);
+    PlanAssessment assessment = objective_->assess_ranges(ranges, has_overlap(problem.graph, ranges));
     if (assessment.needs_repair) return;
     if (has_plan() && assessment.cost >= assessment_.cost) return;
     ranges_ = std::move(ranges);
@@ -83,6 +83,11 @@ class OnlinePlanner::PlanSelection {
   bool has_plan() const { return !ranges_.empty(); }
   bool has_lossless_plan() const { return has_plan() && assessment_.is_lossless(); }
   double get_cost() const { return has_plan() ? assessment_.cost : HUGE_VAL; }
+  // True if it saves at least `share` of the flows that `other` misses, or the equivalent.
+  bool saves_share(const PlanAssessment& other, double share) const {
+    return get_cost() < other.cost - share * other.get_flow_cost();
+  }
+  const PlanAssessment& get_assessment() const { return assessment_; }
   const ControlObjective& get_objective() const { return *objective_; }
   const RangesByContext& get_ranges() const { return ranges_; }
 
@@ -102,6 +107,7 @@ OnlinePlanner::OnlinePlanner(const PlannerOptions& options, size_t router_count,
 void OnlinePlanner::set_topology(const Topology& topology) {
   if (!model_counts_.empty() && topology.links == get_graph().get_links()) return;
   routes_.get_graph(topology, {edge_routers_, edge_routers_});
+  checked_ranges_.clear();
   update_model();
 }
 
@@ -134,7 +140,7 @@ RangeAssignment OnlinePlanner::plan_unknown_traffic(PlanInput network) {
 PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
   PlanInput steady = input.network;
   for (RouterCapacity& capacity : steady.routers) {
-    capacity.record_budget -= kBudgetMarginDeviationCount * std::sqrt(capacity.record_budget);
+    capacity.record_budget -= std::min(kBudgetMarginDeviationCount * std::sqrt(capacity.record_budget), kMaxBudgetMargin * capacity.record_budget);
     if (capacity.mode == RouterMode::kFrozen) capacity.mode = RouterMode::kActive;
   }
   const RangesByContext ranges = index_ranges(get_graph(), input.current);
@@ -155,8 +161,16 @@ PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
 PlanAssessment OnlinePlanner::assess_current_plan(const ControlInput& input) {
   check_plan_input(input.network);
   const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
-  return ControlObjective(problem, input.forecast, input.held, model_counts_, paths_)
-      .assess_ranges(problem.current_ranges);
+  return assess_current_ranges({problem, input.forecast, input.held, model_counts_, paths_});
+}
+
+PlanAssessment OnlinePlanner::assess_current_ranges(const ControlObjective& objective) {
+  const RangesByContext& ranges = objective.get_problem().current_ranges;
+  if (ranges != checked_ranges_) {
+    checked_ranges_ = ranges;
+    are_checked_ranges_overlapping_ = has_overlap(get_graph(), ranges);
+  }
+  return objective.assess_ranges(ranges, are_checked_ranges_overlapping_);
 }
 
 void OnlinePlanner::add_search_result(const RangesByContext& start, const DeadlineCheck& is_expired,
@@ -178,7 +192,7 @@ PlanImprovement OnlinePlanner::remove_overlaps(const ControlInput& input) {
   add_search_result(problem.current_ranges, is_expired, selection);
   if (levels || !selection.has_plan())
     selection.add_levels(OrderScope::kRouted, levels, is_expired);
-  return {selection.build_plan(), objective.assess_ranges(problem.current_ranges)};
+  return {selection.build_plan(), assess_current_ranges(objective)};
 }
 
 PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
@@ -187,7 +201,7 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   fit_traffic(input.network.loads);
   const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
   const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
-  PlanImprovement improvement{.current = objective.assess_ranges(problem.current_ranges)};
+  PlanImprovement improvement{.current = assess_current_ranges(objective)};
 
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
@@ -197,11 +211,9 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   }
   // In a surge every delay loses flows, so a level plan that helps is not held back for a search.
   // The next solve can still refine it.
-  const double sufficient_ratio = input.is_overload_recent ? kUrgentCostRatio : kDecisiveCostRatio;
-  const bool are_levels_sufficient =
-      selection.has_lossless_plan() ||
-      (input.target == nullptr &&
-       selection.get_cost() < sufficient_ratio * improvement.current.cost);
+  const double sufficient_saving = input.is_overload_recent ? kUrgentSaving : kDecisiveSaving;
+  const bool are_levels_sufficient = selection.has_lossless_plan() ||
+      (input.target == nullptr && selection.saves_share(improvement.current, sufficient_saving));
   if (!are_levels_sufficient && input.target != nullptr) {
     RangesByContext target = index_ranges(get_graph(), *input.target);
     add_search_result(target, start_stage(), selection);
@@ -213,8 +225,10 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
     add_search_result(is_current_cheapest ? problem.current_ranges : selection.get_ranges(),
                       start_stage(), extended);
     // A pattern plan spends every free slot on moves, which a short surge does not repay.
-    const double max_ratio = levels && input.is_overload_recent ? kDecisiveCostRatio : 1;
-    if (extended.get_cost() < max_ratio * selection.get_cost()) selection = std::move(extended);
+    const double min_saving = levels && input.is_overload_recent ? kDecisiveSaving : 0;
+    if (!selection.has_plan() || extended.saves_share(selection.get_assessment(), min_saving)) {
+      selection = std::move(extended);
+    }
   }
   if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);
   improvement.plan = selection.build_plan();

@@ -62,6 +62,7 @@ class OnlinePlanner {
 
   const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
   void update_model();
+  PlanAssessment assess_current_ranges(const ControlObjective& objective);
   void add_search_result(const RangesByContext& start, const DeadlineCheck& is_expired,
                          PlanSelection& selection);
 
@@ -71,6 +72,9 @@ class OnlinePlanner {
   TrafficMatrix matrix_;
   std::vector<double> model_counts_;
   PathSample paths_;
+  // The current ranges of the last call, unless the routes have changed, and whether they overlap.
+  RangesByContext checked_ranges_;
+  bool are_checked_ranges_overlapping_ = false;
   bool has_lossless_result_ = false;  // Of the last solve.
   uint32_t solve_count_ = 0;
 };

@@ -59,8 +59,28 @@ class SuffixCoverage {
 }  // namespace
 
 double compute_min_coverage(const ContextGraph& graph, std::span<const double> widths) {
-  const std::vector<CoveredPath> paths = find_worst_paths(graph, widths, 1, 1);
-  return paths.empty() ? 1 : paths.front().coverage;
+  return compute_min_coverages(graph, widths, widths).first;
+}
+
+std::pair<double, double> compute_min_coverages(const ContextGraph& graph, std::span<const double> first_widths, std::span<const double> second_widths) {
+  using Pair = double __attribute__((vector_size(2 * sizeof(double))));
+  const auto get_minimum = [](Pair left, Pair right) { return left < right ? left : right; };
+  std::vector<Pair> widths(first_widths.size());
+  for (ContextId id = 0; id < widths.size(); ++id) widths[id] = Pair{first_widths[id], second_widths[id]};
+  std::vector<Pair> suffixes(graph.get_vertex_count());
+  Pair minimum = {1, 1};
+  for (const RouterId target : graph.get_endpoints().edge_routers) {
+    std::ranges::fill(suffixes, Pair{kUnreachable, kUnreachable});
+    suffixes[graph.get_egress_vertex(target)] = Pair{0, 0};
+    for (const ContextId id : graph.get_contexts_toward(target)) {
+      const ContextArc arc = graph.get_arc(id);
+      suffixes[arc.tail] = get_minimum(suffixes[arc.tail], widths[id] + suffixes[arc.head]);
+    }
+    for (const RouterId source : graph.get_endpoints().edge_routers) {
+      minimum = get_minimum(minimum, suffixes[graph.get_ingress_vertex(source)]);
+    }
+  }
+  return {double{minimum[0]}, double{minimum[1]}};
 }
 
 std::vector<CoveredPath> find_worst_paths(const ContextGraph& graph, std::span<const double> widths,

@@ -98,6 +98,7 @@ TEST_F(ControllerTest, SteadyTrafficCausesNoVersion) {
   run_without_gaps(20);
   EXPECT_EQ(cluster_->list_versions().size(), 1);
   EXPECT_EQ(cluster_->sum_shed_counts(), 0);
+  EXPECT_FALSE(cluster_->get_status().has_alternatives());
 }
 
 TEST_F(ControllerTest, AnswersLinkEventWithinOneSecond) {
@@ -303,6 +304,24 @@ TEST_F(ControllerTest, NewLeaderMovesAlmostNothingUnderUnchangedLoad) {
     }
     EXPECT_LT(moved_share, 0.02);
   }
+}
+
+TEST_F(ControllerTest, SteadyOverloadReachesTheOfflinePlanAndMovesOnlyAtBoundaries) {
+  ControllerConfig config = make_config();
+  std::vector<Demand> demands = config.demands;
+  demands[0].flow_count = 700'000;
+  const PlanEvaluation offline = solve_offline(config, demands);
+  cluster_ = std::make_unique<ModelCluster>(config, demands, ModelOptions{.controller_count = 1});
+  cluster_->run_epochs(2);
+  const int64_t settled_us = cluster_->get_time_us();
+  EXPECT_NEAR(run_and_measure_coverage(2), offline.min_coverage, 0.03);
+  for (const pb::VersionInfo& version : cluster_->list_versions()) {
+    if (version.commit_us() < settled_us) continue;
+    EXPECT_EQ(version.cutover_us() % config.timing.epoch_us, 0);
+  }
+  const pb::PlanAlternatives alternatives = cluster_->get_status().alternatives();
+  EXPECT_NEAR(alternatives.total_coverage(), offline.total_coverage, 0.02);
+  EXPECT_GE(alternatives.total_coverage_with_cap_0(), alternatives.total_coverage());
 }
 
 TEST_F(ControllerTest, SendsNoVersionBeforeCollectorsSaveIt) {

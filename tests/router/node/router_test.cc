@@ -330,7 +330,31 @@ TEST_F(RouterTest, AFullNewOwnerEvictsGainedRangesUntilTheEpochEndsAndKeepsLarge
   EXPECT_EQ(get_records(1).size(), 90);
 }
 
-TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsDeactivation) {
+TEST_F(RouterTest, StartsABoundaryVersionOneGuardIntervalBeforeTheBoundary) {
+  add_packets({2500}, 50);
+  send_versions(0, {{1, kLowerHalf}});
+  send_versions(2000, {{1, kLowerHalf}, {2, get_all_hashes(), 4000}});
+  EXPECT_EQ(reports_.back().newest_version(), 2);
+  run_tick(4000);
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 4000}, {2, 3980, 4000}}));
+  for (const FlowRecord& record : get_records(0)) EXPECT_TRUE(is_in_lower_half(record));
+}
+
+TEST_F(RouterTest, KeepsNoRecordOfRangesThatMovedAtTheBoundary) {
+  add_packets({4100, 5000}, 50);
+  send_versions(0, {{1, get_all_hashes()}});
+  send_versions(2000, {{1, get_all_hashes()}, {2, kLowerHalf, 4000}});
+  run_tick(4000);
+  release_ms_ = 4000;
+  send_versions(4500, {{2, kLowerHalf, 4000}});
+  run_tick(8000);
+  EXPECT_EQ(get_periods(1), (std::vector<Numbers>{{2, 4000, 8000}}));
+  for (uint32_t flow = 0; flow < 50; ++flow) {
+    EXPECT_EQ(has_record(1, flow), is_in_ranges(flow, kLowerHalf)) << flow;
+  }
+}
+
+TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsRelease) {
   send_versions(0, {{1, kLowerHalf}});
   deactivation_ms_ = 2100;
   send_versions(3000, {{2, kLowerHalf, 2000}});
