@@ -21,7 +21,8 @@ void add_role_options(CLI::App& command, controller::ControllerNodeOptions& opti
   command.add_flag("--allow-overlap", config.planner.allow_overlap,
                    "Fill gaps from idle tables at the cost of duplicate raw records");
   command
-      .add_option("--planner-threads", config.planner.thread_count, "Threads for the first plan")
+      .add_option("--planner-threads", config.planner.thread_count,
+                  "Threads for the linear program")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
   command.add_flag("--epoch-boundary-versions", config.cuts_over_at_epoch_boundaries,

@@ -18,11 +18,6 @@ constexpr double kWarmUpEpochs = 1;
 // Flows in progress per new flow of an epoch, until that has been measured.
 constexpr double kAssumedActiveFlowRatio = 1.0 / 3;
 
-// The time constant of the lasting rate, in epochs.
-constexpr double kLastingRateEpochCount = 1;
-// A rate up to this multiple of the lasting rate is noise, not a surge.
-constexpr double kMaxSteadyRateRatio = 1.25;
-
 // The time in which new flows alone would add what a router has counted at `age`, in epochs.
 double get_counted_duration(double age) {
   return age + kAssumedActiveFlowRatio * compute_appeared_share(age);
@@ -109,8 +104,6 @@ void LoadEstimator::add_interval(RouterEstimate& router, const pb::RouterLoad& l
   const double begin_age = compute_age(router, router.time_us);
   const double end_age = compute_age(router, load.time_us());
   ReportInterval interval{end_age - begin_age, std::max(load.new_flow_weight(), 1.0)};
-  interval.lasting_weight =
-      std::min(interval.duration / std::min(std::max(begin_age, interval.duration), kLastingRateEpochCount), 1.0);
   router.has_estimates |= begin_age >= kWarmUpEpochs;
   if (!router.has_estimates) {
     interval.inherited_share =
@@ -160,8 +153,6 @@ void LoadEstimator::add_context_counts(const ReportInterval& interval, bool give
   std::array<float, 3>& rates = context.earlier_rates;
   rates = {rates[1], rates[2], static_cast<float>(context.new_flows.get_rate())};
   context.new_flows.add_count(new_count, interval.duration, interval.count_weight);
-  context.lasting_rate =
-      std::lerp(context.lasting_rate, context.new_flows.get_rate(), interval.lasting_weight);
   if (interval.inherited_share)
     context.continued_count = kAssumedActiveFlowRatio * context.new_flows.get_rate();
 }
@@ -178,7 +169,6 @@ void LoadEstimator::set_prior(std::span<const ContextLoad> loads) {
     ContextEstimate& estimate =
         routers_[context.router].contexts[pack_hops(context.previous, context.next)];
     estimate.new_flows.reset_rate(flow_count / (1 + kAssumedActiveFlowRatio), kModelDuration);
-    estimate.lasting_rate = estimate.new_flows.get_rate();
     estimate.continued_count = estimate.inherited_count =
         flow_count - estimate.new_flows.get_rate();
   }
@@ -204,7 +194,6 @@ void LoadEstimator::apply_route_change(std::span<const ContextLoad> before,
     estimate.new_flows.reset_rate(
         std::clamp(model_rate, std::min(rate, shifted_rate), std::max(rate, shifted_rate)),
         kModelDuration);
-    estimate.lasting_rate = estimate.lasting_rate * kept_share + gain - active_gain;
     estimate.continued_count = estimate.continued_count * kept_share + active_gain;
     estimate.inherited_count *= kept_share;
     if (is_router(context.previous) && is_router(context.next))
@@ -234,8 +223,7 @@ std::vector<TrafficEstimate> LoadEstimator::list_traffic() const {
       if (key.next == kDiscardHop || (is_router(key.next) && key.next == key.previous)) {
         rate = std::min<double>(rate, 2 * std::ranges::min(context.earlier_rates));
       }
-      const double surge_rate = rate - kMaxSteadyRateRatio * context.lasting_rate;
-      traffic.push_back({key, rate, continued_count, unseen_count, surge_rate > 0 ? surge_rate / rate : 0});
+      traffic.push_back({key, rate, continued_count, unseen_count});
     }
   }
   reconcile_access_links(traffic);

@@ -19,7 +19,6 @@ struct TrafficEstimate {
   double new_flow_rate = 0;           // Per epoch.
   double continued_count = 0;         // The flows of an epoch that were in the preceding one too.
   double unseen_continued_count = 0;  // Those still to appear in the epoch of the last report.
-  double surge_share = 0;  // The part of new_flow_rate that has not lasted for about an epoch.
 
   double get_flow_count() const { return std::max(new_flow_rate + continued_count, 0.0); }
 };
@@ -66,7 +65,6 @@ class LoadEstimator {
     CumulativeCounts processed;  // As reported at RouterEstimate::time_us.
     RateFilter new_flows;
     std::array<float, 3> earlier_rates{};  // Those of new_flows before each of the last reports.
-    double lasting_rate = 0;               // A slow moving average of new_flows.
     double continued_count = 0;            // Expected in an epoch.
     double open_continued_count = 0;       // Seen so far in the open epoch.
     // Flows in progress that the router has not seen, after a reroute or a restart. It will report
@@ -87,7 +85,6 @@ class LoadEstimator {
   struct ReportInterval {
     double duration = 0;  // In epochs.
     double count_weight = 1;
-    double lasting_weight = 1;  // Of this interval in the slow moving average.
     // While the router has no estimates, the share of its new flows assumed to be in progress.
     std::optional<double> inherited_share;
   };

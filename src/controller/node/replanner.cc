@@ -28,13 +28,8 @@ constexpr double kOverloadForecastError = 0.02;
 constexpr double kOverloadExtraRecordCost = 0.1;
 // No move restores what the worst path has already lost in the open epoch.
 constexpr double kOpenWorstPathWeight = 1;
-constexpr double kNextSurgeShare = 1;
-constexpr double kOpenSurgeShare = 1;
-constexpr double kUsesFloor = 0;
-constexpr double kSearchesAfterRepair = 0;
-constexpr double kBoundaryOverloadError = 0.02;
 // Each active version that moves ranges leaves less room for an urgent one.
-constexpr double kCostFactorPerMove = 2;
+constexpr double kCostFactorPerMove = 1.5;
 // Under a lasting overload, a smaller relative change of a plan's loss is noise of the estimates.
 constexpr double kLossNoise = 0.1;
 // So is this much of a gain in the minimum coverage, unless the gain reaches the cap.
@@ -149,13 +144,12 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
                                 traffic, held_ranges_.get_moves()});
     forecast.extra_record_cost = is_overloaded ? kOverloadExtraRecordCost : kExtraRecordCost;
     forecast.worst_path_weight = kOpenWorstPathWeight;
-    if (kUsesFloor > 0 && is_overloaded && limit_epoch_ == config_.timing.get_epoch(request.now_us)) forecast.min_coverage_limit = min_coverage_limit_;
   }
   // A rerouted flow is off its planned path until the next version arrives.
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
   forecast.rerouted_flow_share = rerouted_share_ * delivery_share;
-  forecast.relative_error = is_overloaded ? (is_for_boundary ? kBoundaryOverloadError : kOverloadForecastError) : kForecastError;
+  forecast.relative_error = is_overloaded ? kOverloadForecastError : kForecastError;
   return forecast;
 }
 
@@ -168,7 +162,7 @@ SolveRequest Replanner::make_solve_request(const PlanRequest& request, const Con
 }
 
 PlanResult Replanner::update_plan(const PlanRequest& request) {
-  std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
+  const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
   if (!request.current) return plan_first_version(make_network(request, traffic));
 
@@ -177,11 +171,6 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   const SolveSchedule::DueStep due = schedule_.take_due_step(request.now_us, request.delivery_us);
   const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
   const bool is_for_boundary = is_decision_due || request.needs_boundary;
-  // Without spare table space, a plan for a surge loses flows once the surge has ended.
-  if (has_lasting_overload(request.now_us)) {
-    const double share = is_for_boundary || due.duration_us > 0 ? kNextSurgeShare : kOpenSurgeShare;
-    for (TrafficEstimate& entry : traffic) entry.new_flow_rate *= 1 - entry.surge_share * (1 - share);
-  }
   ControlInput input{make_network(request, traffic),
                      make_forecast(request, traffic, is_for_boundary),
                      held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
@@ -304,11 +293,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
     solved_evaluation_ = chosen.evaluation;
     is_converged_ = improvement.is_converged || !is_accepted;
     has_recent_fit_ = true;
-    const bool is_boundary = is_decision_due || request.needs_boundary;
-    const Epoch epoch = config_.timing.get_epoch(request.now_us) + is_boundary;
-    if (std::exchange(limit_epoch_, epoch) != epoch || is_boundary) min_coverage_limit_ = 1;
-    if (is_converged_ || is_boundary) min_coverage_limit_ = std::min(min_coverage_limit_, chosen.evaluation.min_coverage);
-  } else if (kSearchesAfterRepair > 0) is_converged_ = false;
+  }
   if (!is_accepted) return {.evaluation = std::move(current.evaluation)};
   if (std::exchange(has_unplanned_links_, false))
     return make_result(improvement.plan, VersionCause::kTopology);

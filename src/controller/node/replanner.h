@@ -112,8 +112,6 @@ class Replanner {
   double least_cost_ = 0;             // Of the current plan, since the last solve.
   PlanEvaluation solved_evaluation_;  // Of the plan that the last search left in force.
   bool is_converged_ = true;
-  Epoch limit_epoch_ = 0;
-  double min_coverage_limit_ = 1;
 
   int64_t last_advice_us_ = 0;
   std::vector<double> needed_budgets_;

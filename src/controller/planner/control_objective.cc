@@ -101,7 +101,9 @@ std::vector<double> ControlObjective::sum_steady_loads(const RangesByContext& ra
   return loads;
 }
 
-double ControlObjective::evaluate_coverage(const Widths& widths, std::span<const double> open_counts, PlanEvaluation& evaluation) const {
+double ControlObjective::evaluate_coverage(const Widths& widths,
+                                           std::span<const double> open_counts,
+                                           PlanEvaluation& evaluation) const {
   std::vector<double> recorded = deduct_shedding(widths, evaluation.router_loads);
   double recorded_count = flow_count_ * (1 - widths.gap_share);
   for (ContextId id = 0; id < recorded.size(); ++id) {
@@ -116,10 +118,13 @@ double ControlObjective::evaluate_coverage(const Widths& widths, std::span<const
   return std::max(open_minimum, 0.0);
 }
 
-PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges, bool is_overlapping) const {
+PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
+                                               bool is_overlapping) const {
   const Widths widths = measure_widths(ranges, is_overlapping);
-  PlanAssessment assessment{.evaluation = {.has_overlap = is_overlapping, .router_loads = sum_steady_loads(ranges)}};
-  assessment.evaluation.peak_utilization = compute_peak_utilization(problem_.input, assessment.evaluation.router_loads);
+  PlanAssessment assessment{
+      .evaluation = {.has_overlap = is_overlapping, .router_loads = sum_steady_loads(ranges)}};
+  assessment.evaluation.peak_utilization =
+      compute_peak_utilization(problem_.input, assessment.evaluation.router_loads);
   assessment.needs_repair =
       is_overlapping && !problem_.options.allow_overlap && has_removable_overlap(problem_, ranges);
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
@@ -152,9 +157,8 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges, bo
   }
 
   const double open_min_coverage = evaluate_coverage(widths, open_counts, assessment.evaluation);
-  assessment.worst_path_cost =
-      forecast_.worst_path_weight *
-      std::max(0.0, get_min_coverage_cap() - open_min_coverage);
+  assessment.worst_path_cost = forecast_.worst_path_weight *
+                               std::max(0.0, problem_.options.min_coverage_cap - open_min_coverage);
   assessment.cost += assessment.worst_path_cost;
   // However narrow a gap is, reports list it.
   const bool has_planned_gap =

@@ -60,10 +60,6 @@ class ControlObjective {
   const Forecast& get_forecast() const { return forecast_; }
   const CostModel& get_cost_model() const { return costs_; }
   const RangesByContext& get_held_ranges() const { return held_ranges_; }
-  // A higher minimum coverage gains nothing.
-  double get_min_coverage_cap() const {
-    return std::min(problem_.options.min_coverage_cap, forecast_.min_coverage_limit);
-  }
   double get_flow_count() const { return flow_count_; }
 
  private:
@@ -77,7 +73,8 @@ class ControlObjective {
   Widths measure_widths(const RangesByContext& ranges, bool is_overlapping) const;
   std::vector<double> sum_steady_loads(const RangesByContext& ranges) const;
   // Sets the coverage of `evaluation` from its router_loads. Returns the open epoch's minimum.
-  double evaluate_coverage(const Widths& widths, std::span<const double> open_counts, PlanEvaluation& evaluation) const;
+  double evaluate_coverage(const Widths& widths, std::span<const double> open_counts,
+                           PlanEvaluation& evaluation) const;
   std::vector<double> deduct_shedding(const Widths& widths,
                                       std::span<const double> offered_counts) const;
 

@@ -37,7 +37,6 @@ struct Forecast {
   double rerouted_flow_share = 0;  // At any instant, the flows on routes that no version has yet.
   double extra_record_cost = 0;    // Of each duplicate that a move causes, in flows.
   double worst_path_weight = 0;    // Of the minimum path coverage; total coverage has weight 1.
-  double min_coverage_limit = 1;   // The open epoch's worst path has lost the rest already.
 };
 
 }  // namespace flowstitch::controller

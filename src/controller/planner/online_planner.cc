@@ -49,7 +49,8 @@ class OnlinePlanner::PlanSelection {
   void add_ranges(RangesByContext ranges) {
     const PlanningProblem& problem = objective_->get_problem();
     restore_frozen_ranges(problem, ranges);
-    PlanAssessment assessment = objective_->assess_ranges(ranges, has_overlap(problem.graph, ranges));
+    PlanAssessment assessment =
+        objective_->assess_ranges(ranges, has_overlap(problem.graph, ranges));
     if (assessment.needs_repair) return;
     if (has_plan() && assessment.cost >= assessment_.cost) return;
     ranges_ = std::move(ranges);
@@ -140,7 +141,9 @@ RangeAssignment OnlinePlanner::plan_unknown_traffic(PlanInput network) {
 PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
   PlanInput steady = input.network;
   for (RouterCapacity& capacity : steady.routers) {
-    capacity.record_budget -= std::min(kBudgetMarginDeviationCount * std::sqrt(capacity.record_budget), kMaxBudgetMargin * capacity.record_budget);
+    capacity.record_budget -=
+        std::min(kBudgetMarginDeviationCount * std::sqrt(capacity.record_budget),
+                 kMaxBudgetMargin * capacity.record_budget);
     if (capacity.mode == RouterMode::kFrozen) capacity.mode = RouterMode::kActive;
   }
   const RangesByContext ranges = index_ranges(get_graph(), input.current);
@@ -212,7 +215,8 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   // In a surge every delay loses flows, so a level plan that helps is not held back for a search.
   // The next solve can still refine it.
   const double sufficient_saving = input.is_overload_recent ? kUrgentSaving : kDecisiveSaving;
-  const bool are_levels_sufficient = selection.has_lossless_plan() ||
+  const bool are_levels_sufficient =
+      selection.has_lossless_plan() ||
       (input.target == nullptr && selection.saves_share(improvement.current, sufficient_saving));
   if (!are_levels_sufficient && input.target != nullptr) {
     RangesByContext target = index_ranges(get_graph(), *input.target);

@@ -62,11 +62,14 @@ double compute_min_coverage(const ContextGraph& graph, std::span<const double> w
   return compute_min_coverages(graph, widths, widths).first;
 }
 
-std::pair<double, double> compute_min_coverages(const ContextGraph& graph, std::span<const double> first_widths, std::span<const double> second_widths) {
+std::pair<double, double> compute_min_coverages(const ContextGraph& graph,
+                                                std::span<const double> first_widths,
+                                                std::span<const double> second_widths) {
   using Pair = double __attribute__((vector_size(2 * sizeof(double))));
   const auto get_minimum = [](Pair left, Pair right) { return left < right ? left : right; };
   std::vector<Pair> widths(first_widths.size());
-  for (ContextId id = 0; id < widths.size(); ++id) widths[id] = Pair{first_widths[id], second_widths[id]};
+  for (ContextId id = 0; id < widths.size(); ++id)
+    widths[id] = Pair{first_widths[id], second_widths[id]};
   std::vector<Pair> suffixes(graph.get_vertex_count());
   Pair minimum = {1, 1};
   for (const RouterId target : graph.get_endpoints().edge_routers) {

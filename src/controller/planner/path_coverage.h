@@ -18,7 +18,9 @@ struct CoveredPath {
 // Returns 1 if there is no path.
 double compute_min_coverage(const ContextGraph& graph, std::span<const double> widths);
 // The same for two sets of widths, in about the time of one.
-std::pair<double, double> compute_min_coverages(const ContextGraph& graph, std::span<const double> first_widths, std::span<const double> second_widths);
+std::pair<double, double> compute_min_coverages(const ContextGraph& graph,
+                                                std::span<const double> first_widths,
+                                                std::span<const double> second_widths);
 
 // Returns the worst path of up to `max_count` router pairs whose coverage is below `threshold`.
 // The first is the worst of all; the others are chosen to have different sources and targets.

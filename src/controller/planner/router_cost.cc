@@ -6,8 +6,6 @@ namespace {
 // Headroom is sized for a link's traffic tripling until a new version has replaced the plan.
 constexpr double kSurgeIncrease = 2;
 constexpr double kReactionEpochShare = 0.3;
-constexpr double kUsualConcentration = 0.4;
-constexpr double kExposureWeight = 0;
 constexpr double kSteadyDuplicateCost = 0.2;
 
 // By router, the largest share of its traffic that one link carries.
@@ -71,11 +69,9 @@ CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecas
     const ContextId id = problem.graph.find_context(problem.input.loads[index].context);
     if (id != kNoContext) model.contexts[id] = forecast.contexts[index];
   }
-  const std::vector<double> concentrations = compute_concentrations(problem);
   for (size_t router = 0; router < problem.input.routers.size(); ++router) {
-    const double exposure = std::lerp(1, concentrations[router] / kUsualConcentration, kExposureWeight);
     model.routers.emplace_back(problem.input.routers[router], forecast.committed_counts[router],
-                               forecast.relative_error * exposure);
+                               forecast.relative_error);
   }
   return model;
 }

@@ -137,7 +137,7 @@ class SliceSearch {
   // The gradient of the soft minimum without `slices`. It acts as flows that need no table space. A
   // pattern has at most one context per path, so its effect is linear in these weights.
   void update_path_weights(std::span<const int> slices) {
-    if (objective_.get_min_coverage_cap() == 0) return;
+    if (problem_.options.min_coverage_cap == 0) return;
     uint64_t omitted_mask = 0;
     for (const int slice : slices) omitted_mask |= uint64_t{1} << slice;
     std::vector<double> widths = pattern_widths_;
@@ -152,7 +152,7 @@ class SliceSearch {
       if (objective_.is_exempt(id)) widths[id] = 1;
     }
     const std::vector<double> gradient = compute_soft_minimum_gradient(
-        graph_, widths, objective_.get_min_coverage_cap() - cut_width_, kPathCoverageScale);
+        graph_, widths, problem_.options.min_coverage_cap - cut_width_, kPathCoverageScale);
     const double scale =
         objective_.get_forecast().worst_path_weight * std::max(objective_.get_flow_count(), 1.0);
     for (ContextId id = 0; id < widths.size(); ++id) {
