@@ -345,7 +345,7 @@ TEST_F(RouterTest, KeepsNoRecordOfRangesThatMovedAtTheBoundary) {
   send_versions(0, {{1, get_all_hashes()}});
   send_versions(2000, {{1, get_all_hashes()}, {2, kLowerHalf, 4000}});
   run_tick(4000);
-  release_ms_ = 4000;
+  deactivation_ms_ = 4000;
   send_versions(4500, {{2, kLowerHalf, 4000}});
   run_tick(8000);
   EXPECT_EQ(get_periods(1), (std::vector<Numbers>{{2, 4000, 8000}}));
@@ -354,7 +354,7 @@ TEST_F(RouterTest, KeepsNoRecordOfRangesThatMovedAtTheBoundary) {
   }
 }
 
-TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsRelease) {
+TEST_F(RouterTest, LeavesNoGapIfAVersionArrivesWithItsDeactivation) {
   send_versions(0, {{1, kLowerHalf}});
   deactivation_ms_ = 2100;
   send_versions(3000, {{2, kLowerHalf, 2000}});
