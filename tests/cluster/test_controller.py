@@ -63,3 +63,15 @@ def test_fence_restores_coverage_while_router_is_down(tmp_path):
         assert min(missing_counts[:4]) > 0
         assert missing_counts[-2] == 0
         wait_until(lambda: get_controller_status(cluster)["versions"][-1]["cause"] == "return")
+
+
+def test_status_states_what_the_objective_costs_on_a_tight_network(tmp_path):
+    options = ["--family=rings", "--budget=600", "--epochs=4"]
+    scenario_path = generate_scenario(tmp_path, *options, routers=16, flows=8000)
+    with start_cluster(scenario_path, tmp_path / "run") as cluster:
+        wait_until(lambda: (get_controller_status(cluster) or {}).get("alternatives"))
+        alternatives = get_controller_status(cluster)["alternatives"]
+        text = cluster.run_client("status")
+    assert 0.5 < alternatives["total_coverage"] <= alternatives["total_coverage_with_cap_0"] < 1
+    assert "the worst path costs" in text
+    assert "--allow-overlap reaches" in text

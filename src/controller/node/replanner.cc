@@ -26,8 +26,9 @@ constexpr double kOverloadForecastError = 0.02;
 // Under a lasting overload, a move in mid-epoch also lowers the bounds of the paths that it
 // touches.
 constexpr double kOverloadExtraRecordCost = 0.1;
-// No move restores what the worst path has already lost in the open epoch.
-constexpr double kOpenWorstPathWeight = 1;
+// No move restores what the worst path has already lost in the open epoch, so a higher weight only
+// misses more flows. See journal/worst-path-first.md.
+constexpr double kOpenWorstPathWeight = 0.2;
 // Each active version that moves ranges leaves less room for an urgent one.
 constexpr double kCostFactorPerMove = 1.5;
 // Under a lasting overload, a smaller relative change of a plan's loss is noise of the estimates.

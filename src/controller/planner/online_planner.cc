@@ -21,7 +21,7 @@ constexpr double kUrgentSaving = 0.05;
 // The traffic matrix values gaps, so a plan without any needs only one iteration per fit.
 constexpr int kLossyFitIterationCount = 3;
 // The room that the linear program leaves in a table, in standard deviations of random arrivals.
-constexpr double kBudgetMarginDeviationCount = 3;
+constexpr double kBudgetMarginDeviationCount = 4;
 constexpr double kMaxBudgetMargin = 0.1;  // As a share of the budget.
 
 // The unknown load of a transit router is a sum over its n edge neighbors, so its relative error is

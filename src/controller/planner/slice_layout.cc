@@ -15,17 +15,17 @@ namespace {
 // A smaller remainder is the LP's rounding error, and goes to the preceding slice.
 constexpr uint64_t kRoundingHashCount = 1024;
 
-constexpr size_t kWordBitCount = 64;
+constexpr size_t kMembersPerWord = 64;
 using MemberSet = std::vector<uint64_t>;  // One bit per routed context.
 
 void insert_member(ContextId id, MemberSet& members) {
-  members[id / kWordBitCount] |= uint64_t{1} << id % kWordBitCount;
+  members[id / kMembersPerWord] |= uint64_t{1} << id % kMembersPerWord;
 }
 
 MemberSet find_current_owners(const PlanningProblem& problem, double position) {
   const auto hash = static_cast<uint32_t>(
       std::min(static_cast<uint64_t>(position * kHashSpaceSize), kHashSpaceSize - 1));
-  MemberSet owners(problem.graph.get_routed_count() / kWordBitCount + 1);
+  MemberSet owners(problem.graph.get_routed_count() / kMembersPerWord + 1);
   for (ContextId id = 0; id < problem.graph.get_routed_count(); ++id) {
     if (contains_hash(problem.current_ranges[id], hash)) insert_member(id, owners);
   }
@@ -38,7 +38,7 @@ MemberSet find_current_owners(const PlanningProblem& problem, double position) {
 void order_by_similarity(const PlanningProblem& problem, std::vector<Slice>& slices) {
   std::vector<MemberSet> member_sets;
   for (const Slice& slice : slices) {
-    member_sets.emplace_back(problem.graph.get_routed_count() / kWordBitCount + 1);
+    member_sets.emplace_back(problem.graph.get_routed_count() / kMembersPerWord + 1);
     for (const ContextId id : *slice.pattern) insert_member(id, member_sets.back());
   }
   double position = 0;

@@ -176,7 +176,8 @@ TEST_F(OracleTest, AllowsADoubledRecordOnlyAtARouterThatTheVersionNamesAsUnreach
   add_removed_duplicate(/*version=*/1);
   observations_.versions[1].unreachable_routers = {"another-router"};
   expect_violation("recorded twice under version 1");
-  observations_.versions[1].unreachable_routers = {scenario_.topology.router_names[kEgress]};
+  observations_.versions[1].unreachable_routers = {
+      truth_.get_scenario().topology.router_names[kEgress]};
   EXPECT_EQ(join_violations(), "");
 }
 
