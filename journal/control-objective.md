@@ -133,3 +133,7 @@ recording at the ingress 9.6% to 10.1%. Extra records were 16% to 51%. With `--a
 The objective returned a cost of 0 when no traffic was measured, and no solve was due before the first traffic.
 An edge router that was added while it was unreachable therefore got no ranges afterwards. The test of the
 procedure for adding a router found it. The worst path's term now applies without traffic too.
+
+## Later
+
+The weight of the worst path and the delayed repair of overlaps were replaced; see [worst-path-first.md](worst-path-first.md).
