@@ -29,3 +29,4 @@ def test_stored_data_opens_whole(release_directory, tmp_path):
     # Earlier routers did not record discarded packets.
     assert coverage["min_coverage"] == (0 if release_directory.name < "release-0.4.0" else 1)
     assert statement["inbound_bytes"] == sum(row["bytes"] for row in expected)
+    assert statement["is_closed"] == (release_directory.name >= "release-0.5.0")
