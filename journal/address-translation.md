@@ -21,9 +21,23 @@ one record for each translated flow, because it does not know which hashes the l
 A translation record removes only parts whose TTL is not higher than its own. Otherwise a second router that reverts the
 translation would remove the original flow too.
 
+## Absent translation records
+
+A translation record can be absent: the router's process is down, its upload is late, or its table is almost all translation records. The
+router's clock can also date a packet in the next epoch, which merge does not read. Release 0.4.0 then counted the packet twice.
+
+| Option | Verdict |
+|---|---|
+| Doubt the addresses of the previous epoch's translation records | Forgets them in an outage of two epochs. It also cannot tell which end changed, so it would doubt the servers. |
+| Look up the router's last manifest | A revision would depend on an unbounded number of epochs. |
+| Doubt every flow that may have passed the router | Lowers unrelated bills. |
+| The router reports the changed end's addresses as up to 64 prefixes, and all routers repeat them in their manifests | Built |
+
+Only the last was built; the others were rejected by reasoning. Merge states a matching transit record as `unproven_bytes`. The same step
+handles a new tunnel, from the endpoints' own addresses in their manifests. `test_live_billing.py` kills the NAT router and checks the bill.
+The time that this adds to a merge was not measured.
+
 ## What remains
 
-- A translation record can be absent: the router's process is down, its upload is late, or its table is almost all translation records.
-- Merge does not read the next epoch. If a flow's first packet is translated just after a boundary, and a later router's clock
-  stamps it before that boundary, the packet counts under both keys. The window is the actual offset between the two clocks.
+- An address that the router first uses during its outage counts twice, unless one of the prefixes contains it.
 - The controller does not plan for translation records.

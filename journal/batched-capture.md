@@ -24,7 +24,8 @@ A late packet used to raise the clock error, which cost all flows. It now gets a
 | `net_dev_xmit` alone | The packet may be freed already |
 | `netif_receive_skb` for arrivals | Does not run for macvlan, and cannot read paged headers |
 
-These were rejected by reasoning, not measured. We use tc ingress and both transmit tracepoints. Their cost is not measured.
+These were rejected by reasoning, not measured. We use tc ingress and both transmit tracepoints. At 14 cores they add about 500 ns to a packet that
+crosses two named ports, far more than capture itself. Each direction has three hash lookups; caching them per CPU was not tried.
 
 ## What failed
 
@@ -38,8 +39,22 @@ These were rejected by reasoning, not measured. We use tc ingress and both trans
 
 ## Results
 
-299 of 300 seeds pass, batched and unbatched. Seed 267 labels one delivered packet as discarded; its counts and ports are right.
-We suspect that a first fragment matched another waiting packet with identification 0. It is not fixed.
+299 of 300 seeds passed, batched and unbatched. Seed 267 labeled one delivered packet as discarded: a first fragment of 700 bytes had matched a
+whole packet of 700 bytes with identification 0. A fragment now needs a larger arrival, and that seed passes.
+
+Linux 7.3 drops a forwarded TCP aggregate with IPv6 destination options as `SKB_BAD_GSO`, unless byte 12 of the options looks like a TCP header
+length. Capture rightly labeled the test's packets as discarded. The test now sets that byte.
 
 At 14 cores, three runs recorded every packet. Three runs beside the seeds lost 0.5% to 1.8% to full rings. We suspect that the
 reading thread waits for the kernel's RTNL lock when it lists interfaces, but have not measured that.
+
+`shared/tools/measure_batched_rate.py PROGRAM SENDER 14 batched`, with release builds that ran alternately, three times each:
+
+| | Recorded | Process ns per forwarded packet | Rate against no capture |
+|---|--:|--:|--:|
+| 0.4.0 | 29% to 37% | 220 to 292 | 0.74 to 0.92 |
+| da93948 | 100% | 81 to 104 | 0.80 to 0.91 |
+
+Three earlier runs of the new code on a busier host gave 90 to 116 ns and 0.95 to 1.14, so that tool's rate is mostly noise.
+`bench/router/live_rate/run` alternates the paths instead. It puts capture 3 to 8 points below empty filters, where the target is 3.
+It does not check how many packets nfpcapd lost.
