@@ -23,7 +23,7 @@ from collectors import (
     measure_command,
 )
 from distant_sites import DistantSites
-from measure_long_search import evict_cached_pages
+from stored_history import evict_cached_pages
 
 HEAVY_QUERY = ["--group-by", "src_addr,dst_addr", "--top", 10, "--count"]
 HEAVY_QUERY_COUNT = 24

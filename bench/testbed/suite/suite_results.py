@@ -160,8 +160,8 @@ def format_scenario_table(summaries: dict[str, Summary]) -> str:
 
     The three minimums are medians over the epochs after the first.
     """
-    titles = ("missing", "tables", "contexts", "regret", "unavoidable", "ingress only", "run bytes")
-    titles += ("steady min", "offline min", "listed min", "replay lag")
+    titles = ["missing", "tables", "contexts", "regret", "unavoidable", "ingress only", "run bytes"]
+    titles += ["steady min", "offline min", "listed min", "replay lag"]
     lines = [f"{'scenario':<20}" + "".join(f"{title:>13}" for title in titles)]
     for name, summary in summaries.items():
         epoch = max(list_epochs([summary]), key=lambda result: result.missing_share)
