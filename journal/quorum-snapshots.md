@@ -22,7 +22,7 @@ Rejected options were reasoned about, not built.
 
 One run on two shared cores, with a development build and three network namespaces 80 ms apart (TUN devices, MTU 65,000).
 The data is far smaller than the targets', 0.4.0 was not run beside it, and no change was timed by itself.
-The build also had up to eight connections per peer for copies, which is not in this release.
+The build had up to eight connections per peer for copies.
 
 | Case | Data | Median | Maximum |
 |---|---|---|---|
@@ -38,3 +38,26 @@ The build also had up to eight connections per peer for copies, which is not in 
 
 The paused collector, the search beside heavy queries and the refill miss their targets of 1.5 s, twice the idle time and 250 MB/s.
 The refill was too short to show a sustained rate. Its suspected limit is Linux's 4 MiB send buffer per connection.
+
+### Full-size epochs
+
+`bench/collector/distant_sites/run full-epochs --epochs 6 --idle-seconds 40`: 12 million flows per epoch, two shards, stores on tmpfs. One run of a
+development build, on 12 cores of a machine whose other load was about twice its 32 cores.
+
+| Case | Median | Maximum | Target |
+|---|--:|--:|--:|
+| One address in one epoch | 0.22 s | 0.31 s | 0.3 s |
+| With another shard's replica paused | 0.87 s | 0.99 s | 1.5 s |
+| With the client's collector paused | 1.78 s | 2.29 s | 1.5 s |
+| Beside 24 heavy queries | 0.23 s | 0.98 s | 0.44 s |
+| Longest gap between saved batches, beside scans | | 0.11 s | 0.2 s |
+| Refill of 844 MB, including the start; three runs | 155 MB/s | 164 MB/s; at least 126 | 250 MB/s |
+
+What the relay carries was not measured. An alternating comparison of release builds with 0.4.0 gave nothing: the harness uploads its
+last epoch one router at a time, and all six runs reached their 170 s timeout during that upload.
+
+### A memory limit of 600 MiB
+
+Three replicas, each in its own control group, took three epochs of 12 million flows, merged and indexed them, and answered 12 concurrent large
+aggregations. None was killed, and anonymous memory peaked at 342 MiB. The last query ended after 372 s, on a saturated machine. This was one run of
+commit 49ddd5d (`bench/collector/memory_limit/run`), whose write queue is smaller than the release's.
