@@ -91,10 +91,11 @@ void start_controller(Cluster& cluster, Process& process) {
   }
   if (cluster.scheduler.draw_boolean(0.7)) config.demands = cluster.traffic.get_demands();
   config.fence_after_epochs = 2;
+  config.uses_address_classes = cluster.uses_address_classes;
   FiberExecutor& etcd_executor = process.add_executor(kMillisecondUs);
   const controller::ControllerEnvironment environment{
       process, process.add_component<RemoteEtcd>(cluster, host, etcd_executor), etcd_executor,
-      process.add_executor(100 * kMillisecondUs),
+      process.add_executor(100 * kMillisecondUs), process.add_executor(100 * kMillisecondUs),
       [&](int64_t) { return start_counted_deadline(cluster.scheduler.draw_integer(0, 60)); }};
   cluster.controllers[host.id.index] =
       &process.add_component<controller::Controller>(config, environment);

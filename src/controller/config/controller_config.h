@@ -31,6 +31,9 @@ struct ControllerConfig {
   // flow a second time. Off because a surge then overflows tables for the rest of its epoch. Turn
   // it on to miss fewer bytes with ample budgets. See journal/version-timing.md.
   bool cuts_over_at_epoch_boundaries = false;
+  // Plans each address class separately. Off, because routers then decide from the destination
+  // address too. See journal/address-classes.md.
+  bool uses_address_classes = false;
 
   RouterId get_router_count() const { return static_cast<RouterId>(record_budgets.size()); }
 

@@ -49,11 +49,6 @@ FirstArrivals compute_first_arrivals(EpochInterval start, EpochInterval interval
   return arrivals;
 }
 
-struct EvictableCounts {
-  Context context;
-  EpochCounts counts;
-};
-
 EpochCounts clamp_counts(EpochCounts counts) {
   return {std::max(counts.open, 0.0), std::max(counts.next, 0.0)};
 }
@@ -86,7 +81,6 @@ class TableForecaster {
       record_count += counts.open;
     }
     forecast_.distinct_share = std::min(count_flows_before_release() / record_count, 1.0);
-    if (input_.evictable_share > 0) credit_evictable_records();
     return std::move(forecast_);
   }
 
@@ -133,29 +127,12 @@ class TableForecaster {
     return flow_count;
   }
 
-  // An evictable record leaves the table with its range, so it counts as remaining, not committed.
-  void credit_evictable_records() {
-    std::vector<EvictableCounts> evictable;
-    for (ContextForecast& context : forecast_.contexts) {
-      const EpochCounts counts = context.move_counts * input_.evictable_share;
-      evictable.push_back({input_.traffic[evictable.size()].context, counts});
-      context = {context.remaining_counts + counts, context.move_counts + counts * -1};
-    }
-    for (const VersionMove& move : input_.moves) {
-      join_by_context(std::span<const EvictableCounts>(evictable), std::span(move.changes),
-                      [&](const EvictableCounts& entry, const RangeChange& change) {
-                        EpochCounts& counts = forecast_.committed_counts[change.context.router];
-                        counts = clamp_counts(counts + entry.counts * -change.gained_share);
-                      });
-    }
-  }
-
   void add_committed_move(const VersionMove& move) {
     const bool is_oldest = &move == input_.moves.data();
     const double cutover = std::min(convert_time(move.cutover_us), release_);
-    const EpochInterval start =
-        is_oldest ? EpochInterval()
-                  : EpochInterval{std::min(convert_time(move.commit_us), now_), cutover};
+    const bool is_deferred = move.cutover_us % input_.timing.epoch_us == 0;
+    const double receipt = is_deferred ? cutover : std::min(convert_time(move.commit_us), now_);
+    const EpochInterval start = is_oldest ? EpochInterval() : EpochInterval{receipt, cutover};
     std::vector<FirstArrivals> gains;
     std::vector<FirstArrivals> losses;
     for (const TableState& table : input_.tables) {

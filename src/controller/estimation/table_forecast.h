@@ -43,8 +43,6 @@ struct ForecastInput {
   std::span<const TableState> tables;        // Indexed by RouterId.
   std::span<const TrafficEstimate> traffic;  // Ascending by Context::pack().
   std::span<const VersionMove> moves;        // Of the unreleased versions. The first has no losses.
-  // Of the flows that a move records twice, the share that a full former owner can evict.
-  double evictable_share = 0;
 };
 
 // Assumes that rates stay as they are. Forecast::contexts has one entry for each of

@@ -23,6 +23,11 @@ void validate_load(const pb::RouterLoad& load) {
     throw InputError("a load report has {} contexts, {} flow counts and {} new flow counts",
                      load.hops_size(), load.flow_counts_size(), load.new_flow_counts_size());
   }
+  if (!load.class_flow_counts().empty() &&
+      load.class_flow_counts_size() != load.hops_size() * int64_t{kClassCount}) {
+    throw InputError("a load report has {} contexts and {} class flow counts", load.hops_size(),
+                     load.class_flow_counts_size());
+  }
   if (load.record_budget() == 0 || load.time_us() < 0 || !std::isfinite(load.new_flow_weight()) ||
       !(load.retained_share() > 0)) {
     throw InputError(
@@ -46,6 +51,7 @@ Controller::Controller(ControllerConfig config, const ControllerEnvironment& env
       election_(config_, environment.etcd, environment.etcd_executor,
                 std::bind_front(&Controller::handle_term, this)),
       replanner_(config_, environment.start_deadline),
+      solver_(config_.planner, environment.solver_executor, environment.start_deadline),
       routes_(std::make_shared<Routes>(Routes{config_.topology})) {}
 
 void Controller::handle_message(int64_t now_us, NodeId source, const Message& message) {
@@ -136,16 +142,15 @@ void Controller::apply_topology(const pb::TopologyUpdate& update) {
 }
 
 void Controller::start_planning(int64_t now_us) {
-  const std::optional<Proposal> proposal =
+  std::optional<Proposal> proposal =
       leader_ ? leader_->make_proposal(now_us, routes_) : std::nullopt;
   const int64_t interval_us =
       get_report_interval_us(config_.timing) / kEvaluationsPerReportInterval;
-  const bool is_required = proposal && proposal->request.needs_version &&
-                           (!proposal->request.may_defer || routes_ != proposed_routes_);
+  const bool is_required = proposal && proposal->request.needs_version;
   if (!is_required && !has_elapsed(now_us, planning_start_us_, interval_us)) return;
 
   is_planning_ = true;
-  if (proposal) proposed_routes_ = routes_;
+  if (proposal) proposal->request.target = solver_.get_result();
   planning_start_us_ = now_us;
   const auto result = std::make_shared<PlanResult>();
   planner_executor_.submit_task(
@@ -156,6 +161,7 @@ void Controller::start_planning(int64_t now_us) {
       [this, proposal, result, term = leader_ ? leader_->get_term() : 0](int64_t end_us) {
         is_planning_ = false;
         if (!proposal || !leader_ || leader_->get_term() != term) return;
+        if (auto solve = std::exchange(result->solve, {})) solver_.start_solve(std::move(*solve));
         const std::optional<VersionCause> cause =
             leader_->handle_plan(end_us, *proposal, std::move(*result));
         if (cause) ++version_counts_[*cause];

@@ -11,12 +11,13 @@
 
 namespace flowstitch::controller {
 
-// Everything through which a controller acts. Both executors must stop before it is destroyed.
+// Everything through which a controller acts. All executors must stop before it is destroyed.
 struct ControllerEnvironment {
   Transport& transport;
   EtcdClient& etcd;
   TaskExecutor& etcd_executor;
   TaskExecutor& planner_executor;
+  TaskExecutor& solver_executor;
   DeadlineFactory start_deadline;  // May be empty.
 };
 
@@ -37,6 +38,8 @@ class Controller : public StateMachine {
 
   bool is_leader() const { return leader_ != nullptr; }
 
+  // Lets the executors stop without waiting for the time limit of a solve.
+  void cancel_solves() { solver_.cancel_solves(); }
   // For a clean shutdown, after the executors have stopped. Blocks.
   void resign_leadership() { election_.resign_leadership(); }
 
@@ -57,10 +60,10 @@ class Controller : public StateMachine {
   EndpointDirectory endpoints_;
   Election election_;
   Replanner replanner_;  // For the tasks of planner_executor_ only.
+  BackgroundSolver solver_;
   std::unique_ptr<Leader> leader_;
 
   RoutesPointer routes_;
-  RoutesPointer proposed_routes_;                // Those of the last request to the replanner.
   std::pair<uint64_t, uint64_t> feed_position_;  // The incarnation and event count in force.
   int64_t last_feed_update_us_ = 0;
   int64_t feed_clock_offset_us_ = 0;

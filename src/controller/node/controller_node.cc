@@ -71,10 +71,12 @@ class ControllerHost {
     try {
       WorkerExecutor etcd_executor(runtime_);
       WorkerExecutor planner_executor(runtime_);
+      WorkerExecutor solver_executor(runtime_);
       controller_.emplace(config_,
                           ControllerEnvironment{runtime_.get_transport(), *etcd, etcd_executor,
-                                                planner_executor, start_deadline});
+                                                planner_executor, solver_executor, start_deadline});
       runtime_.run({&*controller_, &follower_}, kControllerTickUs);
+controller_->cancel_solves();
     } catch (const OutdatedDeploymentError& error) {
       log_error("{}; another controller must lead until a revision adds them", error.what());
       is_outdated = true;

@@ -1,6 +1,7 @@
 #include "controller/node/leader.h"
 
 #include <cmath>
+#include <utility>
 
 #include "common/base/log.h"
 
@@ -28,6 +29,10 @@ bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& 
   return epoch != 0 && epoch != previous.hash_keys().next_key_epoch();
 }
 
+bool schedules_class_table(const pb::VersionInfo& previous, const pb::VersionInfo& next) {
+  return previous.class_tables().next_id() != next.class_tables().next_id();
+}
+
 // Returns nothing if `next` states the same as `previous`.
 std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
                                        const pb::VersionInfo& next) {
@@ -44,6 +49,7 @@ std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
   }
   if (!exclude_same_routers(previous, next)) return VersionCause::kReturn;
   if (schedules_rotation(previous, next)) return VersionCause::kKeyRotation;
+  if (schedules_class_table(previous, next)) return VersionCause::kClassTable;
   return std::nullopt;
 }
 
@@ -72,8 +78,14 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
       election_(environment.election),
       rollout_(config_, routers_, environment.transport),
       publisher_(config_, environment.election, environment.saver, rollout_, term.versions),
-      fencing_(now_us, config_, routers_, rollout_, environment.saver) {
+      fencing_(now_us, config_, routers_, rollout_, environment.saver),
+      class_tables_(config_, routers_, environment.transport) {
   if (!term.versions.empty()) fencing_.adopt_fences(*term.versions.back());
+}
+
+void Leader::handle_report(int64_t now_us, RouterId router) {
+  rollout_.handle_report(now_us, router);
+  class_tables_.send_missing_table(now_us, router, get_newest_info().class_tables());
 }
 
 void Leader::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
@@ -92,9 +104,10 @@ const pb::VersionInfo& Leader::get_newest_info() const {
 }
 
 std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointer& routes) const {
-  if (!publisher_.is_idle() || !choose_cutover_us(now_us)) return {};
+  if (!publisher_.is_idle()) return {};
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
-  const bool is_blocked = rollout_.is_blocked(now_us);
+  // Ranges cannot be restored across a change of layout, so such a rollout waits for the fence.
+  const bool is_blocked = rollout_.is_blocked(now_us) && get_range_layout(versions.front()->get_info()) == get_range_layout(get_newest_info());
   if (versions.size() >= kMaxUnreleasedVersionCount && !is_blocked) return {};
 
   // Every router holds the oldest version, so a plan that starts from it and freezes the
@@ -109,6 +122,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   info.set_link_event_count(routes->update.event_count());
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
   assign_router_modes(now_us, proposal);
+  assign_class_tables(proposal);
   proposal.cause = find_cause(get_newest_info(), info);
   if (!proposal.cause && is_blocked) proposal.cause = VersionCause::kRestore;
   const bool follows_link_event =
@@ -117,9 +131,8 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   proposal.request.needs_version = proposal.cause.has_value();
   proposal.request.may_keep_ranges =
       !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
-  proposal.request.may_defer = proposal.cause == VersionCause::kTopology &&
-                               proposal.request.may_keep_ranges && !is_blocked &&
-                               !config_.cuts_over_at_epoch_boundaries;
+  const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
+  proposal.request.needs_boundary = choose_cutover_us(now_us) == boundary_us;
   return proposal;
 }
 
@@ -138,6 +151,18 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
     const RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
     proposal.request.modes.push_back(is_drained || is_fenced ? RouterMode::kExcluded : mode);
   }
+}
+
+void Leader::assign_class_tables(Proposal& proposal) const {
+  PlanRequest& request = proposal.request;
+  const RolloutState state{request.now_us, request.delivery_us, request.versions,
+                           std::ranges::count(request.modes, RouterMode::kFrozen) > 0};
+  const pb::ClassTableSchedule schedule = class_tables_.choose_schedule(state);
+  if (schedule.id() != kNoClassTableId || schedule.next_id() != kNoClassTableId)
+    *proposal.info.mutable_class_tables() = schedule;
+  request.layout = get_range_layout(proposal.info);
+  request.needs_class_table =
+      !schedules_class_table(get_newest_info(), proposal.info) && class_tables_.is_table_due(state);
 }
 
 bool Leader::can_rotate_key(int64_t now_us, uint32_t key_id) const {
@@ -180,16 +205,15 @@ pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
   return schedule;
 }
 
-std::optional<int64_t> Leader::choose_cutover_us(int64_t now_us) const {
+int64_t Leader::choose_cutover_us(int64_t now_us) const {
   const pb::VersionInfo& newest = get_newest_info();
   if (newest.version() == 0) return now_us;
   const int64_t delivery_us = rollout_.get_delivery_us();
   const int64_t cutover_us =
       std::max(now_us + delivery_us, config_.get_credible_cutover_us(now_us, newest.cutover_us()));
-  if (!config_.cuts_over_at_epoch_boundaries) return cutover_us;
   const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
-  if (boundary_us - now_us > delivery_us + get_report_interval_us(config_.timing)) return {};
-  return boundary_us;
+  // Routers defer the version for the boundary, and therefore all later ones.
+  return config_.cuts_over_at_epoch_boundaries || newest.cutover_us() == boundary_us ? boundary_us : cutover_us;
 }
 
 // Routers hold greater numbers if both etcd and the collectors have lost their data.
@@ -203,6 +227,7 @@ uint32_t Leader::choose_version_number() const {
 
 std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& proposal,
                                                 PlanResult result) {
+  if (const auto table = std::exchange(result.class_table, {})) class_tables_.offer_table(now_us, *table);
   last_result_ = std::move(result);
   if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version()) {
     return std::nullopt;
@@ -221,12 +246,20 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   const VersionCause cause = find_cause(get_newest_info(), info).value_or(other_cause);
   info.set_cause(get_cause_name(cause));
   info.set_version(choose_version_number());
+  if (schedules_class_table(get_newest_info(), info)) {
+    // A router that receives the version after the switch is a gap for a whole epoch.
+    const int64_t switch_us = config_.timing.get_start_us(info.class_tables().next_epoch());
+    if (proposal.predecessor && now_us + rollout_.get_delivery_us() > switch_us) return std::nullopt;
+    info.mutable_class_tables()->set_first_version(info.version());
+  }
   info.set_commit_us(now_us);
   const int64_t earliest_cutover_us =
       std::max(now_us, config_.get_credible_cutover_us(now_us, get_newest_info().cutover_us()));
-  info.set_cutover_us(last_result_.move_cause
-                          ? choose_cutover_us(now_us).value_or(earliest_cutover_us)
-                          : earliest_cutover_us);
+  const Timing& timing = config_.timing;
+  const int64_t move_us = last_result_.is_for_boundary
+                              ? timing.get_end_us(timing.get_epoch(proposal.request.now_us))
+                              : choose_cutover_us(now_us);
+  info.set_cutover_us(std::max(earliest_cutover_us, last_result_.move_cause ? move_us : 0));
   info.set_min_coverage(evaluation.min_coverage);
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);

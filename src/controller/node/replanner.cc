@@ -14,13 +14,23 @@ namespace {
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
 constexpr int64_t kRoutineSolvesPerEpoch = 12;
 // A gain below this share of the present loss is within the noise of the estimates.
-constexpr double kMinRelativeGain = 0.005;
+const double kMinRelativeGain = tune("T_GAIN", 0.01);
 // The same for a plan whose whole cost is the risk of an overflow, which noise changes far more.
 constexpr double kMinHeadroomGain = 0.1;
 // Route changes are averaged over this many epochs to predict their future rate.
 constexpr double kRerouteMemoryEpochCount = 4;
-// A former owner keeps large flows, and those that have had no packet since the move.
-constexpr double kEvictableShare = 0.7;
+// The standard deviation of a table's future load, relative to that load. Surges and reroutes cause
+// most of it, so it leaves room for them. Under a lasting overload, such room would cost flows.
+const double kForecastError = tune("T_ERR", 0.2);
+const double kOverloadForecastError = tune("T_OERR", 0.02);
+// Under a lasting overload, a move in mid-epoch also lowers the bounds of the paths that it touches.
+const double kOverloadExtraRecordCost = tune("T_EXTRA", 0.1);
+// No move restores what the worst path has already lost in the open epoch.
+const double kOpenWorstPathWeight = tune("T_W", 1);
+
+bool changes_layout(const PlanRequest& request) {
+  return request.layout != get_range_layout(request.current->get_info());
+}
 
 // The share of all hops that differ between two routings of the same flows.
 double compute_rerouted_share(std::span<const ContextLoad> before,
@@ -42,14 +52,17 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
       planner_(config.planner, config.get_router_count(), config.edge_routers, config.demands),
       estimator_(config.timing, config.get_router_count(), !config.demands.empty()),
       held_ranges_(config.get_router_count()),
+      schedule_(config.timing),
       topology_(config.topology) {
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
+  if (config.uses_address_classes) class_learner_.emplace(config);
 }
 
 void Replanner::add_observations(const RoutesPointer& routes, std::span<const LoadSample> samples) {
   if (!routes_) change_routes(routes);
   for (const auto& [router, incarnation, load] : samples) {
     estimator_.add_load(router, incarnation, load);
+    if (class_learner_) class_learner_->add_load(router, load);
     tables_[router] = {load.time_us(), load.record_count(), load.record_budget(),
                        load.retained_share()};
   }
@@ -115,39 +128,124 @@ PlanInput Replanner::make_network(const PlanRequest& request,
 }
 
 Forecast Replanner::make_forecast(const PlanRequest& request,
-                                  std::span<const TrafficEstimate> traffic) const {
-  // Eviction loses some flows, so only a plan for a lasting overload counts on it.
-  const bool is_overloaded = planner_.has_lossy_result() && !was_lossless_recently(request.now_us);
-  const double evictable_share = is_overloaded ? kEvictableShare : 0;
-  Forecast forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
-                                       traffic, held_ranges_.get_moves(), evictable_share});
+                                  std::span<const TrafficEstimate> traffic,
+std::span<const VersionMove> moves, bool is_for_boundary) const {
+  const bool is_overloaded = assessed_coverage_ < kFullCoverage && !was_lossless_recently(request.now_us);
+  Forecast forecast;
+  if (is_for_boundary) {
+    forecast = make_steady_forecast(make_network(request, traffic));
+  } else {
+    forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
+                                traffic, moves});
+    forecast.extra_record_cost = is_overloaded ? kOverloadExtraRecordCost : kExtraRecordCost;
+    forecast.worst_path_weight = kOpenWorstPathWeight;
+  }
   // A rerouted flow is off its planned path until the next version arrives.
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
   forecast.rerouted_flow_share = rerouted_share_ * delivery_share;
-  forecast.relative_error = kForecastError;
+  forecast.relative_error = is_overloaded ? kOverloadForecastError : kForecastError;
   return forecast;
+}
+
+SolveRequest Replanner::make_solve_request(const PlanRequest& request, const ControlInput& input,
+                                           SolveSchedule::DueStep due) const {
+  const bool continues_target = due.step == SolveSchedule::Step::kShortSolve && request.target;
+  return {planner_.make_steady_input(input), continues_target ? *request.target : input.current,
+          due.duration_us};
 }
 
 PlanResult Replanner::update_plan(const PlanRequest& request) {
   const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
-  if (!request.current) return plan_first_version(make_network(request, traffic));
+  if (!request.current) return plan_first_version(make_network(request, traffic), request.layout);
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
+  const SolveSchedule::DueStep due = schedule_.take_due_step(request.now_us, request.delivery_us);
+  PlanResult result = request.layout == RangeLayout::kAllClasses
+                          ? plan_all_classes(request, traffic, due)
+                          : plan_one_class(request, traffic, due);
+  if (request.needs_version && !result.tables) set_tables(request.current->tables, result);
+  if (request.needs_class_table) result.class_table = class_learner_->build_table(request.now_us);
+  return result;
+}
+
+PlanResult Replanner::plan_one_class(const PlanRequest& request,
+                                     std::span<const TrafficEstimate> traffic,
+                                     SolveSchedule::DueStep due) {
   held_ranges_.set_versions(request.versions);
-  const ControlInput input{make_network(request, traffic), make_forecast(request, traffic),
+  const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
+  const bool is_for_boundary = is_decision_due || request.needs_boundary || changes_layout(request);
+  ControlInput input{make_network(request, traffic), make_forecast(request, traffic, held_ranges_.get_moves(), is_for_boundary),
                            held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
                            was_lossless_recently(request.now_us)};
-  PlanResult result = choose_plan(request, input);
-  if (request.needs_version && !result.tables && !overlap_start_us_)
-    set_tables(request.current->tables, result);
-  if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
+  if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
+  const PlanSearch search{
+      planner_.assess_current_plan(input),
+      [&] { return planner_.improve_plan(input, [this] { return start_stage(); }); },
+      [&] { return planner_.remove_overlaps(input); },
+      [&](const AssessedPlan& plan) {
+        return encode_assignment(plan.assignment, config_.get_router_count(), request.layout);
+      }};
+  PlanResult result = choose_plan(request, search, is_decision_due);
+  result.is_for_boundary = is_for_boundary;
+  if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
+    result.solve = make_solve_request(request, input, due);
+  }
+  if (!result.tables && !request.needs_version) update_budget_advice(request.now_us, input.network, result.evaluation);
   result.needed_budgets = needed_budgets_;
   return result;
 }
 
-PlanResult Replanner::plan_first_version(const PlanInput& network) {
+PlanResult Replanner::plan_all_classes(const PlanRequest& request,
+                                       std::span<const TrafficEstimate> traffic,
+                                       SolveSchedule::DueStep due) {
+  // Without the option, the classes that an earlier leader scheduled last until the next switch.
+  if (!class_learner_) class_learner_.emplace(config_);
+  const pb::RangeTables& current_tables = request.current->tables;
+  class_planner_.set_topology(topology_, config_.edge_routers, class_learner_->get_router_classes());
+  ClassInput input{make_network(request, traffic)};
+  for (const TrafficEstimate& entry : traffic)
+    input.shares.push_back(class_learner_->get_shares(entry.context));
+  input.current = class_planner_.decode_levels(current_tables);
+  const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
+  const bool is_for_boundary = is_decision_due || request.needs_boundary || changes_layout(request);
+  input.forecast = make_forecast(request, traffic, class_planner_.list_moves(input, request.versions),
+                                 is_for_boundary || !input.current);
+
+  PlanSearch search;
+  if (input.current) search.current = class_planner_.assess_levels(input, *input.current);
+  has_unplanned_links_ |= !input.current;
+  // Ranges that differ from their levels must follow each change of routes or of frozen routers.
+  search.current.evaluation.has_overlap |=
+      current_tables.has_frozen_ranges() &&
+      (request.needs_version || std::ranges::count(request.modes, RouterMode::kFrozen) == 0);
+  ClassLevels levels;
+  const auto assess_result = [&] {
+    PlanImprovement improvement{{.assessment = class_planner_.assess_levels(input, levels)}, search.current};
+    improvement.is_converged = !improvement.plan.assessment.has_overflow;
+    return improvement;
+  };
+  search.improve_plan = [&] {
+    planner_.fit_traffic(input.network.loads);
+    levels = class_planner_.improve_levels(input, [this] {
+      return start_deadline(get_report_interval_us(config_.timing) / int64_t{kClassCount});
+    });
+    return assess_result();
+  };
+  search.remove_overlaps = [&] {
+    levels = class_planner_.remove_descents(input);
+    return assess_result();
+  };
+  search.encode_plan = [&](const AssessedPlan& /*plan*/) {
+    return class_planner_.encode_levels(input.network, levels, current_tables);
+  };
+  PlanResult result = choose_plan(request, search, is_decision_due);
+  result.is_for_boundary = is_for_boundary;
+  return result;
+}
+
+PlanResult Replanner::plan_first_version(const PlanInput& network, RangeLayout layout) {
   Planner planner(config_.planner);
   const RangeAssignment assignment =
       config_.demands.empty() ? planner_.plan_unknown_traffic(network)
@@ -158,7 +256,8 @@ PlanResult Replanner::plan_first_version(const PlanInput& network) {
   has_unplanned_links_ = false;
   const Forecast forecast = make_steady_forecast(network);
   return make_result(
-      {assignment, planner_.assess_current_plan({network, forecast, assignment, assignment})},
+      planner_.assess_current_plan({network, forecast, assignment, assignment}),
+      encode_assignment(assignment, config_.get_router_count(), layout),
       VersionCause::kInitial);
 }
 
@@ -175,11 +274,6 @@ void Replanner::update_history(const PlanRequest& request, const PlanEvaluation&
     last_lossless_us_ = request.now_us;
   }
   if (!traffic_start_us_ && evaluation.peak_utilization > 0) traffic_start_us_ = request.now_us;
-  if (!evaluation.has_overlap || config_.planner.allow_overlap) {
-    overlap_start_us_.reset();
-  } else if (!overlap_start_us_) {
-    overlap_start_us_ = request.now_us;
-  }
 }
 
 bool Replanner::was_lossless_recently(int64_t now_us) const {
@@ -187,8 +281,8 @@ bool Replanner::was_lossless_recently(int64_t now_us) const {
 }
 
 // Each unreleased move leaves less room for an urgent one, so the cost doubles with each.
-double Replanner::compute_version_cost(const PlanRequest& request) const {
-  const double cost = kVersionCost + kMinRelativeGain * (1 - assessed_coverage_);
+double Replanner::compute_version_cost(const PlanRequest& request, double current_cost) const {
+  const double cost = kVersionCost + kMinRelativeGain * current_cost;
   const auto is_move = [](const VersionPointer& version) {
     return version->get_info().moved_share() > 0;
   };
@@ -196,59 +290,56 @@ double Replanner::compute_version_cost(const PlanRequest& request) const {
   return std::ldexp(cost, static_cast<int>(move_count));
 }
 
-bool Replanner::is_solve_due(const PlanRequest& request, double current_cost) const {
-  const double version_cost = compute_version_cost(request);
-  if (current_cost <= version_cost) return false;
+// Only an overflow or a gap justifies a move before the boundary.
+bool Replanner::is_solve_due(const PlanRequest& request, const PlanAssessment& current) const {
+  const double version_cost = compute_version_cost(request, current.cost);
+  if (current.cost <= version_cost || current.is_lossless()) return false;
+  if (tune("T_NOMID", 0) && !request.needs_boundary && !was_lossless_recently(request.now_us)) return false; // TUNE
   // Routers report at different times, and a rate needs two reports. A plan for the loads of only
   // some routers would have to be undone.
   const int64_t startup_us = 2 * get_report_interval_us(config_.timing);
   if (traffic_start_us_ && !has_elapsed(request.now_us, *traffic_start_us_, startup_us)) {
     return false;
   }
-  return !is_converged_ || current_cost > least_cost_ + version_cost ||
-         has_elapsed(request.now_us, last_solve_us_,
-                     config_.timing.epoch_us / kRoutineSolvesPerEpoch);
+  return !is_converged_ || current.cost > least_cost_ + version_cost ||
+         (current.has_overflow && has_elapsed(request.now_us, last_solve_us_,
+                     config_.timing.epoch_us / kRoutineSolvesPerEpoch));
 }
 
-PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput& input) {
-  PlanAssessment current = planner_.assess_current_plan(input);
+PlanResult Replanner::choose_plan(const PlanRequest& request, const PlanSearch& search, bool is_decision_due) {
+  PlanAssessment current = search.current;
   update_history(request, current.evaluation);
-  // Duplicates often cost fewer flows than their repair, and most links return within seconds.
-  const bool is_repair_due =
-      overlap_start_us_ && (!request.may_defer || has_elapsed(request.now_us, *overlap_start_us_,
-                                                              config_.timing.epoch_us / 2));
-  const bool must_change = !request.may_keep_ranges || has_unplanned_links_ || is_repair_due;
+  const bool has_new_owners = !request.may_keep_ranges || has_unplanned_links_ || changes_layout(request);
+  const bool needs_repair = current.evaluation.has_overlap && !config_.planner.allow_overlap;
   least_cost_ = std::min(least_cost_, current.cost);
-  if (!must_change && !is_solve_due(request, current.cost))
-    return {.evaluation = std::move(current.evaluation)};
+  const bool needs_search =
+      has_new_owners || is_decision_due || (needs_repair ? request.needs_boundary || tune("T_FULLREPAIR", 0) : is_solve_due(request, current));
+  if (!needs_search && !needs_repair) return {.evaluation = std::move(current.evaluation)};
 
-  PlanImprovement improvement = planner_.improve_plan(input, [this] { return start_stage(); });
+  PlanImprovement improvement = needs_search ? search.improve_plan() : search.remove_overlaps();
   current = std::move(improvement.current);
   const double cost = improvement.plan.assessment.cost;
-  const bool is_lossless = !current.has_overflow && current.evaluation.min_coverage >= 1;
-  const double min_gain =
-      std::max(compute_version_cost(request), is_lossless ? kMinHeadroomGain * current.cost : 0);
-  const bool is_accepted = must_change || cost + min_gain < current.cost;
+  const double min_gain = std::max(compute_version_cost(request, current.cost),
+                                   current.is_lossless() ? kMinHeadroomGain * current.cost : 0);
+  const bool is_accepted = has_new_owners || needs_repair || cost + min_gain < current.cost;
   last_solve_us_ = request.now_us;
   least_cost_ = is_accepted ? cost : current.cost;
-  is_converged_ = improvement.is_converged;
-  has_recent_fit_ = true;
+  is_converged_ = improvement.is_converged || !is_accepted;
+  has_recent_fit_ |= needs_search;
   if (!is_accepted) return {.evaluation = std::move(current.evaluation)};
-  overlap_start_us_.reset();
-  if (std::exchange(has_unplanned_links_, false))
-    return make_result(improvement.plan, VersionCause::kTopology);
-  return make_result(improvement.plan,
-                     current.has_overflow ? VersionCause::kLoad : VersionCause::kImprovement);
+  VersionCause cause = current.has_overflow ? VersionCause::kLoad : VersionCause::kImprovement;
+  if (std::exchange(has_unplanned_links_, false)) cause = VersionCause::kTopology;
+  return make_result(improvement.plan.assessment, search.encode_plan(improvement.plan), cause);
 }
 
-PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) const {
-  CHECK_INVARIANT(!plan.assessment.evaluation.has_overlap || config_.planner.allow_overlap,
+PlanResult Replanner::make_result(const PlanAssessment& assessment, pb::RangeTables tables, VersionCause cause) const {
+  CHECK_INVARIANT(!assessment.evaluation.has_overlap || config_.planner.allow_overlap,
                   "the ranges of a plan with cause {} overlap on a planned path",
                   get_cause_name(cause));
   PlanResult result{.move_cause = cause,
-                    .moved_share = plan.assessment.moved_share,
-                    .evaluation = plan.assessment.evaluation};
-  set_tables(encode_assignment(plan.assignment, config_.get_router_count()), result);
+                    .moved_share = assessment.moved_share,
+                    .evaluation = assessment.evaluation};
+  set_tables(std::move(tables), result);
   return result;
 }
 

@@ -1,57 +1,15 @@
 #include "controller/planner/control_objective.h"
 
 #include <algorithm>
-#include <bit>
+#include <numeric>
 
 #include "common/base/hash_ranges.h"
+#include "controller/planner/cuts.h"
 #include "controller/planner/evaluation.h"
 #include "controller/planner/overlap.h"
 #include "controller/planner/path_coverage.h"
 
 namespace flowstitch::controller {
-namespace {
-
-double compute_retained_share(const PlanningProblem& problem, std::span<const double> router_loads,
-                              ContextId id) {
-  const RouterId router = problem.graph.get_router(id);
-  const double budget = problem.input.routers[router].record_budget;
-  return router_loads[router] > budget ? budget / router_loads[router] : 1;
-}
-
-// Routers shed in the same order, so a hash is as safe as its least loaded owner.
-void estimate_overlapping_coverage(const PlanningProblem& problem,
-                                   const std::vector<ContextPath>& paths, const SliceMasks& masks,
-                                   PlanEvaluation& evaluation) {
-  const auto get_retained_share = [&](ContextId id) {
-    return compute_retained_share(problem, evaluation.router_loads, id);
-  };
-  evaluation.total_coverage = 1;
-  for (ContextPath path : paths) {
-    std::ranges::sort(path, std::greater{}, get_retained_share);
-    uint64_t covered_mask = 0;
-    double coverage = 0;
-    for (const ContextId id : path) {
-      coverage += get_retained_share(id) * std::popcount(masks[id] & ~covered_mask) / kSliceCount;
-      covered_mask |= masks[id];
-    }
-    evaluation.min_coverage = std::min(evaluation.min_coverage, coverage);
-    evaluation.total_coverage -= (1 - coverage) / static_cast<double>(paths.size());
-  }
-}
-
-}  // namespace
-
-std::vector<double> deduct_shedding(const PlanningProblem& problem, std::vector<double> widths,
-                                    std::span<const double> router_loads) {
-  for (ContextId id = 0; id < widths.size(); ++id) {
-    const Context& context = problem.graph.get_context(id);
-    const bool is_local = context.previous == kNoRouter && context.next == kNoRouter;
-    widths[id] = is_local && problem.get_mode(id) == RouterMode::kExcluded
-                     ? 1
-                     : widths[id] * compute_retained_share(problem, router_loads, id);
-  }
-  return widths;
-}
 
 ControlObjective::ControlObjective(const PlanningProblem& problem, const Forecast& forecast,
                                    const RangeAssignment& held,
@@ -92,52 +50,62 @@ double ControlObjective::compute_retained_count(RouterId router, const TableLoad
                        flows.next * (1 - shed.next / (offered.next + 1))});
 }
 
-double ControlObjective::compute_unowned_share(const RangesByContext& ranges) const {
-  double unowned_count = flow_count_;
-  for (ContextId id = 0; id < model_counts_.size(); ++id) {
-    unowned_count -= model_counts_[id] * compute_hash_share(ranges[id]);
+double ControlObjective::compute_retained_share(RouterId router, const TableLoad& load) const {
+  const double offered_count = forecast_.committed_counts[router].open + load.record_counts.open;
+  const double budget = problem_.input.routers[router].record_budget;
+  return offered_count > budget ? budget / offered_count : 1;
+}
+
+bool ControlObjective::is_exempt(ContextId id) const {
+  const Context& context = problem_.graph.get_context(id);
+  return context.previous == kNoRouter && context.next == kNoRouter &&
+         problem_.get_mode(id) == RouterMode::kExcluded;
+}
+
+std::vector<double> ControlObjective::deduct_shedding(
+    const Widths& widths, std::span<const double> offered_counts) const {
+  std::vector<double> recorded = widths.additive;
+  for (ContextId id = 0; id < recorded.size(); ++id) {
+    const RouterId router = problem_.graph.get_router(id);
+    const double budget = problem_.input.routers[router].record_budget;
+    if (is_exempt(id)) {
+      recorded[id] = 1;
+    } else if (offered_counts[router] > budget) {
+      recorded[id] -= widths.owned[id] * (1 - budget / offered_counts[router]);
+    }
   }
-  return unowned_count / std::max(flow_count_, 1.0);
+  return recorded;
 }
 
 PlanEvaluation ControlObjective::evaluate_steady_epoch(const RangesByContext& ranges,
-                                                       const SliceMasks& masks) const {
+                                                       const Widths& widths) const {
   const ContextGraph& graph = problem_.graph;
-  PlanEvaluation evaluation{.has_overlap = has_overlap(graph, ranges),
-                            .router_loads = std::vector<double>(graph.get_router_count())};
+  PlanEvaluation evaluation{.router_loads = std::vector<double>(graph.get_router_count())};
   for (const auto& [context, flow_count] : problem_.input.loads) {
     const ContextId id = graph.find_context(context);
     if (id == kNoContext) continue;
     evaluation.router_loads[context.router] += flow_count * compute_hash_share(ranges[id]);
   }
   evaluation.peak_utilization = compute_peak_utilization(problem_.input, evaluation.router_loads);
-  std::vector<double> widths =
-      deduct_shedding(problem_, compute_widths(graph, ranges), evaluation.router_loads);
+  std::vector<double> recorded = deduct_shedding(widths, evaluation.router_loads);
   double recorded_count = 0;
-  for (ContextId id = 0; id < widths.size(); ++id) {
-    if (ranges[id].empty() && problem_.flow_counts[id] > 0) widths[id] = 0;
-    recorded_count += widths[id] * model_counts_[id];
+  for (ContextId id = 0; id < recorded.size(); ++id) {
+    if (is_exempt(id) && problem_.flow_counts[id] > 0) recorded[id] = 0;
+    recorded_count += recorded[id] * model_counts_[id];
   }
-  evaluation.min_coverage = compute_min_coverage(graph, widths);
+  evaluation.min_coverage = std::max(compute_min_coverage(graph, recorded), 0.0);
   evaluation.total_coverage =
       std::clamp(recorded_count / std::max(flow_count_, 1.0), evaluation.min_coverage, 1.0);
-  // Sums of widths overstate the coverage of paths with overlap.
-  if (evaluation.has_overlap) {
-    estimate_overlapping_coverage(problem_, paths_.planned_paths, masks, evaluation);
-  }
   return evaluation;
 }
 
 PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) const {
-  const SliceMasks masks = round_to_slices(ranges);
-  PlanAssessment assessment{.evaluation = evaluate_steady_epoch(ranges, masks)};
-  assessment.cost = kWorstPathWeight * std::max(0.0, problem_.options.min_coverage_cap -
-                                                         assessment.evaluation.min_coverage);
-  // However narrow a gap is, reports list it.
-  const bool has_planned_gap =
-      assessment.evaluation.min_coverage < 1 && assessment.evaluation.peak_utilization <= 1;
-  if (has_planned_gap) assessment.cost += kUncoveredWalkCost;
-  if (problem_.total_flow_count < 1) return assessment;
+  const ContextGraph& graph = problem_.graph;
+  const bool is_overlapping = has_overlap(graph, ranges);
+  Widths widths{compute_widths(graph, ranges)};
+  widths.additive = is_overlapping ? compute_additive_widths(graph, ranges) : widths.owned;
+  PlanAssessment assessment{.evaluation = evaluate_steady_epoch(ranges, widths)};
+  assessment.evaluation.has_overlap = is_overlapping;
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
 
   std::vector<TableLoad> loads(problem_.graph.get_router_count());
@@ -154,9 +122,11 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) co
       assessment.moved_share += flow_unit * moved_width * model_counts_[id];
   }
 
+  std::vector<double> open_counts;
   for (RouterId router = 0; router < loads.size(); ++router) {
     const EpochCounts committed = forecast_.committed_counts[router];
     const EpochCounts offered = committed + loads[router].record_counts;
+    open_counts.push_back(offered.open);
     assessment.has_overflow |=
         std::max(offered.open, offered.next) > problem_.input.routers[router].record_budget;
     assessment.cost +=
@@ -165,10 +135,19 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges) co
          compute_retained_count(router, loads[router]));
   }
 
-  const double planned_gap_share = assessment.evaluation.has_overlap
-                                       ? compute_uncovered_share(paths_.planned_paths, masks)
-                                       : compute_unowned_share(ranges);
-  const double unplanned_path_gap = compute_uncovered_share(paths_.unplanned_paths, masks);
+  const double open_min_coverage = compute_min_coverage(graph, deduct_shedding(widths, open_counts));
+  assessment.cost += forecast_.worst_path_weight *
+      std::max(0.0, problem_.options.min_coverage_cap - std::max(open_min_coverage, 0.0));
+  // However narrow a gap is, reports list it.
+  const bool has_planned_gap =
+      assessment.evaluation.min_coverage < 1 && assessment.evaluation.peak_utilization <= 1;
+  if (has_planned_gap) assessment.cost += kUncoveredWalkCost;
+  if (problem_.total_flow_count < 1) return assessment;
+
+  const double planned_gap_share =
+      flow_unit * (flow_count_ - std::transform_reduce(model_counts_.begin(), model_counts_.end(),
+                                                       widths.additive.begin(), 0.0));
+  const double unplanned_path_gap = compute_uncovered_share(paths_.unplanned_paths, round_to_slices(ranges));
   const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
   assessment.cost += weigh_epochs(remaining_shares_) * (planned_gap_share + unplanned_gap_share);
   if (unplanned_path_gap > 0 && !has_planned_gap) assessment.cost += kUncoveredWalkCost;

@@ -1,5 +1,5 @@
-// The one figure that the controller minimizes: the flows that it expects to miss in the open epoch
-// and the next, plus penalties for extra records and for the worst path. See docs/controller.md.
+// The figure that the controller minimizes: the objective of `plan`, which is the shortfall of the
+// worst path and the missing flows, under a forecast and with the cost of moves.
 #pragma once
 
 #include <vector>
@@ -15,6 +15,8 @@ struct PlanAssessment {
   PlanEvaluation evaluation;
   bool has_overflow = false;  // Some table is forecast to exceed its budget in either epoch.
   double moved_share = 0;     // The flows in hashes that their context does not record yet.
+
+  bool is_lossless() const { return !has_overflow && evaluation.min_coverage >= kFullCoverage; }
 };
 
 // What a plan adds to one table after the release.
@@ -42,19 +44,30 @@ class ControlObjective {
   TableLoad compute_context_load(ContextId id, double width, double moved_width) const;
   // The expected number of flows that the router keeps, weighted by epoch.
   double compute_retained_count(RouterId router, const TableLoad& load) const;
+  // The share of its records that the router keeps in the open epoch.
+  double compute_retained_share(RouterId router, const TableLoad& load) const;
+  // True for a context that no plan can cover: the whole path is one excluded router.
+  bool is_exempt(ContextId id) const;
   double compute_move_cost(ContextId id, double moved_width) const {
     return costs_.extra_record_cost * moved_width * costs_.contexts[id].get_extra_record_count();
   }
 
   const PlanningProblem& get_problem() const { return problem_; }
+  const Forecast& get_forecast() const { return forecast_; }
   const CostModel& get_cost_model() const { return costs_; }
   const RangesByContext& get_held_ranges() const { return held_ranges_; }
   double get_flow_count() const { return flow_count_; }
 
  private:
-  PlanEvaluation evaluate_steady_epoch(const RangesByContext& ranges,
-                                       const SliceMasks& masks) const;
-  double compute_unowned_share(const RangesByContext& ranges) const;
+  // By routed context. Without overlap, both kinds of width are equal.
+  struct Widths {
+    std::vector<double> owned;
+    std::vector<double> additive;
+  };
+
+  PlanEvaluation evaluate_steady_epoch(const RangesByContext& ranges, const Widths& widths) const;
+  std::vector<double> deduct_shedding(const Widths& widths,
+                                      std::span<const double> offered_counts) const;
 
   const PlanningProblem& problem_;
   const Forecast& forecast_;
@@ -66,10 +79,5 @@ class ControlObjective {
   double unplanned_flow_share_;   // Discarded, on a detour or rerouted.
   EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the release.
 };
-
-// The share of its flows that each routed context records, if tables shed what exceeds the budget.
-// Flows that enter and leave at an excluded router count as recorded, because no plan affects them.
-std::vector<double> deduct_shedding(const PlanningProblem& problem, std::vector<double> widths,
-                                    std::span<const double> router_loads);
 
 }  // namespace flowstitch::controller

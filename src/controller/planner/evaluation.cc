@@ -4,9 +4,9 @@
 #include <numeric>
 
 #include "common/base/hash_ranges.h"
+#include "controller/planner/cuts.h"
 #include "controller/planner/overlap.h"
 #include "controller/planner/path_coverage.h"
-#include "controller/planner/union_coverage.h"
 
 namespace flowstitch::controller {
 
@@ -35,19 +35,14 @@ double compute_peak_utilization(const PlanInput& input, std::span<const double> 
 }
 
 PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges) {
-  const std::vector<double> widths = compute_widths(problem.graph, ranges);
+  std::vector<double> widths = compute_widths(problem.graph, ranges);
   PlanEvaluation evaluation;
   evaluation.has_overlap = has_overlap(problem.graph, ranges);
   evaluation.router_loads = compute_router_loads(problem, widths);
   evaluation.peak_utilization = compute_peak_utilization(problem.input, evaluation.router_loads);
+  if (evaluation.has_overlap) widths = compute_additive_widths(problem.graph, ranges);
   const double record_count =
-      std::reduce(evaluation.router_loads.begin(), evaluation.router_loads.end());
-  if (evaluation.has_overlap) {
-    const UnionCoverage coverage = compute_union_coverage(problem, ranges);
-    evaluation.min_coverage = coverage.minimum;
-    evaluation.total_coverage = coverage.total;
-    return evaluation;
-  }
+      std::transform_reduce(widths.begin(), widths.end(), problem.flow_counts.begin(), 0.0);
   evaluation.min_coverage = compute_min_coverage(problem.graph, widths);
   // Measured flow counts are not exactly conserved along a path, hence the limits.
   evaluation.total_coverage =

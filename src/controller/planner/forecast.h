@@ -34,6 +34,8 @@ struct Forecast {
   double distinct_share = 1;       // Of all committed records, the share that is no duplicate.
   double relative_error = 0;       // The standard deviation of a table's load after the release.
   double rerouted_flow_share = 0;  // At any instant, the flows on routes that no version has yet.
+  double extra_record_cost = 0;  // Of each duplicate that a move causes, in flows.
+  double worst_path_weight = 0;  // Of the minimum path coverage; total coverage has weight 1.
 };
 
 }  // namespace flowstitch::controller

@@ -11,6 +11,7 @@ namespace {
 constexpr double kTolerance = 1e-6;
 constexpr double kMinSliceWidth = 1e-9;
 constexpr double kShortfallCost = 100;
+constexpr double kDuplicateCost = 0.01;  // As a share of the value of a flow.
 constexpr size_t kMaxNewPathRowCount = 64;
 constexpr int kMaxRowIdleCount = 100;
 constexpr int kMaxColumnIdleCount = 60;
@@ -34,6 +35,7 @@ struct MasterProblem::Column {
   std::shared_ptr<const Pattern> pattern;
   std::vector<bool> is_member;  // By context.
   std::vector<double> loads;    // By router, at width 1.
+  bool is_cut = false;
   double objective = 0;
   int idle_count = 0;
 };
@@ -81,10 +83,11 @@ double MasterProblem::compute_objective(const Column& column) const {
     case kShortfall:
       return -kShortfallCost;
     case kPattern:
-      return flow_unit_ * objective_.total_coverage_weight *
-             std::reduce(column.loads.begin(), column.loads.end());
+      break;
   }
-  return 0;
+  const double record_share = flow_unit_ * std::reduce(column.loads.begin(), column.loads.end());
+  return objective_.total_coverage_weight *
+         (column.is_cut ? 1 - kDuplicateCost * (record_share - 1) : record_share);
 }
 
 void MasterProblem::add_row(Row row, double upper_bound) {
@@ -114,12 +117,13 @@ void MasterProblem::set_objective(const MasterObjective& objective) {
     add_row({ConstraintKind::kFloor}, -objective.min_coverage_floor);
 }
 
-void MasterProblem::add_pattern(Pattern pattern) {
+void MasterProblem::add_pattern(Pattern pattern, bool is_cut) {
   const ContextGraph& graph = problem_.graph;
   Column column{.kind = kPattern,
                 .pattern = std::make_shared<const Pattern>(std::move(pattern)),
                 .is_member = std::vector<bool>(graph.get_routed_count()),
-                .loads = std::vector<double>(graph.get_router_count())};
+                .loads = std::vector<double>(graph.get_router_count()),
+ .is_cut = is_cut};
   for (const ContextId id : *column.pattern) {
     column.is_member[id] = true;
     column.loads[graph.get_router(id)] += problem_.flow_counts[id];
@@ -150,12 +154,17 @@ bool MasterProblem::add_violated_budget_rows() {
 
 void MasterProblem::add_violated_path_rows(MasterSolution& solution, double claimed_min_coverage) {
   std::vector<double> widths(problem_.graph.get_routed_count());
+  double cut_width = 0;
   for (const Slice& slice : solution.slices) {
-    for (const ContextId id : *slice.pattern) widths[id] += slice.width;
+    if (slice.is_cut) {
+      cut_width += slice.width;
+    } else {
+      for (const ContextId id : *slice.pattern) widths[id] += slice.width;
+    }
   }
   std::vector<CoveredPath> paths = find_worst_paths(
-      problem_.graph, widths, claimed_min_coverage - kTolerance, kMaxNewPathRowCount);
-  solution.min_coverage = paths.empty() ? claimed_min_coverage : paths.front().coverage;
+      problem_.graph, widths, claimed_min_coverage - cut_width - kTolerance, kMaxNewPathRowCount);
+  solution.min_coverage = paths.empty() ? claimed_min_coverage : cut_width + paths.front().coverage;
   const auto compute_value = [&](double min_coverage) {
     return objective_.min_coverage_weight * min_coverage -
            kShortfallCost * std::max(0.0, objective_.min_coverage_floor - min_coverage);
@@ -174,7 +183,7 @@ std::optional<MasterSolution> MasterProblem::solve() {
     const double value = program_.get_value(index);
     solution.value += value * column.objective;
     if (column.kind == kPattern && value > kMinSliceWidth) {
-      solution.slices.push_back({column.pattern, value});
+      solution.slices.push_back({column.pattern, value, column.is_cut});
     }
   }
   solution.relaxed_value = solution.value;
@@ -191,12 +200,16 @@ void MasterProblem::update_prices() {
              .budget_prices = std::vector<double>(graph.get_router_count())};
   std::vector<double> flow_values(graph.get_router_count(),
                                   objective_.total_coverage_weight * flow_unit_);
+  prices_.cut_value = objective_.total_coverage_weight * (1 + kDuplicateCost);
+  const double cut_flow_value = prices_.cut_value * flow_unit_;
   for (size_t index = 0; index < rows_.size(); ++index) {
     const Row& row = rows_[index];
     const double dual = program_.get_dual(index);
     for (const ContextId id : row.path) prices_.context_weights[id] += static_cast<float>(dual);
     if (row.kind == ConstraintKind::kHashSpace) {
       prices_.hash_space_price = dual;
+    } else if (row.kind == ConstraintKind::kPath) {
+      prices_.cut_value += dual;
     } else if (row.kind == ConstraintKind::kBudget) {
       prices_.budget_prices[row.index] = dual;
       flow_values[row.index] -= dual / get_budget(row.index);
@@ -206,6 +219,7 @@ void MasterProblem::update_prices() {
     const double flow_count = problem_.flow_counts[id];
     prices_.context_weights[id] +=
         static_cast<float>(flow_count * flow_values[graph.get_router(id)]);
+    prices_.record_prices.push_back(flow_count * (cut_flow_value - flow_values[graph.get_router(id)]));
   }
 }
 

@@ -30,6 +30,9 @@ struct Prices {
   std::vector<float> context_weights;
   double hash_space_price = 0;
   std::vector<double> budget_prices;  // By router, for doubling its budget at the margin.
+  // The weight of a cut is cut_value minus the record_prices of its contexts.
+  double cut_value = 0;
+  std::vector<double> record_prices;
 };
 
 class MasterProblem {
@@ -39,7 +42,7 @@ class MasterProblem {
   ~MasterProblem();
 
   void set_objective(const MasterObjective& objective);
-  void add_pattern(Pattern pattern);
+  void add_pattern(Pattern pattern, bool is_cut = false);
 
   // Returns a solution within all budgets, or nullopt if the LP solver fails.
   std::optional<MasterSolution> solve();

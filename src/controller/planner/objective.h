@@ -1,6 +1,7 @@
 // Constants that the planner shares with the code that prepares or compares its plans.
 #pragma once
 
+#include <cstdlib> // TUNE
 #include "controller/planner/forecast.h"
 
 namespace flowstitch::controller {
@@ -17,13 +18,12 @@ inline constexpr double kAssumedUtilization = 0.2;
 
 // A later version can still help the next epoch, and a surge may be over by then.
 inline constexpr double kNextEpochWeight = 0.15;
-inline constexpr double kWorstPathWeight = 0.03;
+// Of the minimum path coverage, wherever two plans for a whole epoch are compared.
+inline constexpr double kWorstPathWeight = 4;
+inline double tune(const char* name, double value) { const char* text = getenv(name); return text ? atof(text) : value; } // TUNE
 // For any plan that leaves a gap on some route, planned or not, which lowers the bounds in reports.
 inline constexpr double kUncoveredWalkCost = 1e-3;
 inline constexpr double kExtraRecordCost = 0.005;
-// The standard deviation of a table's future load, relative to that load. Surges and reroutes cause
-// most of it.
-inline constexpr double kForecastError = 0.2;
 // The least gain that is worth a version, or a further search.
 inline constexpr double kVersionCost = 1e-4;
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
 #include "controller/planner/input_checks.h"
 #include "controller/planner/level_plan.h"
@@ -13,8 +14,6 @@
 namespace flowstitch::controller {
 namespace {
 
-// Under a pattern plan, a level plan must be solved from scratch, and rarely wins.
-constexpr uint32_t kSolvesPerLevelTrial = 4;
 // A plan with less than this share of another one's cost is better even if a surge ends early.
 constexpr double kDecisiveCostRatio = 0.5;
 // In a new overload, a level plan with less than this share of the present cost is published at
@@ -45,42 +44,47 @@ class OnlinePlanner::PlanSelection {
  public:
   explicit PlanSelection(const ControlObjective& objective) : objective_(&objective) {}
 
-  // Returns true if `ranges` is the new cheapest plan.
-  bool add_ranges(RangesByContext ranges) {
+  void add_ranges(RangesByContext ranges) {
     const PlanningProblem& problem = objective_->get_problem();
     restore_frozen_ranges(problem, ranges);
     PlanAssessment assessment = objective_->assess_ranges(ranges);
-    if (assessment.evaluation.has_overlap && !problem.options.allow_overlap) return false;
-    if (has_plan() && assessment.cost >= assessment_.cost) return false;
+    if (assessment.evaluation.has_overlap && !problem.options.allow_overlap) return;
+    if (has_plan() && assessment.cost >= assessment_.cost) return;
     ranges_ = std::move(ranges);
     assessment_ = std::move(assessment);
-    return true;
+  }
+
+  void add_levels(OrderScope scope, const std::optional<VertexLevels>& current,
+                  const DeadlineCheck& is_expired) {
+    const PlanningProblem& problem = objective_->get_problem();
+    add_ranges(compute_level_ranges(
+        problem, solve_levels(problem, objective_->get_cost_model(), scope, current, is_expired)));
   }
 
   // Without allow_overlap, gives up protection against reroutes only while tables overflow.
   void add_level_plans(const std::optional<VertexLevels>& current, const StageTimer& start_stage) {
-    const PlanningProblem& problem = objective_->get_problem();
-    const auto add_scope = [&](OrderScope scope) {
-      add_ranges(compute_level_ranges(problem, solve_levels(problem, objective_->get_cost_model(),
-                                                            scope, current, start_stage())));
-    };
-    add_scope(OrderScope::kAllTransit);
-    if (problem.options.allow_overlap) {
-      add_scope(OrderScope::kNone);
+    add_levels(OrderScope::kAllTransit, current, start_stage());
+    if (objective_->get_problem().options.allow_overlap) {
+      add_levels(OrderScope::kNone, current, start_stage());
     } else if (!has_lossless_plan()) {
-      add_scope(OrderScope::kRouted);
+      add_levels(OrderScope::kRouted, current, start_stage());
     }
+  }
+
+  AssessedPlan build_plan() const {
+    const ContextGraph& graph = objective_->get_problem().graph;
+    CHECK_INVARIANT(has_plan(), "a level plan for {} routers has overlapping ranges",
+                    graph.get_router_count());
+    return {list_ranges(graph, ranges_), assessment_};
   }
 
   bool has_plan() const { return !ranges_.empty(); }
   bool has_lossless_plan() const {
-    return has_plan() && !assessment_.has_overflow &&
-           assessment_.evaluation.min_coverage >= kFullCoverage;
+    return has_plan() && assessment_.is_lossless();
   }
   double get_cost() const { return has_plan() ? assessment_.cost : HUGE_VAL; }
   const ControlObjective& get_objective() const { return *objective_; }
   const RangesByContext& get_ranges() const { return ranges_; }
-  const PlanAssessment& get_assessment() const { return assessment_; }
 
  private:
   const ControlObjective* objective_;
@@ -127,6 +131,27 @@ RangeAssignment OnlinePlanner::plan_unknown_traffic(PlanInput network) {
   return list_ranges(get_graph(), compute_level_ranges(problem, levels));
 }
 
+PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
+  PlanInput steady = input.network;
+  for (RouterCapacity& capacity : steady.routers) {
+    capacity.record_budget -= std::sqrt(capacity.record_budget);
+    if (capacity.mode == RouterMode::kFrozen) capacity.mode = RouterMode::kActive;
+  }
+  const RangesByContext ranges = index_ranges(get_graph(), input.current);
+  for (const auto& [context, flow_count] : steady.loads) {
+    const ContextId id = get_graph().find_context(context);
+    if (id < get_graph().get_routed_count() || id == kNoContext) continue;
+    double& budget = steady.routers[context.router].record_budget;
+    budget = std::max(budget - flow_count * compute_hash_share(ranges[id]), 0.0);
+  }
+  // No plan covers these flows, so they must not hold the minimum at 0.
+  std::erase_if(steady.loads, [&](const ContextLoad& load) {
+    return load.context.previous == kNoRouter && load.context.next == kNoRouter &&
+           steady.routers[load.context.router].mode == RouterMode::kExcluded;
+  });
+  return steady;
+}
+
 PlanAssessment OnlinePlanner::assess_current_plan(const ControlInput& input) {
   check_plan_input(input.network);
   const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
@@ -134,30 +159,25 @@ PlanAssessment OnlinePlanner::assess_current_plan(const ControlInput& input) {
       .assess_ranges(problem.current_ranges);
 }
 
-bool OnlinePlanner::add_pattern_plans(const PlanAssessment& current, const StageTimer& start_stage,
+void OnlinePlanner::add_search_result(const RangesByContext& start, const DeadlineCheck& is_expired,
                                       PlanSelection& selection) {
-  const ConflictGraph* conflicts = routes_.get_conflicts({});
-  if (conflicts == nullptr) return true;
-  const PlanningProblem& problem = selection.get_objective().get_problem();
-  bool has_earlier_repair = false;
-  if (!last_search_result_.empty()) {
-    RangesByContext earlier = index_ranges(get_graph(), last_search_result_);
-    clear_excluded_ranges(problem, earlier);
-    const bool is_cheapest =
-        earlier != problem.current_ranges && selection.add_ranges(std::move(earlier));
-    has_earlier_repair = is_cheapest && current.evaluation.has_overlap;
+  if (const ConflictGraph* conflicts = routes_.get_conflicts({})) {
+    selection.add_ranges(
+        search_slices(selection.get_objective(), *conflicts, start, ++solve_count_, is_expired));
   }
+}
 
-  const bool starts_from_current = current.cost <= selection.get_cost() && !has_earlier_repair;
-  const PlanAssessment start = starts_from_current ? current : selection.get_assessment();
-  RangesByContext ranges =
-      search_slices(selection.get_objective(), *conflicts,
-                    starts_from_current ? problem.current_ranges : selection.get_ranges(),
-                    solve_count_, start_stage());
-  last_search_result_ = list_ranges(get_graph(), ranges);
-  selection.add_ranges(std::move(ranges));
-  const bool was_repair = start.evaluation.has_overlap && !options_.allow_overlap;
-  return !was_repair && start.cost - selection.get_cost() <= kVersionCost;
+PlanImprovement OnlinePlanner::remove_overlaps(const ControlInput& input) {
+  check_plan_input(input.network);
+  const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
+  const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
+  // Both solvers make their start valid even after the deadline.
+  const DeadlineCheck is_expired = [] { return true; };
+  PlanSelection selection(objective);
+  const std::optional<VertexLevels> levels = infer_levels(problem);
+  add_search_result(problem.current_ranges, is_expired, selection);
+  if (levels || !selection.has_plan()) selection.add_levels(OrderScope::kRouted, levels, is_expired);
+  return {selection.build_plan(), objective.assess_ranges(problem.current_ranges), false};
 }
 
 PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
@@ -170,29 +190,34 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
 
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
-  if (++solve_count_ % kSolvesPerLevelTrial == 0 || levels || options_.allow_overlap ||
-      problem.total_flow_count < 1) {
+  // Under a pattern plan, a level plan moves most flows, which pays only at an epoch boundary.
+  if (levels || input.target != nullptr || problem.total_flow_count < 1) {
     selection.add_level_plans(levels, start_stage);
   }
   // In a surge every delay loses flows, so a level plan that helps is not held back for a search.
   // The next solve can still refine it.
   const double sufficient_ratio = input.is_overload_recent ? kUrgentCostRatio : kDecisiveCostRatio;
   const bool are_levels_sufficient =
-      levels && (selection.has_lossless_plan() ||
-                 selection.get_cost() < sufficient_ratio * improvement.current.cost);
-  improvement.is_converged = selection.has_lossless_plan();
-  if (!are_levels_sufficient) {
+      selection.has_lossless_plan() ||
+      (input.target == nullptr && selection.get_cost() < sufficient_ratio * improvement.current.cost);
+  if (!are_levels_sufficient && input.target != nullptr) {
+    RangesByContext target = index_ranges(get_graph(), *input.target);
+    add_search_result(target, start_stage(), selection);
+    clear_excluded_ranges(problem, target);
+    selection.add_ranges(std::move(target));
+  } else if (!are_levels_sufficient) {
     PlanSelection extended = selection;
-    improvement.is_converged = add_pattern_plans(improvement.current, start_stage, extended);
+    const bool is_current_cheapest = improvement.current.cost <= selection.get_cost();
+    add_search_result(is_current_cheapest ? problem.current_ranges : selection.get_ranges(),
+                      start_stage(), extended);
     // A pattern plan spends every free slot on moves, which a short surge does not repay.
     const double max_ratio = levels && input.is_overload_recent ? kDecisiveCostRatio : 1;
     if (extended.get_cost() < max_ratio * selection.get_cost()) selection = std::move(extended);
   }
   if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);
-  CHECK_INVARIANT(selection.has_plan(), "a level plan for {} routers has overlapping ranges",
-                  input.network.routers.size());
-  has_lossless_result_ = selection.get_assessment().evaluation.min_coverage >= kFullCoverage;
-  improvement.plan = {list_ranges(get_graph(), selection.get_ranges()), selection.get_assessment()};
+  improvement.plan = selection.build_plan();
+  improvement.is_converged = selection.has_lossless_plan();
+  has_lossless_result_ = improvement.plan.assessment.evaluation.min_coverage >= kFullCoverage;
   return improvement;
 }
 

@@ -16,6 +16,7 @@ struct ControlInput {
   const RangeAssignment& current;
   const RangeAssignment& held;      // The union of the unreleased versions.
   bool is_overload_recent = false;  // The plan in force lost nothing less than an epoch ago.
+  const RangeAssignment* target = nullptr;  // A result of Planner::solve for recent loads.
 };
 
 struct AssessedPlan {
@@ -46,20 +47,22 @@ class OnlinePlanner {
 
   // A level plan that covers every walk, for traffic of which nothing is known.
   RangeAssignment plan_unknown_traffic(PlanInput network);
+  // The input for Planner::solve. Its budgets leave room for the flows outside the planned routes,
+  // and for one standard deviation of random arrivals.
+  PlanInput make_steady_input(const ControlInput& input) const;
   PlanAssessment assess_current_plan(const ControlInput& input);
   // The result obeys the router modes, and overlaps only if the options allow it. It may therefore
   // cost more than the current plan.
   PlanImprovement improve_plan(const ControlInput& input, const StageTimer& start_stage);
-  // True if the last result of improve_plan loses flows even in a steady epoch.
-  bool has_lossy_result() const { return solve_count_ > 0 && !has_lossless_result_; }
+  // Like improve_plan, but it changes only what removes the overlaps and fills the resulting gaps.
+  PlanImprovement remove_overlaps(const ControlInput& input);
 
  private:
   class PlanSelection;
 
   const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
   void update_model();
-  // Returns false if a further search may gain more.
-  bool add_pattern_plans(const PlanAssessment& current, const StageTimer& start_stage,
+  void add_search_result(const RangesByContext& start, const DeadlineCheck& is_expired,
                          PlanSelection& selection);
 
   PlannerOptions options_;
@@ -68,7 +71,6 @@ class OnlinePlanner {
   TrafficMatrix matrix_;
   std::vector<double> model_counts_;
   PathSample paths_;
-  RangeAssignment last_search_result_;  // The next search continues from it if it is still better.
   bool has_lossless_result_ = false;    // Of the last solve.
   uint32_t solve_count_ = 0;
 };

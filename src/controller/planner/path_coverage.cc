@@ -1,6 +1,7 @@
 #include "controller/planner/path_coverage.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 #include <tuple>
 
@@ -80,6 +81,38 @@ std::vector<CoveredPath> find_worst_paths(const ContextGraph& graph, std::span<c
   paths.erase(std::ranges::unique(paths, {}, &CoveredPath::contexts).begin(), paths.end());
   paths.resize(std::min(paths.size(), max_count));
   return paths;
+}
+
+std::vector<double> compute_soft_minimum_gradient(const ContextGraph& graph,
+                                                  std::span<const double> widths, double cap,
+                                                  double scale) {
+  std::vector<double> factors;
+  for (const double width : widths) factors.push_back(std::exp(-width / scale));
+  std::vector<double> gradient(widths.size());
+  std::vector<double> prefix_sums(graph.get_vertex_count());
+  std::vector<double> suffix_sums(graph.get_vertex_count());
+  double weight_sum = std::exp(-cap / scale);
+  for (const RouterId target : graph.get_endpoints().edge_routers) {
+    const std::span<const ContextId> ids = graph.get_contexts_toward(target);
+    std::ranges::fill(suffix_sums, 0);
+    suffix_sums[graph.get_egress_vertex(target)] = 1;
+    for (const ContextId id : ids) {
+      suffix_sums[graph.get_arc(id).tail] += factors[id] * suffix_sums[graph.get_arc(id).head];
+    }
+    std::ranges::fill(prefix_sums, 0);
+    for (const RouterId source : graph.get_endpoints().edge_routers) {
+      prefix_sums[graph.get_ingress_vertex(source)] = 1;
+      weight_sum += suffix_sums[graph.get_ingress_vertex(source)];
+    }
+    for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
+      const ContextArc arc = graph.get_arc(*id);
+      const double weight = prefix_sums[arc.tail] * factors[*id];
+      prefix_sums[arc.head] += weight;
+      gradient[*id] += weight * suffix_sums[arc.head];
+    }
+  }
+  for (double& weight : gradient) weight /= weight_sum;
+  return gradient;
 }
 
 }  // namespace flowstitch::controller

@@ -22,4 +22,11 @@ double compute_min_coverage(const ContextGraph& graph, std::span<const double> w
 std::vector<CoveredPath> find_worst_paths(const ContextGraph& graph, std::span<const double> widths,
                                           double threshold, size_t max_count);
 
+// Gives each path the weight exp(-coverage / scale), and returns for each routed context the share
+// of all weights that passes through it. That is the gradient of a soft minimum over all paths and
+// the constant `cap`.
+std::vector<double> compute_soft_minimum_gradient(const ContextGraph& graph,
+                                                  std::span<const double> widths, double cap,
+                                                  double scale);
+
 }  // namespace flowstitch::controller

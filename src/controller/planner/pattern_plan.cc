@@ -1,16 +1,21 @@
 #include "controller/planner/pattern_plan.h"
 
 #include <algorithm>
+#include <cmath>
 #include <random>
 
 #include "common/base/parallel.h"
+#include "controller/planner/cuts.h"
 #include "controller/planner/master_problem.h"
 #include "controller/planner/objective.h"
+#include "controller/planner/overlap.h"
 
 namespace flowstitch::controller {
 namespace {
 
-constexpr int kInitialPatternCount = 32;
+constexpr int kInitialSliceStep = 2;
+// A level plan can have thousands of slices, which are too similar to be worth a column each.
+constexpr size_t kMaxStartGroupCount = 16;
 constexpr double kMinReducedCost = 1e-6;
 // Positive, so that patterns also cover the paths without traffic.
 constexpr float kIdleContextWeight = 1e-12F;
@@ -57,6 +62,25 @@ class ColumnGeneration {
     master_.add_pattern(filled);
   }
 
+  // With `is_filled`, also adds every kInitialSliceStep-th slice with its gaps filled.
+  void add_initial_slices(const SliceMasks& masks, bool is_filled) {
+    const uint64_t cut_mask =
+        problem_.options.allow_overlap ? find_cut_slices(problem_.graph, masks).mask : 0;
+    for (int slice = 0; slice < kSliceCount && !problem_.is_expired(); ++slice) {
+      Pattern owners;
+      for (ContextId id = 0; id < problem_.graph.get_routed_count(); ++id) {
+        if ((masks[id] >> slice & 1) != 0) owners.push_back(id);
+      }
+      if (owners.empty()) continue;
+      if (is_filled && slice % kInitialSliceStep == 0) add_initial_pattern(owners);
+      if ((cut_mask >> slice & 1) != 0) {
+        master_.add_pattern(std::move(owners), /*is_cut=*/true);
+      } else if (!is_filled) {
+        add_former_pattern(owners);
+      }
+    }
+  }
+
   // Adds patterns until stall_round_count rounds together gain less than `min_gain`. Returns false
   // if there is no solution yet.
   bool optimize_objective(const MasterObjective& objective, double min_gain,
@@ -87,6 +111,30 @@ class ColumnGeneration {
   }
 
  private:
+  // Only removes conflicts: the gaps of an optimal pattern are what keeps it within the budgets.
+  void add_former_pattern(Pattern owners) {
+    std::vector<float> weights(problem_.flow_counts.size(), -1);
+    for (const ContextId id : owners) weights[id] = static_cast<float>(problem_.flow_counts[id]);
+    restrict_weights(weights);
+    std::ranges::stable_sort(owners, std::greater{}, [&](ContextId id) { return weights[id]; });
+    master_.add_pattern(improve_pattern(conflicts_, weights, owners, 0, 1));
+  }
+
+  bool generate_cut(double smoothing) {
+    const Prices& prices = master_.get_prices();
+    if (smoothed_prices_.empty()) smoothed_prices_ = prices.record_prices;
+    for (ContextId id = 0; id < smoothed_prices_.size(); ++id) {
+      smoothed_prices_[id] = std::lerp(prices.record_prices[id] + kIdleContextWeight,
+                                       smoothed_prices_[id], smoothing);
+    }
+    Pattern cut = find_cheapest_cut(problem_, smoothed_prices_);
+    double weight = prices.cut_value;
+    for (const ContextId id : cut) weight -= prices.record_prices[id];
+    if (cut.empty() || weight < prices.hash_space_price + kMinReducedCost) return false;
+    master_.add_pattern(std::move(cut), /*is_cut=*/true);
+    return true;
+  }
+
   // Solves again while new path rows are worth more than `max_gap`, a few times at most.
   std::optional<MasterSolution> solve_master(double max_gap) {
     std::optional<MasterSolution> solution;
@@ -155,7 +203,8 @@ class ColumnGeneration {
     });
     std::erase_if(tasks, [](const PricingTask& task) { return task.result.empty(); });
     for (PricingTask& task : tasks) master_.add_pattern(std::move(task.result));
-    return !tasks.empty();
+    const bool has_new_cut = problem_.options.allow_overlap && generate_cut(smoothing);
+    return has_new_cut || !tasks.empty();
   }
 
   const PlanningProblem& problem_;
@@ -163,6 +212,7 @@ class ColumnGeneration {
   LinkOrder order_;
   MasterProblem master_;
   std::vector<float> smoothed_weights_;
+  std::vector<double> smoothed_prices_;
   std::optional<MasterSolution> best_;
   std::mt19937 random_;
 };
@@ -172,14 +222,16 @@ class ColumnGeneration {
 std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
                                           const ConflictGraph& conflicts, const SliceMasks& start) {
   ColumnGeneration generation(problem, conflicts);
-  for (int slice = 0; slice < kSliceCount; slice += kSliceCount / kInitialPatternCount) {
-    Pattern pattern;
-    for (ContextId id = 0; id < problem.graph.get_routed_count(); ++id) {
-      if ((start[id] >> slice & 1) != 0) pattern.push_back(id);
+  generation.add_initial_slices(start, /*is_filled=*/true);
+  RangesByContext former = problem.current_ranges;
+  former.resize(problem.graph.get_routed_count());
+  clear_excluded_ranges(problem, former);
+  if (const auto groups = SliceGroup::list_groups(former); groups.size() <= kMaxStartGroupCount) {
+    for (const SliceGroup& group : groups) {
+      generation.add_initial_slices(group.compute_masks(former), /*is_filled=*/false);
     }
-    if (problem.is_expired()) return std::nullopt;
-    generation.add_initial_pattern(std::move(pattern));
   }
+  if (problem.is_expired()) return std::nullopt;
   if (!generation.optimize_objective(kMinCoverageObjective, kMinFirstStageGain,
                                      problem.half_time_check)) {
     return std::nullopt;

@@ -14,7 +14,8 @@ struct PatternPlan {
   std::vector<double> budget_prices;  // By router; positive where the budget limits coverage.
 };
 
-// Starts with the slices of `start`. Returns nullopt if it finds no solution at all.
+// Starts with the slices of `start` and of the problem's current ranges.
+// Returns nullopt if it finds no solution at all.
 std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
                                           const ConflictGraph& conflicts, const SliceMasks& start);
 

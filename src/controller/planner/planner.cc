@@ -16,8 +16,6 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr double kMinLimitingWeight = 0.001;
-// The weight of minimum path coverage in a plan's score. Total coverage has weight 1.
-constexpr double kMinCoverageWeight = 4;
 // What a plan must gain to give up protection against reroutes.
 constexpr double kMinOverflowReduction = 0.2;
 constexpr double kMinPatternGain = 1e-4;
@@ -70,7 +68,7 @@ Candidate make_trimmed_candidate(const PlanningProblem& problem, RangesByContext
 }
 
 double compute_score(const PlanningProblem& problem, const Candidate& candidate) {
-  return kMinCoverageWeight *
+  return kWorstPathWeight *
              std::min(candidate.evaluation.min_coverage, problem.options.min_coverage_cap) +
          candidate.evaluation.total_coverage;
 }

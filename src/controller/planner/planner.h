@@ -37,7 +37,7 @@ struct PlanInput {
   std::vector<RouterId> edge_routers;   // All paths between them are planned. Empty means all.
   std::vector<ContextLoad> loads;       // In any order. Contexts that no route uses are ignored.
   std::vector<RouterCapacity> routers;  // Indexed by RouterId.
-  // Optional: the demands behind `loads`. They only weight total_coverage where ranges overlap.
+  // Optional: the demands behind `loads`. Only the analysis of link failures needs them.
   std::vector<Demand> demands;
 };
 
@@ -56,7 +56,7 @@ struct PlannerOptions {
 // An assignment's expected result under one PlanInput. Coverage does not deduct shedding.
 struct PlanEvaluation {
   double min_coverage = 0;    // Of the worst path. A lower bound if has_overlap.
-  double total_coverage = 0;  // Share of all flows. If has_overlap, a lower bound given demands.
+  double total_coverage = 0;  // Share of all flows. A lower bound if has_overlap.
   bool has_overlap = false;   // Two contexts of one path own the same hash.
   std::vector<double> router_loads;  // Expected records in a whole epoch, indexed by RouterId.
   double peak_utilization = 0;       // Greatest load / record_budget.
@@ -87,7 +87,8 @@ class Planner {
 
   // Maximizes minimum path coverage, then total coverage, then surge headroom, within the budgets.
   // `is_half_expired` ends the first stage, so that time remains for the second.
-  // `start`, a plan for a similar input, is repaired and kept if nothing better is found.
+  // `start`, a plan for a similar input, provides first patterns. It is also repaired, and kept if
+  // nothing better is found.
   Plan solve(const PlanInput& input, const DeadlineCheck& is_half_expired = {},
              const DeadlineCheck& is_expired = {}, const RangeAssignment& start = {});
 

@@ -45,8 +45,8 @@ RouterCost::RouterCost(const RouterCapacity& capacity, EpochCounts committed_cou
 }
 
 Forecast make_steady_forecast(const PlanInput& network) {
-  Forecast forecast{.committed_counts = std::vector<EpochCounts>(network.routers.size())};
-  for (const ContextLoad& load : network.loads) forecast.contexts.push_back({{0, load.flow_count}});
+  Forecast forecast{.committed_counts = std::vector<EpochCounts>(network.routers.size()), .extra_record_cost = kExtraRecordCost, .worst_path_weight = kWorstPathWeight};
+  for (const ContextLoad& load : network.loads) forecast.contexts.push_back({{load.flow_count, load.flow_count}});
   return forecast;
 }
 
@@ -61,7 +61,7 @@ CostModel make_steady_cost_model(const PlanningProblem& problem) {
 
 CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecast& forecast) {
   CostModel model{.contexts = std::vector<ContextForecast>(problem.graph.get_context_count()),
-                  .extra_record_cost = kExtraRecordCost};
+ .extra_record_cost = forecast.extra_record_cost};
   for (size_t index = 0; index < forecast.contexts.size(); ++index) {
     const ContextId id = problem.graph.find_context(problem.input.loads[index].context);
     if (id != kNoContext) model.contexts[id] = forecast.contexts[index];

@@ -74,9 +74,10 @@ struct CostModel {
   std::vector<ContextForecast> contexts;  // Indexed by ContextId; may omit the spare contexts.
   std::vector<RouterCost> routers;
   double extra_record_cost = 0;
+  std::vector<EpochCounts> other_class_counts;  // By router; empty without address classes.
 };
 
-// For one whole epoch at `network.loads`, with empty tables and free moves.
+// For whole epochs at `network.loads`, with empty tables and moves that need no table space.
 Forecast make_steady_forecast(const PlanInput& network);
 
 // For a plan that must fit a whole epoch into the budgets.

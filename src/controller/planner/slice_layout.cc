@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/base/hash_ranges.h"
+#include "controller/planner/cuts.h"
 #include "controller/planner/overlap.h"
 
 namespace flowstitch::controller {
@@ -70,8 +71,12 @@ void assign_spare_ranges(const PlanningProblem& problem, RangesByContext& ranges
     const std::vector<uint64_t> masks = group.compute_masks(routed_ranges);
     const std::vector<uint64_t> before = predict_covered_masks(graph, masks, Direction::kUpstream);
     const std::vector<uint64_t> after = predict_covered_masks(graph, masks, Direction::kDownstream);
+    const CutSlices cuts = find_cut_slices(graph, masks);
+    const uint64_t cut_mask = problem.options.allow_overlap ? cuts.mask : 0;
     for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
-      group.append_ranges(~(before[id] | after[id]), ranges[id]);
+      const ContextArc arc = graph.get_arc(id);
+      const uint64_t crossed = cuts.upstream_masks[arc.tail] & ~cuts.upstream_masks[arc.head];
+      group.append_ranges((crossed & cut_mask) | ~(before[id] | after[id] | cut_mask), ranges[id]);
     }
   }
   clear_excluded_ranges(problem, ranges);

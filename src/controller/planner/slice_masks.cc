@@ -16,15 +16,9 @@ SliceGroup make_equal_slices(uint64_t offset) {
 
 }  // namespace
 
-SliceMasks round_to_slices(std::span<const HashRanges> ranges) {
-  return make_equal_slices(kHashesPerSlice / 2).compute_masks(ranges);
-}
-
-RangesByContext convert_to_ranges(const ContextGraph& graph, const SliceMasks& masks) {
-  const SliceGroup slices = make_equal_slices(0);
-  RangesByContext ranges(graph.get_context_count());
-  for (ContextId id = 0; id < masks.size(); ++id) slices.append_ranges(masks[id], ranges[id]);
-  return ranges;
+SliceMasks round_to_slices(std::span<const HashRanges> ranges, int part, int part_count) {
+  const uint64_t part_size = kHashesPerSlice / part_count;
+  return make_equal_slices(part * part_size + part_size / 2).compute_masks(ranges);
 }
 
 }  // namespace flowstitch::controller

@@ -13,9 +13,7 @@ inline constexpr int kSliceCount = 64;
 using SliceMasks = std::vector<uint64_t>;  // Indexed by ContextId.
 
 // A context gets the slices whose middle hash it owns, so rounding adds no gap and no overlap.
-SliceMasks round_to_slices(std::span<const HashRanges> ranges);
-
-// The contexts beyond `masks` get no range.
-RangesByContext convert_to_ranges(const ContextGraph& graph, const SliceMasks& masks);
+// With `part_count` above 1, a bit stands for the `part`-th of that many parts of its slice.
+SliceMasks round_to_slices(std::span<const HashRanges> ranges, int part = 0, int part_count = 1);
 
 }  // namespace flowstitch::controller

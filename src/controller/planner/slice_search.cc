@@ -7,25 +7,27 @@
 #include <iterator>
 #include <numeric>
 #include <random>
-#include <set>
 #include <utility>
 
 #include "common/base/hash_ranges.h"
-#include "controller/planner/evaluation.h"
+#include "controller/planner/cuts.h"
+#include "controller/planner/overlap.h"
 #include "controller/planner/path_coverage.h"
 #include "controller/planner/slice_layout.h"
 
 namespace flowstitch::controller {
 namespace {
 
-constexpr double kSliceWidth = 1.0 / kSliceCount;
-constexpr size_t kWorkPerVisit = 1'000'000;
+// Whole slices would be too coarse for the widths of the linear program. Adjacent parts of a slice
+// that have the same owners are searched together.
+constexpr int kPartCount = 4;
+constexpr double kPartWidth = 1.0 / kSliceCount / kPartCount;
+constexpr size_t kWorkPerPart = 250'000;
 constexpr double kMinSweepGain = 1e-3;  // As a share of all flows.
 constexpr int kMaxSweepCount = 16;
-constexpr int kVisitsPerPathSearch = 32;
-constexpr size_t kPathsPerSearch = 256;
+constexpr int kSlicesPerGradient = 2;
 // The worst path's weight is shared among the paths that are within about this much of it.
-constexpr double kPathCoverageScale = 2 * kSliceWidth;
+constexpr double kPathCoverageScale = 0.025;
 // Keeps a hash owned where that costs nothing: a table sheds only if it really fills.
 constexpr float kMinOwnerWeight = 1e-9F;
 
@@ -38,99 +40,131 @@ class SliceSearch {
         graph_(problem_.graph),
         conflicts_(conflicts),
         order_(compute_link_order(graph_, OrderScope::kRouted)),
-        masks_(round_to_slices(std::span(start).first(conflicts.size()))),
-        held_masks_(
-            round_to_slices(std::span(objective.get_held_ranges()).first(conflicts.size()))),
         path_weights_(conflicts.size()),
-        spare_loads_(graph_.get_router_count()),
+        widths_(conflicts.size()),
+        pattern_widths_(conflicts.size()),
+        loads_(graph_.get_router_count()),
         retained_counts_(graph_.get_router_count()),
         random_(seed) {
-    for (ContextId id = masks_.size(); id < start.size(); ++id) {
-      spare_loads_[graph_.get_router(id)].add_load(
+    const std::span routed_ranges = std::span(start).first(conflicts.size());
+    const std::span held_ranges = std::span(objective.get_held_ranges()).first(conflicts.size());
+    for (int index = 0; index < kPartCount; ++index) {
+      Part& part = parts_[index] = {round_to_slices(routed_ranges, index, kPartCount),
+                                    round_to_slices(held_ranges, index, kPartCount)};
+      if (problem_.options.allow_overlap) part.cut_mask = find_cut_slices(graph_, part.masks).mask;
+      add_part_loads(part);
+    }
+    for (ContextId id = conflicts.size(); id < start.size(); ++id) {
+      loads_[graph_.get_router(id)].add_load(
           objective.compute_context_load(id, compute_hash_share(start[id]), 0), 1);
     }
   }
 
-  const SliceMasks& run_sweeps(const DeadlineCheck& is_expired) {
+  void run_sweeps(const DeadlineCheck& is_expired, bool has_new_gaps) {
+    needs_repair_ |= has_new_gaps;
     std::array<int, kSliceCount> slices{};
     std::iota(slices.begin(), slices.end(), 0);
     for (int sweep = 0; sweep < kMaxSweepCount; ++sweep) {
       std::ranges::shuffle(slices, random_);
       sweep_gain_ = 0;
-      for (int index = 0; index < kSliceCount; ++index) {
+      for (int index = 0; index < kSliceCount; index += kSlicesPerGradient) {
         const bool has_time = !is_expired || !is_expired();
-        if (!has_time && sweep > 0) return masks_;
-        if (index % kVisitsPerPathSearch == 0) add_worst_paths();
-        visit_slice(slices[index], has_time ? kWorkPerVisit : 0);
+        if (!has_time && (sweep > 0 || !needs_repair_)) return;
+        const std::span group = std::span(slices).subspan(index, kSlicesPerGradient);
+        update_path_weights(group);
+        for (const int slice : group) visit_slice(slice, has_time);
       }
       if (sweep_gain_ <= kMinSweepGain * objective_.get_flow_count()) break;
     }
-    return masks_;
+  }
+
+  // The spare contexts get no range.
+  RangesByContext build_ranges() const {
+    constexpr uint64_t kPartSize = kHashSpaceSize / kSliceCount / kPartCount;
+    RangesByContext ranges(graph_.get_context_count());
+    for (ContextId id = 0; id < widths_.size(); ++id) {
+      for (uint64_t index = 0; index < kHashSpaceSize / kPartSize; ++index) {
+        if ((parts_[index % kPartCount].masks[id] >> index / kPartCount & 1) == 0) continue;
+        append_range({index * kPartSize, (index + 1) * kPartSize}, ranges[id]);
+      }
+    }
+    return ranges;
   }
 
  private:
-  bool is_member(ContextId id) const { return (masks_[id] & slice_bit_) != 0; }
+  // The same part of all slices.
+  struct Part {
+    SliceMasks masks;
+    SliceMasks held_masks;
+    uint64_t cut_mask = 0;
+  };
+
+  bool is_member(ContextId id) const { return (visited_[0].masks[id] & slice_bit_) != 0; }
+  bool is_cut() const { return (visited_[0].cut_mask & slice_bit_) != 0; }
+  double get_visited_width() const { return static_cast<double>(visited_.size()) * kPartWidth; }
   double get_moved_width(ContextId id) const {
-    return (held_masks_[id] & slice_bit_) != 0 ? 0 : kSliceWidth;
+    return (visited_[0].held_masks[id] & slice_bit_) != 0 ? 0 : get_visited_width();
   }
 
   TableLoad compute_slice_load(ContextId id) const {
-    TableLoad load = objective_.compute_context_load(id, kSliceWidth, get_moved_width(id));
-    load.flow_counts.next += kSliceWidth * path_weights_[id];
+    TableLoad load = objective_.compute_context_load(id, get_visited_width(), get_moved_width(id));
+    load.flow_counts.open += get_visited_width() * path_weights_[id];
     return load;
   }
 
-  std::vector<double> compute_recorded_widths() const {
-    std::vector<double> widths(masks_.size());
-    for (ContextId id = 0; id < masks_.size(); ++id)
-      widths[id] = std::popcount(masks_[id]) * kSliceWidth;
-    const std::vector<double> loads = compute_router_loads(problem_, widths);
-    return deduct_shedding(problem_, std::move(widths), loads);
+  // Every cut covers all flows, so the flows of one of its contexts are no gain.
+  double compute_fixed_cost(ContextId id) const {
+    return objective_.compute_move_cost(id, get_moved_width(id)) +
+           (is_cut() ? weigh_epochs(compute_slice_load(id).flow_counts) : 0);
   }
 
-  void add_worst_paths() {
-    for (CoveredPath& path : find_worst_paths(graph_, compute_recorded_widths(),
-                                              problem_.options.min_coverage_cap, kPathsPerSearch)) {
-      worst_paths_.insert(std::move(path.contexts));
+  void add_part_loads(const Part& part) {
+    cut_width_ += std::popcount(part.cut_mask) * kPartWidth;
+    const std::vector<uint64_t> downstream =
+        unite_path_masks(graph_, part.masks, Direction::kDownstream);
+    for (ContextId id = 0; id < widths_.size(); ++id) {
+      const uint64_t mask = part.masks[id];
+      const double width = std::popcount(mask) * kPartWidth;
+      const double moved_width = std::popcount(mask & ~part.held_masks[id]) * kPartWidth;
+      widths_[id] += width;
+      pattern_widths_[id] += std::popcount(mask & ~part.cut_mask) * kPartWidth;
+      loads_[graph_.get_router(id)].add_load(objective_.compute_context_load(id, width, moved_width), 1);
+      needs_repair_ |= (mask & downstream[id] & ~part.cut_mask) != 0;
     }
   }
 
-  // The gradient of a soft minimum over worst_paths_. It acts as flows that need no table space.
-  void update_path_weights() {
-    const std::vector<double> widths = compute_recorded_widths();
-    std::ranges::fill(path_weights_, 0);
-    double weight_sum = std::exp(-problem_.options.min_coverage_cap / kPathCoverageScale);
-    for (const ContextPath& path : worst_paths_) {
-      double coverage = 0;
-      for (const ContextId id : path) coverage += widths[id];
-      const double weight = std::exp(-coverage / kPathCoverageScale);
-      for (const ContextId id : path) path_weights_[id] += weight;
-      weight_sum += weight;
+  // The gradient of the soft minimum without `slices`. It acts as flows that need no table space. A
+  // pattern has at most one context per path, so its effect is linear in these weights.
+  void update_path_weights(std::span<const int> slices) {
+    if (problem_.options.min_coverage_cap == 0) return;
+    uint64_t omitted_mask = 0;
+    for (const int slice : slices) omitted_mask |= uint64_t{1} << slice;
+    std::vector<double> widths = pattern_widths_;
+    for (ContextId id = 0; id < widths.size(); ++id) {
+      const RouterId router = graph_.get_router(id);
+      const double retained_share = objective_.compute_retained_share(router, loads_[router]);
+      widths[id] -= widths_[id] * (1 - retained_share);
+      for (const Part& part : parts_) {
+        widths[id] -= retained_share * kPartWidth *
+                      std::popcount(part.masks[id] & omitted_mask & ~part.cut_mask);
+      }
+      if (objective_.is_exempt(id)) widths[id] = 1;
     }
+    const std::vector<double> gradient = compute_soft_minimum_gradient(
+        graph_, widths, problem_.options.min_coverage_cap - cut_width_, kPathCoverageScale);
     const double scale =
-        kWorstPathWeight / kNextEpochWeight * objective_.get_flow_count() / weight_sum;
-    for (double& weight : path_weights_) weight *= scale;
-  }
-
-  void update_loads() {
-    loads_ = spare_loads_;
-    for (ContextId id = 0; id < masks_.size(); ++id) {
-      if (masks_[id] == 0) continue;
-      const double width = std::popcount(masks_[id]) * kSliceWidth;
-      const double moved_width = std::popcount(masks_[id] & ~held_masks_[id]) * kSliceWidth;
-      TableLoad& load = loads_[graph_.get_router(id)];
-      load.add_load(objective_.compute_context_load(id, width, moved_width), 1);
-      load.flow_counts.next += width * path_weights_[id];
-    }
-    for (RouterId router = 0; router < loads_.size(); ++router) {
-      retained_counts_[router] = objective_.compute_retained_count(router, loads_[router]);
+        objective_.get_forecast().worst_path_weight * std::max(objective_.get_flow_count(), 1.0);
+    for (ContextId id = 0; id < widths.size(); ++id) {
+      const double weight = scale * gradient[id];
+      loads_[graph_.get_router(id)].flow_counts.open +=
+          widths_[id] * (weight - std::exchange(path_weights_[id], weight));
     }
   }
 
   // What each context gains by owning the slice, if nothing else changes. Negative if it may not.
   std::vector<float> compute_weights() const {
-    std::vector<float> weights(masks_.size(), -1);
-    for (ContextId id = 0; id < masks_.size(); ++id) {
+    std::vector<float> weights(widths_.size(), -1);
+    for (ContextId id = 0; id < widths_.size(); ++id) {
       if (problem_.get_mode(id) != RouterMode::kActive) continue;
       const RouterId router = graph_.get_router(id);
       const double sign = is_member(id) ? -1 : 1;
@@ -139,11 +173,11 @@ class SliceSearch {
       const double move_cost = objective_.compute_move_cost(id, get_moved_width(id));
       const double gain =
           objective_.compute_retained_count(router, load) - retained_counts_[router];
-      weights[id] = static_cast<float>(sign * gain - move_cost);
-      if (move_cost == 0) weights[id] = std::max(weights[id], kMinOwnerWeight);
+      weights[id] = static_cast<float>(sign * gain - compute_fixed_cost(id));
+      if (move_cost == 0 && !is_cut()) weights[id] = std::max(weights[id], kMinOwnerWeight);
     }
-    for (ContextId id = 0; id < masks_.size(); ++id) {
-      if (!is_member(id) || problem_.get_mode(id) != RouterMode::kFrozen) continue;
+    for (ContextId id = 0; id < widths_.size(); ++id) {
+      if (!is_member(id) || is_cut() || problem_.get_mode(id) != RouterMode::kFrozen) continue;
       for (const ContextId other : conflicts_[id]) weights[other] = -1;
     }
     return weights;
@@ -154,9 +188,11 @@ class SliceSearch {
     double gain = 0;
     for (const ContextId id : ids) {
       const double sign = is_member(id) ? -1 : 1;
-      masks_[id] ^= slice_bit_;
+      for (Part& part : visited_) part.masks[id] ^= slice_bit_;
+      widths_[id] += sign * get_visited_width();
+      if (!is_cut()) pattern_widths_[id] += sign * get_visited_width();
       loads_[graph_.get_router(id)].add_load(compute_slice_load(id), sign);
-      gain -= sign * objective_.compute_move_cost(id, get_moved_width(id));
+      gain -= sign * compute_fixed_cost(id);
     }
     for (const ContextId id : ids) {
       const RouterId router = graph_.get_router(id);
@@ -174,10 +210,10 @@ class SliceSearch {
   }
 
   // Omits frozen routers, whose masks never change.
-  Pattern list_owners(uint64_t slice_bit) const {
+  Pattern list_owners() const {
     Pattern owners;
-    for (ContextId id = 0; id < masks_.size(); ++id) {
-      if ((masks_[id] & slice_bit) != 0 && problem_.get_mode(id) != RouterMode::kFrozen)
+    for (ContextId id = 0; id < widths_.size(); ++id) {
+      if (is_member(id) && problem_.get_mode(id) != RouterMode::kFrozen)
         owners.push_back(id);
     }
     return owners;
@@ -185,44 +221,57 @@ class SliceSearch {
 
   Pattern list_toggles(const Pattern& pattern) const {
     Pattern toggles;
-    std::ranges::set_symmetric_difference(list_owners(slice_bit_), pattern,
+    std::ranges::set_symmetric_difference(list_owners(), pattern,
                                           std::back_inserter(toggles));
     return toggles;
-  }
-
-  Pattern find_heaviest_slice(std::span<const float> weights) const {
-    std::array<float, kSliceCount> sums{};
-    for (ContextId id = 0; id < masks_.size(); ++id) {
-      if (weights[id] <= 0) continue;
-      for (uint64_t mask = masks_[id] & repaired_slices_; mask != 0; mask &= mask - 1)
-        sums[std::countr_zero(mask)] += weights[id];
-    }
-    const ptrdiff_t slice = std::ranges::max_element(sums) - sums.begin();
-    return list_owners(uint64_t{1} << slice & repaired_slices_);
   }
 
   // Local moves cannot change a pattern across the whole network, as a replacement can.
   void try_replacement(Pattern pattern, std::span<const float> weights) {
     std::erase_if(pattern, [&](ContextId id) { return weights[id] <= 0; });
-    if (sum_weights(pattern, weights) > sum_weights(list_owners(slice_bit_), weights)) {
+    if (sum_weights(pattern, weights) > sum_weights(list_owners(), weights)) {
       try_toggles(list_toggles(pattern));
     }
   }
 
-  void visit_slice(int slice, size_t work_limit) {
+  void visit_slice(int slice, bool has_time) {
     slice_bit_ = uint64_t{1} << slice;
-    update_path_weights();
-    update_loads();
+    for (RouterId router = 0; router < loads_.size(); ++router) {
+      retained_counts_[router] = objective_.compute_retained_count(router, loads_[router]);
+    }
+    const auto has_same_bit = [&](uint64_t left, uint64_t right) {
+      return ((left ^ right) & slice_bit_) == 0;
+    };
+    for (size_t begin = 0, end = 1; begin < kPartCount; begin = end++) {
+      while (end < kPartCount &&
+             std::ranges::equal(parts_[begin].masks, parts_[end].masks, has_same_bit)) {
+        ++end;
+      }
+      visited_ = std::span(parts_).subspan(begin, end - begin);
+      if (!is_cut()) {
+        visit_pattern(has_time ? visited_.size() * kWorkPerPart : 0);
+      } else if (has_time) {
+        visit_cut();
+      }
+    }
+  }
+
+  void visit_cut() {
+    std::vector<double> costs;
+    for (const float weight : compute_weights()) costs.push_back(std::max(-weight, kMinOwnerWeight));
+    const Pattern cut = find_cheapest_cut(problem_, costs);
+    if (!cut.empty()) try_toggles(list_toggles(cut));
+  }
+
+  void visit_pattern(size_t work_limit) {
     const std::vector<float> weights = compute_weights();
-    Pattern owners = list_owners(slice_bit_);
+    Pattern owners = list_owners();
     // Of two owners that a route change has put on one path, the one that gains less yields.
     std::ranges::sort(owners, std::greater{}, [&](ContextId id) { return weights[id]; });
     improve_pattern(conflicts_, weights, owners, work_limit, random_(),
                     {[&](const Pattern& start) { toggle_contexts(list_toggles(start)); },
                      [&](const Pattern& toggles) { return try_toggles(toggles); }});
-    repaired_slices_ |= slice_bit_;
     if (work_limit == 0) return;
-    try_replacement(find_heaviest_slice(weights), weights);
     try_replacement(find_cut_pattern(graph_, order_, weights), weights);
   }
 
@@ -231,17 +280,18 @@ class SliceSearch {
   const ContextGraph& graph_;
   const ConflictGraph& conflicts_;
   LinkOrder order_;
+  std::array<Part, kPartCount> parts_;
   // These three are indexed by routed ContextId.
-  SliceMasks masks_;
-  SliceMasks held_masks_;
   std::vector<double> path_weights_;
-  // These three are indexed by RouterId.
-  std::vector<TableLoad> spare_loads_;
+  std::vector<double> widths_;
+  std::vector<double> pattern_widths_;  // Without the cuts.
+  // These two are indexed by RouterId.
   std::vector<TableLoad> loads_;
   std::vector<double> retained_counts_;
-  std::set<ContextPath> worst_paths_;
-  uint64_t slice_bit_ = 0;        // Of the slice under search.
-  uint64_t repaired_slices_ = 0;  // The others may still have overlaps.
+  double cut_width_ = 0;
+  bool needs_repair_ = false;  // Some pattern of the start has an overlap.
+  uint64_t slice_bit_ = 0;     // Of the slice under search.
+  std::span<Part> visited_;    // Its parts under search.
   double sweep_gain_ = 0;
   std::mt19937 random_;
 };
@@ -253,9 +303,13 @@ RangesByContext search_slices(const ControlObjective& objective, const ConflictG
                               const DeadlineCheck& is_expired) {
   const PlanningProblem& problem = objective.get_problem();
   const ContextGraph& graph = problem.graph;
-  SliceSearch search(objective, conflicts, start, seed);
-  RangesByContext ranges = convert_to_ranges(graph, search.run_sweeps(is_expired));
+  RangesByContext ranges = start;
+  clear_excluded_ranges(problem, ranges);
+  SliceSearch search(objective, conflicts, ranges, seed);
+  search.run_sweeps(is_expired, /*has_new_gaps=*/ranges != start);
+  ranges = search.build_ranges();
   assign_spare_ranges(problem, ranges);
+  if (problem.options.allow_overlap) return ranges;
   const auto is_down = [&](VertexId vertex) {
     return vertex < graph.get_link_count() && !graph.get_links()[vertex].is_up;
   };

@@ -7,7 +7,7 @@
 
 namespace flowstitch::controller {
 
-// Returns ranges without overlap. It removes the overlaps of `start` even after the deadline.
+// Removes the overlaps of `start` even after the deadline. With allow_overlap, cuts stay cuts.
 RangesByContext search_slices(const ControlObjective& objective, const ConflictGraph& conflicts,
                               const RangesByContext& start, uint32_t seed,
                               const DeadlineCheck& is_expired);

@@ -45,6 +45,7 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
   const NumberedHashKey initial_key = assignment.get_key(epoch_);
   hash_key_id_ = initial_key.id;
   sampler_.set_hash_key(initial_key.bytes);
+  get_classifier().select_table(assignment.get_class_table_id(epoch_));
   if (recovered) {
     resume_epoch(std::move(*recovered));
   } else {
@@ -72,11 +73,28 @@ void Recorder::resume_epoch(EpochState state) {
   sampler_.start_epoch(timing_.get_start_us(epoch_), std::move(*state.records));
 }
 
+// The versions whose cutover is the next epoch boundary start just early enough for reports to see
+// no gap. Their ranges then take no table space in the closing epoch.
 void Recorder::schedule_assignment(int64_t effective_us, RouterAssignment assignment) {
-  if (scheduled_assignments_.size() == kMaxScheduledAssignmentCount) {
+  while (!scheduled_assignments_.empty() &&
+         (scheduled_assignments_.size() >= kMaxScheduledAssignmentCount ||
+          scheduled_assignments_.back().effective_us > effective_us)) {
     scheduled_assignments_.pop_back();
   }
-  scheduled_assignments_.push_back({effective_us, std::move(assignment)});
+  const RouterAssignment& previous =
+      scheduled_assignments_.empty() ? assignment_ : scheduled_assignments_.back().assignment;
+  const uint32_t started_version =
+      std::max(previous.get_newest_version(), assignment.get_oldest_version());
+  const int64_t boundary_us = timing_.get_end_us(timing_.get_epoch(effective_us));
+  const int64_t deferred_us = boundary_us - 2 * timing_.get_guard_us();
+  RouterAssignment immediate = assignment;
+  while (effective_us < deferred_us && immediate.get_newest_version() > started_version &&
+         immediate.versions.back()->cutover_us == boundary_us) {
+    immediate.versions.pop_back();
+  }
+  const bool is_deferred = immediate.versions.size() < assignment.versions.size();
+  scheduled_assignments_.push_back({effective_us, std::move(immediate)});
+  if (is_deferred) scheduled_assignments_.push_back({deferred_us, std::move(assignment)});
 }
 
 void Recorder::report_clock_error(int64_t now_us, int64_t error_us) {
@@ -202,6 +220,17 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
     sampler_.set_hash_key(key.bytes);
     hash_key_id_ = key.id;
   }
+  if (assignment_.get_class_table_id(epoch_) != get_classifier().get_table_id()) switch_class_table();
+}
+
+// A router that has missed the switch still records the earlier versions under the former table, so
+// this one must not record them at all, even as released versions.
+void Recorder::switch_class_table() {
+  apply_assignment(assignment_);
+  end_released_periods();
+  stop_released_versions();
+  get_classifier().select_table(assignment_.get_class_table_id(epoch_));
+  sampler_.get_meter().clear_sample();
 }
 
 RecordStore Recorder::open_new_epoch() {
@@ -272,6 +301,7 @@ void Recorder::close_epoch(int64_t now_us) {
 }
 
 void Recorder::apply_assignment(RouterAssignment assignment) {
+  assignment.remove_superseded_versions(epoch_);
   CHECK_INVARIANT(assignment.get_oldest_version() >= assignment_.get_oldest_version() &&
                       assignment.get_newest_version() >= assignment_.get_newest_version(),
                   "versions {} to {} follow versions {} to {}", assignment.get_oldest_version(),
@@ -290,7 +320,10 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
     if (version->number < assignment_.get_oldest_version()) release_version(version);
   }
   select_versions();
-  if (sampler_.get_retained_share() < 1) revoke_released_versions();
+  // After a cutover at the boundary, the new owners hold the whole epoch.
+  const bool has_boundary_cutover = !assignment_.versions.empty() &&
+      assignment_.versions.front()->cutover_us == timing_.get_start_us(epoch_);
+  if (sampler_.get_retained_share() < 1 || has_boundary_cutover) revoke_released_versions();
 }
 
 // Release times never decrease, so no period that has ended claims a record that is erased later. A

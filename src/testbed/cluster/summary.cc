@@ -84,6 +84,7 @@ OrderedJson describe_figures(const ObservedEpoch& epoch) {
   return {
       {"min_coverage", convert_to_json(figures.min_coverage)},
       {"min_listed_coverage", convert_to_json(figures.min_listed_coverage)},
+      {"min_steady_coverage", convert_to_json(epoch.min_steady_coverage)},
       {"unlisted_path_coverage", convert_to_json(figures.unlisted_path_coverage)},
       {"measured_flow_coverage", convert_to_json(figures.measured_flow_coverage)},
       {"measured_flow_coverage_interval", convert_to_json(figures.measured_flow_coverage_interval)},
@@ -112,6 +113,7 @@ OrderedJson describe_references(const OfflineResult& offline, const EpochVerdict
   const double early_shed_share = compute_share(offline.early_shed_flow_count,
                                                 verdict.true_flow_count * verdict.sample_divisor);
   return {{"offline_coverage", coverage},
+          {"offline_min_coverage", offline.min_coverage},
           {"offline_planned_coverage", offline.planned_coverage},
           {"best_total_coverage", offline.best_total_coverage},
           {"is_offline_plan_converged", offline.is_converged},
@@ -140,6 +142,8 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
         compute_share(verdict.down_router_flow_count, verdict.true_flow_count);
     epoch["down_router_record_share"] = compute_record_share(down_routers, verdict);
   }
+  if (!summary.verdict.epochs.empty() && summary.verdict.epochs[index].table_space_coverage)
+    epoch["table_space_coverage"] = *summary.verdict.epochs[index].table_space_coverage;
   if (!summary.offline_results.empty()) {
     const bool is_checked = !summary.verdict.epochs.empty();
     epoch.update(describe_references(summary.offline_results[index],

@@ -15,6 +15,7 @@
 #include "testbed/oracle/dump.h"
 #include "testbed/oracle/offline_plan.h"
 #include "testbed/oracle/router_event_log.h"
+#include "testbed/oracle/sent_class_tables.h"
 
 namespace flowstitch::testbed {
 namespace {
@@ -106,7 +107,7 @@ class TestbedRun {
     summary_.max_fault_lag_us = fault_injector_.get_max_lag_us();
     log_info("the replay has ended; reading the results");
     supervise_task([&] {
-      summary_.observations.epochs = monitor_->collect_epochs();
+      summary_.observations.epochs = monitor_->collect_epochs(truth_.get_routes());
       summary_.observations.versions =
           connect_collector(0)->read_versions(launch_us_ - scenario_.epoch_us, summary_.start_us);
     });
@@ -216,11 +217,11 @@ class TestbedRun {
     const EpochRowReader read_rows = [&](size_t index, RowKind kind, const FlowRowHandler& handle) {
       connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle);
     };
-    const auto& controller_arguments =
-        options_.node_arguments[static_cast<size_t>(ProcessRole::kController)];
+    const SentClassTables class_tables(get_output_path(kNodeDirectoryName), deployment_);
     OracleOptions oracle_options = {
-        .allows_overlap = std::ranges::count(controller_arguments, "--allow-overlap") > 0,
-        .computes_table_space = options_.computes_offline_coverage};
+        .allows_overlap = get_planner_options().allow_overlap,
+        .computes_table_space = options_.computes_offline_coverage || options_.computes_table_space,
+.is_misclassified = std::bind_front(&SentClassTables::is_misclassified, &class_tables)};
     EpochRowReader read_sample = read_rows;
     if (options_.sample_divisor > 1 && scenario_.capture_path.empty()) {
       oracle_options.sample_divisor = options_.sample_divisor;
@@ -249,13 +250,17 @@ class TestbedRun {
     throw Error("the stored rows changed during each of {} checks", kMaxCheckAttemptCount);
   }
 
+  controller::PlannerOptions get_planner_options() const {
+    return parse_planner_options(options_.node_arguments[static_cast<size_t>(ProcessRole::kController)]);
+  }
+
   void compute_offline_results() {
     log_info("computing the offline plans");
     summary_.offline_results.resize(scenario_.epoch_count);
     run_tasks(scenario_.epoch_count,
               {get_usable_core_count(scenario_.epoch_count), kOfflineNiceIncrement},
               [&](size_t index, size_t /*thread_index*/) {
-                summary_.offline_results[index] = compute_offline_result(truth_, index);
+                summary_.offline_results[index] = compute_offline_result(truth_, index, get_planner_options());
               });
   }
 

@@ -195,7 +195,18 @@ void ApiMonitor::wait_for_byte_coverage(ResultClient& client, size_t epoch_index
   }
 }
 
-std::vector<ObservedEpoch> ApiMonitor::collect_epochs() {
+std::optional<double> ApiMonitor::read_min_steady_coverage(ResultClient& client, const RouteTimeline& routes, size_t epoch_index) const {
+  const TimeSpan span = scenario_.get_epoch_span(epoch_index);
+  double minimum = 1;
+  const auto report = client.read_report(
+      deployment_.timing.get_epoch(start_us_) + epoch_index, Listing::kIncompletePaths,
+      /*keeps_json=*/false, [&](std::span<const RouterId> path, double coverage) {
+        if (coverage < minimum && routes.is_routed_throughout(span, path)) minimum = coverage;
+      });
+  return report && report->is_history_complete ? std::optional(minimum) : std::nullopt;
+}
+
+std::vector<ObservedEpoch> ApiMonitor::collect_epochs(const RouteTimeline& routes) {
   stop_threads();
   if (!observes_reports_) return std::vector<ObservedEpoch>(epochs_.size());
   const int64_t deadline_us = get_time_us() + kByteCoverageTimeoutUs;
@@ -206,6 +217,7 @@ std::vector<ObservedEpoch> ApiMonitor::collect_epochs() {
       const auto read_epoch = [&] {
         wait_for_byte_coverage(client, index, deadline_us);
         read_final_report(client, collector, index);
+        epochs_[index].observed.min_steady_coverage = read_min_steady_coverage(client, routes, index);
       };
       if (try_request(read_epoch)) break;
     }

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "testbed/oracle/result_client.h"
+#include "testbed/traffic/route_timeline.h"
 
 namespace flowstitch::testbed {
 
@@ -26,7 +27,7 @@ class ApiMonitor {
 
   // Stops the polling and returns its results. Afterwards the last report of each epoch lists all
   // paths, if a collector answers.
-  std::vector<ObservedEpoch> collect_epochs();
+  std::vector<ObservedEpoch> collect_epochs(const RouteTimeline& routes);
 
   // Responses that were neither valid nor a declared unavailability.
   std::set<std::string> get_failures() const;
@@ -54,6 +55,7 @@ class ApiMonitor {
   void poll_query(ResultClient& client, size_t collector_index, size_t epoch_index);
   void poll_leader(ResultClient& client, size_t collector_index, size_t epoch_index);
   void wait_for_byte_coverage(ResultClient& client, size_t epoch_index, int64_t deadline_us) const;
+  std::optional<double> read_min_steady_coverage(ResultClient& client, const RouteTimeline& routes, size_t epoch_index) const;
   void read_final_report(ResultClient& client, size_t collector_index, size_t epoch_index);
   void read_report(ResultClient& client, size_t collector_index, size_t epoch_index,
                    ObservedReport::Listing listing);

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <tuple>
 #include <vector>
@@ -52,9 +54,13 @@ struct ObservedReport {
   std::string json;                     // The response on one line, if the run is dumped.
 };
 
+using PathVisitor = std::function<void(std::span<const RouterId> path, double coverage)>;
+
 struct ObservedEpoch {
   std::vector<ObservedReport> reports;  // Distinct, in order of receipt.
   std::optional<int64_t> queryable_us;  // The first answer to a query after a complete report.
+  // The last report's least bound among the paths that were routed for the whole epoch.
+  std::optional<double> min_steady_coverage;
 };
 
 struct ObservedVersion {

@@ -41,11 +41,11 @@ double compute_owned_share(const controller::RangeAssignment& assignment,
 
 class OfflineEpoch {
  public:
-  OfflineEpoch(const GroundTruth& truth, size_t epoch_index)
+  OfflineEpoch(const GroundTruth& truth, size_t epoch_index, const controller::PlannerOptions& options)
       : truth_(truth),
         scenario_(truth.get_scenario()),
         epoch_(scenario_.get_epoch_span(epoch_index)),
-        true_demands_(scenario_.demands) {
+        true_demands_(scenario_.demands), planner_(options) {
     const size_t router_count = scenario_.topology.get_router_count();
     const uint64_t stride =
         truth.get_traffic().get_flow_count() / scenario_.epoch_count / kMaxTracedFlowCount + 1;
@@ -71,6 +71,7 @@ class OfflineEpoch {
       const TimeSpan span = periods[index].get_span().intersect(epoch_);
       if (span.get_length_us() <= 0) continue;
       solve_plan(scenario_.build_topology(index), true_demands_);
+      result.min_coverage = std::min(result.min_coverage, plan_.evaluation.min_coverage);
       result.is_converged &= plan_.is_converged;
       result.planned_coverage += plan_.evaluation.total_coverage * compute_epoch_share(span);
       missing_count += count_missing_probes(span);
@@ -191,8 +192,23 @@ double estimate_needed_budget(const Topology& topology, std::span<const Demand> 
   return ingress_budget * (is_covered ? evaluation.peak_utilization : 1);
 }
 
-OfflineResult compute_offline_result(const GroundTruth& truth, size_t epoch_index) {
-  OfflineEpoch epoch(truth, epoch_index);
+controller::PlannerOptions parse_planner_options(std::span<const std::string> arguments) {
+  const std::string cap_option = "--min-coverage-cap";
+  controller::PlannerOptions options;
+  for (size_t index = 0; index < arguments.size(); ++index) {
+    const std::string& argument = arguments[index];
+    options.allow_overlap |= argument == "--allow-overlap";
+    if (argument.starts_with(cap_option + "=")) {
+      options.min_coverage_cap = std::stod(argument.substr(cap_option.size() + 1));
+    } else if (index > 0 && arguments[index - 1] == cap_option) {
+      options.min_coverage_cap = std::stod(argument);
+    }
+  }
+  return options;
+}
+
+OfflineResult compute_offline_result(const GroundTruth& truth, size_t epoch_index, const controller::PlannerOptions& options) {
+  OfflineEpoch epoch(truth, epoch_index, options);
   OfflineResult result = epoch.plan_link_states();
   result.best_total_coverage = epoch.compute_best_total_coverage();
   result.early_shed_flow_count = epoch.count_early_shed_flows();

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <span>
+#include <string>
 
+#include "controller/planner/planner.h"
 #include "testbed/traffic/ground_truth.h"
 
 namespace flowstitch::testbed {
@@ -16,6 +18,7 @@ struct OfflineResult {
   // its link change and no table overflows.
   double coverage = 0;
   double planned_coverage = 0;  // The same if every flow followed a shortest path to its egress.
+  double min_coverage = 1;  // The least minimum path coverage of these plans.
   bool is_converged = true;     // No solve reached its time limit.
   // Of a plan that ignores the worst path, for the link state that lasts longest.
   double best_total_coverage = 0;
@@ -23,6 +26,9 @@ struct OfflineResult {
   double early_shed_flow_count = 0;
 };
 
-OfflineResult compute_offline_result(const GroundTruth& truth, size_t epoch_index);
+// `arguments` are those that a controller has accepted.
+controller::PlannerOptions parse_planner_options(std::span<const std::string> arguments);
+
+OfflineResult compute_offline_result(const GroundTruth& truth, size_t epoch_index, const controller::PlannerOptions& options = {});
 
 }  // namespace flowstitch::testbed

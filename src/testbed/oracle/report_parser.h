@@ -13,7 +13,7 @@ namespace flowstitch::testbed {
 // Parses a report as it arrives. Its first line is the summary, and each further line is a path.
 class ReportParser {
  public:
-  explicit ReportParser(const std::vector<std::string>& router_names) {
+  explicit ReportParser(const std::vector<std::string>& router_names, PathVisitor visit_path = {}) : visit_path_(std::move(visit_path)) {
     for (const std::string& name : router_names) router_ids_.emplace(name, router_ids_.size());
   }
 
@@ -82,6 +82,7 @@ class ReportParser {
   // A general JSON parser would take most of a second per 100,000 paths.
   void parse_path(std::string_view text) {
     ObservedReport::Claim claim;
+    path_.clear();
     bool has_reason = gap_routers_[kNoRouter];
     while (text.starts_with('"')) {
       size_t end = 1;
@@ -91,6 +92,7 @@ class ReportParser {
                                   ? find_router(quoted_name.substr(1, end - 1))
                                   : find_router(Json::parse(quoted_name).get<std::string>());
       claim.path_hash = extend_path_hash(claim.path_hash, router);
+      path_.push_back(router);
       has_reason |= gap_routers_[router];
       text.remove_prefix(text.at(end + 1) == ',' ? end + 2 : end + 1);
     }
@@ -101,6 +103,7 @@ class ReportParser {
     }
     report_.unexplained_path_count += claim.coverage < 1 && !has_reason;
     report_.claims.push_back(claim);
+    if (visit_path_) visit_path_(path_, claim.coverage);
   }
 
   RouterId find_router(std::string_view name) const {
@@ -111,6 +114,8 @@ class ReportParser {
 
   std::unordered_map<std::string_view, RouterId> router_ids_;
   std::vector<bool> gap_routers_ = std::vector<bool>(kNoRouter + 1);
+  PathVisitor visit_path_;
+  std::vector<RouterId> path_;
   std::string pending_text_;
   ObservedReport report_;
 };

@@ -42,14 +42,14 @@ std::string ResultClient::get_body(const std::string& path, HttpParameters param
 }
 
 std::optional<ObservedReport> ResultClient::read_report(Epoch epoch, Listing listing,
-                                                        bool keeps_json) {
+                                                        bool keeps_json, const PathVisitor& visit_path) {
   HttpParameters parameters = {{"epoch", std::to_string(epoch)}};
   if (listing != Listing::kNone) parameters.emplace_back("paths", "true");
   if (listing == Listing::kIncompletePaths) parameters.emplace_back("below", "1");
   std::optional<ReportParser> parser;
   std::string json;
   try_get_body("/v1/report", parameters, [&](std::string_view bytes) {
-    if (!parser) parser.emplace(router_names_);
+    if (!parser) parser.emplace(router_names_, visit_path);
     parser->add_bytes(bytes);
     if (keeps_json) json += bytes;
   });

@@ -25,7 +25,7 @@ class ResultClient {
 
   // Returns nullopt until the report is published. Its received_us is a Unix time.
   std::optional<ObservedReport> read_report(Epoch epoch, ObservedReport::Listing listing,
-                                            bool keeps_json);
+                                            bool keeps_json, const PathVisitor& visit_path = {});
   void read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows,
                  HttpParameters filters = {});
   // Indexed by RouterId.

@@ -99,6 +99,14 @@ bool RouteTimeline::is_routed_during(TimeSpan span, std::span<const RouterId> pa
   return false;
 }
 
+bool RouteTimeline::is_routed_throughout(TimeSpan span, std::span<const RouterId> path) const {
+  size_t count = count_converged_changes(span.begin_us);
+  while (count < periods_.size() && periods_[count].get_span().begin_us < span.end_us) {
+    if (!is_routed(count++, path)) return false;
+  }
+  return true;
+}
+
 bool RouteTimeline::is_routed(size_t change_count, std::span<const RouterId> path) const {
   if (!std::ranges::all_of(path, is_router)) return false;
   const RoutePeriod& period = periods_.at(change_count);

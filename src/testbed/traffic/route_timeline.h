@@ -93,6 +93,8 @@ class RouteTimeline {
 
   // Whether `path` is a shortest path after the first `change_count` link changes.
   bool is_routed(size_t change_count, std::span<const RouterId> path) const;
+  // Whether `path` is a shortest path under all routes that some router may use during `span`.
+  bool is_routed_throughout(TimeSpan span, std::span<const RouterId> path) const;
   // Whether `path` is a shortest path under routes that some router may use during `span`.
   bool is_routed_during(TimeSpan span, std::span<const RouterId> path) const;
 

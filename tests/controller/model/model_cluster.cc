@@ -91,7 +91,7 @@ ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> d
   for (config_.index = 0; config_.index < options.controller_count; ++config_.index) {
     Node& node = get_node({Role::kController, config_.index});
     controllers_.push_back(std::make_unique<Controller>(
-        config_, ControllerEnvironment{node, node, node, node, start_deadline}));
+        config_, ControllerEnvironment{node, node, node, node, node, start_deadline}));
   }
   for (RouterId router = 0; router < config.get_router_count(); ++router) {
     routers_.emplace_back(config.timing, router, config.record_budgets[router], now_us_);

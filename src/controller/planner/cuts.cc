@@ -1,0 +1,89 @@
+#include "controller/planner/cuts.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "common/base/hash_ranges.h"
+#include "controller/planner/closure.h"
+#include "controller/planner/overlap.h"
+
+namespace flowstitch::controller {
+
+CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> masks) {
+  CutSlices cuts{~uint64_t{0}, std::vector<uint64_t>(graph.get_vertex_count())};
+  std::vector<uint64_t>& reached = cuts.upstream_masks;
+  for (RouterId router = 0; router < graph.get_router_count(); ++router) {
+    reached[graph.get_ingress_vertex(router)] = ~uint64_t{0};
+  }
+  for (uint64_t changes = 1; changes != 0;) {
+    changes = 0;
+    for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
+      const ContextArc arc = graph.get_arc(id);
+      const uint64_t added = reached[arc.tail] & ~masks[id] & ~reached[arc.head];
+      reached[arc.head] |= added;
+      changes |= added;
+    }
+  }
+  for (RouterId router = 0; router < graph.get_router_count(); ++router) {
+    cuts.mask &= ~reached[graph.get_egress_vertex(router)];
+  }
+  return cuts;
+}
+
+Pattern find_cheapest_cut(const PlanningProblem& problem, std::span<const double> costs) {
+  const ContextGraph& graph = problem.graph;
+  const double prohibitive_cost = 2 * std::reduce(costs.begin(), costs.end());
+  std::vector<double> weights(graph.get_vertex_count());
+  for (const RouterId router : graph.get_endpoints().edge_routers) {
+    weights[graph.get_ingress_vertex(router)] = 2 * prohibitive_cost;
+    weights[graph.get_egress_vertex(router)] = -2 * prohibitive_cost;
+  }
+  std::vector<ClosureArc> arcs;
+  for (ContextId id = 0; id < costs.size(); ++id) {
+    const bool is_active = problem.get_mode(id) == RouterMode::kActive;
+    arcs.push_back(
+        {graph.get_arc(id).tail, graph.get_arc(id).head, is_active ? costs[id] : prohibitive_cost});
+  }
+  std::vector<uint8_t> is_upstream(weights.size());
+  for (const uint32_t vertex : ClosureSolver().find_closure(weights, arcs)) is_upstream[vertex] = 1;
+  for (const RouterId router : graph.get_endpoints().edge_routers) {
+    is_upstream[graph.get_ingress_vertex(router)] = 1;
+    is_upstream[graph.get_egress_vertex(router)] = 0;
+  }
+  Pattern cut;
+  for (ContextId id = 0; id < costs.size(); ++id) {
+    if (!is_upstream[arcs[id].tail] || is_upstream[arcs[id].head]) continue;
+    if (problem.get_mode(id) != RouterMode::kActive) return {};
+    cut.push_back(id);
+  }
+  return cut;
+}
+
+// A cut's slice counts at the ingress. Any other slice counts where no owner can precede.
+std::vector<double> compute_additive_widths(const ContextGraph& graph,
+                                            const RangesByContext& ranges) {
+  const std::span routed_ranges = std::span(ranges).first(graph.get_routed_count());
+  std::vector<double> widths(routed_ranges.size());
+  HashRanges counted;
+  for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges)) {
+    const auto compute_share = [&](uint64_t mask) {
+      counted.clear();
+      group.append_ranges(mask, counted);
+      return compute_hash_share(counted);
+    };
+    const std::vector<uint64_t> masks = group.compute_masks(routed_ranges);
+    const uint64_t cut_mask = find_cut_slices(graph, masks).mask;
+    const double cut_share = compute_share(cut_mask);
+    for (ContextId id = 0; id < widths.size(); ++id) {
+      if (graph.get_context(id).previous == kNoRouter) widths[id] += cut_share;
+    }
+    if (compute_share(~cut_mask) == 0) continue;
+    const std::vector<uint64_t> upstream = unite_path_masks(graph, masks, Direction::kUpstream);
+    for (ContextId id = 0; id < widths.size(); ++id) {
+      widths[id] += compute_share(masks[id] & ~upstream[id] & ~cut_mask);
+    }
+  }
+  return widths;
+}
+
+}  // namespace flowstitch::controller
