@@ -24,6 +24,9 @@ void add_role_options(CLI::App& command, controller::ControllerNodeOptions& opti
       .add_option("--planner-threads", config.planner.thread_count, "Threads for the first plan")
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
+  command.add_flag(
+      "--address-classes", config.uses_address_classes,
+      "Learn where destination prefixes leave, and plan each group of egress routers separately");
   command.add_flag("--epoch-boundary-versions", config.cuts_over_at_epoch_boundaries,
                    "Start versions only on epoch boundaries; misses more flows in surges");
 }

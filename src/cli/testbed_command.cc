@@ -33,6 +33,8 @@ void add_testbed_command(CLI::App& app) {
       ->excludes("--dump");
   command.add_flag("--offline-coverage", options->computes_offline_coverage,
                    "Add each epoch's offline plan and table space bound to the summary");
+  command.add_flag("--table-space-bound", options->computes_table_space,
+                   "Add only each epoch's table space bound, which is much faster");
   command.add_option("--check-sample", options->sample_divisor, "Check one in this many flows")
       ->check(CLI::Range(1, 32'768))
       ->excludes("--dump", "--no-check");

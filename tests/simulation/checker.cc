@@ -3,10 +3,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "common/batch/batch_reader.h"
+#include "common/protocol/message.h"
 #include "common/protocol/object_ids.h"
 #include "common/versions/version.h"
+#include "controller/classes/class_learner.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -24,8 +27,16 @@ void Checker::observe_sync(const StoredObject& object, size_t replica_count) {
   if (replica_count < kQuorumSize || !saved_ids_.insert(object.id).second) return;
   if (object.id.kind == ObjectKind::kBatch) add_saved_batch(object);
   if (object.id.kind == ObjectKind::kVersion) saved_versions_.insert(object.id.sequence);
-  if (object.id.kind == ObjectKind::kManifest)
-    saved_manifests_.emplace(object.id.epoch, object.id.source);
+  if (object.id.kind != ObjectKind::kManifest) return;
+  saved_manifests_.emplace(object.id.epoch, object.id.source);
+  const auto manifest = parse_proto<pb::Manifest>(object.content.view());
+  class_table_ids_[object.id.epoch].emplace(object.id.source, manifest.class_table_id());
+  if (manifest.class_table_id() > kEmptyClassTableId)
+    increment_counter("manifest_with_learned_table");
+}
+
+void Checker::observe_class_table(const pb::ClassTableContent& content) {
+  class_tables_.try_emplace(content.id(), ClassTable::decode_buckets(content.buckets()));
 }
 
 void Checker::observe_lost_packet(RouterId router) {
@@ -47,6 +58,7 @@ void Checker::check_report(const collector::EpochReport& report) {
   first_report_us_.try_emplace(report.get_summary().epoch(), scheduler_.get_time_us());
   check_coverage_claims(report);
   check_gaps(report.get_summary());
+  check_class_table_gaps(report.get_summary());
 }
 
 void Checker::check_report_deadline(Epoch epoch) {
@@ -196,6 +208,21 @@ void Checker::check_gaps(const pb::CoverageSummary& summary) {
   }
 }
 
+void Checker::check_class_table_gaps(const pb::CoverageSummary& summary) {
+  std::set<uint64_t> all_ids;
+  std::set<uint64_t> counted_ids;
+  for (const auto& [router, id] : class_table_ids_[summary.epoch()]) {
+    all_ids.insert(id);
+    if (std::ranges::count(summary.gaps(), router, &pb::Gap::router) == 0) counted_ids.insert(id);
+  }
+  if (all_ids.size() > 1) increment_counter("report_with_several_class_tables");
+  if (counted_ids.size() > 1) {
+    add_violation(Property::kExplicitGaps,
+                  fmt::format("epoch {} lists no gap for routers with the class tables {}",
+                              summary.epoch(), counted_ids));
+  }
+}
+
 // Two records under one version break the promise if one planned path of the flow has both.
 void Checker::check_single_owner(Epoch epoch, FlowId flow) {
   increment_counter("duplicate_record");
@@ -213,6 +240,10 @@ void Checker::check_single_owner(Epoch epoch, FlowId flow) {
     }
     for (const auto& [version, routers] : owners) {
       if (routers.size() == 1 || !is_planned_path(version, *path)) continue;
+      if (!is_planned_egress(version, epoch, begin->second.key, path->back())) {
+        increment_counter("misclassified_duplicate");
+        continue;
+      }
       add_violation(Property::kRecordedOnce,
                     fmt::format("routers {} record flow {} under version {} in epoch {}", routers,
                                 flow, version, epoch));
@@ -222,6 +253,20 @@ void Checker::check_single_owner(Epoch epoch, FlowId flow) {
 
 bool Checker::is_planned_path(uint32_t version, const Path& path) const {
   return traffic_.is_shortest_path(versions_.at(version).link_event_count(), path);
+}
+
+bool Checker::is_planned_egress(uint32_t version, Epoch epoch, const FlowKey& key,
+                                RouterId egress) const {
+  const pb::ClassTableSchedule& schedule = versions_.at(version).class_tables();
+  const auto table =
+      class_tables_.find(epoch >= schedule.next_epoch() ? schedule.next_id() : schedule.id());
+  if (table == class_tables_.end()) return true;
+  const AddressClass address_class = table->second.find_class(hash_destination_prefix(key));
+  const Topology& topology = traffic_.get_states()[0].topology;
+  std::vector<RouterId> routers(topology.get_router_count());
+  std::iota(routers.begin(), routers.end(), 0);
+  return address_class == kDefaultClass ||
+         address_class == controller::cluster_egress_routers(topology, routers)[egress];
 }
 
 bool Checker::is_within_epoch(int64_t time_us, Epoch epoch) const {

@@ -3,6 +3,7 @@
 #include "collector/coverage/epoch_report.h"
 #include "collector/merge/merged_epoch.h"
 #include "common/base/node_id.h"
+#include "common/flow/class_table.h"
 #include "common/protocol/manifest.pb.h"
 #include "common/versions/version.pb.h"
 #include "tests/simulation/simulation.h"
@@ -23,6 +24,7 @@ class Checker {
   void observe_clock_step() { has_clock_stepped_ = true; }
   // A packet passes `router` now without reaching its sampler.
   void observe_lost_packet(RouterId router);
+  void observe_class_table(const pb::ClassTableContent& content);
 
   void check_assignment(const pb::Assignment& assignment);
   void check_report(const collector::EpochReport& report);
@@ -48,7 +50,10 @@ class Checker {
   void check_coverage_claims(const collector::EpochReport& report);
   void check_gaps(const pb::CoverageSummary& summary);
   void check_single_owner(Epoch epoch, FlowId flow);
+  void check_class_table_gaps(const pb::CoverageSummary& summary);
   bool is_planned_path(uint32_t version, const Path& path) const;
+  // Whether the class table of `version` in `epoch` allows the flow of `key` to leave at `egress`.
+  bool is_planned_egress(uint32_t version, Epoch epoch, const FlowKey& key, RouterId egress) const;
   // Whether every router on its path sees the packet within `epoch`.
   bool is_within_epoch(int64_t time_us, Epoch epoch) const;
 
@@ -65,6 +70,8 @@ class Checker {
   std::set<std::pair<Epoch, RouterId>> lost_packets_;
   std::set<std::pair<Epoch, RouterId>> saved_manifests_;
   std::map<Epoch, int64_t> first_report_us_;
+  std::map<uint64_t, ClassTable> class_tables_;
+  std::map<Epoch, std::set<std::pair<RouterId, uint64_t>>> class_table_ids_;  // Of saved manifests.
   SimulationResult result_;
 };
 

@@ -17,6 +17,32 @@ void deliver_hop(Cluster& cluster, const PacketArrival& arrival) {
   queue.add_packet(host.process->get_time_us(), arrival);
 }
 
+// Moves most prefixes into the class of other egress routers, or of none.
+void shuffle_classes(std::string& buckets) {
+  constexpr size_t kEntryByteCount = 4;
+  for (size_t offset = 0; offset < buckets.size(); offset += kEntryByteCount) {
+    if (buckets[offset] % kClassCount != kDefaultClass) buckets[offset] ^= buckets[offset + 1] & 7;
+  }
+}
+
+void intercept_class_tables(Cluster& cluster, RouterId router, pb::Assignment& assignment,
+                            Message& message) {
+  if (assignment.has_class_table()) {
+    if (cluster.has_wrong_class_tables)
+      shuffle_classes(*assignment.mutable_class_table()->mutable_buckets());
+    cluster.checker.observe_class_table(assignment.class_table());
+  }
+  if (cluster.bug == InjectedBug::kKeptFormerVersions)
+    assignment.mutable_class_tables()->clear_first_version();
+  message = make_message(message.channel, assignment);
+  const auto entry = cluster.missed_class_tables.lower_bound(router);
+  if (entry != cluster.missed_class_tables.end() && entry->first == router &&
+      (assignment.class_tables().next_epoch() > entry->second ||
+       (assignment.has_class_table() && router % 2 == 0))) {
+    message.channel = Channel::kTopology;  // Which routers ignore.
+  }
+}
+
 void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
   if (cluster.bug == InjectedBug::kNoReplicaCopies && message.channel == Channel::kReplication &&
       !message.payload.empty()) {
@@ -31,6 +57,9 @@ void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
   }
   if (destination.role != Role::kRouter || message.channel == Channel::kUpload) return;
   auto assignment = parse_proto<pb::Assignment>(message.header.view());
+  if (cluster.profile == Profile::kAddressClasses)
+    intercept_class_tables(cluster, destination.index, assignment, message);
+  if (assignment.has_class_table()) return;
   cluster.checker.check_assignment(assignment);
   if (cluster.bug != InjectedBug::kOverlappingRanges || destination.index != 0) return;
   for (pb::VersionRanges& version : *assignment.mutable_versions()) {
@@ -67,6 +96,11 @@ Cluster::Cluster(uint64_t seed, InjectedBug bug, Profile profile)
               scheduler.draw_integer(1, 80) * kMillisecondUs,
               scheduler.draw_integer(1, 900) * kMillisecondUs,
               std::bind_front(intercept_message, std::ref(*this))} {
+  if (profile == Profile::kAddressClasses) {
+    traffic.enable_prefixes();
+    uses_address_classes = scheduler.draw_boolean(0.9);
+    has_wrong_class_tables = scheduler.draw_boolean(0.3);
+  }
   for (const auto& [role, count] : {std::pair{Role::kRouter, get_router_count()},
                                     {Role::kController, kControllerCount},
                                     {Role::kCollector, storage.get_collector_count()},

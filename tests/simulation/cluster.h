@@ -32,6 +32,11 @@ struct Cluster {
   StorageChecker storage_checker;
   MemoryEtcd etcd;
   int etcd_outage_count = 0;
+  bool uses_address_classes = false;  // For the controllers that start from now on.
+  bool has_wrong_class_tables = false;
+  // These routers receive no version that switches tables after this epoch, and the even ones no
+  // table.
+  std::multimap<RouterId, Epoch> missed_class_tables;
 
   // By node index. An entry is valid while that node's process runs.
   std::map<uint16_t, CaptureQueue*> capture_queues;

@@ -91,6 +91,7 @@ void start_controller(Cluster& cluster, Process& process) {
   }
   if (cluster.scheduler.draw_boolean(0.7)) config.demands = cluster.traffic.get_demands();
   config.fence_after_epochs = 2;
+  config.uses_address_classes = cluster.uses_address_classes;
   FiberExecutor& etcd_executor = process.add_executor(kMillisecondUs);
   const controller::ControllerEnvironment environment{
       process,

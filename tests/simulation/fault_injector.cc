@@ -67,6 +67,13 @@ void FaultInjector::start_fault(int64_t duration_us) {
          return no_repair;
        }}};
   // Each of these is as likely as three of the others.
+  if (cluster_.profile == Profile::kAddressClasses) {
+    faults.insert(faults.end(), 3, {"moved_prefix", [&] { return move_prefixes(); }});
+    faults.insert(faults.end(), 3,
+                  {"missed_class_table",
+                   [&] { return withhold_class_tables(draw_host(Role::kRouter).id.index); }});
+    faults.emplace_back("address_classes_toggle", [&] { return toggle_address_classes(); });
+  }
   if (cluster_.profile >= Profile::kStorage) {
     faults.insert(faults.end(), 3,
                   {"orderly_stop", [&] { return stop_in_order(draw_host(Role::kCollector)); }});
@@ -269,6 +276,28 @@ FaultInjector::Repair FaultInjector::change_link() {
 FaultInjector::Repair FaultInjector::drain_router(RouterId router) {
   controller::request_drain(cluster_.etcd, router, true);
   return [this, router] { controller::request_drain(cluster_.etcd, router, false); };
+}
+
+FaultInjector::Repair FaultInjector::move_prefixes() {
+  const RouterId first = draw_host(Role::kRouter).id.index;
+  cluster_.traffic.swap_prefixes(first, draw_host(Role::kRouter).id.index);
+  return [] {};
+}
+
+FaultInjector::Repair FaultInjector::withhold_class_tables(RouterId router) {
+  const auto entry = cluster_.missed_class_tables.emplace(
+      router, cluster_.timing.get_epoch(scheduler_.get_time_us()));
+  return [this, entry] { cluster_.missed_class_tables.erase(entry); };
+}
+
+// The leader restarts with the other setting at once, and the other controllers at the repair.
+FaultInjector::Repair FaultInjector::toggle_address_classes() {
+  cluster_.uses_address_classes = !cluster_.uses_address_classes;
+  stop_process(draw_host(Role::kController))();
+  return [this] {
+    for (uint16_t index = 0; index < kControllerCount; ++index)
+      stop_process(cluster_.network.hosts.at({Role::kController, index}))();
+  };
 }
 
 }  // namespace flowstitch::simulation

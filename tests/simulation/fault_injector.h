@@ -33,6 +33,9 @@ class FaultInjector {
   Repair step_clocks();
   Repair change_link();
   Repair drain_router(RouterId router);
+  Repair move_prefixes();
+  Repair withhold_class_tables(RouterId router);
+  Repair toggle_address_classes();
 
   Cluster& cluster_;
   Scheduler& scheduler_;

@@ -1,3 +1,4 @@
+#include "common/protocol/format_versions.h"
 #include "common/upload/uploader.h"
 #include "router/node/router.h"
 #include "tests/simulation/cluster.h"
@@ -8,6 +9,10 @@ namespace {
 void inject_manifest_bug(InjectedBug bug, StoredObject& object) {
   auto manifest = parse_proto<pb::Manifest>(object.content.view());
   if (bug == InjectedBug::kHiddenCaptureDrops) manifest.clear_drops();
+  if (bug == InjectedBug::kUnmarkedClassTable && manifest.class_table_id() != kEmptyClassTableId) {
+    manifest.clear_class_table_id();
+    manifest.set_format_version(kManifestFormatVersion);
+  }
   if (bug == InjectedBug::kHiddenRefusals) {
     manifest.set_retained_share(1);
     manifest.clear_refused_flow_count();

@@ -33,13 +33,16 @@ enum class InjectedBug {
   kWallClockAges,        // Retention measures the age of data with the wall clock.
   kSingleRetentionVote,  // One replica's size limit withdraws an epoch from the whole shard.
   kWrongShardSeed,       // Routers divide flows among the shards differently.
+  kUnmarkedClassTable,   // Manifests omit the class table, so reports average over the classes.
+  kKeptFormerVersions,   // Routers record the versions of a former class table under the next one.
 };
 
-// Each profile adds to the one before it.
+// Each profile after kBasic adds to the one before it.
 enum class Profile {
-  kBasic,       // One shard that deletes nothing.
-  kStorage,     // Several shards, an added shard, retention limits and orderly restarts.
-  kClockSteps,  // Steps of up to 20 days on any set of nodes.
+  kAddressClasses,  // kBasic with address classes, prefixes that move and missed class tables.
+  kBasic,           // One shard that deletes nothing.
+  kStorage,         // Several shards, an added shard, retention limits and orderly restarts.
+  kClockSteps,      // Steps of up to 20 days on any set of nodes.
 };
 
 struct SimulationResult {

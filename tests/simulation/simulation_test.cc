@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kSeedCount = 150;
 constexpr uint64_t kStorageSeedCount = 20;
+constexpr uint64_t kAddressClassSeedCount = 20;
 
 class SimulationTest : public testing::Test {
  protected:
@@ -51,6 +52,18 @@ TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
   run_seeds(kStorageSeedCount, Profile::kClockSteps, {"deletion_by_age", "fault_clock_step"});
+}
+
+TEST_F(SimulationTest, KeepsEveryPromiseWithAddressClasses) {
+  run_seeds(kAddressClassSeedCount, Profile::kAddressClasses,
+            {"manifest_with_learned_table", "fault_moved_prefix", "misclassified_duplicate",
+             "report_with_several_class_tables", "fault_address_classes_toggle"});
+}
+
+TEST_F(SimulationTest, DetectsInjectedBugsOfAddressClasses) {
+  constexpr Profile kProfile = Profile::kAddressClasses;
+  EXPECT_TRUE(is_detected(InjectedBug::kKeptFormerVersions, Property::kRecordedOnce, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kUnmarkedClassTable, Property::kCoverageHeld, kProfile));
 }
 
 TEST_F(SimulationTest, IsDeterministic) {

@@ -11,6 +11,7 @@ namespace {
 constexpr FlowId kLargeFlowCount = 6;
 constexpr int64_t kLargeFlowPacketCount = 80;
 constexpr uint8_t kInitialTtl = 32;
+constexpr uint8_t kPrefixesPerEgress = 4;
 
 // A ring with random chords.
 Topology generate_topology(Scheduler& scheduler) {
@@ -41,16 +42,18 @@ FlowId get_flow_id(const FlowKey& key) {
 }
 
 void CaptureQueue::add_packet(int64_t time_us, const PacketArrival& arrival) {
-  const auto& [context, flow, size, ttl, identification] = arrival;
+  const auto& [context, flow, size, ttl, identification, prefix] = arrival;
   constexpr size_t kIdentificationOffset = 5;
   constexpr size_t kTtlOffset = 8;
   constexpr size_t kProtocolOffset = 9;
   constexpr size_t kSourceOffset = 12;
+  constexpr size_t kDestinationOffset = 16;
   QueuedPacket entry{{time_us, nullptr, sizeof entry.header, router::kLinkTypeRawIp,
                       context.previous, context.next},
                      {0x45, 0, static_cast<uint8_t>(size >> 8), static_cast<uint8_t>(size)}};
   entry.header[kIdentificationOffset] = identification;
   entry.header[kTtlOffset] = ttl;
+  entry.header[kDestinationOffset] = prefix;
   entry.header[kProtocolOffset] = 17;
   std::memcpy(&entry.header[kSourceOffset], &flow, sizeof flow);
   queue_.push_back(entry);
@@ -144,7 +147,26 @@ FlowId Traffic::add_flow(const Demand& demand) {
                : kNoRouter;
   };
   flows_.push_back({demand.source, demand.target, {draw_router(), draw_router(), draw_router()}});
-  return static_cast<FlowId>(flows_.size() - 1);
+  const auto flow = static_cast<FlowId>(flows_.size() - 1);
+  flows_.back().prefix = select_prefix(flow);
+  return flow;
+}
+
+// A fifth of the flows go to prefix 0, which has every egress.
+uint8_t Traffic::select_prefix(FlowId flow) const {
+  const FlowId index = flow % (kPrefixesPerEgress + 1);
+  if (first_prefixes_.empty() || index == kPrefixesPerEgress) return 0;
+  return static_cast<uint8_t>(first_prefixes_[flows_[flow].target] + index);
+}
+
+void Traffic::enable_prefixes() {
+  for (size_t router = 0; router < adopted_state_indexes_.size(); ++router)
+    first_prefixes_.push_back(static_cast<uint8_t>(1 + router * kPrefixesPerEgress));
+  for (FlowId flow = 0; flow < flows_.size(); ++flow) flows_[flow].prefix = select_prefix(flow);
+}
+
+void Traffic::swap_prefixes(RouterId first, RouterId second) {
+  std::swap(first_prefixes_[first], first_prefixes_[second]);
 }
 
 void Traffic::schedule_packets(FlowId flow, int64_t duration_us, int64_t count) {
@@ -155,12 +177,13 @@ void Traffic::schedule_packets(FlowId flow, int64_t duration_us, int64_t count) 
 }
 
 void Traffic::send_packet(FlowId flow) {
-  auto& [source, target, policy, packets] = flows_[flow];
+  auto& [source, target, policy, packets, prefix] = flows_[flow];
   const auto size = static_cast<uint16_t>(scheduler_.draw_integer(28, 1500));
   packets.push_back({scheduler_.get_time_us(), size});
   const auto identification = static_cast<uint8_t>(packets.size());
-  forward_packet(
-      {{{kNoRouter, source}, flow, size, kInitialTtl, identification}, packets.size() - 1, policy});
+  forward_packet({{{kNoRouter, source}, flow, size, kInitialTtl, identification, prefix},
+                  packets.size() - 1,
+                  policy});
 }
 
 RouterId Traffic::select_next_hop(FlowId flow, RouterId router, RouterId destination) const {

@@ -32,6 +32,7 @@ struct PacketArrival {
   uint16_t size = 0;
   uint8_t ttl = 0;
   uint8_t identification = 0;
+  uint8_t prefix = 0;  // The first byte of the destination address.
 };
 
 // Where a flow leaves the shortest paths. Each member is kNoRouter if the flow has no such router.
@@ -46,6 +47,7 @@ struct TrueFlow {
   RouterId target = 0;
   FlowPolicy policy;
   std::vector<TruePacket> packets;
+  uint8_t prefix = 0;
 };
 
 // The capture queue of one router process.
@@ -83,6 +85,10 @@ class Traffic {
   void schedule_surge(int64_t duration_us, size_t factor);
   // Changes both directions of `link`.
   void change_link(Link link);
+  // Gives destination addresses to all flows, which otherwise share one.
+  void enable_prefixes();
+  // Later flows to each of the two routers have the prefixes of the other.
+  void swap_prefixes(RouterId first, RouterId second);
 
   const std::vector<Demand>& get_demands() const { return demands_; }
   // Each router adopts a link change after a random delay of at most this.
@@ -111,6 +117,7 @@ class Traffic {
   };
 
   FlowId add_flow(const Demand& demand);
+  uint8_t select_prefix(FlowId flow) const;
   void schedule_packets(FlowId flow, int64_t duration_us, int64_t count);
   void send_packet(FlowId flow);
   RouterId select_next_hop(FlowId flow, RouterId router, RouterId destination) const;
@@ -123,6 +130,7 @@ class Traffic {
   std::vector<size_t> adopted_state_indexes_;  // Indexed by RouterId.
   double policy_share_ = 0;                    // Of the flows, for each member of FlowPolicy.
   int64_t max_convergence_us_ = 0;
+  std::vector<uint8_t> first_prefixes_;  // By egress router. Empty until enable_prefixes().
   std::vector<Demand> demands_;
   size_t flows_per_epoch_ = 0;
   std::vector<TrueFlow> flows_;

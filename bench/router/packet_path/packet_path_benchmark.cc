@@ -1,6 +1,8 @@
 // Parses, hashes, selects and counts 6 million shuffled Ethernet frames of 745,000 flows on 64
 // contexts. Each context owns 20% of the hash space in 16 ranges, which fills a table of 150,000
 // records. The frames exceed the processor's caches, as those from a network card would.
+//
+// With the argument `classes`, the router also applies a class table of the greatest size.
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -21,6 +23,7 @@ constexpr HashKey kHashKey = {1, 2, 3};
 
 struct Workload {
   RouterVersionPointer version;
+  ClassTable classes{kFlowCount};
   std::vector<uint8_t> frames;
   std::vector<Packet> packets;
   Counters expected;  // Of the selected packets.
@@ -41,11 +44,13 @@ RouterVersionPointer generate_version(std::mt19937_64& random) {
   return std::make_shared<const RouterVersion>(std::move(version));
 }
 
-Workload generate_workload() {
+Workload generate_workload(bool has_classes) {
   std::mt19937_64 random(1);
   Workload workload{.version = generate_version(random)};
   std::vector<FlowKey> keys(kFlowCount);
   std::ranges::generate(keys, [&] { return generate_flow_key(random); });
+  for (size_t flow = 0; flow < kFlowCount; ++flow)
+    workload.classes.add_prefix(hash_destination_prefix(keys[flow]), flow % kClassCount);
   FlowHasher hasher(kHashKey);
   workload.frames.reserve(kPacketCount * kSnapLength);
   workload.packets.reserve(kPacketCount);
@@ -60,8 +65,13 @@ Workload generate_workload() {
                         .next = static_cast<RouterId>(flow / kNeighborCount % kNeighborCount)};
     workload.packets.push_back(packet);
     workload.frames.insert(workload.frames.end(), frame.begin(), frame.end());
+    uint32_t position = hasher.hash_key(keys[flow]).position;
+    if (has_classes) {
+      position = position % kHashesPerClass +
+                 workload.classes.find_class(hash_destination_prefix(keys[flow])) * kHashesPerClass;
+    }
     if (contains_hash(workload.version->ranges.at(pack_hops(packet.previous, packet.next)),
-                      hasher.hash_key(keys[flow]).position)) {
+                      position)) {
       ++workload.expected.packets;
       workload.expected.bytes += ip_length;
     }
@@ -78,10 +88,15 @@ Counters sum_selected_packets(const Sampler& sampler) {
   return total;
 }
 
-int run_benchmark() {
-  const Workload workload = generate_workload();
+int run_benchmark(bool has_classes) {
+  const Workload workload = generate_workload(has_classes);
   Sampler sampler({.record_budget = kRecordBudget}, kHashKey);
   sampler.set_versions({&workload.version, 1});
+  if (has_classes) {
+    constexpr uint64_t kTableId = kEmptyClassTableId + 1;
+    sampler.get_classifier().add_table(kTableId, workload.classes, kTableId);
+    sampler.get_classifier().select_table(kTableId);
+  }
   const std::string table_path = fmt::format("/dev/shm/flowstitch-benchmark-{}", getpid());
   std::vector<double> rates;
   for (size_t epoch = 0; epoch < kEpochCount; ++epoch) {
@@ -111,4 +126,7 @@ int run_benchmark() {
 }  // namespace
 }  // namespace flowstitch::router
 
-int main() { return flowstitch::router::run_benchmark(); }
+int main(int argument_count, char** arguments) {
+  return flowstitch::router::run_benchmark(argument_count > 1 &&
+                                           std::string(arguments[1]) == "classes");
+}

@@ -8,6 +8,7 @@
 
 #include "common/base/hash_ranges.h"
 #include "common/base/parallel.h"
+#include "common/flow/class_table.h"
 #include "common/protocol/format_versions.h"
 #include "common/protocol/manifest.pb.h"
 #include "common/protocol/message.h"
@@ -42,7 +43,7 @@ DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object
   const auto is_withdrawal = [](const auto& period) {
     return period.begin_us() == period.end_us();
   };
-  if (manifest.format_version() != kManifestFormatVersion ||
+  if (manifest.format_version() != get_manifest_format_version(manifest.class_table_id()) ||
       !(manifest.retained_share() >= 0 && manifest.retained_share() <= 1) ||
       (manifest.retained_share() == 1 && manifest.refused_packet_count() > 0 &&
        std::ranges::none_of(manifest.periods(), is_withdrawal)) ||
@@ -67,6 +68,9 @@ void add_assigned_periods(const DecodedManifest& decoded, bool is_counted,
   std::vector<std::vector<ContextRanges>> tables;
   for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
     tables.push_back(decode_range_table(decoded.id.source, period.ranges()));
+    // Under the empty table, no flow has a position outside the band of the default class.
+    if (decoded.manifest.class_table_id() == kEmptyClassTableId)
+      tables.back() = extract_class_ranges(std::move(tables.back()), kDefaultClass);
   }
   auto table = tables.begin();
   for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
@@ -129,6 +133,13 @@ bool has_only_port_readings(const pb::Manifest& manifest) {
   return !manifest.port_readings().empty() && manifest.record_budget() == 0;
 }
 
+// The ids of a hash key and a class table, which together determine a flow's hash position.
+using HashFunctionId = std::pair<uint32_t, uint64_t>;
+
+HashFunctionId get_hash_function_id(const pb::Manifest& manifest) {
+  return {manifest.hash_key_id(), manifest.class_table_id()};
+}
+
 class RecordingsReader {
  public:
   RecordingsReader(const CoverageConfig& config, const EpochSnapshot& snapshot)
@@ -142,6 +153,7 @@ class RecordingsReader {
 
   EpochRecordings read_all() {
     decode_objects();
+    if (hash_function_id_.second > kEmptyClassTableId) recordings_.class_count = kClassCount;
     run_tasks(config_.router_count, {config_.thread_count},
               [&](size_t index, size_t /*thread_index*/) { add_router(index); });
     for (const auto& gaps : router_gaps_) {
@@ -161,9 +173,9 @@ class RecordingsReader {
   }
 
  private:
-  // Also finds the most common hash key.
+  // Also finds the most common hash function.
   void decode_objects() {
-    std::map<uint32_t, size_t> key_counts;
+    std::map<HashFunctionId, size_t> router_counts;
     for (const StoredObject& object : snapshot_.objects) {
       const ObjectId& id = object.id;
       if (id.kind == ObjectKind::kFence && id.sequence < config_.router_count) {
@@ -181,9 +193,9 @@ class RecordingsReader {
         manifests_[id.source].pop_back();
         continue;
       }
-      const uint32_t key_id = manifests_[id.source].back().manifest.hash_key_id();
-      ++key_counts[key_id];
-      if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
+      const HashFunctionId function = get_hash_function_id(manifests_[id.source].back().manifest);
+      ++router_counts[function];
+      if (router_counts[function] > router_counts[hash_function_id_]) hash_function_id_ = function;
     }
   }
 
@@ -261,7 +273,7 @@ class RecordingsReader {
     if (is_repeated || decoded.manifest.clock_error_us() > config_.timing.clock_error_us) {
       return pb::Gap::CLOCK_ERROR;
     }
-    if (decoded.manifest.hash_key_id() != hash_key_id_) return pb::Gap::HASH_KEY;
+    if (get_hash_function_id(decoded.manifest) != hash_function_id_) return pb::Gap::HASH_KEY;
     return std::nullopt;
   }
 
@@ -295,7 +307,7 @@ class RecordingsReader {
   const EpochSnapshot& snapshot_;
   std::vector<std::vector<DecodedManifest>> manifests_;  // By router; only the valid ones.
   std::vector<bool> is_fenced_;
-  uint32_t hash_key_id_ = 0;
+  HashFunctionId hash_function_id_;
   std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
   std::mutex recording_indexes_mutex_;
   std::map<ContextRecording, uint32_t> recording_indexes_;

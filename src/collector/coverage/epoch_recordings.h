@@ -32,6 +32,8 @@ struct EpochRecordings {
   std::vector<RouterRecording> routers;  // Indexed by RouterId.
   std::vector<pb::Gap> gaps;  // One per router and reason, without path_count and expected_loss.
   std::vector<ContextRecording> distinct_recordings;
+  // The hash space has this many equal bands, one per address class. Bounds are those of the worst.
+  size_t class_count = 1;
 
   // Returns nullptr if the context had no range.
   const ContextRecording* find_context(const Context& context) const;

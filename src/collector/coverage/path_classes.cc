@@ -96,7 +96,7 @@ PathClass PathClassifier::evaluate_suffix(const Suffix& whole_path) {
   result.coverage = example.coverage;
   result.losses = example.losses;
   if (whole_path.is_exact) return result;
-  result.coverage = calculator_.compute_coverage(*whole_path.profile);
+  result.coverage = calculator_.compute_coverage(*whole_path.profile, recordings_.class_count);
   loss_buffer_ = example.losses;
   for (PathLoss& loss : loss_buffer_) loss.share *= (1 - result.coverage) / (1 - example.coverage);
   if (example.coverage == 1) loss_buffer_ = {{kUnassignedGapIndex, 1 - result.coverage}};

@@ -15,20 +15,27 @@ bool hides_ranges(pb::Gap::Reason reason) {
 
 const PathEvaluation& PathEvaluator::evaluate_path(const RoutedPath& path) {
   find_owners(path);
-  evaluation_.coverage = 0;
+  evaluation_.coverage = 1;
+  const uint64_t class_width = kHashSpaceSize / recordings_.class_count;
+  double class_share = 0;
   evaluation_.losses.clear();
   HashRanges& uncovered = evaluation_.uncovered_ranges;
   uncovered.clear();
   double unexplained_share = 0;
   for (uint64_t begin = 0, end = 0; begin < kHashSpaceSize; begin = end) {
-    end = kHashSpaceSize;
+    end = (begin | (class_width - 1)) + 1;
     for (Hop* owner : owners_) {
       if (owner->segment->end == begin) ++owner->segment;
       end = std::min(end, owner->segment->end);
     }
     const Weight weight = find_least_weight(path.intervals);
     const double share = static_cast<double>(end - begin) / static_cast<double>(kHashSpaceSize);
-    evaluation_.coverage += weight.retained_share * share;
+    class_share += weight.retained_share * share;
+    if ((end & (class_width - 1)) == 0) {
+      evaluation_.coverage = std::min(evaluation_.coverage,
+                                      class_share * static_cast<double>(recordings_.class_count));
+      class_share = 0;
+    }
     if (weight.retained_share == 1) continue;
     if (const size_t gap_index = find_responsible_gap(weight); gap_index != kUnassignedGapIndex) {
       add_loss(gap_index, (1 - weight.retained_share) * share);

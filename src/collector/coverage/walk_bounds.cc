@@ -226,25 +226,30 @@ PairMatrix compute_pair_losses(const WalkInputs& inputs, const HashRange& hashes
 
 // Returns the results of evaluate_part(HashRange) for equal parts of the hash space. Their count is
 // fixed, so that all replicas round alike.
-auto evaluate_all_parts(size_t thread_count, const auto& evaluate_part) {
-  constexpr size_t kPartCount = 8;
-  constexpr uint64_t kPartWidth = kHashSpaceSize / kPartCount;
-  std::array<decltype(evaluate_part(HashRange())), kPartCount> results;
-  run_tasks(kPartCount, {thread_count}, [&](size_t index, size_t /*thread_index*/) {
-    results[index] = evaluate_part(HashRange{index * kPartWidth, (index + 1) * kPartWidth});
+auto evaluate_all_parts(const WalkInputs& inputs, const auto& evaluate_part) {
+  constexpr size_t kMinPartCount = 8;
+  std::vector<decltype(evaluate_part(HashRange()))> results(
+      std::max(kMinPartCount, inputs.recordings.class_count));
+  const uint64_t width = kHashSpaceSize / results.size();
+  run_tasks(results.size(), {inputs.thread_count}, [&](size_t index, size_t /*thread_index*/) {
+    results[index] = evaluate_part(HashRange{index * width, (index + 1) * width});
   });
   return results;
 }
 
-double subtract_loss(double coverage, double loss) { return std::max(coverage - loss, 0.0); }
+// With several classes, each part is one of them.
+double subtract_loss(size_t class_count, double coverage, double loss) {
+  if (class_count == 1) return std::max(coverage - loss, 0.0);
+  return std::clamp(1 - loss * static_cast<double>(class_count), 0.0, coverage);
+}
 
 }  // namespace
 
 NetworkBound compute_network_bound(const WalkInputs& inputs) {
-  const auto parts =
-      evaluate_all_parts(inputs.thread_count, std::bind_front(evaluate_hash_part, inputs));
+  const auto parts = evaluate_all_parts(inputs, std::bind_front(evaluate_hash_part, inputs));
   NetworkBound bound{.coverage = 1};
-  for (const PartResult& part : parts) bound.coverage = subtract_loss(bound.coverage, part.loss);
+  for (const PartResult& part : parts)
+    bound.coverage = subtract_loss(inputs.recordings.class_count, bound.coverage, part.loss);
 
   for (size_t index = 0; index < inputs.link_losses.size(); ++index) {
     const auto is_unowned = [&](const PartResult& part) { return part.is_unowned_at_link[index]; };
@@ -271,10 +276,10 @@ PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterI
     return compute_pair_losses(inputs, hashes, routers);
   };
   PairMatrix bounds(routers.size(), std::vector<double>(routers.size(), 1));
-  for (const PairMatrix& losses : evaluate_all_parts(inputs.thread_count, compute_losses)) {
+  for (const PairMatrix& losses : evaluate_all_parts(inputs, compute_losses)) {
     for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
       std::ranges::transform(bounds[ingress], losses[ingress], bounds[ingress].begin(),
-                             subtract_loss);
+                             std::bind_front(subtract_loss, inputs.recordings.class_count));
     }
   }
   return bounds;

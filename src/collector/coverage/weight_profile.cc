@@ -84,15 +84,20 @@ WeightProfile ProfileCalculator::remove_time(const WeightProfile& profile) {
   return result;
 }
 
-double ProfileCalculator::compute_coverage(const WeightProfile& profile) const {
+double ProfileCalculator::compute_coverage(const WeightProfile& profile, size_t class_count) const {
+  const uint64_t class_width = kHashSpaceSize / class_count;
+  auto least_sum = static_cast<double>(class_width);
   double weight_sum = 0;
   uint64_t begin = 0;
   for (const auto& [last_hash, timeline] : profile) {
-    const uint64_t end = uint64_t{last_hash} + 1;
-    weight_sum += min_weights_[timeline] * static_cast<double>(end - begin);
-    begin = end;
+    while (begin <= last_hash) {
+      const uint64_t end = std::min<uint64_t>(last_hash, begin | (class_width - 1)) + 1;
+      weight_sum += min_weights_[timeline] * static_cast<double>(end - begin);
+      if (end % class_width == 0) least_sum = std::min(least_sum, std::exchange(weight_sum, 0));
+      begin = end;
+    }
   }
-  return weight_sum / static_cast<double>(kHashSpaceSize);
+  return least_sum / static_cast<double>(class_width);
 }
 
 bool ProfileCalculator::has_unowned_hash(const WeightProfile& profile) const {

@@ -51,8 +51,9 @@ class ProfileCalculator {
 
   // Gives each hash its least weight at all times.
   WeightProfile remove_time(const WeightProfile& profile);
-  // The mean over all hashes of the least weight at any time.
-  double compute_coverage(const WeightProfile& profile) const;
+  // The mean over all hashes of the least weight at any time. With several address classes, it is
+  // the least such mean within one class.
+  double compute_coverage(const WeightProfile& profile, size_t class_count = 1) const;
   // Whether the weight is 0 for some hash at some time.
   bool has_unowned_hash(const WeightProfile& profile) const;
 

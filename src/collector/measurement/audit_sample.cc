@@ -38,15 +38,18 @@ bool has_no_duration(const pb::MeasuredManifest& manifest) {
   return manifest.measurement().begin_us() == manifest.measurement().end_us();
 }
 
-// Routers with different hash keys sample different flows, so only the most common key counts.
+// Routers with different hash keys or class tables sample different flows, so only the most common
+// pair counts.
 RouterManifests read_sampled_manifests(const Timing& timing, const EpochSnapshot& snapshot,
                                        size_t router_count) {
-  std::map<uint32_t, RouterManifests> manifests_by_key;
+  std::map<std::pair<uint32_t, uint64_t>, RouterManifests> manifests_by_key;
   RouterManifests empty_manifests;
   for (const StoredObject& object : snapshot.objects) {
     if (auto manifest = parse_measured_manifest(timing, object, router_count)) {
       RouterManifests& manifests =
-          has_no_duration(*manifest) ? empty_manifests : manifests_by_key[manifest->hash_key_id()];
+          has_no_duration(*manifest)
+              ? empty_manifests
+              : manifests_by_key[{manifest->hash_key_id(), manifest->class_table_id()}];
       manifests.emplace_back(object.id.source, std::move(*manifest));
     }
   }

@@ -32,7 +32,8 @@ std::optional<pb::MeasuredManifest> parse_measured_manifest(const Timing& timing
   pb::MeasuredManifest manifest;
   if (object.id.kind != ObjectKind::kManifest || object.id.source >= router_count ||
       !manifest.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) ||
-      manifest.format_version() != kManifestFormatVersion || !manifest.has_measurement()) {
+      manifest.format_version() != get_manifest_format_version(manifest.class_table_id()) ||
+      !manifest.has_measurement()) {
     return std::nullopt;
   }
   const pb::Measurement& measurement = manifest.measurement();

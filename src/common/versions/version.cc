@@ -77,6 +77,9 @@ pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterI
     *ranges.mutable_ranges() = version->get_table(router);
   }
   *assignment.mutable_hash_keys() = versions.back()->get_info().hash_keys();
+  if (const pb::VersionInfo& info = versions.back()->get_info(); info.has_class_tables()) {
+    *assignment.mutable_class_tables() = info.class_tables();
+  }
   return assignment;
 }
 

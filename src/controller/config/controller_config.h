@@ -31,6 +31,10 @@ struct ControllerConfig {
   // flow a second time. Off because a surge then overflows tables for the rest of its epoch. Turn
   // it on to miss fewer bytes with ample budgets. See journal/version-timing.md.
   bool cuts_over_at_epoch_boundaries = false;
+  // Plans each address class separately, which covers more of rings and meshes without duplicates.
+  // Off, because routers then decide from the destination address too. Turn it on if tables are too
+  // small for the duplicates of allow_overlap. See journal/address-classes.md.
+  bool uses_address_classes = false;
 
   RouterId get_router_count() const { return static_cast<RouterId>(record_budgets.size()); }
 

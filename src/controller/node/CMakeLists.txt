@@ -1,4 +1,4 @@
 add_module(
-  MODULES common/revision controller/estimation controller/rollout
+  MODULES common/revision controller/classes
   TEST_MODULES collector/versions
   TEST_LIBRARIES control_model)

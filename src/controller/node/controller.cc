@@ -23,6 +23,11 @@ void validate_load(const pb::RouterLoad& load) {
     throw InputError("a load report has {} contexts, {} flow counts and {} new flow counts",
                      load.hops_size(), load.flow_counts_size(), load.new_flow_counts_size());
   }
+  if (!load.class_flow_counts().empty() &&
+      load.class_flow_counts_size() != load.hops_size() * int64_t{kClassCount}) {
+    throw InputError("a load report has {} contexts and {} class flow counts", load.hops_size(),
+                     load.class_flow_counts_size());
+  }
   if (load.record_budget() == 0 || load.time_us() < 0 || !std::isfinite(load.new_flow_weight()) ||
       !(load.retained_share() > 0)) {
     throw InputError(

@@ -2,12 +2,19 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "common/protocol/range_table.h"
 
 namespace flowstitch::controller {
 
-pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId router_count) {
+pb::RangeTables encode_assignment(RangeAssignment assignment, RouterId router_count,
+                                  RangeLayout layout) {
+  if (layout == RangeLayout::kDefaultClass) {
+    for (auto& [context, ranges] : assignment)
+      append_class_ranges(std::exchange(ranges, {}), kDefaultClass, ranges);
+    std::erase_if(assignment, [](const ContextRanges& entry) { return entry.ranges.empty(); });
+  }
   pb::RangeTables tables;
   for (RouterId router = 0; router < router_count; ++router) {
     *tables.add_routers() = encode_range_table(std::ranges::equal_range(
@@ -22,6 +29,8 @@ const RangeAssignment& HeldRanges::get_assignment(const VersionPointer& version)
     std::ranges::move(decode_range_table(router, version->get_table(router)),
                       std::back_inserter(entry->second));
   }
+  if (is_new && get_range_layout(version->get_info()) != RangeLayout::kPlain)
+    entry->second = extract_class_ranges(std::move(entry->second), kDefaultClass);
   return entry->second;
 }
 

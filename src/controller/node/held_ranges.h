@@ -6,11 +6,14 @@
 #include <vector>
 
 #include "common/versions/version.h"
+#include "controller/classes/class_distributor.h"
 #include "controller/estimation/table_forecast.h"
 
 namespace flowstitch::controller {
 
-pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId router_count);
+// `layout` must not be RangeLayout::kAllClasses.
+pb::RangeTables encode_assignment(RangeAssignment assignment, RouterId router_count,
+                                  RangeLayout layout);
 
 class HeldRanges {
  public:
@@ -19,7 +22,8 @@ class HeldRanges {
   // `versions` is ascending and not empty. Invalidates the results of all other methods.
   void set_versions(const std::vector<VersionPointer>& versions);
 
-  // Also decodes a version that is released.
+  // Also decodes a version that is released. With address classes, these are the ranges of the
+  // default class.
   const RangeAssignment& get_assignment(const VersionPointer& version);
   const RangeAssignment& get_union() const { return union_; }
   std::span<const VersionMove> get_moves() const { return moves_; }

@@ -1,6 +1,7 @@
 #include "controller/node/leader.h"
 
 #include <cmath>
+#include <utility>
 
 #include "common/base/log.h"
 
@@ -28,6 +29,10 @@ bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& 
   return epoch != 0 && epoch != previous.hash_keys().next_key_epoch();
 }
 
+bool schedules_class_table(const pb::VersionInfo& previous, const pb::VersionInfo& next) {
+  return previous.class_tables().next_id() != next.class_tables().next_id();
+}
+
 // Returns nothing if `next` states the same as `previous`.
 std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
                                        const pb::VersionInfo& next) {
@@ -44,6 +49,7 @@ std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
   }
   if (!exclude_same_routers(previous, next)) return VersionCause::kReturn;
   if (schedules_rotation(previous, next)) return VersionCause::kKeyRotation;
+  if (schedules_class_table(previous, next)) return VersionCause::kClassTable;
   return std::nullopt;
 }
 
@@ -78,8 +84,14 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
       election_(environment.election),
       rollout_(config_, routers_, environment.transport),
       publisher_(config_, environment.election, environment.saver, rollout_, term.versions),
-      fencing_(now_us, config_, routers_, rollout_, environment.saver) {
+      fencing_(now_us, config_, routers_, rollout_, environment.saver),
+      class_tables_(config_, routers_, environment.transport) {
   if (!term.versions.empty()) fencing_.adopt_fences(*term.versions.back());
+}
+
+void Leader::handle_report(int64_t now_us, RouterId router) {
+  rollout_.handle_report(now_us, router);
+  class_tables_.send_missing_table(now_us, router, get_newest_info().class_tables());
 }
 
 void Leader::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
@@ -100,7 +112,10 @@ const pb::VersionInfo& Leader::get_newest_info() const {
 std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointer& routes) const {
   if (!publisher_.is_idle()) return {};
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
-  const bool is_blocked = rollout_.is_blocked(now_us);
+  // Ranges cannot be restored across a change of layout, so such a rollout waits for the fence.
+  const bool is_blocked =
+      rollout_.is_blocked(now_us) &&
+      get_range_layout(versions.front()->get_info()) == get_range_layout(get_newest_info());
   if (versions.size() >= kMaxUnreleasedVersionCount && !is_blocked) return {};
 
   // Every router holds the oldest version, so a plan that starts from it and freezes the
@@ -115,6 +130,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   info.set_link_event_count(routes->update.event_count());
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
   assign_router_modes(now_us, proposal);
+  assign_class_tables(proposal);
   proposal.cause = find_cause(get_newest_info(), info);
   if (!proposal.cause && is_blocked) proposal.cause = VersionCause::kRestore;
   const bool follows_link_event =
@@ -143,6 +159,18 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
     const RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
     proposal.request.modes.push_back(is_drained || is_fenced ? RouterMode::kExcluded : mode);
   }
+}
+
+void Leader::assign_class_tables(Proposal& proposal) const {
+  PlanRequest& request = proposal.request;
+  const RolloutState state{request.now_us, request.delivery_us, request.versions,
+                           std::ranges::count(request.modes, RouterMode::kFrozen) > 0};
+  const pb::ClassTableSchedule schedule = class_tables_.choose_schedule(state);
+  if (schedule.id() != kNoClassTableId || schedule.next_id() != kNoClassTableId)
+    *proposal.info.mutable_class_tables() = schedule;
+  request.layout = get_range_layout(proposal.info);
+  request.needs_class_table =
+      !schedules_class_table(get_newest_info(), proposal.info) && class_tables_.is_table_due(state);
 }
 
 bool Leader::can_rotate_key(int64_t now_us, uint32_t key_id) const {
@@ -208,6 +236,8 @@ uint32_t Leader::choose_version_number() const {
 
 std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& proposal,
                                                 PlanResult result) {
+  if (const auto table = std::exchange(result.class_table, {}))
+    class_tables_.offer_table(now_us, *table);
   last_result_ = std::move(result);
   if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version()) {
     return std::nullopt;
@@ -226,6 +256,13 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   const VersionCause cause = find_cause(get_newest_info(), info).value_or(other_cause);
   info.set_cause(get_cause_name(cause));
   info.set_version(choose_version_number());
+  if (schedules_class_table(get_newest_info(), info)) {
+    // A router that receives the version after the switch is a gap for a whole epoch.
+    const int64_t switch_us = config_.timing.get_start_us(info.class_tables().next_epoch());
+    if (proposal.predecessor && now_us + rollout_.get_delivery_us() > switch_us)
+      return std::nullopt;
+    info.mutable_class_tables()->set_first_version(info.version());
+  }
   info.set_commit_us(now_us);
   const int64_t earliest_cutover_us =
       std::max(now_us, config_.get_credible_cutover_us(now_us, get_newest_info().cutover_us()));

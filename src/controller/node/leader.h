@@ -30,7 +30,7 @@ class Leader {
  public:
   Leader(int64_t now_us, const Term& term, const LeaderEnvironment& environment);
 
-  void handle_report(int64_t now_us, RouterId router) { rollout_.handle_report(now_us, router); }
+  void handle_report(int64_t now_us, RouterId router);
   void handle_summary(int64_t now_us, const pb::StoreSummary& summary);
   void handle_tick(int64_t now_us);
 
@@ -46,6 +46,7 @@ class Leader {
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
+  void assign_class_tables(Proposal& proposal) const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
   bool can_rotate_key(int64_t now_us, uint32_t key_id) const;
   int64_t choose_cutover_us(int64_t now_us) const;
@@ -60,6 +61,7 @@ class Leader {
   Rollout rollout_;
   Publisher publisher_;
   Fencing fencing_;
+  ClassDistributor class_tables_;
   PlanResult last_result_;
 };
 

@@ -39,6 +39,10 @@ bool has_loss_changed(double former_coverage, double coverage) {
   return std::abs(coverage - former_coverage) > kLossNoise * (1 - former_coverage) + kVersionCost;
 }
 
+bool changes_layout(const PlanRequest& request) {
+  return request.layout != get_range_layout(request.current->get_info());
+}
+
 // The share of all hops that differ between two routings of the same flows.
 double compute_rerouted_share(std::span<const ContextLoad> before,
                               std::span<const ContextLoad> after) {
@@ -62,12 +66,14 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
       schedule_(config.timing),
       topology_(config.topology) {
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
+  if (config.uses_address_classes) class_learner_.emplace(config);
 }
 
 void Replanner::add_observations(const RoutesPointer& routes, std::span<const LoadSample> samples) {
   if (!routes_) change_routes(routes);
   for (const auto& [router, incarnation, load] : samples) {
     estimator_.add_load(router, incarnation, load);
+    if (class_learner_) class_learner_->add_load(router, load);
     tables_[router] = {load.time_us(), load.record_count(), load.record_budget(),
                        load.retained_share()};
   }
@@ -134,14 +140,14 @@ PlanInput Replanner::make_network(const PlanRequest& request,
 
 Forecast Replanner::make_forecast(const PlanRequest& request,
                                   std::span<const TrafficEstimate> traffic,
-                                  bool is_for_boundary) const {
+                                  std::span<const VersionMove> moves, bool is_for_boundary) const {
   const bool is_overloaded = has_lasting_overload(request.now_us);
   Forecast forecast;
   if (is_for_boundary) {
     forecast = make_steady_forecast(make_network(request, traffic));
   } else {
-    forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
-                                traffic, held_ranges_.get_moves()});
+    forecast = forecast_tables(
+        {config_.timing, request.now_us, request.delivery_us, tables_, traffic, moves});
     forecast.extra_record_cost = is_overloaded ? kOverloadExtraRecordCost : kExtraRecordCost;
     forecast.worst_path_weight = kOpenWorstPathWeight;
   }
@@ -164,30 +170,99 @@ SolveRequest Replanner::make_solve_request(const PlanRequest& request, const Con
 PlanResult Replanner::update_plan(const PlanRequest& request) {
   const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
-  if (!request.current) return plan_first_version(make_network(request, traffic));
+  if (!request.current) return plan_first_version(make_network(request, traffic), request.layout);
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
   const SolveSchedule::DueStep due = schedule_.take_due_step(request.now_us, request.delivery_us);
+  PlanResult result = request.layout == RangeLayout::kAllClasses
+                          ? plan_all_classes(request, traffic, due)
+                          : plan_one_class(request, traffic, due);
+  if (request.needs_version && !result.tables) set_tables(request.current->tables, result);
+  if (request.needs_class_table) result.class_table = class_learner_->build_table(request.now_us);
+  return result;
+}
+
+PlanResult Replanner::plan_one_class(const PlanRequest& request,
+                                     std::span<const TrafficEstimate> traffic,
+                                     SolveSchedule::DueStep due) {
   const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
-  const bool is_for_boundary = is_decision_due || request.needs_boundary;
+  const bool is_for_boundary = is_decision_due || request.needs_boundary || changes_layout(request);
   ControlInput input{make_network(request, traffic),
-                     make_forecast(request, traffic, is_for_boundary),
+                     make_forecast(request, traffic, held_ranges_.get_moves(), is_for_boundary),
                      held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
                      was_lossless_recently(request.now_us)};
   if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
-  PlanResult result = choose_plan(request, input, is_decision_due);
+  const PlanSearch search{
+      input.forecast, planner_.assess_current_plan(input),
+      [&] { return planner_.improve_plan(input, [this] { return start_stage(); }); },
+      [&] { return planner_.remove_overlaps(input); },
+      [&](const AssessedPlan& plan) {
+        return encode_assignment(plan.assignment, config_.get_router_count(), request.layout);
+      }};
+  PlanResult result = choose_plan(request, search, is_decision_due);
   result.is_for_boundary = is_for_boundary;
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
     result.solve = make_solve_request(request, input, due);
   }
-  if (request.needs_version && !result.tables) set_tables(request.current->tables, result);
-  if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
+  if (!result.tables && !request.needs_version)
+    update_budget_advice(request.now_us, input.network, result.evaluation);
   result.needed_budgets = needed_budgets_;
   return result;
 }
 
-PlanResult Replanner::plan_first_version(const PlanInput& network) {
+PlanResult Replanner::plan_all_classes(const PlanRequest& request,
+                                       std::span<const TrafficEstimate> traffic,
+                                       SolveSchedule::DueStep due) {
+  // Without the option, the classes that an earlier leader scheduled last until the next switch.
+  if (!class_learner_) class_learner_.emplace(config_);
+  if (!class_planner_) class_planner_.emplace(config_, class_learner_->get_router_classes());
+  class_planner_->set_topology(topology_);
+  const pb::RangeTables& current_tables = request.current->tables;
+  const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
+  const bool is_for_boundary = is_decision_due || request.needs_boundary || changes_layout(request);
+  ClassInput input{.network = make_network(request, traffic),
+                   .levels = class_planner_->decode_levels(current_tables),
+                   .default_ranges = held_ranges_.get_assignment(request.current),
+                   .held_default_ranges = held_ranges_.get_union(),
+                   .is_overload_recent = was_lossless_recently(request.now_us),
+                   .is_for_boundary = is_for_boundary};
+  has_unplanned_links_ |= !input.levels;
+  input.has_new_owners = !request.may_keep_ranges || has_unplanned_links_;
+  for (const TrafficEstimate& entry : traffic)
+    input.shares.push_back(class_learner_->get_shares(entry.context));
+  input.forecast =
+      make_forecast(request, traffic,
+                    class_planner_->list_moves(input, request.versions, held_ranges_.get_moves()),
+                    is_for_boundary || !input.levels);
+
+  PlanSearch search{input.forecast, class_planner_->assess_current_plan(input)};
+  // Ranges that differ from their levels must follow each change of routes or of frozen routers.
+  search.current.needs_repair |=
+      current_tables.has_frozen_ranges() &&
+      (request.needs_version || std::ranges::count(request.modes, RouterMode::kFrozen) == 0);
+  ClassPlan plan;
+  search.improve_plan = [&] {
+    planner_.fit_traffic(input.network.loads);
+    plan = class_planner_->improve_plan(input, [this](int64_t part_count) {
+      return start_deadline(get_report_interval_us(config_.timing) / 2 / part_count);
+    });
+    return PlanImprovement{
+        {.assessment = plan.assessment}, search.current, plan.assessment.is_lossless()};
+  };
+  search.remove_overlaps = [&] {
+    plan = class_planner_->remove_overlaps(input);
+    return PlanImprovement{{.assessment = plan.assessment}, search.current};
+  };
+  search.encode_plan = [&](const AssessedPlan& /*plan*/) {
+    return class_planner_->encode_plan(input.network, plan, current_tables);
+  };
+  PlanResult result = choose_plan(request, search, is_decision_due);
+  result.is_for_boundary = is_for_boundary;
+  return result;
+}
+
+PlanResult Replanner::plan_first_version(const PlanInput& network, RangeLayout layout) {
   Planner planner(config_.planner);
   const RangeAssignment assignment =
       config_.demands.empty() ? planner_.plan_unknown_traffic(network)
@@ -197,9 +272,9 @@ PlanResult Replanner::plan_first_version(const PlanInput& network) {
                                     .assignment;
   has_unplanned_links_ = false;
   const Forecast forecast = make_steady_forecast(network);
-  return make_result(
-      {assignment, planner_.assess_current_plan({network, forecast, assignment, assignment})},
-      VersionCause::kInitial);
+  return make_result(planner_.assess_current_plan({network, forecast, assignment, assignment}),
+                     encode_assignment(assignment, config_.get_router_count(), layout),
+                     VersionCause::kInitial);
 }
 
 void Replanner::update_history(const PlanRequest& request, const PlanEvaluation& evaluation) {
@@ -235,15 +310,15 @@ double Replanner::compute_version_cost(const PlanRequest& request,
   return cost * std::pow(kCostFactorPerMove, move_count);
 }
 
-bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput& input,
+bool Replanner::pays_for_version(const PlanRequest& request, const Forecast& forecast,
                                  const PlanImprovement& improvement) const {
   const PlanAssessment& current = improvement.current;
   const PlanAssessment& planned = improvement.plan.assessment;
   const double min_gain = std::max(compute_version_cost(request, current),
                                    current.is_lossless() ? kMinHeadroomGain * current.cost : 0);
-  const double noise_gain = std::clamp(
-      current.worst_path_cost - planned.worst_path_cost, 0.0,
-      std::min(kMinCoverageNoise * input.forecast.worst_path_weight, planned.worst_path_cost));
+  const double noise_gain =
+      std::clamp(current.worst_path_cost - planned.worst_path_cost, 0.0,
+                 std::min(kMinCoverageNoise * forecast.worst_path_weight, planned.worst_path_cost));
   return planned.cost + min_gain + noise_gain < current.cost;
 }
 
@@ -268,11 +343,12 @@ bool Replanner::is_solve_due(const PlanRequest& request, const PlanAssessment& c
                                               config_.timing.epoch_us / kRoutineSolvesPerEpoch));
 }
 
-PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput& input,
+PlanResult Replanner::choose_plan(const PlanRequest& request, const PlanSearch& search,
                                   bool is_decision_due) {
-  PlanAssessment current = planner_.assess_current_plan(input);
+  PlanAssessment current = search.current;
   update_history(request, current.evaluation);
-  const bool has_new_owners = !request.may_keep_ranges || has_unplanned_links_;
+  const bool has_new_owners =
+      !request.may_keep_ranges || has_unplanned_links_ || changes_layout(request);
   const bool needs_repair = current.needs_repair;
   least_cost_ = std::min(least_cost_, current.cost);
   const bool needs_search =
@@ -280,11 +356,9 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
       (needs_repair ? request.needs_boundary : is_solve_due(request, current));
   if (!needs_search && !needs_repair) return {.evaluation = std::move(current.evaluation)};
 
-  PlanImprovement improvement = needs_search
-                                    ? planner_.improve_plan(input, [this] { return start_stage(); })
-                                    : planner_.remove_overlaps(input);
+  PlanImprovement improvement = needs_search ? search.improve_plan() : search.remove_overlaps();
   const bool is_accepted =
-      has_new_owners || needs_repair || pays_for_version(request, input, improvement);
+      has_new_owners || needs_repair || pays_for_version(request, search.forecast, improvement);
   current = std::move(improvement.current);
   if (needs_search) {
     const PlanAssessment& chosen = is_accepted ? improvement.plan.assessment : current;
@@ -295,20 +369,20 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
     has_recent_fit_ = true;
   }
   if (!is_accepted) return {.evaluation = std::move(current.evaluation)};
-  if (std::exchange(has_unplanned_links_, false))
-    return make_result(improvement.plan, VersionCause::kTopology);
-  return make_result(improvement.plan,
-                     current.has_overflow ? VersionCause::kLoad : VersionCause::kImprovement);
+  VersionCause cause = current.has_overflow ? VersionCause::kLoad : VersionCause::kImprovement;
+  if (std::exchange(has_unplanned_links_, false)) cause = VersionCause::kTopology;
+  return make_result(improvement.plan.assessment, search.encode_plan(improvement.plan), cause);
 }
 
-PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) const {
-  CHECK_INVARIANT(!plan.assessment.needs_repair,
+PlanResult Replanner::make_result(const PlanAssessment& assessment, pb::RangeTables tables,
+                                  VersionCause cause) const {
+  CHECK_INVARIANT(!assessment.needs_repair,
                   "the ranges of a plan with cause {} overlap on a planned path",
                   get_cause_name(cause));
   PlanResult result{.move_cause = cause,
-                    .moved_share = plan.assessment.moved_share,
-                    .evaluation = plan.assessment.evaluation};
-  set_tables(encode_assignment(plan.assignment, config_.get_router_count()), result);
+                    .moved_share = assessment.moved_share,
+                    .evaluation = assessment.evaluation};
+  set_tables(std::move(tables), result);
   return result;
 }
 

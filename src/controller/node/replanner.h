@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/classes/class_planner.h"
 #include "controller/node/background_solver.h"
 #include "controller/node/held_ranges.h"
 #include "controller/node/solve_schedule.h"
@@ -38,6 +39,8 @@ struct PlanRequest {
   bool needs_version = false;    // Otherwise a plan is returned only if it pays for a version.
   bool may_keep_ranges = false;  // The ranges of `current` agree with `modes`.
   bool needs_boundary = false;   // No cutover is possible before the next epoch boundary.
+  bool needs_class_table = false;
+  RangeLayout layout = RangeLayout::kPlain;       // Of the result.
   std::shared_ptr<const RangeAssignment> target;  // The last result of the background solver.
 };
 
@@ -46,10 +49,11 @@ struct PlanResult {
   std::string compressed_tables;
   std::optional<VersionCause> move_cause;  // Absent if the ranges stay as they are.
   double moved_share = 0;
-  bool is_for_boundary = false;        // The ranges move at the end of the request's epoch.
-  std::optional<SolveRequest> solve;   // For the background solver.
-  PlanEvaluation evaluation;           // Of the new assignment, or else of the current one.
-  std::vector<double> needed_budgets;  // For full coverage, indexed by RouterId; may be empty.
+  bool is_for_boundary = false;           // The ranges move at the end of the request's epoch.
+  std::optional<ClassTable> class_table;  // A new one for the routers.
+  std::optional<SolveRequest> solve;      // For the background solver.
+  PlanEvaluation evaluation;              // Of the new assignment, or else of the current one.
+  std::vector<double> needed_budgets;     // For full coverage, indexed by RouterId; may be empty.
 };
 
 class Replanner {
@@ -64,25 +68,39 @@ class Replanner {
   PlanResult update_plan(const PlanRequest& request);
 
  private:
+  // The steps of choose_plan that differ between one plan and a plan per address class.
+  struct PlanSearch {
+    const Forecast& forecast;
+    PlanAssessment current;
+    std::function<PlanImprovement()> improve_plan;
+    std::function<PlanImprovement()> remove_overlaps;
+    std::function<pb::RangeTables(const AssessedPlan&)> encode_plan;  // The last result of either.
+  };
+
   void change_routes(const RoutesPointer& routes);
   void add_observed_links(std::span<const TrafficEstimate> traffic);
   PlanInput make_network(const PlanRequest& request,
                          std::span<const TrafficEstimate> traffic) const;
   Forecast make_forecast(const PlanRequest& request, std::span<const TrafficEstimate> traffic,
-                         bool is_for_boundary) const;
+                         std::span<const VersionMove> moves, bool is_for_boundary) const;
   SolveRequest make_solve_request(const PlanRequest& request, const ControlInput& input,
                                   SolveSchedule::DueStep due) const;
-  PlanResult plan_first_version(const PlanInput& network);
+  PlanResult plan_first_version(const PlanInput& network, RangeLayout layout);
+  PlanResult plan_one_class(const PlanRequest& request, std::span<const TrafficEstimate> traffic,
+                            SolveSchedule::DueStep due);
+  PlanResult plan_all_classes(const PlanRequest& request, std::span<const TrafficEstimate> traffic,
+                              SolveSchedule::DueStep due);
   void update_history(const PlanRequest& request, const PlanEvaluation& evaluation);
   bool was_lossless_recently(int64_t now_us) const;
   bool has_lasting_overload(int64_t now_us) const;
   double compute_version_cost(const PlanRequest& request, const PlanAssessment& current) const;
-  bool pays_for_version(const PlanRequest& request, const ControlInput& input,
+  bool pays_for_version(const PlanRequest& request, const Forecast& forecast,
                         const PlanImprovement& improvement) const;
   bool is_solve_due(const PlanRequest& request, const PlanAssessment& current) const;
-  PlanResult choose_plan(const PlanRequest& request, const ControlInput& input,
+  PlanResult choose_plan(const PlanRequest& request, const PlanSearch& search,
                          bool is_decision_due);
-  PlanResult make_result(const AssessedPlan& plan, VersionCause cause) const;
+  PlanResult make_result(const PlanAssessment& assessment, pb::RangeTables tables,
+                         VersionCause cause) const;
   void set_tables(pb::RangeTables tables, PlanResult& result) const;
   void update_budget_advice(int64_t now_us, const PlanInput& network,
                             const PlanEvaluation& evaluation);
@@ -95,6 +113,8 @@ class Replanner {
   LoadEstimator estimator_;
   HeldRanges held_ranges_;
   SolveSchedule schedule_;
+  std::optional<ClassLearner> class_learner_;
+  std::optional<ClassPlanner> class_planner_;
   std::vector<TableState> tables_;  // Indexed by RouterId.
 
   RoutesPointer routes_;

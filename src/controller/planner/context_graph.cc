@@ -38,7 +38,7 @@ ContextGraph::ContextGraph(const Topology& topology, const Routing& routing,
       endpoints_(std::move(endpoints)),
       contexts_by_target_(router_count_) {
   index_links();
-  for (const RouterId target : endpoints_.edge_routers) {
+  for (const RouterId target : endpoints_.targets.value_or(endpoints_.edge_routers)) {
     contexts_by_target_[target] = trace_routes(routing, target);
   }
   number_contexts();

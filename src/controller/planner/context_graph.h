@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -26,7 +27,8 @@ struct ContextArc {
 // The routers between which paths are planned. Both lists are ascending.
 struct PathEndpoints {
   std::vector<RouterId> edge_routers;
-  std::vector<RouterId> local_routers;  // Edge routers with flows that use no link.
+  std::vector<RouterId> local_routers;           // Edge routers with flows that use no link.
+  std::optional<std::vector<RouterId>> targets;  // If set, paths end only at these edge routers.
 
   bool operator==(const PathEndpoints&) const = default;
 };

@@ -12,15 +12,6 @@ constexpr Level kUnknownLevel = -1;
 // Added to each context of a router that cannot record, so that idle paths avoid it too.
 constexpr double kMinExcludedFlowCount = 1;
 
-VertexLevels make_uniform_levels(const ContextGraph& graph, Level link_level) {
-  VertexLevels levels(graph.get_vertex_count(), link_level);
-  for (RouterId router = 0; router < graph.get_router_count(); ++router) {
-    levels[graph.get_ingress_vertex(router)] = 0;
-    levels[graph.get_egress_vertex(router)] = kMaxLevel;
-  }
-  return levels;
-}
-
 // Raises (`sign` 1) or lowers (`sign` -1) all levels reachable from `root` to at least its own.
 void propagate_level(const AdjacencyLists<uint32_t>& neighbors, uint32_t root, int sign,
                      std::vector<LevelVariable>& variables) {
@@ -145,6 +136,15 @@ Level get_width(const VertexLevels& levels, const ContextArc& arc) {
 
 }  // namespace
 
+VertexLevels make_uniform_levels(const ContextGraph& graph, Level link_level) {
+  VertexLevels levels(graph.get_vertex_count(), link_level);
+  for (RouterId router = 0; router < graph.get_router_count(); ++router) {
+    levels[graph.get_ingress_vertex(router)] = 0;
+    levels[graph.get_egress_vertex(router)] = kMaxLevel;
+  }
+  return levels;
+}
+
 std::optional<VertexLevels> infer_levels(const PlanningProblem& problem) {
   if (!problem.has_current_ranges) return std::nullopt;
   const ContextGraph& graph = problem.graph;
@@ -182,7 +182,8 @@ VertexLevels solve_levels(const PlanningProblem& problem, const CostModel& costs
                    .allows_inversion = scope == OrderScope::kNone,
                    .duplicate_cost = costs.extra_record_cost,
                    .router_costs = costs.routers,
-                   .router_loads = std::vector<EpochCounts>(problem.graph.get_router_count())};
+                   .router_loads = costs.other_class_counts};
+  model.router_loads.resize(problem.graph.get_router_count());
   add_context_terms(problem, order, costs, current.has_value(), model);
   for (const OrderArc& arc : order.arcs) {
     const LevelVariable& upstream = model.variables[arc.upstream];

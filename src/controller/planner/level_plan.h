@@ -15,6 +15,8 @@ namespace flowstitch::controller {
 
 using VertexLevels = std::vector<Level>;  // Indexed by VertexId.
 
+VertexLevels make_uniform_levels(const ContextGraph& graph, Level link_level);
+
 // Returns the levels behind the current ranges, or nullopt if they are not those of a level plan.
 std::optional<VertexLevels> infer_levels(const PlanningProblem& problem);
 

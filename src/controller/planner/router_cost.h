@@ -74,6 +74,7 @@ struct CostModel {
   std::vector<ContextForecast> contexts;  // Indexed by ContextId; may omit the spare contexts.
   std::vector<RouterCost> routers;
   double extra_record_cost = 0;
+  std::vector<EpochCounts> other_class_counts;  // By router; empty without address classes.
 };
 
 // For whole epochs at `network.loads`, with empty tables and moves that need no table space.

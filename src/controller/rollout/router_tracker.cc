@@ -30,6 +30,7 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
   state.sequence = report.sequence();
   state.oldest_version = report.oldest_version();
   state.newest_version = report.newest_version();
+  state.class_table_ids.assign(report.class_table_ids().begin(), report.class_table_ids().end());
   state.hash_key_ids.assign(report.hash_key_ids().begin(), report.hash_key_ids().end());
   if (report.has_load()) {
     state.clock_offset_us = report.load().time_us() - now_us;

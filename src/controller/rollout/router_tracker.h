@@ -18,6 +18,7 @@ struct RouterState {
   uint64_t first_seen_check = 0;
   uint32_t oldest_version = 0;
   uint32_t newest_version = 0;
+  std::vector<uint64_t> class_table_ids;
   std::vector<uint32_t> hash_key_ids;
   uint32_t record_count = 0;
   uint32_t record_budget = 0;

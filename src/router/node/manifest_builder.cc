@@ -121,9 +121,10 @@ void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) const {
 pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler,
                                              uint32_t hash_key_id) const {
   pb::Manifest manifest = earlier_;
-  manifest.set_format_version(kManifestFormatVersion);
+  manifest.set_format_version(get_manifest_format_version(sampler.get_classifier().get_table_id()));
   manifest.set_record_budget(record_budget_);
   manifest.set_hash_key_id(hash_key_id);
+  manifest.set_class_table_id(sampler.get_classifier().get_table_id());
   manifest.set_recording_since_us(recording_since_us_);
   write_periods(epoch, manifest);
   write_drops(epoch, manifest);

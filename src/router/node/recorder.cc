@@ -45,6 +45,7 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
   const NumberedHashKey initial_key = assignment.get_key(epoch_);
   hash_key_id_ = initial_key.id;
   sampler_.set_hash_key(initial_key.bytes);
+  get_classifier().select_table(assignment.get_class_table_id(epoch_));
   if (recovered) {
     resume_epoch(std::move(*recovered));
   } else {
@@ -217,6 +218,18 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
     sampler_.set_hash_key(key.bytes);
     hash_key_id_ = key.id;
   }
+  if (assignment_.get_class_table_id(epoch_) != get_classifier().get_table_id())
+    switch_class_table();
+}
+
+// A router that has missed the switch still records the earlier versions under the former table, so
+// this one must not record them at all, even as released versions.
+void Recorder::switch_class_table() {
+  apply_assignment(assignment_);
+  end_released_periods();
+  stop_released_versions();
+  get_classifier().select_table(assignment_.get_class_table_id(epoch_));
+  sampler_.get_meter().clear_sample();
 }
 
 RecordStore Recorder::open_new_epoch() {
@@ -287,6 +300,7 @@ void Recorder::close_epoch(int64_t now_us) {
 }
 
 void Recorder::apply_assignment(RouterAssignment assignment) {
+  assignment.remove_superseded_versions(epoch_);
   CHECK_INVARIANT(assignment.get_oldest_version() >= assignment_.get_oldest_version() &&
                       assignment.get_newest_version() >= assignment_.get_newest_version(),
                   "versions {} to {} follow versions {} to {}", assignment.get_oldest_version(),

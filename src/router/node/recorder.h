@@ -65,6 +65,7 @@ class Recorder {
   // Every packet with an earlier timestamp has been processed. Lies in the open epoch.
   int64_t get_processed_us() const { return processed_us_; }
   uint64_t get_dropped_packet_count() const { return dropped_packet_count_; }
+  AddressClassifier& get_classifier() { return sampler_.get_classifier(); }
   const Sampler& get_sampler() const { return sampler_; }
 
  private:
@@ -93,6 +94,7 @@ class Recorder {
   // The result lacks the records.
   EpochState finish_epoch();
   void finish_previous_measurement();
+  void switch_class_table();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
   void release_version(const RouterVersionPointer& version);

@@ -60,7 +60,9 @@ void Router::recover_and_start(int64_t now_us) {
   if (!recovered.empty()) assignment = restore_assignment(recovered.back(), epoch);
   const NumberedHashKey key = assignment ? assignment->get_key(epoch) : get_newest_key(hash_keys_);
   std::optional<EpochState> resumed;
-  if (assignment && can_resume(recovered.back(), key.id, now_us)) {
+  if (assignment && can_resume(recovered.back(), key.id, now_us) &&
+      recovered.back().checkpoint.manifest().class_table_id() ==
+          assignment->get_class_table_id(epoch)) {
     resumed = std::move(recovered.back());
     recovered.pop_back();
     log_info("resuming epoch {} with {} records", epoch, resumed->records->get_record_count());
@@ -120,6 +122,11 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
     throw InputError("the sender's role may not send an assignment on this channel");
   }
   const auto received = parse_proto<pb::Assignment>(message.header.view());
+  if (received.has_class_table()) {
+    return recorder_.get_classifier().add_table(
+        received.class_table().id(), ClassTable::decode_buckets(received.class_table().buckets()),
+        assignment_.class_tables.next_id);
+  }
   if (received.router_incarnation() != options_.incarnation) return;
   if (received.has_tunnel_endpoints()) {
     return endpoints_.apply_list(received.tunnel_endpoints(), environment_.source);
@@ -132,7 +139,9 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
       join_assignment(deferred_ ? deferred_->assignment : assignment_, received, hash_keys_);
   const Epoch epoch = options_.timing.get_epoch(latest_us_);
   is_confirmed_ = true;
-  if (!assignment_.versions.empty() && joined.get_key(epoch).id != assignment_.get_key(epoch).id) {
+  if (!assignment_.versions.empty() &&
+      (joined.get_key(epoch).id != assignment_.get_key(epoch).id ||
+       joined.get_class_table_id(epoch) != assignment_.get_class_table_id(epoch))) {
     deferred_ = {options_.timing.get_end_us(epoch), std::move(joined)};
   } else {
     adopt_assignment(latest_us_, std::move(joined));
@@ -243,7 +252,12 @@ void Router::send_report(bool includes_load) {
   report.set_oldest_version(assignment_.get_oldest_version());
   report.set_newest_version(assignment_.get_newest_version());
   for (const auto& entry : hash_keys_) report.add_hash_key_ids(entry.first);
-  if (includes_load) *report.mutable_load() = measure_load(recorder_);
+  AddressClassifier& classifier = recorder_.get_classifier();
+  for (const uint64_t id : classifier.list_table_ids()) report.add_class_table_ids(id);
+  if (includes_load) {
+    *report.mutable_load() = measure_load(recorder_);
+    classifier.clear_counts();
+  }
   endpoints_.add_to_report(environment_.source, report);
   const Message message = make_message(Channel::kControl, report);
   for (uint16_t index = 0; index < options_.controller_count; ++index) {

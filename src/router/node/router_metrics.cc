@@ -54,8 +54,13 @@ pb::RouterLoad measure_load(const Recorder& recorder) {
   load.set_record_budget(sampler.get_table().get_capacity());
   load.set_retained_share(sampler.get_retained_share());
   load.set_new_flow_weight(sampler.get_new_flow_weight());
+  const AddressClassifier& classifier = sampler.get_classifier();
+  for (const uint64_t prefix : classifier.get_egress_prefixes()) load.add_egress_prefixes(prefix);
+  ContextIndex next_context = 0;
   sampler.visit_contexts([&](uint32_t hops, const ContextTraffic& traffic) {
+    const std::span<const float> class_counts = classifier.get_flow_counts(next_context++);
     if (traffic.flow_count == 0 && !traffic.is_observed) return;
+    for (const float count : class_counts) load.add_class_flow_counts(std::lround(count));
     load.add_hops(hops);
     load.add_flow_counts(std::llround(traffic.flow_count));
     load.add_new_flow_counts(std::llround(traffic.new_flow_count));

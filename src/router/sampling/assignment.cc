@@ -39,6 +39,14 @@ void validate_version_order(const pb::Assignment& message) {
 
 }  // namespace
 
+void RouterAssignment::remove_superseded_versions(Epoch epoch) {
+  if (!is_next_class_table_due(epoch)) return;
+  const auto is_superseded = [&](const RouterVersionPointer& version) {
+    return version->number < class_tables.first_version;
+  };
+  if (std::erase_if(versions, is_superseded) > 0) release_us = INT64_MAX;
+}
+
 RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment& message,
                                  const std::map<uint32_t, HashKey>& hash_keys) {
   validate_version_order(message);
@@ -59,6 +67,9 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
                            ? NumberedHashKey{}
                            : find_hash_key(hash_keys, schedule.next_key_id());
     current.next_key_epoch = schedule.next_key_epoch();
+    const pb::ClassTableSchedule& tables = message.class_tables();
+    current.class_tables = {tables.id(), tables.next_id(), tables.next_epoch(),
+                            tables.first_version()};
   }
   return current;
 }
@@ -84,6 +95,11 @@ pb::Assignment encode_assignment(const RouterAssignment& assignment) {
   schedule.set_key_id(assignment.key.id);
   schedule.set_next_key_id(assignment.next_key.id);
   schedule.set_next_key_epoch(assignment.next_key_epoch);
+  pb::ClassTableSchedule& tables = *message.mutable_class_tables();
+  tables.set_id(assignment.class_tables.id);
+  tables.set_next_id(assignment.class_tables.next_id);
+  tables.set_next_epoch(assignment.class_tables.next_epoch);
+  tables.set_first_version(assignment.class_tables.first_version);
   return message;
 }
 

@@ -35,13 +35,30 @@ struct NumberedHashKey {
   HashKey bytes{};
 };
 
+// As pb::ClassTableSchedule.
+struct ClassSchedule {
+  uint64_t id = 0;
+  uint64_t next_id = 0;
+  Epoch next_epoch = 0;
+  uint32_t first_version = 0;
+};
+
 struct RouterAssignment {
   std::vector<RouterVersionPointer> versions;  // The unreleased ones, ascending.
   NumberedHashKey key;
   NumberedHashKey next_key;  // Applies from `next_key_epoch`, unless its id is 0.
   Epoch next_key_epoch = 0;
   int64_t release_us = INT64_MAX;  // From this time on, the released versions were redundant.
+  ClassSchedule class_tables;
 
+  uint64_t get_class_table_id(Epoch epoch) const {
+    return is_next_class_table_due(epoch) ? class_tables.next_id : class_tables.id;
+  }
+  bool is_next_class_table_due(Epoch epoch) const {
+    return epoch >= class_tables.next_epoch && get_newest_version() >= class_tables.first_version;
+  }
+  // Removes the versions that other routers may record under another class table in `epoch`.
+  void remove_superseded_versions(Epoch epoch);
   const NumberedHashKey& get_key(Epoch epoch) const {
     return next_key.id != 0 && epoch >= next_key_epoch ? next_key : key;
   }

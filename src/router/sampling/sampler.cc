@@ -25,6 +25,7 @@ RecordStore create_record_store(uint32_t record_budget, const std::string& path)
 Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
     : hasher_(hash_key),
       meter_(options.measurement, options.max_context_count),
+      classifier_(options.max_context_count),
       router_(options.router),
       large_flow_share_(options.large_flow_share),
       contexts_(options.max_context_count),
@@ -141,11 +142,16 @@ void Sampler::process_packets(std::span<const Packet> packets) {
   };
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
+    if (classifier_.is_enabled() && !classifier_.lacks_table()) classifier_.assign_classes(batch_);
     find_contexts(get_upcoming_quarter(2));
     record_translations();
     meter_.set_context_count(contexts_.get_context_count());
     meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
                        packet_contexts_.data());
+    if (classifier_.lacks_table()) {
+      untracked_packet_count_ += batch_.size;
+      continue;
+    }
     classify_packets();
     remove_unowned_packets();
     if (shedder_.is_shedding()) remove_shed_packets();
@@ -290,7 +296,10 @@ void Sampler::count_new_flows() {
   for (const size_t index : new_flows_.get_indexes()) {
     const ContextIndex context = packet_contexts_[index];
     const uint64_t item = batch_.hashes[index].get_bits();
-    traffic_[context].flow_count += epoch_flows_.add_item(item);
+    const double weight = epoch_flows_.add_item(item);
+    traffic_[context].flow_count += weight;
+    if (classifier_.is_enabled() && weight > 0)
+      classifier_.count_flow(batch_.parsed[index], context, weight);
     traffic_[context].new_flow_count += recent_flows_.add_item(item);
   }
 }

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "router/measurement/traffic_meter.h"
+#include "router/sampling/address_classifier.h"
 #include "router/sampling/assignment.h"
 #include "router/sampling/context_table.h"
 #include "router/sampling/large_flow_share.h"
@@ -87,6 +88,8 @@ class Sampler {
   // Timestamps must be less than 2^32 microseconds after the start of the epoch.
   void process_packets(std::span<const Packet> packets);
 
+  AddressClassifier& get_classifier() { return classifier_; }
+  const AddressClassifier& get_classifier() const { return classifier_; }
   TrafficMeter& get_meter() { return meter_; }
   const TrafficMeter& get_meter() const { return meter_; }
   FlowTable& get_table() { return table_; }
@@ -118,7 +121,7 @@ class Sampler {
   const ParseStatusCounts& get_parse_counts() const { return batch_.status_counts; }
   uint64_t get_late_packet_count() const { return late_packet_count_; }
   uint64_t get_uncounted_packet_count() const { return splitter_.get_uncounted_packet_count(); }
-  // Packets on contexts beyond max_context_count.
+  // Packets on contexts beyond max_context_count, or while the selected class table is missing.
   uint64_t get_untracked_packet_count() const { return untracked_packet_count_; }
 
  private:
@@ -156,6 +159,7 @@ class Sampler {
   FlowHasher hasher_;
   PacketBatch batch_;
   TrafficMeter meter_;
+  AddressClassifier classifier_;
   RouterId router_;
   double large_flow_share_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.

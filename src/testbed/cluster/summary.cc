@@ -153,6 +153,8 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
         compute_share(verdict.down_router_flow_count, verdict.true_flow_count);
     epoch["down_router_record_share"] = compute_record_share(down_routers, verdict);
   }
+  if (!summary.verdict.epochs.empty() && summary.verdict.epochs[index].table_space_coverage)
+    epoch["table_space_coverage"] = *summary.verdict.epochs[index].table_space_coverage;
   if (!summary.offline_results.empty()) {
     const bool is_checked = !summary.verdict.epochs.empty();
     epoch.update(describe_references(summary.offline_results[index],

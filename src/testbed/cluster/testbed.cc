@@ -15,6 +15,7 @@
 #include "testbed/oracle/dump.h"
 #include "testbed/oracle/offline_plan.h"
 #include "testbed/oracle/router_event_log.h"
+#include "testbed/oracle/sent_class_tables.h"
 
 namespace flowstitch::testbed {
 namespace {
@@ -216,8 +217,11 @@ class TestbedRun {
     const EpochRowReader read_rows = [&](size_t index, RowKind kind, const FlowRowHandler& handle) {
       connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle);
     };
-    OracleOptions oracle_options = {.allows_overlap = get_planner_options().allow_overlap,
-                                    .computes_table_space = options_.computes_offline_coverage};
+    const SentClassTables class_tables(get_output_path(kNodeDirectoryName), deployment_);
+    OracleOptions oracle_options = {
+        .allows_overlap = get_planner_options().allow_overlap,
+        .computes_table_space = options_.computes_offline_coverage || options_.computes_table_space,
+        .is_misclassified = std::bind_front(&SentClassTables::is_misclassified, &class_tables)};
     EpochRowReader read_sample = read_rows;
     if (options_.sample_divisor > 1 && scenario_.capture_path.empty()) {
       oracle_options.sample_divisor = options_.sample_divisor;

@@ -24,6 +24,7 @@ struct TestbedOptions {
   bool keeps_running = false;
   bool skips_check = false;
   bool computes_offline_coverage = false;
+  bool computes_table_space = false;
   uint32_t sample_divisor = 1;     // The oracle checks one in this many flows.
   size_t replay_thread_count = 0;  // 0 selects one from the packet rate.
   std::array<std::vector<std::string>, kProcessRoleCount> node_arguments;  // By ProcessRole.

@@ -1,5 +1,7 @@
 #include "testbed/node/faulty_host.h"
 
+#include <filesystem>
+
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/file_mapping.h"
@@ -19,7 +21,19 @@ std::string identify_message(const Message& message) {
   if (message.channel != Channel::kControl) return std::string(message.header.view());
   auto assignment = parse_proto<pb::Assignment>(message.header.view());
   for (pb::VersionRanges& version : *assignment.mutable_versions()) version.clear_ranges();
+  if (assignment.has_class_table()) assignment.mutable_class_table()->clear_buckets();
   return assignment.SerializeAsString();
+}
+
+void save_class_table(const Message& message) {
+  if (message.channel != Channel::kControl) return;
+  const auto assignment = parse_proto<pb::Assignment>(message.header.view());
+  if (!assignment.has_class_table()) return;
+  const std::string path =
+      fmt::format("{}/{}", kClassTableDirectoryName, assignment.class_table().id());
+  if (std::filesystem::exists(path)) return;
+  std::filesystem::create_directories(kClassTableDirectoryName);
+  write_file(path, assignment.class_table().buckets());
 }
 
 }  // namespace
@@ -34,6 +48,7 @@ bool FaultyHost::is_partitioned() const {
 }
 
 void FaultyHost::send_message(Transport& transport, NodeId destination, Message message) {
+  if (destination.role == Role::kRouter) save_class_table(message);
   if (destination.role != Role::kRouter || faults_.max_router_delay_us == 0) {
     return transport.send_message(destination, std::move(message));
   }

@@ -10,6 +10,10 @@
 
 namespace flowstitch::testbed {
 
+// For the oracle, a node copies the class tables that it sends to this subdirectory of its working
+// directory.
+inline constexpr const char* kClassTableDirectoryName = "sent-class-tables";
+
 // Faults that the testbed injects into one node. The defaults inject none.
 struct InjectedFaults {
   int64_t clock_offset_us = 0;

@@ -16,6 +16,8 @@ using EpochRowReader = std::function<void(size_t epoch_index, RowKind, const Flo
 struct OracleOptions {
   bool allows_overlap = false;  // A plan may give one flow to several routers of a path.
   bool computes_table_space = false;
+  // With address classes: whether no version was planned for the flow to leave at `egress`.
+  std::function<bool(const FlowKey&, RouterId egress)> is_misclassified;
   // Only one in this many flows is compared with the truth, and the verdict's flow and byte counts
   // are those of this sample. It is a range of client ports, which the collectors can select.
   uint32_t sample_divisor = 1;

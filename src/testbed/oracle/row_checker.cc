@@ -153,7 +153,9 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
     });
     if (owner_count <= paths.size()) continue;
     if (std::ranges::all_of(paths, [&](const RouterPath& path) {
-          return truth_.get_routes().is_routed(entry->second.link_event_count, path);
+          return truth_.get_routes().is_routed(entry->second.link_event_count, path) &&
+                 !(options_.is_misclassified &&
+                   options_.is_misclassified(truth_.get_traffic().get_key(flow.id), path.back()));
         })) {
       violations_.add_violation("flow {} is recorded twice under version {} on a planned path",
                                 describe_flow(flow.id), version);

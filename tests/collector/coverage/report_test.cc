@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "common/base/hash_ranges.h"
+#include "common/flow/class_table.h"
+#include "common/protocol/format_versions.h"
 #include "tests/collector/coverage/line_network.h"
 
 // This program has no replicated store, which defines the real one.
@@ -29,6 +31,13 @@ class ReportTest : public testing::Test, protected LineNetwork {
     EXPECT_EQ(gap.reason(), reason);
     EXPECT_EQ(gap.expected_loss(), (1 - expected_coverage) / 2);
     return gap;
+  }
+
+  void set_class_table(uint64_t id) {
+    for (auto& [router, manifest] : inputs.manifests) {
+      manifest.set_format_version(kClassManifestFormatVersion);
+      manifest.set_class_table_id(id);
+    }
   }
 
   // The edge routers take over the upper half in the middle of the epoch.
@@ -122,6 +131,28 @@ TEST_F(ReportTest, ClaimsNothingForAnEpochThatAllRoutersRecordedTwice) {
 TEST_F(ReportTest, NeverAddsRangesOfDifferentHashKeys) {
   transit_manifest.set_hash_key_id(2);
   expect_gap(1, pb::Gap::HASH_KEY);
+}
+
+TEST_F(ReportTest, NeverAddsRangesOfDifferentClassTables) {
+  set_class_table(5);
+  transit_manifest.set_class_table_id(6);
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(summary.min_listed_coverage(), 0);
+  EXPECT_EQ(summary.gaps().at(0).reason(), pb::Gap::HASH_KEY);
+}
+
+TEST_F(ReportTest, ClaimsTheCoverageOfTheWorstAddressClass) {
+  set_class_table(5);
+  transit_manifest.set_retained_share(0.5);
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(summary.min_listed_coverage(), 0.5);
+  EXPECT_LE(summary.unlisted_path_coverage(), 0.5);
+}
+
+TEST_F(ReportTest, ConsidersOnlyTheDefaultClassUnderTheEmptyTable) {
+  set_class_table(kEmptyClassTableId);
+  transit_manifest.set_retained_share(0.5);
+  EXPECT_EQ(publish_summary().min_listed_coverage(), 1);
 }
 
 TEST_F(ReportTest, ExcludesAManifestOfAnUnknownFormat) {

@@ -100,6 +100,7 @@ class RouterTest : public testing::Test, public Transport {
     assignment.set_release_us(release_ms_ * kMillisecondUs);
     assignment.mutable_hash_keys()->set_key_id(1);
     assignment.mutable_hash_keys()->MergeFrom(key_schedule_);
+    *assignment.mutable_class_tables() = class_schedule_;
     for (const Version& version : versions) {
       pb::VersionRanges& message = *assignment.add_versions();
       message.set_version(version.number);
@@ -109,6 +110,23 @@ class RouterTest : public testing::Test, public Transport {
     }
     router_->handle_message(time_ms * kMillisecondUs, {role, 0},
                             make_message(Channel::kControl, assignment));
+  }
+
+  // The table gives the IPv4 flows of the tests `address_class`.
+  void send_class_table(uint64_t id, AddressClass address_class) {
+    ClassTable table;
+    table.add_prefix(hash_destination_prefix(make_flow_key(1)), address_class);
+    pb::Assignment assignment;
+    assignment.mutable_class_table()->set_id(id);
+    assignment.mutable_class_table()->set_buckets(table.encode_buckets());
+    router_->handle_message(0, {Role::kController, 0}, make_message(Channel::kControl, assignment));
+  }
+
+  void schedule_class_table(uint64_t id, Epoch epoch, uint32_t first_version) {
+    class_schedule_.set_id(class_schedule_.next_id());
+    class_schedule_.set_next_id(id);
+    class_schedule_.set_next_epoch(epoch);
+    class_schedule_.set_first_version(first_version);
   }
 
   // At an epoch's end, continues until the router has uploaded the epoch.
@@ -185,6 +203,7 @@ class RouterTest : public testing::Test, public Transport {
   QueueSource source_;
   std::map<uint32_t, HashKey> keys_ = {{1, kTestHashKey}, {2, {2}}};
   pb::HashKeySchedule key_schedule_;
+  pb::ClassTableSchedule class_schedule_;
   int64_t release_ms_ = 0;
   int64_t clock_error_us_ = kTiming.clock_error_us;
   std::vector<pb::RouterReport> reports_;
@@ -528,6 +547,52 @@ TEST_F(RouterTest, RotatesTheHashKeyAtTheNamedEpoch) {
       EXPECT_TRUE(is_in_lower_half(record, key_id));
     }
   }
+}
+
+TEST_F(RouterTest, SwitchesTheClassTableAtTheNamedEpochAndStopsEarlierVersions) {
+  const HashRanges default_band = {{0, kHashesPerClass}};
+  const HashRanges first_band = {{kHashesPerClass, 2 * kHashesPerClass}};
+  add_packets({1000, 5000}, 10);
+  send_class_table(5, 1);
+  schedule_class_table(kEmptyClassTableId, 0, 1);
+  send_versions(0, {{1, default_band}});
+  schedule_class_table(5, 1, 2);
+  send_versions(500, {{1, default_band}, {2, first_band}});
+  run_tick(8000);
+  EXPECT_EQ(get_manifest(0).class_table_id(), kEmptyClassTableId);
+  EXPECT_EQ(get_records(0).size(), 10);
+  EXPECT_EQ(get_manifest(1).class_table_id(), 5);
+  EXPECT_EQ(get_records(1).size(), 8);
+  for (const FlowRecord& record : get_records(1)) EXPECT_EQ(record.version, 2);
+}
+
+TEST_F(RouterTest, StatesADropWhileItLacksTheClassTable) {
+  add_packets({1000, 3000}, 10);
+  schedule_class_table(5, 0, 1);
+  send_versions(0, {{1, {{0, kHashSpaceSize}}}});
+  run_tick(2000);
+  send_class_table(5, 1);
+  run_tick(4000);
+  ASSERT_EQ(get_manifest(0).drops_size(), 1);
+  EXPECT_EQ(get_manifest(0).drops(0).packet_count(), 10);
+  EXPECT_EQ(get_records(0).size(), 10);
+}
+
+TEST_F(RouterTest, HoldsAtMostTwoClassTables) {
+  const auto list_table_ids = [&](int64_t time_ms) {
+    run_tick(time_ms);
+    return Numbers(reports_.back().class_table_ids().begin(),
+                   reports_.back().class_table_ids().end());
+  };
+  schedule_class_table(5, 0, 1);
+  send_versions(0, {{1, kLowerHalf}});
+  run_tick(100);
+  for (const uint64_t id : {5, 6, 7}) send_class_table(id, 1);
+  EXPECT_EQ(list_table_ids(500), (Numbers{5, 7}));
+  schedule_class_table(7, 1, 2);
+  send_versions(600, {{2, kLowerHalf}});
+  send_class_table(8, 1);
+  EXPECT_EQ(list_table_ids(1000), (Numbers{5, 7}));
 }
 
 TEST_F(RouterTest, DefersAMissedRotationToTheNextEpoch) {

@@ -1,0 +1,1 @@
+add_module(MODULES controller/estimation controller/rollout PACKAGES absl_flat_hash_map)
