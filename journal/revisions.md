@@ -33,3 +33,9 @@ to another address and adds a shard, with a paused controller, a cut-off router 
 
 A controller loses its load estimates for any change of `deployment.toml`, even an address. The seeded simulation does not
 run the distribution protocol.
+
+## A flow across the key rotation
+
+The live test failed in two later runs. In the one that we traced, nine flows spanned the epoch boundary at which the hash key changed, and so
+changed their router. Merge counted 38 or 46 of their 50 packets and stated the rest as `unproven_bytes`, as its rules require. The test had
+allowed for moves only within an epoch. For a move at a boundary it now requires that counted and unproven bytes add up to those sent.

@@ -3,7 +3,7 @@
 import shutil
 import signal
 import threading
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -164,9 +164,10 @@ def retire_router_and_revoke_token_while_a_collector_is_down(cluster, token_path
 
 
 def check_flows(cluster, reports, sent_flows):
-    """Merge may understate only a flow that a new version moved to another router in mid-epoch.
+    """Merge may understate only a flow that a new version moved to another router.
 
     The records of such a flow still hold every packet, and its first row at least one record.
+    After a move at an epoch boundary, the row states exactly the omitted bytes as unproven.
     """
     records = cluster.query_rows(reports, "--records", f"--filter=src host {CLIENT_ADDRESS}")
     routers = defaultdict(set)
@@ -176,12 +177,19 @@ def check_flows(cluster, reports, sent_flows):
         byte_counts[record["src_port"]][record["epoch"]].append(record["bytes"])
     moved_ports = {port for (port, _), names in routers.items() if len(names) > 1}
     flows = cluster.query_flows(reports)
+    unproven_bytes = Counter()
+    for row in cluster.query_rows(reports, f"--filter=src host {CLIENT_ADDRESS}"):
+        unproven_bytes[row["src_port"]] += row["unproven_bytes"]
     assert flows.keys() == sent_flows.keys() and len(moved_ports) < len(flows) / 2
     for port, counters in flows.items():
         if port in moved_ports:
             assert all(count <= sent_count for count, sent_count in zip(counters, sent_flows[port]))
             assert sum(map(sum, byte_counts[port].values())) >= sent_flows[port][1]
             assert counters[1] >= max(byte_counts[port][min(byte_counts[port])])
+        elif len(set().union(*(routers[port, epoch] for epoch in byte_counts[port]))) > 1:
+            assert counters[0] <= sent_flows[port][0]
+            assert counters[1] + unproven_bytes[port] == sent_flows[port][1]
+            assert counters[1] >= sum(byte_counts[port][min(byte_counts[port])])
         else:
             assert counters == sent_flows[port]
 
