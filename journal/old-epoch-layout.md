@@ -38,11 +38,34 @@ build, two shared cores, one cold run and the median of three warm ones. The dis
 | Top 10 links | 14 | 28 | 2.3 |
 
 The address index took 9.2 bytes per flow there, and the rollups 1.1, together half of the batches' size. A full
-hour shares its keys among 80 times as many flows, but has not been measured. Nor have 15 days.
+hour shares its keys among many more flows; see below.
 
 A scan grouped by source AS took 5.0 times the CPU time of one by port with a radix table over the
 boundaries (556 and 111 ms). An array of totals instead of a hash table made that 4.3 (392 and 92 ms).
 The lookup is still the largest cost.
 
-`measure_sorted_parquet.py` runs the same queries in DuckDB, but has run only on 120,000 flows, which
-allows no comparison. Debian 12 has ClickHouse 18.16, and only its Python client was found in conda-forge.
+`measure_sorted_parquet.py` runs the same queries in DuckDB, and is compared below. Debian 12 has ClickHouse 18.16, and only its Python client was found in conda-forge.
+
+### A full hour
+
+docs/performance.md has the medians for 200 routers and 60 epochs: 360 million flows, which is half of a full-size hour, in a release build on 32 cores.
+DuckDB ran alternately, and every answer was checked.
+
+| Target | Measured |
+|---|---|
+| A quarter more disk | 27.7%: the address index takes 5.09 bytes per flow, and the rollups 0.48 |
+| 64 KiB per hour without matches | 32 KiB |
+| 64 KiB per matching row | 3 KiB for an address with copies; 175 KiB with 49 rows; 385 KiB with 7,495 |
+| AS grouping within 3 times the CPU time of ports | 2.4, 2.4 and 2.8 times |
+| Twice as fast as DuckDB | At least 8 times, except for the frequent address: 1.5 times warm, and 0.2 times cold |
+
+The slowest cold runs took 33 ms for the periodic address, 40 ms for its /24 and 2.06 s for the frequent one. DuckDB's searches never took less than 190 ms, even
+for an absent address; its row group size was not tuned. Merging and indexing the hour took 249 CPU seconds per replica.
+
+A frequent address needs postings that name rows, and a checksum per page instead of per column, which is a new batch format.
+
+### Fifteen days
+
+Not measured in the steady state. With 21,600 epochs of 2,400 flows and no derived data on any replica, the background work did not finish in the
+420 s that the run allowed. In that state, at 80 ms, coverage took 3.65 s, and the timing of an absent address did not end within the rest of a 60 s limit. In an
+earlier run on a saturated machine, the first search of such a store took 254 s, because it merged every epoch.

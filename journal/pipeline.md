@@ -29,7 +29,7 @@ are real files. Merge, report and index files still have separate caches.
 
 ## Built and tested, but not in this release
 
-Commit 49ddd5d has these changes. Its unit tests and five cluster test files passed. Only the second was timed.
+Commit 49ddd5d has these changes. The billing, merge and API unit tests and five cluster test files passed before the change of the index size. Only the second was timed.
 
 | Change | Expected gain |
 |---|---|

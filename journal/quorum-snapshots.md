@@ -60,4 +60,4 @@ last epoch one router at a time, and all six runs reached their 170 s timeout du
 
 Three replicas, each in its own control group, took three epochs of 12 million flows, merged and indexed them, and answered 12 concurrent large
 aggregations. None was killed, and anonymous memory peaked at 342 MiB. The last query ended after 372 s, on a saturated machine. This was one run of
-commit 49ddd5d (`bench/collector/memory_limit/run`), whose write queue is smaller than the release's.
+commit 49ddd5d (`bench/collector/memory_limit/run`) before its change of the index size. Its write queue is smaller than the release's.
