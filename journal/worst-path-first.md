@@ -123,3 +123,7 @@ events that also needed a search took 7.1 and 7.7 s, which we did not analyze.
 - The model first ended a deactivated period before a slow router had received its successor, and so showed worst paths of 0.
 - A bound for overlapping ranges that adds widths was too loose after a reroute, by more than 0.1. The bound per pair is back for that case.
 - The thresholds for leaving a level plan compared whole costs. The worst path's term made them unreachable, so they now compare missing flows.
+- The final runs used 200 routers and a development build, to fit three options into the time on a shared VM. They are not comparable with the 400-router
+  figures of release 0.4.0, which was not run on the same seed.
+- One of those runs reported a broken promise 4. A search of the true flows and a rerun with `--dump` showed a path that was listed for the epoch's first 5.4 s, and
+  used by one flow in its last second. The oracle ignores those intervals, and still does.
