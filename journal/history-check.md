@@ -20,7 +20,7 @@ While a scenario runs, each collector gets three concurrent clients that never f
 Every request is saved with its response, start and end time. Routers' acknowledgements come from
 their event log, timestamped on reading. Fault intervals come from the testbed's log and the
 scenario, narrowed to when the fault was certainly in effect. After recovery, every epoch is read from
-every collector. "Earlier" below means that one operation ended before the other started.
+every collector. A followed query and an export also run throughout, and are restarted at random. "Earlier" below means that one operation ended before the other started.
 
 | Promise | Check | Comparison |
 |---|---|---|
@@ -32,11 +32,13 @@ every collector. "Earlier" below means that one operation ended before the other
 | Versions are immutable, and saved before they are sent | `versions` | Listed versions stay and do not change; every record's version is listed. |
 | A cut-off replica refuses; no answer omits a shard | `refusals` | No status 200 from a partitioned replica, or while a required shard has two faulty replicas. |
 | Equal revisions have equal content | `equal_revisions` | Reports, and all rows of stable rounds, across replicas and time. |
-| No flow is recorded twice under one version | `single_owner` | One router per flow and version, in epochs whose routes the version was planned for. |
+| No flow is recorded twice under one version | `single_owner` | One router per flow and version, in epochs whose routes the version was planned for. Routers that the version names as unreachable are exempt. |
 | Duplicates are flagged and removed | `merged_rows` | One row per flow, equal to the sum of its records' contributions; a `duplicate` contributes nothing. |
 | A long period omits no row | `period_searches` | An address search that starts 200 epochs before the run has exactly the rows of its last epoch. Its bound is 0, and it counts no epoch of the run as preceding the deployment. |
 | Top-N results are exact | `top_groups` | The top 10 sources or destinations of the prefix, by flows, packets or bytes, equal those computed from its rows. |
 | | `pruned_groups` | The top 10 of the whole epoch lead the top 1,001, for which no group is pruned. Without `--dump`, only after recovery. |
+| Indexes and rollups change no answer | `period_totals`, `run_queries` | A period's total for its last epoch equals that epoch's. After recovery, five aggregations of the whole run equal a scan, and a prefix search its single epochs. |
+| Followers omit and repeat nothing | `followed_rows`, `exported_rows`* | The printed changes add up to the final rows. Each flow's export lies between those and the truth. |
 | Counters are never too high | `true_counters`* | Every row of every search, and each flow's sum over the run, against the truth. |
 | A router keeps its budget and reports refusals | `budgets`, `overflow_gaps` | Queried records per router; a retained share below 1 implies counted refusals. |
 | Coverage is published within 30 s | `report_times` | The first report arrives between 0 and 30 s after the epoch's end. |
@@ -108,7 +110,7 @@ Paths are relative to `tests/`.
 
 ```sh
 scenarios=tools/history_check/scenarios
-for name in wipes fence feed surge no-leader release ring loops crashes new-shard revocation; do
+for name in wipes fence feed surge no-leader release ring loops crashes new-shard revocation site indexes; do
   tools/check_history.py --scenario $scenarios/$name.toml --output /tmp/history/$name --dump
 done
 tools/check_history.py --scenario $scenarios/shards.toml --output /tmp/history/shards --dump --shards=2
@@ -393,6 +395,54 @@ which is missing. The measured interval contained the true coverage in 179 of 18
 After `a0d45e4` had fixed a signed overflow, the 22 history runs were repeated with the same seeds, and all passed again, with
 194,568 requests. Suvara's worst epoch again missed 0.34% of its flows. The random scenarios were not repeated.
 
+## Release 0.5.0
+
+New scenarios: `site` fails a whole site, flips bits on a running replica and publishes revisions. `indexes` truncates index
+files while their collector is down, and delivers records for indexed epochs. No run is known to have killed a collector inside
+an index write. FRR's interfaces now use GRO and NAPI threads, and a transit router applies NAT. The batch sizes were not measured.
+
+Every run was on a shared 32-core VM, mostly at load averages of 50 to 600. `1b00e66` is a g++ release build of the final
+code, and the others are development builds. The small runs are the 19 under [Commands](#commands), and `retention` on two shards.
+
+| Commit | Command | Result |
+|---|---|---|
+| `1b00e66` | The 20 small runs | Passed, with 168,340 requests |
+| | `check_live_history` | Passed, with 23,922 requests |
+| | `check_live_history --upgrade-from` 0.4.0 | **Failed** three checks on two added fields; see the mistakes below. Without those fields, the same 23,680 requests pass. The 26 documented commands gave equal results with both clients. |
+| | `check_history.py` on `suvara-realistic` with seed 836750 and 20 events, among them a site's failure, torn indexes and a revision | Passed, with 23,494 requests. Reports took at most 2.3 s, and the worst epoch missed 0.90%. It had no dump and no export. |
+| | `simulate`: 60,300 seeds of `basic`, 30,100 of `storage`, 29,700 of `clock-steps` | **3 failed** convergence (finding 17). None broke a promise. |
+| | `run_fault_scenarios.py --checker check_run.py` | The oracle passed all 30. **`check_run.py` failed** seeds 6, 13, 14 and 27 for unlisted paths, as in 0.4.0. The interval held the truth in 179 of 180 epochs. |
+| `d0b3544` | The 20 small runs | Passed, with 170,550 requests |
+| | The Suvara run | Aborted in epoch 5: other work saturated the VM, the replay lagged by 39 s, and one report took 40 s. |
+| | `simulate`, 18,400 seeds | 40 failed. All that we read were overlaps under one version, before the checker exempted unreachable routers. The same seeds pass at `1b00e66`. |
+| `b3f4d6a` | 18 small runs, and FRR without batching | Passed |
+| | `site` twice, `indexes`, FRR with batching, the upgrade | **Failed** on finding 16 and on the mistakes below |
+| | `simulate`, 40,000 seeds | 3 failed: findings 15 and 17, and the last mistake below |
+| | `run_fault_scenarios.py` | The same four seeds failed `check_run.py`. |
+
+The fuzzers and the sanitizers were not run here. [soak.md](soak.md#release-050) has the soak.
+
+15. **A quorum write could succeed without any copy** (`simulate 15913 1 clock-steps`). Retention deleted the epoch during the write,
+    and a reply from before the deletion matched the empty epoch. That epoch had expired, so no answer was wrong. Fixed in `d383c20`.
+16. **A fenced router revised a final answer.** It returned together with a replica that lacked the fence, which accepted its batch and
+    copied it. Merge flagged the duplicates, and no counter was too high. The documents now say so, and `final_rows` counts such a batch as new.
+17. **With ample budgets, the controller can keep a plan with a gap** for the twelve epochs of recovery. In `basic` seeds 44463 and 109473,
+    only unplanned walks have it, so reports state too low a `min_coverage`. In seed 218219, the worst path stays at 0.9998. **Open**; the cause is unknown.
+
+By reading only: `kMergeRulesVersion` is still 1, although the rules for NAT changed. An epoch of 0.4.0 with translated flows may thus
+have other rows under the same revision, beside its saved bill. The upgrade run had no NAT.
+
+### Changed tests
+
+| Test | Verdict |
+|---|---|
+| Segments in tunnels | The unit tests were removed without a replacement. `25b4831` tests VXLAN and UDP aggregates through the kernel. GRE and routing headers remain untested. |
+| `CountsEveryPacketThatOverflowsTheBuffer` | Weaker, because it accepted discards. The former assertion is restored. |
+| Late departures and NAT in `forwarding_test.cc`, `server_test.cc`, `test_export.py` | As strict |
+| The upload to a late shard | As strict, except that nothing required `status` to name the router. `test_revisions.py` now does. |
+| `test_revisions.py` | A moved flow had no lower bound; `c81b62b` adds two. `f80868b` gives up equality for a move at a boundary, which merge never promised, and requires an exact sum with `unproven_bytes`. |
+| Controller tests | Weaker where the design changed: an overlap with an unreachable router stays, its total may be 0.02 too high, and an overloaded plan may be 0.03 below the offline minimum instead of having no gap. `small-realistic` is stricter. |
+
 ## Mistakes in the check itself
 
 - `refusals` required the answering collector's shard to have a quorum for `/v1/customers`, which
@@ -402,3 +452,9 @@ After `a0d45e4` had fixed a signed overflow, the 22 history runs were repeated w
 - Pollers gave up on a report when the next epoch ended, which exaggerated the delay of late reports.
 - The first `misdating` scenario passed without one comparison of `misdated_batches`. Replayed packets keep their true
   times, so a router whose clock is stepped ahead records none, also in `clock-steps`. The scenario now uploads its own batches.
+- The first `site` run ended when the oracle read a flipped bit. That stream fails, as documented, and the oracle does not retry. The
+  scenario now reads all rows first, and requires each read to succeed within 20 attempts.
+- `run_queries` forced a scan with `packets > 0`, which omits rows with zero counters.
+- The followers never counted as idle on FRR, where OSPF and the uploads are flows too.
+- The upgrade compared `unproven_bytes` and `unreachable_routers`, which 0.4.0 lacks.
+- The simulation required an object that retention and a wipe had removed, and that an old spool supplied during the read (`storage` seed 6576).

@@ -79,3 +79,16 @@ with a truncated response, and nine while the cluster stopped. Descriptors, mapp
 
 Neither looks like a leak. The controller's step is presumably its first term as the leader, and the member's memory follows its age. The collector's
 slow rise is within the limit, but a longer run must show whether it ends. The limits were not changed.
+
+## Release 0.5.0
+
+Both runs shared the VM with other work. **The tool failed both**, and its limits were not changed. Neither had a violation, the report
+delay stayed at 0.3 s, and client commands failed only while the cluster stopped. The final code has not run for the full hour.
+
+| Code | Command | Above the limit, from the second to the last quarter |
+|---|---|---|
+| `b3f4d6a`, a development build | `run_soak.py`, on disk | `etcd:1`, which restarts: 28.7 to 37.5 MB, and 13 to 18 threads. Every flowstitch process was flat. |
+| `1b00e66`, the release build | `run_soak.py --minutes 16`, on tmpfs | Memory of `collector:1` and `collector:2` (17 to 20 MB), `controller:1` (4.8 to 7.2), `controller:2` (4.0 to 6.0) and `etcd:0` (38 to 47) |
+
+In the short run, the collector and the controller that never restart stayed within the limit, at 22.7 to 25.4 MB and 5.4 to 6.1 MB.
+Release 0.4.0 also grew during its first half hour, so this is probably warm-up, but the run cannot exclude a leak.
