@@ -408,8 +408,8 @@ code, and the others are development builds. The small runs are the 19 under [Co
 |---|---|---|
 | `1b00e66` | The 20 small runs | Passed, with 168,340 requests |
 | | `check_live_history` | Passed, with 23,922 requests |
-| | `check_live_history --upgrade-from` 0.4.0 | **Failed** three checks on two added fields; see the mistakes below. Without those fields, the same 23,680 requests pass. The 26 documented commands gave equal results with both clients. |
-| | `check_history.py` on `suvara-realistic` with seed 836750 and 20 events, among them a site's failure, torn indexes and a revision | Passed, with 23,494 requests. Reports took at most 2.3 s, and the worst epoch missed 0.90%. It had no dump and no export. |
+| | `check_live_history --upgrade-from` 0.4.0 | **Failed** three checks on two added fields; see the mistakes below. Without those fields, the same 23,680 requests pass. The 26 documented commands succeeded with both clients, and the 11 that print data kept it. |
+| | `check_history.py` on `suvara-realistic` with seed 836750 and 21 added events, among them a site's failure, torn indexes and a revision | Passed, with 23,494 requests. Reports took at most 2.3 s, and the worst epoch missed 0.90%. It had no dump and no export. |
 | | `simulate`: 60,300 seeds of `basic`, 30,100 of `storage`, 29,700 of `clock-steps` | **3 failed** convergence (finding 17). None broke a promise. |
 | | `run_fault_scenarios.py --checker check_run.py` | The oracle passed all 30. **`check_run.py` failed** seeds 6, 13, 14 and 27 for unlisted paths, as in 0.4.0. The interval held the truth in 179 of 180 epochs. |
 | `d0b3544` | The 20 small runs | Passed, with 170,550 requests |
