@@ -94,7 +94,8 @@ class RandomForwarding : public LiveSource {
     if (waits_for_neighbor) run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
     if (has_shaper_) run_shell("tc qdisc del dev out0 root");
     SCOPED_TRACE(features_);
-    EXPECT_EQ(read_port_bytes(), std::pair(sent_byte_count_, count_delivered_bytes(receiver)));
+    const auto port_bytes = read_port_bytes();  // Waits until all packets have been forwarded.
+    EXPECT_EQ(port_bytes, std::pair(sent_byte_count_, count_delivered_bytes(receiver)));
     check_packets();
   }
 
