@@ -42,6 +42,12 @@ crosses two named ports, far more than capture itself. Each direction has three 
 299 of 300 seeds passed, batched and unbatched. Seed 267 labeled one delivered packet as discarded: a first fragment of 700 bytes had matched a
 whole packet of 700 bytes with identification 0. A fragment now needs a larger arrival, and that seed passes.
 
+A g++ build then failed 43 of 300 batched seeds, because the test counted delivered packets before it waited for the polling thread. With
+that fixed, seed 285 gave a flow the size of another flow's packet in 7 of 20 runs: after NAT and fragmentation at an ingress, two flows to one
+server with identification 0 looked alike. The matcher now prefers equal ports, and 30 of 30 runs pass. NAT that changes the port keeps the ambiguity.
+In the last run of 300 seeds, only seed 105 failed, unbatched. It has one translation record too many in 8 of 40 runs (5 of 40 before that change),
+with right counts at the router. The cause is unknown.
+
 Linux 7.3 drops a forwarded TCP aggregate with IPv6 destination options as `SKB_BAD_GSO`, unless byte 12 of the options looks like a TCP header
 length. Capture rightly labeled the test's packets as discarded. The test now sets that byte.
 

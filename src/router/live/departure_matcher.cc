@@ -171,18 +171,26 @@ DepartureMatcher::Entry* DepartureMatcher::find_by_addresses(const Entry& depart
 }
 
 // Searches the arrivals that were added just before the departure, and then those just after it.
+// Flows to one server can share an identification, so it prefers an arrival with the same ports.
 DepartureMatcher::Entry* DepartureMatcher::find_translated_datagram(const Entry& departure) {
+  Entry* nearest = nullptr;
   const auto search_range = [&](auto entry, auto end) -> Entry* {
     for (size_t count = 0; count < kMaxCandidateCount && entry != end; ++count, ++entry) {
       Entry& arrival = entry->second;
-      if (may_precede(arrival, departure) && may_be_translated_datagram(arrival, departure))
+      if (!may_precede(arrival, departure) || !may_be_translated_datagram(arrival, departure))
+        continue;
+      if (arrival.summary.key.src_port == departure.summary.key.src_port &&
+          arrival.summary.key.dst_port == departure.summary.key.dst_port) {
         return &arrival;
+      }
+      if (nearest == nullptr) nearest = &arrival;
     }
     return nullptr;
   };
   const auto next = arrivals_.lower_bound(departure.sequence);
   Entry* arrival = search_range(std::make_reverse_iterator(next), arrivals_.rend());
-  return arrival != nullptr ? arrival : search_range(next, arrivals_.end());
+  if (arrival == nullptr) arrival = search_range(next, arrivals_.end());
+  return arrival != nullptr ? arrival : nearest;
 }
 
 DepartureMatcher::Entry* DepartureMatcher::find_certain_arrival(const Entry& departure) {
