@@ -1,29 +1,53 @@
-# Audit of the work toward release 0.5.0
+# Audit of release 0.5.0
 
-No issue is resolved, and main probably fails CI. `.ci/run` was not run as a whole; clang-tidy and the sanitizers were not run.
+Issues 23, 26 and 27 are resolved; 22, 24, 25 and 28 stay open. Bold numbers and the first column name the issue.
 
-## Fix first
-Tests of a clang build at 40a80bb, partly under load averages of 80 to 200. The causes were not examined:
-- Unit suites collector_query, common_api and router_live (RandomForwarding, unbatched) failed.
-- test_export.py had 2 failures. One expects the log line "retrying", which resumed streams may no longer cause.
-- test_web_page.py had 5 failures and test_web_history.py 1; test_alerts.py and test_live_forwarding.py had fixture errors.
-- test_capacity.py had 1 failure; a later fix was not verified. Commits after 40a80bb had no combined run.
+## Misses
+- **24:** under events the worst path is 0.37 in the median, 0.39 below offline on incomplete plans, mainly because evicted ranges cannot be claimed. No insurance stage. `simulate 44463 1`, `109473 1` and `218219 1` keep a plan with a gap despite ample budgets; cause unknown.
+- **25:** no 21-machine run, 15-day figures, ClickHouse or testbed CPU comparison. The pipeline is not simulated. The bill snapshot, faster failover and the 600 MiB run are only in 49ddd5d.
+- **22:** port counters cost 500 ns. NAT to an address first used during an outage counts twice. At an ingress that changes ports and fragments, packets with equal identifications can go to the wrong flow. Differential seed 105 of 300 sometimes has an extra translation record. Older live cluster tests are unbatched.
+- **28:** no TSan, fuzzers, clean root or alternating timings except capture. Both soaks fail on memory: an hour on etcd only, 16 final minutes also on collectors and controllers. Docs grew to about 43,000 words.
+- The oracle reported one promise 4 violation. It ignores `routed_intervals_us`, which appears to explain it; not fixed. `check_run.py` fails 4 of 30 fault scenarios on unlisted paths, as in 0.4.0.
 
-## State by issue
-No speed or coverage target is shown to be met.
+## Resolved, with limits
+- **23:** etcd drops a revoked controller's open connections only at the documented restart. Export power loss is simulated in unit tests.
+- **26:** classes missed 3.87% and overlap 3.17%, so the option is removed. Without first epochs it is 3.36% against 3.44%. Run with 100 routers, not 400 or 1,000; 5 of 1,500 seeds failed with it.
+- **27:** `--intervals` of a closed month is still recomputed.
 
-| Issue | On main | Missed |
-|---|---|---|
-| 22 | Order-independent capture, pinned port counters, `unproven_bytes`, alerts, chrony, unit paths | Doubtful tunnel and NAT rows; the speed targets; the README's capture figures are still unbatched |
-| 23 | Exports, AS tables, registrations, bills across shards, verified reads, resumed streams, missing epochs, status, etcd revocation of new connections | The 12 by 12 grid was not run; its fallback has only a small unit test. A period with 3 of 8 epochs missing states 62.5%, above the true 61%. |
-| 24 | Nothing | All. Unfinished work is commit 7f57bc7, with 5 failing unit tests. Its LP reaches `plan`'s 0.633 on rings, but mid-epoch repairs lower that to 0.48. |
-| 25 | Snapshots, admission, address index, rollups, AS lookup, a flow filter per worker, sampled read-back | The pipeline (scheduler only: 7419076) and the 21-machine run. The busiest router's generator needs 1.03 cores (`replay_bench SCENARIO --busiest`). |
-| 26 | Realistic addresses | The option is commit 83fcaf8; the comparison gave no figures. |
-| 27 | `publish`, `query --follow`, `register --replace` and `--dry-run`, the web page, a tutorial | `billing close` and the other billing items. The live test of `publish` is commit 3dc5943; it was relaxed after a failure, without review. |
-| 28 | Followers, site faults and bit flips in the history check | The audit itself. Only the `crashes` scenario passed, in mid-round. Docs, CHANGELOG and journal are incomplete for capture, billing and coverage. |
+## Targets
+24 used 200 routers; 24, 26 and distant_sites are single runs of development builds on a busy VM.
 
-The four named commits are in main's history, but not in its tree.
-An upload test now expects a late shard's batch to wait instead of being refused; that change had no independent review.
+| Issue | Target | Measured | Command |
+|---|---|---|---|
+| 22 | All packets recorded at 14 cores | 100% (0.4.0: 29-37%) | `shared/tools/measure_batched_rate.py ... 14 batched` |
+| 22 | 100 ns of process time | 81-104; 90-116 on a busier host | The same |
+| 22 | Within 3 points of empty filters | MISSED: 3-8; 15-19 with two named ports | `bench/router/live_rate/run` |
+| 22 | 4 times less CPU than nfpcapd | 18-23 at 14 cores; 3.6-4.1 at one | The same |
+| 24 | No events: 0.03, 1 point, 2% | 0.018, 0.22, 0 | `bench/testbed/suite/run --set steady` |
+| 24 | Worst path within 0.05 of offline | Complete plans 0; MISSED for incomplete ones: 0.39 | `--set reporting --seed 3098` |
+| 24 | Complete plans miss 0.01% | MISSED: 0.28%; hierarchies 0.15% | The same; `--set hierarchies` |
+| 24 | Regret 0.2, at worst 1 | MISSED: 0.48, 3.0; cap 0: 0.86, 3.2; overlap: 2.8, 4.6 | `--set reporting` |
+| 24 | Extra records 5%, at worst 20% | MISSED: 5.5%, 36% | The same |
+| 24 | A version in 1 s, 1,000 routers | 0.4-0.95 s; MISSED under overload: 1.5-2.9 s | Model, `bench/controller/control` |
+| 25 | One address, 0.3 s | 0.22 s, worst 0.31 | `bench/collector/distant_sites/run full-epochs` |
+| 25 | Paused replica, 1.5 s | MISSED: 2.3 s | The same |
+| 25 | Acknowledgement, 0.2 s | 0.11 s | The same |
+| 25 | Small search, 2 times | 1.03, but worst 4.5 | The same |
+| 25 | Refill, 250 MB/s | MISSED: 126-164 | The same |
+| 25 | 64 KiB per hour or row | Rare addresses 32 KiB; MISSED for others: 175-385 per row | `bench/collector/long_search/run` |
+| 25 | AS grouping, 3 times; disk +25% | 2.4-2.8; MISSED: +28% | The same |
+| 25 | Twice DuckDB | 8 times or more; MISSED for a frequent address: 0.2 cold, 1.5 warm | `measure_sorted_parquet.py` |
+| 26 | Median 0.1%; a fifth of the default | MISSED: 4.8%; in 4 of 12 scenarios | `compare_modes.py --seed 2242` at 26b2333 |
+| 26 | Extra records 5%; router 10% slower | MISSED: 9.6%; 28-41% | The same; `packet_path_benchmark classes` |
+
+## Checks
+At 1b00e66: history checks passed (20 small runs, FRR, Suvara's size), as did the 0.4.0 upgrade once two new fields were ignored. 120,100 seeds broke no promise. Unit tests, ASan, UBSan and lint passed. 398 of 399 pytest cases passed; the other had a wrong expectation, replaced after review. One later fragment fix got only the live tests. CI's stages ran separately; I estimate 45 minutes.
+
+[history-check.md](history-check.md) and [soak.md](soak.md) have the runs. On two cores, the build took about 9 minutes, the unit tests 1.5, pytest 17.6
+and the sanitized tests 8. The sanitized build and clang-tidy add about 15 CPU minutes each, which overlap with pytest.
+
+The collector's changed expectations (null coverage with a missing epoch, the tests of the former merge scheduler) and two exemptions of
+the history check (the `repair` step and `clear_added_fields`) had no separate review.
 
 # Audit of release 0.4.0
 
