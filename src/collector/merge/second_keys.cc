@@ -1,12 +1,11 @@
 #include "collector/merge/second_keys.h"
 
-#include <netinet/in.h>
-
 #include <algorithm>
 #include <cstring>
 #include <map>
 
 #include "common/flow/translation.h"
+#include "common/flow/tunnel_protocols.h"
 #include "common/protocol/manifest.pb.h"
 #include "common/protocol/message.h"
 
@@ -78,12 +77,10 @@ bool SecondKeys::matches_part(const FlowKey& key, const Context& context, int64_
   };
   if (follows_router && std::ranges::any_of(unrecorded_translations_, matches_key)) return true;
   if (!tunnel_endpoints_.contains(make_numeric_address(key.src_addr, key.ip_version))) return false;
-  const bool is_ip_in_ip = key.protocol == IPPROTO_IPIP || key.protocol == IPPROTO_IPV6;
-  if (is_ip_in_ip && key.ip_version == 6 && follows_router)
+  if (is_ip_in_ip(key.protocol) && key.ip_version == 6 && follows_router)
     return true;  // SRv6 sends to any address.
   return tunnel_endpoints_.contains(make_numeric_address(key.dst_addr, key.ip_version)) &&
-         (is_ip_in_ip || key.protocol == IPPROTO_UDP || key.protocol == IPPROTO_GRE ||
-          key.protocol == IPPROTO_ESP);
+         is_tunnel_protocol(key.protocol);
 }
 
 void SecondKeys::mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const {

@@ -1,16 +1,13 @@
 #include "router/live/tunnel_endpoints.h"
 
-#include <netinet/in.h>
-
 #include <algorithm>
 #include <string_view>
 
+#include "common/flow/tunnel_protocols.h"
 #include "router/capture/ip_payload.h"
 
 namespace flowstitch::router {
 namespace {
-
-bool is_ip_in_ip(uint8_t protocol) { return protocol == IPPROTO_IPIP || protocol == IPPROTO_IPV6; }
 
 size_t get_address_suffix(std::string_view address) {
   return static_cast<uint8_t>(address[address.size() - 2]) << 8 |
@@ -43,8 +40,7 @@ bool TunnelEndpoints::is_tunnel_packet(ByteView packet) const {
   const ByteView addresses = get_ip_addresses(packet);
   const IpPayload payload = find_ip_payload(packet);
   return contains_address(addresses.last(addresses.size() / 2)) && !payload.has_routing_header &&
-         (is_ip_in_ip(payload.protocol) || payload.protocol == IPPROTO_UDP ||
-          payload.protocol == IPPROTO_GRE || payload.protocol == IPPROTO_ESP);
+         is_tunnel_protocol(payload.protocol);
 }
 
 ByteView TunnelEndpoints::skip_srv6_headers(ByteView packet) const {
