@@ -1,0 +1,199 @@
+// A router with a packet queue, a controller and a spool that the test drives.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <thread>
+#include <utility>
+
+#include "common/base/log.h"
+#include "common/batch/batch_reader.h"
+#include "common/batch/shard.h"
+#include "common/protocol/range_table.h"
+#include "router/node/epoch_recovery.h"
+#include "router/node/router.h"
+#include "tests/router/sampling/test_traffic.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch::router {
+
+inline constexpr Timing kTiming{
+    .epoch_us = 4 * kSecondUs, .clock_error_us = 10'000, .path_delay_us = 0};
+inline constexpr uint64_t kIncarnation = 77;
+inline constexpr uint16_t kShardCount = 2;
+inline const HashRanges kLowerHalf = {{0, kHashSpaceSize / 2}};
+
+using Numbers = std::vector<int64_t>;
+
+class QueueSource : public PacketSource {
+ public:
+  size_t read_packets(std::span<Packet> packets, int64_t limit_us) override {
+    EXPECT_GE(limit_us, std::exchange(limit_us_, limit_us));
+    size_t count = 0;
+    while (count < packets.size() && position_ < traffic.packets.size() &&
+           traffic.packets[position_].time_us < get_watermark_us()) {
+      packets[count++] = traffic.packets[position_++];
+    }
+    return count;
+  }
+  int64_t get_watermark_us() const override { return std::min(limit_us_, stall_us); }
+  std::vector<CaptureDrop> take_drops() override { return std::exchange(drops, {}); }
+  std::vector<std::string> get_port_names() const override { return port_names; }
+
+  TestTraffic traffic;
+  std::vector<std::string> port_names = {"", "east"};
+  std::vector<CaptureDrop> drops;
+  int64_t stall_us = INT64_MAX;
+
+ private:
+  size_t position_ = 0;
+  int64_t limit_us_ = 0;
+};
+
+// Times in these tests are milliseconds from the start of epoch 0.
+class RouterTest : public testing::Test, public Transport {
+ protected:
+  struct Version {
+    uint32_t number;
+    HashRanges ranges;
+    int64_t cutover_ms = 0;
+  };
+
+  RouterTest() {
+    set_log_level(LogLevel::kOff);
+    start_router(0, {});
+  }
+
+  // Ends the previous router as a crash would.
+  void start_router(int64_t time_ms, const StopRecord& previous_stop) {
+    const RouterOptions options{
+        .sampler = {.record_budget = record_budget_, .max_context_count = 2},
+        .timing = kTiming,
+        .incarnation = kIncarnation,
+        .shards = kShardCount,
+        .previous_stop = previous_stop,
+        .recovery_directory = recovery_directory_.get_path(),
+        .uses_encoder_thread = uses_encoder_thread_};
+    const RouterEnvironment environment{
+        *this,
+        source_,
+        [this] { return keys_; },
+        [this](int64_t /*now_us*/, auto objects) { epochs_.push_back(std::move(objects)); },
+        [this] { return clock_error_us_; },
+        {},
+        [this](const StopRecord& record) { stop_record_ = record; },
+        [](const auto& task) { task(); }};
+    router_.emplace(options, environment, time_ms * kMillisecondUs);
+  }
+
+  void send_message(NodeId destination, Message message) override {
+    if (destination.role == Role::kCollector) {
+      ++version_request_count_;
+    } else {
+      reports_.push_back(parse_proto<pb::RouterReport>(message.header.view()));
+    }
+  }
+  size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
+
+  void send_versions(int64_t time_ms, const std::vector<Version>& versions,
+                     uint64_t incarnation = kIncarnation, Role role = Role::kController) {
+    pb::Assignment assignment;
+    assignment.set_router_incarnation(incarnation);
+    assignment.set_release_us(deactivation_ms_ * kMillisecondUs);
+    assignment.mutable_hash_keys()->set_key_id(1);
+    assignment.mutable_hash_keys()->MergeFrom(key_schedule_);
+    for (const Version& version : versions) {
+      pb::VersionRanges& message = *assignment.add_versions();
+      message.set_version(version.number);
+      message.set_cutover_us(version.cutover_ms * kMillisecondUs);
+      *message.mutable_ranges() =
+          encode_range_table(std::array{ContextRanges{unpack_hops(0, kTestHops), version.ranges}});
+    }
+    router_->handle_message(time_ms * kMillisecondUs, {role, 0},
+                            make_message(Channel::kControl, assignment));
+  }
+
+  // At an epoch's end, continues until the router has uploaded the epoch.
+  void run_tick(int64_t time_ms) {
+    const int64_t time_us = time_ms * kMillisecondUs;
+    router_->handle_tick(time_us);
+    if (time_us % kTiming.epoch_us == 0) router_->handle_tick(time_us + 2 * kTiming.clock_error_us);
+  }
+
+  // Queues a packet of each of `flow_count` flows at each time.
+  void add_packets(const Numbers& times_ms, uint32_t flow_count = 1) {
+    for (const int64_t time_ms : times_ms) {
+      for (uint32_t flow = 0; flow < flow_count; ++flow) {
+        source_.traffic.add_packet(time_ms * kMillisecondUs, flow);
+      }
+    }
+  }
+
+  pb::Manifest get_manifest(size_t index) const {
+    return parse_proto<pb::Manifest>(epochs_.at(index).back().object.content.view());
+  }
+
+  // Version, begin and end of each period.
+  std::vector<Numbers> get_periods(size_t index) const {
+    std::vector<Numbers> periods;
+    const pb::Manifest manifest = get_manifest(index);
+    for (const pb::RecordingPeriod& period : manifest.periods()) {
+      periods.push_back({period.version(), period.begin_us() / 1000, period.end_us() / 1000});
+    }
+    return periods;
+  }
+
+  std::vector<FlowRecord> get_records(size_t index) const {
+    std::vector<FlowRecord> records;
+    for (const UploadObject& batch : epochs_.at(index)) {
+      if (batch.object.id.kind != ObjectKind::kBatch) continue;
+      for (const FlowRecord& record : decode_batch(batch.object.content.view())) {
+        EXPECT_EQ(get_flow_shard(record.key, 0, kShardCount), batch.shard);
+        records.push_back(record);
+      }
+    }
+    return records;
+  }
+
+  bool has_record(size_t index, uint32_t flow) const {
+    return std::ranges::count(get_records(index), make_flow_key(flow), &FlowRecord::key) > 0;
+  }
+
+  HashRanges get_evicted_ranges(size_t index) const {
+    const pb::RecordingPeriod period = get_manifest(index).periods().at(0);
+    if (period.begin_us() < period.end_us()) return {};
+    return decode_range_table(0, period.ranges()).at(0).ranges;
+  }
+
+  static bool is_in_ranges(uint32_t flow, const HashRanges& ranges) {
+    return contains_hash(ranges, FlowHasher(kTestHashKey).hash_key(make_flow_key(flow)).position);
+  }
+
+  static Numbers get_part_packets(const FlowRecord& record) {
+    Numbers packets;
+    for (const Counters& part : record.parts) {
+      packets.push_back(static_cast<int64_t>(part.packets));
+    }
+    return packets;
+  }
+
+  bool is_in_lower_half(const FlowRecord& record, uint32_t key_id = 1) const {
+    return contains_hash(kLowerHalf, FlowHasher(keys_.at(key_id)).hash_key(record.key).position);
+  }
+
+  TemporaryDirectory recovery_directory_{"/dev/shm"};
+  uint32_t record_budget_ = 100;
+  bool uses_encoder_thread_ = false;
+  QueueSource source_;
+  std::map<uint32_t, HashKey> keys_ = {{1, kTestHashKey}, {2, {2}}};
+  pb::HashKeySchedule key_schedule_;
+  int64_t deactivation_ms_ = 0;
+  int64_t clock_error_us_ = kTiming.clock_error_us;
+  std::vector<pb::RouterReport> reports_;
+  size_t version_request_count_ = 0;
+  std::vector<std::vector<UploadObject>> epochs_;
+  StopRecord stop_record_;
+  std::optional<Router> router_;
+};
+
+}  // namespace flowstitch::router

@@ -1,0 +1,109 @@
+#include "tests/router/node/router_fixture.h"
+
+namespace flowstitch::router {
+namespace {
+
+TEST_F(RouterTest, OrderlyRestartsExportTheOpenEpochAndShareItsBudget) {
+  for (const int64_t start_ms : {0, 1000, 2000}) {
+    send_versions(start_ms, {{1, get_all_hashes()}});
+    add_packets({start_ms + 100}, 70);
+    router_->stop_recording((start_ms + 500) * kMillisecondUs);
+    start_router(start_ms + 1000, stop_record_);
+  }
+  send_versions(3000, {{1, get_all_hashes()}});
+  add_packets({5000}, 100);
+  run_tick(8000);
+  Numbers record_counts;
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    record_counts.push_back(std::ssize(get_records(index)));
+  }
+  EXPECT_EQ(record_counts, (Numbers{70, 30, 0, 0, 100}));
+  EXPECT_EQ(get_periods(1), (std::vector<Numbers>{{1, 1000, 1500}}));
+  EXPECT_EQ(get_manifest(2).retained_share(), 0);
+}
+
+TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsVersionsAndHashKey) {
+  send_versions(0, {{1, get_all_hashes()}});
+  add_packets({100}, 100);
+  run_tick(1000);
+  start_router(1500, {});
+  add_packets({2000}, 100);
+  run_tick(3000);
+  EXPECT_EQ(version_request_count_, kReplicaCount);
+  start_router(3500, {});
+  key_schedule_.set_key_id(2);
+  send_versions(3600, {{2, get_all_hashes()}});
+  run_tick(4000);
+  EXPECT_EQ(get_periods(0), (std::vector<Numbers>{{1, 0, 1000}, {1, 1500, 3000}, {1, 3500, 4000}}));
+  EXPECT_EQ(get_manifest(0).hash_key_id(), 1);
+  EXPECT_EQ(get_manifest(0).measurement().contexts().at(0).packet_count(), 200);
+  ASSERT_EQ(get_records(0).size(), 100);
+  for (const FlowRecord& record : get_records(0)) EXPECT_EQ(record.sum_parts().packets, 2);
+}
+
+TEST_F(RouterTest, ExportsACrashedTableWithAnotherBudgetAndGetsOnlyTheRest) {
+  send_versions(0, {{1, get_all_hashes()}});
+  add_packets({100}, 70);
+  run_tick(1000);
+  record_budget_ = 90;
+  start_router(1500, {});
+  send_versions(1600, {{1, get_all_hashes()}});
+  add_packets({2000}, 70);
+  run_tick(4000);
+  EXPECT_EQ(get_records(0).size(), 70);
+  EXPECT_EQ(get_records(1).size(), 20);
+}
+
+TEST_F(RouterTest, KeepsThePortCountersOfACrashedProcessUnderTheirNames) {
+  const auto add_port_packets = [&](int64_t time_ms, uint32_t count) {
+    add_packets({time_ms}, count);
+    for (Packet& packet : source_.traffic.packets) packet.input_port = 1;
+    run_tick(time_ms + 100);
+  };
+  send_versions(0, {{1, kLowerHalf}});
+  add_port_packets(100, 1);
+  start_router(500, {});
+  add_port_packets(600, 20);
+  source_.port_names[1] = "west";
+  start_router(1000, {});
+  add_port_packets(1100, 300);
+  start_router(4500, {});
+  run_tick(4600);
+  std::map<std::string, Numbers> ports;
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    const pb::Measurement measurement = get_manifest(index).measurement();
+    ports[measurement.ports().at(0).name()] = {
+        measurement.begin_us(), measurement.end_us(),
+        static_cast<int64_t>(measurement.ports(0).ingress_packet_count())};
+  }
+  EXPECT_EQ(ports["east"], (Numbers{0, 700'000, 21}));
+  EXPECT_EQ(ports["west"], (Numbers{1'000'000, 1'200'000, 300}));
+}
+
+TEST_F(RouterTest, AThreadContinuesTheEncodingOfCrashedProcesses) {
+  record_budget_ = 2 * kMaxBatchRecordCount + 1000;  // Two ranges of slots, with two shards each.
+  uses_encoder_thread_ = true;
+  start_router(0, {});
+  send_versions(0, {{1, get_all_hashes()}});
+  add_packets({100}, record_budget_);
+  run_tick(3900);
+  router_.reset();
+  for (const int batch_count : {1, 3}) {
+    EpochEncoder encoder({0, kTiming, 0, kShardCount},
+                         std::move(recover_epochs(kTiming, recovery_directory_.get_path()).at(0)));
+    for (int index = 0; index < batch_count; ++index) encoder.encode_next_batch();
+    ASSERT_FALSE(encoder.is_complete());
+  }
+  start_router(4500, {});
+  send_versions(4500, {{1, get_all_hashes()}});
+  add_packets({4550}, record_budget_);
+  while (epochs_.empty()) {
+    run_tick(4600);
+    std::this_thread::yield();
+  }
+  router_->stop_recording(5 * kSecondUs);
+  for (const size_t index : {0, 1}) EXPECT_EQ(get_records(index).size(), record_budget_);
+}
+
+}  // namespace
+}  // namespace flowstitch::router
