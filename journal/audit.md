@@ -43,6 +43,10 @@ Issues 23, 26 and 27 are resolved; 22, 24, 25 and 28 stay open. Bold numbers and
 ## Checks
 At 1b00e66: history checks passed (20 small runs, FRR, Suvara's size), as did the 0.4.0 upgrade once two new fields were ignored. 120,100 seeds broke no promise. Unit tests, ASan, UBSan and lint passed. 398 of 399 pytest cases passed; the other had a wrong expectation, replaced after review. One later fragment fix got only the live tests. CI's stages ran separately; I estimate 45 minutes.
 
+Changed fault tests: test_revisions.py's expectation (above); test_export.py now fails whichever replica serves it; the promise 1 checks exempt `unreachable_routers`; the simulation exempts an object from a restored spool.
+
+The last review covered only part of the diff. Left: open bills are encoded to JSON and parsed again, and each merge parses every manifest for `key_changes`; neither was timed. Two refactoring commits followed, checked by their modules' tests and clang-tidy.
+
 [history-check.md](history-check.md) and [soak.md](soak.md) have the runs. On two cores, the build took about 9 minutes, the unit tests 1.5, pytest 17.6
 and the sanitized tests 8. The sanitized build and clang-tidy add about 15 CPU minutes each, which overlap with pytest.
 
