@@ -8,7 +8,8 @@
 namespace flowstitch::router {
 
 // An append-only JSON Lines file that lets an observer check a router against the collectors.
-// Each line is a single write, so several routers may share the file. See docs/router.md.
+// Each line is a single write, so several routers may share the file. See
+// docs/internals/router.md.
 class EventLog {
  public:
   // Throws InputError if `path` cannot be opened.
