@@ -1,5 +1,5 @@
 // After a clock step is undone, an epoch can hold two recordings: its own, and one that a wrong
-// clock dated. docs/retention.md describes how they are told apart.
+// clock dated. docs/internals/replication.md describes how they are told apart.
 #pragma once
 
 #include <functional>
