@@ -129,6 +129,9 @@ void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_
     return;
   }
   report->received_us -= start_us_;
+  for (std::vector<TimeSpan>& intervals : report->routed_intervals) {
+    for (TimeSpan& span : intervals) span = {span.begin_us - start_us_, span.end_us - start_us_};
+  }
   view.revision = report->revision;
   if (report->is_final) {
     view.next_poll_us =

@@ -36,6 +36,7 @@ struct ObservedReport {
   struct Claim {
     uint64_t path_hash = 0;  // See extend_path_hash.
     double coverage = 0;
+    std::optional<uint32_t> intervals_index;  // Into routed_intervals. Empty for the whole epoch.
   };
 
   // The paths in `claims`. During a replay, only the incomplete paths of a large report are read.
@@ -49,7 +50,8 @@ struct ObservedReport {
   CoverageFigures figures;
   std::vector<Gap> gaps;
   Listing listing = Listing::kNone;
-  std::vector<Claim> claims;            // Ascending by path_hash.
+  std::vector<Claim> claims;                            // Ascending by path_hash.
+  std::vector<std::vector<TimeSpan>> routed_intervals;  // The distinct `routed_intervals_us`.
   uint64_t unexplained_path_count = 0;  // Paths with a coverage below 1 and no gap that applies.
   std::string json;                     // The response on one line, if the run is dumped.
 };

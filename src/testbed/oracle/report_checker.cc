@@ -1,8 +1,9 @@
 #include "testbed/oracle/report_checker.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 #include <set>
-#include <unordered_map>
 #include <utility>
 
 namespace flowstitch::testbed {
@@ -23,14 +24,19 @@ bool exceeds_sampling_error(uint64_t actual_count, double expected_count) {
 
 struct TruePath {
   uint64_t hash = 0;
-  bool must_be_listed = false;  // It was a shortest path at some time of the epoch.
+  bool must_be_listed = false;            // It was a shortest path at some time of the epoch.
+  std::vector<TimeSpan> off_route_spans;  // See GroundTruth::list_off_route_spans.
 };
 
-// Empty if the report says nothing about the path.
-std::optional<double> find_claim(const ObservedReport& report, TruePath path) {
+const ObservedReport::Claim* find_listed_claim(const ObservedReport& report, uint64_t path_hash) {
   const auto claim =
-      std::ranges::lower_bound(report.claims, path.hash, {}, &ObservedReport::Claim::path_hash);
-  if (claim != report.claims.end() && claim->path_hash == path.hash) return claim->coverage;
+      std::ranges::lower_bound(report.claims, path_hash, {}, &ObservedReport::Claim::path_hash);
+  return claim != report.claims.end() && claim->path_hash == path_hash ? &*claim : nullptr;
+}
+
+// Empty if the report says nothing about the path.
+std::optional<double> find_claim(const ObservedReport& report, const TruePath& path) {
+  if (const auto* claim = find_listed_claim(report, path.hash)) return claim->coverage;
   if (!path.must_be_listed) return report.figures.unlisted_path_coverage;
   if (report.listing == Listing::kIncompletePaths && report.is_history_complete) return 1;
   return std::nullopt;
@@ -48,8 +54,10 @@ class ReportChecker {
         verdict_(verdict),
         violations_(violations) {
     for (const PathTally& tally : tallies) {
+      const TrafficFlow flow = truth.get_traffic().get_flow(tally.example_flow_id);
       for (const RouterPath& path : list_paths(tally)) {
-        paths_.push_back({hash_path(path), truth.get_routes().is_routed_during(epoch_, path)});
+        paths_.push_back({hash_path(path), truth.get_routes().is_routed_during(epoch_, path),
+                          truth.list_off_route_spans(flow, epoch_index, path)});
       }
       path_offsets_.push_back(paths_.size());
     }
@@ -85,7 +93,7 @@ class ReportChecker {
       listings.push_back(report.listing == Listing::kAllPaths ? &report : &reports.back());
     }
     if (listings.empty()) return violations_.add_violation("no report was received within 30 s");
-    for (const TruePath path : paths_) {
+    for (const TruePath& path : paths_) {
       const auto has_path = [&](const auto* report) {
         return find_claim(*report, path).has_value();
       };
@@ -140,29 +148,51 @@ class ReportChecker {
     return text;
   }
 
+  // A listed coverage always applies while the path is truly routed, so that a report cannot evade
+  // the check with short intervals. It applies to an off-route packet only in the listed intervals.
+  bool is_outside_listed_intervals(const ObservedReport& report, uint64_t flow_id,
+                                   const TruePath& path) const {
+    if (path.off_route_spans.empty()) return false;
+    const ObservedReport::Claim* claim = find_listed_claim(report, path.hash);
+    if (claim == nullptr) return true;
+    if (!claim->intervals_index) return false;
+    for (const TimeSpan interval : report.routed_intervals[*claim->intervals_index]) {
+      for (const TimeSpan span : path.off_route_spans) {
+        const TimeSpan overlap = span.intersect(interval);
+        if (overlap.get_length_us() > 0 &&
+            truth_.get_traffic().count_packets(flow_id, overlap).packets > 0) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
   // A flow with several paths is held to the least of their claims.
   void check_claims(const ObservedReport& report) {
-    const auto get_claim = [&](TruePath path) {
-      return find_claim(report, path).value_or(report.figures.unlisted_path_coverage.value_or(0));
-    };
-    std::unordered_map<uint64_t, std::pair<double, PathTally>> claims_by_path;
+    const double unlisted_coverage = report.figures.unlisted_path_coverage.value_or(0);
+    absl::flat_hash_map<std::pair<uint64_t, double>, PathTally> totals_by_path_and_coverage;
     double admitted_count = 0;
     for (size_t index = 0; index < tallies_.size(); ++index) {
       const PathTally& tally = tallies_[index];
       const std::span paths(paths_.data() + path_offsets_[index],
                             paths_.data() + path_offsets_[index + 1]);
-      const TruePath path = std::ranges::min(paths, {}, get_claim);
+      const auto get_claim = [&](const TruePath& path) {
+        return is_outside_listed_intervals(report, tally.example_flow_id, path)
+                   ? unlisted_coverage
+                   : find_claim(report, path).value_or(unlisted_coverage);
+      };
+      const TruePath& path = *std::ranges::min_element(paths, {}, get_claim);
       const double coverage = get_claim(path);
       if (coverage >= 1 && tally.missing_count == 0) continue;
       admitted_count += tally.flow_count * (1 - coverage);
-      PathTally& total =
-          claims_by_path.try_emplace(path.hash, coverage, PathTally()).first->second.second;
+      PathTally& total = totals_by_path_and_coverage[{path.hash, coverage}];
       if (tally.missing_count > 0) total.example_flow_id = tally.example_flow_id;
       total.flow_count += tally.flow_count;
       total.missing_count += tally.missing_count;
     }
-    for (const auto& entry : claims_by_path) {
-      const auto& [coverage, total] = entry.second;
+    for (const auto& [key, total] : totals_by_path_and_coverage) {
+      const double coverage = key.second;
       if (coverage >= 1 ||
           exceeds_sampling_error(total.missing_count, total.flow_count * (1 - coverage))) {
         violations_.add_violation("a report claims coverage {} for {}, which lacks {} of {} flows",

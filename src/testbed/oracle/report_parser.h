@@ -1,6 +1,7 @@
 #pragma once
 
 #include <charconv>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <unordered_map>
 
@@ -39,6 +40,7 @@ class ReportParser {
 
   static constexpr std::string_view kPathPrefix = R"({"routers":[)";
   static constexpr std::string_view kCoveragePrefix = R"(],"coverage":)";
+  static constexpr std::string_view kIntervalsPrefix = R"("routed_intervals_us":)";
 
   void parse_line(std::string_view line) {
     if (report_.received_us == 0) {
@@ -102,9 +104,24 @@ class ReportParser {
             std::errc()) {
       throw Error("a path of a report has no coverage at: {}", text);
     }
+    if (const size_t offset = text.find(kIntervalsPrefix); offset != std::string_view::npos) {
+      text.remove_prefix(offset + kIntervalsPrefix.size());
+      claim.intervals_index = parse_intervals(text.substr(0, text.find('}')));
+    }
     report_.unexplained_path_count += claim.coverage < 1 && !has_reason;
     report_.claims.push_back(claim);
     if (visit_path_) visit_path_(path_, claim.coverage);
+  }
+
+  // Returns an index into routed_intervals.
+  uint32_t parse_intervals(std::string_view text) {
+    auto entry = intervals_indexes_.find(text);
+    if (entry == intervals_indexes_.end()) {
+      entry = intervals_indexes_.emplace(text, report_.routed_intervals.size()).first;
+      std::vector<TimeSpan>& intervals = report_.routed_intervals.emplace_back();
+      for (const Json& pair : Json::parse(text)) intervals.push_back({pair.at(0), pair.at(1)});
+    }
+    return entry->second;
   }
 
   RouterId find_router(std::string_view name) const {
@@ -114,6 +131,7 @@ class ReportParser {
   }
 
   std::unordered_map<std::string_view, RouterId> router_ids_;
+  std::map<std::string, uint32_t, std::less<>> intervals_indexes_;
   std::vector<bool> gap_routers_ = std::vector<bool>(kNoRouter + 1);
   PathVisitor visit_path_;
   std::vector<RouterId> path_;

@@ -23,7 +23,7 @@ class ResultClient {
   // `timeout_us` limits each wait for data.
   ResultClient(const Deployment& deployment, size_t collector_index, int64_t timeout_us);
 
-  // Returns nullopt until the report is published. Its received_us is a Unix time.
+  // Returns nullopt until the report is published. Its times are Unix times.
   std::optional<ObservedReport> read_report(Epoch epoch, ObservedReport::Listing listing,
                                             bool keeps_json, const PathVisitor& visit_path = {});
   void read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows,

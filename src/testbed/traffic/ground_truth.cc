@@ -32,7 +32,7 @@ void GroundTruth::visit_paths(const TrafficFlow& flow, size_t epoch_index,
       path.push_back(hop.context.router);
     }
     if (hops.back().context.next == kDiscardHop) path.push_back(kDiscardHop);
-    visit(path);
+    visit(path, TimeSpan{remaining.first_us, std::min(end_us, remaining.last_us + 1)});
     if (end_us > remaining.last_us) return;
     remaining = traffic_->count_packets(flow.id, {end_us, remaining.last_us + 1});
   }
@@ -46,18 +46,40 @@ std::vector<RouterPath> GroundTruth::list_paths(const TrafficFlow& flow, size_t 
                                                 size_t last_index) const {
   std::vector<RouterPath> paths;
   for (size_t epoch_index = first_index; epoch_index <= last_index; ++epoch_index) {
-    visit_paths(flow, epoch_index, [&](const RouterPath& path) {
+    visit_paths(flow, epoch_index, [&](const RouterPath& path, TimeSpan /*span*/) {
       if (std::ranges::count(paths, path) == 0) paths.push_back(path);
     });
   }
   return paths;
 }
 
+bool GroundTruth::is_off_route(const RouterPath& path, int64_t time_us) const {
+  const TimeSpan instant = {time_us, time_us + 1};
+  if (forwarding_.find_stable_period(instant) != nullptr) return false;
+  const int64_t margin_us = 2 * scenario_.epoch_us;
+  return routes_.is_routed_during({time_us - margin_us, time_us + margin_us}, path) &&
+         !routes_.is_routed_during(instant, path);
+}
+
+std::vector<TimeSpan> GroundTruth::list_off_route_spans(const TrafficFlow& flow, size_t epoch_index,
+                                                        const RouterPath& path) const {
+  std::vector<TimeSpan> spans;
+  bool is_always_off_route = true;
+  visit_paths(flow, epoch_index, [&](const RouterPath& packet_path, TimeSpan span) {
+    if (packet_path != path) return;
+    is_always_off_route = is_always_off_route && is_off_route(path, span.begin_us);
+    if (is_always_off_route) spans.push_back(span);
+  });
+  if (!is_always_off_route) spans.clear();
+  return spans;
+}
+
 uint64_t GroundTruth::hash_path_set(const TrafficFlow& flow, size_t epoch_index) const {
   thread_local std::vector<uint64_t> hashes;
   hashes.clear();
-  visit_paths(flow, epoch_index, [&](const RouterPath& path) {
-    const uint64_t hash = hash_path(path);
+  visit_paths(flow, epoch_index, [&](const RouterPath& path, TimeSpan span) {
+    uint64_t hash = hash_path(path);
+    if (is_off_route(path, span.begin_us)) hash = derive_random(hash, flow.id);
     if (std::ranges::count(hashes, hash) == 0) hashes.push_back(hash);
   });
   return std::reduce(hashes.begin(), hashes.end());

@@ -40,7 +40,14 @@ class GroundTruth {
   std::vector<RouterPath> list_paths(const TrafficFlow& flow, size_t first_index,
                                      size_t last_index) const;
 
-  // Equal for flows that have the same set of paths in the epoch, up to hash collisions.
+  // A packet is off route if its path is a shortest path within two epochs of its time, but not at
+  // that time. A mix of old and new routes can cause that. Returns the spans in which
+  // the packets of `flow` took `path`, or no spans unless all of those packets are off route.
+  std::vector<TimeSpan> list_off_route_spans(const TrafficFlow& flow, size_t epoch_index,
+                                             const RouterPath& path) const;
+
+  // Equal for flows that have the same set of paths in the epoch, up to hash collisions. A flow
+  // with an off-route packet has a hash of its own, because its claim depends on the packet's time.
   uint64_t hash_path_set(const TrafficFlow& flow, size_t epoch_index) const;
 
   // Whether every router sees the first or the last packet in this epoch, given the bounds on clock
@@ -48,7 +55,9 @@ class GroundTruth {
   bool is_counted(const Counters& counters, size_t epoch_index) const;
 
  private:
-  // Calls `visit` with the RouterPath of every packet, but skips most repetitions.
+  bool is_off_route(const RouterPath& path, int64_t time_us) const;
+
+  // Calls `visit` with the RouterPath and the TimeSpan of each run of packets that share a path.
   template <typename Visitor>
   void visit_paths(const TrafficFlow& flow, size_t epoch_index, const Visitor& visit) const;
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "testbed/oracle/report_parser.h"
 #include "tests/testbed/scenario/test_scenario.h"
 
 namespace flowstitch::testbed {
@@ -327,6 +328,101 @@ TEST_P(UnlistedPathTest, CatchesAReportWithoutABound) {
 INSTANTIATE_TEST_SUITE_P(Policies, UnlistedPathTest,
                          testing::Values(&Scenario::detour_share, &Scenario::discard_share,
                                          &Scenario::reentry_share));
+
+// In the second epoch, a > b > c > d first mixes the old route of a with the new route of b. A
+// second link change makes it the shortest path, and the report lists it from then on.
+class RoutedIntervalTest : public OracleTest {
+ protected:
+  static constexpr TimeSpan kMixedSpan = {4 * kSecondUs, 6 * kSecondUs};
+  static constexpr TimeSpan kRoutedSpan = {6 * kSecondUs, 8 * kSecondUs};
+
+  RoutedIntervalTest() : OracleTest(make_failure_scenario()) {
+    for (const size_t index : {1, 2}) {
+      ObservedReport& report = observations_.epochs[index].reports[0];
+      report.claims.push_back({hash_path(path_), 1, 0});
+      report.routed_intervals = {
+          {index == 1 ? kRoutedSpan : truth_.get_scenario().get_epoch_span(index)}};
+      report.figures.unlisted_path_coverage = 0.5;
+      report.gaps = {{kNoRouter, "unassigned"}};
+      std::ranges::sort(report.claims, {}, &ObservedReport::Claim::path_hash);
+    }
+  }
+
+  static Scenario make_failure_scenario() {
+    Scenario scenario = make_square_scenario(1000);
+    scenario.demands = {{0, 3, 500}};
+    scenario.topology.set_link({1, 2});
+    scenario.topology.set_link({2, 1});
+    scenario.convergence_delay = {0, kSecondUs};
+    scenario.link_changes = {{kMixedSpan.begin_us, LinkChangeKind::kWeight, 1, 3, 10},
+                             {kRoutedSpan.begin_us, LinkChangeKind::kWeight, 0, 2, 10}};
+    return scenario;
+  }
+
+  // Removes a flow whose packets all took path_ during `span`.
+  void remove_flow(TimeSpan span) {
+    const auto row = std::ranges::find_if(flows_[1], [&](const FlowRow& candidate) {
+      const Traffic& traffic = truth_.get_traffic();
+      const TrafficFlow flow = traffic.get_flow(*traffic.find_flow_id(candidate.key));
+      return truth_.is_counted(candidate.counters, 1) &&
+             span.contains(candidate.counters.first_us) &&
+             span.contains(candidate.counters.last_us) &&
+             truth_.list_paths(flow, 1, 1) == std::vector<RouterPath>{path_};
+    });
+    ASSERT_NE(row, flows_[1].end());
+    flows_[1].erase(row);
+    records_[1] = flows_[1];
+    --observations_.saved_record_counts[{1, 0, "1-0"}];
+  }
+
+  const RouterPath path_ = {0, 1, 2, 3};
+};
+
+TEST_F(RoutedIntervalTest, AppliesTheUnlistedBoundOutsideTheIntervals) {
+  remove_flow(kMixedSpan);
+  EXPECT_EQ(join_violations(), "");
+  get_report().figures.unlisted_path_coverage = 1;
+  expect_violation("claims coverage 1 for a > b > c > d");
+}
+
+TEST_F(RoutedIntervalTest, CatchesIntervalsThatAreTooLong) {
+  remove_flow(kMixedSpan);
+  get_report().routed_intervals = {{kMixedSpan, kRoutedSpan}};
+  expect_violation("claims coverage 1 for a > b > c > d");
+}
+
+TEST_F(RoutedIntervalTest, AppliesAClaimWithoutIntervalsToTheWholeEpoch) {
+  remove_flow(kMixedSpan);
+  for (ObservedReport::Claim& claim : get_report().claims) claim.intervals_index.reset();
+  expect_violation("claims coverage 1 for a > b > c > d");
+}
+
+TEST_F(RoutedIntervalTest, AppliesTheClaimWhileThePathIsRoutedEvenIfTheIntervalsAreTooShort) {
+  remove_flow(kRoutedSpan);
+  expect_violation("claims coverage 1 for a > b > c > d");
+  get_report().routed_intervals = {{{kRoutedSpan.end_us - 1, kRoutedSpan.end_us}}};
+  expect_violation("claims coverage 1 for a > b > c > d");
+}
+
+TEST(ReportParserTest, ReadsRoutedIntervals) {
+  const std::vector<std::string> router_names = {"a", "b"};
+  ReportParser parser(router_names);
+  parser.add_bytes(
+      R"({"revision":"r","is_final":true,"is_history_complete":true,"path_count":3,"gaps":[],)"
+      R"("paths":[
+{"routers":["a"],"coverage":1},
+{"routers":["a","b"],"coverage":0.5,"routed_intervals_us":[[1,2],[5,9]]},
+{"routers":["b","a"],"coverage":0.5,"routed_intervals_us":[[1,2],[5,9]]}
+]})");
+  const ObservedReport report = parser.take_report();
+  ASSERT_EQ(report.claims.size(), 3);
+  for (const ObservedReport::Claim& claim : report.claims) {
+    EXPECT_EQ(claim.intervals_index.has_value(), claim.coverage < 1);
+  }
+  ASSERT_EQ(report.routed_intervals.size(), 1);
+  EXPECT_EQ(report.routed_intervals[0].at(1).begin_us, 5);
+  EXPECT_EQ(report.routed_intervals[0].at(1).end_us, 9);
+}
 
 }  // namespace
 }  // namespace flowstitch::testbed
