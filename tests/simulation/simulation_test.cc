@@ -53,6 +53,13 @@ TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
   run_seeds(kStorageSeedCount, Profile::kClockSteps, {"deletion_by_age", "fault_clock_step"});
 }
 
+// The faults of these seeds leave a plan with a gap that loses almost no flow.
+TEST_F(SimulationTest, ClosesEveryGapUnderAmpleBudgets) {
+  for (const uint64_t seed : {44463, 109473, 218219}) {
+    EXPECT_TRUE(run_simulation(seed).violations.empty()) << "seed " << seed;
+  }
+}
+
 TEST_F(SimulationTest, IsDeterministic) {
   for (uint64_t seed = 0; seed < 5; ++seed) {
     EXPECT_EQ(run_simulation(seed).counters, run_simulation(seed).counters);

@@ -35,6 +35,8 @@ constexpr double kCostFactorPerMove = 1.5;
 constexpr double kLossNoise = 0.1;
 // So is this much of a gain in the minimum coverage, unless the gain reaches the cap.
 constexpr double kMinCoverageNoise = 0.01;
+// Up to this peak utilization, neither the moves nor the headroom of a plan justify keeping a gap.
+constexpr double kAmpleUtilization = 0.7;
 
 bool has_loss_changed(double former_coverage, double coverage) {
   return std::abs(coverage - former_coverage) > kLossNoise * (1 - former_coverage) + kVersionCost;
@@ -240,6 +242,11 @@ bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput&
                                  const PlanImprovement& improvement) const {
   const PlanAssessment& current = improvement.current;
   const PlanAssessment& planned = improvement.plan.assessment;
+  const bool is_boundary_decision = input.target != nullptr;
+  if (is_boundary_decision && current.has_gap && !planned.has_gap &&
+      planned.evaluation.peak_utilization <= kAmpleUtilization) {
+    return true;
+  }
   const double min_gain = std::max(compute_version_cost(request, current),
                                    current.is_lossless() ? kMinHeadroomGain * current.cost : 0);
   const double noise_gain = std::clamp(

@@ -160,17 +160,18 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
   assessment.worst_path_cost = forecast_.worst_path_weight *
                                std::max(0.0, problem_.options.min_coverage_cap - open_min_coverage);
   assessment.cost += assessment.worst_path_cost;
-  // However narrow a gap is, reports list it.
-  const bool has_planned_gap =
+  assessment.has_gap =
       assessment.evaluation.min_coverage < 1 && assessment.evaluation.peak_utilization <= 1;
-  if (has_planned_gap) assessment.cost += kUncoveredWalkCost;
-  if (problem_.total_flow_count < 1) return assessment;
-
-  const double unplanned_path_gap =
-      compute_uncovered_share(paths_.unplanned_paths, round_to_slices(ranges));
-  const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
-  assessment.cost += weigh_epochs(remaining_shares_) * (widths.gap_share + unplanned_gap_share);
-  if (unplanned_path_gap > 0 && !has_planned_gap) assessment.cost += kUncoveredWalkCost;
+  if (problem_.total_flow_count >= 1) {
+    const double unplanned_path_gap =
+        compute_uncovered_share(paths_.unplanned_paths, round_to_slices(ranges));
+    const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
+    assessment.cost += weigh_epochs(remaining_shares_) * (widths.gap_share + unplanned_gap_share);
+    assessment.has_gap |= unplanned_path_gap > 0;
+  }
+  // Reports list a gap however narrow it is, and even if no sampled path has it.
+  assessment.has_gap = assessment.has_gap || has_uncovered_walk(problem_.graph, ranges);
+  if (assessment.has_gap) assessment.cost += kUncoveredWalkCost;
   return assessment;
 }
 

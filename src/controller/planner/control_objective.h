@@ -15,6 +15,7 @@ struct PlanAssessment {
   // For a whole epoch at the present rates. Here, both coverage figures deduct shedding.
   PlanEvaluation evaluation;
   bool has_overflow = false;  // Some table is forecast to exceed its budget in either epoch.
+  bool has_gap = false;       // Some route or walk, planned or not, has no owner for some hash.
   bool needs_repair = false;  // The ranges overlap where the options and router modes forbid it.
   double moved_share = 0;     // The flows in hashes that their context does not record yet.
 

@@ -2,12 +2,42 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "common/base/hash_ranges.h"
 #include "controller/planner/closure.h"
 #include "controller/planner/overlap.h"
 
 namespace flowstitch::controller {
+namespace {
+
+// True if every walk covers the hash space in ascending order, as under a level plan. Unlike a test
+// of each slice, its time does not depend on the number of distinct levels.
+bool are_walks_covered_in_order(const ContextGraph& graph, std::span<const HashRanges> ranges) {
+  // By vertex, the least hash that some walk to it may lack.
+  std::vector<uint64_t> prefix_ends(graph.get_vertex_count(), kHashSpaceSize);
+  for (RouterId router = 0; router < graph.get_router_count(); ++router) {
+    prefix_ends[graph.get_ingress_vertex(router)] = 0;
+  }
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    for (ContextId id = 0; id < ranges.size(); ++id) {
+      const ContextArc arc = graph.get_arc(id);
+      uint64_t end = prefix_ends[arc.tail];
+      if (end >= prefix_ends[arc.head]) continue;
+      const auto range = std::ranges::upper_bound(ranges[id], end, {}, &HashRange::end);
+      if (range != ranges[id].end() && range->begin <= end) end = range->end;
+      if (end >= prefix_ends[arc.head]) continue;
+      prefix_ends[arc.head] = end;
+      has_changed = true;
+    }
+  }
+  for (RouterId router = 0; router < graph.get_router_count(); ++router) {
+    if (prefix_ends[graph.get_egress_vertex(router)] < kHashSpaceSize) return false;
+  }
+  return true;
+}
+
+}  // namespace
 
 CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> masks) {
   CutSlices cuts{~uint64_t{0}, std::vector<uint64_t>(graph.get_vertex_count())};
@@ -17,7 +47,7 @@ CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> m
   }
   for (uint64_t changes = 1; changes != 0;) {
     changes = 0;
-    for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
+    for (ContextId id = 0; id < masks.size(); ++id) {
       const ContextArc arc = graph.get_arc(id);
       const uint64_t added = reached[arc.tail] & ~masks[id] & ~reached[arc.head];
       reached[arc.head] |= added;
@@ -28,6 +58,15 @@ CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> m
     cuts.mask &= ~reached[graph.get_egress_vertex(router)];
   }
   return cuts;
+}
+
+bool has_uncovered_walk(const ContextGraph& graph, const RangesByContext& ranges) {
+  if (are_walks_covered_in_order(graph, ranges)) return false;
+  return std::ranges::any_of(SliceGroup::list_groups(ranges), [&](const SliceGroup& group) {
+    HashRanges uncovered;
+    group.append_ranges(~find_cut_slices(graph, group.compute_masks(ranges)).mask, uncovered);
+    return !uncovered.empty();
+  });
 }
 
 Pattern find_cheapest_cut(const PlanningProblem& problem, std::span<const double> costs) {

@@ -17,8 +17,11 @@ struct CutSlices {
   std::vector<uint64_t> upstream_masks;
 };
 
-// `masks` has the slices that each routed context owns.
+// `masks` has the slices that each context owns. Walks use no context beyond its end.
 CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> masks);
+
+// True if a walk, spare contexts included, reaches an exit without crossing an owner of some hash.
+bool has_uncovered_walk(const ContextGraph& graph, const RangesByContext& ranges);
 
 // Returns the cut with the least sum of `costs`, ascending. Both are indexed by routed ContextId.
 // The result is empty if every cut needs a router that is not active.

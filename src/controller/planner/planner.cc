@@ -135,8 +135,9 @@ Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes
   };
 
   if (problem.has_current_ranges) keep_better(repair_start_plan(problem, *conflicts));
-  if (std::optional<PatternPlan> plan =
-          solve_patterns(problem, *conflicts, round_to_slices(ranges))) {
+  const SliceMasks start =
+      round_to_slices(std::span(ranges).first(problem.graph.get_routed_count()));
+  if (std::optional<PatternPlan> plan = solve_patterns(problem, *conflicts, start)) {
     keep_better(make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices)));
   }
   return best;

@@ -181,6 +181,16 @@ TEST(OnlinePlanner, ClosingAGapOfOneHashIsWorthAVersion) {
   EXPECT_GT(improvement.current.cost, improvement.plan.assessment.cost + kVersionCost);
 }
 
+TEST(OnlinePlanner, FindsAGapOfOneHashOnAnUnplannedWalk) {
+  const ReplanCase replan(make_line({{0, 2, 15'000}}), 100'000);
+  RangeAssignment current = replan.solve_offline();
+  --std::ranges::find(current, Context{0, 1, kDiscardHop}, &ContextRanges::context)->ranges[0].end;
+  const PlanImprovement improvement = replan.improve_plan(current);
+  EXPECT_EQ(improvement.current.evaluation.min_coverage, 1);
+  EXPECT_TRUE(improvement.current.has_gap);
+  EXPECT_FALSE(improvement.plan.assessment.has_gap);
+}
+
 TEST(OnlinePlanner, MakesRoomForDiscardedFlows) {
   ReplanCase replan(make_line({{0, 2, 150'000}}), 100'000);
   const RangeAssignment first = replan.solve_offline();
