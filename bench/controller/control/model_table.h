@@ -70,7 +70,7 @@ class ModelTable {
   router::RangeEvictionPolicy range_eviction_policy_;
   router::RouterAssignment received_;
   router::RouterAssignment assignment_;  // The part of received_ that has started.
-  // By version. A period ends at its release only if the table revokes it.
+  // By version. A period ends at its deactivation only if the table revokes it.
   router::DeactivationTimes deactivation_times_us_;
   router::DeactivationTimes end_times_us_;
   std::vector<router::ReceivedVersion> epoch_versions_;

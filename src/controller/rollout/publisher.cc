@@ -85,17 +85,17 @@ void Publisher::advance_versions(int64_t now_us) {
 }
 
 void Publisher::deactivate_versions(int64_t now_us) {
-  const std::optional<Rollout::Release> release =
-      is_deactivating_ ? std::nullopt : rollout_.find_release(now_us);
-  if (!release) return;
+  const std::optional<Rollout::Deactivation> deactivation =
+      is_deactivating_ ? std::nullopt : rollout_.find_deactivation(now_us);
+  if (!deactivation) return;
   is_deactivating_ = true;
-  election_.deactivate_versions_before(
-      release->version, [this, release = *release](int64_t commit_us) {
-        is_deactivating_ = false;
-        rollout_.deactivate_versions_before(release.version, release.time_us);
-        log_info("deactivated the versions before {}, {:.3f} s after it was sent", release.version,
-                 convert_to_seconds(commit_us - rollout_.get_send_us(release.version)));
-      });
+  election_.deactivate_versions_before(deactivation->version, [this, deactivation = *deactivation](
+                                                                  int64_t commit_us) {
+    is_deactivating_ = false;
+    rollout_.deactivate_versions_before(deactivation.version, deactivation.time_us);
+    log_info("deactivated the versions before {}, {:.3f} s after it was sent", deactivation.version,
+             convert_to_seconds(commit_us - rollout_.get_send_us(deactivation.version)));
+  });
 }
 
 }  // namespace flowstitch::controller

@@ -32,7 +32,7 @@ int64_t compute_retry_interval_us(const Timing& timing, int64_t pending_us) {
 Message make_assignment_message(std::span<const VersionPointer> versions, int64_t deactivation_us,
                                 RouterId router, const RouterState& state) {
   pb::Assignment assignment = make_assignment(versions, router, state.incarnation);
-  assignment.set_release_us(deactivation_us);
+  assignment.set_deactivation_us(deactivation_us);
   for (pb::VersionRanges& version : *assignment.mutable_versions()) {
     if (version.version() <= state.newest_version) version.clear_ranges();
   }
@@ -125,9 +125,9 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
   });
 }
 
-std::optional<Rollout::Release> Rollout::find_release(int64_t now_us) {
+std::optional<Rollout::Deactivation> Rollout::find_deactivation(int64_t now_us) {
   const int64_t guard_us = config_.timing.get_guard_us();
-  std::optional<Release> release;
+  std::optional<Deactivation> deactivation;
   for (size_t index = 1; index < versions_.size(); ++index) {
     const Version& version = *versions_[index];
     std::optional<int64_t>& held_us = progress_[version.get_number()].held_us;
@@ -146,9 +146,9 @@ std::optional<Rollout::Release> Rollout::find_release(int64_t now_us) {
     // spans it.
     const bool holds_whole_epoch =
         cutover_us % config_.timing.epoch_us == 0 && *held_us + 2 * guard_us <= cutover_us;
-    release = {version.get_number(), holds_whole_epoch ? cutover_us : now_us};
+    deactivation = {version.get_number(), holds_whole_epoch ? cutover_us : now_us};
   }
-  return release;
+  return deactivation;
 }
 
 bool Rollout::is_reachable(int64_t now_us, RouterId router) const {

@@ -21,7 +21,7 @@ class Rollout {
 
   // `version` must be committed, saved and newer than the others.
   void add_version(int64_t now_us, VersionPointer version);
-  // The deactivation must be committed, and come from find_release.
+  // The deactivation must be committed, and come from find_deactivation.
   void deactivate_versions_before(uint32_t version, int64_t deactivation_us);
 
   // Call after the tracker has accepted a report.
@@ -31,11 +31,11 @@ class Rollout {
   // Returns true if a restarted router waits for a leadership check later than `passed_check`.
   bool send_assignments(int64_t now_us, uint64_t passed_check);
 
-  struct Release {
+  struct Deactivation {
     uint32_t version = 0;  // The newest one whose predecessors may be deactivated now.
     int64_t time_us = 0;   // Since when they have been redundant.
   };
-  std::optional<Release> find_release(int64_t now_us);
+  std::optional<Deactivation> find_deactivation(int64_t now_us);
 
   // False if the router sends no reports, or acknowledges nothing that it is sent.
   bool is_reachable(int64_t now_us, RouterId router) const;

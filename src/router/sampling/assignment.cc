@@ -50,7 +50,8 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
     return version->number < message.versions(0).version();
   };
   if (std::erase_if(current.versions, is_deactivated) > 0) {
-    current.deactivation_us = message.release_us() == 0 ? INT64_MAX : message.release_us();
+    current.deactivation_us =
+        message.deactivation_us() == 0 ? INT64_MAX : message.deactivation_us();
   }
   if (current.get_newest_version() > previous_newest) {
     const pb::HashKeySchedule& schedule = message.hash_keys();

@@ -40,9 +40,9 @@ bool ModelRouter::accept_assignment(const pb::Assignment& assignment) {
     }
   }
   const int64_t deactivation_us =
-      std::max(assignment.release_us(), timing_.get_start_us(timing_.get_epoch(time_us_)));
+      std::max(assignment.deactivation_us(), timing_.get_start_us(timing_.get_epoch(time_us_)));
   const auto redundant_us = static_cast<double>(
-      assignment.release_us() == 0 ? 0 : std::max<int64_t>(time_us_ - deactivation_us, 0));
+      assignment.deactivation_us() == 0 ? 0 : std::max<int64_t>(time_us_ - deactivation_us, 0));
   for (const auto& [context, counts] : counts_) {
     const HashRanges ranges = united.contains(context) ? united[context] : HashRanges();
     offered_count_ -= counts.flows_per_us * redundant_us *

@@ -99,7 +99,7 @@ class RouterTest : public testing::Test, public Transport {
                      uint64_t incarnation = kIncarnation, Role role = Role::kController) {
     pb::Assignment assignment;
     assignment.set_router_incarnation(incarnation);
-    assignment.set_release_us(deactivation_ms_ * kMillisecondUs);
+    assignment.set_deactivation_us(deactivation_ms_ * kMillisecondUs);
     assignment.mutable_hash_keys()->set_key_id(1);
     assignment.mutable_hash_keys()->MergeFrom(key_schedule_);
     for (const Version& version : versions) {
