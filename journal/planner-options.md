@@ -2,7 +2,7 @@
 
 Four of the six test networks cannot be covered fully without duplicates. The question was what
 that loss consists of and what an operator can trade for it. All figures are minimum / total
-coverage from `planning_baselines`; docs/planner.md has the whole table.
+coverage from `planning_baselines`; docs/internals/planner.md has the whole table.
 
 | Network | Default | Cap 0.5 | Overlap | Duplicate records |
 |---|---|---|---|--:|

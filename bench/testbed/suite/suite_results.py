@@ -201,10 +201,12 @@ def format_results(summaries: dict[str, Summary], targets: list[Target]) -> str:
             "Worst steady path, after the first epoch and without router faults: "
             f"median {median(bounds):.3f}, worst {min(bounds):.3f}"
         )
-    shares = [epoch.fields["extra_record_share"] for epoch in epochs]
-    lines.append(
-        f"Extra records in all tables: median {median(shares):.1%}, worst {max(shares):.1%}"
-    )
+    for title, key in (
+        ("Extra records in all tables", "extra_record_share"),
+        ("Extra records that reroutes force", "rerouted_record_share"),
+    ):
+        shares = [epoch.fields[key] for epoch in epochs]
+        lines.append(f"{title}: median {median(shares):.2%}, worst {max(shares):.2%}")
     converged_count = sum(epoch.fields["is_offline_plan_converged"] for epoch in epochs)
     lines.append(f"The offline plans converged in {converged_count} of {len(epochs)} epochs.")
     regrets = [

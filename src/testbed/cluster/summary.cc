@@ -68,6 +68,8 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
                                                verdict.merged_flow_count)},
           {"displacing_record_share",
            compute_share(verdict.displacing_record_count, verdict.merged_flow_count)},
+          {"rerouted_record_share",
+           compute_share(verdict.rerouted_record_count, verdict.merged_flow_count)},
           {"true_byte_count", verdict.true_byte_count},
           {"reentering_byte_count", verdict.reentering_byte_count},
           {"merged_byte_count", verdict.merged_byte_count},

@@ -41,6 +41,8 @@ struct EpochVerdict {
   uint64_t record_count = 0;
   // Of the records beyond one per flow, those that a table held although it overflowed.
   uint64_t displacing_record_count = 0;
+  // Of the records beyond each flow's first, at most one for each further path that the flow took.
+  uint64_t rerouted_record_count = 0;
   uint64_t true_byte_count = 0;
   uint64_t reentering_byte_count = 0;  // Ingress counters count these twice.
   uint64_t merged_byte_count = 0;

@@ -130,6 +130,8 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
     full_table_count += overflowed_routers_.count(router);
   }
   verdict_.displacing_record_count += std::min(full_table_count, records.size() - 1);
+  const size_t path_count = truth_.list_paths(flow, epoch_index_, epoch_index_).size();
+  verdict_.rerouted_record_count += std::clamp<size_t>(path_count, 1, records.size()) - 1;
   const size_t contributor_count = records.size() - status_counts[RecordStatus::kDuplicate];
   if (contributor_count == 0) removed_flow_ids_.push_back(flow.id);
   if (status_counts[RecordStatus::kUnique] != (contributor_count == 1 ? 1 : 0)) {

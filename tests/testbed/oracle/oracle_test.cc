@@ -125,6 +125,31 @@ TEST_F(OracleTest, AcceptsCorrectResults) {
   EXPECT_EQ(run_oracle().missing_byte_share, 0);
 }
 
+Scenario make_rerouted_scenario() {
+  Scenario scenario = make_scenario();
+  scenario.link_changes = {{6 * kSecondUs, LinkChangeKind::kDown, 0, 1}};
+  return scenario;
+}
+
+class RerouteTest : public OracleTest {
+ protected:
+  RerouteTest() : OracleTest(make_rerouted_scenario()) {}
+};
+
+TEST_F(RerouteTest, CountsOneForcedRecordForEachFurtherPathOfAFlow) {
+  uint64_t expected_count = 0;
+  for (FlowRow row : flows_[1]) {
+    const Traffic& traffic = truth_.get_traffic();
+    const TrafficFlow flow = traffic.get_flow(traffic.find_flow_id(row.key).value());
+    expected_count += truth_.list_paths(flow, 1, 1).size() - 1;
+    row.status = RecordStatus::kDuplicate;
+    row.merged_packets = row.merged_bytes = 0;
+    records_[1].insert(records_[1].end(), 3, row);
+  }
+  EXPECT_GT(expected_count, 0);
+  EXPECT_EQ(run_oracle().epochs[1].rerouted_record_count, expected_count);
+}
+
 TEST_F(OracleTest, AcceptsAndMeasuresReportedLoss) {
   lose_half_of_the_flows(0.4, {kNoRouter, "unassigned"});
   EXPECT_EQ(join_violations(), "");
