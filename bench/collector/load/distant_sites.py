@@ -8,16 +8,23 @@ import ctypes
 import fcntl
 import os
 import queue
+import socket
 import struct
 import subprocess
+import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 CLONE_NEWNET = 0x40000000
 TUNSETIFF = 0x400454CA
 TUN_WITHOUT_PACKET_INFO = 0x1001
 MTU = 65000
 SITE_BYTE_OFFSET = 19  # The last byte of an IPv4 packet's destination address.
+SENDER_SCRIPT = """import socket, sys
+connection = socket.create_connection((sys.argv[1], int(sys.argv[2])))
+while True:
+    connection.sendall(bytes(1 << 20))"""
 
 
 class DistantSites:
@@ -38,6 +45,24 @@ class DistantSites:
     def get_launcher(self, site: int) -> list[str]:
         """The command prefix that runs a program in `site`."""
         return ["nsenter", f"--net=/proc/{os.getpid()}/fd/{self.namespaces[site]}"]
+
+    def measure_bytes_per_second(self, stream_count: int = 16, seconds: float = 5) -> float:
+        """The rate of plain TCP streams from the other sites to site 0, after 2 s of slow start."""
+        server = socket.create_server((self.hosts[0], 0))
+        command = [sys.executable, "-c", SENDER_SCRIPT, *map(str, server.getsockname())]
+        start = time.monotonic() + 2
+
+        def count_stream_bytes(index: int) -> int:
+            launcher = self.get_launcher(1 + index % (len(self.hosts) - 1))
+            byte_count = 0
+            with subprocess.Popen(launcher + command, stderr=subprocess.DEVNULL):
+                with server.accept()[0] as connection:
+                    while (now := time.monotonic()) < start + seconds:
+                        byte_count += len(connection.recv(1 << 20)) * (now > start)
+            return byte_count
+
+        with server, ThreadPoolExecutor(stream_count) as executor:
+            return sum(executor.map(count_stream_bytes, range(stream_count))) / seconds
 
     def enter_new_site(self, site: int) -> None:
         if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:

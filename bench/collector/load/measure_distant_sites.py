@@ -23,7 +23,7 @@ from collectors import (
     measure_command,
 )
 from distant_sites import DistantSites
-from stored_history import evict_cached_pages
+from stored_history import evict_cached_pages, wait_until_idle
 
 HEAVY_QUERY = ["--group-by", "src_addr,dst_addr", "--top", 10, "--count"]
 HEAVY_QUERY_COUNT = 24
@@ -87,26 +87,12 @@ def format_period(epochs: range) -> list[object]:
 
 
 def print_times(name: str, measure_seconds: Callable[[], float], repeat_count: int) -> None:
-    times = [measure_seconds() for _ in range(repeat_count)]
+    try:
+        times = [measure_seconds() for _ in range(repeat_count)]
+    except SystemExit as error:
+        print(f"{name}: failed: {str(error)[-100:]}", flush=True)
+        return
     print(f"{name}: median {statistics.median(times):.3f} s, max {max(times):.3f} s", flush=True)
-
-
-def measure_long_period(cluster: SiteCluster, epochs: range, idle_seconds: float) -> None:
-    writer = BUILD_DIRECTORY / "write_epochs"
-    source = cluster.get_data_directory(0)
-    measure_command([writer, source, epochs.start, len(epochs), cluster.router_count])
-    for index in range(1, REPLICA_COUNT):
-        measure_command(["cp", "-r", source, cluster.get_data_directory(index)])
-    cluster.start_shards(1)
-    match_count = sum(epoch % 5 == 0 for epoch in epochs)
-    coverage = f"/v1/coverage?epoch={epochs.start}&epoch_count={len(epochs)}"
-    print_times("first search", lambda: cluster.time_search(epochs, "10.0.0.1", match_count), 1)
-    time.sleep(idle_seconds)
-    print_times("coverage", lambda: cluster.measure_request(coverage).wall_seconds, 5)
-    print_times("absent address", lambda: cluster.time_search(epochs, "192.0.2.1", 0), 5)
-    print_times("frequent address", lambda: cluster.time_search(epochs, "10.0.0.1", match_count), 3)
-    evict_cached_pages(source)
-    print_times("the same, cold", lambda: cluster.time_search(epochs, "10.0.0.1", match_count), 1)
 
 
 def time_paused_search(cluster: SiteCluster, index: int, search: Callable[[], float]) -> float:
@@ -139,7 +125,7 @@ def measure_refill(cluster: SiteCluster) -> None:
     print(f"refill: {size / 1e6:.0f} MB at {size / 1e6 / seconds:.0f} MB/s", flush=True)
 
 
-def measure_full_epochs(cluster: SiteCluster, epochs: range, idle_seconds: float) -> None:
+def measure_full_epochs(cluster: SiteCluster, epochs: range) -> None:
     cluster.start_shards(2)
     workload = [1, epochs.start, cluster.router_count, len(epochs) - 1]
     measure_command([LOADER, "upload-period", cluster.get_config_path(), *workload])
@@ -150,7 +136,8 @@ def measure_full_epochs(cluster: SiteCluster, epochs: range, idle_seconds: float
         return cluster.time_search(epochs[-1:], address, row_count)
 
     cluster.measure_query([*format_period(epochs), "--total"])  # Waits for the merges.
-    time.sleep(idle_seconds)
+    for process_id in cluster.process_ids.values():
+        wait_until_idle(process_id)
     print_times("one address in one epoch", search, 9)
     print_times("with its collector paused", lambda: time_paused_search(cluster, 0, search), 3)
     print_times("with another shard's paused", lambda: time_paused_search(cluster, 3, search), 3)
@@ -164,18 +151,16 @@ def measure_full_epochs(cluster: SiteCluster, epochs: range, idle_seconds: float
         eviction.start()
         print_times("beside scans", lambda: time_slowest_table(cluster, epochs.start - 20), 1)
         eviction.join()
-    for _ in range(3):
+    for _ in range(2):
         measure_refill(cluster)
+    print(f"plain TCP: {cluster.sites.measure_bytes_per_second() / 1e6:.0f} MB/s")
 
 
 def main() -> None:
-    measurements = {"full-epochs": measure_full_epochs, "long-period": measure_long_period}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("measurement", choices=measurements)
     parser.add_argument("--routers", type=int, default=400)
     parser.add_argument("--epochs", type=int, default=12)
     parser.add_argument("--round-trip-ms", type=float, default=80)
-    parser.add_argument("--idle-seconds", type=float, default=30, help="time for building indexes")
     arguments = parser.parse_args()
     sites = DistantSites(REPLICA_COUNT, arguments.round_trip_ms / 1e3)
     end_epoch = int(time.time()) // EPOCH_SECONDS - 5
@@ -183,7 +168,7 @@ def main() -> None:
         cluster = SiteCluster(Path(directory), arguments.routers, sites)
         try:
             epochs = range(end_epoch - arguments.epochs, end_epoch)
-            measurements[arguments.measurement](cluster, epochs, arguments.idle_seconds)
+            measure_full_epochs(cluster, epochs)
         finally:
             for index in list(cluster.process_ids):
                 cluster.kill_replica(index)

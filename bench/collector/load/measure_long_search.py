@@ -21,6 +21,7 @@ from stored_history import (
 )
 
 WARM_REPEATS = 3
+BLOCK_EPOCH_COUNT = 64
 SCAN_FILTER = "filter=packets+%3E+0"  # Holds for every flow, but no rollup can evaluate it.
 
 
@@ -46,6 +47,7 @@ def list_targets(history: StoredHistory) -> dict[str, str]:
     for field in ("protocol", "dst_port", "src_addr", "src_as"):
         targets[field] = f"{flows}&group_by={field}&top=10"
     targets["links"] = flows.replace("flows", "links") + "&limit=10"
+    targets["coverage"] = flows.replace("flows", "coverage")
     for field in ("dst_port", "src_as", "dst_as"):
         targets[f"{field}:scan"] = f"{flows}&group_by={field}&top=10&{SCAN_FILTER}"
     return targets
@@ -61,6 +63,11 @@ def wait_for_indexes(history: StoredHistory) -> None:
                 while not (directory / f"{epoch}/cache/hour.{name}").exists():
                     read_cpu_seconds(collectors.process_id)  # Fails if the process has ended.
                     time.sleep(0.2)
+        # Later blocks may not have ended.
+        for epoch in range(
+            history.first_epoch | BLOCK_EPOCH_COUNT - 1, end_epoch, BLOCK_EPOCH_COUNT
+        ):
+            collectors.wait_for_cache_files(0, [epoch], "coverage-block")
         print(f"derived data: {read_cpu_seconds(collectors.process_id):.1f} CPU s")
         collectors.measure_request(list_targets(history)["absent"])  # Saves the coverage.
         wait_until_idle(collectors.process_id)
@@ -75,7 +82,8 @@ def measure_target(history: StoredHistory, name: str, target: str) -> None:
     """The replicas are started anew, because mapped pages cannot be evicted."""
     collectors = history.collectors
     body = encode_as_table() if "_as" in name else None
-    target += "&format=csv" + (f"&as_table_bytes={len(body)}" if body else "")
+    target += "" if name == "coverage" else "&format=csv"
+    target += f"&as_table_bytes={len(body)}" if body else ""
     with history.run_replicas():
         wait_until_idle(collectors.process_id)
         evict_cached_pages(collectors.get_data_directory(0))

@@ -18,6 +18,7 @@ from collectors import (
     measure_command,
     read_cpu_seconds,
 )
+from distant_sites import DistantSites
 
 WRITER = BUILD_DIRECTORY / "write_history"
 EPOCHS_PER_HOUR = 60
@@ -52,12 +53,14 @@ def add_history_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--routers", type=int, default=400, help="at least 12")
     parser.add_argument("--records", type=int, default=30_000, help="per router and epoch")
     parser.add_argument("--epochs", type=int, default=EPOCHS_PER_HOUR)
+    parser.add_argument("--round-trip-ms", type=float, help="between the replicas; needs root")
     parser.add_argument("--seed", type=int, default=1)
 
 
 @dataclass
 class StoredHistory:
     collectors: Collectors
+    sites: DistantSites | None
     seed: int
     first_epoch: int
     epoch_count: int
@@ -73,7 +76,8 @@ class StoredHistory:
         options = ["--scrub-bytes-per-second", 1, "--retention-days", 30]
         with ExitStack() as stack:
             for index in reversed(range(REPLICA_COUNT)):
-                replica = self.collectors.run_replica(index, *options)
+                launcher = self.sites.get_launcher(index) if self.sites else []
+                replica = self.collectors.run_replica(index, *options, launcher=launcher)
                 self.collectors.process_id = stack.enter_context(replica)
             self.collectors.wait_until_healthy()
             yield
@@ -91,10 +95,14 @@ class StoredHistory:
 def open_history(arguments: argparse.Namespace) -> StoredHistory:
     """Write the data set unless it exists. It ends with an hour. The replicas share its files."""
     collectors = Collectors(arguments.directory.resolve(), arguments.routers)
+    delay_ms = arguments.round_trip_ms
+    sites = DistantSites(REPLICA_COUNT, delay_ms / 1e3) if delay_ms else None
     description_path = collectors.directory / "history.json"
     if not description_path.exists():
         collectors.get_data_directory(0).mkdir(parents=True)
-        collectors.initialize_deployment()
+        collectors.initialize_deployment(
+            *(["--collectors", ",".join(sites.hosts)] if sites else [])
+        )
         end_epoch = (int(time.time()) // EPOCH_SECONDS // EPOCHS_PER_HOUR - 1) * EPOCHS_PER_HOUR
         workload = {
             "seed": arguments.seed,
@@ -108,4 +116,4 @@ def open_history(arguments: argparse.Namespace) -> StoredHistory:
         for index in range(1, REPLICA_COUNT):
             subprocess.run(["cp", "-al", source, collectors.get_data_directory(index)], check=True)
         description_path.write_text(json.dumps(workload | answers))
-    return StoredHistory(collectors, **json.loads(description_path.read_text()))
+    return StoredHistory(collectors, sites, **json.loads(description_path.read_text()))

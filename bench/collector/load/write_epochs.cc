@@ -1,7 +1,7 @@
 // Writes small batches directly into a collector's data directory, which is far faster than
 // uploads:
 //   write_epochs DATA_DIRECTORY FIRST_EPOCH EPOCH_COUNT ROUTER_COUNT
-// Every address lies in 10.0.0.0/8. One flow of every fifth epoch comes from 10.0.0.1.
+// Every address lies in 10.0.0.0/8.
 #include <random>
 
 #include "collector/replication/local_store.h"
@@ -23,9 +23,6 @@ ObjectRecord make_small_batch(Epoch epoch, RouterId router, std::mt19937& random
     record.key = {draw_address(), draw_address()};
     record.context.router = router;
     record.parts[0] = {Counters{1, 40, time_us, time_us}};
-  }
-  if (router == 0 && epoch % 5 == 0) {
-    records[0].key.src_addr = convert_to_address(4, 10 << 24 | 1).get_bytes();
   }
   std::string content = encode_batch({.epoch = epoch, .incarnation = 1, .router = router}, records);
   const ObjectInfo info{{epoch, ObjectKind::kBatch, router, 1},

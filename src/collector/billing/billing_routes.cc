@@ -196,12 +196,9 @@ ApiRoutes make_shard_routes(const ApiContext& context, BillingService& service) 
   };
   const auto handle_totals = [&context, &service, type](const ApiRequest& request) {
     const Timing& timing = context.deployment.timing;
-    const auto days = split_by_day(parse_period(request, timing, context.get_time_us()), timing);
-    if (days.size() > 1) throw InputError("the period must lie within one UTC day");
+    const EpochRange range = parse_period(request, timing, context.get_time_us());
     const int64_t timeout_us = request.get_integer("timeout_us", 0, 60 * kSecondUs).value_or(0);
-    return ApiResponse{
-        days.empty() ? "" : service.read_shard_totals(days[0], timeout_us).SerializeAsString(),
-        type};
+    return ApiResponse{service.read_shard_totals(range, timeout_us).SerializeAsString(), type};
   };
   return {{"GET",
            kRegistrationsPath,

@@ -14,14 +14,14 @@ constexpr int64_t kRequestUpdateTimeoutUs = 20 * kSecondUs;
 constexpr Epoch kRecentBillingEpochCount = 8;
 constexpr ThreadOptions kLowPriority{.nice_increment = 15};
 
-// Iterates over one shard's totals of one day, with one list in memory at a time.
+// Iterates over one shard's totals of a period, with one list in memory at a time.
 class TotalsCursor {
  public:
   using ListReader = std::function<pb::EpochTotalsList(const EpochRange& range)>;
 
-  TotalsCursor(const EpochRange& day, ListReader read_list)
-      : last_(day.last), read_list_(std::move(read_list)) {
-    list_.set_next_epoch(day.first);
+  TotalsCursor(const EpochRange& range, ListReader read_list)
+      : last_(range.last), read_list_(std::move(read_list)) {
+    list_.set_next_epoch(range.first);
   }
 
   // Call for each epoch of the shard, ascending. The result is valid until the next call, or null.
@@ -171,23 +171,30 @@ void BillingService::check_final_totals(const Registry& before, const Registry& 
 
 pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, int64_t timeout_us) {
   pb::EpochTotalsList list;
-  if (range.last >= context_.store.get_first_served_epoch()) {
-    const auto registry = read_registry();
-    AccountTable table(*registry);
-    const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
-    const auto should_stop = [&] { return read_clock_us(CLOCK_MONOTONIC) >= deadline_us; };
-    run_tasks(1, kLowPriority,
-              [&](size_t, size_t) { list = updater_.update_totals(range, table, should_stop); });
-  }
+  if (range.get_epoch_count() == 0) return list;
+  const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
+  const auto should_stop = [&] { return read_clock_us(CLOCK_MONOTONIC) >= deadline_us; };
+  const Epoch first_served = context_.store.get_first_served_epoch();
+  const auto registry = range.last >= first_served ? read_registry() : nullptr;
+  std::optional<AccountTable> table;
+  if (registry) table.emplace(*registry);
+  const SnapshotScope scope(store_.pin_totals(range));
   size_t list_bytes = 0;
-  const SavedTotals saved = store_.read_totals(range);
-  for (const auto& [epoch, totals] : saved.by_epoch) {
-    if (list_bytes >= max_list_bytes_) {
-      list.set_next_epoch(epoch);
-      break;
+  for (const EpochRange& day : split_by_day(range, timing_)) {
+    if (table && day.last >= first_served) {
+      run_tasks(1, kLowPriority, [&](size_t, size_t) {
+        list.MergeFrom(updater_.update_totals(day, *table, should_stop));
+      });
     }
-    list_bytes += totals.content.size();
-    *list.add_totals() = parse_proto<pb::EpochTotals>(totals.content.view());
+    const SavedTotals saved = store_.read_totals(day);
+    for (const auto& [epoch, totals] : saved.by_epoch) {
+      if (list_bytes >= max_list_bytes_) {
+        list.set_next_epoch(epoch);
+        return list;
+      }
+      list_bytes += totals.content.size();
+      *list.add_totals() = parse_proto<pb::EpochTotals>(totals.content.view());
+    }
   }
   return list;
 }
@@ -208,33 +215,31 @@ std::optional<std::vector<Statement>> BillingService::try_compute_statements(
     const StatementRequest& request, int64_t deadline_us, const std::stop_token& cancellation) {
   const auto registry = read_registry();
   StatementBuilder builder(*registry, timing_, request, has_earlier_epochs(request.range.first));
-  for (const EpochRange& day : split_by_day(request.range, timing_)) {
-    std::vector<TotalsCursor> cursors;
-    for (uint16_t shard = 0; shard < context_.deployment.get_shard_count(); ++shard) {
-      cursors.emplace_back(day, [this, shard, deadline_us](const EpochRange& range) {
-        const int64_t timeout_us = deadline_us - read_clock_us(CLOCK_MONOTONIC);
-        return fetch_totals(shard, range, std::max<int64_t>(timeout_us, 0));
-      });
+  std::vector<TotalsCursor> cursors;
+  for (uint16_t shard = 0; shard < context_.deployment.get_shard_count(); ++shard) {
+    cursors.emplace_back(request.range, [this, shard, deadline_us](const EpochRange& range) {
+      const int64_t timeout_us = deadline_us - read_clock_us(CLOCK_MONOTONIC);
+      return fetch_totals(shard, range, std::max<int64_t>(timeout_us, 0));
+    });
+  }
+  std::vector<const pb::EpochTotals*> shard_totals;
+  for (Epoch epoch = request.range.first; epoch <= request.range.last; ++epoch) {
+    if (cancellation.stop_requested()) throw UnavailableError("the request was cancelled");
+    shard_totals.resize(context_.deployment.get_shard_count(epoch));
+    for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
+      const pb::EpochTotals* totals = shard_totals[shard] = cursors[shard].read_totals(epoch);
+      if (totals != nullptr && !registry->includes_version(get_registry_version(*totals)) &&
+          read_registry()->includes_version(get_registry_version(*totals))) {
+        return std::nullopt;
+      }
     }
-    std::vector<const pb::EpochTotals*> shard_totals;
-    for (Epoch epoch = day.first; epoch <= day.last; ++epoch) {
-      if (cancellation.stop_requested()) throw UnavailableError("the request was cancelled");
-      shard_totals.resize(context_.deployment.get_shard_count(epoch));
-      for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
-        const pb::EpochTotals* totals = shard_totals[shard] = cursors[shard].read_totals(epoch);
-        if (totals != nullptr && !registry->includes_version(get_registry_version(*totals)) &&
-            read_registry()->includes_version(get_registry_version(*totals))) {
-          return std::nullopt;
-        }
-      }
-      const bool lacks_account = !builder.add_epoch(epoch, shard_totals);
-      for (const TotalsCursor& cursor : cursors) {
-        if (!cursor.awaits_totals(epoch, lacks_account)) continue;
-        throw UnavailableError(
-            "the billing totals from {} on are still being computed, as after a backdated "
-            "registration; retry later",
-            format_time(timing_.get_start_us(epoch)));
-      }
+    const bool lacks_account = !builder.add_epoch(epoch, shard_totals);
+    for (const TotalsCursor& cursor : cursors) {
+      if (!cursor.awaits_totals(epoch, lacks_account)) continue;
+      throw UnavailableError(
+          "the billing totals from {} on are still being computed, as after a backdated "
+          "registration; retry later",
+          format_time(timing_.get_start_us(epoch)));
     }
   }
   return builder.take_statements();
@@ -252,8 +257,19 @@ pb::EpochTotalsList BillingService::fetch_totals(uint16_t shard, const EpochRang
   if (shard == context_.get_local_shard()) return read_shard_totals(range, timeout_us);
   ApiRequest request{.path = kShardTotalsPath};
   request.parameters.emplace("timeout_us", std::to_string(timeout_us));
-  set_epoch_range(request, range);
-  return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
+  const auto fetch_list = [&](const EpochRange& fetched_range) {
+    set_epoch_range(request, fetched_range);
+    return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
+  };
+  try {
+    return fetch_list(range);
+  } catch (const InputError&) {
+    // Release 0.4.0 serves one day at a time.
+    const EpochRange day = split_by_day(range, timing_).front();
+    pb::EpochTotalsList list = fetch_list(day);
+    if (list.next_epoch() == 0) list.set_next_epoch(day.last + 1);
+    return list;
+  }
 }
 
 }  // namespace flowstitch::collector

@@ -36,7 +36,7 @@ class BillingService {
   // The JSON that close_period saved for exactly this range.
   std::optional<std::string> find_closed_bills(const EpochRange& range);
 
-  // This shard's totals for a range within one day, brought up to date for at most `timeout_us`.
+  // This shard's totals, brought up to date for at most `timeout_us`.
   pb::EpochTotalsList read_shard_totals(const EpochRange& range, int64_t timeout_us);
   std::vector<Statement> compute_statements(const StatementRequest& request,
                                             const std::stop_token& cancellation);

@@ -105,6 +105,10 @@ std::optional<std::string> BillingStore::find_closed_bills(const EpochRange& ran
   return std::nullopt;
 }
 
+std::shared_ptr<PinnedSnapshot> BillingStore::pin_totals(const EpochRange& range) {
+  return store_.pin_epochs(get_day(timing_, range.first), get_day(timing_, range.last));
+}
+
 SavedTotals BillingStore::read_totals(const EpochRange& range) {
   const auto objects = read_in_sequence(get_day(timing_, range.first), ObjectKind::kBillingTotals);
   SavedTotals saved{.next_sequence = get_next_sequence(objects)};

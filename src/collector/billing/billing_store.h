@@ -65,6 +65,8 @@ class BillingStore {
   void write_totals(const pb::EpochTotals& totals, uint32_t sequence);
   // Discards the cached headers of the days before that of `epoch`.
   void evict_headers_before(Epoch epoch);
+  // For a SnapshotScope, within which the totals of `range` need no further round trip.
+  std::shared_ptr<PinnedSnapshot> pin_totals(const EpochRange& range);
 
   // The first epoch that has totals.
   std::optional<Epoch> find_first_billed_epoch();

@@ -284,6 +284,10 @@ bool PeriodService::prepare_block(Epoch epoch, const std::stop_token& stop) {
   const std::vector<EpochDigest> epochs = store_.list_local_epochs(range.first, range.last);
   if (epochs.empty()) return true;
   if (const BlockPointer block = find_block(epochs); block && block->is_prepared) return true;
+  // A report may read the routing history of an earlier epoch.
+  const auto inputs = store_.list_local_epochs(range.first - kBlockEpochCount, range.last);
+  const SnapshotScope scope(
+      store_.pin_epochs((inputs.empty() ? epochs : inputs)[0].epoch - 1, range.last));
   std::atomic<int64_t> report_budget_us = kUnlimitedBudgetUs;
   const Deadline deadline = std::chrono::steady_clock::now() + kBlockPreparationDuration;
   return Reader(*this, range, {kOptionalWorkDuration}, deadline, report_budget_us)

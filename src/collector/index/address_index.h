@@ -14,7 +14,7 @@ extern const IndexKind kAddressIndex;
 struct AddressIndexOptions {
   // The flows of the rarest addresses are copied until the postings reach this multiple of the
   // batches' size. journal/old-epoch-layout.md has the gains and costs of other values.
-  double size_ratio = 0.27;
+  double size_ratio = 0.23;
   // An epoch that needs more is indexed in several runs, which are then merged.
   size_t run_memory_bytes = size_t{448} << 20;
 };

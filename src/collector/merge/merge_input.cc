@@ -36,9 +36,10 @@ bool MergeInput::is_legacy() const {
 
 uint64_t MergeInput::compute_revision() const {
   std::vector<std::array<uint64_t, 3>> ids;
-  for (const auto objects :
-       {get_previous_batches(), get_batches(), get_objects(snapshot, ObjectKind::kManifest),
-        get_objects(snapshot, ObjectKind::kRoutingHistory)}) {
+  const auto histories = is_legacy() ? get_objects(snapshot, ObjectKind::kRoutingHistory)
+                                     : std::span<const StoredObject>();
+  for (const auto objects : {get_previous_batches(), get_batches(),
+                             get_objects(snapshot, ObjectKind::kManifest), histories}) {
     for (const auto& [id, content] : objects) {
       ids.push_back(
           {id.epoch, id.incarnation,

@@ -25,8 +25,9 @@ struct MergeInput {
   // Throws CorruptDataError.
   bool is_legacy() const;
 
-  // A hash of the ids of the epoch's batches, manifests and routing histories, and of the previous
-  // epoch's batches. Equal revisions have equal flows, on any replica.
+  // A hash of the ids of the epoch's batches and manifests, of the previous epoch's batches, and if
+  // is_legacy() of the routing histories. Equal revisions have equal flows, on any replica. Throws
+  // CorruptDataError.
   uint64_t compute_revision() const;
 };
 

@@ -81,8 +81,8 @@ std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last) {
       statuses.push_back(merged->get_status());
       continue;
     }
-    statuses.push_back({input.get_epoch(), input.compute_revision()});
     try {
+      statuses.push_back({input.get_epoch(), input.compute_revision()});
       for (const StoredObject& batch : input.get_batches()) {
         statuses.back().record_count += BatchReader(batch.content.view()).get_record_count();
       }

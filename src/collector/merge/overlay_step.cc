@@ -18,8 +18,7 @@ bool has_all_manifests(ObjectStore& store, Epoch epoch) {
     return get_objects(store.read_local(counted_epoch), kind).size();
   };
   const size_t previous_count = count_objects(epoch - 1, ObjectKind::kManifest);
-  return previous_count > 0 && count_objects(epoch, ObjectKind::kManifest) >= previous_count &&
-         count_objects(epoch, ObjectKind::kRoutingHistory) > 0;
+  return previous_count > 0 && count_objects(epoch, ObjectKind::kManifest) >= previous_count;
 }
 
 }  // namespace

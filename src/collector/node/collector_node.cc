@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "collector/api/shard_retention.h"
@@ -10,6 +11,7 @@
 #include "collector/replication/replicated_store.h"
 #include "common/base/heap.h"
 #include "common/base/log.h"
+#include "common/base/memory_limit.h"
 #include "common/base/parallel.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
@@ -59,10 +61,11 @@ void run_collector(const CollectorNodeOptions& options) {
   NodeRuntime runtime(deployment, self, runtime_options);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   ArrivalNotifier arrivals;
-  LocalStore local_store(
-      *disk, {.write_thread_count = thread_count,
-              .timing = timing,
-              .handle_arrival = std::bind_front(&ArrivalNotifier::notify_listeners, &arrivals)});
+  StoreOptions store_options{thread_count, timing};
+  store_options.max_pending_bytes =
+      std::min(store_options.max_pending_bytes, read_memory_limit_bytes() / 8);
+  store_options.handle_arrival = std::bind_front(&ArrivalNotifier::notify_listeners, &arrivals);
+  LocalStore local_store(*disk, std::move(store_options));
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);

@@ -15,6 +15,7 @@ struct StoreOptions {
   Timing timing;
   // Thread-safe. A time daemon neither steps nor slews the default clock.
   std::function<int64_t()> read_monotonic_us = [] { return read_clock_us(CLOCK_MONOTONIC_RAW); };
+  uint64_t max_pending_bytes = uint64_t{1} << 30;  // Of the objects that await their write.
   // Thread-safe. Called once new objects of an epoch are durable and readable.
   std::function<void(Epoch)> handle_arrival = [](Epoch) {};
 };
@@ -72,6 +73,7 @@ class LocalStore {
   // See ObjectStore for both.
   Epoch get_first_served_epoch() const;
   std::vector<EpochDigest> list_served_epochs(Epoch first, Epoch last);
+  const StoreOptions& get_options() const { return options_; }
   Disk& get_disk() const { return disk_; }
   uint64_t get_used_bytes() const { return used_bytes_; }
   // Makes measure_epochs measure the epoch's directory again.

@@ -6,11 +6,6 @@
 #include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
-namespace {
-
-constexpr uint64_t kMaxPendingBytes = uint64_t{1} << 30;
-
-}  // namespace
 
 void ObjectWriter::add_object(int64_t now_us, const ObjectId& id, const SharedBytes& content,
                               uint64_t checksum, int64_t min_age_us) {
@@ -25,7 +20,7 @@ void ObjectWriter::add_object(int64_t now_us, const ObjectId& id, const SharedBy
 }
 
 bool ObjectWriter::can_accept(int64_t now_us) const {
-  return pending_bytes_ < kMaxPendingBytes &&
+  return pending_bytes_ < store_.get_options().max_pending_bytes &&
          (error_.empty() || has_elapsed(now_us, write_end_us_, retry_interval_us_));
 }
 

@@ -19,13 +19,14 @@ constexpr int64_t kShortProbeTimeoutUs = 600 * kMillisecondUs;
 constexpr int64_t kLongProbeTimeoutUs = 5 * kSecondUs;
 constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent until it ends.
 constexpr std::chrono::milliseconds kProbeInterval{250};
+constexpr std::chrono::milliseconds kFirstProbeDelay{150};
 
 // Tells a slow answer from a paused collector, by probing it on a second connection until `stop` is
 // requested. The more work an abort would discard, the longer the timeout.
 void abort_if_unresponsive(const std::stop_token& stop, const HttpClientOptions& options,
                            const std::atomic<int64_t>& min_timeout_us, HttpClient& client) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-  if (!sleep_unless_stopped(stop, kProbeInterval)) return;
+  if (!sleep_unless_stopped(stop, kFirstProbeDelay)) return;
   try {
     HttpClient prober(options);
     const std::stop_callback abort_probe(stop, [&] { prober.abort_requests(); });

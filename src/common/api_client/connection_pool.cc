@@ -58,7 +58,10 @@ std::optional<ConnectionPool::Connection> ConnectionPool::race_probes(
     }
     if (!race.request_stop()) return;
     const std::lock_guard lock(mutex_);
-    probe_duration_us_ = read_clock_us(CLOCK_MONOTONIC) - start_us;
+    // A connection that has just been used needs no round trip, which tells nothing of the
+    // distance.
+    probe_duration_us_ =
+        std::max(read_clock_us(CLOCK_MONOTONIC) - start_us, probe_duration_us_ * 7 / 8);
     winner = {index, std::move(client)};
   };
   std::vector<std::future<void>> probes;

@@ -11,6 +11,7 @@
 #include <optional>
 
 #include "common/base/error.h"
+#include "common/base/time.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
 #include "common/http/tls_context.h"
@@ -42,6 +43,7 @@ class HttpClient::Implementation {
     describe_request({.path = path});
     if (has_open_connection()) {
       check_key_not_revoked();
+      if (read_clock_us(CLOCK_MONOTONIC) - response_us_ < kResponseValidityUs) return;
       exchange_messages({.path = path}, {}, timeout_us);
     } else {
       is_reusable_ = false;
@@ -67,6 +69,8 @@ class HttpClient::Implementation {
 
  private:
   static constexpr size_t kReadBytes = size_t{64} << 10;
+  // For this long, a response replaces a probe, which would cost the next request a round trip.
+  static constexpr int64_t kResponseValidityUs = 100 * kMillisecondUs;
 
   void describe_request(const HttpRequest& request) {
     description_ = fmt::format("{} https://{}{}", request.method, format_address(options_.address),
@@ -159,6 +163,7 @@ class HttpClient::Implementation {
       }
     }
     is_reusable_ = parser.keep_alive();
+    response_us_ = read_clock_us(CLOCK_MONOTONIC);
     HttpResponse response{static_cast<int>(message.result_int()), {}, std::move(message.body())};
     for (const auto& field : message) {
       response.headers.emplace_back(field.name_string(), field.value());
@@ -172,6 +177,7 @@ class HttpClient::Implementation {
   std::optional<asio::ssl::stream<boost::beast::tcp_stream>> stream_;
   boost::beast::flat_buffer buffer_;
   std::string description_;  // Of the current request, for error messages.
+  int64_t response_us_ = 0;  // When the last response ended; monotonic.
   bool is_reusable_ = false;
   bool is_unused_ = false;  // No request has followed the handshake.
   std::atomic<bool> is_aborted_ = false;

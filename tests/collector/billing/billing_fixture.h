@@ -35,6 +35,7 @@ class BillingTest : public testing::Test {
                   [&test](uint16_t shard, const ApiRequest& request, const ByteSink& sink) {
                     ApiRequest sent = request;
                     if (test.is_update_timeout_over_) sent.parameters.erase("timeout_us");
+                    test.inspect_shard_request_(sent);
                     sink(test.send_request(sent, shard));
                   }} {}
 
@@ -140,6 +141,7 @@ class BillingTest : public testing::Test {
   Epoch first_retained_epoch_ = kFirstTimedEpoch;  // Of the other shard.
   std::function<void()> concurrent_action_;        // Runs once, while totals are being computed.
   bool is_update_timeout_over_ = false;            // For requests to the other shard.
+  std::function<void(const ApiRequest&)> inspect_shard_request_ = [](const ApiRequest&) {};
   uint16_t sequence_ = 0;
   std::array<Shard, 2> shards_{Shard(*this, 0), Shard(*this, kReplicaCount)};
 };

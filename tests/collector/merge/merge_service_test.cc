@@ -54,6 +54,7 @@ TEST_F(MergeServiceTest, LateObjectsReviseTheirEpochAndTheNext) {
   history.set_end_us(kStartUs + 2 * kSecondUs);
   store_.write_quorum(
       {{kEpoch, ObjectKind::kRoutingHistory}, SharedBytes(history.SerializeAsString())});
+  EXPECT_EQ(read_status().flow_count, 1) << "a late history must not repeat the merge";
   EXPECT_EQ(read_flow_bytes(), 0) << "routes must prove nothing";
 }
 
@@ -156,7 +157,6 @@ TEST_F(MergeServiceTest, TheOverlayStepMergesSoonerOnceAllManifestsHaveArrived) 
   EXPECT_TRUE(is_merged_after(100));
 
   store_.write_quorum({{kEpoch, ObjectKind::kManifest}});
-  store_.write_quorum({{kEpoch, ObjectKind::kRoutingHistory}});
   save_packet(1, 20, 100);
   pipeline.mark_outdated(kEpoch);
   EXPECT_FALSE(is_merged_after(99));
