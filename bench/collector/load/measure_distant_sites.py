@@ -2,6 +2,7 @@
 
 import argparse
 import os
+import random
 import shutil
 import signal
 import statistics
@@ -10,6 +11,7 @@ import tempfile
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -27,6 +29,7 @@ from stored_history import evict_cached_pages, wait_until_idle
 
 HEAVY_QUERY = ["--group-by", "src_addr,dst_addr", "--top", 10, "--count"]
 HEAVY_QUERY_COUNT = 24
+REFILL_SAMPLE_SECONDS = 0.5
 
 
 class SiteCluster(Collectors):
@@ -92,12 +95,14 @@ def print_times(name: str, measure_seconds: Callable[[], float], repeat_count: i
     except SystemExit as error:
         print(f"{name}: failed: {str(error)[-100:]}", flush=True)
         return
-    print(f"{name}: median {statistics.median(times):.3f} s, max {max(times):.3f} s", flush=True)
+    print(f"{name}: median {statistics.median(times):.3f} s, max {max(times):.3f} s")
+    print(" ", *(f"{seconds:.2f}" for seconds in times), flush=True)
 
 
 def time_paused_search(cluster: SiteCluster, index: int, search: Callable[[], float]) -> float:
-    """The pause begins while the request waits for its first quorum read."""
-    pause = threading.Timer(0.07, os.kill, (cluster.process_ids[index], signal.SIGSTOP))
+    """The pause begins at a random time during the first of two requests."""
+    delay_seconds = random.uniform(0.02, 0.2)
+    pause = threading.Timer(delay_seconds, os.kill, (cluster.process_ids[index], signal.SIGSTOP))
     pause.start()
     try:
         return max(search(), search())
@@ -119,10 +124,16 @@ def measure_refill(cluster: SiteCluster) -> None:
     shutil.rmtree(cluster.get_data_directory(0))
     start = time.monotonic()
     cluster.start_replica(0)
-    cluster.wait_until_healthy()
-    seconds = time.monotonic() - start
-    size = sum(path.stat().st_size for path in cluster.get_data_directory(0).rglob("*.objects"))
-    print(f"refill: {size / 1e6:.0f} MB at {size / 1e6 / seconds:.0f} MB/s", flush=True)
+    sizes_mb = [0.0]
+    with ThreadPoolExecutor() as executor:
+        refill = executor.submit(cluster.wait_until_healthy)
+        while not refill.done():
+            wait([refill], REFILL_SAMPLE_SECONDS)
+            paths = cluster.get_data_directory(0).rglob("*.objects")
+            sizes_mb.append(sum(path.stat().st_size for path in paths) / 1e6)
+        refill.result()
+    print(f"refill: {sizes_mb[-1]:.0f} MB at {sizes_mb[-1] / (time.monotonic() - start):.0f} MB/s")
+    print(f"  MB after each {REFILL_SAMPLE_SECONDS} s:", *map(round, sizes_mb[1:]), flush=True)
 
 
 def measure_full_epochs(cluster: SiteCluster, epochs: range) -> None:
@@ -139,11 +150,10 @@ def measure_full_epochs(cluster: SiteCluster, epochs: range) -> None:
     for process_id in cluster.process_ids.values():
         wait_until_idle(process_id)
     print_times("one address in one epoch", search, 9)
-    print_times("with its collector paused", lambda: time_paused_search(cluster, 0, search), 3)
-    print_times("with another shard's paused", lambda: time_paused_search(cluster, 3, search), 3)
+    print_times("with its collector paused", lambda: time_paused_search(cluster, 0, search), 12)
+    print_times("with another shard's paused", lambda: time_paused_search(cluster, 3, search), 12)
     with cluster.repeat_queries(HEAVY_QUERY_COUNT, [*format_period(epochs[-1:]), *HEAVY_QUERY]):
-        time.sleep(1)
-        print_times(f"beside {HEAVY_QUERY_COUNT} heavy queries", search, 9)
+        print_times(f"beside {HEAVY_QUERY_COUNT} heavy queries", search, 40)
     print_times("table saved", lambda: time_slowest_table(cluster, epochs.start - 10), 1)
     scan = [*format_period(epochs), "--filter", "bytes > 1000 and packets > 2", "--total"]
     with cluster.repeat_queries(4, scan):
@@ -151,7 +161,7 @@ def measure_full_epochs(cluster: SiteCluster, epochs: range) -> None:
         eviction.start()
         print_times("beside scans", lambda: time_slowest_table(cluster, epochs.start - 20), 1)
         eviction.join()
-    for _ in range(2):
+    for _ in range(3):
         measure_refill(cluster)
     print(f"plain TCP: {cluster.sites.measure_bytes_per_second() / 1e6:.0f} MB/s")
 
