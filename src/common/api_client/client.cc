@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <thread>
+#include <utility>
 
 #include "common/api/json_text.h"
 #include "common/base/cancellation.h"
@@ -18,15 +19,17 @@ namespace {
 constexpr int64_t kShortProbeTimeoutUs = 600 * kMillisecondUs;
 constexpr int64_t kLongProbeTimeoutUs = 5 * kSecondUs;
 constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent until it ends.
-constexpr std::chrono::milliseconds kProbeInterval{250};
-constexpr std::chrono::milliseconds kFirstProbeDelay{150};
+// Plus the duration of a handshake, this is the timeout during the first attempt of a GET. A false
+// alarm then only repeats a request that has just begun. See journal/quorum-snapshots.md.
+constexpr int64_t kFirstAttemptMarginUs = 250 * kMillisecondUs;
+constexpr std::chrono::milliseconds kProbeInterval{150};
 
 // Tells a slow answer from a paused collector, by probing it on a second connection until `stop` is
 // requested. The more work an abort would discard, the longer the timeout.
 void abort_if_unresponsive(const std::stop_token& stop, const HttpClientOptions& options,
                            const std::atomic<int64_t>& min_timeout_us, HttpClient& client) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-  if (!sleep_unless_stopped(stop, kFirstProbeDelay)) return;
+  if (!sleep_unless_stopped(stop, kProbeInterval)) return;
   try {
     HttpClient prober(options);
     const std::stop_callback abort_probe(stop, [&] { prober.abort_requests(); });
@@ -92,12 +95,17 @@ void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
     sink(bytes);
   };
   ConnectionPool::Failures failures;
+  bool fails_over_early = request.method == "GET" && pool_.get_collector_count() > 1;
   for (const int64_t timeout_us : {kShortProbeTimeoutUs, kLongProbeTimeoutUs}) {
     failures.clear();
     while (const auto connection =
                pool_.take_connection(failures, timeout_us, request.cancellation)) {
+      const int64_t probe_timeout_us =
+          std::exchange(fails_over_early, false)
+              ? std::min(kFirstAttemptMarginUs + connection->handshake_us, timeout_us)
+              : timeout_us;
       try {
-        return send_request(*connection, timeout_us, request, tracking_sink);
+        return send_request(*connection, probe_timeout_us, request, tracking_sink);
       } catch (const UnavailableError& error) {
         if (has_received_bytes) throw InterruptedResponseError("{}", error.what());
         failures[connection->collector_index] = error.what();

@@ -29,7 +29,8 @@ std::optional<ConnectionPool::Connection> ConnectionPool::take_connection(
     }
     const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
     if (now_us - comparison_us_ < kComparisonIntervalUs) {
-      head_start_us = std::clamp(2 * probe_duration_us_, kMinHeadStartUs, kMaxHeadStartUs);
+      head_start_us =
+          std::clamp(handshake_durations_us_[preferred_index_], kMinHeadStartUs, kMaxHeadStartUs);
     } else {
       comparison_us_ = now_us;
     }
@@ -46,7 +47,8 @@ std::optional<ConnectionPool::Connection> ConnectionPool::race_probes(
   const std::stop_callback forward_cancellation(cancellation, [&] { race.request_stop(); });
   const auto probe_collector = [&](size_t index) {
     std::shared_ptr<HttpClient> client = take_idle_client(index);
-    if (!client) client = std::make_shared<HttpClient>(collectors_[index]);
+    const bool is_new = !client;
+    if (is_new) client = std::make_shared<HttpClient>(collectors_[index]);
     const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
     try {
       const std::stop_callback abort_probe(race.get_token(), [&] { client->abort_requests(); });
@@ -58,11 +60,8 @@ std::optional<ConnectionPool::Connection> ConnectionPool::race_probes(
     }
     if (!race.request_stop()) return;
     const std::lock_guard lock(mutex_);
-    // A connection that has just been used needs no round trip, which tells nothing of the
-    // distance.
-    probe_duration_us_ =
-        std::max(read_clock_us(CLOCK_MONOTONIC) - start_us, probe_duration_us_ * 7 / 8);
-    winner = {index, std::move(client)};
+    if (is_new) handshake_durations_us_[index] = read_clock_us(CLOCK_MONOTONIC) - start_us;
+    winner = {index, std::move(client), handshake_durations_us_[index]};
   };
   std::vector<std::future<void>> probes;
   for (const size_t index : collector_indexes) {

@@ -21,12 +21,14 @@ class ConnectionPool {
   struct Connection {
     size_t collector_index = 0;
     std::shared_ptr<HttpClient> client;
+    int64_t handshake_us = 0;  // The duration of the last new connection to this collector.
   };
   using Failures = std::map<size_t, std::string>;  // Error messages by collector index.
 
   explicit ConnectionPool(std::vector<HttpClientOptions> collectors)
       : collectors_(std::move(collectors)) {}
 
+  size_t get_collector_count() const { return collectors_.size(); }
   const HttpClientOptions& get_options(size_t collector_index) const {
     return collectors_[collector_index];
   }
@@ -47,8 +49,8 @@ class ConnectionPool {
   const std::vector<HttpClientOptions> collectors_;
   std::mutex mutex_;
   size_t preferred_index_ = 0;
-  int64_t probe_duration_us_ = 0;  // Of the last successful race.
-  int64_t comparison_us_ = 0;      // When a race last had the minimum head start; monotonic.
+  std::map<size_t, int64_t> handshake_durations_us_;  // By collector index.
+  int64_t comparison_us_ = 0;  // When a race last had the minimum head start; monotonic.
   std::map<size_t, std::vector<std::shared_ptr<HttpClient>>> idle_clients_;  // By collector index.
 };
 
