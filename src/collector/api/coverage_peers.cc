@@ -1,9 +1,11 @@
 #include "collector/api/coverage_peers.h"
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
 #include "collector/merge/merged_batch.h"
+#include "common/base/parallel.h"
 #include "common/protocol/message.h"
 
 namespace flowstitch::collector {
@@ -12,6 +14,7 @@ namespace {
 constexpr const char* kMergedBytesPath = "/v1/shard/merged-bytes";
 constexpr const char* kSummariesPath = "/v1/shard/summaries";
 constexpr const char* kProtobufType = "application/x-protobuf";
+constexpr size_t kBatchesPerCountingThread = 256;
 
 uint64_t count_batch_bytes(MergedBatch& batch) {
   const uint32_t record_count = batch.get_reader().get_record_count();
@@ -28,12 +31,14 @@ uint64_t count_batch_bytes(MergedBatch& batch) {
 }
 
 uint64_t count_shard_bytes(MergeService& merge_service, Epoch epoch) {
-  uint64_t byte_count = 0;
+  std::atomic<uint64_t> byte_count = 0;
   for (const MergedEpochPointer& merged : merge_service.read_epochs(epoch, epoch)) {
-    for (size_t index = 0; index < merged->get_batch_count(); ++index) {
+    const size_t batch_count = merged->get_batch_count();
+    const size_t thread_count = get_usable_core_count(1 + batch_count / kBatchesPerCountingThread);
+    run_tasks(batch_count, {thread_count}, [&](size_t index, size_t /*thread_index*/) {
       merged->visit_batch(index, RowKind::kFlows,
                           [&](MergedBatch& batch) { byte_count += count_batch_bytes(batch); });
-    }
+    });
   }
   return byte_count;
 }
@@ -54,14 +59,18 @@ EpochRange parse_peer_range(const ApiContext& context, const ApiRequest& request
 
 uint64_t count_cluster_bytes(const ApiContext& context, MergeService& merge_service, Epoch epoch,
                              const std::stop_token& stop) {
-  uint64_t byte_count = count_shard_bytes(merge_service, epoch);
   ApiRequest request{.path = kMergedBytesPath, .cancellation = stop};
   set_epoch_range(request, {epoch, epoch});
-  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(epoch); ++shard) {
-    if (shard == context.get_local_shard()) continue;
+  std::atomic<uint64_t> byte_count = 0;
+  const size_t shard_count = context.deployment.get_shard_count(epoch);
+  run_tasks(shard_count, {shard_count}, [&](size_t shard, size_t /*thread_index*/) {
+    if (shard == context.get_local_shard()) {
+      byte_count += count_shard_bytes(merge_service, epoch);
+      return;
+    }
     const auto response = nlohmann::json::parse(context.fetch_from_shard(shard, request));
     byte_count += response.at("byte_count").get<uint64_t>();
-  }
+  });
   return byte_count;
 }
 
