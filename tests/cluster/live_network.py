@@ -33,9 +33,13 @@ poll_until = partial(wait_until, timeout_seconds=60, poll_seconds=0.2)
 
 
 class LiveNetwork:
-    """Registers every namespace and process with `cleanup`."""
+    """Registers every namespace and process with `cleanup`.
 
-    def __init__(self, cleanup: ExitStack, log_directory: Path) -> None:
+    If `is_batched`, interfaces receive in batches. BATCHED=0 or 1 in the environment overrides it.
+    """
+
+    def __init__(self, cleanup: ExitStack, log_directory: Path, is_batched: bool = False) -> None:
+        self.is_batched = bool(int(os.environ.get("BATCHED", is_batched)))
         self.cleanup = cleanup
         self.log_directory = log_directory
 
@@ -91,6 +95,14 @@ class LiveNetwork:
         for number, (host, neighbor) in enumerate([(first, second), (second, first)], 1):
             self.run_ip(host, f"address add {prefix}.{number}/24 dev to-{neighbor}")
             self.run_ip(host, f"link set to-{neighbor} up")
+            if self.is_batched and first != "management":
+                self.enable_batching(host, f"to-{neighbor}")
+
+    def enable_batching(self, host: str, interface: str) -> None:
+        self.run_command(host, "ethtool", "-K", interface, "tso", "off")
+        if host not in ("client", "server"):
+            self.run_command(host, "ethtool", "-K", interface, "gro", "on")
+            self.run_command(host, "sh", "-c", f"echo 1 >/sys/class/net/{interface}/threaded")
 
     def start_frr(self, router: str, directory: Path) -> None:
         """The frr user must be able to reach `directory`, which gets the daemons' sockets."""

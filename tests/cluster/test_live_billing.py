@@ -59,11 +59,8 @@ def draw_case(seed):
 
 def create_network(network):
     network.create_hosts(ROUTERS, list(zip(ROUTERS, ROUTERS[1:])))
-    for sender, router, gateway in zip(HOSTS, ROUTERS, ["10.0.0.2", "10.0.1.2", "10.2.0.2"]):
+    for router, gateway in zip(ROUTERS, ["10.0.0.2", "10.0.1.2", "10.2.0.2"]):
         network.run_ip(router, f"route add 10.9.0.0/16 via {gateway}")
-        network.run_command(sender, "ethtool", "-K", f"to-{router}", "tso", "off")
-        network.run_command(router, "ethtool", "-K", f"to-{sender}", "gro", "on")
-        network.run_command(router, "sh", "-c", f"echo 1 >/sys/class/net/to-{sender}/threaded")
         chain = "add table t; add chain t nat { type nat hook postrouting priority 100; }"
         network.run_command(router, "nft", chain)
     for sender, receiver in zip(HOSTS, [*ROUTERS, "server"]):
@@ -100,7 +97,9 @@ def cluster(tmp_path_factory):
     with ExitStack() as cleanup:
         subprocess.run(["mount", "-t", "bpf", "bpf", pin_directory], check=True)
         cleanup.callback(subprocess.call, ["umount", pin_directory])
-        cluster = LiveCluster(LiveNetwork(cleanup, directory), directory, EPOCH_SECONDS)
+        cluster = LiveCluster(
+            LiveNetwork(cleanup, directory, is_batched=True), directory, EPOCH_SECONDS
+        )
         create_network(cluster.network)
         cluster.write_inputs(ROUTERS, zip(ROUTERS, ROUTERS[1:]))
         rows = [f"to-{name},{name}," for name in ROUTERS]

@@ -29,12 +29,12 @@ uint16_t read_final_udp_checksum(ByteView ip_header, ByteView udp_header) {
   return checksum % UINT16_MAX == sum % UINT16_MAX ? 0 : checksum;
 }
 
+}  // namespace
+
 uint32_t sum_tcp_numbers(ByteView tcp_header) {
   const uint64_t numbers = read_identifier(skip_bytes(tcp_header, kTcpSequenceOffset));
   return ntohl(numbers) + ntohl(numbers >> 32);
 }
-
-}  // namespace
 
 PacketIdentity read_packet_identity(const Packet& packet) {
   const ByteView header = find_ip_header(packet.link_type, {packet.data, packet.size}).bytes;

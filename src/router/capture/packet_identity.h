@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 
+#include "router/capture/byte_view.h"
 #include "router/capture/packet_source.h"
 
 namespace flowstitch::router {
@@ -15,6 +16,9 @@ using PacketIdentity = std::array<uint64_t, 2>;
 inline constexpr size_t kIpv4IdentificationOffset = 4;
 inline constexpr size_t kTcpSequenceOffset = 4;
 inline constexpr size_t kUdpChecksumOffset = 6;
+
+// The sum of the sequence and the acknowledgment number, or 0 if `tcp_header` ends before them.
+uint32_t sum_tcp_numbers(ByteView tcp_header);
 
 // The identifiers are the IPv4 identification, and the sum of TCP's sequence and acknowledgment
 // numbers. A packet with neither is identified by its UDP checksum, or by 8 bytes of its ICMP or

@@ -260,6 +260,8 @@ static __always_inline int is_arrival_dropped(struct Ring ring,
   }
   if (arrival->state == kArrivalHasLeft)
     return arrival->signature == buffer->len && is_transmission_failure(device, reason);
+  // A packet that has reached its output interface may have a departure record on another CPU.
+  if (device->ifindex != buffer->skb_iif) return 0;
   // A packet that a departure record follows may have left as a copy.
   const __u32 age = (__u32)ring.state->write_position - arrival->position;
   return arrival->state == kArrivalIsWaiting &&

@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "router/capture/ip_payload.h"
+#include "router/capture/packet_identity.h"
 #include "router/capture/packet_parser.h"
 #include "router/live/capture_ring.h"
 
@@ -25,6 +26,15 @@ ByteView skip_label_stack(ByteView bytes) {
 ByteView get_destination_address(ByteView ip_bytes) {
   const ByteView addresses = get_ip_addresses(ip_bytes);
   return addresses.last(addresses.size() / 2);
+}
+
+uint32_t read_transport_value(ByteView ip_bytes, const IpPayload& payload) {
+  if (payload.fragment_offset != 0 || payload.bytes.size() < kUdpChecksumOffset) return 0;
+  if (payload.protocol == IPPROTO_TCP) return sum_tcp_numbers(payload.bytes);
+  if (payload.protocol != IPPROTO_UDP) return 0;
+  if (payload.is_fragment) return read_big_endian_16(payload.bytes, kBothPortsSize);
+  // A compact record omits the field.
+  return get_ip_size(ip_bytes) - (payload.bytes.data() - ip_bytes.data());
 }
 
 }  // namespace
@@ -80,9 +90,13 @@ PacketSummary summarize_packet(ByteView ip_bytes) {
   ParsedPacket parsed;
   parse_packet({.data = ip_bytes.data(), .size = static_cast<uint16_t>(ip_bytes.size())}, parsed);
   const IpPayload payload = find_ip_payload(ip_bytes);
-  return {
-      parsed.key,          get_ip_size(ip_bytes), payload.identification, payload.fragment_offset,
-      payload.is_fragment, get_ip_ttl(ip_bytes)};
+  return {parsed.key,
+          get_ip_size(ip_bytes),
+          payload.identification,
+          payload.fragment_offset,
+          payload.is_fragment,
+          get_ip_ttl(ip_bytes),
+          read_transport_value(ip_bytes, payload)};
 }
 
 bool are_fragments_of_one_datagram(const PacketSummary& first, const PacketSummary& second) {

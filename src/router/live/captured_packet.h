@@ -62,6 +62,8 @@ struct PacketSummary {
   uint32_t fragment_offset = 0;
   bool is_fragment = false;
   uint8_t ttl = 0;
+  // UDP's length or TCP's numbers, which neither NAT nor fragmentation changes.
+  uint32_t transport_value = 0;
 };
 
 PacketSummary summarize_packet(ByteView ip_bytes);

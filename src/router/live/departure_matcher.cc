@@ -121,11 +121,9 @@ void DepartureMatcher::expire_packets(int64_t expiry_us) {
   // A departure is decided before the arrival that it may match expires.
   const bool has_expiring_packet = get_earliest_time_us() < expiry_us;
   std::erase_if(departures_, [&](const Entry& departure) {
-    const Entry* arrival = has_expiring_packet && departure.summary.fragment_offset == 0
-                               ? find_translated_datagram(departure)
-                               : nullptr;
     const bool is_due = departure.packet.time_us < expiry_us + 2 * kMaxTimerTickUs ||
-                        (arrival != nullptr && arrival->packet.time_us < expiry_us);
+                        (has_expiring_packet && departure.summary.fragment_offset == 0 &&
+                         find_translated_datagram(departure, expiry_us) != nullptr);
     if (is_due) decide_departure(departure);
     return is_due;
   });
@@ -171,26 +169,34 @@ DepartureMatcher::Entry* DepartureMatcher::find_by_addresses(const Entry& depart
 }
 
 // Searches the arrivals that were added just before the departure, and then those just after it.
-// Flows to one server can share an identification, so it prefers an arrival with the same ports.
-DepartureMatcher::Entry* DepartureMatcher::find_translated_datagram(const Entry& departure) {
-  Entry* nearest = nullptr;
-  const auto search_range = [&](auto entry, auto end) -> Entry* {
-    for (size_t count = 0; count < kMaxCandidateCount && entry != end; ++count, ++entry) {
+// Flows to one server can share an identification, so it prefers an arrival with the same transport
+// value, and then one with the same ports.
+DepartureMatcher::Entry* DepartureMatcher::find_translated_datagram(const Entry& departure,
+                                                                    int64_t before_us) {
+  constexpr int kMaxScore = 3;
+  const PacketSummary& sent = departure.summary;
+  Entry* best = nullptr;
+  int best_score = -1;
+  const auto search_range = [&](auto entry, auto end) {
+    for (size_t count = 0; count < kMaxCandidateCount && entry != end && best_score < kMaxScore;
+         ++count, ++entry) {
       Entry& arrival = entry->second;
-      if (!may_precede(arrival, departure) || !may_be_translated_datagram(arrival, departure))
+      if (arrival.packet.time_us >= before_us || !may_precede(arrival, departure) ||
+          !may_be_translated_datagram(arrival, departure)) {
         continue;
-      if (arrival.summary.key.src_port == departure.summary.key.src_port &&
-          arrival.summary.key.dst_port == departure.summary.key.dst_port) {
-        return &arrival;
       }
-      if (nearest == nullptr) nearest = &arrival;
+      const PacketSummary& received = arrival.summary;
+      const int score = 2 * (received.transport_value == sent.transport_value) +
+                        (received.key.src_port == sent.key.src_port &&
+                         received.key.dst_port == sent.key.dst_port);
+      if (score > best_score) best = &arrival;
+      best_score = std::max(best_score, score);
     }
-    return nullptr;
   };
   const auto next = arrivals_.lower_bound(departure.sequence);
-  Entry* arrival = search_range(std::make_reverse_iterator(next), arrivals_.rend());
-  if (arrival == nullptr) arrival = search_range(next, arrivals_.end());
-  return arrival != nullptr ? arrival : nearest;
+  search_range(std::make_reverse_iterator(next), arrivals_.rend());
+  search_range(next, arrivals_.end());
+  return best;
 }
 
 DepartureMatcher::Entry* DepartureMatcher::find_certain_arrival(const Entry& departure) {

@@ -62,7 +62,7 @@ class DepartureMatcher {
   static Entry* find_arrival(const Index& index, uint64_t hash, const Entry& departure,
                              Predicate is_match);
   Entry* find_by_addresses(const Entry& departure, Predicate is_match);
-  Entry* find_translated_datagram(const Entry& departure);
+  Entry* find_translated_datagram(const Entry& departure, int64_t before_us = INT64_MAX);
   Entry* find_by_buffer(const Entry& departure, Predicate is_match);
   Entry* find_certain_arrival(const Entry& departure);
   bool match_certain_arrival(const Entry& departure);

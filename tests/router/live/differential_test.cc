@@ -93,6 +93,9 @@ class RandomForwarding : public LiveSource {
     std::jthread([&] { send_flows(draw_feature("cpu_changes", 3)); }).join();
     if (waits_for_neighbor) run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
     if (has_shaper_) run_shell("tc qdisc del dev out0 root");
+    // A slow host keeps packets waiting beyond kDepartureTimeoutUs. They still count as forwarded
+    // if the first read finds their departures, so no record may be young enough to be deferred.
+    if (waits_for_neighbor) std::this_thread::sleep_for(std::chrono::milliseconds(20));
     SCOPED_TRACE(features_);
     const auto port_bytes = read_port_bytes();  // Waits until all packets have been forwarded.
     EXPECT_EQ(port_bytes, std::pair(sent_byte_count_, count_delivered_bytes(receiver)));
@@ -128,10 +131,15 @@ class RandomForwarding : public LiveSource {
     if (draw_feature("small_mtu", 3)) run_ip("route add 192.0.2.2 dev out0 mtu 700");
     if (draw_feature("software_segmentation")) run_ip("link set out0 gso_max_segs 1");
     has_shaper_ = draw_feature("shaper", 3);
-    if (!has_shaper_) return;
-    run_shell("tc qdisc add dev out0 root handle 1: tbf rate 1mbit burst 20000 limit 20000");
-    if (draw_feature("head_drop"))
-      run_shell("tc qdisc add dev out0 parent 1: pfifo_head_drop limit 10");
+    drops_at_head_ = has_shaper_ && draw_feature("head_drop");
+  }
+
+  // The next packet then pushes out queued ones. The rate is too low for the queue's timer to do
+  // that, because some kernels skip tracepoint programs there (journal/batched-capture.md).
+  void refill_shaper() {
+    run_shell("tc qdisc replace dev out0 root handle 1: tbf rate 8bit burst 20000 limit 20000");
+    if (drops_at_head_)
+      run_shell("tc qdisc replace dev out0 parent 1: handle 2: pfifo_head_drop limit 10");
   }
 
   void send_flows(bool changes_cpus) {
@@ -147,6 +155,7 @@ class RandomForwarding : public LiveSource {
       flows.push_back(flow);
     }
     for (uint16_t number = 1; number <= 200; ++number) {
+      if (has_shaper_ && number % 100 == 1) refill_shaper();
       if (changes_cpus && number % 16 == 0) {
         cpu_set_t cpus{};
         CPU_SET(number / 16 % std::thread::hardware_concurrency(), &cpus);
@@ -275,6 +284,7 @@ class RandomForwarding : public LiveSource {
   std::string features_;
   bool has_nat_ = false;
   bool has_shaper_ = false;
+  bool drops_at_head_ = false;
   std::map<FlowKey, Traffic> expected_;
   std::map<uint16_t, uint64_t> delivered_counts_;  // Packets by source port.
   uint64_t sent_byte_count_ = 0;

@@ -114,6 +114,23 @@ TEST_P(LiveSource, APacketThatThisRouterFragmentsCountsAsItArrived) {
   EXPECT_EQ(read_totals(), (Totals{1, 1500}));
 }
 
+TEST_P(LiveSource, FlowsKeepTheirSizesAfterPortTranslationAndFragmentation) {
+  use_ipv4();
+  run_ip("link set out0 mtu 1280");
+  add_chain("translation",
+            "type nat hook postrouting priority 100; udp sport 1000 snat ip to 192.0.2.9:5000; udp "
+            "sport 1001 snat ip to 192.0.2.9:5001");
+  open_source();
+  const std::map<uint16_t, uint64_t> expected_sizes{{5000, 1400}, {5001, 1500}};
+  for (const auto& [port, size] : expected_sizes) {
+    key_.src_port = port - 4000;
+    send_packet(size);
+  }
+  std::map<uint16_t, uint64_t> sizes;
+  for (const ParsedPacket& packet : read_packets()) sizes[packet.key.src_port] += packet.ip_length;
+  EXPECT_EQ(sizes, expected_sizes);
+}
+
 TEST_P(LiveSource, ADatagramWithFragmentationOffloadIsOnePacket) {
   use_ipv4();
   open_source();
