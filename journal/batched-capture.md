@@ -44,9 +44,29 @@ whole packet of 700 bytes with identification 0. A fragment now needs a larger a
 
 A g++ build then failed 43 of 300 batched seeds, because the test counted delivered packets before it waited for the polling thread. With
 that fixed, seed 285 gave a flow the size of another flow's packet in 7 of 20 runs: after NAT and fragmentation at an ingress, two flows to one
-server with identification 0 looked alike. The matcher now prefers equal ports, and 30 of 30 runs pass. NAT that changes the port keeps the ambiguity.
+server with identification 0 looked alike. The matcher now prefers equal ports, and 30 of 30 runs pass. NAT that changes the port kept the
+ambiguity, so it first prefers an equal UDP length or equal TCP numbers. Without that rule, the new test swaps two flows' sizes when batched.
 In the last run of 300 seeds, only seed 105 failed, unbatched. It has one translation record too many in 8 of 40 runs (5 of 40 before that change),
-with right counts at the router. The cause is unknown.
+with right counts at the router. The packet had waited for a neighbor and left on another CPU. The shaper then dropped it on the CPU of its arrival,
+which marked the arrival as dropped, so the departure found no partner. The drop program now ignores a waiting packet that has an output
+interface, and 30 of 30 runs pass.
+
+## The differential test in CI
+
+CI failed two batched seeds under AddressSanitizer.
+
+**Seed 2** labeled delivered packets as discarded. A pause of 150 ms in the sender reproduced it in 8 of 10 runs: packets had waited for a
+neighbor beyond the documented 100 ms. The test wrongly assumed a fast host. It now lets the last records settle, so the first read finds all
+departures however late they are. That left 1 failure in 10, which was a defect: of two equal waiting packets, only the later one was checked for
+expiry. With both changes, 30 of 30 paused runs pass.
+
+**Seed 8** counted one transmitted packet too few behind a shaper, in 7 of 189 runs. We first suspected tagged aggregates and the recursion guard of
+tracing programs; `recursion_misses` was 0. With a queue that drains for 2.5 s, the driver counted 570 frames and the program only 560 to 565 in the
+failing runs. The development host's kernel, a modified Linux 7.3, thus does not always run the program for packets that a queue's timer sends.
+We do not know why. Debian's 6.1 was exact in 14 of 14 such runs. The comparison with the driver's counter makes more than four such frames a gap.
+The test's shaper now refills between packets instead of by its timer. Its assertions are unchanged.
+
+Stopping the live tests at random for up to 250 ms found one more dependence on timing, in the test of removed filters: it reused one flow.
 
 Linux 7.3 drops a forwarded TCP aggregate with IPv6 destination options as `SKB_BAD_GSO`, unless byte 12 of the options looks like a TCP header
 length. Capture rightly labeled the test's packets as discarded. The test now sets that byte.

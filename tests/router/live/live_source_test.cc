@@ -128,6 +128,9 @@ TEST_P(LiveSource, ReportsAndRestoresARemovedFilter) {
   for (const std::string command : {"tc qdisc del dev out0 clsact", "tc filter del dev out0 egress",
                                     "tc filter del dev in0 ingress"}) {
     run_shell(command);
+    // A departure with the ports of an earlier discard would count as that packet, delayed.
+    ++key_.src_port;
+    ++key_.dst_port;
     send_packet(100);
     // A packet that only the ingress filter sees appears to be discarded.
     const uint64_t arrival_count = command.ends_with("ingress") ? 0 : 1;
