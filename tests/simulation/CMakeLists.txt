@@ -19,8 +19,10 @@ target_link_libraries(simulation_test PRIVATE simulation)
 # These are the longest tests, so they start first, and on two cores. A seed makes over a million
 # allocations and can be replayed, so AddressSanitizer need not record their stacks.
 set(basic_profile_test SimulationTest.KeepsEveryPromiseUnderRandomFaults)
-set(sanitizer_options ASAN_OPTIONS=malloc_context_size=2)
+# One thread runs all nodes, also while one of them waits with a locked mutex. TSan would report the
+# mutexes of different nodes as a lock-order inversion.
+set(sanitizer_options ASAN_OPTIONS=malloc_context_size=2 TSAN_OPTIONS=detect_deadlocks=0)
 add_test(NAME simulation_basic COMMAND simulation_test --gtest_filter=${basic_profile_test})
-set_tests_properties(simulation_basic PROPERTIES COST 1000 ENVIRONMENT ${sanitizer_options})
+set_tests_properties(simulation_basic PROPERTIES COST 1000 ENVIRONMENT "${sanitizer_options}")
 set_tests_properties(simulation PROPERTIES COST 1000 ENVIRONMENT
                      "${sanitizer_options};GTEST_FILTER=-${basic_profile_test}")
