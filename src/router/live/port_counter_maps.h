@@ -54,11 +54,13 @@ struct PortEpochCounters {
 // A CPU's value of `devices`.
 struct PortDevice {
   __u64 frame_count;  // Of any protocol and VLAN.
-  __u64 epoch;        // Of the last counted packet, and the timer tick at that time.
+  // Looked up for an earlier packet, and the timer tick at that time.
+  __u64 epoch;
+  __u64 vlan_ids;
+  struct PortBinding binding;
   __u64 tick;
-  __u64 remaining_epoch_uses;
+  __u64 remaining_uses;
   // What the last packet added, which the driver may still refuse.
   __u64 last_frame_count;
-  __u64 last_port_id;
   struct PortTraffic last_traffic;
 };

@@ -126,19 +126,30 @@ static __always_inline struct PortTraffic measure_frame(struct Frame frame,
                               payload_size + count * (aggregate.header_size - size.jumbo_header)};
 }
 
-// Reading the clock takes longer than the rest, so a reading also dates further packets of its
-// timer tick, except near the end of an epoch.
-static __always_inline void update_epoch(struct PortDevice* device) {
-  enum { kEpochReuseCount = 63, kEpochEndUs = 50000 };
-  if (device->remaining_epoch_uses-- != 0 && device->tick == bpf_jiffies64()) return;
+// Sets the binding and the epoch of `device`, or returns 0 if `key` has no port. Both take longer
+// than the rest, so they also serve further packets of the timer tick, except near an epoch's end.
+static __always_inline int update_device(struct PortDevice* device, struct PortKey key) {
+  enum { kReuseCount = 63, kEpochEndUs = 50000 };
+  const int is_current = device->remaining_uses != 0 && device->tick == bpf_jiffies64();
+  if (!is_current || device->vlan_ids != key.vlan_ids) {
+    const struct PortBinding* binding = bpf_map_lookup_elem(&bindings, &key);
+    if (!binding) return 0;
+    device->binding = *binding;
+    device->vlan_ids = key.vlan_ids;
+  }
+  if (is_current) {
+    --device->remaining_uses;
+    return 1;
+  }
   const __u32 index = 0;
   const struct PortCounterState* settings = bpf_map_lookup_elem(&state, &index);
-  if (!settings) return;
+  if (!settings) return 0;
   const __u64 time_us = settings->boot_us + bpf_ktime_get_boot_ns() / 1000;
   device->epoch = time_us / settings->epoch_us;
   device->tick = bpf_jiffies64();
   const int is_near_end = time_us + kEpochEndUs >= (device->epoch + 1) * settings->epoch_us;
-  device->remaining_epoch_uses = is_near_end ? 0 : kEpochReuseCount;
+  device->remaining_uses = is_near_end ? 0 : kReuseCount;
+  return 1;
 }
 
 static __always_inline struct PortEpochCounter* find_counter(__u64 port_id, __u64 epoch) {
@@ -149,13 +160,12 @@ static __always_inline struct PortEpochCounter* find_counter(__u64 port_id, __u6
   return counter;
 }
 
-static __always_inline void count_frame(struct PortDevice* device, __u64 port_id,
-                                        struct Frame frame, union NetworkHeader header) {
+static __always_inline void count_frame(struct PortDevice* device, struct Frame frame,
+                                        union NetworkHeader header) {
   struct PortTraffic traffic = {is_vlan_protocol(header.protocol)};  // Too many tags.
   if (is_ip_or_mpls(header.protocol)) traffic = measure_frame(frame, header);
   if (traffic.packet_count == 0) return;
-  update_epoch(device);
-  struct PortEpochCounter* counter = find_counter(port_id, device->epoch);
+  struct PortEpochCounter* counter = find_counter(device->binding.port_id, device->epoch);
   if (!counter) return;
   if (IS_UNLIKELY(traffic.byte_count == 0)) {
     ++counter->unsized_packet_count;
@@ -163,7 +173,6 @@ static __always_inline void count_frame(struct PortDevice* device, __u64 port_id
   }
   counter->traffic[frame.direction].packet_count += traffic.packet_count;
   counter->traffic[frame.direction].byte_count += traffic.byte_count;
-  device->last_port_id = port_id;
   device->last_traffic = traffic;
 }
 
@@ -183,12 +192,11 @@ static __always_inline void count_arrival(struct __sk_buff* packet, __u32 link_h
   device->frame_count += frame.is_aggregate && packet->gso_segs > 1 ? packet->gso_segs : 1;
   const union NetworkHeader header = find_network_header(packet, link_header_size);
   key.vlan_ids = header.vlan_ids;
-  const struct PortBinding* binding = bpf_map_lookup_elem(&bindings, &key);
-  if (!binding || packet->pkt_type == PACKET_BROADCAST ||
-      (packet->pkt_type == PACKET_OTHERHOST && !binding->accepts_other_hosts)) {
+  if (!update_device(device, key) || packet->pkt_type == PACKET_BROADCAST ||
+      (packet->pkt_type == PACKET_OTHERHOST && !device->binding.accepts_other_hosts)) {
     return;
   }
-  count_frame(device, binding->port_id, frame, header);
+  count_frame(device, frame, header);
 }
 
 SEC("tc")
@@ -244,8 +252,7 @@ int count_transmission(const __u64* arguments) {
   device->last_traffic = (struct PortTraffic){};
   const union NetworkHeader header = find_sent_header(frame, interface);
   const struct PortKey key = {interface->ifindex, kPortTransmits, header.vlan_ids};
-  const struct PortBinding* binding = bpf_map_lookup_elem(&bindings, &key);
-  if (binding) count_frame(device, binding->port_id, frame, header);
+  if (update_device(device, key)) count_frame(device, frame, header);
   return 0;
 }
 
@@ -259,7 +266,7 @@ int subtract_refusal(const __u64* arguments) {
   struct PortDevice* device = find_transmitter((const struct net_device*)arguments[2]);
   if (!device) return 0;
   device->frame_count -= device->last_frame_count;
-  struct PortEpochCounter* counter = find_counter(device->last_port_id, device->epoch);
+  struct PortEpochCounter* counter = find_counter(device->binding.port_id, device->epoch);
   if (!counter) return 0;
   counter->traffic[kPortTransmits].packet_count -= device->last_traffic.packet_count;
   counter->traffic[kPortTransmits].byte_count -= device->last_traffic.byte_count;
