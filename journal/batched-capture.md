@@ -25,7 +25,10 @@ A late packet used to raise the clock error, which cost all flows. It now gets a
 | `netif_receive_skb` for arrivals | Does not run for macvlan, and cannot read paged headers |
 
 These were rejected by reasoning, not measured. We use tc ingress and both transmit tracepoints. At 14 cores they add about 500 ns to a packet that
-crosses two named ports, far more than capture itself. Each direction has three hash lookups; caching them per CPU was not tried.
+crosses two named ports, far more than capture itself. Each direction had three hash lookups. Reusing the binding within a timer tick lowered the kernel's time,
+capture included, from 655-670 ns to 576-601 ns in three alternating runs. In the profile that remains, the dispatch of the tracepoints takes 0.9% of all samples, the three
+programs 0.7%, the hash lookups 0.5% and the probed reads 0.2%. No single item would halve the cost. Keeping the counters in the device's entry would save another lookup, but
+they would end with the interface, so it was not built.
 
 ## What failed
 
