@@ -67,7 +67,8 @@ expiry. With both changes, 30 of 30 paused runs pass.
 tracing programs; `recursion_misses` was 0. With a queue that drains for 2.5 s, the driver counted 570 frames and the program only 560 to 565 in the
 failing runs. The development host's kernel, a modified Linux 7.3, thus does not always run the program for packets that a queue's timer sends.
 We do not know why. Debian's 6.1 was exact in 14 of 14 such runs. The comparison with the driver's counter makes more than four such frames a gap.
-The test's shaper now refills between packets instead of by its timer. Its assertions are unchanged.
+The test's shaper now refills between packets instead of by its timer. Its assertions are unchanged, but a review called that workload weaker, so
+`scripts/test-debian-kernel` keeps the timer, with all eight seeds. The undercount on the modified kernel remains.
 
 Stopping the live tests at random for up to 250 ms found one more dependence on timing, in the test of removed filters: it reused one flow.
 

@@ -134,10 +134,13 @@ class RandomForwarding : public LiveSource {
     drops_at_head_ = has_shaper_ && draw_feature("head_drop");
   }
 
-  // The next packet then pushes out queued ones. The rate is too low for the queue's timer to do
-  // that, because some kernels skip tracepoint programs there (journal/batched-capture.md).
+  // The next packet then pushes out queued ones. The queue's timer does that only at a higher
+  // SHAPER_RATE, because some kernels skip tracepoint programs there (journal/batched-capture.md).
   void refill_shaper() {
-    run_shell("tc qdisc replace dev out0 root handle 1: tbf rate 8bit burst 20000 limit 20000");
+    const char* rate = getenv("SHAPER_RATE");
+    run_shell(
+        fmt::format("tc qdisc replace dev out0 root handle 1: tbf rate {} burst 20000 limit 20000",
+                    rate != nullptr ? rate : "8bit"));
     if (drops_at_head_)
       run_shell("tc qdisc replace dev out0 parent 1: handle 2: pfifo_head_drop limit 10");
   }
