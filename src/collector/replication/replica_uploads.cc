@@ -77,6 +77,7 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
 // merge removes the duplicate. A feed that lacks a shard would not send it the routing history.
 // The writer waits until it or this replica has applied the revision that adds the shard.
 bool Replica::has_same_shards(const ObjectId& id, const pb::Upload& upload) const {
+  if (peer_states_.get_max_shard_count() > shards_.get_shard_count()) return false;
   const uint32_t shard_count =
       upload.shard_count() == 0 ? shards_.get_shard_count(0) : upload.shard_count();
   const uint32_t expected_count = shards_.get_shard_count(id.epoch + 1);

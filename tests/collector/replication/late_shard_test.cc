@@ -80,9 +80,19 @@ TEST_F(LateShardTest, RestartWithTheOriginalAndTheSplitGroupUploadsOnlyOne) {
   expect_each_record_once_on_its_shard();
 }
 
-TEST_F(LateShardTest, BatchThatAnUninformedReplicaHoldsIsNotSplit) {
+TEST_F(LateShardTest, UninformedReplicaStoresNothingOnceAPeerKnowsTheShard) {
   add_shard(kEpoch, {0, 1});
+  upload_epoch_for_one_shard();
+  EXPECT_FALSE(has_valid_copy(2, batch_));
+  get_uploader().set_shards(shards_);
+  get_process(2).replica->set_shards(shards_);
+  run_for(3 * kSecondUs);
+  expect_each_record_once_on_its_shard();
+}
+
+TEST_F(LateShardTest, BatchThatAnUninformedReplicaHoldsIsNotSplit) {
   isolate_node(get_collector(2));
+  add_shard(kEpoch, {0, 1});
   blocked_links_.erase({kRouter, get_collector(2)});
   upload_epoch_for_one_shard();
   ASSERT_TRUE(has_valid_copy(2, batch_));
