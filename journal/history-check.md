@@ -420,7 +420,7 @@ code, and the others are development builds. The small runs are the 19 under [Co
 | | `simulate`, 40,000 seeds | 3 failed: findings 15 and 17, and the last mistake below |
 | | `run_fault_scenarios.py` | The same four seeds failed `check_run.py`. |
 
-The fuzzers and the sanitizers were not run here. [soak.md](soak.md#release-050) has the soak.
+[soak.md](soak.md#release-050) has the soak.
 
 15. **A quorum write could succeed without any copy** (`simulate 15913 1 clock-steps`). Retention deleted the epoch during the write,
     and a reply from before the deletion matched the empty epoch. That epoch had expired, so no answer was wrong. Fixed in `d383c20`.
@@ -443,6 +443,41 @@ have other rows under the same revision, beside its saved bill. The upgrade run 
 | `test_revisions.py` | A moved flow had no lower bound; `c81b62b` adds two. `f80868b` gives up equality for a move at a boundary, which merge never promised, and requires an exact sum with `unproven_bytes`. |
 | Controller tests | Weaker where the design changed: an overlap with an unreachable router stays, its total may be 0.02 too high, and an overloaded plan may be 0.03 below the offline minimum instead of having no gap. `small-realistic` is stricter. |
 
+### Fuzzers and ThreadSanitizer
+
+Both ran at `44f4e39`, on 12 shared cores. Each fuzzer ran for ten minutes with the options of `tests/fuzz/run 600`, all at once. None had a finding.
+
+| Fuzzer | `address_list` | `assignment` | `batch` | `capture` | `filter` | `object_file` | `packet` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Million inputs | 1.2 | 7.8 | 4.6 | 0.5 | 3.3 | 32.7 | 79.7 |
+
+**`scripts/sanitize thread` did not link**, because a test replaces `operator new`. It now uses TSan's allocation hook. TSan then ran the 39 unit test
+suites, ten history scenarios, 26 cluster tests and 23 epochs of a soak with 100 routers. Its reports went to files and did not end the processes.
+
+| Reports | Where | Assessment |
+|--:|---|---|
+| 8 data races | `ASN1_STRING_cmp` against `ASN1_STRING_set` in concurrent handshakes | Both accesses are inside libcrypto, whose atomics TSan cannot see, as in 0.4.0. |
+| 21 thread leaks | The testbed's replay and deletion threads | It ends with `_exit` after an interrupt. |
+| 27 lock-order inversions | Only the simulation | One thread runs all nodes, so it nests the mutexes of different nodes. That test now disables the deadlock detector. |
+
+No report names a race in our code. The unit tests, seven scenarios and 24 cluster tests passed; the other two tests lacked `load_records` and DuckDB.
+**Three scenarios failed** while the soak overloaded their cores, at a load average of 110:
+
+- In `site` and `indexes`, the oracle's read got status 503. Both clusters missed their quorum timeout of 0.8 s at the same instants. A second attempt was stopped before it finished.
+- In `crashes`, `resumed_epochs` failed, because an outage that was planned for 0.3 s lasted 1.6 to 2.2 s. It passed without the soak.
+
+### Second review of changed tests
+
+| Change | Verdict |
+|---|---|
+| Null coverage for a period with a missing epoch (`e5e5fc0`) | As strict. It follows the documented change, and still requires the exact count of missing epochs. |
+| The former merge scheduler's tests (`2b4facd`) | As strict: debouncing, order and merging without a request moved to `PipelineTest` and `MergeServiceTest`. |
+| `EpochWithAnEarlierReleaseAwaitsItsRoutingHistory` (`2b4facd`) | **Removed together with the fix of finding 14.** It concerns only routers before 0.4.0. |
+| The history check's `repair` step | Acceptable. It retries only failed reads, and all answers are still compared. It does not check why a read failed. |
+| `clear_added_fields` | As strict for every field of 0.4.0. It also clears the two fields in answers of the new release, so only the other runs compare them. |
+| The differential capture test | Equal assertions, but a **weaker workload**: no packet leaves by the shaper's timer, which is the [case that failed](batched-capture.md#the-differential-test-in-ci). |
+| `ReportsAndRestoresARemovedFilter` | Equal assertions. It no longer reuses a flow after a discard. |
+
 ## Mistakes in the check itself
 
 - `refusals` required the answering collector's shard to have a quorum for `/v1/customers`, which
@@ -458,3 +493,7 @@ have other rows under the same revision, beside its saved bill. The upgrade run 
 - The followers never counted as idle on FRR, where OSPF and the uploads are flows too.
 - The upgrade compared `unproven_bytes` and `unreachable_routers`, which 0.4.0 lacks.
 - The simulation required an object that retention and a wipe had removed, and that an old spool supplied during the read (`storage` seed 6576).
+- The testbed's oracle ignored `routed_intervals_us`, and reported a violation of promise 4 for a flow that took a listed path on a mix of old and new routes,
+  outside those intervals. [Reports claim](../docs/coverage.md) only `unlisted_path_coverage` there. `RoutedIntervalTest` reproduces the message with the former
+  rule; the original run was not replayed. A listed coverage still applies whenever the path is truly routed, so short intervals excuse nothing. In an interim listing
+  of only the incomplete paths, the intervals of the others are unknown, and such a flow is held to the unlisted bound.

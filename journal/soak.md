@@ -92,3 +92,37 @@ delay stayed at 0.3 s, and client commands failed only while the cluster stopped
 
 In the short run, the collector and the controller that never restart stayed within the limit, at 22.7 to 25.4 MB and 5.4 to 6.1 MB.
 Release 0.4.0 also grew during its first half hour, so this is probably warm-up, but the run cannot exclude a leak.
+
+### Leak or warm-up
+
+Resident memory cannot tell the two apart, so a 24-minute run of `44f4e39` also logged the allocated bytes: `mallinfo2` through a preloaded
+library, and etcd's live heap with `GODEBUG=gctrace=1`. These are medians in MB for each four minutes:
+
+| Node | Measure | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `etcd:0` | Resident | 35.5 | 43.9 | 38.4 | 49.7 | 52.3 | 52.1 |
+| | Live heap | 20 | 20 | 20 | 20 | 21 | 21 |
+| `collector:0` | Resident | 22.2 | 25.8 | 26.1 | 26.4 | 27.1 | 26.2 |
+| | Allocated | 10.9 | 12.0 | 12.1 | 12.4 | 12.7 | 12.7 |
+| `controller:2` | Resident | 4.0 | 5.0 | 6.1 | 6.1 | 6.2 | 6.9 |
+| | Allocated | 3.0 | 3.3 | 3.5 | 3.5 | 3.6 | 3.7 |
+
+We found no leak:
+
+- **etcd** keeps a constant live heap. Go lets the heap double before it collects, and resident memory levels off at 52 MB, as in the hour above.
+  A restarted member begins at about 17 MB, so its medians follow the age of its process.
+- **A collector** held 7.9 MB of what it had allocated in 360 epochs under heaptrack. The cache of 128 snapshots has 5.0 MB of that, and TLS connections
+  1.7 MB. No other call site has more than 0.2 MB. The headers of the day's billing totals add 0.2 kB per epoch.
+- **A controller** held 1.1 MB after 170 epochs, and 1.7 MB after 360 in another run. Connections take 0.9 and 1.1 MB of that.
+  Between its steps, the allocated memory rises by less than 10 kB per minute. These runs cannot exclude a leak of that size.
+
+**The tool failed all three runs of this investigation**, whose cores also ran sanitized clusters. Its limits and rules are unchanged.
+
+| Minutes | Above the limit |
+|--:|---|
+| 36 | `etcd:1`, which restarted 14 times: 23.7 to 36.0 MB, and its threads and mappings |
+| 24, the run above | `etcd:0`: 39.3 to 52.2 MB |
+| 14 | `etcd:0`: 36.4 to 43.0 MB, and the controller to which heaptrack was attached |
+
+The warm-up takes 15 to 20 minutes, so the second quarter of a run of less than an hour is no baseline. For restarted nodes, the tool would
+have to compare processes of equal age. That change was not made.
