@@ -1,13 +1,14 @@
 """Time searches and aggregations of old epochs, with a cold and with a warm page cache."""
 
 import argparse
+import json
 import random
 import statistics
 import struct
 import time
 from collections import Counter
 
-from collectors import ApiConnection, read_cpu_seconds
+from collectors import ApiConnection, Measurement, read_cpu_seconds
 from stored_history import (
     EPOCHS_PER_HOUR,
     GROUPING_NAMES,
@@ -40,17 +41,30 @@ def encode_as_table() -> bytes:
 
 
 def list_targets(history: StoredHistory) -> dict[str, str]:
-    flows = f"/v1/flows?epoch={history.first_epoch}&epoch_count={history.epoch_count}"
-    targets = {
-        name: f"{flows}&address={text}" for name, text in zip(SEARCH_NAMES, history.addresses)
-    }
+    queries = {name: f"address={text}" for name, text in zip(SEARCH_NAMES, history.addresses)}
     for field in ("protocol", "dst_port", "src_addr", "src_as"):
-        targets[field] = f"{flows}&group_by={field}&top=10"
-    targets["links"] = flows.replace("flows", "links") + "&limit=10"
-    targets["coverage"] = flows.replace("flows", "coverage")
+        queries[field] = f"group_by={field}&top=10"
     for field in ("dst_port", "src_as", "dst_as"):
-        targets[f"{field}:scan"] = f"{flows}&group_by={field}&top=10&{SCAN_FILTER}"
-    return targets
+        queries[f"{field}:scan"] = f"group_by={field}&top=10&{SCAN_FILTER}"
+    prefixes = {name: f"/v1/flows?format=csv&{query}&" for name, query in queries.items()}
+    prefixes |= {"links": "/v1/links?format=csv&limit=10&", "coverage": "/v1/coverage?"}
+    return {
+        name: prefix + history.format_period(name.partition(":")[0])
+        for name, prefix in prefixes.items()
+    }
+
+
+def check_response(history: StoredHistory, name: str, response: Measurement) -> int:
+    """Return the number of rows, or of epochs for the coverage."""
+    if name == "coverage":
+        count: int = json.loads(response.output)["reported_epoch_count"]
+        if count != history.epoch_count:
+            raise SystemExit(f"the coverage has {count} epochs, expected {history.epoch_count}")
+        return count
+    header, *rows = (line.split(",") for line in response.output.splitlines())
+    if (answer_name := name.partition(":")[0]) in SEARCH_NAMES + GROUPING_NAMES:
+        history.check_answer(answer_name, [int(row[header.index("bytes")]) for row in rows])
+    return len(rows)
 
 
 def wait_for_indexes(history: StoredHistory) -> None:
@@ -82,7 +96,6 @@ def measure_target(history: StoredHistory, name: str, target: str) -> None:
     """The replicas are started anew, because mapped pages cannot be evicted."""
     collectors = history.collectors
     body = encode_as_table() if "_as" in name else None
-    target += "" if name == "coverage" else "&format=csv"
     target += f"&as_table_bytes={len(body)}" if body else ""
     with history.run_replicas():
         wait_until_idle(collectors.process_id)
@@ -94,12 +107,10 @@ def measure_target(history: StoredHistory, name: str, target: str) -> None:
         cpu_seconds = -read_cpu_seconds(collectors.process_id)
         warm = [connection.measure_request(target, body) for _ in range(WARM_REPEATS)]
         cpu_seconds += read_cpu_seconds(collectors.process_id)
-    header, *rows = (line.split(",") for line in cold.output.splitlines())
-    if (answer_name := name.removesuffix(":scan")) in SEARCH_NAMES + GROUPING_NAMES:
-        history.check_answer(answer_name, [int(row[header.index("bytes")]) for row in rows])
+    (row_count,) = {check_response(history, name, response) for response in (cold, *warm)}
     warm_seconds = statistics.median(measurement.wall_seconds for measurement in warm)
     print(
-        f"{name}: {len(rows)} rows, cold {cold.wall_seconds * 1e3:.1f} ms {disk_bytes >> 10} KiB, "
+        f"{name}: {row_count} rows, cold {cold.wall_seconds * 1e3:.1f} ms {disk_bytes >> 10} KiB, "
         f"warm {warm_seconds * 1e3:.1f} ms {cpu_seconds / WARM_REPEATS * 1e3:.0f} CPU ms",
         flush=True,
     )

@@ -66,9 +66,18 @@ class StoredHistory:
     epoch_count: int
     router_count: int
     record_count: int
-    addresses: list[str]  # This and row_counts follow SEARCH_NAMES.
+    addresses: list[str]  # This and the next two follow SEARCH_NAMES.
     row_counts: list[int]
-    top_bytes: list[list[int]]  # Follows GROUPING_NAMES.
+    byte_counts: list[int]
+    top_bytes: list[list[int]]  # This and the next follow GROUPING_NAMES.
+    grouped_epoch_counts: list[int]
+
+    def format_period(self, name: str) -> str:
+        """The URL parameters for the period of the query `name`."""
+        count = self.epoch_count
+        if name in GROUPING_NAMES:
+            count = min(count, self.grouped_epoch_counts[GROUPING_NAMES.index(name)])
+        return f"epoch={self.first_epoch + self.epoch_count - count}&epoch_count={count}"
 
     @contextmanager
     def run_replicas(self) -> Iterator[None]:
@@ -85,7 +94,9 @@ class StoredHistory:
     def check_answer(self, name: str, byte_counts: list[int]) -> None:
         """`byte_counts` has one element for each row of the answer."""
         if name in SEARCH_NAMES:
-            is_right = len(byte_counts) == self.row_counts[SEARCH_NAMES.index(name)]
+            index = SEARCH_NAMES.index(name)
+            expected = (self.row_counts[index], self.byte_counts[index])
+            is_right = (len(byte_counts), sum(byte_counts)) == expected
         else:
             is_right = byte_counts == self.top_bytes[GROUPING_NAMES.index(name)]
         if not is_right:

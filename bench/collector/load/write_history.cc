@@ -1,4 +1,4 @@
-// Writes synthetic batches and manifests directly into a collector's data directory, and prints the
+// Writes synthetic batches, manifests and routes into a collector's data directory, and prints the
 // expected answers as JSON. The second form prints the same flows as CSV instead.
 //   write_history DATA_DIRECTORY SEED FIRST_EPOCH EPOCH_COUNT ROUTER_COUNT RECORDS_PER_ROUTER
 //   write_history --csv          SEED FIRST_EPOCH EPOCH_COUNT ROUTER_COUNT RECORDS_PER_ROUTER
@@ -15,6 +15,7 @@
 #include "common/batch/address_range.h"
 #include "common/batch/batch_encoder.h"
 #include "common/protocol/format_versions.h"
+#include "common/protocol/link_states.h"
 #include "common/protocol/manifest.pb.h"
 
 namespace flowstitch::collector {
@@ -23,6 +24,8 @@ namespace {
 constexpr size_t kMaxWriterThreadCount = 32;
 constexpr Epoch kBeaconInterval = 5;
 constexpr uint64_t kBeaconRank = 2'000'000;  // Beyond those of generate_records.
+// The aggregations cover the last week, and the last day for sources.
+constexpr std::array<size_t, 4> kGroupedEpochCounts = {10'080, 10'080, 1440, 10'080};
 
 struct HistoryWorkload {
   uint64_t seed = 0;
@@ -56,23 +59,30 @@ struct ExpectedAnswers {
                workload.make_range(kBeaconRank, 24), workload.make_range(900'000, 32),
                workload.make_range(6000, 32)} {}
 
-  void add_record(const FlowRecord& record) {
+  // `epoch_age` is 0 in the last epoch.
+  void add_record(const FlowRecord& record, size_t epoch_age) {
     const NumericKey key = make_numeric_key(record.key);
     for (size_t index = 0; index < ranges.size(); ++index) {
       const auto is_match = [&](const NumericAddress& address) {
         return ranges[index].first <= address && address <= ranges[index].last;
       };
-      row_counts[index] += is_match(key.source) || is_match(key.destination);
+      if (!is_match(key.source) && !is_match(key.destination)) continue;
+      ++row_counts[index];
+      byte_counts[index] += record.parts[0].bytes;
     }
     const std::array<uint64_t, 4> keys = {key.protocol, key.dst_port, hash_address(0, key.source),
                                           pack_hops(record.context.router, record.context.next)};
-    for (size_t index = 0; index < keys.size(); ++index)
-      bytes[index][keys[index]] += record.parts[0].bytes;
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (epoch_age < kGroupedEpochCounts[index])
+        bytes[index][keys[index]] += record.parts[0].bytes;
+    }
   }
 
   void add_answers(const ExpectedAnswers& other) {
-    for (size_t index = 0; index < ranges.size(); ++index)
+    for (size_t index = 0; index < ranges.size(); ++index) {
       row_counts[index] += other.row_counts[index];
+      byte_counts[index] += other.byte_counts[index];
+    }
     for (size_t index = 0; index < bytes.size(); ++index) {
       for (const auto& [key, sum] : other.bytes[index]) bytes[index][key] += sum;
     }
@@ -88,12 +98,14 @@ struct ExpectedAnswers {
       std::ranges::sort(values, std::greater());
       values.resize(std::min<size_t>(values.size(), 10));
     }
-    fmt::print("{{\"addresses\":{},\"row_counts\":{},\"top_bytes\":{}}}\n", addresses, row_counts,
-               top_bytes);
+    fmt::print(R"({{"addresses":{},"row_counts":{},"byte_counts":{},"top_bytes":{},)"
+               "\"grouped_epoch_counts\":{}}}\n",
+               addresses, row_counts, byte_counts, top_bytes, kGroupedEpochCounts);
   }
 
   std::array<AddressRange, 5> ranges;  // Absent, the beacon, its /24, rare and frequent.
   std::array<uint64_t, 5> row_counts{};
+  std::array<uint64_t, 5> byte_counts{};
   std::array<BytesByKey, 4> bytes;  // By protocol, destination port, source and link.
 };
 
@@ -117,6 +129,27 @@ std::string encode_counters(Epoch epoch, std::span<const FlowRecord> records) {
   return manifest.SerializeAsString();
 }
 
+// The topology is the tree of collectors.py.
+std::string encode_routes(Epoch epoch, size_t router_count) {
+  Topology topology;
+  for (RouterId router = 1; router < router_count; ++router) {
+    const RouterId parent = router / 4;
+    topology.set_link({router, parent, 1, true});
+    topology.set_link({parent, router, 1, true});
+  }
+  pb::RoutingHistory history;
+  history.set_format_version(kRoutingHistoryFormatVersion);
+  history.set_begin_us(Timing().get_start_us(epoch - 1));
+  history.set_end_us(Timing().get_end_us(epoch + 1));
+  encode_links(topology.links, *history.mutable_initial_links());
+  return history.SerializeAsString();
+}
+
+ObjectRecord make_object(const ObjectId& id, std::string content) {
+  const ObjectInfo info{id, compute_checksum(content), static_cast<uint32_t>(content.size())};
+  return {info, SharedBytes(std::move(content))};
+}
+
 void write_history(const std::string& directory, const HistoryWorkload& workload) {
   const std::unique_ptr<Disk> disk = open_disk(directory);
   LocalStore store(*disk);
@@ -124,16 +157,15 @@ void write_history(const std::string& directory, const HistoryWorkload& workload
   std::vector answers(get_usable_core_count(kMaxWriterThreadCount), ExpectedAnswers(workload));
   run_tasks(workload.epoch_count, {answers.size()}, [&](size_t index, size_t thread_index) {
     const Epoch epoch = workload.first_epoch + index;
-    std::vector<ObjectRecord> objects;
+    std::vector objects = {make_object({epoch, ObjectKind::kRoutingHistory, 0, 1},
+                                       encode_routes(epoch, workload.router_count))};
     for (RouterId router = 0; router < workload.router_count; ++router) {
       const auto add_object = [&](ObjectKind kind, std::string content) {
-        const ObjectInfo info{{epoch, kind, router, 1},
-                              compute_checksum(content),
-                              static_cast<uint32_t>(content.size())};
-        objects.push_back({info, SharedBytes(std::move(content))});
+        objects.push_back(make_object({epoch, kind, router, 1}, std::move(content)));
       };
       const std::vector<FlowRecord> records = workload.make_records(epoch, router);
-      for (const FlowRecord& record : records) answers[thread_index].add_record(record);
+      for (const FlowRecord& record : records)
+        answers[thread_index].add_record(record, workload.epoch_count - 1 - index);
       add_object(ObjectKind::kBatch,
                  encode_batch({.epoch = epoch, .incarnation = 1, .router = router}, records));
       add_object(ObjectKind::kManifest, encode_counters(epoch, records));
