@@ -5,10 +5,15 @@ import json
 import random
 import statistics
 import struct
+import subprocess
 import time
 from collections import Counter
+from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
-from collectors import ApiConnection, Measurement, read_cpu_seconds
+from collectors import REPLICA_COUNT, ApiConnection, Collectors, Measurement, read_cpu_seconds
 from stored_history import (
     EPOCHS_PER_HOUR,
     GROUPING_NAMES,
@@ -23,6 +28,7 @@ from stored_history import (
 
 WARM_REPEATS = 3
 BLOCK_EPOCH_COUNT = 64
+PART_EPOCH_COUNT = 960  # Whole hours and whole blocks.
 SCAN_FILTER = "filter=packets+%3E+0"  # Holds for every flow, but no rollup can evaluate it.
 
 
@@ -67,22 +73,67 @@ def check_response(history: StoredHistory, name: str, response: Measurement) -> 
     return len(rows)
 
 
+def wait_for_derived_data(history: StoredHistory) -> float:
+    """Return the CPU seconds of replica 0, which must be running."""
+    collectors = history.collectors
+    end_epoch = history.first_epoch + history.epoch_count
+    hours = range(end_epoch - 1, history.first_epoch - 1, -EPOCHS_PER_HOUR)
+    # Later blocks may not have ended.
+    blocks = range(history.first_epoch | BLOCK_EPOCH_COUNT - 1, end_epoch, BLOCK_EPOCH_COUNT)
+    names = [f"{epoch}/cache/coverage-block" for epoch in blocks]
+    for kind in ("address.index", "flow.rollup", "traffic.rollup"):
+        names += [f"{epoch}/cache/hour.{kind}" for epoch in hours]
+    for name in names:
+        while not (collectors.get_data_directory(0) / "epochs" / name).exists():
+            read_cpu_seconds(collectors.process_id)  # Fails if the process has ended.
+            time.sleep(0.2)
+    return read_cpu_seconds(collectors.process_id)
+
+
+def link_epochs(source: Collectors, epochs: range, target: Collectors) -> None:
+    """Give each replica of `target` hard links to the files of replica 0 of `source`."""
+    paths = [source.get_data_directory(0) / f"epochs/{epoch}" for epoch in epochs]
+    for index in range(REPLICA_COUNT):
+        (directory := target.get_data_directory(index) / "epochs").mkdir(
+            parents=True, exist_ok=True
+        )
+        subprocess.run(["cp", "-alf", *filter(Path.exists, paths), directory], check=True)
+
+
+def derive_in_parallel(history: StoredHistory) -> None:
+    """A replica indexes with one thread, so each part of a long period gets its own deployment."""
+    epochs = range(history.first_epoch, history.first_epoch + history.epoch_count)
+    parts = {}
+    with TemporaryDirectory(dir=history.collectors.directory) as directory, ExitStack() as stack:
+        for first in range(
+            epochs.start - epochs.start % PART_EPOCH_COUNT, epochs.stop, PART_EPOCH_COUNT
+        ):
+            period = range(max(first, epochs.start), min(first + PART_EPOCH_COUNT, epochs.stop))
+            collectors = Collectors(Path(directory, str(first)), history.router_count)
+            link_epochs(history.collectors, range(period.start - 1, period.stop), collectors)
+            collectors.initialize_deployment()
+            parts[period] = replace(
+                history,
+                collectors=collectors,
+                sites=None,
+                first_epoch=period.start,
+                epoch_count=len(period),
+            )
+            stack.enter_context(parts[period].run_replicas())
+        for part in parts.values():
+            wait_for_derived_data(part)
+        stack.close()
+        for period, part in parts.items():
+            link_epochs(part.collectors, period, history.collectors)
+
+
 def wait_for_indexes(history: StoredHistory) -> None:
     collectors = history.collectors
     directory = collectors.get_data_directory(0) / "epochs"
-    end_epoch = history.first_epoch + history.epoch_count
+    if history.epoch_count > 2 * EPOCHS_PER_HOUR and not any(directory.glob("*/cache")):
+        derive_in_parallel(history)
     with history.run_replicas():
-        for epoch in range(end_epoch - 1, history.first_epoch - 1, -EPOCHS_PER_HOUR):
-            for name in ("address.index", "flow.rollup", "traffic.rollup"):
-                while not (directory / f"{epoch}/cache/hour.{name}").exists():
-                    read_cpu_seconds(collectors.process_id)  # Fails if the process has ended.
-                    time.sleep(0.2)
-        # Later blocks may not have ended.
-        for epoch in range(
-            history.first_epoch | BLOCK_EPOCH_COUNT - 1, end_epoch, BLOCK_EPOCH_COUNT
-        ):
-            collectors.wait_for_cache_files(0, [epoch], "coverage-block")
-        print(f"derived data: {read_cpu_seconds(collectors.process_id):.1f} CPU s")
+        print(f"derived data: {wait_for_derived_data(history):.1f} CPU s", flush=True)
         collectors.measure_request(list_targets(history)["absent"])  # Saves the coverage.
         wait_until_idle(collectors.process_id)
     sizes: Counter[str] = Counter()
@@ -92,7 +143,7 @@ def wait_for_indexes(history: StoredHistory) -> None:
     print("bytes per flow:", {name: round(size / flow_count, 3) for name, size in sizes.items()})
 
 
-def measure_target(history: StoredHistory, name: str, target: str) -> None:
+def measure_target(history: StoredHistory, name: str, target: str, drops_inodes: bool) -> None:
     """The replicas are started anew, because mapped pages cannot be evicted."""
     collectors = history.collectors
     body = encode_as_table() if "_as" in name else None
@@ -100,6 +151,8 @@ def measure_target(history: StoredHistory, name: str, target: str) -> None:
     with history.run_replicas():
         wait_until_idle(collectors.process_id)
         evict_cached_pages(collectors.get_data_directory(0))
+        if drops_inodes:
+            Path("/proc/sys/vm/drop_caches").write_text("3")
         connection = ApiConnection(collectors.get_config_path())
         disk_bytes = -read_disk_bytes(collectors.process_id)
         cold = connection.measure_request(target, body)
@@ -121,13 +174,16 @@ def main() -> None:
     add_history_options(parser)
     parser.add_argument("--queries", nargs="*", help="names as printed; the default is all")
     parser.add_argument("--no-wait", action="store_true", help="do not wait for the hours' files")
+    parser.add_argument(
+        "--drop-caches", action="store_true", help="also evict inodes, on the whole machine"
+    )
     arguments = parser.parse_args()
     history = open_history(arguments)
     if not arguments.no_wait:
         wait_for_indexes(history)
     targets = list_targets(history)
     for name in targets if arguments.queries is None else arguments.queries:
-        measure_target(history, name, targets[name])
+        measure_target(history, name, targets[name], arguments.drop_caches)
 
 
 if __name__ == "__main__":
