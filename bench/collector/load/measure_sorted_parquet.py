@@ -6,6 +6,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from collectors import Measurement
 from duckdb_peer import DuckDbPeer, convert_address
 from stored_history import (
     SEARCH_NAMES,
@@ -86,6 +87,15 @@ def list_statements(history: StoredHistory) -> dict[str, str]:
     return statements
 
 
+def print_checked_times(
+    history: StoredHistory, name: str, cold: Measurement, warm: list[Measurement]
+) -> None:
+    for result in (cold, *warm):
+        history.check_answer(name, [int(line.split(",")[0]) for line in result.output.splitlines()])
+    warm_seconds = statistics.median(measurement.wall_seconds for measurement in warm)
+    print(f"{name}: cold {cold.wall_seconds * 1e3:.1f} ms, warm {warm_seconds * 1e3:.1f} ms")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_history_options(parser)
@@ -102,9 +112,7 @@ def main() -> None:
             measure_statement("SET parquet_metadata_cache = true")
             evict_cached_pages(peer.directory)
             cold, *warm = (measure_statement(statement) for _ in range(1 + WARM_REPEATS))
-        history.check_answer(name, [int(line.split(",")[0]) for line in cold.output.splitlines()])
-        warm_seconds = statistics.median(measurement.wall_seconds for measurement in warm)
-        print(f"{name}: cold {cold.wall_seconds * 1e3:.1f} ms, warm {warm_seconds * 1e3:.1f} ms")
+        print_checked_times(history, name, cold, warm)
 
 
 if __name__ == "__main__":
