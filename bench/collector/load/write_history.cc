@@ -5,8 +5,8 @@
 #include <fmt/compile.h>
 #include <fmt/ranges.h>
 
+#include <deque>
 #include <map>
-#include <mutex>
 #include <unordered_map>
 
 #include "bench/collector/load/synthetic_records.h"
@@ -152,9 +152,9 @@ ObjectRecord make_object(const ObjectId& id, std::string content) {
 
 void write_history(const std::string& directory, const HistoryWorkload& workload) {
   const std::unique_ptr<Disk> disk = open_disk(directory);
-  LocalStore store(*disk);
-  std::mutex store_mutex;
   std::vector answers(get_usable_core_count(kMaxWriterThreadCount), ExpectedAnswers(workload));
+  std::deque<LocalStore> stores;  // One for each thread, so that their syncs overlap.
+  while (stores.size() < answers.size()) stores.emplace_back(*disk);
   run_tasks(workload.epoch_count, {answers.size()}, [&](size_t index, size_t thread_index) {
     const Epoch epoch = workload.first_epoch + index;
     std::vector objects = {make_object({epoch, ObjectKind::kRoutingHistory, 0, 1},
@@ -170,9 +170,8 @@ void write_history(const std::string& directory, const HistoryWorkload& workload
                  encode_batch({.epoch = epoch, .incarnation = 1, .router = router}, records));
       add_object(ObjectKind::kManifest, encode_counters(epoch, records));
     }
-    const std::lock_guard lock(store_mutex);
-    store.write_objects(std::move(objects));
-    store.write_index_files();
+    stores[thread_index].write_objects(std::move(objects));
+    stores[thread_index].write_index_files();
   });
   for (const ExpectedAnswers& other : std::span(answers).subspan(1)) answers[0].add_answers(other);
   answers[0].print_json();
