@@ -68,3 +68,12 @@ package, which has the engine but no `duckdb` command.
 | Fuzzer | assignment | batch | capture | object_file | packet |
 |---|--:|--:|--:|--:|--:|
 | Inputs | 2,827,925 | 887,734 | 26,087 | 1,910,225 | 2,482,499 |
+
+## The package of release 0.5.0 under systemd
+
+The tutorial's installation, units, query and bill ran on Debian's kernel in QEMU, with one router, two named ports, `--trust-clock` and no feed.
+Of four bursts of 100,000 bytes, two passed while the router's unit was stopped, and one right after a SIGKILL. The port bill had all 400,000
+bytes, so `run-flowstitch.mount` keeps the counters. `apt remove` stopped all units and removed the counters and the mount.
+
+`matrix --ports` showed only 300,000 bytes. It skipped an epoch in which no router had a process, and it took a port's completeness from
+the process instead of the counter. It now uses the port's own counter for both, as bills do.

@@ -93,7 +93,7 @@ void TrafficLoad::add_load(const TrafficLoad& other) {
 void list_load_entries(Epoch epoch, std::span<const RouterCounters> routers,
                        const TrafficEntryHandler& handle_entry) {
   const auto has_counters = [](const RouterCounters& router) {
-    return router.counted_us > 0 || !router.contexts.empty();
+    return router.counted_us > 0 || !router.contexts.empty() || !router.ports.empty();
   };
   if (std::ranges::none_of(routers, has_counters)) return;
   std::string is_complete;
@@ -104,8 +104,8 @@ void list_load_entries(Epoch epoch, std::span<const RouterCounters> routers,
   for (size_t router = 0; router < routers.size(); ++router) {
     TrafficLoads::LoadsByPort ports;
     for (const auto& [name, count] : routers[router].ports) {
-      ports[name] = {make_epoch_load(epoch, count.ingress, routers[router].is_complete),
-                     make_epoch_load(epoch, count.egress, routers[router].is_complete)};
+      ports[name] = {make_epoch_load(epoch, count.ingress, count.is_complete),
+                     make_epoch_load(epoch, count.egress, count.is_complete)};
     }
     std::string value;
     append_port_loads(ports, value);

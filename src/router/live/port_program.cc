@@ -130,6 +130,7 @@ void remove_port_counters(const std::string& directory) {
   std::error_code error;
   std::filesystem::remove_all(directory, error);
   if (error) throw Error("cannot remove the port counters in {}: {}", directory, error.message());
+  libbpf_set_print(nullptr);  // Most interfaces have no filter.
   for (const auto& entry : list_kernel_interfaces())
     detach_classic_filter({entry.first, false, kPortFilterHandle});
 }

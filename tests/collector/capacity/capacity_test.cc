@@ -33,6 +33,18 @@ TEST(LinkLoadsTest, CountsEachLinkOnceAtTheRouterThatCountedLonger) {
   EXPECT_EQ(load.peak_epoch, 2);
 }
 
+TEST(PortLoadsTest, FollowsThePortCountersInsteadOfTheProcess) {
+  const RouterCounters without_process{.ports = {{"p", {{1, 100}, {}, kEpochUs, true}}}};
+  const RouterCounters without_filter{kEpochUs, true, {}, {{"p", {{1, 20}, {}, kEpochUs / 2}}}};
+  TrafficLoads loads;
+  const auto add_entry = std::bind_front(&TrafficLoads::add_entry, &loads);
+  list_load_entries(1, std::vector{without_process}, add_entry);
+  list_load_entries(2, std::vector{without_filter}, add_entry);
+  const TrafficLoad& load = loads.get_ports().at(0).at("p").ingress;
+  EXPECT_EQ(load.traffic, (TrafficCount{2, 120}));
+  EXPECT_EQ(load.complete_bytes, 100);
+}
+
 TEST(TrafficMatrixTest, AveragesWeightsOverCountedTimeAndListsIdleEdgeRouters) {
   const Deployment deployment{.routers = {{"a"},
                                           {"b"},
