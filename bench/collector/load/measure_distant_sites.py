@@ -101,6 +101,8 @@ def print_times(name: str, measure_seconds: Callable[[], float], repeat_count: i
 
 def time_paused_search(cluster: SiteCluster, index: int, search: Callable[[], float]) -> float:
     """The pause begins at a random time during the first of two requests."""
+    time.sleep(1.2)  # The collectors return to their nearest replicas within this time.
+    search()
     delay_seconds = random.uniform(0.02, 0.2)
     pause = threading.Timer(delay_seconds, os.kill, (cluster.process_ids[index], signal.SIGSTOP))
     pause.start()
@@ -150,10 +152,10 @@ def measure_full_epochs(cluster: SiteCluster, epochs: range) -> None:
     for process_id in cluster.process_ids.values():
         wait_until_idle(process_id)
     print_times("one address in one epoch", search, 9)
-    print_times("with its collector paused", lambda: time_paused_search(cluster, 0, search), 12)
-    print_times("with another shard's paused", lambda: time_paused_search(cluster, 3, search), 12)
     with cluster.repeat_queries(HEAVY_QUERY_COUNT, [*format_period(epochs[-1:]), *HEAVY_QUERY]):
         print_times(f"beside {HEAVY_QUERY_COUNT} heavy queries", search, 40)
+    print_times("with its collector paused", lambda: time_paused_search(cluster, 0, search), 10)
+    print_times("with another shard's paused", lambda: time_paused_search(cluster, 3, search), 10)
     print_times("table saved", lambda: time_slowest_table(cluster, epochs.start - 10), 1)
     scan = [*format_period(epochs), "--filter", "bytes > 1000 and packets > 2", "--total"]
     with cluster.repeat_queries(4, scan):

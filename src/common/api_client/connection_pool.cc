@@ -13,7 +13,7 @@ constexpr size_t kMaxIdleConnectionCount = 4;  // Per collector.
 constexpr int64_t kMinHeadStartUs = 20 * kMillisecondUs;
 constexpr int64_t kMaxHeadStartUs = 250 * kMillisecondUs;
 // A client that is far from its preferred collector looks for a nearer one at this interval.
-constexpr int64_t kComparisonIntervalUs = 10 * kSecondUs;
+constexpr int64_t kComparisonIntervalUs = kSecondUs;
 
 }  // namespace
 
