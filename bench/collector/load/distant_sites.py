@@ -46,7 +46,7 @@ class DistantSites:
         """The command prefix that runs a program in `site`."""
         return ["nsenter", f"--net=/proc/{os.getpid()}/fd/{self.namespaces[site]}"]
 
-    def measure_bytes_per_second(self, stream_count: int = 16, seconds: float = 5) -> float:
+    def measure_bytes_per_second(self, stream_count: int = 32, seconds: float = 5) -> float:
         """The rate of plain TCP streams from the other sites to site 0, after 2 s of slow start."""
         server = socket.create_server((self.hosts[0], 0))
         command = [sys.executable, "-c", SENDER_SCRIPT, *map(str, server.getsockname())]
