@@ -1,1 +1,1 @@
-add_module(MODULES common/protocol PACKAGES libxxhash)
+add_module(MODULES collector/pipeline PACKAGES libxxhash)

@@ -3,9 +3,7 @@
 #include <algorithm>
 
 #include "collector/misdating/misdated_list.h"
-#include "common/base/error.h"
 #include "common/base/log.h"
-#include "common/base/sleep.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -159,23 +157,17 @@ void MisdatingDetector::list_as_misdated(Epoch epoch,
       ids.size(), epoch);
 }
 
-std::jthread start_misdating_detector(ObjectStore& store, LocalIdLister list_local_ids,
-                                      const Timing& timing, std::function<Epoch()> get_open_epoch) {
-  const std::chrono::microseconds interval(timing.epoch_us / kChecksPerEpoch);
-  return std::jthread([&store, interval, list_local_ids = std::move(list_local_ids),
-                       get_open_epoch = std::move(get_open_epoch)](const std::stop_token& stop) {
-    MisdatingDetector detector(store, list_local_ids);
-    while (sleep_unless_stopped(stop, interval)) {
-      try {
-        const Epoch open_epoch = get_open_epoch();
-        if (open_epoch > kFirstTimedEpoch) detector.check_epochs(open_epoch);
-      } catch (const UnavailableError&) {
-        continue;  // /v1/status shows the loss of the quorum.
-      } catch (const std::exception& error) {
-        log_warning("cannot check for misdated records: {}", error.what());
-      }
-    }
-  });
+Step MisdatingDetector::make_step(const Timing& timing, std::function<Epoch()> get_open_epoch) {
+  const auto run_check = [this, get_open_epoch = std::move(get_open_epoch)](const StepTask&) {
+    const std::lock_guard lock(step_mutex_);
+    const Epoch open_epoch = get_open_epoch();
+    if (open_epoch > kFirstTimedEpoch) check_epochs(open_epoch);
+    return StepResult::kDone;
+  };
+  return {.name = "misdated_list",
+          .worker = Worker::kMisdating,
+          .interval_us = timing.epoch_us / kChecksPerEpoch,
+          .run_task = run_check};
 }
 
 }  // namespace flowstitch::collector

@@ -4,12 +4,13 @@
 
 #include <functional>
 #include <map>
+#include <mutex>
 #include <set>
-#include <thread>
 #include <utility>
 #include <vector>
 
 #include "collector/misdating/store_view.h"
+#include "collector/pipeline/step.h"
 
 namespace flowstitch::collector {
 
@@ -25,6 +26,10 @@ class MisdatingDetector {
 
   // Call it at least once per epoch. Throws UnavailableError; a later call repeats the work.
   void check_epochs(Epoch open_epoch);
+  // Calls check_epochs at an interval. The detector's state must outlive a revision of the
+  // deployment, so several pipelines may share this step. `get_open_epoch` returns 0 while it is
+  // unknown.
+  Step make_step(const Timing& timing, std::function<Epoch()> get_open_epoch);
 
  private:
   enum class Enclosure { kNotEnclosed, kUndecided, kEnclosed };
@@ -38,6 +43,7 @@ class MisdatingDetector {
   const std::set<RouterProcess>& read_processes(Epoch epoch);
   void list_as_misdated(Epoch epoch, const std::function<bool(const ObjectId&)>& is_misdated);
 
+  std::mutex step_mutex_;
   StoreView store_;
   const LocalIdLister list_local_ids_;
   Epoch open_epoch_ = 0;
@@ -45,9 +51,5 @@ class MisdatingDetector {
   std::map<Epoch, uint64_t> checked_digests_;
   std::map<Epoch, std::set<RouterProcess>> processes_;  // The quorum reads of one check_epochs.
 };
-
-// Runs a detector until the thread is destroyed. `get_open_epoch` returns 0 while it is unknown.
-std::jthread start_misdating_detector(ObjectStore& store, LocalIdLister list_local_ids,
-                                      const Timing& timing, std::function<Epoch()> get_open_epoch);
 
 }  // namespace flowstitch::collector

@@ -97,7 +97,7 @@ class CollectorApi final : public ApiServices {
         billing_(context_, coverage_, merge_service_),
         misdated_queries_(context_, environment.misdated_store),
         routes_(make_routes(environment)) {
-    pipeline_.set_steps(make_steps(), store_, context_.get_time_us);
+    pipeline_.set_steps(make_steps(environment), store_, context_.get_time_us);
     pipeline_threads_.emplace(pipeline_);
   }
 
@@ -111,10 +111,11 @@ class CollectorApi final : public ApiServices {
   void stop_background_work() override { pipeline_threads_.reset(); }
 
  private:
-  std::vector<Step> make_steps() {
+  std::vector<Step> make_steps(const ApiEnvironment& environment) {
     const Timing& timing = deployment_.timing;
     std::vector<Step> steps = {make_overlay_step(merge_service_, store_, timing),
-                               retention_monitor_.make_poll_step(), billing_.make_totals_step()};
+                               retention_monitor_.make_poll_step(), billing_.make_totals_step(),
+                               environment.misdating_step};
     for (const auto& group :
          {coverage_steps_.make_steps(),
           make_index_steps(store_, timing, make_index_builders(context_, merge_service_))}) {

@@ -5,6 +5,7 @@
 
 #include "collector/api/status_routes.h"
 #include "collector/pipeline/arrival_notifier.h"
+#include "collector/pipeline/step.h"
 #include "common/net/node_runtime.h"
 
 namespace flowstitch::collector {
@@ -20,6 +21,7 @@ struct ApiEnvironment {
   const VersionService& versions;
   RevisionServer& revisions;
   std::function<ReplicaHealth()> get_replica_health;
+  Step misdating_step;
 };
 
 // The routes of the HTTP API and the services behind them, for one revision of the deployment.

@@ -81,9 +81,10 @@ void run_collector(const CollectorNodeOptions& options) {
   VersionService versions(timing, runtime.get_transport(), store, version_executor);
   StoreView dated_store(store, Dating::kCorrect);
   StoreView misdated_store(store, Dating::kMisdated);
-  const std::jthread misdating_detector = start_misdating_detector(
-      store, [&](Epoch epoch) { return local_store.read_inventory(epoch).second; }, timing,
-      [&] { return get_shard_open_epoch(timing, replica.get_health()); });
+  MisdatingDetector misdating_detector(
+      store, [&](Epoch epoch) { return local_store.read_inventory(epoch).second; });
+  const Step misdating_step = misdating_detector.make_step(
+      timing, [&] { return get_shard_open_epoch(timing, replica.get_health()); });
   RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
   std::optional<ApiHost> api;
   const absl::Cleanup stop_threads = [&] {
@@ -94,9 +95,10 @@ void run_collector(const CollectorNodeOptions& options) {
       executor->stop();
     }
   };
-  api.emplace(loaded,
-              ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals,
-                             versions, revisions, std::bind_front(&Replica::get_health, &replica)});
+  api.emplace(
+      loaded,
+      ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
+                     revisions, std::bind_front(&Replica::get_health, &replica), misdating_step});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
