@@ -4,6 +4,7 @@
 #include "collector/coverage/epoch_report.h"
 #include "collector/coverage/summary_cache.h"
 #include "collector/replication/local_store.h"
+#include "common/base/file.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -49,7 +50,9 @@ void write_summaries(const std::vector<std::string>& arguments) {
                      std::stoul(arguments.at(4)));
     summary.mutable_byte_counts()->set_previous_epoch_digest(previous_digest);
     previous_digest = summary.snapshot_digest();
-    write_summary_file(arguments[0] + "/" + get_epoch_directory(epoch) + "/cache", summary);
+    write_file(
+        arguments[0] + "/" + get_epoch_directory(epoch) + "/cache/" + kCoverageSummaryFileName,
+        encode_coverage_file(summary));
   }
 }
 

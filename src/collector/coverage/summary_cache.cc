@@ -1,20 +1,15 @@
 #include "collector/coverage/summary_cache.h"
 
-#include <unistd.h>
 #include <xxhash.h>
 
 #include "collector/coverage/epoch_report.h"
-#include "common/base/error.h"
-#include "common/base/file.h"
-#include "common/base/log.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kMaxMemoryBytes = size_t{32} << 20;
 constexpr size_t kMaxSavedCountPerCall = 256;  // Each file costs two calls of fsync.
-constexpr const char* kSummaryFileSuffix = "/coverage-summary";
-constexpr const char* kBlockFileSuffix = "/coverage-block";
+constexpr const char* kBlockFileName = "coverage-block";
 constexpr size_t kChecksumBytes = sizeof(XXH64_canonical_t);
 
 std::string compute_checksum(std::string_view bytes) {
@@ -28,50 +23,28 @@ size_t estimate_memory_bytes(const pb::CoverageSummary& summary) {
 }
 
 // Returns false if the file is missing or corrupt. The caller then recomputes it.
-bool read_message_file(const std::string& path, google::protobuf::MessageLite& message) {
-  if (access(path.c_str(), R_OK) != 0) return false;  // Much faster than an exception.
-  try {
-    const std::string content = read_file(path);
-    const auto payload = std::string_view(content).substr(std::min(kChecksumBytes, content.size()));
-    return content.starts_with(compute_checksum(payload)) &&
-           message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
-  } catch (const InputError&) {
-    return false;
-  }
-}
-
-void write_message_file(const std::string& path, const google::protobuf::MessageLite& message) {
-  const std::string payload = message.SerializeAsString();
-  write_file(path, compute_checksum(payload) + payload);
-}
-
-CoverageSummaryPointer read_summary(const std::string& path, Epoch epoch) {
-  const auto summary = std::make_shared<pb::CoverageSummary>();
-  const bool is_valid = read_message_file(path, *summary) &&
-                        summary->format_version() <= kCoverageSummaryFormatVersion &&
-                        summary->epoch() == epoch;
-  return is_valid ? summary : nullptr;
+bool decode_message_file(const SharedBytes& file, google::protobuf::MessageLite& message) {
+  const std::string_view payload = file.view().substr(std::min(kChecksumBytes, file.size()));
+  return file.view().starts_with(compute_checksum(payload)) &&
+         message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
 }
 
 }  // namespace
 
-void write_summary_file(const std::string& cache_directory, const pb::CoverageSummary& summary) {
-  write_message_file(cache_directory + kSummaryFileSuffix, summary);
+std::string encode_coverage_file(const google::protobuf::MessageLite& message) {
+  const std::string payload = message.SerializeAsString();
+  return compute_checksum(payload) + payload;
 }
 
 pb::CoverageBlock SummaryCache::read_block(Epoch last_epoch) const {
   pb::CoverageBlock block;
-  if (!read_message_file(store_.get_cache_path(last_epoch) + kBlockFileSuffix, block))
+  if (!decode_message_file(store_.read_cache_file(last_epoch, kBlockFileName), block))
     block.Clear();
   return block;
 }
 
 void SummaryCache::save_block(Epoch last_epoch, const pb::CoverageBlock& block) const {
-  try {
-    write_message_file(store_.get_cache_directory(last_epoch) + kBlockFileSuffix, block);
-  } catch (const std::exception& error) {
-    log_warning("cannot cache the coverage block of epoch {}: {}", last_epoch, error.what());
-  }
+  store_.write_cache_file(last_epoch, kBlockFileName, encode_coverage_file(block));
 }
 
 CoverageSummaryPointer SummaryCache::find_summary(Epoch epoch) {
@@ -80,10 +53,13 @@ CoverageSummaryPointer SummaryCache::find_summary(Epoch epoch) {
     if (const auto entry = summaries->find(epoch); entry != summaries->end()) return entry->second;
   }
   lock.unlock();
-  CoverageSummaryPointer summary =
-      read_summary(store_.get_cache_path(epoch) + kSummaryFileSuffix, epoch);
+  const auto summary = std::make_shared<pb::CoverageSummary>();
+  if (!decode_message_file(store_.read_cache_file(epoch, kCoverageSummaryFileName), *summary) ||
+      summary->format_version() > kCoverageSummaryFormatVersion || summary->epoch() != epoch) {
+    return nullptr;
+  }
   lock.lock();
-  if (summary && !summaries_.contains(epoch)) insert_summary(summary);
+  if (!summaries_.contains(epoch)) insert_summary(summary);
   return summary;
 }
 
@@ -107,11 +83,7 @@ void SummaryCache::save_summaries() {
   lock.unlock();
   for (const auto& [epoch, summary] : summaries) {
     if (store_.list_local_epochs(epoch, epoch).empty()) continue;
-    try {
-      write_summary_file(store_.get_cache_directory(epoch), *summary);
-    } catch (const std::exception& error) {
-      log_warning("cannot cache the coverage summary of epoch {}: {}", epoch, error.what());
-    }
+    store_.write_cache_file(epoch, kCoverageSummaryFileName, encode_coverage_file(*summary));
   }
 }
 

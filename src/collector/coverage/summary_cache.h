@@ -11,8 +11,10 @@ namespace flowstitch::collector {
 
 using CoverageSummaryPointer = std::shared_ptr<const pb::CoverageSummary>;
 
-// Throws Error.
-void write_summary_file(const std::string& cache_directory, const pb::CoverageSummary& summary);
+inline constexpr const char* kCoverageSummaryFileName = "coverage-summary";
+
+// The content of the file of a summary or of a block.
+std::string encode_coverage_file(const google::protobuf::MessageLite& message);
 
 // The last computed summary of each epoch, in memory and in the store's cache directories.
 // Thread-safe.

@@ -1,11 +1,7 @@
 #include "collector/merge/merge_service.h"
 
-#include <unistd.h>
-
 #include "collector/history/route_proof.h"
 #include "common/base/cancellation.h"
-#include "common/base/file.h"
-#include "common/base/file_mapping.h"
 #include "common/base/heap.h"
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
@@ -16,7 +12,7 @@ namespace {
 constexpr size_t kMaxMergeThreadCount = 8;
 constexpr int kMergeNiceIncrement = 8;
 constexpr size_t kEpochsPerRead = 64;
-constexpr const char* kOverlayFileSuffix = "/merge.overlay";
+constexpr const char* kOverlayFileName = "merge.overlay";
 // Each thread frees its buffers into another arena, so free memory would grow without a limit.
 constexpr size_t kMaxFreeHeapBytes = size_t{768} << 20;
 // The page faults of a smaller merge take a few milliseconds, which is not worth keeping every
@@ -109,14 +105,10 @@ void MergeService::prepare_epoch(Epoch epoch) {
   if (input.snapshot && !input.snapshot->objects.empty()) find_or_merge_epoch(input);
 }
 
-std::string MergeService::get_overlay_path(Epoch epoch) {
-  return store_.get_cache_directory(epoch) + kOverlayFileSuffix;
-}
-
 MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay) {
   try {
     auto merged = std::make_shared<const MergedEpoch>(input, overlay, [this, input] {
-      unlink(get_overlay_path(input.get_epoch()).c_str());
+      store_.remove_cache_file(input.get_epoch(), kOverlayFileName);
       report_corrupt_batches(input);
     });
     return merged->get_revision() == input.compute_revision() ? merged : nullptr;
@@ -132,12 +124,8 @@ MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input) {
     const std::lock_guard lock(unsaved_mutex_);
     if (unsaved_epoch_ == input.get_epoch()) overlay = unsaved_overlay_;
   }
-  try {
-    if (overlay.empty()) overlay = map_file(get_overlay_path(input.get_epoch()));
-  } catch (const Error&) {
-    return nullptr;  // There is no readable file, so the caller recomputes it.
-  }
-  return open_overlay(input, overlay);
+  if (overlay.empty()) overlay = store_.read_cache_file(input.get_epoch(), kOverlayFileName);
+  return overlay.empty() ? nullptr : open_overlay(input, overlay);
 }
 
 MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
@@ -173,12 +161,7 @@ void MergeService::save_overlay(Epoch epoch, const SharedBytes& overlay) {
     unsaved_overlay_ = bytes;
   };
   set_unsaved_overlay(overlay);
-  try {
-    write_file(get_overlay_path(epoch), overlay.view());
-    set_unsaved_overlay({});
-  } catch (const Error& error) {
-    log_warning("cannot save the overlay of epoch {}: {}", epoch, error.what());
-  }
+  if (store_.write_cache_file(epoch, kOverlayFileName, overlay.view())) set_unsaved_overlay({});
 }
 
 void MergeService::report_corrupt_batches(const MergeInput& input) {

@@ -39,7 +39,6 @@ class MergeService {
 
  private:
   std::vector<MergeInput> read_inputs(Epoch first, Epoch last);
-  std::string get_overlay_path(Epoch epoch);
   // Null if `overlay` is corrupt or of another revision.
   MergedEpochPointer open_overlay(const MergeInput& input, const SharedBytes& overlay);
   MergedEpochPointer find_merged_epoch(const MergeInput& input);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/base/snapshot_scope.h"
@@ -106,6 +107,13 @@ class ObjectStore {
   virtual std::string get_cache_directory(Epoch epoch) = 0;
   // The same path for readers. The directory need not exist.
   virtual std::string get_cache_path(Epoch epoch) { return get_cache_directory(epoch); }
+
+  // The files in that directory. A missing or unreadable file is empty, and a failed write is
+  // logged and returns false, because the caller can recompute the file. Callers verify the
+  // content.
+  virtual SharedBytes read_cache_file(Epoch epoch, std::string_view name);
+  virtual bool write_cache_file(Epoch epoch, std::string_view name, std::string_view content);
+  virtual void remove_cache_file(Epoch epoch, std::string_view name);
 };
 
 }  // namespace flowstitch
