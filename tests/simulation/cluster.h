@@ -1,5 +1,6 @@
 #pragma once
 
+#include "collector/pipeline/arrival_notifier.h"
 #include "collector/replication/replica.h"
 #include "controller/node/controller.h"
 #include "tests/simulation/process.h"
@@ -9,6 +10,7 @@
 namespace flowstitch::simulation {
 
 inline constexpr Epoch kFirstSimulatedEpoch = 1'000'000;
+inline constexpr Epoch kFaultEpochCount = 6;
 inline constexpr uint16_t kControllerCount = 3;
 
 // One simulated deployment. All of its parameters derive from the seed.
@@ -41,6 +43,7 @@ struct Cluster {
 
   std::map<Epoch, pb::CoverageSummary> latest_summaries;
   std::set<uint16_t> pending_full_reads;  // Collectors that are to merge and check the whole run.
+  std::set<uint16_t> pending_pipeline_checks;  // Likewise for their derived data.
 
   Network network;  // Last, because the processes use the other members.
 };
@@ -48,6 +51,8 @@ struct Cluster {
 void start_router(Cluster& cluster, Process& process);
 void start_controller(Cluster& cluster, Process& process);
 void start_collector(Cluster& cluster, Process& process);
+// Adds the services of derived data to the collector in `process`.
+void start_pipeline(Cluster& cluster, Process& process, collector::ArrivalNotifier& arrivals);
 void start_feed(Cluster& cluster, Process& process);
 
 }  // namespace flowstitch::simulation

@@ -3,6 +3,7 @@
 #include "collector/versions/version_service.h"
 #include "common/batch/byte_io.h"
 #include "tests/simulation/cluster.h"
+#include "tests/simulation/fiber_store.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -52,65 +53,6 @@ class ObservedDisk final : public Disk {
   Cluster& cluster_;
   Host& host_;
   std::map<std::string, size_t> observed_sizes_;
-};
-
-// The counterpart of ReplicatedStore for the tasks of one executor. It checks every quorum read.
-class FiberStore final : public ObjectStore {
- public:
-  FiberStore(Cluster& cluster, Process& process, FiberExecutor& executor)
-      : cluster_(cluster),
-        process_(process),
-        executor_(executor),
-        replica_(*cluster.replicas.at(process.get_host().id.index)),
-        store_(*cluster.local_stores.at(process.get_host().id.index)) {}
-
-  Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
-
-  std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
-    return store_.list_served_epochs(first, last);
-  }
-
-  EpochSnapshotPointer read_local(Epoch epoch) override {
-    return store_.make_snapshot(store_.read_inventory(epoch).first);
-  }
-
-  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override {
-    const int64_t start_us = cluster_.scheduler.get_time_us();
-    replica_.read_quorum(process_.get_time_us(), first, last, make_result_handler());
-    executor_.suspend();
-    auto snapshots = collector::make_snapshots(store_, result_);
-    const Host& host = process_.get_host();
-    cluster_.storage_checker.check_read(
-        {host.id.index, start_us, first, last, get_first_served_epoch(), host.clock_step_us},
-        snapshots);
-    return snapshots;
-  }
-
-  void write_quorum(const StoredObject& object) override {
-    replica_.write_quorum(process_.get_time_us(), object, make_result_handler());
-    executor_.suspend();
-    collector::make_snapshots(store_, result_);
-    cluster_.storage_checker.observe_acknowledgement(object.id,
-                                                     process_.get_host().id.index / kReplicaCount);
-  }
-
-  void report_corruption(const ObjectId& id) override { store_.read_verified_object(id); }
-  std::string get_cache_directory(Epoch) override { throw Error("the simulation has no cache"); }
-
- private:
-  collector::Replica::QuorumHandler make_result_handler() {
-    return [this](int64_t, collector::QuorumResult result) {
-      result_ = std::move(result);
-      executor_.schedule_resume(0);
-    };
-  }
-
-  Cluster& cluster_;
-  Process& process_;
-  FiberExecutor& executor_;
-  collector::Replica& replica_;
-  collector::LocalStore& store_;
-  collector::QuorumResult result_;
 };
 
 // Polls one collector for reports, and for all merged flows when the cluster asks for them.
@@ -212,9 +154,13 @@ void start_collector(Cluster& cluster, Process& process) {
     return cluster.bug == InjectedBug::kWallClockAges ? process.get_time_us()
                                                       : cluster.scheduler.get_time_us();
   };
+  auto& arrivals = process.add_component<collector::ArrivalNotifier>();
+  collector::StoreOptions store_options{1, cluster.timing, read_monotonic_us};
+  if (cluster.bug != InjectedBug::kLostArrivals) {
+    store_options.handle_arrival = [&](Epoch epoch) { arrivals.notify_listeners(epoch); };
+  }
   auto& store = process.add_component<collector::LocalStore>(
-      process.add_component<ObservedDisk>(cluster, host),
-      collector::StoreOptions{1, cluster.timing, read_monotonic_us});
+      process.add_component<ObservedDisk>(cluster, host), store_options);
   cluster.local_stores[host.id.index] = &store;
   const collector::ReplicaOptions options{
       host.id.index, cluster.timing, cluster.storage.limits[host.id.index], cluster.storage.shards};
@@ -227,6 +173,7 @@ void start_collector(Cluster& cluster, Process& process) {
       cluster.timing, process, process.add_component<FiberStore>(cluster, process, executor),
       executor);
   process.add_component<Client>(cluster, process);
+  if (cluster.profile == Profile::kPipeline) start_pipeline(cluster, process, arrivals);
   process.start_ticks(60 * kMillisecondUs);
 }
 

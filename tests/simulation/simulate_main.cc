@@ -5,11 +5,13 @@
 int main(int argument_count, char** arguments) {
   using flowstitch::simulation::Profile;
   const std::map<std::string, Profile> profiles{{"basic", Profile::kBasic},
+                                                {"pipeline", Profile::kPipeline},
                                                 {"storage", Profile::kStorage},
                                                 {"clock-steps", Profile::kClockSteps}};
   const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");
   if (argument_count < 3 || argument_count > 4 || profile == profiles.end()) {
-    fmt::print(stderr, "usage: simulate FIRST_SEED SEED_COUNT [basic|storage|clock-steps]\n");
+    fmt::print(stderr,
+               "usage: simulate FIRST_SEED SEED_COUNT [basic|pipeline|storage|clock-steps]\n");
     return 2;
   }
   const uint64_t first_seed = std::stoull(arguments[1]);

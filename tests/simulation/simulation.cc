@@ -5,7 +5,6 @@
 namespace flowstitch::simulation {
 namespace {
 
-constexpr Epoch kFaultEpochCount = 6;
 constexpr Epoch kMaxRecoveryEpochCount = 12;
 
 // Compares the epochs up to `last` that no replica of `shard` has deleted.
@@ -77,12 +76,18 @@ void run_scenario(Cluster& cluster) {
   if (!divergence.empty()) cluster.checker.add_violation(Property::kConvergence, divergence);
 
   for (const auto& [index, replica] : cluster.replicas) cluster.pending_full_reads.insert(index);
+  if (cluster.profile == Profile::kPipeline)
+    cluster.pending_pipeline_checks = cluster.pending_full_reads;
   const int64_t deadline_us = cluster.timing.get_end_us(open_epoch + kMaxRecoveryEpochCount);
-  while (!cluster.pending_full_reads.empty() && scheduler.get_time_us() < deadline_us) {
+  while ((!cluster.pending_full_reads.empty() || !cluster.pending_pipeline_checks.empty()) &&
+         scheduler.get_time_us() < deadline_us) {
     scheduler.run_until(scheduler.get_time_us() + kSecondUs);
   }
   if (!cluster.pending_full_reads.empty()) {
     cluster.checker.add_violation(Property::kConvergence, "a replica cannot read the whole run");
+  }
+  if (!cluster.pending_pipeline_checks.empty()) {
+    cluster.checker.add_violation(Property::kConvergence, "a pipeline lacks an output");
   }
   for (Epoch epoch = kFirstSimulatedEpoch; epoch + 1 < open_epoch; ++epoch) {
     cluster.checker.check_report_deadline(epoch);

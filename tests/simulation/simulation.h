@@ -17,6 +17,9 @@ enum class Property {
   kSingleLeader,
   kConvergence,
   kRetention,
+  kCurrentFlows,  // In this and the next two, cached data gives the answer of a new computation.
+  kCurrentCoverage,
+  kCurrentBills,
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -33,13 +36,17 @@ enum class InjectedBug {
   kWallClockAges,        // Retention measures the age of data with the wall clock.
   kSingleRetentionVote,  // One replica's size limit expires an epoch on the whole shard.
   kWrongShardSeed,       // Routers divide flows among the shards differently.
+  kLostArrivals,         // The pipeline is not told of new objects.
+  kWrongOverlays,        // Cached overlays come from the merge of kMergeAddsDuplicates.
+  kConstantDigests,      // An epoch's digest does not change when it gains an object.
 };
 
-// Each profile adds to the one before it.
 enum class Profile {
   kBasic,       // One shard that deletes nothing.
-  kStorage,     // Several shards, an added shard, retention limits and orderly restarts.
-  kClockSteps,  // Steps of up to 20 days on any set of nodes.
+  kPipeline,    // Adds the pipeline to kBasic, with cached merges, coverage and billing.
+  kStorage,     // Adds to kBasic: several shards, an added shard, retention limits and orderly
+                // restarts.
+  kClockSteps,  // Adds to kStorage: steps of up to 20 days on any set of nodes.
 };
 
 struct SimulationResult {

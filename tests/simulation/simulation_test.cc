@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kSeedCount = 150;
 constexpr uint64_t kStorageSeedCount = 20;
+constexpr uint64_t kPipelineSeedCount = 8;
 
 class SimulationTest : public testing::Test {
  protected:
@@ -60,10 +61,17 @@ TEST_F(SimulationTest, ClosesEveryGapUnderAmpleBudgets) {
   }
 }
 
+TEST_F(SimulationTest, KeepsDerivedDataCurrentUnderRandomFaults) {
+  run_seeds(kPipelineSeedCount, Profile::kPipeline,
+            {"checked_flows", "checked_coverage", "checked_byte_count", "checked_bill"});
+}
+
 TEST_F(SimulationTest, IsDeterministic) {
   for (uint64_t seed = 0; seed < 5; ++seed) {
     EXPECT_EQ(run_simulation(seed).counters, run_simulation(seed).counters);
   }
+  EXPECT_EQ(run_simulation(0, {}, Profile::kPipeline).counters,
+            run_simulation(0, {}, Profile::kPipeline).counters);
 }
 
 TEST_F(SimulationTest, EachCheckerDetectsAnInjectedBug) {
@@ -84,6 +92,15 @@ TEST_F(SimulationTest, EachStorageCheckerDetectsAnInjectedBug) {
       is_detected(InjectedBug::kSingleRetentionVote, Property::kRetention, Profile::kStorage));
   EXPECT_TRUE(
       is_detected(InjectedBug::kWrongShardSeed, Property::kRecordedOnce, Profile::kStorage));
+}
+
+TEST_F(SimulationTest, EachPipelineCheckerDetectsAnInjectedBug) {
+  for (const auto& [bug, property] : {std::pair(InjectedBug::kLostArrivals, Property::kConvergence),
+                                      {InjectedBug::kWrongOverlays, Property::kCurrentFlows},
+                                      {InjectedBug::kConstantDigests, Property::kCurrentCoverage},
+                                      {InjectedBug::kConstantDigests, Property::kCurrentBills}}) {
+    EXPECT_TRUE(is_detected(bug, property, Profile::kPipeline)) << static_cast<int>(property);
+  }
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ auto select_objects(Objects& objects, Epoch first, Epoch end) {
 StorageSetup draw_storage_setup(Scheduler& scheduler, const Timing& timing, Profile profile) {
   collector::MaintenanceOptions limits{.scrub_interval_us = 2 * timing.epoch_us};
   StorageSetup setup;
-  if (profile != Profile::kBasic) {
+  if (profile >= Profile::kStorage) {
     setup.shards = ShardLayout(scheduler.draw_boolean(0.25) ? 2 : 1);
     if (scheduler.draw_boolean(0.3)) {
       setup.shards.first_epochs.push_back(timing.get_epoch(scheduler.get_time_us()) +
@@ -33,7 +33,7 @@ StorageSetup draw_storage_setup(Scheduler& scheduler, const Timing& timing, Prof
   }
   setup.limits.resize(size_t{setup.shards.get_shard_count()} * kReplicaCount, limits);
   for (collector::MaintenanceOptions& replica_limits : setup.limits) {
-    if (profile != Profile::kBasic && scheduler.draw_boolean(0.25)) {
+    if (profile >= Profile::kStorage && scheduler.draw_boolean(0.25)) {
       replica_limits.retention_bytes = scheduler.draw_integer(1, 80'000);
     }
   }

@@ -1,6 +1,7 @@
 """Run the design target with one host per collector, and further hosts for the routers.
 
-Run `prepare` once and copy its directory to all hosts. Then run `collector` or `worker` on each.
+Run `prepare` once and copy its directory to the same path on all hosts.
+Then run `collector` or `worker` on each.
 Worker 0 writes the delays of reports and searches to summary.json. `collector` logs a timeline of
 its metrics, and `search` times the query command on any host.
 """

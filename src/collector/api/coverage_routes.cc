@@ -177,7 +177,7 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
   const Epoch first = find_first_retained_epoch(skip_expiring_epochs(context_, range.first));
-  CoveragePeriod period = periods_.read_period({first, range.last}, {kQueryMergeWait});
+  CoveragePeriod period = periods_.read_period({first, range.last}, {merge_timeout_});
   periods_.mark_deployment_start(range.first, period);
   const CoverageTotals totals = period.sum_range(range);
   PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),

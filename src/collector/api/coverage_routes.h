@@ -21,8 +21,9 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources);
 
 class ClusterCoverage final : public CoverageProvider {
  public:
-  ClusterCoverage(const ApiContext& context, PeriodService& periods)
-      : context_(context), periods_(periods) {}
+  ClusterCoverage(const ApiContext& context, PeriodService& periods,
+                  std::chrono::microseconds merge_timeout = kQueryMergeWait)
+      : context_(context), periods_(periods), merge_timeout_(merge_timeout) {}
 
   PeriodCoverage get_period_coverage(const EpochRange& range) const override;
   Epoch find_first_retained_epoch(Epoch first) const override;
@@ -30,6 +31,7 @@ class ClusterCoverage final : public CoverageProvider {
  private:
   const ApiContext& context_;
   PeriodService& periods_;
+  const std::chrono::microseconds merge_timeout_;
 };
 
 }  // namespace flowstitch::collector

@@ -12,7 +12,6 @@ namespace {
 
 constexpr int64_t kRequestUpdateTimeoutUs = 20 * kSecondUs;
 constexpr Epoch kRecentBillingEpochCount = 8;
-constexpr ThreadOptions kLowPriority{.nice_increment = 15};
 
 // Iterates over one shard's totals of a period, with one list in memory at a time.
 class TotalsCursor {
@@ -63,11 +62,11 @@ void check_closed_periods(const Registry& before, const Registry& after, const T
 }  // namespace
 
 BillingService::BillingService(const ApiContext& context, const CoverageProvider& coverage,
-                               MergeService& merge_service, size_t max_list_bytes)
+                               MergeService& merge_service, const BillingOptions& options)
     : context_(context),
       coverage_(coverage),
       timing_(context.deployment.timing),
-      max_list_bytes_(max_list_bytes),
+      options_(options),
       store_(context.store, timing_),
       updater_(context, coverage, merge_service, store_) {}
 
@@ -182,13 +181,13 @@ pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, i
   size_t list_bytes = 0;
   for (const EpochRange& day : split_by_day(range, timing_)) {
     if (table && day.last >= first_served) {
-      run_tasks(1, kLowPriority, [&](size_t, size_t) {
+      run_tasks(1, {.nice_increment = options_.nice_increment}, [&](size_t, size_t) {
         list.MergeFrom(updater_.update_totals(day, *table, should_stop));
       });
     }
     const SavedTotals saved = store_.read_totals(day);
     for (const auto& [epoch, totals] : saved.by_epoch) {
-      if (list_bytes >= max_list_bytes_) {
+      if (list_bytes >= options_.max_list_bytes) {
         list.set_next_epoch(epoch);
         return list;
       }

@@ -15,12 +15,17 @@ namespace flowstitch::collector {
 inline constexpr const char* kRegistrationsPath = "/v1/shard/registrations";
 inline constexpr const char* kShardTotalsPath = "/v1/shard/billing-totals";
 
+struct BillingOptions {
+  // A list of totals is truncated at this size, which bounds a request's memory.
+  size_t max_list_bytes = size_t{8} << 20;
+  int nice_increment = 15;  // For the totals that a request computes. With 0, it starts no thread.
+};
+
 // Billing inside one collector. Thread-safe; calls block and may throw UnavailableError.
 class BillingService {
  public:
-  // A list of totals is truncated once it has `max_list_bytes`, which bounds a request's memory.
   BillingService(const ApiContext& context, const CoverageProvider& coverage,
-                 MergeService& merge_service, size_t max_list_bytes = size_t{8} << 20);
+                 MergeService& merge_service, const BillingOptions& options = {});
 
   // Calls update_totals once per epoch, because a registration on another shard can outdate any.
   Step make_totals_step();
@@ -52,7 +57,7 @@ class BillingService {
   const ApiContext& context_;
   const CoverageProvider& coverage_;
   const Timing timing_;
-  const size_t max_list_bytes_;
+  const BillingOptions options_;
   BillingStore store_;
   TotalsUpdater updater_;
   std::mutex remote_registry_mutex_;

@@ -54,7 +54,7 @@ class BillingTest : public testing::Test {
     HistoryBuilder histories{test.timing_, {{"ams", "fra"}, {}}, {true, true}};
     ApiContext context;
     MergeService merges{test.timing_, store, histories};
-    BillingService billing{context, *this, merges, /*max_list_bytes=*/150};
+    BillingService billing{context, *this, merges, {.max_list_bytes = 150}};
   };
 
   std::string send_request(const ApiRequest& request, uint16_t shard = 1) {
