@@ -55,3 +55,10 @@ only when `/v1/epochs` listed all of them. Runs with one and two shards rotated 
 
 So most of the shortfall was the method. The median replica's CPU time fell from 15.0 s to 3.8 s, by 3.9 times. What
 remains is the wait for the slowest of twelve hosts, whose CPU times for equal work differed by 60% or more.
+
+## The design target in three sites
+
+How soon after an epoch's end do 1,000 routers with full tables have a complete report and a first answer, with 80 ms between three
+sites, and when a site loses power? One VM cannot tell, because the routers' encoding alone exceeds its cores
+([cluster-scale.md](cluster-scale.md)). The smallest cluster has 21 hosts of 8 cores: twelve collectors in four shards, and nine for the
+routers. It also shows how fast a replica refills, which on one host is limited by the relay that adds the delay.
