@@ -12,31 +12,40 @@ Rejected options were reasoned about, not built.
 | Question | Chosen | Rejected |
 |---|---|---|
 | Lifetime | One pipeline per revision of the deployment | One per process: applying a revision would wait for a running task |
-| Threads | Seven workers | One pool: a backdated registration or a paused shard would hold up reports |
+| Threads | Eight workers | One pool: a backdated registration or a paused shard would hold up reports |
 | Merged bytes | Only on request | On arrival: a refill would merge 15 days instead of copying the summaries |
 | Billing totals | Once per epoch | On arrival: a registration on another shard causes none |
-| Misdating detector | Keeps its thread | A step: it writes saved data, and its state must survive a revision |
+| Misdating detector | A step that successive pipelines share, because its state must survive a revision | Sharing a worker: a paused shard would make it skip epochs |
 
-The thread count did not fall, and the CPU time was not compared. The seeded simulation does not run the steps, because their outputs
-are real files. Merge, report and index files still have separate caches.
+The thread count did not fall, and the CPU time was not compared. Overlays, summaries and blocks use the store's three functions for cache
+files. Index files do not, because they are streamed. Reports, summaries and blocks keep their caches in memory: their sizes range from
+a kilobyte to tens of megabytes, and one eviction rule would not fit them.
 
 ## What it revealed
 
 - A query with a pinned snapshot could get the cached report of later objects, and so claim coverage for records that its scan omitted.
   It now computes its own report in that case.
-- Preparing a coverage block takes one quorum round trip per epoch that has no summary on any replica. With 21,600 such epochs at
-  80 ms, that is half an hour by estimate, and a coverage request took 6.7 s meanwhile.
+- Preparing a coverage block took one quorum round trip per epoch that has no summary on any replica. With 21,600 such epochs at
+  80 ms, that is half an hour by estimate, and a coverage request took 6.7 s meanwhile. A block now pins its epochs.
+- A late routing history repeated the merge, although only batches without TTLs need it. The revision now omits it otherwise.
+- A bill took two or more round trips per day and shard. It now pins its days and asks each shard once per 8 MiB of totals.
 
-## Built and tested, but not in this release
+The last three changes were not timed.
 
-Commit 49ddd5d has these changes. The billing, merge and API unit tests and five cluster test files passed before the change of the index size. Only the second was timed.
+## In the simulation
 
-| Change | Expected gain |
+`simulate FIRST COUNT pipeline` runs the production steps of merge, coverage and billing on each replica. Their files are on the simulated
+disk, so power losses tear them, bits flip in them and backups bring old ones back. Requests at random times compare flows, coverage,
+merged bytes and a bill with a new computation from the same snapshot. One epoch gets no request, and must still have all its outputs.
+
+| Injected bug | Detected as |
 |---|---|
-| A bill pins its days, and asks each other shard for the whole period | Constant round trips, instead of two or more per day and shard |
-| The first liveness probe after 150 ms instead of 250, and none within 100 ms of a response | With the client's collector paused, 1.55 s instead of 1.78 s; different machines and data |
-| A coverage block pins its epochs | One round trip per 64 epochs |
-| A merge revision omits the routing history unless the batches lack TTLs | A late history repeats no merge |
-| The write queue is an eighth of the memory limit | |
-| Copies in the address index stop at 23% instead of 27% | Under a quarter more disk |
-| Benchmarks for a memory limit, and `long_search` with a round trip | |
+| The pipeline is not told of arrivals | A missing output |
+| Overlays come from a merge that adds duplicates | Different flows |
+| Digests do not change with a late object | Different coverage, and a different bill |
+
+Seeds 100 to 3,699 passed, with about 310,000 compared bills; they found no bug. A seed takes about 0.5 s of CPU time in a development build,
+so CI runs eight. It is a profile of its own, which leaves the events of all earlier seeds unchanged.
+
+The services hold mutexes during quorum reads, so one fiber runs a replica's tasks and requests in random order. Arrivals and faults
+interleave with them, but two tasks of one replica never overlap. Indexes, coverage blocks, retention and further shards are not in this profile.
