@@ -4,7 +4,6 @@
 #include <unordered_set>
 #include <utility>
 
-#include "common/base/experiment_parameter.h"
 #include "common/base/hash_ranges.h"
 
 namespace flowstitch::controller {
@@ -41,13 +40,6 @@ void ModelTable::start_due_versions(int64_t now_us) {
   }
   for (auto& [hops, state] : contexts_) state.required_ranges.clear();
   for (const router::RouterVersionPointer& version : assignment_.versions) {
-    if (EXPERIMENT_PARAMETER(REGR, 0) && version->number > former_version &&
-        !epoch_versions_.empty()) {
-      for (const auto& [hops, ranges] : router::subtract_context_ranges(
-               version->ranges, epoch_versions_.back().version->ranges)) {
-        contexts_[hops].refused_ranges = subtract_ranges(contexts_[hops].refused_ranges, ranges);
-      }
-    }
     if (version->number > former_version) epoch_versions_.push_back({version, now_us});
     for (const auto& [hops, ranges] : version->ranges) {
       ContextState& state = contexts_[hops];
@@ -63,31 +55,23 @@ void ModelTable::start_due_versions(int64_t now_us) {
   has_inactive_ranges_ = true;
   if (priority_limit_ < kHashSpaceSize ||
       due.versions.front()->cutover_us == boundary_us - timing_.epoch_us) {
-    revoke_inactive_ranges(due.versions.front()->cutover_us == boundary_us - timing_.epoch_us);
+    revoke_inactive_ranges();
   }
 }
 
 uint64_t ModelTable::find_recorded_times(int64_t start_us, uint32_t hops, uint32_t position) const {
   const auto state = contexts_.find(hops);
-  if (state == contexts_.end()) return 0;
-  const bool is_evicted = contains_hash(state->second.evicted_ranges, position);
-  if (is_evicted && (!EXPERIMENT_PARAMETER(CLAIM, 0) ||
-                     contains_hash(state->second.evicted_gained_ranges, position)))
-    return 0;
+  if (state == contexts_.end() || contains_hash(state->second.evicted_ranges, position)) return 0;
   const auto get_bits_before = [&](int64_t time_us) {
     const int64_t count = std::max<int64_t>(time_us - start_us, 0) * 64 / timing_.epoch_us;
     return count >= 64 ? ~uint64_t{0} : (uint64_t{1} << count) - 1;
   };
   uint64_t mask = 0;
   for (const auto& [version, receipt_us] : epoch_versions_) {
-    if (!contains_position(version->ranges, hops, position)) {
-      if (is_evicted && mask)
-        return mask & get_bits_before(std::max(receipt_us, version->cutover_us));
-      continue;
-    }
-    const auto end = state->second.end_times_us.find(version->number);
+    if (!contains_position(version->ranges, hops, position)) continue;
+    const auto end = end_times_us_.find(version->number);
     mask |= ~get_bits_before(receipt_us) &
-            (end == state->second.end_times_us.end() ? ~uint64_t{0} : get_bits_before(end->second));
+            (end == end_times_us_.end() ? ~uint64_t{0} : get_bits_before(end->second));
   }
   return mask;
 }
@@ -99,23 +83,11 @@ void ModelTable::erase_records(const std::function<bool(const Record&)>& matches
   std::make_heap(records_.begin(), records_.end());
 }
 
-void ModelTable::revoke_inactive_ranges(bool is_complete) {
-  if (!std::exchange(has_inactive_ranges_, false) && !is_complete) return;
-  std::unordered_map<uint32_t, double> counts;
-  for (const Record& record : records_) counts[record.hops] += record.is_optional;
-  std::unordered_set<uint32_t> revoked;
-  for (auto& [hops, state] : contexts_) {
-    if (!is_complete && counts[hops] < EXPERIMENT_PARAMETER(RDENS, 0) * record_budget_ *
-                                           (compute_hash_share(state.recorded_ranges) -
-                                            compute_hash_share(state.required_ranges)))
-      continue;
-    state.recorded_ranges = state.required_ranges;
-    state.end_times_us.insert(deactivation_times_us_.begin(), deactivation_times_us_.end());
-    revoked.insert(hops);
-  }
-  if (is_complete) deactivation_times_us_.clear();
-  erase_records(
-      [&](const Record& record) { return record.is_optional && revoked.contains(record.hops); });
+void ModelTable::revoke_inactive_ranges() {
+  if (!std::exchange(has_inactive_ranges_, false)) return;
+  for (auto& [hops, state] : contexts_) state.recorded_ranges = state.required_ranges;
+  end_times_us_.merge(deactivation_times_us_);
+  erase_records(&Record::is_optional);
 }
 
 std::vector<router::EvictableRecord> ModelTable::list_records(
@@ -127,8 +99,8 @@ std::vector<router::EvictableRecord> ModelTable::list_records(
     if (!contains_position(ranges, record.hops, position)) continue;
     auto owner = epoch_versions_.rbegin();
     while (!contains_position(owner->version->ranges, record.hops, position)) ++owner;
-    records.push_back({index, position, owner->version->number, last_times_us_.at(record.get_key()),
-                       record.hops});
+    records.push_back(
+        {index, position, owner->version->number, last_times_us_.at(record.get_key())});
   }
   return records;
 }
@@ -140,10 +112,6 @@ void ModelTable::evict_moved_ranges(int64_t now_us) {
   if (!eviction) return;
   for (const auto& [hops, ranges] : eviction->ranges) {
     contexts_[hops].evicted_ranges = unite_ranges(contexts_[hops].evicted_ranges, ranges);
-    contexts_[hops].refused_ranges = unite_ranges(contexts_[hops].refused_ranges, ranges);
-    if (!eviction->is_lost)
-      contexts_[hops].evicted_gained_ranges =
-          unite_ranges(contexts_[hops].evicted_gained_ranges, ranges);
   }
   std::unordered_set<uint64_t> keys;
   for (const uint32_t index : eviction->slots) keys.insert(records_[index].get_key());
@@ -160,7 +128,7 @@ bool ModelTable::add_packet(const ModelPacket& packet, uint32_t hops, bool is_fi
     return true;
   }
   if (!contains_hash(state.recorded_ranges, packet.position)) return false;
-  if (packet.priority >= priority_limit_ || contains_hash(state.refused_ranges, packet.position)) {
+  if (packet.priority >= priority_limit_ || contains_hash(state.evicted_ranges, packet.position)) {
     return true;
   }
   last_times_us_[record.get_key()] = packet.time_us;
@@ -187,9 +155,8 @@ std::vector<uint32_t> ModelTable::close_epoch() {
   last_times_us_.clear();
   priority_limit_ = kHashSpaceSize;
   has_overflowed_ = false;
-  revoke_inactive_ranges(true);
-  for (auto& [hops, state] : contexts_)
-    state.refused_ranges = state.evicted_ranges = state.evicted_gained_ranges = {};
+  revoke_inactive_ranges();
+  for (auto& [hops, state] : contexts_) state.evicted_ranges.clear();
   std::erase_if(epoch_versions_, [&](const router::ReceivedVersion& entry) {
     return entry.version->number < assignment_.get_oldest_version();
   });

@@ -45,9 +45,7 @@ class ModelTable {
   struct ContextState {
     HashRanges required_ranges;
     HashRanges recorded_ranges;  // Includes those of deactivated versions.
-    HashRanges evicted_ranges, refused_ranges;
-    router::DeactivationTimes end_times_us;
-    HashRanges evicted_gained_ranges;
+    HashRanges evicted_ranges;
     uint64_t flow_count = 0;
     uint64_t new_flow_count = 0;
   };
@@ -63,7 +61,7 @@ class ModelTable {
   };
 
   void erase_records(const std::function<bool(const Record&)>& matches);
-  void revoke_inactive_ranges(bool is_complete = false);
+  void revoke_inactive_ranges();
   std::vector<router::EvictableRecord> list_records(const router::RangesByHops& ranges) const;
   void evict_moved_ranges(int64_t now_us);
 
@@ -74,6 +72,7 @@ class ModelTable {
   router::RouterAssignment assignment_;  // The part of received_ that has started.
   // By version. A period ends at its deactivation only if the table revokes it.
   router::DeactivationTimes deactivation_times_us_;
+  router::DeactivationTimes end_times_us_;
   std::vector<router::ReceivedVersion> epoch_versions_;
   std::unordered_map<uint32_t, ContextState> contexts_;
   std::vector<Record> records_;                          // A heap.

@@ -4,8 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "common/base/experiment_parameter.h"
-#include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
 #include "controller/estimation/context_join.h"
@@ -41,8 +39,7 @@ constexpr double kMinCoverageNoise = 0.01;
 constexpr double kAmpleUtilization = 0.7;
 
 bool has_loss_changed(double former_coverage, double coverage) {
-  return std::abs(coverage - former_coverage) >
-         EXPERIMENT_PARAMETER(LN, 0.1) * (1 - former_coverage) + kVersionCost;
+  return std::abs(coverage - former_coverage) > kLossNoise * (1 - former_coverage) + kVersionCost;
 }
 
 // The share of all hops that differ between two routings of the same flows.
@@ -145,21 +142,17 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
   Forecast forecast;
   if (is_for_boundary) {
     forecast = make_steady_forecast(make_network(request, traffic));
-    forecast.extra_record_cost = EXPERIMENT_PARAMETER(BXC, 0.005);
   } else {
     forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
                                 traffic, held_ranges_.get_moves()});
-    forecast.extra_record_cost =
-        is_overloaded ? EXPERIMENT_PARAMETER(XC, 0.1) : EXPERIMENT_PARAMETER(XR, 0.005);
-    forecast.worst_path_weight =
-        is_overloaded ? EXPERIMENT_PARAMETER(W, 0.2) : kOpenWorstPathWeight;
+    forecast.extra_record_cost = is_overloaded ? kOverloadExtraRecordCost : kExtraRecordCost;
+    forecast.worst_path_weight = kOpenWorstPathWeight;
   }
   // A rerouted flow is off its planned path until the next version arrives.
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
   forecast.rerouted_flow_share = rerouted_share_ * delivery_share;
-  forecast.relative_error =
-      is_overloaded ? EXPERIMENT_PARAMETER(OERR, 0.02) : EXPERIMENT_PARAMETER(ERR, 0.2);
+  forecast.relative_error = is_overloaded ? kOverloadForecastError : kForecastError;
   return forecast;
 }
 
@@ -180,27 +173,12 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   held_ranges_.set_versions(request.versions);
   const SolveSchedule::DueStep due = schedule_.take_due_step(request.now_us, request.delivery_us);
   const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
-  const bool is_for_boundary =
-      is_decision_due || request.needs_boundary ||
-      (EXPERIMENT_PARAMETER(LATE, 0) &&
-       request.now_us >= compute_decision_us(config_.timing, request.now_us, request.delivery_us));
+  const bool is_for_boundary = is_decision_due || request.needs_boundary;
   ControlInput input{make_network(request, traffic),
                      make_forecast(request, traffic, is_for_boundary),
                      held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
                      was_lossless_recently(request.now_us)};
   if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
-  const Epoch epoch = config_.timing.get_epoch(request.now_us);
-  if (std::exchange(continuous_epoch_, epoch) != epoch) continuous_ = input.current;
-  if (std::exchange(continuous_version_, request.current) != request.current) {
-    RangeAssignment common;
-    join_by_context(
-        std::span<const ContextRanges>(continuous_), std::span(input.current),
-        [&](const ContextRanges& first, const ContextRanges& second) {
-          common.push_back({first.context, intersect_ranges(first.ranges, second.ranges)});
-        });
-    continuous_ = std::move(common);
-  }
-  if (!is_for_boundary && has_lasting_overload(request.now_us)) input.continuous = &continuous_;
   PlanResult result = choose_plan(request, input, is_decision_due);
   result.is_for_boundary = is_for_boundary;
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
@@ -257,7 +235,7 @@ double Replanner::compute_version_cost(const PlanRequest& request,
     return version->get_info().moved_share() > 0;
   };
   const auto move_count = std::ranges::count_if(std::span(request.versions).subspan(1), is_move);
-  return cost * std::pow(EXPERIMENT_PARAMETER(CF, 1.5), move_count);
+  return cost * std::pow(kCostFactorPerMove, move_count);
 }
 
 bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput& input,
@@ -269,9 +247,8 @@ bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput&
       planned.evaluation.peak_utilization <= kAmpleUtilization) {
     return true;
   }
-  const double min_gain =
-      std::max(compute_version_cost(request, current),
-               current.is_lossless() ? EXPERIMENT_PARAMETER(HG, 0.1) * current.cost : 0);
+  const double min_gain = std::max(compute_version_cost(request, current),
+                                   current.is_lossless() ? kMinHeadroomGain * current.cost : 0);
   const double noise_gain = std::clamp(
       current.worst_path_cost - planned.worst_path_cost, 0.0,
       std::min(kMinCoverageNoise * input.forecast.worst_path_weight, planned.worst_path_cost));
@@ -288,9 +265,7 @@ bool Replanner::is_solve_due(const PlanRequest& request, const PlanAssessment& c
   if (traffic_start_us_ && !has_elapsed(request.now_us, *traffic_start_us_, startup_us)) {
     return false;
   }
-  if (EXPERIMENT_PARAMETER(NOREP, 0) && has_lasting_overload(request.now_us)) return false;
-  if (!is_converged_ && !(EXPERIMENT_PARAMETER(ONCE, 0) && has_lasting_overload(request.now_us)))
-    return true;
+  if (!is_converged_) return true;
   // An optimal plan fills its tables, so only a change of its loss shows an event.
   if (has_lasting_overload(request.now_us)) {
     return has_loss_changed(solved_evaluation_.total_coverage, current.evaluation.total_coverage) ||

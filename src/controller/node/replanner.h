@@ -95,9 +95,6 @@ class Replanner {
   LoadEstimator estimator_;
   HeldRanges held_ranges_;
   SolveSchedule schedule_;
-  RangeAssignment continuous_;
-  Epoch continuous_epoch_ = 0;
-  VersionPointer continuous_version_;
   std::vector<TableState> tables_;  // Indexed by RouterId.
 
   RoutesPointer routes_;

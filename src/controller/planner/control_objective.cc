@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/base/experiment_parameter.h"
 #include "common/base/hash_ranges.h"
 #include "controller/planner/cuts.h"
 #include "controller/planner/evaluation.h"
@@ -90,25 +89,7 @@ ControlObjective::Widths ControlObjective::measure_widths(const RangesByContext&
     gap_share =
         std::min(gap_share, compute_uncovered_share(paths_.planned_paths, round_to_slices(ranges)));
   }
-  std::vector<double> gained(owned.size());
-  for (ContextId id = 0; id < std::min(gained.size(), continuous_ranges_.size()); ++id) {
-    if (ranges[id] == continuous_ranges_[id]) continue;
-    gained[id] = compute_hash_share(subtract_ranges(ranges[id], continuous_ranges_[id]));
-  }
-  return {owned, std::move(additive.widths), std::move(gained), gap_share};
-}
-
-double ControlObjective::compute_contingent_shed_count(const Contingency& contingency,
-                                                       const RangesByContext& ranges,
-                                                       EpochCounts record_counts) const {
-  double added_count = 0;
-  for (const auto& [id, flow_count] : contingency.added_counts) {
-    added_count += flow_count * compute_hash_share(ranges[id]);
-  }
-  const RouterCost& cost = costs_.routers[contingency.router];
-  return weigh_epochs(
-             cost.compute_shed_counts(record_counts + EpochCounts{added_count, added_count})) -
-         weigh_epochs(cost.compute_shed_counts(record_counts));
+  return {owned, std::move(additive.widths), gap_share};
 }
 
 std::vector<double> ControlObjective::sum_steady_loads(const RangesByContext& ranges) const {
@@ -129,15 +110,8 @@ double ControlObjective::evaluate_coverage(const Widths& widths,
     if (is_exempt(id) && problem_.flow_counts[id] > 0) recorded[id] = 0;
     recorded_count -= (widths.additive[id] - recorded[id]) * model_counts_[id];
   }
-  std::vector<double> open_widths = deduct_shedding(widths, open_counts);
-  for (ContextId id = 0; id < open_widths.size(); ++id) {
-    const RouterId router = problem_.graph.get_router(id);
-    const double budget = problem_.input.routers[router].record_budget;
-    open_widths[id] -= EXPERIMENT_PARAMETER(GAIN, 0) * widths.gained[id] *
-                       (open_counts[router] > budget ? budget / open_counts[router] : 1);
-  }
   const auto [steady_minimum, open_minimum] =
-      compute_min_coverages(problem_.graph, recorded, open_widths);
+      compute_min_coverages(problem_.graph, recorded, deduct_shedding(widths, open_counts));
   evaluation.min_coverage = std::max(steady_minimum, 0.0);
   evaluation.total_coverage =
       std::clamp(recorded_count / std::max(flow_count_, 1.0), evaluation.min_coverage, 1.0);
@@ -180,12 +154,6 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
         flow_unit *
         (weigh_epochs(committed * forecast_.distinct_share + loads[router].flow_counts) -
          compute_retained_count(router, loads[router]));
-  }
-
-  for (const Contingency& contingency : costs_.contingencies) {
-    assessment.cost +=
-        flow_unit * contingency.probability *
-        compute_contingent_shed_count(contingency, ranges, loads[contingency.router].record_counts);
   }
 
   const double open_min_coverage = evaluate_coverage(widths, open_counts, assessment.evaluation);

@@ -42,17 +42,6 @@ class ControlObjective {
                    const RangeAssignment& held, std::span<const double> model_counts,
                    const PathSample& paths);
 
-  // Adds the flows that tables would shed in these events to the cost.
-  void set_contingencies(std::vector<Contingency> contingencies) {
-    costs_.contingencies = std::move(contingencies);
-  }
-  // Counts only these ranges toward the open epoch's worst path.
-  void set_continuous_ranges(const RangeAssignment& assignment) {
-    continuous_ranges_ = index_ranges(problem_.graph, assignment);
-  }
-  // Empty if all ranges count.
-  const RangesByContext& get_continuous_ranges() const { return continuous_ranges_; }
-
   // `is_overlapping` is the result of has_overlap() for `ranges`.
   PlanAssessment assess_ranges(const RangesByContext& ranges, bool is_overlapping) const;
 
@@ -73,23 +62,17 @@ class ControlObjective {
   const CostModel& get_cost_model() const { return costs_; }
   const RangesByContext& get_held_ranges() const { return held_ranges_; }
   double get_flow_count() const { return flow_count_; }
-  // The flows that appear after the deactivation, weighted by epoch.
-  double get_remaining_flow_count() const { return flow_count_ * weigh_epochs(remaining_shares_); }
 
  private:
   // By routed context. Without overlap, both kinds of width are equal.
   struct Widths {
     std::vector<double> owned;
     std::vector<double> additive;
-    std::vector<double> gained;  // The part of `owned` that is not continuous.
-    double gap_share = 0;        // The flows that no context of their planned path owns.
+    double gap_share = 0;  // The flows that no context of their planned path owns.
   };
 
   Widths measure_widths(const RangesByContext& ranges, bool is_overlapping) const;
   std::vector<double> sum_steady_loads(const RangesByContext& ranges) const;
-  double compute_contingent_shed_count(const Contingency& contingency,
-                                       const RangesByContext& ranges,
-                                       EpochCounts record_counts) const;
   // Sets the coverage of `evaluation` from its router_loads. Returns the open epoch's minimum.
   double evaluate_coverage(const Widths& widths, std::span<const double> open_counts,
                            PlanEvaluation& evaluation) const;
@@ -102,7 +85,6 @@ class ControlObjective {
   const PathSample& paths_;
   CostModel costs_;
   RangesByContext held_ranges_;
-  RangesByContext continuous_ranges_;
   double flow_count_ = 0;         // In one epoch, by the traffic matrix.
   double unplanned_flow_share_;   // Discarded, on a detour or rerouted.
   EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the deactivation.

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "common/base/experiment_parameter.h"
 #include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
 #include "controller/planner/input_checks.h"
@@ -188,8 +187,7 @@ void OnlinePlanner::add_search_result(const RangesByContext& start, const Deadli
 PlanImprovement OnlinePlanner::remove_overlaps(const ControlInput& input) {
   check_plan_input(input.network);
   const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
-  ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
-  if (input.continuous != nullptr) objective.set_continuous_ranges(*input.continuous);
+  const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
   // Both solvers make their start valid even after the deadline.
   const DeadlineCheck is_expired = [] { return true; };
   PlanSelection selection(objective);
@@ -205,18 +203,13 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   check_plan_input(input.network);
   fit_traffic(input.network.loads);
   const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
-  ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
-  if (input.continuous != nullptr) objective.set_continuous_ranges(*input.continuous);
-  if (input.target != nullptr && input.is_overload_recent) {
-    objective.set_contingencies(list_contingencies(problem, routes_.get_latest_routing(), paths_));
-  }
+  const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
   PlanImprovement improvement{.current = assess_current_ranges(objective)};
 
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
   // Under a pattern plan, a level plan moves most flows, which pays only at an epoch boundary.
-  if (levels || EXPERIMENT_PARAMETER(ALLLEV, 0) || input.target != nullptr ||
-      problem.total_flow_count < 1) {
+  if (levels || input.target != nullptr || problem.total_flow_count < 1) {
     selection.add_level_plans(levels, start_stage);
   }
   // In a surge every delay loses flows, so a level plan that helps is not held back for a search.
@@ -236,8 +229,7 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
     add_search_result(is_current_cheapest ? problem.current_ranges : selection.get_ranges(),
                       start_stage(), extended);
     // A pattern plan spends every free slot on moves, which a short surge does not repay.
-    const double min_saving =
-        levels && input.is_overload_recent ? EXPERIMENT_PARAMETER(DEC, 0.5) : 0;
+    const double min_saving = levels && input.is_overload_recent ? kDecisiveSaving : 0;
     if (!selection.has_plan() || extended.saves_share(selection.get_assessment(), min_saving)) {
       selection = std::move(extended);
     }

@@ -17,9 +17,6 @@ struct ControlInput {
   const RangeAssignment& held;      // The union of the active versions.
   bool is_overload_recent = false;  // The plan in force lost nothing less than an epoch ago.
   const RangeAssignment* target = nullptr;  // A result of Planner::solve for recent loads.
-  // If set, the ranges that every version of the open epoch has granted. Others add nothing to the
-  // bound of that epoch's worst path.
-  const RangeAssignment* continuous = nullptr;
 };
 
 struct AssessedPlan {

@@ -9,7 +9,6 @@
 #include <random>
 #include <utility>
 
-#include "common/base/experiment_parameter.h"
 #include "common/base/hash_ranges.h"
 #include "controller/planner/cuts.h"
 #include "controller/planner/overlap.h"
@@ -44,7 +43,6 @@ class SliceSearch {
         path_weights_(conflicts.size()),
         widths_(conflicts.size()),
         pattern_widths_(conflicts.size()),
-        gained_widths_(conflicts.size()),
         loads_(graph_.get_router_count()),
         retained_counts_(graph_.get_router_count()),
         random_(seed) {
@@ -54,9 +52,6 @@ class SliceSearch {
       Part& part = parts_[index] = {round_to_slices(routed_ranges, index, kPartCount),
                                     round_to_slices(held_ranges, index, kPartCount)};
       if (problem_.options.allow_overlap) part.cut_mask = find_cut_slices(graph_, part.masks).mask;
-      const RangesByContext& continuous = objective.get_continuous_ranges();
-      part.continuous_masks = continuous.empty() ? SliceMasks(conflicts.size(), ~uint64_t{0})
-                                                 : round_to_slices(continuous, index, kPartCount);
       add_part_loads(part);
     }
     for (ContextId id = conflicts.size(); id < start.size(); ++id) {
@@ -101,7 +96,6 @@ class SliceSearch {
   struct Part {
     SliceMasks masks;
     SliceMasks held_masks;
-    SliceMasks continuous_masks;
     uint64_t cut_mask = 0;
   };
 
@@ -112,24 +106,16 @@ class SliceSearch {
     return (visited_[0].held_masks[id] & slice_bit_) != 0 ? 0 : get_visited_width();
   }
 
-  double get_gained_width(ContextId id) const {
-    return (visited_[0].continuous_masks[id] & slice_bit_) != 0
-               ? 0
-               : EXPERIMENT_PARAMETER(GAIN, 0) * get_visited_width();
-  }
-
   TableLoad compute_slice_load(ContextId id) const {
     TableLoad load = objective_.compute_context_load(id, get_visited_width(), get_moved_width(id));
-    load.flow_counts.open += (get_visited_width() - get_gained_width(id)) * path_weights_[id];
+    load.flow_counts.open += get_visited_width() * path_weights_[id];
     return load;
   }
 
   // Every cut covers all flows, so the flows of one of its contexts are no gain.
   double compute_fixed_cost(ContextId id) const {
     return objective_.compute_move_cost(id, get_moved_width(id)) +
-           (is_cut() ? weigh_epochs(compute_slice_load(id).flow_counts) +
-                           get_gained_width(id) * path_weights_[id]
-                     : 0);
+           (is_cut() ? weigh_epochs(compute_slice_load(id).flow_counts) : 0);
   }
 
   void add_part_loads(const Part& part) {
@@ -141,8 +127,6 @@ class SliceSearch {
       const double width = std::popcount(mask) * kPartWidth;
       const double moved_width = std::popcount(mask & ~part.held_masks[id]) * kPartWidth;
       widths_[id] += width;
-      gained_widths_[id] += EXPERIMENT_PARAMETER(GAIN, 0) *
-                            std::popcount(mask & ~part.continuous_masks[id]) * kPartWidth;
       pattern_widths_[id] += std::popcount(mask & ~part.cut_mask) * kPartWidth;
       loads_[graph_.get_router(id)].add_load(
           objective_.compute_context_load(id, width, moved_width), 1);
@@ -160,12 +144,10 @@ class SliceSearch {
     for (ContextId id = 0; id < widths.size(); ++id) {
       const RouterId router = graph_.get_router(id);
       const double retained_share = objective_.compute_retained_share(router, loads_[router]);
-      widths[id] -= widths_[id] * (1 - retained_share) + gained_widths_[id] * retained_share;
+      widths[id] -= widths_[id] * (1 - retained_share);
       for (const Part& part : parts_) {
         widths[id] -= retained_share * kPartWidth *
-                      (std::popcount(part.masks[id] & omitted_mask & ~part.cut_mask) -
-                       EXPERIMENT_PARAMETER(GAIN, 0) * std::popcount(part.masks[id] & omitted_mask &
-                                                                     ~part.continuous_masks[id]));
+                      std::popcount(part.masks[id] & omitted_mask & ~part.cut_mask);
       }
       if (objective_.is_exempt(id)) widths[id] = 1;
     }
@@ -176,7 +158,7 @@ class SliceSearch {
     for (ContextId id = 0; id < widths.size(); ++id) {
       const double weight = scale * gradient[id];
       loads_[graph_.get_router(id)].flow_counts.open +=
-          (widths_[id] - gained_widths_[id]) * (weight - std::exchange(path_weights_[id], weight));
+          widths_[id] * (weight - std::exchange(path_weights_[id], weight));
     }
   }
 
@@ -211,7 +193,6 @@ class SliceSearch {
       const double sign = is_member(id) ? -1 : 1;
       for (Part& part : visited_) part.masks[id] ^= slice_bit_;
       widths_[id] += sign * get_visited_width();
-      gained_widths_[id] += sign * get_gained_width(id);
       if (!is_cut()) pattern_widths_[id] += sign * get_visited_width();
       loads_[graph_.get_router(id)].add_load(compute_slice_load(id), sign);
       gain -= sign * compute_fixed_cost(id);
@@ -271,57 +252,17 @@ class SliceSearch {
       if (!is_cut()) {
         visit_pattern(has_time ? visited_.size() * kWorkPerPart : 0);
       } else if (has_time) {
-        if (const Pattern cut = find_best_cut(); !cut.empty()) try_toggles(list_toggles(cut));
+        visit_cut();
       }
-      if (has_time && problem_.options.allow_overlap &&
-          (int(EXPERIMENT_PARAMETER(CONV, 0)) & (is_cut() ? 2 : 1)))
-        try_conversion();
     }
   }
 
-  // Makes a slice without owners a cut or a pattern, and returns the gain in the objective.
-  double toggle_cut() {
-    const double width = is_cut() ? -get_visited_width() : get_visited_width();
-    for (Part& part : visited_) part.cut_mask ^= slice_bit_;
-    cut_width_ += width;
-    double flow_count = objective_.get_remaining_flow_count();
-    for (ContextId id = 0; id < path_weights_.size(); ++id) {
-      if (graph_.get_context(id).previous == kNoRouter) flow_count += path_weights_[id];
-    }
-    return width * flow_count;
-  }
-
-  // A cut closes the gaps of a pattern, and a pattern frees the slots of a cut's duplicates.
-  void try_conversion() {
-    for (ContextId id = 0; id < widths_.size(); ++id) {
-      if (is_member(id) && problem_.get_mode(id) == RouterMode::kFrozen) return;
-    }
-    Pattern former_owners = list_owners();
-    double gain = toggle_contexts(former_owners);
-    gain += toggle_cut();
-    Pattern owners;
-    if (is_cut()) {
-      owners = find_best_cut();
-    } else {
-      const std::vector<float> weights = compute_weights();
-      std::ranges::sort(former_owners, std::greater{}, [&](ContextId id) { return weights[id]; });
-      owners = improve_pattern(conflicts_, weights, former_owners, 0, random_());
-    }
-    gain += toggle_contexts(owners);
-    if (gain > 0 && !owners.empty()) {
-      sweep_gain_ += gain;
-      return;
-    }
-    toggle_contexts(owners);
-    toggle_cut();
-    toggle_contexts(former_owners);
-  }
-
-  Pattern find_best_cut() const {
+  void visit_cut() {
     std::vector<double> costs;
     for (const float weight : compute_weights())
       costs.push_back(std::max(-weight, kMinOwnerWeight));
-    return find_cheapest_cut(problem_, costs);
+    const Pattern cut = find_cheapest_cut(problem_, costs);
+    if (!cut.empty()) try_toggles(list_toggles(cut));
   }
 
   void visit_pattern(size_t work_limit) {
@@ -342,11 +283,10 @@ class SliceSearch {
   const ConflictGraph& conflicts_;
   LinkOrder order_;
   std::array<Part, kPartCount> parts_;
-  // These four are indexed by routed ContextId.
+  // These three are indexed by routed ContextId.
   std::vector<double> path_weights_;
   std::vector<double> widths_;
   std::vector<double> pattern_widths_;  // Without the cuts.
-  std::vector<double> gained_widths_;   // Outside the continuous ranges.
   // These two are indexed by RouterId.
   std::vector<TableLoad> loads_;
   std::vector<double> retained_counts_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/base/experiment_parameter.h"
 #include "common/base/hash_ranges.h"
 
 namespace flowstitch::router {
@@ -60,40 +59,13 @@ class RangeEvictionSearch {
                         [](const EvictableRecord& /*record*/) { return true; });
   }
 
-  std::optional<RangeEviction> find_before_cutover() const {
-    RangeEviction eviction;
-    for (size_t index = 1; index < versions_.size(); ++index) {
-      const RangesByHops gained = subtract_context_ranges(
-          versions_[index].version->ranges, unite_version_ranges(versions_.first(index)));
-      if (gained.empty()) continue;
-      for (const EvictableRecord& record : list_records_(gained)) {
-        if (record.last_us < versions_[index].version->cutover_us)
-          eviction.slots.push_back(record.slot);
-      }
-    }
-    if (eviction.slots.size() <= record_count_ / kMinRangeEvictionDivisor) return std::nullopt;
-    return eviction;
-  }
-
-  double budget = 0;
-
  private:
   std::optional<RangeEviction> find_outside(const RangesByHops& kept_ranges, HashSpaceEnd end,
                                             const auto& is_duplicate) const {
-    RangesByHops moved_ranges = subtract_context_ranges(epoch_ranges_, kept_ranges);
+    const RangesByHops moved_ranges = subtract_context_ranges(epoch_ranges_, kept_ranges);
     if (moved_ranges.empty()) return std::nullopt;
     std::vector<EvictableRecord> records = list_records_(moved_ranges);
     std::erase_if(records, std::not_fn(is_duplicate));
-    if (EXPERIMENT_PARAMETER(DENS, 0)) {
-      std::map<uint32_t, double> counts;
-      for (const auto& record : records) ++counts[record.hops];
-      std::erase_if(moved_ranges, [&](const auto& entry) {
-        return counts[entry.first] <
-               EXPERIMENT_PARAMETER(DENS, 0) * budget * compute_hash_share(entry.second);
-      });
-      std::erase_if(records,
-                    [&](const auto& record) { return !moved_ranges.contains(record.hops); });
-    }
     if (records.size() <= record_count_ / kMinRangeEvictionDivisor) return std::nullopt;
 
     HashRanges hashes = get_all_hashes();
@@ -106,7 +78,6 @@ class RangeEvictionSearch {
                                           : HashRange{0, uint64_t{last->position} + 1}};
     }
     RangeEviction eviction;
-    eviction.is_lost = end == HashSpaceEnd::kTop;
     for (const EvictableRecord& record : records) {
       if (contains_hash(hashes, record.position)) eviction.slots.push_back(record.slot);
     }
@@ -146,24 +117,16 @@ std::optional<RangeEviction> RangeEvictionPolicy::choose_eviction(
   last_record_count_ = 0;
   if (versions.size() < 2) return std::nullopt;
 
-  RangeEvictionSearch search(now_us, versions, record_count, list_records);
-  search.budget = usual_record_count_ * 64.0;
+  const RangeEvictionSearch search(now_us, versions, record_count, list_records);
   std::optional<RangeEviction> eviction;
-  if (EXPERIMENT_PARAMETER(EARLY, 0)) eviction = search.find_before_cutover();
-  const bool may_lose = full_epoch_count_ >= EXPERIMENT_PARAMETER(LOST, kLastingOverloadEpochCount);
-  if (!eviction && may_lose) {
+  if (full_epoch_count_ >= kLastingOverloadEpochCount) {
     // By the cutover, nearly all routers have a version. At this router's receipt, about half have.
     eviction = search.find_in_lost_ranges([](const ReceivedVersion& entry) {
       return std::max(entry.receipt_us, entry.version->cutover_us);
     });
-    if (!eviction && EXPERIMENT_PARAMETER(RCPT, 1))
-      eviction = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
+    if (!eviction) eviction = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
   }
-  if (!eviction && may_lose && EXPERIMENT_PARAMETER(UNCL, 0) == 1)
-    eviction = search.find_in_lost_ranges([](auto&) { return int64_t{0}; });
-  if (!eviction && EXPERIMENT_PARAMETER(GEV, 1)) eviction = search.find_in_gained_ranges();
-  if (!eviction && may_lose && EXPERIMENT_PARAMETER(UNCL, 0) == 2)
-    eviction = search.find_in_lost_ranges([](auto&) { return int64_t{0}; });
+  if (!eviction) eviction = search.find_in_gained_ranges();
   if (eviction) last_record_count_ = eviction->slots.size();
   return eviction;
 }

@@ -21,13 +21,11 @@ struct EvictableRecord {
   uint32_t position = 0;  // In the hash space.
   uint32_t version = 0;   // The newest one that grants the position to the record's context.
   int64_t last_us = 0;
-  uint32_t hops = 0;
 };
 
 struct RangeEviction {
   RangesByHops ranges;          // The router no longer claims them in the open epoch.
   std::vector<uint32_t> slots;  // The records to evict, all of which lie in `ranges`.
-  bool is_lost = false;
 };
 
 class RangeEvictionPolicy {
