@@ -62,6 +62,8 @@ class ControlObjective {
   const CostModel& get_cost_model() const { return costs_; }
   const RangesByContext& get_held_ranges() const { return held_ranges_; }
   double get_flow_count() const { return flow_count_; }
+  // The flows that appear after the deactivation, weighted by epoch.
+  double get_remaining_flow_count() const { return flow_count_ * weigh_epochs(remaining_shares_); }
 
  private:
   // By routed context. Without overlap, both kinds of width are equal.

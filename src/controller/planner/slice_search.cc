@@ -251,18 +251,53 @@ class SliceSearch {
       visited_ = std::span(parts_).subspan(begin, end - begin);
       if (!is_cut()) {
         visit_pattern(has_time ? visited_.size() * kWorkPerPart : 0);
+        if (has_time && problem_.options.allow_overlap) try_conversion_to_cut();
       } else if (has_time) {
         visit_cut();
       }
     }
   }
 
-  void visit_cut() {
+  Pattern find_best_cut() const {
     std::vector<double> costs;
     for (const float weight : compute_weights())
       costs.push_back(std::max(-weight, kMinOwnerWeight));
-    const Pattern cut = find_cheapest_cut(problem_, costs);
-    if (!cut.empty()) try_toggles(list_toggles(cut));
+    return find_cheapest_cut(problem_, costs);
+  }
+
+  void visit_cut() {
+    if (const Pattern cut = find_best_cut(); !cut.empty()) try_toggles(list_toggles(cut));
+  }
+
+  // Switches a slice without owners between pattern and cut, and returns the gain in the objective.
+  double toggle_cut_bit() {
+    const double width = is_cut() ? -get_visited_width() : get_visited_width();
+    for (Part& part : visited_) part.cut_mask ^= slice_bit_;
+    cut_width_ += width;
+    double flow_count = objective_.get_remaining_flow_count();
+    for (ContextId id = 0; id < path_weights_.size(); ++id) {
+      if (graph_.get_context(id).previous == kNoRouter) flow_count += path_weights_[id];
+    }
+    return width * flow_count;
+  }
+
+  // A pattern keeps its gaps however much room the tables have. A cut closes them with duplicates.
+  void try_conversion_to_cut() {
+    for (ContextId id = 0; id < widths_.size(); ++id) {
+      if (is_member(id) && problem_.get_mode(id) == RouterMode::kFrozen) return;
+    }
+    const Pattern pattern = list_owners();
+    double gain = toggle_contexts(pattern);
+    gain += toggle_cut_bit();
+    const Pattern cut = find_best_cut();
+    gain += toggle_contexts(cut);
+    if (gain > 0 && !cut.empty()) {
+      sweep_gain_ += gain;
+      return;
+    }
+    toggle_contexts(cut);
+    toggle_cut_bit();
+    toggle_contexts(pattern);
   }
 
   void visit_pattern(size_t work_limit) {

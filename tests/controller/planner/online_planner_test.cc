@@ -229,6 +229,17 @@ TEST(OnlinePlanner, ReachesBothFiguresOfTheOfflinePlanWithItAsTarget) {
   EXPECT_GT(actual.total_coverage, offline.evaluation.total_coverage - 0.01);
 }
 
+TEST(OnlinePlanner, RepairWithOverlapClosesTheGapsThatDisjointRangesMustLeave) {
+  const TestNetwork network = make_network({.site_count = 24, .chord_count = 4}, 2);
+  const RangeAssignment disjoint = Planner().solve(ReplanCase(network, 50'000).input).assignment;
+  const PlanImprovement improvement =
+      ReplanCase(network, 80'000).improve_plan(disjoint, {.allow_overlap = true});
+  const PlanEvaluation actual = evaluate_by_enumeration(network, improvement.plan.assignment);
+  EXPECT_LT(improvement.current.evaluation.min_coverage, 0.9);
+  EXPECT_GT(actual.min_coverage, 0.99);
+  EXPECT_FALSE(improvement.plan.assessment.has_overflow);
+}
+
 TEST(OnlinePlanner, RemovesAnOverlapOnlyIfBothOwnersAreReachable) {
   ReplanCase replan(make_line({{0, 2, 15'000}}), 100'000);
   const RangeAssignment current = {{{kNoRouter, 0, 1}, get_all_hashes()},
