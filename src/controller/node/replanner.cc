@@ -183,6 +183,7 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   result.is_for_boundary = is_for_boundary;
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
     result.solve = make_solve_request(request, input, due);
+    target_routes_ = routes_;
   }
   if (request.needs_version && !result.tables) set_tables(request.current->tables, result);
   if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
@@ -299,7 +300,10 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
     last_solve_us_ = request.now_us;
     least_cost_ = chosen.cost;
     solved_evaluation_ = chosen.evaluation;
-    is_converged_ = improvement.is_converged || !is_accepted;
+    // One stage of a search may not suffice to adapt a target to other routes.
+    const bool is_target_outdated = is_decision_due && target_routes_ != routes_;
+    is_converged_ =
+        chosen.is_lossless() || (improvement.is_converged && !is_target_outdated) || !is_accepted;
     has_recent_fit_ = true;
   }
   if (!is_accepted) return {.evaluation = std::move(current.evaluation)};

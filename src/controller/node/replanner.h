@@ -112,6 +112,7 @@ class Replanner {
   double least_cost_ = 0;             // Of the current plan, since the last solve.
   PlanEvaluation solved_evaluation_;  // Of the plan that the last search left in force.
   bool is_converged_ = true;
+  RoutesPointer target_routes_;  // Of the last request to the background solver.
 
   int64_t last_advice_us_ = 0;
   std::vector<double> needed_budgets_;
