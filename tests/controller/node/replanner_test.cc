@@ -1,0 +1,53 @@
+#include "controller/node/replanner.h"
+
+#include <gtest/gtest.h>
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "tests/controller/planner/test_networks.h"
+
+namespace flowstitch::controller {
+namespace {
+
+// The decision for the boundary has no time to search, so it leaves a plan that a repair improves.
+bool is_boundary_plan_repaired(bool has_route_update) {
+  const TestNetwork network = make_network({.site_count = 24, .chord_count = 4}, 2);
+  const size_t router_count = network.topology.get_router_count();
+  ControllerConfig config{.topology = network.topology,
+                          .record_budgets = std::vector<uint32_t>(router_count, 50'000),
+                          .edge_routers = list_edge_routers(network.demands)};
+  config.demands = network.demands;
+  int remaining_check_count = 0;
+  Replanner replanner(
+      config, [&](int64_t /*duration_us*/) { return [&] { return --remaining_check_count < 0; }; });
+  const auto update_routes = [&] {
+    replanner.add_observations(std::make_shared<const Routes>(Routes{config.topology}), {});
+  };
+  PlanRequest request{.current = encode_version({}, encode_assignment({}, router_count)),
+                      .modes = std::vector(router_count, RouterMode::kActive),
+                      .may_keep_ranges = true};
+  const auto update_plan = [&](int64_t now_us) {
+    request.now_us = now_us;
+    request.versions = {request.current};
+    return replanner.update_plan(request);
+  };
+  const int64_t decision_us = compute_decision_us(config.timing, config.timing.get_start_us(10), 0);
+  update_routes();
+  EXPECT_TRUE(update_plan(decision_us - 4 * kSecondUs).solve);
+  if (has_route_update) update_routes();
+  request.current = encode_version({}, update_plan(decision_us).tables.value());
+  remaining_check_count = 100;
+  // The first assessment with traffic starts no search.
+  update_plan(decision_us + 4 * kSecondUs);
+  return update_plan(decision_us + 8 * kSecondUs).tables.has_value();
+}
+
+TEST(Replanner, ContinuesTheSearchAfterABoundaryPlanOnlyIfItsTargetWasForOtherRoutes) {
+  EXPECT_FALSE(is_boundary_plan_repaired(/*has_route_update=*/false));
+  EXPECT_TRUE(is_boundary_plan_repaired(/*has_route_update=*/true));
+}
+
+}  // namespace
+}  // namespace flowstitch::controller
