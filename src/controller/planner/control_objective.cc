@@ -101,21 +101,6 @@ std::vector<double> ControlObjective::sum_steady_loads(const RangesByContext& ra
   return loads;
 }
 
-double ControlObjective::sum_contingent_losses(const RangesByContext& ranges,
-                                               std::span<const TableLoad> loads) const {
-  double shed_count = 0;
-  for (const auto& [router, probability, added_counts] : costs_.contingencies) {
-    EpochCounts counts = loads[router].record_counts;
-    for (const auto& [id, flow_count] : added_counts) {
-      counts += EpochCounts{flow_count, flow_count} * compute_hash_share(ranges[id]);
-    }
-    const RouterCost& cost = costs_.routers[router];
-    shed_count +=
-        probability * (cost.compute_cost(counts) - cost.compute_cost(loads[router].record_counts));
-  }
-  return shed_count;
-}
-
 double ControlObjective::evaluate_coverage(const Widths& widths,
                                            std::span<const double> open_counts,
                                            PlanEvaluation& evaluation) const {
@@ -170,8 +155,6 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
         (weigh_epochs(committed * forecast_.distinct_share + loads[router].flow_counts) -
          compute_retained_count(router, loads[router]));
   }
-
-  assessment.cost += flow_unit * sum_contingent_losses(ranges, loads);
 
   const double open_min_coverage = evaluate_coverage(widths, open_counts, assessment.evaluation);
   assessment.worst_path_cost = forecast_.worst_path_weight *

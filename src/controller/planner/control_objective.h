@@ -2,7 +2,6 @@
 // worst path and the missing flows, under a forecast and with the cost of moves.
 #pragma once
 
-#include <utility>
 #include <vector>
 
 #include "controller/planner/path_sample.h"
@@ -43,11 +42,6 @@ class ControlObjective {
                    const RangeAssignment& held, std::span<const double> model_counts,
                    const PathSample& paths);
 
-  // Adds the flows that tables would shed in these events to the cost.
-  void set_contingencies(std::vector<Contingency> contingencies) {
-    costs_.contingencies = std::move(contingencies);
-  }
-
   // `is_overlapping` is the result of has_overlap() for `ranges`.
   PlanAssessment assess_ranges(const RangesByContext& ranges, bool is_overlapping) const;
 
@@ -81,9 +75,6 @@ class ControlObjective {
 
   Widths measure_widths(const RangesByContext& ranges, bool is_overlapping) const;
   std::vector<double> sum_steady_loads(const RangesByContext& ranges) const;
-  // The expected increase of shed flows. `loads` is indexed by RouterId.
-  double sum_contingent_losses(const RangesByContext& ranges,
-                               std::span<const TableLoad> loads) const;
   // Sets the coverage of `evaluation` from its router_loads. Returns the open epoch's minimum.
   double evaluate_coverage(const Widths& widths, std::span<const double> open_counts,
                            PlanEvaluation& evaluation) const;

@@ -86,7 +86,7 @@ class LevelDescent {
     return levels_[constraint.downstream] - levels_[constraint.upstream];
   }
 
-  EpochCounts& get_trial_load(uint32_t router) {
+  EpochCounts& get_trial_load(RouterId router) {
     if (!is_router_changed_[router]) changed_routers_.push_back(router);
     is_router_changed_[router] = 1;
     return trial_loads_[router];
@@ -123,7 +123,7 @@ class LevelDescent {
 
   double compute_trial_gain() const {
     double gain = -trial_cost_;
-    for (const uint32_t router : changed_routers_) {
+    for (const RouterId router : changed_routers_) {
       gain += costs_[router] - model_.router_costs[router].compute_cost(trial_loads_[router]);
     }
     return gain;
@@ -131,7 +131,7 @@ class LevelDescent {
 
   void discard_trial() {
     for (const auto& [variable, level] : previous_levels_) levels_[variable] = level;
-    for (const uint32_t router : changed_routers_) {
+    for (const RouterId router : changed_routers_) {
       trial_loads_[router] = loads_[router];
       is_router_changed_[router] = 0;
     }
@@ -148,7 +148,7 @@ class LevelDescent {
     if (is_accepted) {
       cycle_gain_ += gain;
       previous_levels_.clear();
-      for (const uint32_t router : changed_routers_) {
+      for (const RouterId router : changed_routers_) {
         loads_[router] = trial_loads_[router];
         costs_[router] = model_.router_costs[router].compute_cost(loads_[router]);
       }
@@ -222,7 +222,7 @@ class LevelDescent {
   std::vector<std::pair<uint32_t, Level>> previous_levels_;
   std::vector<EpochCounts> trial_loads_;
   std::vector<uint8_t> is_router_changed_;
-  std::vector<uint32_t> changed_routers_;
+  std::vector<RouterId> changed_routers_;
   double trial_cost_ = 0;
 };
 

@@ -22,7 +22,7 @@ struct LevelVariable {
 
 // How each level by which a variable differs from its start changes the load of `router`.
 struct LevelTerm {
-  uint32_t router = 0;  // An index into LevelModel::router_costs.
+  RouterId router = 0;
   EpochCounts counts_per_rise;
   EpochCounts counts_per_fall;
 };

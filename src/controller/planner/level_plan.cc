@@ -89,7 +89,7 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
   // Contexts ascend by router, so a variable's term for a router is always its latest term.
   std::vector<std::pair<uint32_t, LevelTerm>> terms;
   std::vector<size_t> latest_indexes(model.variables.size(), SIZE_MAX);
-  const auto get_term = [&](uint32_t variable, uint32_t router) -> LevelTerm& {
+  const auto get_term = [&](uint32_t variable, RouterId router) -> LevelTerm& {
     size_t& index = latest_indexes[variable];
     if (index == SIZE_MAX || terms[index].second.router != router) {
       index = terms.size();
@@ -97,24 +97,23 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
     }
     return terms[index].second;
   };
-  // `router` indexes model.router_costs, in which the contingencies follow the real routers.
-  const auto add_context = [&](ContextId id, uint32_t router, double added_count) {
-    if (id >= costs.contexts.size()) return;
+  for (const ContextId id : problem.graph.get_sorted_ids()) {
+    if (id >= costs.contexts.size()) continue;
     const uint32_t upstream = order.components[problem.graph.get_arc(id).tail];
     const uint32_t downstream = order.components[problem.graph.get_arc(id).head];
-    if (upstream == downstream) return;
+    if (upstream == downstream) continue;
+    const RouterId router = problem.graph.get_router(id);
     const Level width = model.variables[downstream].level - model.variables[upstream].level;
     const Context& context = problem.graph.get_context(id);
     const bool is_spare = id >= problem.graph.get_routed_count();
     const bool is_transit = is_router(context.previous) && is_router(context.next);
     const ContextForecast& forecast = costs.contexts[id];
-    EpochCounts counts =
-        (forecast.remaining_counts + EpochCounts{added_count, added_count}) * (1.0 / kMaxLevel);
     // No constraint keeps the width of a spare transit context from becoming negative.
-    if (is_spare && (counts.next == 0 || (is_transit && width <= 0))) return;
+    if (is_spare && (forecast.remaining_counts.next == 0 || (is_transit && width <= 0))) continue;
 
+    EpochCounts counts = forecast.remaining_counts * (1.0 / kMaxLevel);
     if (!model.router_costs[router].can_record()) {
-      if (is_spare) return;
+      if (is_spare) continue;
       counts.next += kMinExcludedFlowCount / kMaxLevel;
     }
     model.router_loads[router] += counts * std::max(width, 0);
@@ -129,26 +128,12 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
     };
     add_term(upstream, inward, outward);
     add_term(downstream, outward, inward);
-    if (router >= problem.graph.get_router_count()) return;
     if (is_start_in_force && (width > 0 || !model.allows_inversion)) {
       model.variables[downstream].move_cost +=
           costs.extra_record_cost * forecast.get_extra_record_count() / kMaxLevel;
     }
     if (model.allows_inversion && counts.next > 0) {
-      model.constraints.push_back({upstream, downstream, context.router, inward * -1});
-    }
-  };
-  const std::span<const ContextId> ids = problem.graph.get_sorted_ids();
-  const auto get_router = [&](ContextId id) { return problem.graph.get_router(id); };
-  for (const ContextId id : ids) add_context(id, get_router(id), 0);
-  for (const auto& [router, probability, added_counts] : costs.contingencies) {
-    if (!costs.routers[router].can_record()) continue;
-    model.router_costs.push_back(costs.routers[router].scale_by_probability(probability));
-    model.router_loads.emplace_back();
-    for (const ContextId id : std::ranges::equal_range(ids, router, {}, get_router)) {
-      const auto added = added_counts.find(id);
-      add_context(id, model.router_costs.size() - 1,
-                  added == added_counts.end() ? 0 : added->second);
+      model.constraints.push_back({upstream, downstream, router, inward * -1});
     }
   }
   model.terms = AdjacencyLists<LevelTerm>(model.variables.size(), [&](const auto& add) {

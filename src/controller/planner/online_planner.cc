@@ -203,11 +203,7 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   check_plan_input(input.network);
   fit_traffic(input.network.loads);
   const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
-  ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
-  // Room for events is free only at a boundary, and only while the tables hold all flows.
-  if (input.target != nullptr && input.is_overload_recent) {
-    objective.set_contingencies(list_contingencies(problem, routes_.get_latest_routing(), paths_));
-  }
+  const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
   PlanImprovement improvement{.current = assess_current_ranges(objective)};
 
   PlanSelection selection(objective);

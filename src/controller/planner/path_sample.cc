@@ -8,26 +8,7 @@ namespace {
 
 constexpr double kSampledPathsPerRouter = 16;
 
-void add_pair_paths(const ContextGraph& graph, const Routing& routing, const Demand& pair,
-                    std::minstd_rand& random, PathSample& sample) {
-  std::vector<RouterId> routers = {pair.source};
-  if (!extend_route(routing, pair.target, random, routers)) return;
-  sample.planned_paths.push_back(list_path_contexts(graph, routers, kNoRouter));
-  if (sample.planned_paths.size() % 2 == 0) {
-    routers.resize(1 + random() % routers.size());
-    sample.unplanned_paths.push_back(list_path_contexts(graph, routers, kDiscardHop));
-    return;
-  }
-  routers.resize(1);
-  const auto waypoint = static_cast<RouterId>(random() % graph.get_router_count());
-  if (extend_route(routing, waypoint, random, routers) &&
-      extend_route(routing, pair.target, random, routers)) {
-    sample.unplanned_paths.push_back(list_path_contexts(graph, routers, kNoRouter));
-  }
-}
-
-}  // namespace
-
+// Returns false if the last of `routers` cannot reach `target`.
 bool extend_route(const Routing& routing, RouterId target, std::minstd_rand& random,
                   std::vector<RouterId>& routers) {
   if (!routing.is_reachable(routers.back(), target)) return false;
@@ -48,6 +29,26 @@ ContextPath list_path_contexts(const ContextGraph& graph, std::span<const Router
   }
   return path;
 }
+
+void add_pair_paths(const ContextGraph& graph, const Routing& routing, const Demand& pair,
+                    std::minstd_rand& random, PathSample& sample) {
+  std::vector<RouterId> routers = {pair.source};
+  if (!extend_route(routing, pair.target, random, routers)) return;
+  sample.planned_paths.push_back(list_path_contexts(graph, routers, kNoRouter));
+  if (sample.planned_paths.size() % 2 == 0) {
+    routers.resize(1 + random() % routers.size());
+    sample.unplanned_paths.push_back(list_path_contexts(graph, routers, kDiscardHop));
+    return;
+  }
+  routers.resize(1);
+  const auto waypoint = static_cast<RouterId>(random() % graph.get_router_count());
+  if (extend_route(routing, waypoint, random, routers) &&
+      extend_route(routing, pair.target, random, routers)) {
+    sample.unplanned_paths.push_back(list_path_contexts(graph, routers, kNoRouter));
+  }
+}
+
+}  // namespace
 
 PathSample draw_path_sample(const ContextGraph& graph, const Routing& routing,
                             const TrafficMatrix& matrix) {

@@ -1,8 +1,6 @@
 // Random paths, drawn in proportion to their flows, for the losses that no sum over contexts gives.
 #pragma once
 
-#include <random>
-#include <span>
 #include <vector>
 
 #include "controller/planner/slice_masks.h"
@@ -17,13 +15,6 @@ struct PathSample {
   // Half of them end in a discard at a random hop, and half go through a random waypoint.
   std::vector<ContextPath> unplanned_paths;
 };
-
-// Appends a random shortest path. Returns false if the last of `routers` cannot reach `target`.
-bool extend_route(const Routing& routing, RouterId target, std::minstd_rand& random,
-                  std::vector<RouterId>& routers);
-
-ContextPath list_path_contexts(const ContextGraph& graph, std::span<const RouterId> routers,
-                               RouterId exit_hop);
 
 // Equal arguments give equal samples.
 PathSample draw_path_sample(const ContextGraph& graph, const Routing& routing,

@@ -6,7 +6,6 @@
 #include <optional>
 #include <vector>
 
-#include "controller/planner/contingencies.h"
 #include "controller/planner/forecast.h"
 #include "controller/planner/objective.h"
 #include "controller/planner/planning_problem.h"
@@ -24,18 +23,11 @@ class RouterCost {
 
   bool can_record() const { return can_record_; }
 
-  // The expected cost of an event with this `probability`. Requires a forecast.
-  RouterCost scale_by_probability(double probability) const {
-    RouterCost scaled = *this;
-    scaled.probability_ = probability;
-    return scaled;
-  }
-
   // In both methods, `planned_counts` excludes the committed counts.
   double compute_cost(EpochCounts planned_counts) const {
     if (!can_record_) return kUnrecordedCost * planned_counts.next;
     if (!committed_counts_) return compute_headroom_cost(planned_counts.next / budget_);
-    return probability_ * weigh_epochs(compute_shed_counts(planned_counts));
+    return weigh_epochs(compute_shed_counts(planned_counts));
   }
 
   // Requires a forecast.
@@ -74,7 +66,6 @@ class RouterCost {
   double budget_;
   double surge_factor_;
   double forecast_error_ = 0;
-  double probability_ = 1;
   std::optional<EpochCounts> committed_counts_;
 };
 
@@ -83,7 +74,6 @@ struct CostModel {
   std::vector<ContextForecast> contexts;  // Indexed by ContextId; may omit the spare contexts.
   std::vector<RouterCost> routers;
   double extra_record_cost = 0;
-  std::vector<Contingency> contingencies;
 };
 
 // For whole epochs at `network.loads`, with empty tables and moves that need no table space.

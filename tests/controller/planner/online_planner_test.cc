@@ -202,49 +202,6 @@ TEST(OnlinePlanner, MakesRoomForDiscardedFlows) {
   EXPECT_LT(improvement.plan.assessment.evaluation.peak_utilization, 0.9);
 }
 
-TEST(OnlinePlanner, BoundaryPlanLeavesRoomForASurgeOfTheLargestIngress) {
-  // Router 0 sends through the hub 1, which also carries the small demands among the other routers.
-  constexpr RouterId kRouterCount = 12;
-  TestNetwork network{make_unlinked_routers(kRouterCount)};
-  connect_routers(network.topology, 0, 1, 1);
-  for (RouterId router = 2; router < kRouterCount; ++router) {
-    connect_routers(network.topology, router, 1, 1);
-    network.demands.push_back({0, router, 25'000});
-    network.demands.push_back({router, static_cast<RouterId>(router ^ 1), 60'000});
-  }
-  ReplanCase replan(network, 100'000);
-  replan.forecast = make_steady_forecast(replan.input);
-  replan.forecast.relative_error = 0.2;
-  const RangeAssignment current = replan.solve_offline();
-  const auto plan_ingress_load = [&](bool has_contingencies) {
-    OnlinePlanner planner({}, kRouterCount, replan.input.edge_routers, network.demands);
-    planner.set_topology(network.topology);
-    const ControlInput input{replan.input, replan.forecast,   current,
-                             current,      has_contingencies, &current};
-    const PlanAssessment plan = planner.improve_plan(input, start_short_stage).plan.assessment;
-    EXPECT_TRUE(plan.is_lossless());
-    return plan.evaluation.router_loads[0];
-  };
-  EXPECT_LT(plan_ingress_load(true), 0.95 * plan_ingress_load(false));
-}
-
-TEST(Contingencies, AFailedLinkLoadsTheRouterOfItsAlternatePath) {
-  TestNetwork network = make_line({{0, 2, 80'000}});
-  connect_routers(network.topology, 0, 2, 1);
-  const ReplanCase replan(network, 100'000);
-  RouteCache routes;
-  const ContextGraph& graph = routes.get_graph(replan.input);
-  const Routing& routing = routes.get_latest_routing();
-  const std::vector<Contingency> contingencies =
-      list_contingencies({graph, replan.input, {}, {}, {}}, routing,
-                         draw_path_sample(graph, routing, {3, network.demands}));
-  ASSERT_EQ(std::ranges::count(contingencies, 1, &Contingency::router), 1);
-  const auto& added_counts =
-      std::ranges::find(contingencies, 1, &Contingency::router)->added_counts;
-  ASSERT_EQ(added_counts.size(), 1);
-  EXPECT_NEAR(added_counts.at(graph.find_context({0, 1, 2})), 40'000, 1);
-}
-
 TEST(OnlinePlanner, LeavesAnOverloadedLevelPlanAndNearlyReachesTheOfflinePlan) {
   const ReplanCase replan(make_network({.site_count = 24, .chord_count = 4}, 2), 50'000);
   OnlinePlanner planner({}, replan.input.routers.size(), replan.input.edge_routers, {});
