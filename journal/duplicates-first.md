@@ -54,7 +54,7 @@ an epoch of small-faults.toml then understated by 4.3 points, where the limit is
 | The same with 50% | Nine of nine passed, but the large set went from 0.04 to 0.10. |
 | The lost rule only if the table was full in the last two epochs, or has no history (chosen) | The limit holds. small-realistic.toml misses up to 1.4% again on a busy machine. |
 | Keep the claim, and hold a flow with several paths to the least of their bounds | Not built, because it weakens promise 4. |
-| The collector counts such a claim up to the hash's bound over all walks | Not built. It should be sound, because a flow's last packet is never evicted by this rule. It is the most promising next step, since the condition could then go. |
+| The collector counts such a claim up to the hash's bound over all walks | Not built. It should be sound, because a flow's last packet is never evicted by this rule. The condition could then go. It would raise the worst path of tight networks by [at most 0.04](worst-path-first.md#a-second-attempt-on-the-worst-path). |
 
 The figures below were measured before that condition was added.
 

@@ -81,14 +81,66 @@ loses subtracts fully. We recomputed the bound of 12 epochs while ignoring one c
 | Both of the last two | 0.68 |
 
 Evictions dominate. They save flows, and another router usually holds the evicted ones, but no manifest may claim them. Forbidding them gains only 0.1, because the tables then
-shed, and misses a point more. Missing flows are the main number, so they stay. The most promising next step is still the one in
-[duplicates-first.md](duplicates-first.md): let the collector count an evicted range where that is sound. A search that
-credits only the hashes that a path has held since the boundary was designed but not built. That bound is not a sum over contexts.
+shed, and misses a point more. Missing flows are the main number, so they stay. We concluded that the collector should count evicted ranges where that is sound.
+The next section shows that this was wrong: most evicted ranges are real gaps.
+
+## A second attempt on the worst path
+
+Commit cd1ad26 has a switch for each row of this section and the next, named in parentheses. The set has the eight tight scenarios of the development half
+with 60 routers, six 12 s epochs, a flow scale of 0.06 and the seeds 1 and 2. Figures are means over the 70 epochs whose offline plan is incomplete; its worst path is 0.666.
+
+| Change | Regret, points | Worst path | Extra records |
+|---|--:|--:|--:|
+| Base, two runs | −0.33, −0.33 | 0.279, 0.263 | 17.0%, 17.4% |
+| Reports count every evicted lost range until its cutover, which bounds what a sound rule could gain (`CLAIM`) | −0.50 | 0.315 | 17.5% |
+| Repairs credit the worst path only with the ranges that each context has held since the boundary, at weight 1 (`GAIN`, `W`) | 0.14 | 0.276 | 15.5% |
+| The same at weight 4, and a table evicts unclaimed records before it sheds (`UNCL`) | 0.77 | 0.276 | 15.0% |
+| Quiet contexts keep their moved ranges, because these free few slots (`DENS`, `RDENS`) | 1.05 | 0.312 | 19.1% |
+| Only evictions that cost no claim: a new owner's records that ended before the cutover (`EARLY`, `LOST`, `GEV`) | 0.53 | 0.352 | 17.6% |
+| A router admits an evicted range that it is granted again, and repairs after the decision plan for the boundary (`REGR`, `LATE`) | −0.53 | 0.236 | 17.4% |
+| No search under a lasting overload (`NOREP`) | 2.87 | 0.340 | 11.0% |
+| No move in mid-epoch at all (`--epoch-boundary-versions`) | 5.35 | 0.416 | 6.0% |
+
+None was adopted. Even without any move, the worst path stays 0.25 below the offline plan, which knows the epoch's surges from its start. That is most of the
+shortfall of 0.39. The other 0.14 is the price of moves that save 5.7 points of flows. The best exchange is 0.08 of the worst path for 0.9 points, but it
+also doubled the loss under complete plans, from 0.06% to 0.13%. A rule in the collector would gain at most 0.04, and less once it is limited to what all walks hold.
+
+Our guess, not tested, is that crediting only continuous ranges fails because the forecast lets a surge last until the epoch's end. The search then lowers other paths to a
+minimum that never comes about.
+
+## Overlap
+
+Only the linear program made cuts. A plan for a surge mixes cuts and patterns, and the logs showed its gaps staying for the rest of the epoch after the surge had ended.
+A step that replaces a slice's pattern by the cheapest cut closes them. With overlap, 32 epochs of the set have an incomplete offline plan and 48 a complete one.
+
+| Change | Regret: mean, median, worst | Worst path | Missing under complete plans |
+|---|--:|--:|--:|
+| Base | 1.18, 0.50, 8.6 | 0.247 | 0.52% |
+| Base again | 1.46, 1.17, 9.3 | 0.265 | 0.52% |
+| A pattern can become a cut (`CONV=1`, chosen) | −0.25, −0.34, 5.0 | 0.248 | 0.38% |
+| A cut can also become a pattern (`CONV=3`) | 0.11, 0.09, 7.2 | 0.235 | 0.40% |
+| The same at weight 1, leaving a level plan for a saving of 10% (`DEC`) | −0.06, 0.16, 6.8 | 0.229 | 0.34% |
+| Former owners always evict (`LOST=0`) | 0.86, 0.39, 7.9 | 0.197 | 0.37% |
+| `REGR` and `LATE` | 1.35, 1.06, 9.2 | 0.230 | 0.48% |
+| Ten times the cost of an extra record in a new overload, and `DENS` | 1.98, 1.57, 9.9 | 0.347 | 0.56% |
+
+## Gaps that stayed
+
+The simulation's seeds 44463, 109473 and 218219 ended with a gap although budgets were ample. There were two causes.
+
+- The leader looked for gaps on unplanned walks only in sampled paths and 64 slices. It now tests every walk and hash.
+- The penalty for a gap, 0.1% of the flows, can be less than the cost of the moves to a level plan. At the boundary, a plan without a gap now always wins if it fills no table beyond 70%.
+
+The second change fixed seed 218219. The other two also needed the first, and a test of the routed contexts alone did not suffice.
+
+A trace of the model showed a third case. Routes changed between the last solve and the decision, and one stage of the search adapted a complete plan only to 0.79 and 92%.
+That counted as converged, so the whole next epoch missed 6.3%. The search now continues. On the tight set, two runs gave a regret of −0.44 and −0.56, with an unchanged worst path.
+That build also had the contingencies of the next section, which do not apply under a lasting overload.
 
 ## Insurance
 
-The design proposed rows for the likeliest surges and link failures, as a third stage of the linear program. They were not built. Complete plans are
-nearly always level plans, which do not come from that program, so we tried more headroom in their cost instead. None of it helped on the hierarchies.
+The design proposed rows for the likeliest surges and link failures, as a third stage of the linear program. Complete plans are
+nearly always level plans, which do not come from that program, so we first tried more headroom in their cost. None of it helped on the hierarchies.
 
 | Headroom | Missing | Worst path |
 |---|--:|--:|
@@ -98,6 +150,23 @@ nearly always level plans, which do not come from that program, so we tried more
 | A version for 2% of the cost instead of 10% | 3.03 | 0.736 |
 
 The two runs that we traced lost their flows where two surges overlapped in time.
+
+Commit 8e27682 then built the rows, for the level plan at the boundary. The events are a threefold surge of each ingress and egress, and the failure of each link with a loop-free alternate.
+Each router that an event loads gets a row, whose cost is the event's probability times the flows that the table would shed. The figures are percentages
+of flows missing in epochs with a complete offline plan, on hierarchies of 80 routers with threefold surges and 7,200 records per table.
+
+| Surges and failures assumed per epoch, and their duration in epochs | 100 epochs | 470 other epochs | 495 other epochs, three alternating runs |
+|---|--:|--:|--:|
+| None | 0.041 | 0.046 | 0.047, 0.047, 0.047 |
+| 4, 0, 0.5 | 0.026 | | |
+| The same, with cheaper moves and a version for 3% of the cost | 0.046 | | |
+| 16, 16, 0.8, with cheaper moves | 0.030 | | |
+| 2, 4, 0.5 | | 0.073 | |
+| 16, 0, 1 | | 0.055 | |
+| 4, 4, 0.5 (the commit) | | | 0.048, 0.053, 0.047 |
+
+The gain on the first set was chance. Extra records fell only from 6.6% to 6.3%, and with stronger assumptions a steady network published a version, so commit 5f5c53f removed the rows. In the three runs that we traced,
+most losses came while the surges exceeded what any level plan could hold at their rates, although the epoch's totals fit. Room helps little there.
 
 ## A failed link's level
 
