@@ -32,7 +32,7 @@ def prepare_directory(arguments: argparse.Namespace) -> None:
     directory = arguments.directory
     limits = ["--budget", arguments.budget, "--epoch-seconds", arguments.epoch_seconds]
     size = ["--routers", arguments.routers, "--flows", arguments.flows]
-    traffic = ["--skew=0.15", "--packets-per-flow=2", "--seed", arguments.seed]
+    traffic = ["--skew=0.15", "--packets-per-flow=1", "--ideal", "--seed", arguments.seed]
     events = ["--epochs", arguments.epochs, "--link-changes", 2 * arguments.epochs]
     measure_command([PROGRAM, "generate", *limits, *size, *traffic, *events, "--output", directory])
     files = ["--topology", directory / "links.csv", "--demands", directory / "demands.csv"]
