@@ -3,29 +3,15 @@
 #include <exception>
 #include <mutex>
 
-#include "collector/query/scan/condition.h"
 #include "common/api/resumed_rows.h"
 
 namespace flowstitch::collector {
-namespace {
-
-// ShardScanner lowers a scan's priority only once it has proved costly, so a burst of aggregations
-// over all addresses would delay the searches beside it.
-QueryLimits adapt_limits_to_query(QueryLimits limits, const Query& query) {
-  constexpr int kAggregationNiceIncrement = 10;
-  if (query.has_groups() && !list_required_addresses(query.source.filter)) {
-    limits.threads.nice_increment += kAggregationNiceIncrement;
-  }
-  return limits;
-}
-
-}  // namespace
 
 ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_service,
                                QueryLimits limits, ApiRequest request, Query query,
                                std::vector<uint16_t> remote_shards)
     : context_(context),
-      limits_(adapt_limits_to_query(std::move(limits), query)),
+      limits_(std::move(limits)),
       local_scanner_{context.store, merge_service, limits_.threads, limits_.get_open_epoch_bytes()},
       shard_request_(std::move(request)),
       query_(std::move(query)),
