@@ -9,9 +9,9 @@
 namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kMaxQueuedBytes = size_t{44} << 20;
+constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 // Copies fill only a part of the send queue, so that no other message is discarded for them.
-constexpr size_t kMaxQueuedCopyBytes = size_t{24} << 20;
+constexpr size_t kMaxQueuedCopyBytes = size_t{12} << 20;
 constexpr size_t kCopyBytesPerTask = size_t{4} << 20;
 constexpr size_t kFetchWindow = 256;
 

@@ -12,7 +12,7 @@ constexpr int64_t kMaxBackoffUs = kSecondUs;
 constexpr size_t kMaxRouterQueueBytes = size_t{4} << 20;
 constexpr size_t kMaxServerQueueBytes = 2 * kMaxMessageBytes;
 // Linux limits a connection's send buffer to 4 MiB, which allows about 25 MB/s at 80 ms.
-constexpr size_t kMaxCopyConnectionCount = 15;
+constexpr size_t kMaxCopyConnectionCount = 7;
 constexpr size_t kCongestedQueueBytes = size_t{1} << 20;
 
 asio::ssl::context create_tls_context(const TlsFiles& files) {
