@@ -37,6 +37,10 @@ class ShardScan {
     for (const auto& [first, last] : addresses)
       ranges.push_back({make_posting_key(first), make_posting_key(last)});
     const bool uses_copies = source_.kind == RowKind::kFlows && !source_.needs_snapshots;
+    // One thread reads a file, so the copies of a few hours are divided among the threads later.
+    const bool has_few_hours = epochs.size() < scanner_.threads.thread_count * kEpochsPerHour;
+    std::atomic<size_t> copy_count = 0;
+    std::vector<std::vector<FlowRow>> deferred_copies;
     const auto search_file = [&](const IndexFile& file, auto file_epochs, size_t thread_index) {
       if (is_finished_) return true;
       auto epoch_rows = find_address_rows(file, file_epochs, ranges, uses_copies);
@@ -44,13 +48,22 @@ class ShardScan {
       for (size_t index = 0; AddressRows & rows : *epoch_rows) {
         const EpochIdentity& identity = file_epochs[index++];
         if (!rows.batch_indexes.empty()) select_batches(identity, std::move(rows.batch_indexes));
-        visit_flows_as_batches(
-            rows.flows, [&](MergedBatch& batch) { scan_batch(batch, nullptr, thread_index); });
+        if (rows.flows.empty()) continue;
+        if (has_few_hours && (copy_count += rows.flows.size()) <= kMaxCollectedCopyCount) {
+          const std::lock_guard lock(mutex_);
+          deferred_copies.push_back(std::move(rows.flows));
+        } else {
+          scan_copies(rows.flows, thread_index);
+        }
       }
       return true;
     };
-    return read_index_files(scanner_.store, kAddressIndex, std::move(epochs), scanner_.threads,
-                            cancellation_, search_file);
+    epochs = read_index_files(scanner_.store, kAddressIndex, std::move(epochs), scanner_.threads,
+                              cancellation_, search_file);
+    run_tasks(deferred_copies.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
+      if (!is_finished_) scan_copies(deferred_copies[index], thread_index);
+    });
+    return epochs;
   }
 
   // No indexes stand for all batches.
@@ -122,6 +135,11 @@ class ShardScan {
     if ((cpu_us_ += cpu_us) > kMaxCheapScanCpuUs && scanner_.threads.nice_increment > 0) {
       lower_thread_priority(kCostlyScanNiceIncrement);
     }
+  }
+
+  void scan_copies(std::span<const FlowRow> flows, size_t thread_index) {
+    visit_flows_as_batches(flows,
+                           [&](MergedBatch& batch) { scan_batch(batch, nullptr, thread_index); });
   }
 
   void scan_batch(MergedBatch& batch, const EpochSnapshot* snapshot, size_t thread_index) {
