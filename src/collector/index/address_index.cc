@@ -20,6 +20,10 @@ constexpr int64_t kStoredPostingBytes = 1;
 constexpr int64_t kStoredCopyBytes = 23;  // Without the other address.
 // A file occupies this much anyway.
 constexpr double kMinPostingBytes = 4096;
+// A search would not use the copies of an address with more records in each epoch.
+constexpr uint32_t kMaxCopiedRecordCount = kMaxCollectedCopyCount / kEpochsPerHour;
+// Includes the copy's posting and slot.
+constexpr double kMemoryBytesPerCopiedByte = 1.5;
 
 void combine_address_values(const SortKey& key, std::span<const std::string_view> values,
                             std::string& output) {
@@ -40,8 +44,9 @@ std::vector<bool> select_copied_addresses(std::span<const AddressSummary> summar
     budget_bytes -= kStoredAddressBytes + kStoredPostingBytes * summary.dictionary_count;
     bytes_by_record_count[summary.record_count] += compute_copy_bytes(summary);
   }
-  uint32_t partly_copied_record_count = UINT32_MAX;
+  uint32_t partly_copied_record_count = kMaxCopiedRecordCount;
   for (const auto& [record_count, bytes] : bytes_by_record_count) {
+    if (record_count >= kMaxCopiedRecordCount) break;
     if (bytes > budget_bytes) {
       partly_copied_record_count = record_count;
       break;
@@ -202,15 +207,12 @@ void write_address_totals(const AddressRun& run, std::span<const uint32_t> sorte
   }
 }
 
-void write_address_run(const MergedEpoch& epoch, const AddressRun& run, double size_ratio,
+void write_address_run(const MergedEpoch& epoch, const AddressRun& run, double posting_bytes,
                        int64_t epoch_us, const std::stop_token& stop, SortedFileWriter& writer) {
   const size_t first = run.get_first_batch_index();
   const size_t end = run.get_end_batch_index();
-  double batch_bytes = 0;
-  for (size_t index = first; index < end; ++index)
-    batch_bytes += static_cast<double>(epoch.get_batch_size(index));
-  PostingSorter sorter(
-      run, static_cast<int64_t>(std::max(batch_bytes * size_ratio, kMinPostingBytes)), epoch_us);
+  PostingSorter sorter(run, static_cast<int64_t>(std::max(posting_bytes, kMinPostingBytes)),
+                       epoch_us);
   for (size_t index = first; index < end; ++index) {
     check_not_cancelled(stop);
     epoch.visit_batch(index, RowKind::kFlows,
@@ -240,17 +242,21 @@ void write_address_index(const MergedEpoch& epoch, const IndexMetadata& metadata
   std::vector<IndexFile> run_files;
   for (size_t next_batch = 0; run_files.empty() || next_batch < epoch.get_batch_count();) {
     AddressRun run(next_batch);
+    double posting_bytes = 0;
     for (; next_batch < epoch.get_batch_count() &&
-           run.estimate_memory_bytes() <= options.run_memory_bytes;
+           run.estimate_memory_bytes() +
+                   static_cast<size_t>(kMemoryBytesPerCopiedByte * posting_bytes) <=
+               options.run_memory_bytes;
          ++next_batch) {
       check_not_cancelled(stop);
+      posting_bytes += static_cast<double>(epoch.get_batch_size(next_batch)) * options.size_ratio;
       epoch.visit_batch(next_batch, RowKind::kFlows,
                         [&](MergedBatch& batch) { run.add_batch(batch); });
     }
     const bool is_only_run = run_files.empty() && next_batch == epoch.get_batch_count();
     const std::string run_path = is_only_run ? path : path + ".run";
     SortedFileWriter writer(run_path);
-    write_address_run(epoch, run, options.size_ratio, metadata.epoch_us, stop, writer);
+    write_address_run(epoch, run, posting_bytes, metadata.epoch_us, stop, writer);
     writer.finish_file(encode_index_metadata(kAddressIndex, metadata));
     if (is_only_run) return;
     run_files.push_back(open_written_index_file(kAddressIndex, run_path));

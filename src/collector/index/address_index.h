@@ -13,7 +13,8 @@ extern const IndexKind kAddressIndex;
 
 struct AddressIndexOptions {
   // The flows of the rarest addresses are copied until the postings reach this multiple of the
-  // batches' size. journal/old-epoch-layout.md has the gains and costs of other values.
+  // batches' size. With 2, searches for frequent addresses open no batch either, but the store
+  // triples, so that suits only spare disk space. See journal/old-epoch-layout.md.
   double size_ratio = 0.23;
   // An epoch that needs more is indexed in several runs, which are then merged.
   size_t run_memory_bytes = size_t{448} << 20;

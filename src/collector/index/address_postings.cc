@@ -8,8 +8,6 @@
 namespace flowstitch::collector {
 namespace {
 
-// About 10 MB for each thread of a search. So many flows lie in most batches of an hour.
-constexpr size_t kMaxCollectedCopyCount = 100'000;
 // Turns kDiscardHop and kNoRouter into small numbers.
 constexpr RouterId kStoredHopOffset = 2;
 constexpr uint64_t kHasUnprovenBytesBit = 4;  // Between the status and the version.

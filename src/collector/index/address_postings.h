@@ -23,6 +23,8 @@ enum class PostingType : uint8_t {
   kDestinationCopy = 3,
 };
 inline constexpr unsigned kPostingTypeWidth = 2;
+// About 10 MB for each thread of a search. So many flows lie in most batches of an hour.
+inline constexpr size_t kMaxCollectedCopyCount = 100'000;
 
 inline SortKey make_posting_key(const NumericAddress& address) {
   return {address.ip_version, address.high, address.low};

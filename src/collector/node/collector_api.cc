@@ -46,7 +46,8 @@ int64_t read_api_time_us(const NodeRuntime& runtime,
 }
 
 std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
-                                              MergeService& merge_service) {
+                                              MergeService& merge_service,
+                                              AddressIndexOptions options) {
   const auto open_epoch = [&](const EpochIdentity& identity) {
     const auto epochs = merge_service.read_epochs(identity.epoch, identity.epoch);
     if (!epochs.empty() && epochs[0]->get_identity() == identity) return epochs[0];
@@ -57,7 +58,6 @@ std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
     if (snapshot->digest == identity.digest) return snapshot;
     throw UnavailableError("epoch {} has changed", identity.epoch);
   };
-  AddressIndexOptions options;
   options.run_memory_bytes =
       std::min<size_t>(options.run_memory_bytes, read_memory_limit_bytes() / 8);
   auto builders =
@@ -116,9 +116,10 @@ class CollectorApi final : public ApiServices {
     std::vector<Step> steps = {make_overlay_step(merge_service_, store_, timing),
                                retention_monitor_.make_poll_step(), billing_.make_totals_step(),
                                environment.misdating_step};
-    for (const auto& group :
-         {coverage_steps_.make_steps(),
-          make_index_steps(store_, timing, make_index_builders(context_, merge_service_))}) {
+    for (const auto& group : {coverage_steps_.make_steps(),
+                              make_index_steps(store_, timing,
+                                               make_index_builders(context_, merge_service_,
+                                                                   environment.address_index))}) {
       steps.insert(steps.end(), group.begin(), group.end());
     }
     return steps;

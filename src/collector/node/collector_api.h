@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "collector/api/status_routes.h"
+#include "collector/index/address_index.h"
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/pipeline/step.h"
 #include "common/net/node_runtime.h"
@@ -22,6 +23,7 @@ struct ApiEnvironment {
   RevisionServer& revisions;
   std::function<ReplicaHealth()> get_replica_health;
   Step misdating_step;
+  AddressIndexOptions address_index;
 };
 
 // The routes of the HTTP API and the services behind them, for one revision of the deployment.

@@ -95,10 +95,10 @@ void run_collector(const CollectorNodeOptions& options) {
       executor->stop();
     }
   };
-  api.emplace(
-      loaded,
-      ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
-                     revisions, std::bind_front(&Replica::get_health, &replica), misdating_step});
+  api.emplace(loaded,
+              ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals,
+                             versions, revisions, std::bind_front(&Replica::get_health, &replica),
+                             misdating_step, options.address_index});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;

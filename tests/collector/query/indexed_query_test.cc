@@ -187,6 +187,21 @@ TEST_F(IndexedQueryTest, DefaultIndexCopiesTheFlowsOfRareAddressesOnly) {
   EXPECT_EQ(remove_overlays(), kShardCount);
 }
 
+TEST_F(IndexedQueryTest, NoSizeRatioCopiesAnAddressWithThousandsOfRecords) {
+  std::vector<FlowRecord> records;
+  for (uint32_t index = 0; index < 5000; ++index) {
+    FlowKey key = make_flow_key(0);
+    key.src_port = index;
+    records.push_back(make_single_part_record(key, {.router = 0}, {1, 40}));
+  }
+  indexed_.save_records(kFirst + 200, records);
+  indexed_.update_indexes({.size_ratio = 100});
+  remove_overlays();
+  EXPECT_EQ(fetch_lines(indexed_, {{"address", "10.0.0.0"}}, "/v1/flows", 200).size(),
+            records.size());
+  EXPECT_EQ(remove_overlays(), kShardCount);
+}
+
 TEST_F(IndexedQueryTest, LateRecordsOutdateOnlyTheirEpochAndTheNextUntilTheUpdate) {
   indexed_.update_indexes();
   save_flows(kFirst + 59, 1, 200);
