@@ -27,6 +27,10 @@ constexpr double kMemoryBytesPerCopiedByte = 1.5;
 
 void combine_address_values(const SortKey& key, std::span<const std::string_view> values,
                             std::string& output) {
+  if (get_table_id(key) == TableId::kRevisions) {
+    output += values[0];  // All runs of an epoch have the same.
+    return;
+  }
   if (get_table_id(key) != TableId::kPostings)
     return kFlowRollup.combine_values(key, values, output);
   for (const std::string_view value : values) output += value;
@@ -227,6 +231,9 @@ void write_address_run(const MergedEpoch& epoch, const AddressRun& run, double p
     writer.add_entry(make_posting_key(run.get_summaries()[sorted_ids[index]].address), value);
   }
   write_address_totals(run, sorted_ids, writer);
+  value.clear();
+  append_value(epoch.get_revision(), value);
+  writer.add_entry(make_rollup_key(TableId::kRevisions, {epoch.get_epoch()}), value);
 }
 
 }  // namespace

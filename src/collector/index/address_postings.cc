@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "collector/index/flow_rollup.h"
 #include "collector/index/varint.h"
 
 namespace flowstitch::collector {
@@ -66,6 +67,21 @@ struct EpochPostings {
   }
 };
 
+// `rows` has one element for each of `epochs`.
+void read_revisions(const IndexFile& file, std::span<const EpochIdentity> epochs,
+                    std::span<AddressRows> rows) {
+  const std::array keys = {
+      SortKeyRange{make_rollup_key(TableId::kRevisions, {epochs.front().epoch}),
+                   make_rollup_key(TableId::kRevisions, {epochs.back().epoch})}};
+  for (SortedFileCursor entries(file.get_entries(), keys); entries.read_entry();) {
+    const auto identity =
+        std::ranges::find(epochs, get_rollup_values(entries.get_key())[0], &EpochIdentity::epoch);
+    if (identity == epochs.end()) continue;
+    rows[identity - epochs.begin()].revision =
+        ByteCursor(entries.get_value()).read_value<uint64_t>();
+  }
+}
+
 }  // namespace
 
 void append_flow_copy(const FlowRow& flow, PostingType type, int64_t epoch_us,
@@ -124,6 +140,8 @@ std::optional<std::vector<AddressRows>> find_address_rows(const IndexFile& file,
   for (const EpochIdentity& identity : epochs) {
     rows.push_back(hour_postings[identity.epoch - hour_begin]->list_rows());
   }
+  if (!std::ranges::all_of(rows, std::ranges::empty, &AddressRows::batch_indexes))
+    read_revisions(file, epochs, rows);
   return rows;
 }
 

@@ -37,6 +37,7 @@ void append_flow_copy(const FlowRow& flow, PostingType type, int64_t epoch_us, s
 struct AddressRows {
   std::vector<uint32_t> batch_indexes;  // Ascending. These batches must be read.
   std::vector<FlowRow> flows;           // Those of the other batches, by router and key.
+  std::optional<uint64_t> revision;     // Of the indexed merge. Read only if a batch must be.
 };
 
 // Returns one element for each of `epochs`, or nothing if the ranges have so many copies that a

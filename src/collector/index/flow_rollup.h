@@ -32,7 +32,7 @@ void append_group_totals(const GroupTotals& totals, std::string& output);
 // Throws CorruptDataError.
 GroupTotals decode_group_totals(std::string_view value);
 
-// The first byte of a key. The values are stored. The first five lie in the address index.
+// The first byte of a key. The values are stored. Tables 5 to 8 lie in the flow rollup.
 enum class TableId : uint8_t {
   kPostings = 0,
   kSources = 1,
@@ -43,6 +43,7 @@ enum class TableId : uint8_t {
   kSourcePorts = 6,
   kDestinationPorts = 7,
   kContexts = 8,
+  kRevisions = 9,  // By epoch, the merge revision whose batches the postings name.
 };
 
 inline TableId get_table_id(const SortKey& key) { return static_cast<TableId>(key.high >> 56); }

@@ -70,6 +70,17 @@ std::vector<MergedEpochPointer> MergeService::read_epochs(Epoch first, Epoch las
   return epochs;
 }
 
+MergedEpochPointer MergeService::open_revision(const EpochIdentity& identity, uint64_t revision) {
+  const Epoch epoch = identity.epoch;
+  const MergeInput input{
+      std::make_shared<EpochSnapshot>(EpochSnapshot{
+          epoch, identity.digest, store_.read_quorum_objects(epoch, {ObjectKind::kBatch})}),
+      std::make_shared<EpochSnapshot>(EpochSnapshot{epoch - 1, identity.previous_digest})};
+  // After the read, so that it reflects an arrival or a deletion during the read.
+  if (read_epoch_identities(store_, epoch, epoch) != std::vector{identity}) return nullptr;
+  return find_merged_epoch(input, revision);
+}
+
 std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last) {
   std::vector<EpochStatus> statuses;
   for (const MergeInput& input : read_inputs(first, last)) {
@@ -105,27 +116,30 @@ void MergeService::prepare_epoch(Epoch epoch) {
   if (input.snapshot && !input.snapshot->objects.empty()) find_or_merge_epoch(input);
 }
 
-MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay) {
+MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay,
+                                              std::optional<uint64_t> revision) {
   try {
     auto merged = std::make_shared<const MergedEpoch>(input, overlay, [this, input] {
       store_.remove_cache_file(input.get_epoch(), kOverlayFileName);
       report_corrupt_batches(input);
     });
-    return merged->get_revision() == input.compute_revision() ? merged : nullptr;
+    if (!revision) revision = input.compute_revision();
+    return merged->get_revision() == revision ? merged : nullptr;
   } catch (const CorruptDataError& error) {
     log_warning("ignoring the overlay of epoch {}: {}", input.get_epoch(), error.what());
     return nullptr;
   }
 }
 
-MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input) {
+MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input,
+                                                   std::optional<uint64_t> revision) {
   SharedBytes overlay;
   {
     const std::lock_guard lock(unsaved_mutex_);
     if (unsaved_epoch_ == input.get_epoch()) overlay = unsaved_overlay_;
   }
   if (overlay.empty()) overlay = store_.read_cache_file(input.get_epoch(), kOverlayFileName);
-  return overlay.empty() ? nullptr : open_overlay(input, overlay);
+  return overlay.empty() ? nullptr : open_overlay(input, overlay, revision);
 }
 
 MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {

@@ -27,7 +27,12 @@ class MergeService {
   std::vector<MergedEpochPointer> read_epochs(Epoch first, Epoch last,
                                               const std::stop_token& cancellation = {});
 
-  // Describes the same epochs without merging any.
+  // Opens an epoch without reading its manifests or its predecessor, so the result's snapshot has
+  // only batches. `revision` is that of an earlier merge of `identity`. Null if the epoch has
+  // changed or has no overlay of that revision. Throws UnavailableError.
+  MergedEpochPointer open_revision(const EpochIdentity& identity, uint64_t revision);
+
+  // Describes the epochs of read_epochs without merging any.
   std::vector<EpochStatus> read_statuses(Epoch first, Epoch last);
 
   // Results keep their files mapped, so a long period should be read in these consecutive parts,
@@ -39,9 +44,11 @@ class MergeService {
 
  private:
   std::vector<MergeInput> read_inputs(Epoch first, Epoch last);
-  // Null if `overlay` is corrupt or of another revision.
-  MergedEpochPointer open_overlay(const MergeInput& input, const SharedBytes& overlay);
-  MergedEpochPointer find_merged_epoch(const MergeInput& input);
+  // Null if `overlay` is corrupt or of another revision. The default `revision` is that of `input`.
+  MergedEpochPointer open_overlay(const MergeInput& input, const SharedBytes& overlay,
+                                  std::optional<uint64_t> revision = {});
+  MergedEpochPointer find_merged_epoch(const MergeInput& input,
+                                       std::optional<uint64_t> revision = {});
   MergedEpochPointer find_or_merge_epoch(const MergeInput& input);
   void save_overlay(Epoch epoch, const SharedBytes& overlay);
   void report_corrupt_batches(const MergeInput& input);

@@ -47,7 +47,8 @@ class ShardScan {
       if (!epoch_rows) return false;
       for (size_t index = 0; AddressRows & rows : *epoch_rows) {
         const EpochIdentity& identity = file_epochs[index++];
-        if (!rows.batch_indexes.empty()) select_batches(identity, std::move(rows.batch_indexes));
+        if (!rows.batch_indexes.empty())
+          select_batches(identity, std::move(rows.batch_indexes), rows.revision);
         if (rows.flows.empty()) continue;
         if (has_few_hours && (copy_count += rows.flows.size()) <= kMaxCollectedCopyCount) {
           const std::lock_guard lock(mutex_);
@@ -67,14 +68,16 @@ class ShardScan {
   }
 
   // No indexes stand for all batches.
-  void select_batches(const EpochIdentity& identity, std::vector<uint32_t> batch_indexes = {}) {
+  void select_batches(const EpochIdentity& identity, std::vector<uint32_t> batch_indexes = {},
+                      std::optional<uint64_t> revision = {}) {
     const std::lock_guard lock(mutex_);
-    selections_.push_back({identity, std::move(batch_indexes)});
+    selections_.push_back({identity, std::move(batch_indexes), revision});
   }
 
   void scan_selected_batches() {
     std::ranges::sort(selections_, {},
                       [](const BatchSelection& selection) { return selection.identity.epoch; });
+    if (!source_.needs_snapshots) scan_known_revisions();
     size_t epoch_bytes = scanner_.open_epoch_bytes;  // Unknown until an epoch has been opened.
     for (std::span rest(selections_); !rest.empty() && !is_finished_;) {
       const size_t count =
@@ -89,7 +92,32 @@ class ShardScan {
   struct BatchSelection {
     EpochIdentity identity;
     std::vector<uint32_t> batch_indexes;
+    std::optional<uint64_t> revision;
+    bool is_scanned = false;
   };
+
+  // Scans and removes the selections that MergeService::open_revision can open.
+  void scan_known_revisions() {
+    for (std::span rest(selections_); !rest.empty() && !is_finished_;) {
+      const std::span part = rest.first(std::min(rest.size(), kMaxOpenEpochCount));
+      rest = rest.subspan(part.size());
+      if (std::ranges::none_of(
+              part, [](const BatchSelection& selection) { return selection.revision.has_value(); }))
+        continue;
+      std::vector<MergedEpochPointer> epochs(part.size());
+      run_tasks(part.size(), scanner_.threads, [&](size_t index, size_t /*thread_index*/) {
+        check_not_cancelled(cancellation_);
+        BatchSelection& selection = part[index];
+        if (!selection.revision) return;
+        epochs[index] =
+            scanner_.merge_service.open_revision(selection.identity, *selection.revision);
+        selection.is_scanned = epochs[index] != nullptr;
+      });
+      scan_open_epochs(part, epochs);
+    }
+    std::erase_if(selections_,
+                  [](const BatchSelection& selection) { return selection.is_scanned; });
+  }
 
   // Returns the size of the copied objects of the largest epoch.
   size_t scan_epochs(std::span<BatchSelection> selections) {
@@ -98,19 +126,25 @@ class ShardScan {
     run_tasks(
         epochs.size(), {scanner_.threads.thread_count}, [&](size_t index, size_t /*thread_index*/) {
           check_not_cancelled(cancellation_);
-          const auto& [identity, batch_indexes] = selections[index];
+          const EpochIdentity& identity = selections[index].identity;
           for (const MergedEpochPointer& epoch :
                scanner_.merge_service.read_epochs(identity.epoch, identity.epoch)) {
-            if (!batch_indexes.empty() && epoch->get_identity() != identity) {
+            if (!selections[index].batch_indexes.empty() && epoch->get_identity() != identity) {
               throw UnavailableError("epoch {} has changed during the search", identity.epoch);
             }
             epochs[index] = epoch;
           }
         });
+    return scan_open_epochs(selections, epochs);
+  }
+
+  // Skips null `epochs`. Returns the same size as scan_epochs.
+  size_t scan_open_epochs(std::span<BatchSelection> selections,
+                          std::span<const MergedEpochPointer> epochs) {
     std::vector<std::pair<const MergedEpoch*, uint32_t>> batches;
     size_t epoch_bytes = 0;
     for (size_t index = 0; index < epochs.size(); ++index) {
-      if (!epochs[index]) continue;  // It has expired.
+      if (!epochs[index]) continue;
       epoch_bytes = std::max(epoch_bytes, epochs[index]->get_snapshot().count_copied_bytes());
       std::vector<uint32_t> batch_indexes = std::move(selections[index].batch_indexes);
       if (batch_indexes.empty()) {
