@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <utility>
-
-#include "common/storage/readable_memory.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -33,7 +30,6 @@ void read_run_indexes(RankBitmap runs, RowSelection rows, uint64_t* output) {
 MergedBatch::MergedBatch(std::string_view batch_bytes, const SectionReader& overlay_file,
                          size_t overlay_section, RowKind kind)
     : reader_(batch_bytes),
-      unloaded_bytes_(batch_bytes),
       overlay_file_(overlay_file),
       unread_overlay_section_(overlay_section),
       kind_(kind) {}
@@ -117,8 +113,6 @@ void MergedBatch::apply_states(RowSelection rows) {
 
 std::span<const FlowRow> MergedBatch::read_rows(RowSelection rows,
                                                 std::span<const BatchColumn> skipped_columns) {
-  // Overlaps the disk reads of the columns. Each section's verification reports a failed read.
-  if (skipped_columns.empty()) is_memory_readable(std::exchange(unloaded_bytes_, {}));
   rows_.resize(rows.size());
   std::vector<NumericAddress> sources(rows.size());
   std::vector<NumericAddress> destinations(rows.size());

@@ -45,7 +45,6 @@ class MergedBatch {
   void apply_states(RowSelection rows);
 
   BatchReader reader_;
-  std::string_view unloaded_bytes_;  // The batch, until read_rows has loaded all of it.
   const SectionReader& overlay_file_;
   std::optional<size_t> unread_overlay_section_;
   RowKind kind_;
