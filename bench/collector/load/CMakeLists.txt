@@ -13,6 +13,3 @@ target_link_libraries(write_epochs PRIVATE flowstitch_collector_replication flow
 add_executable(write_history write_history.cc)
 target_include_directories(write_history PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(write_history PRIVATE flowstitch_collector_replication flowstitch_common_batch)
-
-add_executable(sorted_segments sorted_segments.cc)
-target_link_libraries(sorted_segments PRIVATE flowstitch_collector_replication flowstitch_collector_index)
