@@ -23,6 +23,7 @@ EPOCH = {
     "unavoidable_regret": 0,
     "down_router_share": 0,
     "extra_record_share": 0,
+    "rerouted_record_share": 0,
     "gap_reasons": [],
     "report_delay_seconds": 1,
 }
