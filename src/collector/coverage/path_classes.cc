@@ -1,6 +1,7 @@
 #include "collector/coverage/path_classes.h"
 
 #include <absl/hash/hash.h>
+#include <xxhash.h>
 
 #include <utility>
 
@@ -23,10 +24,11 @@ PathClassifier::PathClassifier(const Timing& timing, Epoch epoch, const EpochRec
 
 void PathClassifier::visit_classes(EgressRoutes& routes, const Visitor& visit_class) {
   profiles_.clear();
+  unrouted_profiles_.clear();
   const StateGroup& all_states = routes.get_all_states();
-  const WeightProfile unrouted = make_unrouted_profile(all_states.intervals);
-  suffixes_ = {
-      {routes.get_egress(), kNoRouter, &all_states, intern_min_max(covered_, unrouted, unrouted)}};
+  const WeightProfile& unrouted = get_unrouted_profile(all_states);
+  suffixes_ = {{routes.get_egress(), kNoRouter, &all_states,
+                intern_profile(compute_min_max(covered_, unrouted, unrouted))}};
   for (uint32_t index = 0, hop_count_end = 0; index < suffixes_.size(); ++index) {
     if (index == hop_count_end) {
       hop_count_end = suffixes_.size();
@@ -52,11 +54,10 @@ PathClassifier::Suffix PathClassifier::extend_suffix(uint32_t index, RouterId pr
   const ContextRecording* recording =
       recordings_.find_context({previous, shorter.router, shorter.next});
   if (recording != nullptr) {
-    suffix.profile = intern_min_max(covered_, *suffix.profile, convert_recording(recording));
+    suffix.profile = compute_min_max(covered_, *suffix.profile, convert_recording(recording));
   }
   if (&states != shorter.states) {
-    suffix.profile =
-        intern_min_max(covered_, *suffix.profile, make_unrouted_profile(states.intervals));
+    suffix.profile = compute_min_max(covered_, *suffix.profile, get_unrouted_profile(states));
   }
   if (suffix.profile == &covered_) return suffix;
   suffix.gap_digest = recordings_.routers[shorter.router].gap_indexes.empty()
@@ -65,7 +66,8 @@ PathClassifier::Suffix PathClassifier::extend_suffix(uint32_t index, RouterId pr
   return suffix;
 }
 
-void PathClassifier::add_or_join_suffix(const Suffix& suffix) {
+void PathClassifier::add_or_join_suffix(Suffix suffix) {
+  suffix.profile = intern_profile(suffix.profile);
   const bool needs_equal_profile =
       suffixes_.size() < max_exact_class_count_ || suffix.profile == &covered_;
   const bool needs_equal_gaps =
@@ -80,7 +82,8 @@ void PathClassifier::add_or_join_suffix(const Suffix& suffix) {
   joined.path_count += suffix.path_count;
   joined.is_exact = joined.is_exact && suffix.is_exact && joined.profile == suffix.profile;
   if (joined.profile == suffix.profile) return;
-  joined.profile = intern_min_max(*joined.profile, *suffix.profile, *suffix.profile);
+  joined.profile =
+      intern_profile(compute_min_max(*joined.profile, *suffix.profile, *suffix.profile));
 }
 
 PathClass PathClassifier::evaluate_suffix(const Suffix& whole_path) {
@@ -110,25 +113,41 @@ const WeightProfile& PathClassifier::convert_recording(const ContextRecording* r
   return entry->second;
 }
 
-// Has the weight 0 within `intervals`, and 1 at all other times.
-WeightProfile PathClassifier::make_unrouted_profile(std::span<const TimeInterval> intervals) {
+// Has the weight 0 within the intervals of `states`, and 1 at all other times.
+const WeightProfile& PathClassifier::get_unrouted_profile(const StateGroup& states) {
+  WeightProfile& profile = unrouted_profiles_[&states];
+  if (!profile.empty()) return profile;
   std::vector<Holding> holdings;
   int64_t begin_us = start_us_;
-  for (const auto& [first_us, last_us] : intervals) {
+  for (const auto& [first_us, last_us] : states.intervals) {
     if (begin_us < first_us) holdings.push_back({begin_us, first_us});
     begin_us = last_us + 1;
   }
   if (begin_us < end_us_) holdings.push_back({begin_us, end_us_});
   const HashSegment segment{kHashSpaceSize, 0, static_cast<uint32_t>(holdings.size())};
-  return calculator_.convert_recording({{segment}, std::move(holdings)});
+  profile = calculator_.convert_recording({{segment}, std::move(holdings)});
+  return profile;
 }
 
-// Equal results of ProfileCalculator::compute_min_max have equal addresses.
-const WeightProfile* PathClassifier::intern_min_max(const WeightProfile& limit,
-                                                    const WeightProfile& first,
-                                                    const WeightProfile& second) {
-  calculator_.compute_min_max(limit, first, second, profile_buffer_);
-  return profile_buffer_ == covered_ ? &covered_ : &*profiles_.insert(profile_buffer_).first;
+size_t PathClassifier::ProfileHash::operator()(const WeightProfile& profile) const {
+  return XXH3_64bits(profile.data(), std::span(profile).size_bytes());
+}
+
+// Equal results have equal addresses.
+const WeightProfile* PathClassifier::intern_profile(const WeightProfile* profile) {
+  const bool is_buffer =
+      profile == &profile_buffers_.front() || profile == &profile_buffers_.back();
+  return is_buffer ? &*profiles_.insert(*profile).first : profile;
+}
+
+// Returns covered_ or one of profile_buffers_. Of the arguments, only `first` may be such a buffer.
+const WeightProfile* PathClassifier::compute_min_max(const WeightProfile& limit,
+                                                     const WeightProfile& first,
+                                                     const WeightProfile& second) {
+  WeightProfile& result =
+      &first == &profile_buffers_.front() ? profile_buffers_.back() : profile_buffers_.front();
+  calculator_.compute_min_max(limit, first, second, result);
+  return result == covered_ ? &covered_ : &result;
 }
 
 }  // namespace flowstitch::collector

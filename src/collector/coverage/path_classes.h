@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 #include <absl/container/node_hash_set.h>
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <span>
@@ -54,13 +55,19 @@ class PathClassifier {
     double path_count = 1;
   };
 
+  struct ProfileHash {
+    size_t operator()(const WeightProfile& profile) const;
+  };
+
+  // The profile of the result may be one of profile_buffers_.
   Suffix extend_suffix(uint32_t index, RouterId previous, const StateGroup& states);
-  void add_or_join_suffix(const Suffix& suffix);
+  void add_or_join_suffix(Suffix suffix);
   PathClass evaluate_suffix(const Suffix& whole_path);
   const WeightProfile& convert_recording(const ContextRecording* recording);
-  WeightProfile make_unrouted_profile(std::span<const TimeInterval> intervals);
-  const WeightProfile* intern_min_max(const WeightProfile& limit, const WeightProfile& first,
-                                      const WeightProfile& second);
+  const WeightProfile& get_unrouted_profile(const StateGroup& states);
+  const WeightProfile* intern_profile(const WeightProfile* profile);
+  const WeightProfile* compute_min_max(const WeightProfile& limit, const WeightProfile& first,
+                                       const WeightProfile& second);
 
   const int64_t start_us_;
   const int64_t end_us_;
@@ -72,13 +79,14 @@ class PathClassifier {
   absl::node_hash_map<const ContextRecording*, WeightProfile> recording_profiles_;
 
   // Of the current egress router.
-  absl::node_hash_set<WeightProfile> profiles_;
+  absl::node_hash_set<WeightProfile, ProfileHash> profiles_;
+  absl::node_hash_map<const StateGroup*, WeightProfile> unrouted_profiles_;
   std::vector<Suffix> suffixes_;  // Ascending by hop count.
   // The suffixes with the greatest hop count, by router, next, states, profile and gap digest.
   absl::flat_hash_map<std::tuple<RouterId, RouterId, const void*, const void*, uint64_t>, uint32_t>
       longest_indexes_;
 
-  WeightProfile profile_buffer_;
+  std::array<WeightProfile, 2> profile_buffers_;
   std::vector<RouterId> router_buffer_;
   std::vector<PathLoss> loss_buffer_;
 };

@@ -63,30 +63,23 @@ PathEvaluator::Weight PathEvaluator::find_weight_at(int64_t time_us) const {
     for (const Holding& holding : owner->recording->get_holdings(*owner->segment)) {
       if (holding.begin_us <= time_us && time_us < holding.end_us &&
           holding.retained_share >= weight.retained_share) {
-        weight = {holding.retained_share, owner->context.router};
+        weight = {holding.retained_share, owner->context.router, holding.end_us};
       }
     }
   }
   return weight;
 }
 
-// Within an interval, the weight can fall only where a holding ends.
+// Within an interval, the weight can fall only where the holding that supplies it ends.
 PathEvaluator::Weight PathEvaluator::find_least_weight(
     std::span<const TimeInterval> intervals) const {
   Weight least{.retained_share = 1};
-  const auto check_instant = [&](int64_t time_us) {
-    const Weight weight = find_weight_at(time_us);
-    if (weight.retained_share < least.retained_share) least = weight;
-  };
   for (const TimeInterval& interval : intervals) {
-    check_instant(interval.first_us);
-    for (const Hop* owner : owners_) {
-      for (const Holding& holding : owner->recording->get_holdings(*owner->segment)) {
-        if (least.retained_share == 0) return least;
-        if (interval.first_us < holding.end_us && holding.end_us <= interval.last_us) {
-          check_instant(holding.end_us);
-        }
-      }
+    for (int64_t time_us = interval.first_us; time_us <= interval.last_us;) {
+      const Weight weight = find_weight_at(time_us);
+      if (weight.retained_share == 0) return weight;
+      if (weight.retained_share < least.retained_share) least = weight;
+      time_us = weight.end_us;
     }
   }
   return least;

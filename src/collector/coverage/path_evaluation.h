@@ -41,6 +41,7 @@ class PathEvaluator {
   struct Weight {
     double retained_share = 0;
     RouterId router = kNoRouter;  // Whose share it is; kNoRouter if the hash has no owner.
+    int64_t end_us = 0;           // Of the holding with that share.
   };
 
   void find_owners(const RoutedPath& path);
