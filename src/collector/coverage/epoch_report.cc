@@ -116,7 +116,15 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   const std::set<RouterId> routers_without_batches = find_routers_without_batches(recordings_);
   const bool has_all_batches = routers_without_batches.empty();
   summary_.set_revision(has_all_batches ? compute_report_revision(snapshot) : snapshot.digest);
-  summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot));
+  const bool has_earlier_release =
+      std::ranges::any_of(recordings_.routers, &RouterRecording::omits_discards);
+  // Merge needs the routing history for the batches of an earlier release.
+  const bool awaits_history =
+      has_earlier_release &&
+      std::ranges::none_of(snapshot.objects, [&](const StoredObject& object) {
+        return object.id.kind == ObjectKind::kRoutingHistory && object.id.epoch == snapshot.epoch;
+      });
+  summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot) && !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);
   summary_.set_has_misdated_records(std::ranges::any_of(
       snapshot.objects,
@@ -131,9 +139,7 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   summary_.set_unlisted_path_coverage(bound.coverage);
   evaluate_paths(sample);
   add_network_gaps(bound, summary_);
-  if (std::ranges::any_of(recordings_.routers, &RouterRecording::omits_discards)) {
-    *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
-  }
+  if (has_earlier_release) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
   const double min_coverage = get_min_coverage(summary_);
   CHECK_INVARIANT(min_coverage == 1 || (min_coverage >= 0 && summary_.gaps_size() > 0),
                   "epoch {} has min_coverage {} and {} gaps", snapshot.epoch, min_coverage,

@@ -161,6 +161,12 @@ TEST_F(ReportTest, RouterOfAnEarlierReleaseBoundsNoUnlistedPathWhateverTheFeedSa
   EXPECT_EQ(summary.gaps().rbegin()->reason(), pb::Gap::DISCARD);
 }
 
+TEST_F(ReportTest, EpochWithAnEarlierReleaseAwaitsItsRoutingHistory) {
+  transit_manifest.clear_measurement();
+  inputs.has_history = false;
+  EXPECT_FALSE(publish_summary().is_final());
+}
+
 TEST_F(ReportTest, ReportsTheUnownedRemainderOfDiscardedTraffic) {
   add_traffic({0, 1}, kDiscardHop);
   const pb::CoverageSummary summary = publish_summary();
