@@ -62,3 +62,40 @@ How soon after an epoch's end do 1,000 routers with full tables have a complete 
 sites, and when a site loses power? One VM cannot tell, because the routers' encoding alone exceeds its cores
 ([cluster-scale.md](cluster-scale.md)). The smallest cluster has 21 hosts of 8 cores: twelve collectors in four shards, and nine for the
 routers. It also shows how fast a replica refills, which on one host is limited by the relay that adds the delay.
+
+`bench/collector/multiple_hosts/run` with a release build of 0b3845e took 70 core-hours. The network is tunnelled in software, and
+the hosts' speeds differ by up to two times.
+
+The first attempt had detours, loops and two packets per flow. Its workers lagged by up to 8 s, so it was stopped. The second had
+`--ideal` and one packet per flow, and lagged by at most 0.3 s at an epoch's end. Its six epochs held 891 million flows, and five had about
+1,000 gaps, as when every table overflows. Times are seconds after the epoch's end; all but the last column are from one collector.
+
+| Epoch | Merge ended | Its duration | Durations of the report's revisions | Complete report |
+|--:|--:|--:|--:|--:|
+| 1 | 7.2 | 1.2 | 1.0, 4.2 | 8.8 |
+| 2 | 8.3 | 2.7 | 7.2 | 11.5 |
+| 3 | 9.7 | 2.6 | 7.7, 6.2 | 13.5 |
+| 4 | 8.4 | 2.4 | 10.4, 8.7 | 16.8 |
+| 5 | 9.9 | 2.7 | 9.1, 7.3 | 16.4 |
+| 6 | 7.8 | 2.2 | 10.9 | 14.8 |
+
+**The target of 4.5 s is missed, and release 0.4.0 took 6.4 to 9.2 s** on such a cluster. That run had 135 to 144 million records per
+epoch and was not repeated, so the code and the scenario cannot be told apart. The wrong guess was that path classes had made reports cheap:
+where every table overflows by another share, paths rarely join ([path-classes.md](path-classes.md)). Merges began only after 5.6 to 7.2 s,
+so a free report would have missed the target too. Parsing the manifests for `key_changes` is within the merge's duration, and was not timed alone.
+
+Three things were not measured:
+
+- The first answer, which cannot precede its report. Worker 0 had not written its summary four minutes after the replay, when it was stopped.
+- The sampled oracle's verdict, for the same reason. Where it spent that time was not examined.
+- A report during a power loss. One site's collectors lost power only after the last epoch; searches were answered while they were down.
+
+| Case | Result | Target |
+|---|--:|--:|
+| An absent address in one epoch, 15 commands from each of two sites, with the third down | Median 0.35 s; 0.29 to 0.56 | 0.3 s |
+| The same beside 24 aggregations by address pair | Median 0.63 s; 8.4 s for the first | 0.7 s |
+| Refill of 4,974 MB, including the start, on four hosts | 132, 187, 196, 199 MB/s | 220 MB/s |
+| 32 plain TCP streams to the host that refilled at 196 | 276 MB/s | |
+| A worker with the busiest router on one core, on two hosts ([testbed-replay.md](testbed-replay.md)) | 1.12 and 1.64 cores; 2.8 and 13.5 s of lag after 20 s | 1 core |
+
+A third such worker wrote no summary. The flow filter and the choice of flows take 30% of the generator's profile.

@@ -21,6 +21,17 @@ load. These are single runs of a development build on two shared cores.
 A grid in which every table overflows by another share can still reach the larger limit; that case was not timed. Nor was a
 400-router hierarchy timed against enumeration. Listing paths now evaluates them per request, except for fully covered pairs.
 
+## When every table overflows
+
+With 1,000 full tables, a report took 7 to 11 s on eight cores ([multiple-machines.md](multiple-machines.md)). Each router has
+its own retained share, so few paths join, and each class pays both for its profile and for the evaluation of one of its paths.
+Of the busy samples, that evaluation had 26%, the allocator 13%, profile arithmetic 11% and hashing profiles 7%.
+
+Commit fcb0da1 interns only the profiles that can still be joined, hashes them with XXH3, caches the profile of each group of routing states, and
+evaluates a weight again only where its holding ends. `coverage_bench 20000 400` went from 5.65 to 4.97 s of CPU time, with equal bounds.
+That is one run of each development build, side by side, and the changes were not timed separately. Not tried: taking a class's
+losses from its profile instead of a path, and dividing the egress routers among the collectors, which all compute the same paths.
+
 ## The measured coverage of an outage
 
 With all routers down for 3 of 8 epochs, a missing epoch had the mean weight, which gave 62.5% for a true 61%. No weight is safe,

@@ -60,4 +60,27 @@ last epoch one router at a time, and all six runs reached their 170 s timeout du
 
 Three replicas, each in its own control group, took three epochs of 12 million flows, merged and indexed them, and answered 12 concurrent large
 aggregations. None was killed, and anonymous memory peaked at 342 MiB. The last query ended after 372 s, on a saturated machine. This was one run of
-commit 49ddd5d (`bench/collector/memory_limit/run`) before its change of the index size. Its write queue is smaller than the release's.
+commit 49ddd5d (`bench/collector/memory_limit/run`) before its change of the index size.
+
+### Second attempts at the missed targets
+
+`bench/collector/distant_sites/run --epochs 8`, once for each column, with development builds on 12 cores of an overloaded machine.
+A pause now begins at a random time in the request. Cells are the median and the maximum.
+
+| Case | First probe after 150 ms | Also a timeout of 250 ms plus a handshake, a 1 s comparison interval and 16 connections |
+|---|--:|--:|
+| One address in one epoch | 0.22, 0.29 s | 0.29, 0.30 s |
+| With the client's collector paused | 1.40, 2.03 s | 1.07, 1.19 s |
+| With another shard's replica paused | 0.61, 1.39 s | 0.81, 1.05 s |
+| Beside 24 heavy queries | 0.45, 0.72 s | 0.33, 1.09 s |
+| Refill of 1,092 MB, three times | 160, 162, 186 MB/s | 134, 156, 175 MB/s |
+| Plain TCP through the relay | 386 MB/s | 232 MB/s |
+
+- After a pause, a collector kept asking a distant replica for ten seconds, so each search took 0.61 s. That spoils the first column's
+  rows for another shard and for heavy queries. It now looks for a nearer one each second.
+- Idle searches take either 0.22 or 0.29 s, in both builds. The cause was not found.
+- Sixteen connections per peer (3a970ce) gained nothing here. Between [separate hosts](multiple-machines.md) they gave 121 to 188 MB/s from
+  development builds, against 132 to 199 from release builds with eight. They were removed. A refill needs about 1.5 s to reach its rate.
+- The slowest search beside heavy queries is the one that starts with them. Commit 693edcd started aggregations at a lower priority. On separate hosts, the
+  median went from 0.64 to 0.67 s and the maximum from 4.8 to 2.9 s, in one run of 15 searches each. That is still nine times the idle time, so it was removed.
+  Not tried: admitting scans by core count, and a profile of the locks that threads of the lowest priority hold.
