@@ -8,7 +8,7 @@ disk has a readahead of 8 MiB, which page faults in a mapped batch trigger. Mapp
 
 ## Options
 
-Only the last was built. The figures of the others are estimates.
+These were the estimates before anything was built. The last option was chosen; "Sorted segments" below has the measured comparison.
 
 | Option | Added bytes per flow | Read per row of a rare address |
 |---|--:|---|
@@ -18,8 +18,7 @@ Only the last was built. The figures of the others are estimates.
 | Postings that name batches, with sorted copies of the rarest addresses' flows | About 6 | Under one block |
 
 Batches take 20 bytes per flow, so full segments exceed the allowed quarter unless they replace the
-batches. `AddressIndexOptions::size_ratio` spans the first and the third option, with 0 and 100, but
-these were not timed against each other.
+batches.
 
 Each hour has the totals of all addresses in the order of their buckets, and a bound for each bucket.
 The two scans for the largest groups therefore need no new exchange of candidates between shards.
@@ -44,11 +43,11 @@ A scan grouped by source AS took 5.0 times the CPU time of one by port with a ra
 boundaries (556 and 111 ms). An array of totals instead of a hash table made that 4.3 (392 and 92 ms).
 The lookup is still the largest cost.
 
-`measure_sorted_parquet.py` runs the same queries in DuckDB, and is compared below. Debian 12 has ClickHouse 18.16, and only its Python client was found in conda-forge.
+`measure_sorted_parquet.py` runs the same queries in DuckDB, and is compared below.
 
 ### A full hour
 
-docs/performance.md has the medians for 200 routers and 60 epochs: 360 million flows, which is half of a full-size hour, in a release build on 32 cores.
+These are medians with a `size_ratio` of 0.27, for 200 routers and 60 epochs: 360 million flows, which is half of a full-size hour, in a release build on 32 cores.
 DuckDB ran alternately, and every answer was checked.
 
 | Target | Measured |
@@ -62,7 +61,59 @@ DuckDB ran alternately, and every answer was checked.
 The slowest cold runs took 33 ms for the periodic address, 40 ms for its /24 and 2.06 s for the frequent one. DuckDB's searches never took less than 190 ms, even
 for an absent address; its row group size was not tuned. Merging and indexing the hour took 249 CPU seconds per replica.
 
-A frequent address needs postings that name rows, and a checksum per page instead of per column, which is a new batch format.
+### ClickHouse
+
+Debian 12 has ClickHouse 18.16, and conda-forge only its Python client. `measure_clickhouse.py` uses version 26.7.2 from `chdb` 3.4.0, the
+makers' npm package, with two fully merged MergeTree tables, the default codec and granularity, and the primary indexes in memory. Its times
+are taken inside its process, whereas ours include HTTPS, a quorum read, the coverage and the ingress routers.
+
+This and the next two sections use `--routers 200 --epochs 30`: 180 million flows, because all copies of a full hour exceed the disk. Every timed
+answer was checked: searches by their rows and bytes, and aggregations by their ten sums. docs/performance.md has the medians of three alternate runs.
+The binary had d998c87, which is described below, except for the two searches that open batches. ClickHouse is the better peer in every row:
+
+| Our speed relative to ClickHouse; the target is 2 | Cold | Warm |
+|---|--:|--:|
+| An absent address | 1.5 | 2.8 |
+| An address that appears every five minutes | 2.4 | 3.8 |
+| 23 rows | 2.2 | 1.8 |
+| 3,759 rows | 0.05 | 0.17 |
+| The four aggregations | 11 to 40 | 12 to 126 |
+
+With a `size_ratio` of 0.23, the address index takes 4.63 bytes per flow and the rollups 0.49: 25.5% of the batches. The rollups have a
+nearly fixed size per epoch, so 400 routers would give about 24.3% (extrapolated). The smaller index raised the reads for the rare address from 175 to 255 KiB per row.
+
+### Sorted segments
+
+Commit ddb8ae0 adds `sorted_segments.cc` and `measure_sorted_segments.py`, and 6f80414 removes them. They rewrite the stored batches into
+checksummed blocks of 1,024 rows with the batches' column encodings. Either each direction has a segment, or only the sources have one, and postings
+name the blocks of each destination. The prototype handles only records with one part, and no merge.
+
+| Layout | Added bytes per flow | CPU seconds to build | 6 rows, KiB | 23 rows, KiB | 3,759 rows, KiB | Its cold ms | Its warm ms |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Index, ratio 0.23 | 4.6 (23%) | 116, with merges and rollups | 28 | 5,856 | 1,450,528 | 1,118 to 1,272 | 90 to 97 |
+| Index, ratio 2 (two runs) | About 40 (its budget) | Over 240 s of wall time | | 1,124 | 99,388 | 98 to 118 | 40 to 44 |
+| One segment and postings | 20.3 (101%) | | 244 | 376 | 32,168 | 155 to 209 | 10 to 16 |
+| Two segments | 38.8 (193%) | 502 | 80 | 120 | 176 | 9 to 13 | 4 to 7 |
+
+Sizes and reads are comparable, but times only roughly. The segments ran without an API, with `-O1` libraries, on 12 cores of another,
+overloaded machine, whose disk read 863 MB/s, or 4 KiB in 0.26 ms.
+
+The index stays, because only it fits in a quarter more disk. But one segment with postings meets 64 KiB per row for every address that was tried, at the
+size of the batches. It would be the better layout if it *replaced* them. That makes it saved data: replicas compare and repair objects by
+their original checksums, and raw records and late arrivals must survive the rewrite. That was not built.
+
+### Attempts on frequent addresses
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Postings that name rows, and page checksums | Not built. With page protection on a batch of 602 KB, decoding one known row touched 24.9 pages on average, with all headers already parsed. That is 100 KiB, so the earlier guess that this meets 64 KiB was wrong. | No |
+| Load a batch with one request (d998c87) | Cold 747 to 829 ms instead of 1,118 to 1,272, but warm 111 to 120 instead of 90 to 97. Recent epochs are warm. | No |
+| Divide a short period's copies among the threads | Ratio 2, two runs: warm 40 and 44 ms instead of 122 and 166; cold 98 and 118 instead of 207 and 215. The other two changes were in the faster binary too. | Yes |
+| `--index-size-ratio 2` | 49 and 26 KiB per row, and 2.3 times DuckDB's speed cold and 3 times warm, but only half of ClickHouse's or less. The store triples. | As an option |
+| Store the merge revision in the index (62c6881) | See below. No gain on these 30 epochs: 22 to 23 ms against 21 to 26, with equal reads, probably because a start loads the newest 60 epochs' manifests. | Yes |
+
+The last one came from `strace` of a cold search over 300 epochs of 400 routers, which took 0.74 to 1.07 s for 60 rows on two busy cores. Two rows had no copy. Opening
+each of their epochs took over 100 ms, because it read the manifests of two epochs one by one, only to hash their ids into the revision.
 
 ### Fifteen days
 
