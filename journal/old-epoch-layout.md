@@ -110,13 +110,33 @@ their original checksums, and raw records and late arrivals must survive the rew
 | Load a batch with one request (d998c87) | Cold 747 to 829 ms instead of 1,118 to 1,272, but warm 111 to 120 instead of 90 to 97. Recent epochs are warm. | No |
 | Divide a short period's copies among the threads | Ratio 2, two runs: warm 40 and 44 ms instead of 122 and 166; cold 98 and 118 instead of 207 and 215. The other two changes were in the faster binary too. | Yes |
 | `--index-size-ratio 2` | 49 and 26 KiB per row, and 2.3 times DuckDB's speed cold and 3 times warm, but only half of ClickHouse's or less. The store triples. | As an option |
-| Store the merge revision in the index (62c6881) | See below. No gain on these 30 epochs: 22 to 23 ms against 21 to 26, with equal reads, probably because a start loads the newest 60 epochs' manifests. | Yes |
+| Store the merge revision in the index (62c6881) | 2.9 times as fast over fifteen days; see below. No gain on these 30 epochs: 22 to 23 ms against 21 to 26, with equal reads, probably because a start loads the newest 60 epochs' manifests. | Yes |
 
 The last one came from `strace` of a cold search over 300 epochs of 400 routers, which took 0.74 to 1.07 s for 60 rows on two busy cores. Two rows had no copy. Opening
 each of their epochs took over 100 ms, because it read the manifests of two epochs one by one, only to hash their ids into the revision.
 
 ### Fifteen days
 
-Not measured in the steady state. With 21,600 epochs of 2,400 flows and no derived data on any replica, the background work did not finish in the
+The first attempts never reached the steady state. With 21,600 epochs of 2,400 flows and no derived data on any replica, the background work did not finish in the
 420 s that the run allowed. In that state, at 80 ms, coverage took 3.65 s, and the timing of an absent address did not end within the rest of a 60 s limit. In an
 earlier run on a saturated machine, the first search of such a store took 254 s, because it merged every epoch.
+
+A replica indexes with one thread, so the benchmark now derives each 960 epochs in a deployment of its own and links the files into the measured one. With
+100 routers that took 4,800 CPU seconds, and the run's limit of 300 s ended it before the first query.
+
+docs/performance.md has the completed measurement: an optimized build, one shard, 20 routers and only 1,000 flows per epoch, far fewer than the disk holds.
+Other tests ran on the machine. Cold means that file pages were evicted, but not inodes, and a replica loads its coverage blocks when it starts. Every target was met at that size.
+
+| Cold, seconds | Target | Worst of three | Read, MiB | Extrapolated to 400 routers with full epochs |
+|---|--:|--:|--:|---|
+| Coverage | 0.5 | 0.16 | 0 | 0.2 to 0.6: the "Long periods" runs with 400 routers, plus one round trip |
+| An absent address | 1 | 0.18 | 7.7 | 0.4 to 1.1, in the same way |
+| An address that appears every five minutes, 4,320 rows | 5 | 3.25 | 82 | Unknown. Its rows would have copies, but each epoch's object index and routes are read for the ingress routers: up to 100 KiB per row |
+| A week by port | 3 | 0.37 | 61 | About 1.6: 168 files of 69 CPU ms each, on 8 threads |
+| A week by protocol or link | 3 | 0.17 | 5.3 or 1.3 | Under 0.5, in the same way |
+| A day's top sources | 10 | 0.15 | 11 | Under 0.5, in the same way |
+
+The periodic address was the one miss. In epochs this small, most addresses occur once and not all of them get a copy, so the search opens epochs. A build from before
+62c6881, run afterwards on the same files, took 7.9, 9.0 and 9.1 s cold and 4.1 to 4.3 s warm, and read 506 MiB.
+
+Not timed: for an epoch without a routing history, finding the ingress routers reads up to 32 earlier epochs with their manifests.
