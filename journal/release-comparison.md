@@ -1,3 +1,49 @@
+# Release 0.5.0 against 0.4.0 and 0.3.0
+
+Release builds of 0.3.0 (`8ad5df5`), 0.4.0 (`fb3e792`) and 0.5.0 (`6f80414`) ran in turn, three times each, on one otherwise idle 32-core AMD EPYC VM.
+Two later commits, which change the computation of reports, were not timed. Every cell lists the three runs in order.
+
+## Suvara at three times the speed
+
+`tools/measure_scenario.py ../shared/data/scenarios/suvara.toml --program PROGRAM` divides all times by three, and keeps the 12 million flows per epoch.
+No run had a violation, and the replay lagged by at most 0.36 s.
+
+| Measure | 0.3.0 | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| Flows missing from the worst epoch, % | 0.069, 0.008, 0.039 | 0.20, 0.041, 0.072 | **0.094, 0.88, 0.72** |
+| Bytes missing, % | 0.18, 0.16, 0.14 | 0.16, 0.17, 0.17 | **0.23, 0.21, 0.26** |
+| Least `min_listed_coverage` | not reported | 0.85, 0.75, 0.84 | 0.86, 0.87, 0.88 |
+| Least `min_coverage` | not reported | 0.85, 0.68, 0.67 | 0.67, 0.74, 0.70 |
+| `extra_record_share` of the worst epoch | not reported | 0.24, 0.27, 0.23 | 0.24, 0.04, 0.05 |
+| Longest report delay, s | 1.13, 0.92, 0.93 | 1.46, 1.49, 1.47 | 1.68, 1.48, 1.49 |
+| Longest delay until a query is answered, s | 2.60, 2.00, 2.24 | 2.75, 2.74, 2.89 | 3.38, 2.20, 2.85 |
+| Routers, CPU s | 248, 236, 229 | 344, 354, 332 | 374, 351, 370 |
+| Collectors, CPU s | 122, 97, 103 | 170, 178, 175 | **493, 398, 451** |
+| Controllers, CPU s | 75, 72, 70 | 90, 91, 83 | 94, 90, 99 |
+| Replay, CPU s | 171, 161, 164 | 192, 191, 185 | 190, 196, 207 |
+| All processes before the oracle's check, CPU s | 634, 582, 584 | 813, 832, 789 | **1,168, 1,052, 1,142** |
+| A collector's peak anonymous MiB | 882, 948, 1,032 | 693, 706, 717 | 1,116, 872, 936 |
+| A controller's peak anonymous MiB | 126, 131, 110 | 123, 138, 123 | 233, 230, 215 |
+
+**The main number is worse**: in the median, 0.5.0 misses ten times as many flows as 0.4.0, for a worst listed path that is 0.03 better. The worst epoch
+was always the third, which has a surge. The two bad runs had few extra records in it, which suggests that the controller moved few ranges
+during the surge. The cause has not been traced, and epochs of 60 s were not compared.
+
+**The CPU target is missed.** It was at most 0.3.0's time. The median is 1.96 times that, against 1.39 for 0.4.0. Collectors cause 84% of the increase since 0.4.0.
+They now build indexes and rollups for every epoch, but no profile has confirmed that as the cause.
+
+## Queries
+
+`bench/collector/query/run --repeats 15` ran on four cores after each replay. It queries one epoch of 5 million flows, so it does not show what the
+indexes gain over long periods. Each figure is the median within a run.
+
+| Measure | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Address search, CPU ms | 30.0, 27.2, 28.6 | **40.8, 32.6, 32.8** |
+| Address search, wall ms | 24.3, 22.4, 24.4 | 30.9, 22.6, 23.6 |
+| Top 10 sources, CPU ms | 153, 151, 145 | 171, 133, 160 |
+| Top 10 sources, wall ms | 61.5, 61.3, 61.2 | 67.3, 53.1, 61.5 |
+
 # Release 0.4.0 against 0.3.0
 
 ## Problem
