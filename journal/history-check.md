@@ -427,7 +427,7 @@ code, and the others are development builds. The small runs are the 19 under [Co
 16. **A fenced router revised a final answer.** It returned together with a replica that lacked the fence, which accepted its batch and
     copied it. Merge flagged the duplicates, and no counter was too high. The documents now say so, and `final_rows` counts such a batch as new.
 17. **With ample budgets, the controller can keep a plan with a gap** for the twelve epochs of recovery. In `basic` seeds 44463 and 109473,
-    only unplanned walks have it, so reports state too low a `min_coverage`. In seed 218219, the worst path stays at 0.9998. **Open**; the cause is unknown.
+    only unplanned walks have it, so reports state too low a `min_coverage`. In seed 218219, the worst path stays at 0.9998. **Fixed**; see [worst-path-first.md](worst-path-first.md#gaps-that-stayed).
 
 By reading only: `kMergeRulesVersion` is still 1, although the rules for NAT changed. An epoch of 0.4.0 with translated flows may thus
 have other rows under the same revision, beside its saved bill. The upgrade run had no NAT.
