@@ -124,6 +124,10 @@ A step that replaces a slice's pattern by the cheapest cut closes them. With ove
 | `REGR` and `LATE` | 1.35, 1.06, 9.2 | 0.230 | 0.48% |
 | Ten times the cost of an extra record in a new overload, and `DENS` | 1.98, 1.57, 9.9 | 0.347 | 0.56% |
 
+Real processes confirm the gain. The four reporting scenarios with short budgets ran once on seed 5243 with optimized builds of 0b3845e, before the change, and of 7974f86. In their ten epochs with an incomplete
+offline plan, the regret fell from 2.0 to 0.1 points in the median, and from 9.5 to 4.2 at worst. One epoch with a complete plan still misses 2.9%, against 3.4%. The worst path did not improve.
+The later build also has the third fix of the next section.
+
 ## Gaps that stayed
 
 The simulation's seeds 44463, 109473 and 218219 ended with a gap although budgets were ample. There were two causes.
