@@ -159,12 +159,15 @@ def test_saved_batches_survive_a_wipe_of_each_replica_in_turn(shard):
 
 
 def test_retention_deletes_the_oldest_epoch_and_peers_do_not_restore_it(shard):
+    # The three epochs exceed the limit without their indexes, and the last two fit with them.
+    # The oldest ends a block of 60 epochs, so it shares no index file with the others.
+    shard.epoch = (shard.epoch - 1) // 60 * 60 + 1
     old_batches = {}
-    for epoch in (shard.epoch - 2, shard.epoch - 1):
-        old_batches[epoch] = shard.upload_batches(epoch)
+    for epoch, round_count in ((shard.epoch - 2, 9), (shard.epoch - 1, 1)):
+        old_batches[epoch] = shard.upload_batches(epoch, round_count)
         shard.wait_for_three_copies(epoch)
     shard.kill_replica(0)
-    shard.start_replica(0, "--retention-bytes", "14MB")
+    shard.start_replica(0, "--retention-bytes", "50MB")
     saved = shard.upload_batches(shard.epoch)
     wait_until((shard.get_data_directory(0) / f"first-retained-epoch/{shard.epoch - 1}").exists)
     shard.kill_replica(0)
