@@ -1,57 +1,54 @@
 # Audit of release 0.5.0
 
-Issues 23, 26 and 27 are resolved; 22, 24, 25 and 28 stay open. Bold numbers and the first column name the issue.
-
 ## Misses
-- **24:** under events the worst path is 0.37 in the median, 0.39 below offline on incomplete plans, mainly because evicted ranges cannot be claimed. No insurance stage. `simulate 44463 1`, `109473 1` and `218219 1` keep a plan with a gap despite ample budgets; cause unknown.
-- **25:** no 21-machine run, 15-day figures, ClickHouse or testbed CPU comparison. The pipeline is not simulated. The bill snapshot, faster failover and the 600 MiB run are only in 49ddd5d.
-- **22:** port counters cost 500 ns. NAT to an address first used during an outage counts twice. At an ingress that changes ports and fragments, packets with equal identifications can go to the wrong flow. Differential seed 105 of 300 sometimes has an extra translation record. Older live cluster tests are unbatched.
-- **28:** no TSan, fuzzers, clean root or alternating timings except capture. Both soaks fail on memory: an hour on etcd only, 16 final minutes also on collectors and controllers. Docs grew to about 43,000 words.
-- The oracle reported one promise 4 violation. It ignores `routed_intervals_us`, which appears to explain it; not fixed. `check_run.py` fails 4 of 30 fault scenarios on unlisted paths, as in 0.4.0.
-
-## Resolved, with limits
-- **23:** etcd drops a revoked controller's open connections only at the documented restart. Export power loss is simulated in unit tests.
-- **26:** classes missed 3.87% and overlap 3.17%, so the option is removed. Without first epochs it is 3.36% against 3.44%. Run with 100 routers, not 400 or 1,000; 5 of 1,500 seeds failed with it.
-- **27:** `--intervals` of a closed month is still recomputed.
+22, 23, 26 and 27 are resolved. 24, 25 and 28 stay open.
+- **Regressions from 0.4.0**, on suvara.toml at three times the speed (`tools/measure_scenario.py`, alternating): the worst epoch misses 0.09/0.88/0.72% against 0.20/0.04/0.07%. Collectors use 2.6 times the CPU. On 21 machines, reports take 9-17 s against 6-9 s (one run, another scenario).
+- **24:** eight attempts did not raise the worst path under events. Planned room for surges gained nothing and was removed (8e27682).
+- **25:** the 21-machine run gave no oracle verdict, first-answer time or power-loss timing.
+- **22:** the forwarding rate. NAT to an address first used during the NAT router's outage counts twice. A modified Linux 7.3 skips about 1% of the port counts of packets that a shaper's timer sends; Debian's kernel is exact. CI's differential test no longer has that case; `scripts/test-debian-kernel` does.
+- **28:** no soak has passed: memory exceeds the limit during warm-up, with no leak found. A router and a cut-off collector that both miss a new shard can count flows twice. Docs still have 38,000 words.
+- **23, 26, 27:** etcd keeps a revoked controller's open connections until restart. Address classes lost to overlap at 100 routers and were removed. `--intervals` of a closed month is recomputed.
 
 ## Targets
-24 used 200 routers; 24, 26 and distant_sites are single runs of development builds on a busy VM.
+24 is one run with 200 routers. Benchmarks are under bench/.
 
 | Issue | Target | Measured | Command |
 |---|---|---|---|
-| 22 | All packets recorded at 14 cores | 100% (0.4.0: 29-37%) | `shared/tools/measure_batched_rate.py ... 14 batched` |
-| 22 | 100 ns of process time | 81-104; 90-116 on a busier host | The same |
-| 22 | Within 3 points of empty filters | MISSED: 3-8; 15-19 with two named ports | `bench/router/live_rate/run` |
-| 22 | 4 times less CPU than nfpcapd | 18-23 at 14 cores; 3.6-4.1 at one | The same |
-| 24 | No events: 0.03, 1 point, 2% | 0.018, 0.22, 0 | `bench/testbed/suite/run --set steady` |
-| 24 | Worst path within 0.05 of offline | Complete plans 0; MISSED for incomplete ones: 0.39 | `--set reporting --seed 3098` |
-| 24 | Complete plans miss 0.01% | MISSED: 0.28%; hierarchies 0.15% | The same; `--set hierarchies` |
-| 24 | Regret 0.2, at worst 1 | MISSED: 0.48, 3.0; cap 0: 0.86, 3.2; overlap: 2.8, 4.6 | `--set reporting` |
-| 24 | Extra records 5%, at worst 20% | MISSED: 5.5%, 36% | The same |
-| 24 | A version in 1 s, 1,000 routers | 0.4-0.95 s; MISSED under overload: 1.5-2.9 s | Model, `bench/controller/control` |
-| 25 | One address, 0.3 s | 0.22 s, worst 0.31 | `bench/collector/distant_sites/run full-epochs` |
-| 25 | Paused replica, 1.5 s | MISSED: 2.3 s | The same |
-| 25 | Acknowledgement, 0.2 s | 0.11 s | The same |
-| 25 | Small search, 2 times | 1.03, but worst 4.5 | The same |
-| 25 | Refill, 250 MB/s | MISSED: 126-164 | The same |
-| 25 | 64 KiB per hour or row | Rare addresses 32 KiB; MISSED for others: 175-385 per row | `bench/collector/long_search/run` |
-| 25 | AS grouping, 3 times; disk +25% | 2.4-2.8; MISSED: +28% | The same |
-| 25 | Twice DuckDB | 8 times or more; MISSED for a frequent address: 0.2 cold, 1.5 warm | `measure_sorted_parquet.py` |
-| 26 | Median 0.1%; a fifth of the default | MISSED: 4.8%; in 4 of 12 scenarios | `compare_modes.py --seed 2242` at 26b2333 |
-| 26 | Extra records 5%; router 10% slower | MISSED: 9.6%; 28-41% | The same; `packet_path_benchmark classes` |
+| 22 | 100% recorded; 100 ns | 100%; 93-100 | `router/live_rate/run` |
+| 22 | 3 points from empty filters | MISSED: 4; 14 with named ports | Same |
+| 22 | 4x less CPU than nfpcapd | 18-23; 3.6-4.1 on one core | Same |
+| 24 | No events, 0.03 | MISSED in 1 of 9 epochs: 0.037 | `testbed/suite/run --set steady` |
+| 24 | Worst path within 0.05 | Complete plans 0; others MISSED: 0.39 | `--set reporting --seed 5243` |
+| 24 | Regret 0.2/1 | MISSED: 0.79/5.0; cap 0 1.2/4.0; overlap -0.19/4.2 | Same |
+| 24 | Extra records 5/20% | 4.0; MISSED: 41 | Same |
+| 24 | Complete plans miss 0.01% | 0; MISSED: hierarchies 0.15%, overlap 2.9% | `--set hierarchies` |
+| 24 | A version in 1 s | 0.4-0.95; MISSED under overload: 1.5-2.9 | `controller/control`, a model |
+| 25 | Report 4.5 s; address 0.3 s | MISSED: 8.8-16.8; 0.35 | `collector/multiple_hosts/run` |
+| 25 | Refill 220 MB/s; small search 2x; one-core worker | MISSED: 132-199; 1.8x but worst 8.4 s; 1.1-1.6 cores | That cluster |
+| 25 | Paused 1.5 s; acknowledgement 0.2 s | 1.19; 0.11 | `collector/distant_sites/run` |
+| 25 | 15 days: 0.5, 1, 5, 3, 10 s | 0.16, 0.18, 3.25, 0.37, 0.15, with only 1,000 flows per epoch | `collector/long_search/run` |
+| 25 | 64 KiB per row; disk +25%; AS 3x | MISSED: 255-386; +25.5%. Met: 2.4-2.8 | Same |
+| 25 | 2x DuckDB and ClickHouse | Aggregations 11x ClickHouse; MISSED for addresses: down to 0.05x | `measure_clickhouse.py` |
+| 25 | CPU of 0.3.0 | MISSED: 1.96x | `tools/measure_scenario.py` |
+| 26 | 0.1% missing; 5% extra; 10% slower | MISSED: 4.8%; 9.6%; 28-41% | `compare_modes.py` at 26b2333 |
 
 ## Checks
-At 1b00e66: history checks passed (20 small runs, FRR, Suvara's size), as did the 0.4.0 upgrade once two new fields were ignored. 120,100 seeds broke no promise. Unit tests, ASan, UBSan and lint passed. 398 of 399 pytest cases passed; the other had a wrong expectation, replaced after review. One later fragment fix got only the live tests. CI's stages ran separately; I estimate 45 minutes.
+The CI failure came from a timing assumption, one matcher defect and that kernel (journal/batched-capture.md). 300 differential seeds and the live cluster tests pass batched and unbatched. TSan and seven 10-minute fuzzers found nothing in our code. The package ran under systemd, which exposed an undercount in `matrix --ports`, now fixed. In a clean Debian root the demo passed; the tests passed except two with an outdated fixture, which pass after its fix.
 
-Changed fault tests: test_revisions.py's expectation (above); test_export.py now fails whichever replica serves it; the promise 1 checks exempt `unreachable_routers`; the simulation exempts an object from a restored spool.
+## Earlier checks and changed tests
+At 1b00e66 the history checks passed (20 small runs, FRR, Suvara's size), as did the 0.4.0 upgrade once two new fields were ignored.
+120,100 seeds broke no promise, and were not repeated on the final code. Three of them kept a plan with a gap; that is fixed, and they are regression tests.
+The oracle's one report of a promise 4 violation was its own error, which is fixed. `check_run.py` fails 4 of 30 fault scenarios on unlisted paths, as in
+0.4.0, and does not exempt `unreachable_routers`. [history-check.md](history-check.md), [soak.md](soak.md) and [release-comparison.md](release-comparison.md) have the runs.
 
-The last review covered only part of the diff. Left: open bills are encoded to JSON and parsed again, and each merge parses every manifest for `key_changes`; neither was timed. Two refactoring commits followed, checked by their modules' tests and clang-tidy.
+Changed fault tests: test_revisions.py had a wrong expectation; test_export.py now fails whichever replica serves it; the promise 1 checks exempt
+`unreachable_routers`; the simulation exempts an object from a restored spool; the test of removed filters gives each filter its own flow;
+`BatchThatAnUninformedReplicaHoldsIsNotSplit` cuts its replica off before the peers learn of the shard.
+The retention test of test_collector_faults.py failed once because indexes, which count toward the size limit, were built before the first deletion,
+so a second epoch had to go. Its sizes now give the same result with and without indexes. A separate review found it as strict.
 
-[history-check.md](history-check.md) and [soak.md](soak.md) have the runs. On two cores, the build took about 9 minutes, the unit tests 1.5, pytest 17.6
-and the sanitized tests 8. The sanitized build and clang-tidy add about 15 CPU minutes each, which overlap with pytest.
-
-The collector's changed expectations (null coverage with a missing epoch, the tests of the former merge scheduler) and two exemptions of
-the history check (the `repair` step and `clear_added_fields`) had no separate review.
+Left: open bills are encoded to JSON and parsed again, and each merge parses every manifest for `key_changes`; neither was timed alone.
+Export's power loss is simulated only in unit tests.
 
 # Audit of release 0.4.0
 
