@@ -472,11 +472,30 @@ No report names a race in our code. The unit tests, seven scenarios and 24 clust
 |---|---|
 | Null coverage for a period with a missing epoch (`e5e5fc0`) | As strict. It follows the documented change, and still requires the exact count of missing epochs. |
 | The former merge scheduler's tests (`2b4facd`) | As strict: debouncing, order and merging without a request moved to `PipelineTest` and `MergeServiceTest`. |
-| `EpochWithAnEarlierReleaseAwaitsItsRoutingHistory` (`2b4facd`) | **Removed together with the fix of finding 14.** It concerns only routers before 0.4.0. |
+| `EpochWithAnEarlierReleaseAwaitsItsRoutingHistory` (`2b4facd`) | **Removed together with the fix of finding 14.** `7b11b56` restores both. |
 | The history check's `repair` step | Acceptable. It retries only failed reads, and all answers are still compared. It does not check why a read failed. |
 | `clear_added_fields` | As strict for every field of 0.4.0. It also clears the two fields in answers of the new release, so only the other runs compare them. |
 | The differential capture test | Equal assertions, but a **weaker workload**: no packet leaves by the shaper's timer, which is the [case that failed](batched-capture.md#the-differential-test-in-ci). |
 | `ReportsAndRestoresARemovedFilter` | Equal assertions. It no longer reuses a flow after a discard. |
+| `BatchThatAnUninformedReplicaHoldsIsNotSplit` | As strict. It now isolates the replica before the shard is added, and a new test covers a replica that hears of the shard. |
+| The retention test in `test_collector_faults.py` (`9738256`) | As strict: new sizes and equal assertions. The review did not measure the margins around its limit. |
+| The other changes from `44f4e39` to `9738256` | Additions, moves and renames. The former simulation profiles keep their seeds and checks. |
+
+This reviewer wrote the oracle's change below and the two changes for TSan, which had no second review.
+
+### The repeat on the final code
+
+Each ran once with the release build of `24b47b8`, side by side on one 32-core VM, with the stores on tmpfs. **All 23 runs passed**, and every check made comparisons.
+
+| Runs | Requests |
+|---|--:|
+| The 20 small runs | 182,674 |
+| `check_live_history`, with batched delivery | 23,865 |
+| `check_live_history --upgrade-from` 0.4.0 | 23,718 |
+| `suvara-realistic` with seed 836761 and 21 added events: faults on every role, a site's failure, torn indexes, two revocations and a revision | 22,378 |
+
+The Suvara run missed 1.01% of its worst epoch's flows and 0.25% of all bytes. Complete reports took at most 2.7 s, except 11 s in the epoch of a router's revocation.
+It had no dump and no export. Flipped bits, clock steps and retention ran only at the small size. The simulation's seeds and the random fault scenarios were not part of this repeat.
 
 ## Mistakes in the check itself
 

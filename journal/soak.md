@@ -126,3 +126,14 @@ We found no leak:
 
 The warm-up takes 15 to 20 minutes, so the second quarter of a run of less than an hour is no baseline. For restarted nodes, the tool would
 have to compare processes of equal age. That change was not made.
+
+**A 41-minute run of the release build of `7974f86` failed too.** Other work raised the VM's load average above 100 for most of it. It had no violation, the
+report delay stayed at 0.28 s, and clients failed only while the cluster stopped. Controllers, routers and the feed were flat.
+
+| Node | Above the limit, from the second to the last quarter |
+|---|---|
+| `collector:0` | 31.3 to 39.0 MB. Its medians for each sixth of the run were 24.8, 29.6, 31.4, 38.6, 39.8 and 39.4 MB. |
+| `etcd:0` | 18 to 27 threads, and its mappings. Its memory reached 56 MB. |
+| `etcd:1`, which restarts | 30.6 to 45.2 MB |
+
+The collector's growth is one step and not a steady rise, but this run did not log allocated bytes, so its cause is unknown.
