@@ -29,6 +29,11 @@ No run had a violation, and the replay lagged by at most 0.36 s.
 was always the third, which has a surge. The two bad runs had few extra records in it, which suggests that the controller moved few ranges
 during the surge. The cause has not been traced, and epochs of 60 s were not compared.
 
+Six more runs of the first four epochs listed their versions. The surge begins at 50 s, and the epoch ends at 60 s. The worst run, which missed 107,814 flows,
+had no version for load until the boundary decision at 56.7 s. All others had one by 51.0 s. Commit 2766a55 made such a decision take effect at once.
+It missed 28,559, 78,156 and 8,192 flows against 107,814, 25,833 and 14,902, which is no clear gain, so it was removed. The open question is why the search
+sometimes publishes nothing in the surge's first six seconds.
+
 **The CPU target is missed.** It was at most 0.3.0's time. The median is 1.96 times that, against 1.39 for 0.4.0. Collectors cause 84% of the increase since 0.4.0.
 They now build indexes and rollups for every epoch, but no profile has confirmed that as the cause.
 

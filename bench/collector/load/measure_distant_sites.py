@@ -135,7 +135,8 @@ def measure_refill(cluster: SiteCluster) -> None:
             sizes_mb.append(sum(path.stat().st_size for path in paths) / 1e6)
         refill.result()
     print(f"refill: {sizes_mb[-1]:.0f} MB at {sizes_mb[-1] / (time.monotonic() - start):.0f} MB/s")
-    print(f"  MB after each {REFILL_SAMPLE_SECONDS} s:", *map(round, sizes_mb[1:]), flush=True)
+    samples = " ".join(f"{size_mb:.0f}" for size_mb in sizes_mb[1:])
+    print(f"  MB after each {REFILL_SAMPLE_SECONDS} s: {samples}", flush=True)
 
 
 def measure_full_epochs(cluster: SiteCluster, epochs: range) -> None:

@@ -180,10 +180,7 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
                      was_lossless_recently(request.now_us)};
   if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
   PlanResult result = choose_plan(request, input, is_decision_due);
-  // The open epoch needs the answer to a new overflow too.
-  const bool answers_surge =
-      result.move_cause == VersionCause::kLoad && was_lossless_recently(request.now_us);
-  result.is_for_boundary = request.needs_boundary || (is_decision_due && !answers_surge);
+  result.is_for_boundary = is_for_boundary;
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
     result.solve = make_solve_request(request, input, due);
     target_routes_ = routes_;
