@@ -137,3 +137,6 @@ report delay stayed at 0.28 s, and clients failed only while the cluster stopped
 | `etcd:1`, which restarts | 30.6 to 45.2 MB |
 
 The collector's growth is one step and not a steady rise, but this run did not log allocated bytes, so its cause is unknown.
+
+A full hour of `7974f86` then failed only on `etcd:1`, which restarts: 25.1 to 30.4 MB. Every flowstitch process was flat, and so was the report delay of
+0.28 s. Seven of 5,800 client commands exited with status 1; their messages were not examined.
