@@ -6,7 +6,7 @@
 - **24:** eight attempts did not raise the worst path under events. Planned room for surges gained nothing and was removed (8e27682).
 - **25:** the 21-machine run gave no oracle verdict, first-answer time or power-loss timing.
 - **22:** the forwarding rate. NAT to an address first used during the NAT router's outage counts twice. A modified Linux 7.3 skips about 1% of the port counts of packets that a shaper's timer sends; Debian's kernel is exact. CI's differential test no longer has that case; `scripts/test-debian-kernel` does.
-- **28:** no soak has passed. Heap profiles show warm-up rather than leaks, but one collector's step from 31 to 39 MB is unexplained. CI was timed only in parts here; its last whole run took 45 minutes. A router and a cut-off collector that both miss a new shard can count flows twice. Docs still have 38,000 words.
+- **28:** the hour's soak fails on a restarted etcd member's memory (25 to 30 MB); flowstitch's processes were flat. CI was timed only in parts here; its last whole run took 45 minutes. A router and a cut-off collector that both miss a new shard can count flows twice. Docs still have 38,000 words.
 - **23, 26, 27:** etcd keeps a revoked controller's open connections until restart. Address classes lost to overlap at 100 routers and were removed. `--intervals` of a closed month is recomputed.
 
 ## Targets
