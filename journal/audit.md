@@ -35,6 +35,7 @@
 ## Checks
 The CI failure came from a timing assumption, one matcher defect and that kernel (journal/batched-capture.md). 300 differential seeds and the live cluster tests pass batched and unbatched. The history checks (small, FRR, Suvara's size) and the 0.4.0 upgrade pass on the final code. At 44f4e39, TSan and seven 10-minute fuzzers found nothing in our code, but two TSan scenarios failed under overload and their reruns did not finish. The package ran under systemd, which exposed an undercount in `matrix --ports`, now fixed. In a clean Debian root the demo passed; the tests passed except two with an outdated fixture, which pass after its fix.
 The retention test raced with indexing; its sizes changed, after review. `check_run.py` does not exempt `unreachable_routers`.
+On the final code, unit tests, ASan/UBSan and lint pass; 402 of 403 pytest cases passed together, and that retention test alone after its change.
 
 ## Earlier checks and changed tests
 At 1b00e66 the history checks passed (20 small runs, FRR, Suvara's size), as did the 0.4.0 upgrade once two new fields were ignored.
