@@ -88,3 +88,6 @@ reading thread waits for the kernel's RTNL lock when it lists interfaces, but ha
 Three earlier runs of the new code on a busier host gave 90 to 116 ns and 0.95 to 1.14, so that tool's rate is mostly noise.
 `bench/router/live_rate/run` alternates the paths instead. It puts capture 3 to 8 points below empty filters, where the target is 3.
 It does not check how many packets nfpcapd lost.
+
+With the fixes above, 300 seeds pass batched and unbatched. The live cluster tests passed once in their other mode, with `BATCHED=1` or `BATCHED=0`.
+On Debian's kernel, 103 of 105 live tests passed. The other two send a UDP aggregate, which a TAP interface of Linux 6.1 refuses, so the script omits them.

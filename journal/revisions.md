@@ -19,6 +19,11 @@ The first design split every spooled batch at once. That is wrong: a cut-off rep
 it later, and every flow is then stored twice. The router now needs the statement of all three replicas that they lack it.
 `LateShardTest.BatchThatAnUninformedReplicaHoldsIsNotSplit` covers this. The price is that the split waits for a dead replica.
 
+A flow in such an unsplit batch counts twice if an informed router stored it on the new shard. A replica now defers uploads once a peer
+knows more shards, so that takes a replica that is both late and cut off. Two complete remedies were rejected by reasoning. Marking
+another shard's rows as unproven needs the layout in every merge revision. Storing nothing without a recent word from a peer changes
+the behavior in every partition.
+
 ## The live test
 
 `test_revisions.py` adds and retires a router, changes a budget, rotates the key, renews all certificates, moves a collector
