@@ -14,7 +14,11 @@ namespace flowstitch {
 // A Disk with injectable faults, for one thread. A copy is a backup.
 class MemoryDisk final : public Disk {
  public:
+  // kMetadata also fails reads of the content.
+  enum class ReadFailure { kNone, kContent, kMetadata };
+
   std::vector<std::string> list_directory(const std::string& directory) override {
+    check_readable(directory, ReadFailure::kMetadata);
     std::set<std::string> names;
     for (const auto& [path, file] : find_descendants(directory)) {
       const std::string suffix = path.substr(directory.size() + 1);
@@ -24,13 +28,17 @@ class MemoryDisk final : public Disk {
   }
 
   uint64_t get_used_bytes(const std::string& path) override {
+    check_readable(path, ReadFailure::kMetadata);
     if (files_.contains(path)) return files_[path].content.size();
     uint64_t used_bytes = 0;
     for (const auto& [name, file] : find_descendants(path)) used_bytes += file.content.size();
     return used_bytes;
   }
 
-  SharedBytes map_file(const std::string& path) override { return get_file(path).content; }
+  SharedBytes map_file(const std::string& path) override {
+    check_readable(path, ReadFailure::kContent);
+    return get_file(path).content;
+  }
 
   void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
     std::string appended;
@@ -51,6 +59,7 @@ class MemoryDisk final : public Disk {
   }
 
   void remove_path(const std::string& path) override {
+    if (path == unremovable_path_) throw Error("cannot remove {}: input/output error", path);
     const auto descendants = find_descendants(path);
     files_.erase(descendants.begin(), descendants.end());
     files_.erase(path);
@@ -58,6 +67,12 @@ class MemoryDisk final : public Disk {
 
   void set_free_bytes(uint64_t free_bytes) { free_bytes_ = free_bytes; }
   void set_sync_failure(bool has_failure) { has_sync_failure_ = has_failure; }
+  // Applies to the paths that begin with `path_prefix`.
+  void set_read_failure(ReadFailure failure, const std::string& path_prefix = "") {
+    read_failure_ = failure;
+    unreadable_prefix_ = path_prefix;
+  }
+  void set_unremovable_path(const std::string& path) { unremovable_path_ = path; }
 
   // A power loss. Each file keeps a random part of its unsynced tail, of which a random part reads
   // as zeros. `draw_up_to(n)` returns a number in [0, n].
@@ -94,6 +109,12 @@ class MemoryDisk final : public Disk {
   };
   using Files = std::map<std::string, File>;
 
+  void check_readable(const std::string& path, ReadFailure min_failure) const {
+    if (read_failure_ >= min_failure && path.starts_with(unreadable_prefix_)) {
+      throw Error("cannot read {}: input/output error", path);
+    }
+  }
+
   File& get_file(const std::string& path) {
     if (!files_.contains(path)) throw Error("cannot open {}: it does not exist", path);
     return files_[path];
@@ -107,6 +128,9 @@ class MemoryDisk final : public Disk {
   Files files_;
   uint64_t free_bytes_ = UINT64_MAX;
   bool has_sync_failure_ = false;
+  ReadFailure read_failure_ = ReadFailure::kNone;
+  std::string unreadable_prefix_;
+  std::string unremovable_path_;
 };
 
 }  // namespace flowstitch

@@ -18,7 +18,9 @@ void CatchUp::restart_sessions() {
   add_sessions(startup_sessions_, 0, kFirstTimedEpoch - 1);
 }
 
-void CatchUp::add_lost_epoch(Epoch epoch) { add_sessions(loss_sessions_, epoch, epoch); }
+void CatchUp::add_lost_epochs(const EpochIntervals& epochs) {
+  for (const auto& [begin, end] : epochs) add_sessions(loss_sessions_, begin, end - 1);
+}
 
 void CatchUp::add_reopened_epochs(Epoch first, Epoch end) {
   if (first >= std::min(end, first_future_epoch_)) return;
@@ -90,11 +92,31 @@ void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::
   check_witness();
   for (std::list<SyncSession>* sessions :
        {&startup_sessions_, &loss_sessions_, &reopening_sessions_}) {
-    for (SyncSession& session : *sessions) session.handle_reply(now_us, peer_incarnation, reply);
+    for (SyncSession& session : *sessions) {
+      if (!session.handle_reply(now_us, peer_incarnation, reply)) continue;
+      await_readable_epochs(*sessions, session.get_scope().peer,
+                            decode_epoch_intervals(reply.unreadable_epochs()));
+      break;
+    }
   }
   for (const SyncSession& session : startup_sessions_) {
     if (session.get_scope().peer != witness_) continue;
     first_witness_epoch_ = std::max(first_witness_epoch_, session.get_first_shared_epoch());
+  }
+}
+
+// Gives `epochs` sessions of their own, so that they do not delay the older epochs.
+void CatchUp::await_readable_epochs(std::list<SyncSession>& sessions, ReplicaIndex peer,
+                                    EpochIntervals epochs) {
+  for (const SyncSession& session : sessions) {
+    const SyncScope& scope = session.get_scope();
+    if (scope.mode == SyncMode::kAwaitReadable && scope.peer == peer && !session.is_finished()) {
+      epochs = subtract_ranges(epochs, {{scope.first, session.get_pending_end()}});
+    }
+  }
+  for (const auto& [begin, end] : epochs) {
+    sessions.emplace_back(SyncScope{SyncMode::kAwaitReadable, peer, begin, end - 1}, timing_,
+                          store_, peers_);
   }
 }
 
@@ -104,7 +126,7 @@ EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) co
     return normalize_ranges(
         {{session.get_scope().first, std::min(session.get_pending_end(), end)}});
   };
-  EpochIntervals pending_epochs;
+  EpochIntervals pending_epochs = store_.list_unreadable_epochs();
   for (const SyncSession& session : startup_sessions_) {
     EpochIntervals epochs = list_epochs(session, first_own_epoch_);
     if (witness_ && session.get_scope().peer != witness_) {

@@ -2,12 +2,10 @@
 
 #include <list>
 
+#include "collector/replication/epoch_intervals.h"
 #include "collector/replication/sync_session.h"
-#include "common/base/hash_ranges.h"
 
 namespace flowstitch::collector {
-
-using EpochIntervals = HashRanges;  // The same set arithmetic applies to epoch numbers.
 
 // For this long after its start, a process acknowledges nothing unless both peers or its witness
 // know of it. A witness can therefore rule out a hidden process within a shorter outage.
@@ -15,14 +13,15 @@ inline int64_t get_startup_hold_us(const Timing& timing) { return timing.epoch_u
 
 // Tracks the epochs in which this replica may lack an object that it has acknowledged. A disk may
 // be outdated at any start, so that is every epoch that began before the start, until it has been
-// copied from both peers or from the witness of a handover.
+// copied from both peers or from the witness of a handover. Unreadable data keeps an epoch pending,
+// on this replica or on a peer that it copies from.
 class CatchUp {
  public:
   CatchUp(const Timing& timing, LocalStore& store, PeerGroup& peers);
 
   // Forgets all progress.
   void restart_sessions();
-  void add_lost_epoch(Epoch epoch);
+  void add_lost_epochs(const EpochIntervals& epochs);
   // Retention accepts the epochs in [first, end) again, after it had deleted them.
   void add_reopened_epochs(Epoch first, Epoch end);
   void accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
@@ -40,6 +39,8 @@ class CatchUp {
  private:
   void add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch last);
   void check_witness();
+  void await_readable_epochs(std::list<SyncSession>& sessions, ReplicaIndex peer,
+                             EpochIntervals epochs);
 
   const Timing timing_;
   LocalStore& store_;

@@ -61,8 +61,8 @@ IndexEntries decode_entries(const pb::IndexEntries& columns) {
 std::string get_epoch_directory(Epoch epoch) { return fmt::format("epochs/{}", epoch); }
 
 std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts) {
-  if (disk.get_used_bytes(get_index_path(epoch)) == 0) return std::nullopt;
   try {
+    if (disk.get_used_bytes(get_index_path(epoch)) == 0) return std::nullopt;
     const SharedBytes file = disk.map_file(get_index_path(epoch));
     const std::vector<ObjectLocation> records = scan_object_file(file.view()).objects;
     check_index(records.size() == 2);

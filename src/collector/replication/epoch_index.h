@@ -45,7 +45,7 @@ enum class IndexParts { kWithoutEntries, kAll };
 
 std::string get_epoch_directory(Epoch epoch);
 
-// Empty if the file is missing, damaged or of another format version.
+// Empty if the file is missing, unreadable, damaged or of another format version.
 std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts);
 
 // Replaces the file without a sync. All that `index` describes must be durable. Throws Error.

@@ -9,23 +9,11 @@ constexpr int64_t kHandoverTimeoutUs = 10 * kSecondUs;
 
 pb::HandoverProof encode_proof(const EpochIntervals& unproven_epochs) {
   pb::HandoverProof proof;
-  for (const auto& [begin, end] : unproven_epochs) {
-    pb::EpochInterval& interval = *proof.add_unproven_epochs();
-    interval.set_begin(begin);
-    interval.set_end(end);
-  }
+  *proof.mutable_unproven_epochs() = encode_epoch_intervals(unproven_epochs);
   return proof;
 }
 
 }  // namespace
-
-EpochIntervals decode_unproven_epochs(const pb::HandoverProof& proof) {
-  EpochIntervals epochs;
-  for (const pb::EpochInterval& interval : proof.unproven_epochs()) {
-    epochs.push_back({interval.begin(), interval.end()});
-  }
-  return normalize_ranges(std::move(epochs));
-}
 
 HandoverSender::HandoverSender(const Timing& timing, const LocalStore& store, PeerGroup& peers)
     : reply_timeout_us_(3 * get_retry_interval_us(timing)),
@@ -68,9 +56,9 @@ void HandoverWitness::handle_request(ReplicaIndex peer, uint64_t incarnation,
     if (!handovers_.contains(peer) || handovers_.at(peer).sender_incarnation != incarnation) {
       handovers_.erase(peer);
       const SyncSession session({SyncMode::kCatchUp, peer, 0, kLastEpoch}, timing_, store_, peers_);
-      handovers_.emplace(
-          peer, Handover{session, peers_.get_own_incarnation(), incarnation,
-                         store_.get_elapsed_us(), decode_unproven_epochs(request.proof())});
+      handovers_.emplace(peer, Handover{session, peers_.get_own_incarnation(), incarnation,
+                                        store_.get_elapsed_us(),
+                                        decode_epoch_intervals(request.proof().unproven_epochs())});
     }
     reply.set_is_complete(handovers_.at(peer).session.is_finished());
   }

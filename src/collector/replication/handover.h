@@ -6,8 +6,6 @@
 
 namespace flowstitch::collector {
 
-EpochIntervals decode_unproven_epochs(const pb::HandoverProof& proof);
-
 // The side of the replica that stops. It must acknowledge nothing once this exists.
 class HandoverSender {
  public:

@@ -17,6 +17,8 @@ constexpr size_t kMaxLoadedIndexCount = 128;
 constexpr size_t kMinWriteBytesPerThread = size_t{4} << 20;
 // Bounds the time for which one call of write_index_files delays the writing of objects.
 constexpr int kMaxIndexWriteCount = 64;
+// The same for retry_unreadable_epochs.
+constexpr int64_t kMaxRetryDurationUs = kSecondUs;
 // A snapshot's copies stay correct. Verifying the disk again only starts a repair before the scrub.
 constexpr int64_t kVerificationIntervalUs = kSecondUs;
 
@@ -36,11 +38,10 @@ WriteTimes compute_write_times(int64_t elapsed_us, std::span<const ObjectRecord>
   return times;
 }
 
-// Empty if the stored content is corrupt. A mapping shows later changes of its file, so readers get
-// a copy, which is the one in `cached` if that has the object.
+// Empty if the readable `record` is corrupt. A mapping shows later changes of its file, so readers
+// get a copy, which is the one in `cached` if that has the object.
 std::optional<SharedBytes> copy_verified_content(const ObjectRecord& record,
                                                  const EpochSnapshotPointer& cached) {
-  if (!is_memory_readable(record.content.view())) return std::nullopt;
   if (cached) {
     const auto object =
         std::ranges::lower_bound(cached->objects, record.info.id, {}, &StoredObject::id);
@@ -62,7 +63,10 @@ auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
   const std::scoped_lock lock(mutex_);
   std::invoke_result_t<Visit, StoredEpoch&> result{};
   if (const auto entry = epochs_.find(epoch); entry != epochs_.end()) {
+    const bool was_unreadable = entry->second.has_unreadable_data();
     result = visit(entry->second);
+    if (entry->second.has_unreadable_data() != was_unreadable)
+      set_unreadable(epoch, !was_unreadable);
     if (entry->second.take_loss()) {
       epochs_with_loss_.insert(epoch);
       unindexed_epochs_.insert(epoch);
@@ -81,7 +85,8 @@ LocalStore::LocalStore(Disk& disk, StoreOptions options)
     StoredEpoch& stored = epochs_.try_emplace(epoch, disk_, epoch).first->second;
     if (stored.is_index_loaded()) unindexed_epochs_.insert(epoch);
     stored.unload_index();
-    used_bytes_ += epoch_bytes_[epoch] = disk_.get_used_bytes(get_epoch_directory(epoch));
+    if (stored.has_unreadable_data()) set_unreadable(epoch, true);
+    measure_epoch(epoch);
   }
   const RetentionMarker marker = read_retention_marker(disk_);
   first_retained_epoch_ = marker.first_retained_epoch;
@@ -160,8 +165,12 @@ void LocalStore::load_index(Epoch epoch) {
   if (!visit_epoch(epoch, [](StoredEpoch& stored) { return !stored.is_index_loaded(); })) return;
   std::optional<EpochIndex> index = read_index_file(disk_, epoch, IndexParts::kAll);
   if (!index) return;
-  for (const auto& [segment, size] : index->segment_sizes) {
-    disk_.get_used_bytes(get_segment_path(epoch, segment));  // Caches the inode.
+  try {
+    for (const auto& [segment, size] : index->segment_sizes) {
+      disk_.get_used_bytes(get_segment_path(epoch, segment));  // Caches the inode.
+    }
+  } catch (const Error&) {
+    return;  // StoredEpoch handles the error when it loads the index itself.
   }
   visit_epoch(epoch, [&](StoredEpoch& stored) {
     stored.load_index_from(*std::move(index));
@@ -169,9 +178,9 @@ void LocalStore::load_index(Epoch epoch) {
   });
 }
 
-void LocalStore::discard_object(const ObjectId& id) {
+void LocalStore::discard_object(const ObjectId& id, ContentState state) {
   visit_epoch(id.epoch, [&](StoredEpoch& stored) {
-    stored.discard_object(id);
+    stored.discard_object(id, state);
     return true;
   });
 }
@@ -179,8 +188,10 @@ void LocalStore::discard_object(const ObjectId& id) {
 std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id) {
   load_index(id.epoch);
   auto record = visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.map_object(id); });
-  if (!record || has_checksum(record->content.view(), record->info.checksum)) return record;
-  discard_object(id);
+  if (!record) return std::nullopt;
+  const ContentState state = check_content(record->content.view(), record->info.checksum);
+  if (state == ContentState::kValid) return record;
+  discard_object(id, state);
   return std::nullopt;
 }
 
@@ -195,10 +206,12 @@ std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selecti
     const ObjectId& id = record.info.id;
     if (id.kind == ObjectKind::kBatch) {
       objects.push_back({id, record.content});
+    } else if (!is_memory_readable(record.content.view())) {
+      discard_object(id, ContentState::kUnreadable);
     } else if (std::optional<SharedBytes> copy = copy_verified_content(record, cached)) {
       objects.push_back({id, *std::move(copy)});
     } else {
-      discard_object(id);
+      discard_object(id, ContentState::kCorrupt);
     }
   }
   return objects;
@@ -227,6 +240,67 @@ EpochSnapshotPointer LocalStore::make_snapshot(const EpochSelection& selection) 
 std::set<Epoch> LocalStore::take_epochs_with_loss() {
   const std::scoped_lock lock(mutex_);
   return std::exchange(epochs_with_loss_, {});
+}
+
+// Needs the lock.
+void LocalStore::set_unreadable(Epoch epoch, bool is_unreadable) {
+  const EpochIntervals interval{{epoch, epoch + 1}};
+  unreadable_epochs_ = is_unreadable ? unite_ranges(unreadable_epochs_, interval)
+                                     : subtract_ranges(unreadable_epochs_, interval);
+  if (epochs_.contains(epoch)) unindexed_epochs_.insert(epoch);
+}
+
+EpochIntervals LocalStore::list_unreadable_epochs() const {
+  const std::scoped_lock lock(mutex_);
+  return unreadable_epochs_;
+}
+
+std::string LocalStore::find_read_error(Epoch first, Epoch last) const {
+  const std::scoped_lock lock(mutex_);
+  const EpochIntervals epochs = intersect_ranges(unreadable_epochs_, {{first, last + 1}});
+  return epochs.empty() ? "" : epochs_.at(epochs.front().begin).get_read_error();
+}
+
+void LocalStore::forget_unreadable_data(Epoch first, Epoch end, uint64_t loss_count) {
+  const std::scoped_lock lock(mutex_);
+  if (loss_count != loss_count_) return;
+  for (auto entry = epochs_.lower_bound(first); entry != epochs_.end() && entry->first < end;
+       ++entry) {
+    if (!entry->second.has_unreadable_data()) continue;
+    entry->second.forget_unreadable_data();
+    set_unreadable(entry->first, false);
+  }
+}
+
+void LocalStore::retry_unreadable_epochs() {
+  // A call continues after the last epoch of the previous one, so that every epoch gets its turn.
+  const int64_t deadline_us = get_elapsed_us() + kMaxRetryDurationUs;
+  for (const auto& [begin, end] : list_unreadable_epochs()) {
+    for (next_retried_epoch_ = std::max(next_retried_epoch_, begin); next_retried_epoch_ < end;) {
+      if (get_elapsed_us() > deadline_us) return;
+      reopen_epoch(next_retried_epoch_++);
+    }
+  }
+  next_retried_epoch_ = 0;
+}
+
+// Waits for the disk without the lock.
+void LocalStore::reopen_epoch(Epoch epoch) {
+  const std::vector<ObjectId> readable_ids = read_inventory(epoch).second;
+  StoredEpoch reopened(disk_, epoch);
+  for (const ObjectId& id : reopened.list_ids(std::nullopt)) {
+    if (std::ranges::binary_search(readable_ids, id)) continue;
+    const std::optional<ObjectRecord> record = reopened.map_object(id);
+    if (!record) continue;
+    const ContentState state = check_content(record->content.view(), record->info.checksum);
+    if (state != ContentState::kValid) reopened.discard_object(id, state);
+  }
+  const bool is_readable = visit_epoch(epoch, [&](StoredEpoch& stored) {
+    stored.replace_objects(std::move(reopened));
+    return !stored.has_unreadable_data();
+  });
+  mark_size_changed(epoch);
+  if (is_readable) options_.handle_arrival(epoch);
 }
 
 bool LocalStore::is_deleted(Epoch epoch) const {
@@ -292,17 +366,25 @@ void LocalStore::write_epoch(Epoch epoch, std::span<const ObjectRecord> records)
   });
 }
 
+// Skips files that a failed listing has hidden, because a failed write removes its new segment.
+uint32_t LocalStore::allocate_segment(Epoch epoch) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const auto [entry, is_new] = epochs_.try_emplace(epoch, disk_, epoch);
+    if (is_new && entry->second.has_unreadable_data()) {
+      throw Error("{}", epochs_.extract(entry).mapped().get_read_error());
+    }
+    const uint32_t segment = entry->second.allocate_segment();
+    lock.unlock();
+    if (disk_.get_used_bytes(get_segment_path(epoch, segment)) == 0) return segment;
+  }
+}
+
 void LocalStore::append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
                                    std::optional<OpenSegment>& slot) {
   // The segment is reopened only after success: a failed write may have left a torn record.
   const std::optional<OpenSegment> open_segment = std::exchange(slot, std::nullopt);
-  OpenSegment segment;
-  if (open_segment) {
-    segment = *open_segment;
-  } else {
-    const std::scoped_lock lock(mutex_);
-    segment.number = epochs_.try_emplace(epoch, disk_, epoch).first->second.allocate_segment();
-  }
+  OpenSegment segment = open_segment ? *open_segment : OpenSegment{allocate_segment(epoch)};
   const std::string path = get_segment_path(epoch, segment.number);
   std::vector<ObjectLocation> locations;
   try {
@@ -329,8 +411,11 @@ void LocalStore::write_index_files() {
   for (int write_count = 0; write_count < kMaxIndexWriteCount; ++write_count) {
     const std::optional<Epoch> epoch = take_unindexed_epoch();
     if (!epoch) return;
-    const auto index =
-        visit_epoch(*epoch, [](StoredEpoch& stored) { return std::optional(stored.copy_index()); });
+    // The former index file keeps the unreadable objects known to the next process.
+    const auto index = visit_epoch(*epoch, [](StoredEpoch& stored) {
+      EpochIndex copy = stored.copy_index();
+      return stored.has_unreadable_data() ? std::nullopt : std::optional(std::move(copy));
+    });
     if (index) write_index_file(disk_, *epoch, *index);
   }
 }
@@ -349,9 +434,17 @@ void LocalStore::measure_resized_epochs() {
     previously_resized_epochs_ = resized_epochs_;
     resized_epochs.merge(std::exchange(resized_epochs_, {}));
   }
-  for (const Epoch epoch : resized_epochs) {
+  for (const Epoch epoch : resized_epochs) measure_epoch(epoch);
+}
+
+// After an error the last known size stays, and the next measure_epochs tries again.
+void LocalStore::measure_epoch(Epoch epoch) {
+  uint64_t& known_bytes = epoch_bytes_[epoch];
+  try {
     const uint64_t bytes = disk_.get_used_bytes(get_epoch_directory(epoch));
-    used_bytes_ += bytes - std::exchange(epoch_bytes_[epoch], bytes);
+    used_bytes_ += bytes - std::exchange(known_bytes, bytes);
+  } catch (const Error&) {
+    previously_resized_epochs_.insert(epoch);
   }
 }
 
@@ -415,6 +508,7 @@ void LocalStore::remove_epoch(Epoch epoch) {
   {
     const std::scoped_lock lock(mutex_);
     epochs_.erase(epoch);
+    set_unreadable(epoch, false);
     std::erase(loaded_epochs_, epoch);
     resized_epochs_.erase(epoch);
   }

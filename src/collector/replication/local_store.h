@@ -7,8 +7,11 @@
 
 #include "collector/replication/snapshot_cache.h"
 #include "collector/replication/stored_epoch.h"
+#include "common/base/hash_ranges.h"
 
 namespace flowstitch::collector {
+
+using EpochIntervals = HashRanges;  // The same set arithmetic applies to epoch numbers.
 
 struct StoreOptions {
   size_t write_thread_count = 1;  // A large write goes to up to this many segments at once.
@@ -45,7 +48,7 @@ class LocalStore {
   std::pair<EpochSelection, std::vector<ObjectId>> read_inventory(Epoch epoch);
   std::vector<ObjectId> list_ids(Epoch epoch, ObjectKind kind);
   bool contains_object(const ObjectId& id);
-  // Empty if the object is missing or fails its checksum, which discards it.
+  // Empty if the object is missing, unreadable or corrupt, which discards it.
   std::optional<ObjectRecord> read_verified_object(const ObjectId& id);
   // Has no objects if the epoch does not exist. Omits and discards corrupt objects, except for
   // batches, which their readers verify.
@@ -54,9 +57,16 @@ class LocalStore {
   std::vector<StoredObject> read_objects(const EpochSelection& selection,
                                          std::span<const ObjectKind> kinds);
 
-  // Rises whenever a durable object is found missing or corrupt.
+  // Rises whenever a durable object is found missing, corrupt or unreadable.
   uint64_t get_loss_count() const { return loss_count_; }
   std::set<Epoch> take_epochs_with_loss();
+  // These epochs omit objects that the disk may still hold.
+  EpochIntervals list_unreadable_epochs() const;
+  // The cause for the first such epoch in [first, last]; empty if there is none.
+  std::string find_read_error(Epoch first, Epoch last) const;
+  // Gives up the unreadable data of the epochs in [first, end), unless get_loss_count has risen
+  // above `loss_count`.
+  void forget_unreadable_data(Epoch first, Epoch end, uint64_t loss_count);
   // Earlier timed epochs have been deleted.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
   // True if this replica neither stores nor fetches objects of `epoch`.
@@ -83,6 +93,8 @@ class LocalStore {
 
   // Appends and syncs the records. After an error, some may be durable.
   void write_objects(std::vector<ObjectRecord> records);
+  // Reads the unreadable data again.
+  void retry_unreadable_epochs();
   // Updates the index files of some changed epochs, newest first, which shortens the next start.
   void write_index_files();
   // The non-empty timed epochs, ascending. Also updates get_used_bytes.
@@ -106,7 +118,11 @@ class LocalStore {
   template <typename Visit>
   auto visit_epoch(Epoch epoch, Visit visit);
   void load_index(Epoch epoch);
-  void discard_object(const ObjectId& id);
+  void discard_object(const ObjectId& id, ContentState state);
+  void set_unreadable(Epoch epoch, bool is_unreadable);
+  void reopen_epoch(Epoch epoch);
+  uint32_t allocate_segment(Epoch epoch);
+  void measure_epoch(Epoch epoch);
   void start_clock();
   void write_epoch(Epoch epoch, std::span<const ObjectRecord> records);
   void append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
@@ -131,6 +147,7 @@ class LocalStore {
   std::map<Epoch, StoredEpoch> epochs_;
   std::deque<Epoch> loaded_epochs_;  // Most recently used first.
   std::set<Epoch> epochs_with_loss_;
+  EpochIntervals unreadable_epochs_;
   std::set<Epoch> resized_epochs_;
   std::set<Epoch> unindexed_epochs_;
   Epoch evicted_begin_ = 0;
@@ -141,6 +158,7 @@ class LocalStore {
   std::map<Epoch, std::vector<std::optional<OpenSegment>>> open_segments_;
   std::set<Epoch> previously_resized_epochs_;
   std::map<Epoch, uint64_t> epoch_bytes_;
+  Epoch next_retried_epoch_ = 0;
 };
 
 }  // namespace flowstitch::collector

@@ -20,6 +20,7 @@ void Maintenance::start_retention(const ShardClock& clock) {
   write_executor_.submit_task(
       [this, clock] {
         try {
+          store_.retry_unreadable_epochs();
           retention_.apply_limits(clock);
           store_.write_index_files();
         } catch (const Error& error) {

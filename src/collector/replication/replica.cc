@@ -26,6 +26,7 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       maintenance_(options.maintenance, timing_, store_, environment.write_executor,
                    environment.scrub_executor),
       catch_up_(timing_, store_, peers_),
+      read_error_repair_(timing_, store_, peers_),
       witness_(timing_, store_, peers_) {
   peers_.raise_own_incarnation(std::max<int64_t>(now_us, 1));
   update_shared_state(now_us);
@@ -125,7 +126,10 @@ void Replica::handle_losses() {
   const uint64_t loss_count = store_.get_loss_count();
   if (std::exchange(handled_loss_count_, loss_count) == loss_count) return;
   peers_.raise_own_incarnation(peers_.get_own_incarnation() + 1);
-  for (const Epoch epoch : store_.take_epochs_with_loss()) catch_up_.add_lost_epoch(epoch);
+  EpochIntervals lost_epochs;
+  for (const Epoch epoch : store_.take_epochs_with_loss())
+    lost_epochs.push_back({epoch, epoch + 1});
+  catch_up_.add_lost_epochs(normalize_ranges(std::move(lost_epochs)));
   for (QuorumRead& read : reads_) read.sessions.clear();
 }
 
@@ -153,6 +157,7 @@ void Replica::advance_all(int64_t now_us) {
   update_shared_state(now_us);
   handle_losses();
   catch_up_.advance_sessions(now_us);
+  read_error_repair_.advance_sessions(now_us);
   witness_.advance_handovers(now_us);
   for (SyncSession& session : anti_entropy_sessions_) session.advance_sync(now_us);
   for (QuorumRead& read : reads_) advance_read(now_us, read);
@@ -200,14 +205,21 @@ void Replica::handle_sync_request(int64_t now_us, ReplicaIndex peer,
   const pb::SyncRequest& request = header.sync_request();
   pb::Replication response;
   pb::SyncReply& reply = *response.mutable_sync_reply();
+  // Other threads make epochs readable or unreadable during the comparison.
+  EpochIntervals unreadable_epochs = store_.list_unreadable_epochs();
   reply = answer_sync_request(now_us, peer, request, store_, peers_);
+  unreadable_epochs = unite_ranges(unreadable_epochs, store_.list_unreadable_epochs());
   handle_losses();  // A reply that omits a lost object must come from a new incarnation.
   reply.set_requester_incarnation(header.incarnation());
   reply.set_known_requester_incarnation(peers_.get_incarnations()[peer]);
   const Epoch first = request.older_ranges().empty()
                           ? request.first_epoch()
                           : request.older_ranges().rbegin()->first_epoch();
-  reply.set_is_caught_up(is_caught_up(first, request.last_epoch()));
+  unreadable_epochs =
+      subtract_ranges(intersect_ranges(unreadable_epochs, {{first, request.last_epoch() + 1}}),
+                      {{kFirstTimedEpoch, reply.first_retained_epoch()}});
+  *reply.mutable_unreadable_epochs() = encode_epoch_intervals(unreadable_epochs);
+  reply.set_is_caught_up(unreadable_epochs.empty() && is_caught_up(first, request.last_epoch()));
   if (auto proof = witness_.find_proof(peer, header.incarnation())) {
     *reply.mutable_handover() = std::move(*proof);
   }
@@ -221,12 +233,14 @@ void Replica::handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Rep
     return catch_up_.restart_sessions();
   }
   if (reply.has_handover() && !handover_) {
-    catch_up_.accept_handover(peer, header.incarnation(), decode_unproven_epochs(reply.handover()));
+    catch_up_.accept_handover(peer, header.incarnation(),
+                              decode_epoch_intervals(reply.handover().unproven_epochs()));
   }
   const auto deliver_reply = [&](std::list<SyncSession>& sessions) {
     for (SyncSession& session : sessions) session.handle_reply(now_us, header.incarnation(), reply);
   };
   catch_up_.handle_reply(now_us, header.incarnation(), reply);
+  read_error_repair_.handle_reply(now_us, header.incarnation(), reply);
   witness_.handle_reply(now_us, header.incarnation(), reply);
   deliver_reply(anti_entropy_sessions_);
   for (QuorumRead& read : reads_) deliver_reply(read.sessions);

@@ -6,6 +6,7 @@
 #include "collector/replication/maintenance.h"
 #include "collector/replication/peer_states.h"
 #include "collector/replication/quorum_result.h"
+#include "collector/replication/read_error_repair.h"
 #include "collector/replication/replica_health.h"
 #include "common/base/shard_layout.h"
 #include "common/protocol/upload.pb.h"
@@ -101,6 +102,7 @@ class Replica final : public StateMachine {
   PeerStates peer_states_;
   Maintenance maintenance_;
   CatchUp catch_up_;
+  ReadErrorRepair read_error_repair_;
   HandoverWitness witness_;
   std::optional<HandoverSender> handover_;
   std::function<void()> handle_handover_end_;

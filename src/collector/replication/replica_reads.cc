@@ -75,6 +75,9 @@ std::string Replica::describe_read_failure(const QuorumRead& read) const {
   if (store_.has_evicted_epoch(read.first, read.last)) {
     return "this replica's size limit has deleted some of these epochs, which have not begun yet";
   }
+  if (const std::string error = store_.find_read_error(read.first, read.last); !error.empty()) {
+    return fmt::format("{}; make the file readable, or remove it if it is lost", error);
+  }
   if (!writer_.get_error().empty()) return writer_.get_error();
   const bool is_catching_up = !is_caught_up(read.first, read.last);
   std::vector<uint16_t> silent_collectors;

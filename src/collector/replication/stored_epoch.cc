@@ -29,20 +29,37 @@ std::string get_segment_path(Epoch epoch, uint32_t segment) {
 StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
   EpochIndex summary =
       read_index_file(disk_, epoch_, IndexParts::kWithoutEntries).value_or(EpochIndex());
-  for (const std::string& name : disk_.list_directory(get_epoch_directory(epoch_))) {
-    const auto segment = static_cast<uint32_t>(std::strtoul(name.c_str(), nullptr, 10));
-    const std::string path = get_segment_path(epoch_, segment);
-    if (!path.ends_with("/" + name)) continue;
-    const uint64_t size = segment_sizes_[segment] = disk_.get_used_bytes(path);
-    if (size != summary.segment_sizes[segment]) disk_.sync_file(path);
+  try {
+    find_segments(summary.segment_sizes);
+  } catch (const Error& error) {
+    add_unscanned_data(error.what());
   }
   // The number of a deleted segment is not reused while the index file still describes it.
   if (!summary.segment_sizes.empty()) next_segment_ = summary.segment_sizes.rbegin()->first + 1;
   digest_ = summary.digest;
   object_count_ = summary.object_count;
   write_times_ = summary.write_times;
-  if (summary.segment_sizes != segment_sizes_) read_entries(read_stored_index());
+  if (summary.segment_sizes != segment_sizes_ || has_unscanned_data_) {
+    read_entries(read_stored_index());
+  }
   shared_segment_sizes_ = std::make_shared<SegmentSizes>(segment_sizes_);
+}
+
+// Adds the segments that the index file lacks to `indexed_sizes`, with size 0.
+void StoredEpoch::find_segments(SegmentSizes& indexed_sizes) {
+  for (const std::string& name : disk_.list_directory(get_epoch_directory(epoch_))) {
+    const auto segment = static_cast<uint32_t>(std::strtoul(name.c_str(), nullptr, 10));
+    const std::string path = get_segment_path(epoch_, segment);
+    if (!path.ends_with("/" + name)) continue;
+    segment_sizes_[segment] = indexed_sizes[segment];
+    try {
+      const uint64_t size = disk_.get_used_bytes(path);
+      if (size != indexed_sizes[segment]) disk_.sync_file(path);
+      segment_sizes_[segment] = size;
+    } catch (const Error& error) {
+      add_unscanned_data(error.what());
+    }
+  }
 }
 
 std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
@@ -57,17 +74,18 @@ std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
 
 std::optional<ObjectRecord> StoredEpoch::map_object(const ObjectId& id) {
   if (!contains_object(id)) return std::nullopt;
-  const IndexEntry& entry = index_->entries.at(id);
-  return ObjectRecord{{id, entry.checksum, entry.size}, map_content(entry)};
+  return map_entry(id, index_->entries.at(id));
 }
 
 std::vector<ObjectRecord> StoredEpoch::map_objects(const EpochSelection& selection,
                                                    std::span<const ObjectKind> kinds) {
   std::vector<ObjectRecord> records;
-  for (const auto& [id, entry] : load_index().entries) {
+  const IndexEntries& entries = load_index().entries;
+  for (auto next = entries.begin(); next != entries.end();) {
+    const auto [id, entry] = *next++;  // map_entry may remove it.
     if ((kinds.empty() || std::ranges::count(kinds, id.kind) > 0) &&
         selection.contains_object(id, entry.position)) {
-      records.push_back({{id, entry.checksum, entry.size}, map_content(entry)});
+      if (auto record = map_entry(id, entry)) records.push_back(*std::move(record));
     }
   }
   return records;
@@ -86,6 +104,7 @@ void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
   for (const auto& [info, offset] : objects) {
     const IndexEntry entry{{segment, offset}, info.checksum, info.size};
     if (index.entries.emplace(info.id, entry).second) digest_ += hash_object_id(info.id);
+    unreadable_ids_.erase(info.id);
   }
   object_count_ = index.entries.size();
 }
@@ -96,15 +115,59 @@ void StoredEpoch::add_write_times(const WriteTimes& times) {
                   std::max(former.fence_us, times.fence_us)};
 }
 
-void StoredEpoch::discard_object(const ObjectId& id) {
+void StoredEpoch::discard_object(const ObjectId& id, ContentState state) {
   if (!contains_object(id)) return;
-  const RecordPosition position = index_->entries.extract(id).mapped().position;
-  log_error("{} at offset {} of {} is corrupt; restoring it from the other replicas",
-            format_object_id(id), position.offset, get_segment_path(epoch_, position.segment));
-  discarded_positions_.insert(position);
+  const auto [segment, offset] = index_->entries.at(id).position;
+  const std::string location = fmt::format("{} at offset {} of {}", format_object_id(id), offset,
+                                           get_segment_path(epoch_, segment));
+  if (state == ContentState::kUnreadable) {
+    report_read_error(fmt::format("{} is unreadable or corrupt", location));
+    unreadable_ids_.insert(id);
+  } else {
+    log_error("{} is corrupt; restoring it from the other replicas", location);
+  }
+  remove_entry(id);
+}
+
+void StoredEpoch::remove_entry(const ObjectId& id) {
+  discarded_positions_.insert(index_->entries.extract(id).mapped().position);
   digest_ -= hash_object_id(id);
   --object_count_;
   has_loss_ = true;
+}
+
+void StoredEpoch::report_read_error(const std::string& error) {
+  if (has_unreadable_data()) return;
+  read_error_ = error;
+  log_error("{}; epoch {} is unavailable until it is readable or restored from the other replicas",
+            error, epoch_);
+}
+
+void StoredEpoch::add_unscanned_data(const std::string& error) {
+  report_read_error(error);
+  has_unscanned_data_ = true;
+}
+
+void StoredEpoch::replace_objects(StoredEpoch reopened) {
+  const IndexEntries& entries = reopened.load_index().entries;
+  if (reopened.has_unscanned_data_ || !has_unreadable_data()) return;
+  has_loss_ |= std::ranges::any_of(
+      load_index().entries, [&](const auto& entry) { return !entries.contains(entry.first); });
+  segment_sizes_ = std::move(reopened.segment_sizes_);
+  shared_segment_sizes_ = std::move(reopened.shared_segment_sizes_);
+  next_segment_ = std::max(next_segment_, reopened.next_segment_);
+  digest_ = reopened.digest_;
+  object_count_ = reopened.object_count_;
+  discarded_positions_ = std::move(reopened.discarded_positions_);
+  unreadable_ids_ = std::move(reopened.unreadable_ids_);
+  has_unscanned_data_ = false;
+  read_error_ = std::move(reopened.read_error_);
+  index_ = std::move(reopened.index_);
+}
+
+void StoredEpoch::forget_unreadable_data() {
+  unreadable_ids_.clear();
+  has_unscanned_data_ = false;
 }
 
 void StoredEpoch::load_index_from(EpochIndex stored) {
@@ -112,6 +175,7 @@ void StoredEpoch::load_index_from(EpochIndex stored) {
   const uint64_t expected_digest = digest_;
   read_entries(std::move(stored));
   has_loss_ |= digest_ != expected_digest;
+  if (digest_ == expected_digest) forget_unreadable_data();
 }
 
 StoredEpoch::Index& StoredEpoch::load_index() {
@@ -125,7 +189,11 @@ EpochIndex StoredEpoch::read_stored_index() const {
 
 void StoredEpoch::read_entries(EpochIndex stored) {
   for (auto& [segment, size] : segment_sizes_) {
-    size = std::min(size, disk_.get_used_bytes(get_segment_path(epoch_, segment)));
+    try {
+      size = std::min(size, disk_.get_used_bytes(get_segment_path(epoch_, segment)));
+    } catch (const Error&) {
+      continue;  // The size stays as last known. Reading the segment reports the error.
+    }
   }
   const auto is_truncated = [&](const auto& indexed_segment) {
     const auto& [segment, size] = indexed_segment;
@@ -150,15 +218,24 @@ void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
                                IndexEntries& entries) {
   if (begin == end) return;
   const std::string path = get_segment_path(epoch_, segment);
-  const SharedBytes tail = disk_.map_file(path).substr(begin, end - begin);
+  SharedBytes file;
+  try {
+    file = disk_.map_file(path);
+  } catch (const Error& error) {
+    return add_unscanned_data(error.what());
+  }
+  const SharedBytes tail = file.substr(std::min<uint64_t>(begin, file.size()), end - begin);
   ObjectFileScan scan = scan_object_file(tail.view());
   for (const auto& [info, offset] : scan.objects) {
-    if (has_valid_content(tail.view(), {info, offset})) {
+    const ContentState state = check_content(tail.view().substr(offset, info.size), info.checksum);
+    if (state == ContentState::kValid) {
       entries[info.id] = {{segment, begin + offset}, info.checksum, info.size};
     } else {
       scan.unreadable_bytes += info.size;
+      scan.has_read_error |= state == ContentState::kUnreadable;
     }
   }
+  if (scan.has_read_error) return add_unscanned_data(fmt::format("cannot read {}", path));
   if (scan.unreadable_bytes > 0) {
     log_warning("{} has {} unreadable bytes, from an interrupted write or corruption", path,
                 scan.unreadable_bytes);
@@ -166,14 +243,21 @@ void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
 }
 
 // Content that is missing from the file comes back short, and then fails its checksum.
-SharedBytes StoredEpoch::map_content(const IndexEntry& entry) {
+std::optional<ObjectRecord> StoredEpoch::map_entry(ObjectId id, IndexEntry entry) {
   const auto [segment, offset] = entry.position;
   SharedBytes& mapping = index_->mappings[segment];
   if (mapping.size() < offset + entry.size) {
-    const std::string path = get_segment_path(epoch_, segment);
-    if (disk_.get_used_bytes(path) > 0) mapping = disk_.map_file(path);
+    try {
+      mapping = disk_.map_file(get_segment_path(epoch_, segment));
+    } catch (const Error& error) {
+      report_read_error(error.what());
+      unreadable_ids_.insert(id);
+      remove_entry(id);
+      return std::nullopt;
+    }
   }
-  return mapping.substr(std::min<uint64_t>(offset, mapping.size()), entry.size);
+  return ObjectRecord{{id, entry.checksum, entry.size},
+                      mapping.substr(std::min<uint64_t>(offset, mapping.size()), entry.size)};
 }
 
 }  // namespace flowstitch::collector

@@ -25,6 +25,8 @@ uint64_t hash_object_id(const ObjectId& id);
 std::string get_segment_path(Epoch epoch, uint32_t segment);
 
 // The durable objects of one epoch on one replica. Its index is loaded on demand. Not thread-safe.
+// No method throws for a disk error. The digest and the lists omit the unreadable objects instead,
+// and has_unreadable_data is true until those are readable again, replaced or forgotten.
 class StoredEpoch {
  public:
   struct Index {
@@ -41,8 +43,11 @@ class StoredEpoch {
   bool is_index_loaded() const { return index_.has_value(); }
   // Empty if neither the index file nor add_write_times has stated them.
   const std::optional<WriteTimes>& get_write_times() const { return write_times_; }
-  // True once after an object that was durable has been found missing or corrupt.
+  // True once after an object that was durable has been found missing, corrupt or unreadable.
   bool take_loss() { return std::exchange(has_loss_, false); }
+  bool has_unreadable_data() const { return has_unscanned_data_ || !unreadable_ids_.empty(); }
+  // The cause, while has_unreadable_data is true.
+  const std::string& get_read_error() const { return read_error_; }
 
   bool contains_object(const ObjectId& id) { return load_index().entries.contains(id); }
   // Sorted. With `kind`, only objects of that kind.
@@ -58,19 +63,30 @@ class StoredEpoch {
                    std::span<const ObjectLocation> objects);
   // Keeps the later of each time.
   void add_write_times(const WriteTimes& times);
-  void discard_object(const ObjectId& id);
+  // `state` is kCorrupt or kUnreadable.
+  void discard_object(const ObjectId& id, ContentState state);
+  // Takes the objects of `reopened`, which has read the same directory again since the last write,
+  // unless it could not determine them.
+  void replace_objects(StoredEpoch reopened);
+  void forget_unreadable_data();
   uint32_t allocate_segment() { return next_segment_++; }
   // Takes the content of the index file from a caller that has read it without holding a lock.
   void load_index_from(EpochIndex stored);
   // Returns the index, so that the caller can unmap its segments without holding a lock.
-  std::optional<Index> unload_index() { return std::exchange(index_, std::nullopt); }
+  std::optional<Index> unload_index() {
+    return has_unreadable_data() ? std::nullopt : std::exchange(index_, std::nullopt);
+  }
 
  private:
   Index& load_index();
   EpochIndex read_stored_index() const;
+  void find_segments(SegmentSizes& indexed_sizes);
   void read_entries(EpochIndex stored);
   void scan_segment(uint32_t segment, uint64_t begin, uint64_t end, IndexEntries& entries);
-  SharedBytes map_content(const IndexEntry& entry);
+  std::optional<ObjectRecord> map_entry(ObjectId id, IndexEntry entry);
+  void remove_entry(const ObjectId& id);
+  void report_read_error(const std::string& error);
+  void add_unscanned_data(const std::string& error);
 
   Disk& disk_;
   Epoch epoch_;
@@ -82,6 +98,9 @@ class StoredEpoch {
   std::optional<WriteTimes> write_times_;
   bool has_loss_ = false;
   std::set<RecordPosition> discarded_positions_;
+  std::set<ObjectId> unreadable_ids_;
+  bool has_unscanned_data_ = false;  // Unreadable data whose ids are unknown.
+  std::string read_error_;
   std::optional<Index> index_;
 };
 

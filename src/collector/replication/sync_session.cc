@@ -19,6 +19,10 @@ std::vector<ObjectId> subtract_ids(const std::vector<ObjectId>& ids,
   return remainder;
 }
 
+bool is_urgent(SyncMode mode) {
+  return mode == SyncMode::kCatchUp || mode == SyncMode::kAwaitReadable;
+}
+
 }  // namespace
 
 SyncSession::SyncSession(const SyncScope& scope, const Timing& timing, LocalStore& store,
@@ -56,13 +60,14 @@ void SyncSession::advance_sync(int64_t now_us) {
   }
 }
 
-void SyncSession::handle_reply(int64_t now_us, uint64_t peer_incarnation,
+bool SyncSession::handle_reply(int64_t now_us, uint64_t peer_incarnation,
                                const pb::SyncReply& reply) {
   if (!request_ || reply.request_id() != request_->request_id() ||
       peer_incarnation != peers_.get_incarnations()[scope_.peer] ||
       (peer_incarnation_ != 0 && peer_incarnation_ != peer_incarnation) ||
-      (scope_.mode == SyncMode::kQuorumRead && !reply.is_caught_up())) {
-    return;
+      (scope_.mode == SyncMode::kQuorumRead && !reply.is_caught_up()) ||
+      (scope_.mode == SyncMode::kAwaitReadable && !reply.unreadable_epochs().empty())) {
+    return false;
   }
   peer_incarnation_ = peer_incarnation;
   first_shared_epoch_ = std::max(first_shared_epoch_, reply.first_retained_epoch());
@@ -75,13 +80,14 @@ void SyncSession::handle_reply(int64_t now_us, uint64_t peer_incarnation,
   }
   request_.reset();
   advance_sync(now_us);
+  return true;
 }
 
 void SyncSession::advance_transfer(int64_t now_us) {
   const EpochSelection& selection = transfer_->selection;
   const size_t missing_count =
-      transfer_->peer_missing_count + peers_.fetch_objects(now_us, scope_.peer, selection.later_ids,
-                                                           scope_.mode == SyncMode::kCatchUp);
+      transfer_->peer_missing_count +
+      peers_.fetch_objects(now_us, scope_.peer, selection.later_ids, is_urgent(scope_.mode));
   if (std::exchange(transfer_->missing_count, missing_count) > missing_count) progress_us_ = now_us;
   if (missing_count == 0) {
     end_ = selection.epoch;
@@ -175,7 +181,7 @@ void SyncSession::handle_comparison(int64_t now_us, const pb::SyncReply& reply) 
   accept_epochs(listed_range_, reply.has_difference() ? reply.epoch() + 1 : listed_range_.first);
   if (!reply.has_difference()) return;
   peers_.fetch_objects(now_us, scope_.peer, decode_object_ids(reply.older_ids()),
-                       scope_.mode == SyncMode::kCatchUp);
+                       is_urgent(scope_.mode));
   const std::vector<ObjectId> peer_ids = decode_object_ids(reply.ids());
   const auto [selection, local_ids] = store_.read_inventory(reply.epoch());
   transfer_ = {selection};

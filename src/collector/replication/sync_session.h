@@ -7,9 +7,10 @@
 namespace flowstitch::collector {
 
 enum class SyncMode {
-  kCatchUp,      // Fetches the peer's objects at once.
-  kAntiEntropy,  // Fetches those that their writers do not deliver meanwhile.
-  kQuorumRead,   // Also copies to the peer, which must have caught up.
+  kCatchUp,        // Fetches the peer's objects at once.
+  kAwaitReadable,  // The same, once the peer has no unreadable data in the scope.
+  kAntiEntropy,    // Fetches those that their writers do not deliver meanwhile.
+  kQuorumRead,     // Also copies to the peer, which must have caught up.
 };
 
 struct SyncScope {
@@ -29,8 +30,8 @@ class SyncSession {
 
   // Sends or repeats a request if one is due.
   void advance_sync(int64_t now_us);
-  // Ignores a reply to another session's request.
-  void handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
+  // Returns false if it ignores the reply, such as one to another session's request.
+  bool handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
   void restart();
 
   bool is_finished() const { return end_ <= scope_.first; }

@@ -27,7 +27,7 @@ HashRanges complement_ranges(const HashRanges& ranges) {
     if (begin < range.begin) complement.push_back({begin, range.begin});
     begin = range.end;
   }
-  if (begin < kHashSpaceSize) complement.push_back({begin, kHashSpaceSize});
+  complement.push_back({begin, UINT64_MAX});  // Ranges of epochs exceed the hash space.
   return complement;
 }
 

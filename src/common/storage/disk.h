@@ -18,8 +18,10 @@ class Disk {
 
   // The sorted names in `directory`; empty if it does not exist.
   virtual std::vector<std::string> list_directory(const std::string& directory) = 0;
-  // The total size of the files at or below `path`.
+  // The total size of the files at or below `path`; 0 if it does not exist.
   virtual uint64_t get_used_bytes(const std::string& path) = 0;
+  // The same for the space that the files and directories occupy on the file system.
+  virtual uint64_t get_allocated_bytes(const std::string& path) { return get_used_bytes(path); }
   // The file's current content, which stays readable after the file is extended or removed.
   virtual SharedBytes map_file(const std::string& path) = 0;
   // Creates the file and its directories if necessary. A failure may leave a part appended.

@@ -81,8 +81,13 @@ uint64_t compute_checksum(std::string_view content) {
   return XXH3_64bits(content.data(), content.size());
 }
 
+ContentState check_content(std::string_view content, uint64_t checksum) {
+  if (!is_memory_readable(content)) return ContentState::kUnreadable;
+  return compute_checksum(content) == checksum ? ContentState::kValid : ContentState::kCorrupt;
+}
+
 bool has_checksum(std::string_view content, uint64_t checksum) {
-  return is_memory_readable(content) && compute_checksum(content) == checksum;
+  return check_content(content, checksum) == ContentState::kValid;
 }
 
 std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,
@@ -114,6 +119,7 @@ ObjectFileScan scan_object_file(std::string_view file) {
         const size_t skipped_bytes = get_page_remainder(header.data());
         offset += skipped_bytes;
         scan.unreadable_bytes += skipped_bytes;
+        scan.has_read_error = true;
         continue;
       }
       readable_end = offset + get_page_remainder(header.data());

@@ -34,10 +34,15 @@ struct ObjectLocation {
 struct ObjectFileScan {
   std::vector<ObjectLocation> objects;
   uint64_t unreadable_bytes = 0;  // In a torn tail or after a corrupt or unreadable header.
+  bool has_read_error = false;    // A later scan may find more objects.
 };
 
+// kUnreadable may be temporary: reading the file failed, or the file has been truncated.
+enum class ContentState : uint8_t { kValid, kCorrupt, kUnreadable };
+
 uint64_t compute_checksum(std::string_view content);
-// For content in a file mapping. Also false if the file cannot be read there.
+// Both are for content in a file mapping.
+ContentState check_content(std::string_view content, uint64_t checksum);
 bool has_checksum(std::string_view content, uint64_t checksum);
 
 // Appends `records` to a file of `file_size` bytes, without a sync, and updates `file_size`.

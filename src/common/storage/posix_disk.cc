@@ -64,7 +64,10 @@ class PosixDisk final : public Disk {
 
   uint64_t get_used_bytes(const std::string& path) override {
     struct stat status {};
-    if (stat((root_ / path).c_str(), &status) != 0) return 0;
+    if (const fs::path full_path = root_ / path; stat(full_path.c_str(), &status) != 0) {
+      check_result(errno == ENOENT, "examine", full_path);
+      return 0;
+    }
     if (!S_ISDIR(status.st_mode)) return status.st_size;
     uint64_t used_bytes = 0;
     for (const std::string& name : list_directory(path)) {
