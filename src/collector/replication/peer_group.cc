@@ -14,6 +14,8 @@ constexpr size_t kMaxQueuedBytes = size_t{32} << 20;
 constexpr size_t kMaxQueuedCopyBytes = size_t{12} << 20;
 constexpr size_t kCopyBytesPerTask = size_t{4} << 20;
 constexpr size_t kFetchWindow = 256;
+constexpr size_t kPartBytes = size_t{4} << 20;
+static_assert(kMaxObjectBytes < kMaxMessageBytes);
 
 }  // namespace
 
@@ -73,7 +75,9 @@ size_t PeerGroup::fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<con
 
 void PeerGroup::send_fetch_requests(int64_t now_us) {
   for (const ReplicaIndex peer : get_peers()) {
-    auto& [scheduled, requested, progress_us, has_timed_out] = queues_[peer];
+    auto& [received_parts, scheduled, requested, progress_us, has_timed_out] = queues_[peer];
+    std::erase_if(received_parts,
+                  [&](const auto& entry) { return writer_.is_present(entry.first); });
     if (!requested.empty() && has_elapsed(now_us, progress_us, retry_interval_us_)) {
       requested.clear();
       has_timed_out = true;
@@ -93,6 +97,11 @@ void PeerGroup::send_fetch_requests(int64_t now_us) {
     if (ids.empty()) continue;
     pb::Replication message;
     message.set_requested_ids(encode_object_ids(ids));
+    for (const auto& [id, content] : received_parts) {
+      pb::PartRequest& part = *message.add_requested_parts();
+      part.set_id(encode_object_id(id));
+      part.set_offset(content.size());
+    }
     send_message(peer, std::move(message));
   }
 }
@@ -101,9 +110,13 @@ size_t PeerGroup::get_queued_bytes(ReplicaIndex peer) const {
   return transport_.get_queued_bytes({Role::kCollector, get_collector_index(peer)});
 }
 
-void PeerGroup::handle_fetch_request(ReplicaIndex peer, std::string_view encoded_ids) {
+void PeerGroup::handle_fetch_request(ReplicaIndex peer, const pb::Replication& request) {
   auto& ids = copy_queues_[peer].ids;
-  for (const ObjectId& id : decode_object_ids(encoded_ids)) ids.insert(id);
+  for (const ObjectId& id : decode_object_ids(request.requested_ids())) ids[id] = 0;
+  for (const pb::PartRequest& part : request.requested_parts()) {
+    const auto entry = ids.find(decode_object_id(part.id()));
+    if (entry != ids.end()) entry->second = part.offset();
+  }
   // A peer exceeds its window only after a timeout, and then repeats what it still needs.
   while (ids.size() > kFetchWindow) ids.erase(std::prev(ids.end()));
   start_copies(peer);
@@ -121,27 +134,52 @@ void PeerGroup::start_copies(ReplicaIndex peer) {
   copy_executor_.submit_task(
       [&store = store_, records, ids = queue.ids] {
         size_t byte_count = 0;
-        for (auto id = ids.begin(); id != ids.end() && byte_count < kCopyBytesPerTask; ++id) {
-          const auto& record = (*records)[*id] = store.read_verified_object(*id);
+        for (const auto& [id, offset] : ids) {
+          const auto& record = (*records)[id] = store.read_verified_object(id);
           if (record) byte_count += record->info.size;
+          if (byte_count >= kCopyBytesPerTask) break;
         }
       },
       [this, peer, records, &queue](int64_t /*now_us*/) {
-        for (auto& [id, record] : *records) {
-          queue.ids.erase(id);
-          if (record) send_copy(peer, *std::move(record));
+        for (const auto& [id, record] : *records) {
+          const auto request = queue.ids.extract(id);
+          if (record) send_copy(peer, *record, request ? request.mapped() : 0);
         }
         queue.is_reading = false;
         start_copies(peer);
       });
 }
 
-void PeerGroup::send_copy(ReplicaIndex peer, ObjectRecord record) {
+void PeerGroup::send_copy(ReplicaIndex peer, const ObjectRecord& record, uint32_t offset) {
+  const bool is_whole = record.info.size <= kMaxObjectBytes;
   pb::Replication message;
-  message.mutable_copy()->set_id(encode_object_id(record.info.id));
-  message.mutable_copy()->set_checksum(record.info.checksum);
-  message.mutable_copy()->set_min_age_us(store_.get_min_age_us(record.info.id));
-  send_message(peer, std::move(message), std::move(record.content));
+  pb::ObjectCopy& copy =
+      is_whole ? *message.mutable_copy() : *message.mutable_part()->mutable_object();
+  copy.set_id(encode_object_id(record.info.id));
+  copy.set_checksum(record.info.checksum);
+  copy.set_min_age_us(store_.get_min_age_us(record.info.id));
+  if (is_whole) return send_message(peer, std::move(message), record.content);
+  offset = std::min(offset, record.info.size);
+  message.mutable_part()->set_total_size(record.info.size);
+  message.mutable_part()->set_offset(offset);
+  send_message(peer, std::move(message), record.content.substr(offset, kPartBytes));
+}
+
+void PeerGroup::handle_part(int64_t now_us, ReplicaIndex peer, const pb::ObjectPart& part,
+                            const SharedBytes& content) {
+  const ObjectId id = decode_object_id(part.object().id());
+  FetchQueue& queue = queues_[peer];
+  std::string& received = queue.received_parts[id];
+  if (part.offset() != received.size()) return;
+  received += content.view();
+  if (received.size() >= part.total_size()) {
+    const SharedBytes whole(std::move(queue.received_parts.extract(id).mapped()));
+    return handle_copy(now_us, peer, part.object(), whole);
+  }
+  queue.requested.erase(id);
+  queue.scheduled[id] = queue.progress_us = now_us;
+  queue.has_timed_out = false;
+  send_fetch_requests(now_us);
 }
 
 void PeerGroup::handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,

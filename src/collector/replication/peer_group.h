@@ -47,16 +47,19 @@ class PeerGroup {
   size_t fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<const ObjectId> ids,
                        bool is_urgent);
   void send_fetch_requests(int64_t now_us);
-  void handle_fetch_request(ReplicaIndex peer, std::string_view encoded_ids);
+  void handle_fetch_request(ReplicaIndex peer, const pb::Replication& request);
   // Reads requested objects off the event loop, as fast as the connections send them.
   void send_requested_copies();
   void handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,
+                   const SharedBytes& content);
+  void handle_part(int64_t now_us, ReplicaIndex peer, const pb::ObjectPart& part,
                    const SharedBytes& content);
 
   uint64_t get_copy_count() const { return copy_count_; }
 
  private:
   struct FetchQueue {
+    std::map<ObjectId, std::string> received_parts;         // The beginning of each large object.
     std::map<ObjectId, int64_t, std::greater<>> scheduled;  // With the earliest time to ask.
     std::set<ObjectId> requested;
     int64_t progress_us = 0;     // Of the last copy, or of the request that ended an idle period.
@@ -64,12 +67,13 @@ class PeerGroup {
   };
 
   struct CopyQueue {
-    std::set<ObjectId, std::greater<>> ids;  // Requested by the peer and not read yet.
+    // Requested by the peer and not read yet, with the offset of the requested part.
+    std::map<ObjectId, uint32_t, std::greater<>> ids;
     bool is_reading = false;
   };
 
   void start_copies(ReplicaIndex peer);
-  void send_copy(ReplicaIndex peer, ObjectRecord record);
+  void send_copy(ReplicaIndex peer, const ObjectRecord& record, uint32_t offset);
   size_t get_queued_bytes(ReplicaIndex peer) const;
   // True if a request to `peer` for `id` would be redundant.
   bool is_requested(ReplicaIndex peer, const ObjectId& id) const;

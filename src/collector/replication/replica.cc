@@ -191,8 +191,10 @@ void Replica::handle_replication(int64_t now_us, NodeId source, const Message& m
     handle_sync_reply(now_us, peer, header);
   } else if (header.has_copy()) {
     peers_.handle_copy(now_us, peer, header.copy(), message.payload);
+  } else if (header.has_part()) {
+    peers_.handle_part(now_us, peer, header.part(), message.payload);
   } else if (header.has_requested_ids()) {
-    peers_.handle_fetch_request(peer, header.requested_ids());
+    peers_.handle_fetch_request(peer, header);
   } else if (header.has_handover_request() && !handover_ && writer_.get_error().empty()) {
     witness_.handle_request(peer, header.incarnation(), header.handover_request());
   } else if (header.has_handover_reply() && handover_) {

@@ -47,6 +47,10 @@ std::shared_ptr<PinnedSnapshot> ReplicatedStore::pin_epochs(Epoch first, Epoch l
 }
 
 void ReplicatedStore::write_quorum(const StoredObject& object) {
+  if (object.content.size() > kMaxObjectBytes) {
+    throw InputError("cannot store an object of {} bytes; the limit is {}", object.content.size(),
+                     kMaxObjectBytes);
+  }
   if (const auto snapshot = SnapshotScope::get_snapshot()) snapshot->exclude_epoch(object.id.epoch);
   const QuorumResult result = wait_for_result([this, object](int64_t now_us, auto handler) {
     replica_.write_quorum(now_us, object, std::move(handler));

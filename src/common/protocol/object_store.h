@@ -13,6 +13,9 @@
 
 namespace flowstitch {
 
+// The largest content that one message between replicas holds.
+inline constexpr size_t kMaxObjectBytes = (size_t{64} << 20) - 4096;
+
 struct EpochDigest {
   Epoch epoch = 0;
   uint64_t digest = 0;  // A function of the set of object ids; equal on replicas with equal sets.
@@ -96,7 +99,8 @@ class ObjectStore {
     return nullptr;
   }
 
-  // Returns once two replicas hold `object`. Throws UnavailableError.
+  // Returns once two replicas hold `object`. Throws UnavailableError, or InputError without storing
+  // anything if the content exceeds kMaxObjectBytes.
   virtual void write_quorum(const StoredObject& object) = 0;
 
   // Reports that the content of `id` failed a checksum, so that it is restored from a peer.
