@@ -14,6 +14,7 @@ CatchUp::CatchUp(const Timing& timing, LocalStore& store, PeerGroup& peers)
 void CatchUp::restart_sessions() {
   witness_.reset();
   startup_sessions_.clear();
+  first_undeleted_epoch_ = kFirstTimedEpoch;
   add_sessions(startup_sessions_, kFirstTimedEpoch, kLastEpoch);
   add_sessions(startup_sessions_, 0, kFirstTimedEpoch - 1);
 }
@@ -36,17 +37,18 @@ void CatchUp::add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch 
   }
 }
 
-void CatchUp::accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
+bool CatchUp::accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
                               EpochIntervals unproven_epochs) {
   if (witness_ || startup_sessions_.empty() ||
       witness_incarnation != peers_.get_incarnations()[witness]) {
-    return;
+    return false;
   }
   log_info("collector {} holds what this replica acknowledged before it stopped",
            peers_.get_collector_index(witness));
   witness_ = witness;
   witness_incarnation_ = witness_incarnation;
   unproven_epochs_ = std::move(unproven_epochs);
+  return true;
 }
 
 // A witness that restarts before its objects are copied may have lost them.
@@ -100,9 +102,20 @@ void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::
     }
   }
   for (const SyncSession& session : startup_sessions_) {
+    if (first_undeleted_epoch_) {
+      first_undeleted_epoch_ = std::max(*first_undeleted_epoch_, session.get_first_shared_epoch());
+    }
     if (session.get_scope().peer != witness_) continue;
     first_witness_epoch_ = std::max(first_witness_epoch_, session.get_first_shared_epoch());
   }
+}
+
+std::optional<Epoch> CatchUp::take_first_undeleted_epoch() {
+  const auto is_copying = [](const SyncSession& session) {
+    return session.get_scope().first == kFirstTimedEpoch && !session.is_finished();
+  };
+  if (std::ranges::any_of(startup_sessions_, is_copying)) return std::nullopt;
+  return std::exchange(first_undeleted_epoch_, std::nullopt);
 }
 
 // Gives `epochs` sessions of their own, so that they do not delay the older epochs.
@@ -134,6 +147,7 @@ EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) co
           std::max(store_.get_first_shard_epoch(), store_.get_first_retained_epoch());
       epochs = intersect_ranges(
           epochs, unite_ranges(unproven_epochs_, {{first_needed, first_witness_epoch_}}));
+      epochs = subtract_ranges(epochs, {{kFirstTimedEpoch, first_needed}});
     }
     pending_epochs = unite_ranges(pending_epochs, epochs);
   }

@@ -24,13 +24,18 @@ class CatchUp {
   void add_lost_epochs(const EpochIntervals& epochs);
   // Retention accepts the epochs in [first, end) again, after it had deleted them.
   void add_reopened_epochs(Epoch first, Epoch end);
-  void accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
+  // Returns false if the handover is outdated, repeated or no longer needed.
+  bool accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
                        EpochIntervals unproven_epochs);
   // Determines which epochs began before this process. `now_us` is the latest credible time.
   void set_time(int64_t now_us);
 
   void advance_sessions(int64_t now_us);
   void handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
+
+  // Returns a value once, when the timed epochs have been copied from both peers after the start:
+  // the first epoch that no replica has deleted.
+  std::optional<Epoch> take_first_undeleted_epoch();
 
   // With `peer`, only the epochs that wait for that replica.
   EpochIntervals list_pending_epochs(std::optional<ReplicaIndex> peer = {}) const;
@@ -49,6 +54,7 @@ class CatchUp {
   Epoch first_future_epoch_ = kLastEpoch + 1;
   Epoch first_own_epoch_ = kLastEpoch + 1;
   std::list<SyncSession> startup_sessions_;
+  std::optional<Epoch> first_undeleted_epoch_;
   std::list<SyncSession> loss_sessions_;
   std::list<SyncSession> reopening_sessions_;
   int64_t reopening_us_ = 0;  // On the store's clock.

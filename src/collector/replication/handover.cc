@@ -7,9 +7,12 @@ namespace {
 
 constexpr int64_t kHandoverTimeoutUs = 10 * kSecondUs;
 
-pb::HandoverProof encode_proof(const EpochIntervals& unproven_epochs) {
+pb::HandoverProof encode_proof(const EpochIntervals& unproven_epochs, Epoch first_copied_epoch,
+                               Epoch expiry_boundary) {
   pb::HandoverProof proof;
-  *proof.mutable_unproven_epochs() = encode_epoch_intervals(unproven_epochs);
+  *proof.mutable_unproven_epochs() = encode_epoch_intervals(
+      unite_ranges(unproven_epochs, {{kFirstTimedEpoch, first_copied_epoch}}));
+  proof.set_expiry_boundary(expiry_boundary);
   return proof;
 }
 
@@ -22,10 +25,17 @@ HandoverSender::HandoverSender(const Timing& timing, const LocalStore& store, Pe
       start_us_(store.get_elapsed_us()),
       reply_us_(start_us_) {}
 
-void HandoverSender::send_requests(const EpochIntervals& pending_epochs) {
+void HandoverSender::send_requests(const EpochIntervals& pending_epochs, Epoch expiry_boundary) {
   pb::Replication message;
   pb::HandoverRequest& request = *message.mutable_handover_request();
-  if (witness_) *request.mutable_proof() = encode_proof(pending_epochs);
+  if (witness_) {
+    // The witness cannot copy what this replica has deleted, or has not caught up on as expired.
+    const auto [evicted_begin, evicted_end] = store_.get_evicted_epochs();
+    *request.mutable_proof() =
+        encode_proof(unite_ranges(pending_epochs, {{evicted_begin, evicted_end}}),
+                     std::max(store_.get_first_retained_epoch(), store_.get_first_shard_epoch()),
+                     expiry_boundary);
+  }
   for (const ReplicaIndex peer : peers_.get_peers()) {
     if (!witness_ || peer == witness_) peers_.send_message(peer, message);
   }
@@ -58,7 +68,8 @@ void HandoverWitness::handle_request(ReplicaIndex peer, uint64_t incarnation,
       const SyncSession session({SyncMode::kCatchUp, peer, 0, kLastEpoch}, timing_, store_, peers_);
       handovers_.emplace(peer, Handover{session, peers_.get_own_incarnation(), incarnation,
                                         store_.get_elapsed_us(),
-                                        decode_epoch_intervals(request.proof().unproven_epochs())});
+                                        decode_epoch_intervals(request.proof().unproven_epochs()),
+                                        request.proof().expiry_boundary()});
     }
     reply.set_is_complete(handovers_.at(peer).session.is_finished());
   }
@@ -110,7 +121,9 @@ std::optional<pb::HandoverProof> HandoverWitness::find_proof(ReplicaIndex peer,
       entry->second.own_incarnation != peers_.get_own_incarnation()) {
     return std::nullopt;
   }
-  return encode_proof(entry->second.unproven_epochs);
+  const Handover& handover = entry->second;
+  return encode_proof(handover.unproven_epochs, handover.session.get_first_shared_epoch(),
+                      handover.expiry_boundary);
 }
 
 }  // namespace flowstitch::collector

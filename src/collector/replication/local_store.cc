@@ -91,6 +91,7 @@ LocalStore::LocalStore(Disk& disk, StoreOptions options)
   const RetentionMarker marker = read_retention_marker(disk_);
   first_retained_epoch_ = marker.first_retained_epoch;
   first_undeleted_epoch_ = marker.first_undeleted_epoch;
+  expiry_boundary_ = marker.expiry_boundary;
   start_clock();
 }
 
@@ -467,6 +468,12 @@ void LocalStore::set_first_retained_epoch(Epoch first) {
   mark_and_remove_epochs([this] { remove_unretained_epochs(); });
 }
 
+void LocalStore::save_expiry_boundary(Epoch boundary) {
+  if (boundary == expiry_boundary_) return;
+  write_retention_marker(disk_, {first_retained_epoch_, first_undeleted_epoch_, boundary});
+  expiry_boundary_ = boundary;
+}
+
 void LocalStore::remove_unretained_epochs() {
   for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch);
        entry != epoch_bytes_.end() && entry->first < first_retained_epoch_;) {
@@ -487,7 +494,7 @@ void LocalStore::evict_future_epoch(Epoch epoch) {
 // Without the marker, a restarted replica takes a deleted epoch for an empty one, and merges its
 // successor without it. So the marker comes first, unless the disk is too full for it.
 void LocalStore::mark_and_remove_epochs(const std::function<void()>& remove_epochs) {
-  const RetentionMarker marker{first_retained_epoch_, first_undeleted_epoch_};
+  const RetentionMarker marker{first_retained_epoch_, first_undeleted_epoch_, expiry_boundary_};
   bool is_marked = true;
   try {
     write_retention_marker(disk_, marker);
@@ -515,7 +522,12 @@ void LocalStore::remove_epoch(Epoch epoch) {
   snapshots_.remove_epoch(epoch);
   previously_resized_epochs_.erase(epoch);
   open_segments_.erase(epoch);
-  disk_.remove_path(get_epoch_directory(epoch));
+  try {
+    disk_.remove_path(get_epoch_directory(epoch));
+  } catch (const Error& error) {
+    log_error("{}; retention continues with the other epochs", error.what());
+    return measure_epoch(epoch);
+  }
   used_bytes_ -= epoch_bytes_[epoch];
   epoch_bytes_.erase(epoch);
 }

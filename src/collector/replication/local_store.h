@@ -80,6 +80,8 @@ class LocalStore {
   // The earlier timed epochs have expired on the shard, although this replica may still hold them.
   Epoch get_first_shard_epoch() const { return first_shard_epoch_; }
   void set_first_shard_epoch(Epoch epoch) { first_shard_epoch_ = epoch; }
+  // See RetentionMarker.
+  Epoch get_expiry_boundary() const { return expiry_boundary_; }
   // See ObjectStore for both.
   Epoch get_first_served_epoch() const;
   std::vector<EpochDigest> list_served_epochs(Epoch first, Epoch last);
@@ -101,7 +103,8 @@ class LocalStore {
   std::vector<EpochUsage> measure_epochs();
   // Deletes the timed epochs before `first`, or accepts those from `first` on again.
   void set_first_retained_epoch(Epoch first);
-  // Completes a deletion that a crash has interrupted.
+  void save_expiry_boundary(Epoch boundary);
+  // Completes a deletion that a crash or an error has interrupted.
   void remove_unretained_epochs();
   // Deletes `epoch`, which must be the first stored one from the last admit_epochs_before on.
   void evict_future_epoch(Epoch epoch);
@@ -139,6 +142,7 @@ class LocalStore {
   std::atomic<uint64_t> loss_count_ = 0;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;
   std::atomic<Epoch> first_undeleted_epoch_ = kFirstTimedEpoch;
+  std::atomic<Epoch> expiry_boundary_ = kFirstTimedEpoch;
   std::atomic<Epoch> first_shard_epoch_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
   SnapshotCache snapshots_;

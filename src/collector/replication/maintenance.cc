@@ -12,7 +12,22 @@ void Maintenance::handle_tick(int64_t now_us, const ShardClock& clock) {
     if (step_us < 0 && *time_us != INT64_MAX) *time_us += step_us;
   }
   if (now_us >= next_retention_us_) start_retention(clock);
+  if (retention_.get_expiry_boundary() != submitted_expiry_boundary_) start_boundary_write();
   if (now_us >= next_scrub_us_) start_scrub(now_us);
+}
+
+void Maintenance::start_boundary_write() {
+  submitted_expiry_boundary_ = retention_.get_expiry_boundary();
+  write_executor_.submit_task([this] { save_expiry_boundary(); }, [](int64_t /*end_us*/) {});
+}
+
+// Each retention run repeats a failed write.
+void Maintenance::save_expiry_boundary() {
+  try {
+    store_.save_expiry_boundary(retention_.get_expiry_boundary());
+  } catch (const Error& error) {
+    log_error("cannot save the first unexpired epoch: {}", error.what());
+  }
 }
 
 void Maintenance::start_retention(const ShardClock& clock) {
@@ -26,6 +41,7 @@ void Maintenance::start_retention(const ShardClock& clock) {
         } catch (const Error& error) {
           log_error("store maintenance failed: {}", error.what());
         }
+        save_expiry_boundary();
       },
       // One run falls on each epoch's start, and so frees space before the uploads.
       [this, interval_us = timing_.epoch_us / 4](int64_t end_us) {

@@ -29,10 +29,13 @@ class Maintenance {
 
   void handle_tick(int64_t now_us, const ShardClock& clock);
   const RetentionPolicy& get_retention() const { return retention_; }
+  RetentionPolicy& get_retention() { return retention_; }
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
 
  private:
   void start_retention(const ShardClock& clock);
+  void start_boundary_write();
+  void save_expiry_boundary();
   void start_scrub(int64_t now_us);
 
   MaintenanceOptions options_;
@@ -47,6 +50,7 @@ class Maintenance {
   int64_t next_scrub_us_ = 0;
   int64_t scrub_start_us_ = 0;
   uint64_t scrubbed_bytes_ = 0;
+  Epoch submitted_expiry_boundary_ = retention_.get_expiry_boundary();
 };
 
 }  // namespace flowstitch::collector

@@ -51,10 +51,21 @@ ShardClock PeerStates::get_shard_clock(int64_t now_us) const {
 }
 
 Epoch PeerStates::compute_first_shard_epoch(Epoch own_first_unexpired_epoch) const {
-  std::array<Epoch, kReplicaCount> votes{own_first_unexpired_epoch};
+  return count_votes(own_first_unexpired_epoch, INT64_MAX);
+}
+
+Epoch PeerStates::compute_expiry_boundary(Epoch own_first_unexpired_epoch) const {
+  return count_votes(own_first_unexpired_epoch, get_contact_timeout_us(timing_));
+}
+
+Epoch PeerStates::count_votes(Epoch own_vote, int64_t max_age_us) const {
+  std::array<Epoch, kReplicaCount> votes{own_vote};
   size_t vote_count = 1;
-  for (const auto& [index, peer] : peers_)
-    votes.at(vote_count++) = peer.state.first_unexpired_epoch();
+  for (const auto& [index, peer] : peers_) {
+    if (has_contact_within(index, max_age_us)) {
+      votes.at(vote_count++) = peer.state.first_unexpired_epoch();
+    }
+  }
   std::ranges::sort(votes, std::greater());
   return std::max(votes[kQuorumSize - 1], kFirstTimedEpoch);
 }

@@ -21,6 +21,8 @@ class PeerStates {
   ShardClock get_shard_clock(int64_t now_us) const;
   // The first epoch that no two replicas regard as expired.
   Epoch compute_first_shard_epoch(Epoch own_first_unexpired_epoch) const;
+  // The same without the votes of unreachable peers, which may have withdrawn them.
+  Epoch compute_expiry_boundary(Epoch own_first_unexpired_epoch) const;
   uint32_t get_max_shard_count() const;
 
  private:
@@ -33,6 +35,7 @@ class PeerStates {
   // For each reachable peer, the least time that an accurate clock could show if the peer's clock
   // is accurate too. A delayed message only lowers it.
   std::vector<int64_t> list_peer_times_us() const;
+  Epoch count_votes(Epoch own_vote, int64_t max_age_us) const;
 
   const Timing timing_;
   const LocalStore& store_;

@@ -107,7 +107,21 @@ bool Replica::is_caught_up(Epoch first, Epoch last) const {
          !catch_up_.has_pending_epoch(first, last);
 }
 
+void Replica::update_expiry_boundary(const ShardClock& clock) {
+  RetentionPolicy& retention = maintenance_.get_retention();
+  retention.adopt_expiry_boundary(
+      peer_states_.compute_expiry_boundary(retention.get_first_unexpired_epoch()), clock);
+  // What one replica has deleted and no other holds has expired too, as after a restore.
+  const Epoch end = catch_up_.take_first_undeleted_epoch().value_or(kFirstTimedEpoch);
+  if (end > kFirstTimedEpoch && !catch_up_.has_pending_epoch(kFirstTimedEpoch, end - 1) &&
+      store_.select_epochs(kFirstTimedEpoch, end - 1, 1).empty() &&
+      store_.get_first_retained_epoch() == kFirstTimedEpoch) {
+    retention.adopt_expiry_boundary(end, clock);
+  }
+}
+
 void Replica::update_shared_state(int64_t now_us) {
+  update_expiry_boundary(peer_states_.get_shard_clock(now_us));
   const Epoch first_unexpired_epoch = maintenance_.get_retention().get_first_unexpired_epoch();
   pb::ReplicaState state;
   state.set_time_us(now_us);
@@ -170,8 +184,10 @@ void Replica::advance_all(int64_t now_us) {
 void Replica::advance_handover() {
   if (!handover_ || !handle_handover_end_) return;
   if (!handover_->is_complete()) {
-    if (!handover_->has_timed_out())
-      return handover_->send_requests(catch_up_.list_pending_epochs());
+    if (!handover_->has_timed_out()) {
+      return handover_->send_requests(catch_up_.list_pending_epochs(),
+                                      maintenance_.get_retention().get_expiry_boundary());
+    }
     log_warning("no replica completed the handover, so the next start needs both other replicas");
   }
   std::exchange(handle_handover_end_, {})();
@@ -234,9 +250,11 @@ void Replica::handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Rep
   if (supersede_incarnation(reply.known_requester_incarnation())) {
     return catch_up_.restart_sessions();
   }
-  if (reply.has_handover() && !handover_) {
-    catch_up_.accept_handover(peer, header.incarnation(),
-                              decode_epoch_intervals(reply.handover().unproven_epochs()));
+  if (reply.has_handover() && !handover_ &&
+      catch_up_.accept_handover(peer, header.incarnation(),
+                                decode_epoch_intervals(reply.handover().unproven_epochs()))) {
+    maintenance_.get_retention().adopt_expiry_boundary(reply.handover().expiry_boundary(),
+                                                       peer_states_.get_shard_clock(now_us));
   }
   const auto deliver_reply = [&](std::list<SyncSession>& sessions) {
     for (SyncSession& session : sessions) session.handle_reply(now_us, header.incarnation(), reply);

@@ -67,6 +67,7 @@ class Replica final : public StateMachine {
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
   bool is_caught_up(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
+  void update_expiry_boundary(const ShardClock& clock);
   void handle_losses();
   void handle_reopened_epochs();
   bool supersede_incarnation(uint64_t known_incarnation);

@@ -12,12 +12,19 @@ namespace {
 // Holds empty files, which even a full disk accepts.
 constexpr const char* kMarkerDirectory = "first-retained-epoch";
 constexpr std::string_view kUndeletedPrefix = "first-undeleted-";
+constexpr std::string_view kUnexpiredPrefix = "first-unexpired-";
 
 }  // namespace
 
 RetentionMarker read_retention_marker(Disk& disk) {
   RetentionMarker marker;
   for (const std::string& name : disk.list_directory(kMarkerDirectory)) {
+    if (name.starts_with(kUnexpiredPrefix)) {
+      marker.expiry_boundary =
+          std::max<Epoch>(marker.expiry_boundary,
+                          std::strtoull(name.c_str() + kUnexpiredPrefix.size(), nullptr, 10));
+      continue;
+    }
     const size_t prefix_size = name.starts_with(kUndeletedPrefix) ? kUndeletedPrefix.size() : 0;
     const Epoch epoch = std::strtoull(name.c_str() + prefix_size, nullptr, 10);
     marker.first_undeleted_epoch = std::max(marker.first_undeleted_epoch, epoch);
@@ -32,6 +39,9 @@ void write_retention_marker(Disk& disk, const RetentionMarker& marker) {
   std::set<std::string> names{std::to_string(marker.first_retained_epoch)};
   if (marker.first_undeleted_epoch > marker.first_retained_epoch) {
     names.insert(fmt::format("{}{}", kUndeletedPrefix, marker.first_undeleted_epoch));
+  }
+  if (marker.expiry_boundary > kFirstTimedEpoch) {
+    names.insert(fmt::format("{}{}", kUnexpiredPrefix, marker.expiry_boundary));
   }
   const auto get_path = [](const std::string& name) {
     return fmt::format("{}/{}", kMarkerDirectory, name);

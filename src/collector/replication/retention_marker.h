@@ -1,4 +1,4 @@
-// The files that say what retention has deleted. See docs/formats/collector-directory.md.
+// The files that say what has expired or been deleted. See docs/formats/collector-directory.md.
 #pragma once
 
 #include "common/protocol/object.h"
@@ -10,6 +10,8 @@ struct RetentionMarker {
   Epoch first_retained_epoch = kFirstTimedEpoch;
   // No epoch from this one on has ever been deleted. It is the greater one only after a clock step.
   Epoch first_undeleted_epoch = kFirstTimedEpoch;
+  // The earlier epochs have expired on the shard, whether or not this replica has deleted them.
+  Epoch expiry_boundary = kFirstTimedEpoch;
 };
 
 RetentionMarker read_retention_marker(Disk& disk);

@@ -38,6 +38,12 @@ void RetentionPolicy::apply_limits(const ShardClock& clock) {
   apply_size_limit(clock, {first_retained, epochs.end()});
 }
 
+void RetentionPolicy::adopt_expiry_boundary(Epoch boundary, const ShardClock& clock) {
+  if (boundary > expiry_boundary_ && !hides_present(boundary, clock.open_epoch)) {
+    expiry_boundary_ = boundary;
+  }
+}
+
 // The first epoch that the wall clock keeps. It is the predecessor of the oldest served one.
 Epoch RetentionPolicy::get_first_recent_epoch(const ShardClock& clock) const {
   const Epoch retained_count =
@@ -64,11 +70,12 @@ Epoch RetentionPolicy::find_first_protected_epoch(const ShardClock& clock) {
 }
 
 void RetentionPolicy::reopen_present_epochs(const ShardClock& clock) {
-  if (!clock.is_confirmed || !hides_present(first_unexpired_epoch_, clock.open_epoch)) return;
+  if (!clock.is_confirmed || !hides_present(get_first_unexpired_epoch(), clock.open_epoch)) return;
   log_warning(
       "retention has reached epoch {}, but the open epoch is {}, so a clock is or was wrong; "
       "accepting every epoch again",
-      first_unexpired_epoch_.load(), clock.open_epoch);
+      get_first_unexpired_epoch(), clock.open_epoch);
+  expiry_boundary_ = kFirstTimedEpoch;
   first_unexpired_epoch_ = kFirstTimedEpoch;
   store_.set_first_retained_epoch(kFirstTimedEpoch);
 }

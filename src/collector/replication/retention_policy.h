@@ -1,6 +1,7 @@
 // Decides which epochs one replica deletes. docs/retention.md describes the rules.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <map>
 
@@ -31,15 +32,23 @@ class RetentionPolicy {
         retention_us_(retention_us),
         max_bytes_(max_bytes),
         store_(store),
-        first_unexpired_epoch_(store.get_first_retained_epoch()) {}
+        first_unexpired_epoch_(store.get_first_retained_epoch()),
+        expiry_boundary_(store.get_expiry_boundary()) {}
 
   // Changes the store's files, and throws Error.
   void apply_limits(const ShardClock& clock);
 
-  // The getters are thread-safe.
+  // The remaining methods are thread-safe.
 
+  // Takes note that the epochs before `boundary` have expired on the shard. This replica then votes
+  // for it, so that the boundary outlasts the replicas whose limits have set it. One vote alone
+  // expires nothing, which makes a boundary from wrong clocks harmless on a returning replica.
+  void adopt_expiry_boundary(Epoch boundary, const ShardClock& clock);
+  Epoch get_expiry_boundary() const { return expiry_boundary_; }
   // This replica's vote: the shard omits the epochs that two replicas regard as expired.
-  Epoch get_first_unexpired_epoch() const { return first_unexpired_epoch_; }
+  Epoch get_first_unexpired_epoch() const {
+    return std::max<Epoch>(first_unexpired_epoch_, expiry_boundary_);
+  }
   // The number of epochs that the size limit has deleted before their retention age.
   uint64_t get_early_deletion_count() const { return early_deletion_count_; }
   uint64_t get_max_bytes() const { return max_bytes_; }
@@ -56,7 +65,8 @@ class RetentionPolicy {
   const int64_t retention_us_;
   const uint64_t max_bytes_;
   LocalStore& store_;
-  std::atomic<Epoch> first_unexpired_epoch_;
+  std::atomic<Epoch> first_unexpired_epoch_;  // By this replica's limits.
+  std::atomic<Epoch> expiry_boundary_;
   std::atomic<uint64_t> early_deletion_count_ = 0;
   std::map<int64_t, Epoch> recent_open_epochs_;  // By the store's clock.
 };

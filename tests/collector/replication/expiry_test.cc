@@ -1,0 +1,119 @@
+// What a shard remembers of expired and deleted epochs across restarts and replacements.
+#include "tests/collector/replication/test_shard.h"
+
+namespace flowstitch::collector {
+namespace {
+
+class ExpiryTest : public ShardTest {
+ protected:
+  static constexpr Epoch kFirstServedEpoch = kEpoch - 2;
+
+  // Applies a size limit to `replicas` until they have deleted epochs.
+  void delete_old_epochs(const std::vector<uint16_t>& replicas) {
+    for (const uint64_t limit_bytes : {uint64_t{1}, UINT64_MAX}) {
+      for (const uint16_t index : replicas) start_replica(index, {.retention_bytes = limit_bytes});
+      run_for(kSecondUs / 4);
+    }
+    run_for(kTiming.epoch_us / 2);
+  }
+
+  Epoch get_first_served_epoch(uint16_t index) {
+    return get_process(index).store->get_first_served_epoch();
+  }
+};
+
+TEST_F(ExpiryTest, SurvivesReplacingEveryReplicaAndAPowerLoss) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  delete_old_epochs({0, 1, 2});
+  for (const uint16_t index : {0, 1, 2}) {
+    get_disk(index) = {};
+    start_replica(index);
+    run_for(kSecondUs / 4);
+  }
+  for (const uint16_t index : {0, 1, 2}) {
+    EXPECT_EQ(get_first_served_epoch(index), kFirstServedEpoch);
+    get_disk(index).lose_unsynced_data([](size_t) { return 0; });
+  }
+  start_all_replicas();
+  run_for(kSecondUs / 4);
+  EXPECT_EQ(get_first_served_epoch(0), kFirstServedEpoch);
+}
+
+TEST_F(ExpiryTest, SurvivesARestoreIntoOneReplica) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  delete_old_epochs({0, 1, 2});
+  get_disk(1) = get_disk(2) = {};
+  start_all_replicas();
+  for (const uint16_t index : {1, 2, 0}) {
+    EXPECT_EQ(read_quorum(index).size(), 6);
+    EXPECT_EQ(get_first_served_epoch(index), kFirstServedEpoch);
+  }
+}
+
+TEST_F(ExpiryTest, SurvivesHandoversBesideADownReplica) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  delete_old_epochs({0, 2});
+  const Contents expected = read_quorum(0);
+  stop_replica(2);
+  for (const bool should_wipe : {false, true}) {
+    for (const uint16_t index : {0, 1}) {
+      stop_replica_in_order(index);
+      if (should_wipe) get_disk(index) = {};
+      start_replica(index);
+      run_for(kSecondUs);
+    }
+    for (const uint16_t index : {0, 1}) {
+      EXPECT_EQ(read_quorum(index), expected);
+      EXPECT_EQ(get_first_served_epoch(index), kFirstServedEpoch);
+    }
+  }
+}
+
+TEST_F(ExpiryTest, BoundaryFromFastClocksOnAReturningReplicaHidesNothing) {
+  now_us_ += 6 * kTiming.epoch_us;
+  upload_epochs(kEpoch + 2, kEpoch + 5);
+  delete_old_epochs({0, 1});
+  ASSERT_EQ(get_first_served_epoch(2), kEpoch + 4);
+  stop_replica(2);
+  now_us_ = kTiming.get_start_us(kEpoch);
+  const Contents expected = get_contents(upload_epochs(kEpoch, kEpoch));
+  run_for(6 * kTiming.epoch_us);
+  start_replica(2);
+  run_for(kTiming.epoch_us / 2);
+  for (const uint16_t index : {0, 1, 2}) EXPECT_EQ(read_quorum(index, kEpoch, kEpoch), expected);
+}
+
+TEST_F(ExpiryTest, HandoverProvesNothingAboutEpochsThatItsSenderDeleted) {
+  isolate_node(get_collector(1));
+  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
+  processes_.erase(kRouter);
+  get_process(0).store->set_first_retained_epoch(kEpoch - 3);
+  stop_replica(2);
+  blocked_links_.clear();
+  stop_replica_in_order(0);
+  get_disk(0).remove_path("first-retained-epoch");
+  start_replica(0);
+  run_for(kSecondUs);
+  for (const uint16_t index : {0, 1}) {
+    EXPECT_NE(get_read_error(index), "");
+    EXPECT_EQ(get_read_error(index, kEpoch - 3), "");
+  }
+  start_replica(2);
+  EXPECT_EQ(read_quorum(0), expected);
+}
+
+TEST_F(ExpiryTest, FailedDeletionDoesNotStopRetention) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  get_disk(0).set_unremovable_path(get_epoch_directory(kEpoch - 9));
+  start_all_replicas({.retention_bytes = 1});
+  upload_epochs(kEpoch, kEpoch);
+  EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 4)), 0);
+  EXPECT_TRUE(read_index_file(get_disk(0), kEpoch, IndexParts::kAll));
+  EXPECT_EQ(get_process(0).store->get_used_bytes(), get_disk(0).get_used_bytes("epochs"));
+  get_disk(0).set_unremovable_path("");
+  run_for(kTiming.epoch_us / 2);
+  EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 9)), 0);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
