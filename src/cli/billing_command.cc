@@ -1,6 +1,10 @@
 #include <nlohmann/json.hpp>
+#include <random>
+#include <string_view>
+#include <utility>
 
 #include "cli/client_options.h"
+#include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
 
@@ -15,12 +19,51 @@ struct BillingOptions {
   ApiRequest request{.path = "/v1/billing"};
 };
 
+// Failover can leave copies of `request` on several collectors. The id makes them apply once, and
+// the version makes a copy that outlives this process fail after any later change.
+std::string send_conditional_registration(const ApiClient& client, ApiRequest request) {
+  const auto fetch_version = [&] {
+    return nlohmann::json::parse(client.fetch({.path = "/v1/customers/version"}))
+        .at("version")
+        .get<uint64_t>();
+  };
+  std::random_device random;
+  request.parameters.emplace("request_id", fmt::format("{:08x}{:08x}{:08x}{:08x}", random(),
+                                                       random(), random(), random()));
+  uint64_t version = fetch_version();
+  while (true) {
+    request.parameters.erase("expected_version");
+    request.parameters.emplace("expected_version", std::to_string(version));
+    try {
+      return client.fetch(request);
+    } catch (const InputError&) {
+      const uint64_t sent_version = std::exchange(version, fetch_version());
+      if (version == sent_version) throw;
+    }
+  }
+}
+
+std::string fetch_registration_result(const ApiClient& client, const ApiRequest& request) {
+  if (request.get_flag("dry_run")) return client.fetch(request);
+  try {
+    return send_conditional_registration(client, request);
+  } catch (const Error& error) {
+    // The errors of a collector up to release 0.5.0.
+    const std::string_view message = error.what();
+    if (!message.starts_with("no route GET /v1/customers/version") &&
+        !message.starts_with("/v1/customers has no parameter 'expected_version'")) {
+      throw;
+    }
+    return client.fetch(request);
+  }
+}
+
 void send_registration(BillingOptions& options) {
   ApiRequest& request = options.request;
   request.method = "POST";
   request.parameters.emplace("file_name", options.table_path);
   request.body = read_file(options.table_path, kMaxRequestBodyBytes);
-  const std::string response = make_api_client(options.client).fetch(request);
+  const std::string response = fetch_registration_result(make_api_client(options.client), request);
   const auto result = nlohmann::ordered_json::parse(response);
   const auto& ignored_columns = result.at("ignored_columns");
   if (!ignored_columns.empty()) {

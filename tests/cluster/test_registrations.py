@@ -1,6 +1,7 @@
 """Changes the customers of running collectors, which hold the flows of a stored release."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
 
 import pytest
@@ -18,11 +19,13 @@ def run_billing(tmp_path_factory):
     with run_restored_collectors(RELEASE_DIRECTORY, directory) as collectors:
         wait_until(lambda: collectors.try_client("billing", "customers", "--format=json"), 60)
 
-        def run_command(*arguments, table=None, expected_status=0):
+        def run_command(*arguments, table=None, expected_status=0, fails_over=False):
             if table:
                 (directory / "table.csv").write_text(table)
                 arguments += (directory / "table.csv",)
             options = collectors.get_client_options(0)
+            if fails_over:
+                options = ["--config", collectors.get_config_path()]
             return run_flowstitch("billing", *arguments, *options, expected_status=expected_status)
 
         yield run_command
@@ -77,3 +80,17 @@ def test_a_month_is_closed_in_its_time_zone(run_billing):
     assert bill["is_closed"]
     table = "prefix,from\n198.18.0.0/24,2019-07-15\n"
     assert "is closed" in run_billing("withdraw", table=table, expected_status=2).stderr
+
+
+def test_concurrent_registrations_are_all_saved(run_billing, tmp_path):
+    prefixes = [f"100.64.{index}.0/24" for index in range(6)]
+
+    def register_prefix(index):
+        path = tmp_path / f"{index}.csv"
+        path.write_text(f"customer,prefix\nconcurrent-{index},{prefixes[index]}\n")
+        result = run_billing("register", path, fails_over=True)
+        return json.loads(result.stdout)["changed_count"]
+
+    with ThreadPoolExecutor(len(prefixes)) as executor:
+        assert list(executor.map(register_prefix, range(len(prefixes)))) == [1] * len(prefixes)
+    assert list_end_dates(run_billing).keys() >= set(prefixes)

@@ -1,5 +1,7 @@
 #include "collector/billing/billing_routes.h"
 
+#include <xxhash.h>
+
 #include <nlohmann/json.hpp>
 #include <set>
 
@@ -15,6 +17,7 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kMaxPeriodDays = 366;
+constexpr size_t kMaxRequestIdBytes = 64;
 constexpr size_t kMinTrimmedTableBytes = size_t{1} << 20;
 
 // Routers upload the port counts of an outage up to 14 epochs late.
@@ -80,13 +83,10 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
       throw InputError("only a month or period that ended at least {} epochs ago can be closed",
                        kClosingDelayEpochCount);
     }
-    const bool was_closed = service.find_closed_bills(range).has_value();
-    if (!was_closed) {
+    const auto check_period = [&] {
       if (!request.get_flag("allow_incomplete")) check_last_epoch(service, range, request);
-      service.close_period(range,
-                           encode_bills(service.compute_statements({range}, request.cancellation),
-                                        /*is_closed=*/true));
-    }
+    };
+    const bool was_closed = !service.close_period(range, check_period, request.cancellation);
     const nlohmann::ordered_json result{{"from", format_time(timing.get_start_us(range.first))},
                                         {"to", format_time(timing.get_end_us(range.last))},
                                         {"was_closed", was_closed}};
@@ -139,6 +139,34 @@ ApiRoute make_list_route(const ApiContext& context, BillingService& service) {
                             "Rows of customer, prefix (or router and port), from and to"});
 }
 
+ApiRoute make_version_route(BillingService& service) {
+  const auto handle = [&](const ApiRequest&) {
+    const nlohmann::ordered_json result{{"version", service.read_registry()->get_entry_count()}};
+    return ApiResponse{format_json(result) + "\n"};
+  };
+  return {.method = "GET",
+          .path = "/v1/customers/version",
+          .summary = "The number of saved registrations and closings",
+          .handle = handle,
+          .response_description = "version, for the parameter expected_version"};
+}
+
+RegistrationRequest parse_registration_request(const ApiRequest& request) {
+  const std::optional<std::string> id = request.get_text("request_id");
+  if (id && !is_valid_name(*id, kMaxRequestIdBytes)) {
+    throw InputError("request_id must be 1 to {} bytes of UTF-8 without control characters",
+                     kMaxRequestIdBytes);
+  }
+  uint64_t flags = 0;
+  for (const char* name : {"withdraw", "replace", "reinstate"}) {
+    flags = flags << 1 | (request.get_flag(name) ? 1 : 0);
+  }
+  return {.id = id,
+          .fingerprint = XXH3_64bits_withSeed(request.body.data(), request.body.size(), flags),
+          .expected_version = request.get_integer("expected_version", 0, UINT32_MAX),
+          .cancellation = request.cancellation};
+}
+
 ApiResponse handle_registration(const ApiContext& context, BillingService& service,
                                 const ApiRequest& request) {
   if (context.get_local_shard() != kRegistryShard) {
@@ -158,7 +186,8 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
   if (const auto ports = list_unknown_ports(context, table.registration); !ports.empty()) {
     result["unknown_ports"] = ports;
   }
-  const RegistrationPlan plan = service.add_registration(std::move(table.registration), mode);
+  const RegistrationPlan plan =
+      service.add_registration(table.registration, mode, parse_registration_request(request));
   result["changed_count"] = plan.changed_count;
   if (mode.is_dry_run) result["changes"] = describe_changes(plan, context.deployment);
   result["ignored_columns"] = table.ignored_columns;
@@ -178,6 +207,9 @@ ApiRoute make_register_route(const ApiContext& context, BillingService& service)
                       "boolean"},
                      {"reinstate", "Let rows undo a withdrawal or an end in the past", "boolean"},
                      {"dry_run", "Save nothing, and list the changes", "boolean"},
+                     {"request_id", "Requests with the same id are applied once"},
+                     {"expected_version",
+                      "Refuse the table unless /v1/customers/version has this value", "integer"},
                      {"file_name", "Names the table in error messages"}},
       .handle =
           [&](const ApiRequest& request) { return handle_registration(context, service, request); },
@@ -221,6 +253,7 @@ ApiRoutes make_shard_routes(const ApiContext& context, BillingService& service) 
 ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service) {
   ApiRoutes routes = make_shard_routes(context, service);
   routes.push_back(make_list_route(context, service));
+  routes.push_back(make_version_route(service));
   routes.push_back(make_register_route(context, service));
   routes.push_back(make_statement_route(context, service));
   routes.push_back(make_close_route(context, service));

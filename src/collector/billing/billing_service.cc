@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "collector/billing/billing_output.h"
 #include "collector/billing/registration_checks.h"
+#include "common/base/cancellation.h"
 #include "common/base/parallel.h"
 #include "common/formats/text.h"
 #include "common/protocol/message.h"
@@ -47,16 +49,31 @@ class TotalsCursor {
   int position_ = 0;
 };
 
+// The first change from `before` to `after` that affects a bill of `range`, or adds one.
+std::optional<AccountChange> find_change_in_period(const Registry& before, const Registry& after,
+                                                   const EpochRange& range, const Timing& timing) {
+  auto change = find_first_change(before, after, timing.get_start_us(range.first),
+                                  /*includes_new_accounts=*/true);
+  if (change && change->time_us >= timing.get_end_us(range.last)) return std::nullopt;
+  return change;
+}
+
 void check_closed_periods(const Registry& before, const Registry& after, const Timing& timing) {
   for (const pb::ClosedPeriod& period : before.get_closed_periods()) {
-    const auto change = find_first_change(before, after, timing.get_start_us(period.first_epoch()));
-    const int64_t end_us = timing.get_end_us(period.last_epoch());
-    if (!change || change->time_us >= end_us) continue;
+    const auto change =
+        find_change_in_period(before, after, {period.first_epoch(), period.last_epoch()}, timing);
+    if (!change) continue;
     throw InputError(
         "the bill of customer {} until {} is closed; a change of its addresses or ports needs a "
         "later date",
-        quote_text(change->customer), format_time(end_us));
+        quote_text(change->customer), format_time(timing.get_end_us(period.last_epoch())));
   }
+}
+
+bool is_period_closed(const Registry& registry, const EpochRange& range) {
+  return std::ranges::any_of(registry.get_closed_periods(), [&](const pb::ClosedPeriod& period) {
+    return EpochRange{period.first_epoch(), period.last_epoch()} == range;
+  });
 }
 
 }  // namespace
@@ -67,6 +84,7 @@ BillingService::BillingService(const ApiContext& context, const CoverageProvider
       coverage_(coverage),
       timing_(context.deployment.timing),
       options_(options),
+      log_(context.store, context.collector_index, context.get_time_us),
       store_(context.store, timing_),
       updater_(context, coverage, merge_service, store_) {}
 
@@ -74,6 +92,7 @@ BillingService::BillingService(const ApiContext& context, const CoverageProvider
 // nothing.
 Step BillingService::make_totals_step() {
   const auto update_ended_epochs = [this](const StepTask& task) {
+    if (context_.get_local_shard() == kRegistryShard) log_.recover_entry();
     const Epoch lag = 2 + context_.collector_index % kReplicaCount;
     update_totals(timing_.get_epoch(context_.get_time_us()) - lag,
                   [&] { return task.stop.stop_requested(); });
@@ -103,7 +122,7 @@ void BillingService::update_totals(Epoch last, const std::function<bool()>& shou
 }
 
 std::shared_ptr<const Registry> BillingService::read_registry() {
-  if (context_.get_local_shard() == kRegistryShard) return store_.read_registry();
+  if (context_.get_local_shard() == kRegistryShard) return log_.read_registry();
   std::string registrations =
       context_.fetch_from_shard(kRegistryShard, {.path = kRegistrationsPath});
   const std::scoped_lock lock(remote_registry_mutex_);
@@ -113,42 +132,71 @@ std::shared_ptr<const Registry> BillingService::read_registry() {
   return remote_registry_;
 }
 
-RegistrationPlan BillingService::add_registration(pb::Registration table,
-                                                  const RegistrationMode& mode) {
-  const auto before = store_.read_registry();
-  RegistrationPlan plan =
-      plan_registration(*before, std::move(table), mode, context_.get_time_us());
-  if (plan.changed_count == 0) return plan;
-  pb::Registration& registration = plan.registration;
-  const Registry after(SharedBytes(std::string(before->get_registrations().view()) +
-                                   registration.SerializeAsString()));
-  check_customer_names(*before, after);
-  check_closed_periods(*before, after, timing_);
-  check_final_totals(*before, after);
-  const std::vector<uint64_t>& head_ids = before->get_version().head_ids;
-  registration.mutable_predecessor_ids()->Assign(head_ids.begin(), head_ids.end());
-  if (!mode.is_dry_run) store_.append_registration(registration);
-  return plan;
+RegistrationPlan BillingService::add_registration(const pb::Registration& table,
+                                                  const RegistrationMode& mode,
+                                                  const RegistrationRequest& request) {
+  while (true) {
+    const auto before = log_.read_registry();
+    if (const pb::AppliedRequest* applied =
+            request.id && !mode.is_dry_run ? before->find_request(*request.id) : nullptr) {
+      if (applied->fingerprint() != request.fingerprint) {
+        throw InputError("request_id {} was used with another table or other flags",
+                         quote_text(*request.id));
+      }
+      return {.changed_count = applied->changed_count()};
+    }
+    if (request.expected_version && *request.expected_version != before->get_entry_count()) {
+      throw InputError("expected_version is {}, but the registrations have version {}",
+                       *request.expected_version, before->get_entry_count());
+    }
+    RegistrationPlan plan = plan_registration(*before, table, mode, context_.get_time_us());
+    if (plan.changed_count > 0) {
+      const Registry after(SharedBytes(std::string(before->get_registrations().view()) +
+                                       plan.registration.SerializeAsString()));
+      check_customer_names(*before, after);
+      check_closed_periods(*before, after, timing_);
+      check_final_totals(*before, after);
+    }
+    if (mode.is_dry_run) return plan;
+    if (request.id) {
+      pb::AppliedRequest& applied = *plan.registration.add_requests();
+      applied.set_id(*request.id);
+      applied.set_fingerprint(request.fingerprint);
+      applied.set_changed_count(plan.changed_count);
+    }
+    check_not_cancelled(request.cancellation);
+    // A table without changes takes an entry too, so that no earlier, failed request follows it.
+    if (log_.try_append_entry(*before, plan.registration)) return plan;
+  }
 }
 
-void BillingService::close_period(const EpochRange& range, const std::string& bills) {
-  pb::Registration registration;
-  registration.set_format_version(kBillingFormatVersion);
-  const std::vector<uint64_t> head_ids = store_.read_registry()->get_version().head_ids;
-  registration.mutable_predecessor_ids()->Assign(head_ids.begin(), head_ids.end());
-  pb::ClosedPeriod& period = *registration.add_closed_periods();
-  period.set_first_epoch(range.first);
-  period.set_last_epoch(range.last);
-  period.set_bills(bills);
-  store_.append_registration(registration);
+bool BillingService::close_period(const EpochRange& range,
+                                  const std::function<void()>& check_period,
+                                  const std::stop_token& cancellation) {
+  std::shared_ptr<const Registry> billed_registry;  // The one that the bills in `entry` reflect.
+  pb::Registration entry;
+  while (true) {
+    const auto registry = log_.read_registry();
+    if (is_period_closed(*registry, range)) return false;
+    check_not_cancelled(cancellation);
+    if (billed_registry && (billed_registry == registry ||
+                            !find_change_in_period(*billed_registry, *registry, range, timing_))) {
+      if (log_.try_append_entry(*registry, entry)) return true;
+      continue;
+    }
+    check_period();
+    const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestUpdateTimeoutUs;
+    if (const auto statements =
+            try_compute_statements(registry, {range}, deadline_us, cancellation)) {
+      entry = log_.make_closing_entry(range, encode_bills(*statements, /*is_closed=*/true));
+      billed_registry = registry;
+    }
+  }
 }
 
 std::optional<std::string> BillingService::find_closed_bills(const EpochRange& range) {
-  const auto has_range = [&](const pb::ClosedPeriod& period) {
-    return EpochRange{period.first_epoch(), period.last_epoch()} == range;
-  };
-  if (std::ranges::none_of(read_registry()->get_closed_periods(), has_range)) return std::nullopt;
-  if (context_.get_local_shard() == kRegistryShard) return store_.find_closed_bills(range);
+  if (!is_period_closed(*read_registry(), range)) return std::nullopt;
+  if (context_.get_local_shard() == kRegistryShard) return log_.find_closed_bills(range);
   ApiRequest request{.path = "/v1/billing"};
   set_epoch_range(request, range);
   return context_.fetch_from_shard(kRegistryShard, request);
@@ -157,7 +205,8 @@ std::optional<std::string> BillingService::find_closed_bills(const EpochRange& r
 void BillingService::check_final_totals(const Registry& before, const Registry& after) {
   const std::optional<Epoch> first_billed_epoch = store_.find_first_billed_epoch();
   if (!first_billed_epoch) return;
-  const auto change = find_first_change(before, after, timing_.get_start_us(*first_billed_epoch));
+  const auto change = find_first_change(before, after, timing_.get_start_us(*first_billed_epoch),
+                                        /*includes_new_accounts=*/false);
   if (!change || change->time_us >= context_.get_time_us()) return;
   const int64_t final_until_us = timing_.get_start_us(coverage_.find_first_retained_epoch(
       std::max(timing_.get_epoch(change->time_us), context_.store.get_first_served_epoch())));
@@ -202,7 +251,8 @@ std::vector<Statement> BillingService::compute_statements(const StatementRequest
                                                           const std::stop_token& cancellation) {
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestUpdateTimeoutUs;
   while (true) {
-    if (auto statements = try_compute_statements(request, deadline_us, cancellation)) {
+    if (auto statements =
+            try_compute_statements(read_registry(), request, deadline_us, cancellation)) {
       return *std::move(statements);
     }
   }
@@ -211,8 +261,8 @@ std::vector<Statement> BillingService::compute_statements(const StatementRequest
 // Totals omit accounts without traffic, so only a registry that is at least as new can tell those
 // from unknown accounts. Returns nothing if a registration has outdated the one that was read.
 std::optional<std::vector<Statement>> BillingService::try_compute_statements(
-    const StatementRequest& request, int64_t deadline_us, const std::stop_token& cancellation) {
-  const auto registry = read_registry();
+    const std::shared_ptr<const Registry>& registry, const StatementRequest& request,
+    int64_t deadline_us, const std::stop_token& cancellation) {
   StatementBuilder builder(*registry, timing_, request, has_earlier_epochs(request.range.first));
   std::vector<TotalsCursor> cursors;
   for (uint16_t shard = 0; shard < context_.deployment.get_shard_count(); ++shard) {

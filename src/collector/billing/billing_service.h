@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "collector/billing/registration_plan.h"
+#include "collector/billing/registry_log.h"
 #include "collector/billing/statement.h"
 #include "collector/billing/totals_updater.h"
 #include "collector/pipeline/step.h"
@@ -21,6 +22,15 @@ struct BillingOptions {
   int nice_increment = 15;  // For the totals that a request computes. With 0, it starts no thread.
 };
 
+// Makes a registration safe against retries and delays.
+struct RegistrationRequest {
+  std::optional<std::string> id;  // Requests with one id are applied once.
+  uint64_t fingerprint = 0;       // Of the table and the mode; equal for requests with one id.
+  // The registration is refused unless Registry::get_entry_count has this value.
+  std::optional<size_t> expected_version;
+  std::stop_token cancellation;
+};
+
 // Billing inside one collector. Thread-safe; calls block and may throw UnavailableError.
 class BillingService {
  public:
@@ -35,9 +45,13 @@ class BillingService {
   std::shared_ptr<const Registry> read_registry();
   // Only on kRegistryShard. Saves the assignments that change anything.
   // Throws InputError if totals that cannot be recomputed would change.
-  RegistrationPlan add_registration(pb::Registration table, const RegistrationMode& mode);
-  // Only on kRegistryShard. Saves `bills` for ever; they count unless `range` is closed already.
-  void close_period(const EpochRange& range, const std::string& bills);
+  // The result has only changed_count if `request` was applied before.
+  RegistrationPlan add_registration(const pb::Registration& table, const RegistrationMode& mode,
+                                    const RegistrationRequest& request = {});
+  // Only on kRegistryShard. Saves the bills of `range` for ever, or returns false if it is closed
+  // already. Calls `check_period`, which may throw, before each computation of the bills.
+  bool close_period(const EpochRange& range, const std::function<void()>& check_period,
+                    const std::stop_token& cancellation);
   // The JSON that close_period saved for exactly this range.
   std::optional<std::string> find_closed_bills(const EpochRange& range);
 
@@ -47,9 +61,9 @@ class BillingService {
                                             const std::stop_token& cancellation);
 
  private:
-  std::optional<std::vector<Statement>> try_compute_statements(const StatementRequest& request,
-                                                               int64_t deadline_us,
-                                                               const std::stop_token& cancellation);
+  std::optional<std::vector<Statement>> try_compute_statements(
+      const std::shared_ptr<const Registry>& registry, const StatementRequest& request,
+      int64_t deadline_us, const std::stop_token& cancellation);
   bool has_earlier_epochs(Epoch epoch) const;
   pb::EpochTotalsList fetch_totals(uint16_t shard, const EpochRange& range, int64_t timeout_us);
   void check_final_totals(const Registry& before, const Registry& after);
@@ -58,6 +72,7 @@ class BillingService {
   const CoverageProvider& coverage_;
   const Timing timing_;
   const BillingOptions options_;
+  RegistryLog log_;
   BillingStore store_;
   TotalsUpdater updater_;
   std::mutex remote_registry_mutex_;

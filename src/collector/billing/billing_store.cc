@@ -1,12 +1,9 @@
 #include "collector/billing/billing_store.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <numeric>
 
-#include "common/protocol/message.h"
-#include "common/protocol/object_ids.h"
+#include "collector/billing/billing_object.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -15,32 +12,6 @@ Epoch get_day(const Timing& timing, Epoch epoch) { return timing.get_start_us(ep
 
 Epoch get_last_epoch_of_day(const Timing& timing, Epoch day) {
   return timing.get_epoch(static_cast<int64_t>(day + 1) * kDayUs - 1);
-}
-
-uint32_t get_next_sequence(const std::vector<StoredObject>& objects) {
-  return objects.empty() ? 0 : objects.back().id.sequence + 1;
-}
-
-template <typename Proto>
-Proto parse_object(const StoredObject& object) {
-  auto proto = parse_proto<Proto>(object.content.view());
-  if (proto.format_version() != kBillingFormatVersion) {
-    throw Error("a stored {} has format version {}; this release reads version {}",
-                proto.GetTypeName(), proto.format_version(), kBillingFormatVersion);
-  }
-  return proto;
-}
-
-// `object` without frozen bills, and with the entry that describes it.
-std::string encode_registration_entry(const StoredObject& object) {
-  auto registration = parse_object<pb::Registration>(object);
-  const std::string id = encode_object_id(object.id);
-  for (pb::ClosedPeriod& period : *registration.mutable_closed_periods()) period.clear_bills();
-  pb::RegistrationEntry& entry = *registration.add_entries();
-  entry.set_id(XXH3_64bits(id.data(), id.size()));
-  entry.set_prefix_assignment_count(registration.prefix_assignments_size());
-  *entry.mutable_predecessor_ids() = registration.predecessor_ids();
-  return registration.SerializeAsString();
 }
 
 TotalsHeader make_header(const pb::EpochTotals& totals) {
@@ -67,42 +38,6 @@ std::vector<EpochRange> split_by_day(const EpochRange& range, const Timing& timi
         {first, std::min(range.last, get_last_epoch_of_day(timing, get_day(timing, first)))});
   }
   return days;
-}
-
-std::shared_ptr<const Registry> BillingStore::read_registry() {
-  const auto objects = read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer);
-  const std::scoped_lock lock(registry_mutex_);
-  if (registry_ && std::ranges::equal(objects, registration_ids_, {}, &StoredObject::id)) {
-    return registry_;
-  }
-  std::string registrations;
-  std::vector<ObjectId> ids;
-  for (const StoredObject& object : objects) {
-    registrations += encode_registration_entry(object);
-    ids.push_back(object.id);
-  }
-  registry_ = std::make_shared<const Registry>(SharedBytes(std::move(registrations)));
-  registration_ids_ = std::move(ids);
-  return registry_;
-}
-
-void BillingStore::append_registration(const pb::Registration& registration) {
-  std::string content = registration.SerializeAsString();
-  const auto objects = read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer);
-  // A client that fails over may have sent this request to another collector too.
-  if (!objects.empty() && objects.back().content.view() == content) return;
-  write_object(kPermanentEpoch, ObjectKind::kCustomer, get_next_sequence(objects),
-               std::move(content));
-}
-
-std::optional<std::string> BillingStore::find_closed_bills(const EpochRange& range) const {
-  for (const StoredObject& object : read_in_sequence(kPermanentEpoch, ObjectKind::kCustomer)) {
-    const auto registration = parse_object<pb::Registration>(object);
-    for (const pb::ClosedPeriod& period : registration.closed_periods()) {
-      if (EpochRange{period.first_epoch(), period.last_epoch()} == range) return period.bills();
-    }
-  }
-  return std::nullopt;
 }
 
 std::shared_ptr<PinnedSnapshot> BillingStore::pin_totals(const EpochRange& range) {
@@ -139,8 +74,9 @@ std::shared_ptr<const DayHeaders> BillingStore::read_day_headers(Epoch epoch) {
 }
 
 void BillingStore::write_totals(const pb::EpochTotals& totals, uint32_t sequence) {
-  write_object(get_day(timing_, totals.epoch()), ObjectKind::kBillingTotals, sequence,
-               totals.SerializeAsString());
+  store_.write_quorum(make_billing_object(get_day(timing_, totals.epoch()),
+                                          ObjectKind::kBillingTotals, sequence,
+                                          totals.SerializeAsString()));
 }
 
 void BillingStore::evict_headers_before(Epoch epoch) {
@@ -180,13 +116,6 @@ TotalsHeader BillingStore::read_header(const StoredObject& object) {
   const TotalsHeader header = make_header(parse_object<pb::EpochTotals>(object));
   const std::scoped_lock lock(header_mutex_);
   return headers_[object.id] = header;
-}
-
-// The id does not name the writer, so replicas that write the same content at once store it once.
-void BillingStore::write_object(Epoch partition, ObjectKind kind, uint32_t sequence,
-                                std::string content) {
-  const ObjectId id{partition, kind, 0, XXH3_64bits(content.data(), content.size()), sequence};
-  store_.write_quorum({id, SharedBytes(std::move(content))});
 }
 
 }  // namespace flowstitch::collector

@@ -1,4 +1,4 @@
-// Registrations and totals as replicated objects. See docs/formats/billing.md.
+// Totals as replicated objects. See docs/formats/billing.md.
 #pragma once
 
 #include <map>
@@ -52,12 +52,6 @@ class BillingStore {
  public:
   BillingStore(ObjectStore& store, const Timing& timing) : store_(store), timing_(timing) {}
 
-  // Of all registrations, in the order in which they were saved. Cheap while there is no new one.
-  std::shared_ptr<const Registry> read_registry();
-  void append_registration(const pb::Registration& registration);
-  // Those of the first ClosedPeriod with exactly this range.
-  std::optional<std::string> find_closed_bills(const EpochRange& range) const;
-
   // `range` must lie within one day. Parses only objects whose headers are not cached.
   SavedTotals read_totals(const EpochRange& range);
   // For the day of `epoch`. Maps no file while that day's totals are unchanged.
@@ -74,13 +68,9 @@ class BillingStore {
  private:
   std::vector<StoredObject> read_in_sequence(Epoch partition, ObjectKind kind) const;
   TotalsHeader read_header(const StoredObject& object);
-  void write_object(Epoch partition, ObjectKind kind, uint32_t sequence, std::string content);
 
   ObjectStore& store_;
   const Timing timing_;
-  std::mutex registry_mutex_;
-  std::vector<ObjectId> registration_ids_;  // Those in registry_.
-  std::shared_ptr<const Registry> registry_;
   std::mutex header_mutex_;
   std::map<ObjectId, TotalsHeader> headers_;
   std::map<Epoch, std::shared_ptr<const DayHeaders>> day_headers_;  // By partition.

@@ -1,6 +1,7 @@
 #include "collector/billing/registration_checks.h"
 
 #include <algorithm>
+#include <iterator>
 #include <unordered_map>
 #include <unordered_set>
 
@@ -33,6 +34,14 @@ int64_t find_next_transfer_us(const Registry& registry, int64_t time_us) {
   return next == transfers.end() ? kOpenEndUs : next->time_us;
 }
 
+// Empty if `account` is unknown or has no resources.
+std::optional<uint64_t> find_account_key(const AccountTable& table, AccountId account) {
+  if (account >= table.get_registry().get_accounts().size() || !table.has_resources(account)) {
+    return std::nullopt;
+  }
+  return table.get_key(account);
+}
+
 }  // namespace
 
 void check_customer_names(const Registry& before, const Registry& after) {
@@ -50,27 +59,28 @@ void check_customer_names(const Registry& before, const Registry& after) {
 }
 
 std::optional<AccountChange> find_first_change(const Registry& before, const Registry& after,
-                                               int64_t start_us) {
+                                               int64_t start_us, bool includes_new_accounts) {
   // New prefix accounts shift the ids of the port accounts.
   const AccountId prefix_count = count_prefix_accounts(before);
   const AccountId shift = count_prefix_accounts(after) - prefix_count;
+  const auto get_old_id = [&](AccountId new_id) {
+    if (new_id < prefix_count) return new_id;
+    return new_id < prefix_count + shift ? kNoAccount : new_id - shift;
+  };
   AccountTable old_table(before);
   AccountTable new_table(after);
   for (int64_t time_us = start_us; time_us != kOpenEndUs;
        time_us = std::min(find_next_transfer_us(before, time_us),
                           find_next_transfer_us(after, time_us))) {
-    const auto old_changes = old_table.set_time(time_us);
-    std::vector<AccountId> old_ids(old_changes.begin(), old_changes.end());
-    for (const AccountId new_id : new_table.set_time(time_us)) {
-      if (new_id < prefix_count) old_ids.push_back(new_id);
-      if (new_id >= prefix_count + shift) old_ids.push_back(new_id - shift);
+    std::vector<AccountId> new_ids;
+    for (const AccountId old_id : old_table.set_time(time_us)) {
+      new_ids.push_back(old_id < prefix_count ? old_id : old_id + shift);
     }
-    for (const AccountId old_id : old_ids) {
-      if (old_id >= before.get_accounts().size() || !old_table.has_resources(old_id)) continue;
-      const AccountId new_id = old_id < prefix_count ? old_id : old_id + shift;
-      if (!new_table.has_resources(new_id) ||
-          new_table.get_key(new_id) != old_table.get_key(old_id)) {
-        return AccountChange{before.get_accounts()[old_id].customer, time_us};
+    std::ranges::copy(new_table.set_time(time_us), std::back_inserter(new_ids));
+    for (const AccountId new_id : new_ids) {
+      const std::optional<uint64_t> old_key = find_account_key(old_table, get_old_id(new_id));
+      if ((old_key || includes_new_accounts) && old_key != find_account_key(new_table, new_id)) {
+        return AccountChange{after.get_accounts()[new_id].customer, time_us};
       }
     }
   }

@@ -19,7 +19,9 @@ struct AccountChange {
 
 // The first time from `start_us` on at which an account has resources in `before`, and other
 // addresses or ports in `after`. `after` is `before` with further registrations.
+// With `includes_new_accounts`, an account without resources in `before` counts too.
 std::optional<AccountChange> find_first_change(const Registry& before, const Registry& after,
-                                               int64_t start_us);
+                                               int64_t start_us,
+                                               bool includes_new_accounts = false);
 
 }  // namespace flowstitch::collector

@@ -69,6 +69,7 @@ Registry::Registry(SharedBytes registrations) : registrations_(std::move(registr
   auto registration = parse_proto<pb::Registration>(registrations_.view());
   closed_periods_.assign(registration.closed_periods().begin(),
                          registration.closed_periods().end());
+  requests_.assign(registration.requests().begin(), registration.requests().end());
   std::set<uint64_t> head_ids;
   for (const pb::RegistrationEntry& entry : registration.entries()) {
     registration_ids_.push_back(entry.id());
@@ -101,6 +102,11 @@ Registry::Registry(SharedBytes registrations) : registrations_(std::move(registr
   std::ranges::stable_sort(transfers_by_time_, {}, &Transfer::time_us);
   index_prefixes(4);
   index_prefixes(6);
+}
+
+const pb::AppliedRequest* Registry::find_request(std::string_view request_id) const {
+  const auto request = std::ranges::find(requests_, request_id, &pb::AppliedRequest::id);
+  return request == requests_.end() ? nullptr : &*request;
 }
 
 bool Registry::includes_version(const RegistryVersion& version) const {

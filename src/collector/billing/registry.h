@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "collector/billing/billing.pb.h"
@@ -90,6 +91,10 @@ class Registry {
   const SharedBytes& get_registrations() const { return registrations_; }
   std::span<const pb::ClosedPeriod> get_closed_periods() const { return closed_periods_; }
   const RegistryVersion& get_version() const { return version_; }
+  // The number of saved registrations and closings.
+  size_t get_entry_count() const { return registration_ids_.size(); }
+  // Null unless a registration was saved for `request_id`.
+  const pb::AppliedRequest* find_request(std::string_view request_id) const;
   // Whether this registry has every prefix assignment of `version`.
   bool includes_version(const RegistryVersion& version) const;
   // A registry of only those prefix assignments.
@@ -119,6 +124,7 @@ class Registry {
   SharedBytes registrations_;
   RegistryVersion version_;
   std::vector<pb::ClosedPeriod> closed_periods_;
+  std::vector<pb::AppliedRequest> requests_;
   std::vector<uint64_t> registration_ids_;  // Sorted.
   std::vector<Account> accounts_;
   std::vector<Resource> resources_;

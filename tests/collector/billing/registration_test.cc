@@ -64,7 +64,7 @@ TEST_F(RegistrationTest, StoresOnlyTheRowsThatChangeAnything) {
   };
   EXPECT_EQ(count_changes(table), 2);
   EXPECT_EQ(count_changes(table), 0);
-  EXPECT_EQ(shards_[0].store.read_local(kPermanentEpoch)->objects.size(), 1);
+  EXPECT_EQ(shards_[0].billing.read_registry()->get_version().prefix_assignment_count, 2);
   EXPECT_EQ(count_changes(table + "c,12.0.0.0/8,\n"), 1);
   EXPECT_EQ(count_changes("prefix,from\n10.0.0.0/8,2030-01-01\n13.0.0.0/8,\n", "true"), 1);
   expect_input_error([&] { count_changes(table); }, "was ended as of 2030-01-01");
