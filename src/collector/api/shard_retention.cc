@@ -105,7 +105,8 @@ Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
   return std::max(first, boundary);
 }
 
-Epoch skip_expiring_epochs(const ApiContext& context, Epoch first) {
+Epoch skip_expiring_epochs(const ApiContext& context, Epoch first,
+                           std::optional<Epoch> min_epoch_count) {
   check_shard_existed(context, first);
   const Epoch first_protected = get_first_protected_epoch(context);
   if (first >= first_protected) return first;
@@ -122,7 +123,8 @@ Epoch skip_expiring_epochs(const ApiContext& context, Epoch first) {
   });
   if (boundary == 0 || boundary >= first_protected) return first;
   const Epoch expiring_count = (first_protected - boundary) * kExpiringEpochPercent / 100;
-  const Epoch min_count = context.deployment.timing.get_epoch(kMinQueryDurationUs - 1) + 2;
+  const Epoch min_count =
+      min_epoch_count.value_or(context.deployment.timing.get_epoch(kMinQueryDurationUs - 1) + 2);
   return std::min(boundary + std::max(expiring_count, min_count), first_protected);
 }
 

@@ -2,6 +2,7 @@
 // Shards apply retention separately, and an epoch is whole only until the first one deletes it.
 
 #include <atomic>
+#include <optional>
 
 #include "collector/api/api_context.h"
 #include "collector/api/coverage_provider.h"
@@ -22,7 +23,9 @@ Epoch find_first_retained_epoch(const ApiContext& context, Epoch first);
 
 // If `first` has expired on a shard, the epochs that follow are about to expire too. Returns
 // the first epoch from `first` on that is likely to be served until a query ends.
-Epoch skip_expiring_epochs(const ApiContext& context, Epoch first);
+// `min_epoch_count` replaces the least margin, which is that of a query.
+Epoch skip_expiring_epochs(const ApiContext& context, Epoch first,
+                           std::optional<Epoch> min_epoch_count = std::nullopt);
 
 // Throws UnavailableError unless every shard still holds `epoch`, and hence all later epochs.
 void check_epoch_retained(const ApiContext& context, const CoverageProvider& coverage, Epoch epoch);

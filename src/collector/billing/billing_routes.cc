@@ -180,7 +180,7 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
   RegistrationTable table = parse_registration_table(
       request.body,
       {request.get_text("file_name").value_or("registration"), request.get_flag("withdraw"),
-       context.get_time_us(), context.deployment.get_router_names()});
+       get_default_from_us(context.get_time_us()), context.deployment.get_router_names()});
   nlohmann::ordered_json result{{"prefix_count", table.registration.prefix_assignments_size()},
                                 {"port_count", table.registration.port_assignments_size()}};
   if (const auto ports = list_unknown_ports(context, table.registration); !ports.empty()) {

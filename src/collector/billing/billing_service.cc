@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "collector/api/shard_retention.h"
 #include "collector/billing/billing_output.h"
 #include "collector/billing/registration_checks.h"
 #include "common/base/cancellation.h"
@@ -13,6 +14,7 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kRequestUpdateTimeoutUs = 20 * kSecondUs;
+constexpr Epoch kRecomputationEpochCount = 4;  // The least time for recomputing an epoch.
 constexpr Epoch kRecentBillingEpochCount = 8;
 
 // Iterates over one shard's totals of a period, with one list in memory at a time.
@@ -202,18 +204,32 @@ std::optional<std::string> BillingService::find_closed_bills(const EpochRange& r
   return context_.fetch_from_shard(kRegistryShard, request);
 }
 
+// The first epoch from `first` on whose flows every shard holds until its totals are recomputed.
+Epoch BillingService::find_first_recomputable_epoch(Epoch first) {
+  ObjectStore& store = context_.store;
+  // The stored epochs decide too, because replaced collectors of earlier releases lost the expiry
+  // boundary. find_first_retained_epoch does the same for the other shards.
+  if (store.list_local_epochs(kFirstTimedEpoch, first).empty()) {
+    const Epoch open_epoch = timing_.get_epoch(context_.get_time_us());
+    const auto digests = store.read_quorum_digests(first, std::max(first, open_epoch));
+    first = digests.empty() ? open_epoch : digests.front().epoch;
+  }
+  return coverage_.find_first_retained_epoch(
+      std::max({first, store.get_first_served_epoch(),
+                skip_expiring_epochs(context_, kFirstTimedEpoch, kRecomputationEpochCount)}));
+}
+
 void BillingService::check_final_totals(const Registry& before, const Registry& after) {
   const std::optional<Epoch> first_billed_epoch = store_.find_first_billed_epoch();
   if (!first_billed_epoch) return;
-  const auto change = find_first_change(before, after, timing_.get_start_us(*first_billed_epoch),
-                                        /*includes_new_accounts=*/false);
+  const auto change = find_first_change(before, after, timing_.get_start_us(*first_billed_epoch));
   if (!change || change->time_us >= context_.get_time_us()) return;
-  const int64_t final_until_us = timing_.get_start_us(coverage_.find_first_retained_epoch(
-      std::max(timing_.get_epoch(change->time_us), context_.store.get_first_served_epoch())));
+  const int64_t final_until_us =
+      timing_.get_start_us(find_first_recomputable_epoch(timing_.get_epoch(change->time_us)));
   if (change->time_us >= final_until_us) return;
   throw InputError(
       "the totals of customer {} before {} are final, because retention has deleted those "
-      "flows; a change of its addresses or ports needs a later from",
+      "flows or is about to; a change of its addresses or ports needs a later from",
       quote_text(change->customer), format_time(final_until_us));
 }
 

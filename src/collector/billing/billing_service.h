@@ -66,6 +66,7 @@ class BillingService {
       int64_t deadline_us, const std::stop_token& cancellation);
   bool has_earlier_epochs(Epoch epoch) const;
   pb::EpochTotalsList fetch_totals(uint16_t shard, const EpochRange& range, int64_t timeout_us);
+  Epoch find_first_recomputable_epoch(Epoch first);
   void check_final_totals(const Registry& before, const Registry& after);
 
   const ApiContext& context_;

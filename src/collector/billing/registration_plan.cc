@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <string_view>
 
 #include "common/api/time_range.h"
@@ -18,8 +19,9 @@ class OwnerTimeline {
   struct Segment {
     std::string customer;
     int64_t row_from_us = 0;  // Of the assignment that set `customer`, or of one that it amends.
-    bool is_withdrawn = false;
-    std::vector<std::string> former_customers;  // Those that later assignments overrode.
+    // Those that later assignments overrode. The value is true if that is binding even before it
+    // takes effect: for a withdrawal, and for a row that applied at once by its collector's clock.
+    std::map<std::string, bool> former_customers;
   };
 
   // Calls visit(begin_us, end_us, segment) for consecutive periods that cover [from_us, to_us).
@@ -50,12 +52,16 @@ class OwnerTimeline {
                          changes->back().assignment.set_to_us(end_us);
                        }
                        has_changed = true;
-                       if (!segment.customer.empty())
-                         segment.former_customers.push_back(segment.customer);
+                       if (!segment.customer.empty()) {
+                         segment.former_customers[segment.customer] = row.is_undated();
+                       }
+                       segment.former_customers.erase(row.customer());
                      }
                      segment.customer = row.customer();
                      segment.row_from_us = row_from_us;
-                     segment.is_withdrawn = row.customer().empty() && !row.is_implied();
+                     if (row.customer().empty() && !row.is_implied()) {
+                       for (auto& entry : segment.former_customers) entry.second = true;
+                     }
                    });
     return has_changed;
   }
@@ -90,7 +96,8 @@ class OwnerTimeline {
 
 struct PlannedResource {
   OwnerTimeline timeline;
-  std::map<int64_t, const pb::CustomerAssignment*> rows;  // By from_us.
+  std::map<int64_t, const pb::CustomerAssignment*> rows;   // By from_us.
+  std::vector<const pb::CustomerAssignment*> ending_rows;  // Their periods are empty.
 
   bool has_row_at(int64_t time_us) const {
     const auto next = rows.upper_bound(time_us);
@@ -98,26 +105,66 @@ struct PlannedResource {
   }
 };
 
-// A row that spans the moment at which its customer lost the resource is probably from an outdated
-// list. It may only move an end that is still to come and is no withdrawal.
-void check_row_undoes_no_ending(const pb::CustomerAssignment& row, OwnerTimeline& timeline,
-                                int64_t now_us) {
+// The end of an assignment that `row` would undo, as a row of an outdated list does. A row may only
+// move an end that is still to come and not binding. One without `from` spans all earlier ends,
+// unless its customer holds the resource again.
+std::optional<int64_t> find_undone_end(const pb::CustomerAssignment& row, OwnerTimeline& timeline,
+                                       int64_t now_us) {
+  if (row.customer().empty()) return std::nullopt;
+  std::optional<int64_t> earlier_end_us;
+  std::optional<int64_t> spanned_end_us;
+  bool was_held = false;
   bool was_lost = false;
+  const auto visit_segment = [&](int64_t begin_us, int64_t /*end_us*/,
+                                 const OwnerTimeline::Segment& segment) {
+    const auto former = segment.former_customers.find(row.customer());
+    const bool is_lost = former != segment.former_customers.end();
+    const bool is_held = segment.customer == row.customer();
+    const bool is_end = is_lost ? !was_lost : was_held && !is_held;
+    const bool is_binding = begin_us <= now_us || (is_lost && former->second);
+    // A row that begins at the `to` of an earlier one is a renewal.
+    const bool is_spanned = begin_us > row.from_us() || (is_lost && begin_us == row.from_us());
+    if (is_end && is_binding && is_spanned && !spanned_end_us) spanned_end_us = begin_us;
+    if (row.is_undated() && begin_us <= row.from_us()) {
+      if (is_end) earlier_end_us = begin_us;
+      if (is_held) earlier_end_us.reset();
+    }
+    was_held = is_held;
+    was_lost = is_lost;
+  };
+  timeline.visit_segments(row.is_undated() ? INT64_MIN : row.from_us() - 1, row.to_us(),
+                          visit_segment);
+  return earlier_end_us ? earlier_end_us : spanned_end_us;
+}
+
+// The withdrawals for the parts of the period of `row` in which its withdrawn_customer is the
+// owner.
+std::vector<pb::CustomerAssignment> make_withdrawals(const pb::CustomerAssignment& row,
+                                                     OwnerTimeline& timeline) {
+  const std::u32string name = fold_name(row.withdrawn_customer());
+  bool is_known = false;
+  std::string owner;
   timeline.visit_segments(
-      row.from_us() - 1, row.to_us(),
-      [&](int64_t begin_us, int64_t /*end_us*/, const OwnerTimeline::Segment& segment) {
-        const bool is_lost = segment.customer != row.customer() &&
-                             std::ranges::count(segment.former_customers, row.customer()) > 0;
-        if (is_lost && !was_lost && begin_us >= row.from_us() &&
-            (begin_us < now_us || segment.is_withdrawn)) {
-          throw InputError(
-              "the assignment of {} to customer {} was ended as of {}, and this table would undo "
-              "that; "
-              "remove the row, give it a later from, or use --reinstate",
-              quote_text(row.resource()), quote_text(row.customer()), format_time(begin_us));
+      INT64_MIN, kOpenEndUs,
+      [&](int64_t begin_us, int64_t end_us, const OwnerTimeline::Segment& segment) {
+        is_known |= fold_name(segment.customer) == name;
+        for (const auto& entry : segment.former_customers)
+          is_known |= fold_name(entry.first) == name;
+        if (owner.empty() && end_us > row.from_us() && begin_us < row.to_us()) {
+          owner = segment.customer;
         }
-        was_lost = is_lost;
       });
+  if (!is_known && !owner.empty()) {
+    throw InputError("{} cannot be withdrawn from customer {}, because it belongs to {}",
+                     quote_text(row.resource()), quote_text(row.withdrawn_customer()),
+                     quote_text(owner));
+  }
+  auto withdrawals =
+      timeline.make_endings(row.from_us(), [&](int64_t begin_us, const auto& segment) {
+        return begin_us < row.to_us() && fold_name(segment.customer) == name;
+      });
+  for (pb::CustomerAssignment& withdrawal : withdrawals) withdrawal.set_is_implied(false);
+  return withdrawals;
 }
 
 void plan_resource(PlannedResource& resource, const RegistrationMode& mode, int64_t now_us,
@@ -130,13 +177,26 @@ void plan_resource(PlannedResource& resource, const RegistrationMode& mode, int6
       *output.Add() = ending;
     }
   };
+  std::vector<const pb::CustomerAssignment*> rows = resource.ending_rows;
   for (const auto& [from_us, row] : resource.rows) {
+    rows.push_back(row);
     // Afterwards each segment lies wholly inside or outside the row.
     timeline.visit_segments(from_us, row->to_us(), [](auto&&...) {});
-    if (!mode.reinstates) check_row_undoes_no_ending(*row, timeline, now_us);
+    if (const auto end_us = find_undone_end(*row, timeline, now_us); end_us && !mode.reinstates) {
+      throw InputError(
+          "the assignment of {} to customer {} was ended as of {}, and this table would undo that; "
+          "remove the row, give it a later from, or use --reinstate",
+          quote_text(row->resource()), quote_text(row->customer()), format_time(*end_us));
+    }
   }
-  for (const auto& entry : resource.rows) {
-    const pb::CustomerAssignment& row = *entry.second;
+  for (const pb::CustomerAssignment* entry : rows) {
+    const pb::CustomerAssignment& row = *entry;
+    if (!row.withdrawn_customer().empty()) {
+      const auto withdrawals = make_withdrawals(row, timeline);
+      add_endings(withdrawals);
+      plan.changed_count += withdrawals.empty() ? 0 : 1;
+      continue;
+    }
     // A renewal, which begins at or after the row's end, stays.
     const auto endings =
         timeline.make_endings(row.to_us(), [&](int64_t begin_us, const auto& segment) {
@@ -149,14 +209,19 @@ void plan_resource(PlannedResource& resource, const RegistrationMode& mode, int6
     ++plan.changed_count;
   }
   if (!mode.replaces_list) return;
-  const auto endings = timeline.make_endings(
-      now_us,
-      [&](int64_t begin_us, const auto& /*segment*/) { return !resource.has_row_at(begin_us); });
+  auto endings = timeline.make_endings(now_us, [&](int64_t begin_us, const auto& /*segment*/) {
+    return !resource.has_row_at(begin_us);
+  });
+  for (pb::CustomerAssignment& ending : endings) ending.set_is_undated(ending.from_us() == now_us);
   add_endings(endings);
   plan.changed_count += endings.empty() ? 0 : 1;
 }
 
 }  // namespace
+
+int64_t get_default_from_us(int64_t now_us) {
+  return (now_us + kSecondUs - 1) / kSecondUs * kSecondUs;
+}
 
 RegistrationPlan plan_registration(const Registry& registry, pb::Registration table,
                                    const RegistrationMode& mode, int64_t now_us) {
@@ -165,10 +230,12 @@ RegistrationPlan plan_registration(const Registry& registry, pb::Registration ta
   plan.registration.set_format_version(kBillingFormatVersion);
   std::map<ResourceId, PlannedResource> resources;
   for (const pb::CustomerAssignment& row : get_assignments(table, plan.basis)) {
-    // Of two rows with one from_us, one has an empty period, and the other one continues it.
-    const pb::CustomerAssignment*& entry =
-        resources[make_resource_id(plan.basis, row)].rows[row.from_us()];
-    if (entry == nullptr || entry->to_us() < row.to_us()) entry = &row;
+    PlannedResource& resource = resources[make_resource_id(plan.basis, row)];
+    if (row.from_us() == row.to_us()) {
+      resource.ending_rows.push_back(&row);
+    } else {
+      resource.rows[row.from_us()] = &row;
+    }
   }
   auto saved = parse_proto<pb::Registration>(registry.get_registrations().view());
   for (const pb::CustomerAssignment& row : get_assignments(saved, plan.basis)) {
@@ -176,7 +243,9 @@ RegistrationPlan plan_registration(const Registry& registry, pb::Registration ta
     if (mode.replaces_list || resources.contains(id))
       resources[id].timeline.apply_assignment(row, nullptr);
   }
-  for (auto& [id, resource] : resources) plan_resource(resource, mode, now_us, plan);
+  for (auto& [id, resource] : resources) {
+    plan_resource(resource, mode, get_default_from_us(now_us), plan);
+  }
   return plan;
 }
 

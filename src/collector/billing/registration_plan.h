@@ -28,6 +28,10 @@ struct RegistrationPlan {
   std::vector<OwnerChange> changes;
 };
 
+// The time from which a row without `from` applies: `now_us` rounded up to a second, because
+// listings have no finer times.
+int64_t get_default_from_us(int64_t now_us);
+
 // `table` has rows of one basis that do not overlap. A row with an empty period only ends an
 // assignment. Throws InputError for a row that needs mode.reinstates.
 RegistrationPlan plan_registration(const Registry& registry, pb::Registration table,

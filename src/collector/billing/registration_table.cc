@@ -118,7 +118,11 @@ class RegistrationParser {
       throw InputError("a registration is limited to {} rows", kMaxRegistrationRowCount);
     }
     pb::CustomerAssignment& assignment = *get_assignments(registration_, basis_).Add();
-    if (!options_.is_withdrawal) assignment.set_customer(get_name(row, kCustomerColumn));
+    if (!options_.is_withdrawal) {
+      assignment.set_customer(get_name(row, kCustomerColumn));
+    } else if (row.has_value(kCustomerColumn)) {
+      assignment.set_withdrawn_customer(get_name(row, kCustomerColumn));
+    }
     if (basis_ == Basis::kPrefix) {
       assignment.set_resource(get_prefix(row));
     } else {
@@ -126,6 +130,7 @@ class RegistrationParser {
       assignment.set_router(routers_.get_router_id(row.get_text(kRouterColumn)));
     }
     assignment.set_from_us(get_time_us(row, kFromColumn).value_or(options_.now_us));
+    assignment.set_is_undated(!row.has_value(kFromColumn));
     assignment.set_to_us(get_time_us(row, kToColumn).value_or(kOpenEndUs));
     if (!options_.is_withdrawal && !row.has_value(kFromColumn) &&
         assignment.to_us() <= options_.now_us) {
@@ -180,8 +185,13 @@ RegistrationTable parse_registration_table(std::string_view text,
   const auto has_header = [&](Basis basis) {
     return has_table_header(text, make_schema(basis, options.is_withdrawal));
   };
-  const Basis basis =
-      !has_header(Basis::kPrefix) && has_header(Basis::kPort) ? Basis::kPort : Basis::kPrefix;
+  const Basis basis = has_header(Basis::kPort) ? Basis::kPort : Basis::kPrefix;
+  if (basis == Basis::kPort && has_header(Basis::kPrefix)) {
+    throw InputError(
+        "{} has columns of both prefixes and ports; remove or rename those that are not to be "
+        "billed",
+        options.file_name);
+  }
   RegistrationParser parser(options, basis);
   TableSchema schema = make_schema(basis, options.is_withdrawal);
   schema.check_ignored_cell = std::bind_front(&RegistrationParser::check_ignored_cell, &parser);

@@ -20,6 +20,21 @@ namespace {
 constexpr size_t kMaxHeaderLineNumber = 100;
 constexpr size_t kMaxColumnCount = 1000;
 
+// What Excel, LibreOffice and Google Sheets write for a failed formula, with common translations.
+constexpr std::string_view kSpreadsheetErrors[] = {
+    "#N/A",   "#REF!",   "#VALUE!", "#NAME?", "#DIV/0!", "#NULL!",  "#NUM!", "#SPILL!",
+    "#CALC!", "#ERROR!", "#NV",     "#N/B",   "#N/D",    "#BEZUG!", "#WERT!"};
+
+bool is_spreadsheet_error(std::string_view cell) {
+  return cell.starts_with('#') && std::ranges::count(kSpreadsheetErrors, cell) > 0;
+}
+
+// A row whose first formula failed only resembles a comment.
+bool is_data_line(std::string_view line, char separator) {
+  return !is_ignored_line(line) ||
+         is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator))));
+}
+
 struct Layout {
   char separator = ',';
   size_t header_line_number = 0;                     // 0 if there is no header.
@@ -173,6 +188,10 @@ class IgnoredColumns {
 
 std::string_view TableRow::get_text(size_t column) const {
   if (!has_value(column)) throw InputError("{} is empty", schema_.columns[column].name);
+  if (is_spreadsheet_error(cells_[column])) {
+    throw InputError("{} is {}, a spreadsheet's value for a failed formula",
+                     schema_.columns[column].name, cells_[column]);
+  }
   return remove_formula_escape(cells_[column]);
 }
 
@@ -196,7 +215,7 @@ std::vector<std::string> parse_table(std::string_view text, std::string_view sou
   std::vector<std::string_view> cells(schema.columns.size());
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string_view line = take_line(text);
-    if (line_number <= layout.header_line_number || is_ignored_line(line)) continue;
+    if (line_number <= layout.header_line_number || !is_data_line(line, layout.separator)) continue;
     const size_t first_line_number = line_number;
     const auto add_line = [&](std::string_view next_line) {
       if (static_cast<size_t>(text.data() - line.data()) > kMaxRowBytes) {

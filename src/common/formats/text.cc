@@ -51,6 +51,8 @@ std::string normalize_name(std::string_view name) {
 
 std::u32string fold_name(std::string_view name) {
   static const std::locale locale("C.UTF-8");
+  // The locale's class of spaces lacks the no-break and zero-width ones.
+  constexpr std::u32string_view kOtherSpaces = U"\u00A0\u2007\u200B\u202F\u2060\uFEFF";
   const auto* bytes = reinterpret_cast<const char8_t*>(name.data());
   std::u32string characters(name.size(), 0);
   char32_t* end = nullptr;
@@ -61,10 +63,9 @@ std::u32string fold_name(std::string_view name) {
   std::u32string folded;
   for (const char32_t code_point : std::u32string_view(characters.data(), end)) {
     const auto character = static_cast<wchar_t>(code_point);
-    if (character != L'\u00A0' && !types.is(std::ctype_base::space, character)) {
+    if (kOtherSpaces.find(code_point) == kOtherSpaces.npos &&
+        !types.is(std::ctype_base::space, character)) {
       folded += static_cast<char32_t>(types.toupper(character));
-    } else if (!folded.ends_with(U' ')) {
-      folded += U' ';
     }
   }
   return folded;

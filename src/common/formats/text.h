@@ -20,8 +20,8 @@ std::string_view take_line(std::string_view& text);
 // Converts a column or attribute name to lower case, with underscores for spaces and hyphens.
 std::string normalize_name(std::string_view name);
 
-// A form of the UTF-8 `name` that is equal for names that differ only by letter case, or by the
-// kind and length of the white space between words.
+// A form of the UTF-8 `name` that is equal for names that differ only by letter case or by
+// spaces, including those without width.
 std::u32string fold_name(std::string_view name);
 
 // Quotes `text` for an error message: truncated, with control characters escaped.

@@ -58,6 +58,11 @@ class BillingTest : public testing::Test {
   };
 
   std::string send_request(const ApiRequest& request, uint16_t shard = 1) {
+    if (request.path == "/v1/replica") {
+      return nlohmann::json{
+          {"first_continuous_epoch", shards_[shard].store.get_first_served_epoch()}}
+          .dump();
+    }
     for (const auto& route : make_billing_routes(shards_[shard].context, shards_[shard].billing)) {
       if (route.method == request.method && route.path == request.path) {
         return route.handle(request).body;

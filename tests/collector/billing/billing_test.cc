@@ -177,7 +177,7 @@ TEST_F(BillingTest, KeepsTheBillsOfAClosedMonthInItsTimeZone) {
   forced_month.emplace("allow_incomplete", "true");
   send_request({"POST", "/v1/billing/close", forced_month});
   add_flows(5, 1000);
-  register_table("customer,prefix,from\nb,1.0.0.0/8,2027-01-01\n");
+  register_table("customer,prefix,from\nb,1.0.0.0/8,2027-01-31T23:00Z\n");
   expect_input_error([&] { register_table("prefix,from\n10.0.0.0/8,2027-01-20\n", "true"); },
                      "until 2027-01-31T23:00:00Z is closed");
   send_request({"POST", "/v1/billing/close", month});

@@ -118,7 +118,7 @@ TEST_F(RegistrationTest, ReplacesTheListOfOneBasisFromNowOn) {
             R"("previous_customer":"a","to":null}])");
   EXPECT_EQ(post_table(table, {{"replace", "true"}})["changed_count"], 1);
   now_us_ += kDayUs;
-  register_table("customer,prefix\na,10.0.0.0/8\n");
+  post_table("customer,prefix\na,10.0.0.0/8\n", {{"reinstate", "true"}});
   EXPECT_EQ(read_rows("/v1/customers"),
             "a,10.0.0.0/8,2026-01-01T00:00:00Z,2027-01-01T00:01:00Z\n"
             "a,10.0.0.0/8,2027-01-02T00:01:00Z,\nb,11.0.0.0/8,2026-01-01T00:00:00Z,\n");

@@ -1,0 +1,13 @@
+# Backdating to the oldest retained epoch dropped saved totals
+
+Found by the billing tester (a model).
+
+A change from the oldest served epoch on was accepted, and that epoch expired before its totals were recomputed.
+
+Once a shard has an expiry boundary, a change to an existing customer must now leave a margin after it: 1% of the retained epochs, and at least four. That is 3.6 hours
+of 15 days, and the share by which collectors extend their age limit. Totals are recomputed once per epoch, and among the old ones the oldest come first.
+
+Test: `RegistrationRulesTest.RefusesBackdatingIntoFlowsThatAreAboutToExpire`, which failed on the former code.
+
+Retention still does not wait for a recomputation. If a shard has no quorum for longer than the margin just after such a change, or its size limit
+deletes more than the margin at once, the epochs count in `missing_epoch_count`.
