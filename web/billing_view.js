@@ -106,8 +106,8 @@ function createBillTable({period, bills: allBills}) {
   return [createNote(format.formatTimeRange(period) + suffix), pager, createScrollArea(table)];
 }
 
-/** @param {Usage} usage Its `partial_byte_coverage` omits the epochs whose bytes are unknown. */
-function describeOmittedEpochs({partial_byte_coverage: coverage, unmeasured_epoch_count: count}) {
+/** @param {Usage} usage */
+function describeOmittedEpochs({byte_coverage: coverage, unmeasured_epoch_count: count}) {
   if (coverage === null || count === 0) return '';
   return ` (${format.formatCount(count)} ${count === 1 ? 'epoch' : 'epochs'} not measured)`;
 }
@@ -126,7 +126,7 @@ function listBillCells(bill) {
         format.formatRate),
     ...[bill.inbound_bytes, bill.outbound_bytes, bill.unproven_bytes].map(format.formatBytes),
     createCoverageMarker(bill.measured_flow_coverage),
-    createCoverageMarker(bill.partial_byte_coverage, describeOmittedEpochs(bill)),
+    createCoverageMarker(bill.byte_coverage, describeOmittedEpochs(bill)),
     createCoverageMarker(bill.min_coverage),
     format.formatCount(bill.missing_epoch_count),
   ];
@@ -148,12 +148,11 @@ function createBillChart({bill, query, intervals}) {
 /** @param {BillingInterval} interval */
 function convertToRatePoint(interval) {
   const startUs = 1000 * Date.parse(interval.start);
-  const figures = {...interval, byte_coverage: interval.partial_byte_coverage};
   return {
     start_us: startUs,
     end_us: startUs + INTERVAL_US,
     rates: [interval.inbound_bps, interval.outbound_bps],
-    note: format.formatCoverageFigures(figures, describeOmittedEpochs(interval)) +
+    note: format.formatCoverageFigures(interval, describeOmittedEpochs(interval)) +
         (interval.is_partial ? ' Partial.' : ''),
   };
 }

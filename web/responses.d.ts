@@ -149,7 +149,6 @@ interface Usage extends Coverage {
   outbound_bytes: number;
   missing_epoch_count: number;
   unmeasured_epoch_count: number;
-  partial_byte_coverage: number|null;
 }
 
 interface Bill extends Usage {

@@ -50,11 +50,6 @@ void add_input_files(const QueryOptions& options, ApiRequest& request) {
   }
 }
 
-void write_unbuffered_output(std::string_view bytes) {
-  write_standard_output(bytes);
-  if (fflush(stdout) != 0) throw Error("cannot write to standard output: {}", strerror(errno));
-}
-
 void run_query(QueryOptions& options) {
   ApiRequest request{.path = options.has_records ? "/v1/records" : "/v1/flows"};
   for (const auto& [name, values] : options.parameters) {
@@ -65,8 +60,7 @@ void run_query(QueryOptions& options) {
   if (options.follow.is_continuous) {
     options.time_range.apply_to(options.follow.period);
     if (options.time_range.from.empty()) options.follow.period.parameters.emplace("from", "5m");
-    return client::follow_query(make_api_client(options.client), request, options.follow,
-                                write_unbuffered_output);
+    return client::follow_query(make_api_client(options.client), request, options.follow);
   }
   options.time_range.apply_to(request);
   const std::string summary =

@@ -2,6 +2,8 @@
 
 import csv
 import json
+import resource
+import signal
 import subprocess
 import time
 from contextlib import ExitStack, contextmanager
@@ -113,3 +115,68 @@ def test_export_sends_late_records_and_reports_those_beyond_its_window(config_pa
     upload_routers(config_path, epoch, 3)
     assert f"{flow_count} records of epoch {epoch} (" in run_flowstitch(*export).stderr
     assert "omitted" not in run_flowstitch(*export).stderr
+
+
+def make_export_command(config_path, directory, first_epoch, epoch_count):
+    start, end = (EPOCH_SECONDS * epoch for epoch in (first_epoch, first_epoch + epoch_count))
+    return [
+        *("export", f"--config={config_path}", f"--from={start}", f"--to={end}"),
+        *(f"--destination={directory / 'flows.ipfix'}", f"--state-directory={directory / 'state'}"),
+    ]
+
+
+def run_with_file_size_limit(limit_bytes, *arguments, stdout=None):
+    def set_limit():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (limit_bytes, limit_bytes))
+
+    options = {"stdout": stdout, "stderr": subprocess.PIPE, "timeout": TIMEOUT_SECONDS}
+    result = subprocess.run([PROGRAM, *arguments], preexec_fn=set_limit, text=True, **options)
+    assert result.returncode == 1 and "cannot write to" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("window_minutes, age", [(1000, 100), (0, 110)])
+def test_epoch_that_is_saved_after_a_later_one_is_output_or_reported(
+    config_path, tmp_path, window_minutes, age
+):
+    epoch = get_past_epoch(age)
+    export = make_export_command(config_path, tmp_path, epoch, 3)
+    export.append(f"--revision-window={window_minutes}")
+    upload_routers(config_path, epoch + 2, 1)
+    run_flowstitch(*export)
+    flow_count = upload_routers(config_path, epoch, 1)
+    log = run_flowstitch(*export).stderr
+    assert f"{flow_count} records of epoch {epoch}" in log
+    assert ("omitted" in log) == (window_minutes == 0)
+
+
+@pytest.mark.parametrize("free_bytes", [0, 10])
+def test_failed_write_removes_only_its_own_bytes(config_path, tmp_path, free_bytes):
+    epoch = get_past_epoch(120 + free_bytes)
+    upload_routers(config_path, epoch, 1)
+    path = tmp_path / "flows.ipfix"
+    size = 100_000_000  # Greater than any file of the state.
+    with path.open("ab") as output:
+        output.truncate(size)
+        export = make_export_command(config_path, tmp_path, epoch, 1)
+        run_with_file_size_limit(size + free_bytes, *export)
+        assert path.stat().st_size == size
+        query = ["query", "--follow", FILTER, *export[1:3]]
+        run_with_file_size_limit(size + free_bytes, *query, stdout=output)
+        assert path.stat().st_size == size
+
+
+def test_followed_query_syncs_its_output_before_its_state(config_path, tmp_path):
+    epoch = get_past_epoch(140)
+    upload_routers(config_path, epoch, 1)
+    log_name = f"{epoch * EPOCH_SECONDS * 10**6}.log"
+    command = ["strace", "-D", "-y", "-e", "trace=fsync,fdatasync", PROGRAM, "query", "--follow"]
+    command += [FILTER, f"--config={config_path}", f"--from={epoch * EPOCH_SECONDS}"]
+    command.append(f"--state-directory={tmp_path / 'state'}")
+    with (tmp_path / "output").open("ab") as output, (tmp_path / "log").open("ab") as log:
+        with subprocess.Popen(command, stdout=output, stderr=log) as process:
+            try:
+                wait_for_log(tmp_path, log_name)
+            finally:
+                process.terminate()
+    assert f"{tmp_path / 'output'}>" in (tmp_path / "log").read_text().partition(log_name)[0]

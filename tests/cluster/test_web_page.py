@@ -376,6 +376,23 @@ def test_each_bill_has_its_chart_and_percentile(cluster, page, open_view, flows,
     assert sum(int(row["inbound_bytes"]) for row in intervals) == ipv4_bytes
 
 
+def test_bill_shows_the_byte_coverage_of_its_whole_period(page, open_view):
+    open_view()
+    page.browser.execute_script(
+        """const sendRequest = fetch;
+        const figures = {byte_coverage: 0.25, partial_byte_coverage: 1, unmeasured_epoch_count: 7};
+        fetch = async (url, options) => {
+            const response = await sendRequest(url, options);
+            if (!url.includes('billing?') || !response.ok) return response;
+            return Response.json((await response.json()).map(row => ({...row, ...figures})));
+        };
+        location.hash += '&view=billing';"""
+    )
+    page.wait_for_text("#bills", "7 epochs")
+    cells = [row["Byte coverage"] for row in page.read_table("#bills")]
+    assert cells == ["25% (7 epochs not measured)"] * 2
+
+
 def test_period_without_data_says_so(page, open_view):
     panels = {"coverage": "#timeline, #period-gaps", "search": RESULTS, "traffic": "#traffic-view"}
     for view, selector in panels.items():

@@ -1,1 +1,1 @@
-add_module(MODULES client/api common/formats PACKAGES absl_strings)
+add_module(MODULES client/api common/formats PACKAGES absl_strings absl_time)

@@ -1,5 +1,6 @@
 #include "client/follow/epoch_follower.h"
 
+#include <absl/time/time.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,12 @@ namespace flowstitch::client {
 namespace {
 
 constexpr uint64_t kPollsPerCompletenessCheck = 10;
+constexpr int64_t kDefaultPeriodUs = 3600 * kSecondUs;
+
+std::string format_exact_time(int64_t time_us) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E6SZ", absl::FromUnixMicros(time_us),
+                          absl::UTCTimeZone());
+}
 
 }  // namespace
 
@@ -25,13 +32,23 @@ void EpochFollower::follow_epochs(const EpochHandler& handle_epoch) {
   }
 }
 
+// An age refers to the collectors' clock, however long after the launch they first answer.
+int64_t EpochFollower::resolve_period_start_us() const {
+  const int64_t now_us = source_.fetch_time_us();
+  const int64_t launch_us = now_us - (read_clock_us(CLOCK_BOOTTIME) - options_.launch_us);
+  if (const auto from = options_.period.get_text("from")) return parse_time_us(*from, launch_us);
+  const int64_t to_us = parse_time_us(options_.period.get_text("to").value_or("now"), launch_us);
+  return std::max<int64_t>(to_us - kDefaultPeriodUs, 0);
+}
+
 void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch) {
-  ApiRequest period = options_.period;
   state_.reopen_skipped_period(now_us);
-  if (const auto start_us = state_.get_open_start_us()) {
-    period.parameters.erase("from");
-    period.parameters.emplace("from", fmt::format("{:.6f}", convert_to_seconds(*start_us)));
+  if (poll_count_ == 0 && !state_.has_marked_epoch()) {
+    state_.extend_period(resolve_period_start_us());
   }
+  ApiRequest period = options_.period;
+  period.parameters.erase("from");
+  period.parameters.emplace("from", format_exact_time(*state_.get_open_start_us()));
   const std::vector<EpochRevision> epochs = source_.list_epochs(period);
   const std::vector<EpochRevision> previous_epochs = std::exchange(previous_epochs_, epochs);
   const int64_t window_start_us = now_us - options_.revision_window_minutes * 60 * kSecondUs;
@@ -45,7 +62,7 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
       state_.set_record_count(epoch.start_us, epoch.record_count);
       state_.mark_processed(epoch.start_us, epoch.revision);
     }
-    if (epoch.start_us < window_start_us) state_.finalize_through(epoch.start_us);
+    if (epoch.get_end_us() < window_start_us) state_.finalize_through(epoch.start_us);
   }
   if (poll_count_++ % kPollsPerCompletenessCheck != 0 || epochs.empty()) return;
   finalize_complete_epochs(epochs);
@@ -73,7 +90,8 @@ void EpochFollower::finalize_complete_epochs(const std::vector<EpochRevision>& e
 
 void EpochFollower::report_late_records(const std::vector<EpochRevision>& epochs) {
   for (const EpochRevision& epoch : epochs) {
-    const std::optional<uint64_t> known_count = state_.find_record_count(epoch.start_us);
+    const std::optional<uint64_t> known_count =
+        state_.find_record_count(epoch.start_us, epoch.get_end_us());
     if (!state_.is_final(epoch.start_us) || !known_count || epoch.record_count <= *known_count) {
       continue;
     }

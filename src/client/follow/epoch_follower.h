@@ -13,6 +13,8 @@ struct FollowOptions {
   std::string state_directory;
   bool is_continuous = false;
   int64_t revision_window_minutes = 60;
+  // On CLOCK_BOOTTIME: the command's start, to which an age in `period` refers.
+  int64_t launch_us = read_clock_us(CLOCK_BOOTTIME);
 };
 
 using EpochHandler = std::function<void(const EpochRevision& epoch)>;
@@ -29,6 +31,7 @@ class EpochFollower {
   void poll_epochs(int64_t now_us, const EpochHandler& handle_epoch);
 
  private:
+  int64_t resolve_period_start_us() const;
   void finalize_complete_epochs(const std::vector<EpochRevision>& epochs);
   void report_late_records(const std::vector<EpochRevision>& epochs);
 

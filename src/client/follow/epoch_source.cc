@@ -12,6 +12,10 @@ ApiRequest make_period_request(const EpochRange& range) {
   return request;
 }
 
+int64_t ApiEpochSource::fetch_time_us() {
+  return nlohmann::json::parse(client_.fetch({.path = "/v1/replica"})).at("time_us");
+}
+
 std::vector<EpochRevision> ApiEpochSource::list_epochs(const ApiRequest& period) {
   const auto response =
       nlohmann::json::parse(client_.fetch({.path = "/v1/epochs", .parameters = period.parameters}));

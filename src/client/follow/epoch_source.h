@@ -15,6 +15,8 @@ struct EpochRevision {
   std::string revision;  // Changes whenever the epoch's merged flows may have changed.
   uint64_t record_count = 0;
 
+  // Epoch 0 starts at time 0, and all epochs have the same duration.
+  int64_t get_end_us() const { return start_us + start_us / static_cast<int64_t>(epoch); }
   bool operator==(const EpochRevision&) const = default;
 };
 
@@ -23,6 +25,8 @@ class EpochSource {
  public:
   virtual ~EpochSource() = default;
 
+  // The time on a collector's clock.
+  virtual int64_t fetch_time_us() = 0;
   // The ascending epochs that have data. Only the time range parameters of `period` are used.
   virtual std::vector<EpochRevision> list_epochs(const ApiRequest& period) = 0;
   // True if all manifests, batches and the routing history of each epoch are saved.
@@ -38,6 +42,7 @@ class ApiEpochSource final : public EpochSource {
   ApiEpochSource(const ApiClient& client, bool is_resumable)
       : client_(client), is_resumable_(is_resumable) {}
 
+  int64_t fetch_time_us() override;
   std::vector<EpochRevision> list_epochs(const ApiRequest& period) override;
   bool is_complete(const EpochRange& range) override;
   void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override;

@@ -11,7 +11,7 @@
 namespace flowstitch::client {
 namespace {
 
-constexpr int kFormatVersion = 2;  // Of state.json and the files beside it.
+constexpr int kFormatVersion = 3;  // Of state.json and the files beside it.
 constexpr const char* kFinalRevision = "final";
 constexpr const char* kStateFileName = "/state.json";
 constexpr int64_t kMinSkippedPeriodUs = 3600 * kSecondUs;
@@ -29,12 +29,16 @@ FollowState::FollowState(std::string directory, std::string command)
   if (!std::filesystem::exists(path)) save_state();
   try {
     const auto state = nlohmann::json::parse(read_file(path));
-    if (state.at("format_version") != 1 && state.at("format_version") != kFormatVersion) {
-      throw InputError("{}: format_version must be 1 or {}", path, kFormatVersion);
+    if (const int version = state.at("format_version"); version < 1 || version > kFormatVersion) {
+      throw InputError("{}: format_version must be 1 to {}", path, kFormatVersion);
     }
     if (const std::string owner = state.value("command", "export"); owner != command_) {
       throw InputError("the state directory {} belongs to `{}`, not to `{}`", directory_, owner,
                        command_);
+    }
+    if (state.contains("open_from_us")) open_from_us_ = state.at("open_from_us").get<int64_t>();
+    if (state.contains("counted_from_us")) {
+      counted_from_us_ = state.at("counted_from_us").get<int64_t>();
     }
     record_counts_ = state.value("record_counts", record_counts_);
     state.at("revisions").get_to(revisions_);
@@ -45,8 +49,13 @@ FollowState::FollowState(std::string directory, std::string command)
   }
 }
 
+void FollowState::extend_period(int64_t from_us) {
+  open_from_us_ = counted_from_us_ = std::min(from_us, open_from_us_.value_or(from_us));
+  save_state();
+}
+
 std::optional<int64_t> FollowState::get_open_start_us() const {
-  if (revisions_.empty()) return std::nullopt;
+  if (open_from_us_ || revisions_.empty()) return open_from_us_;
   return revisions_.begin()->first;
 }
 
@@ -56,7 +65,8 @@ bool FollowState::is_unprocessed(int64_t start_us, const std::string& revision) 
 }
 
 bool FollowState::is_final(int64_t start_us) const {
-  return start_us < get_open_start_us() || !is_unprocessed(start_us, kFinalRevision) ||
+  return (!open_from_us_ && start_us < get_open_start_us()) ||
+         !is_unprocessed(start_us, kFinalRevision) ||
          std::ranges::any_of(final_periods_, [&](const Period& period) {
            return period.first <= start_us && start_us <= period.second;
          });
@@ -82,8 +92,11 @@ void FollowState::replace_log(int64_t start_us, std::string_view content) {
   memory_logs_[start_us] = content;
 }
 
-std::optional<uint64_t> FollowState::find_record_count(int64_t start_us) const {
-  if (record_counts_.empty() || start_us < record_counts_.begin()->first) return std::nullopt;
+std::optional<uint64_t> FollowState::find_record_count(int64_t start_us, int64_t end_us) const {
+  const bool is_counted =
+      counted_from_us_ ? end_us > *counted_from_us_
+                       : !record_counts_.empty() && start_us >= record_counts_.begin()->first;
+  if (!is_counted) return std::nullopt;
   const auto entry = record_counts_.find(start_us);
   return entry == record_counts_.end() ? 0 : entry->second;
 }
@@ -92,6 +105,7 @@ void FollowState::set_record_count(int64_t start_us, uint64_t record_count) {
   record_counts_[start_us] = record_count;
   while (record_counts_.size() > revisions_.size() + kMaxCountedEpochCount) {
     record_counts_.erase(record_counts_.begin());
+    counted_from_us_.reset();
   }
   save_state();
 }
@@ -109,6 +123,7 @@ void FollowState::finalize_epoch(int64_t start_us) {
 }
 
 void FollowState::finalize_through(int64_t start_us) {
+  open_from_us_.reset();
   finalize_epoch(start_us);
   while (revisions_.begin()->first < start_us) {
     const Period period{revisions_.begin()->first, std::next(revisions_.begin())->first};
@@ -129,10 +144,11 @@ void FollowState::reopen_skipped_period(int64_t now_us) {
 
 void FollowState::save_state() const {
   if (directory_.empty()) return;
-  const nlohmann::json state{
-      {"format_version", kFormatVersion},  {"command", command_},
-      {"record_counts", record_counts_},   {"revisions", revisions_},
-      {"skipped_period", skipped_period_}, {"final_periods", final_periods_}};
+  nlohmann::json state{{"format_version", kFormatVersion},  {"command", command_},
+                       {"record_counts", record_counts_},   {"revisions", revisions_},
+                       {"skipped_period", skipped_period_}, {"final_periods", final_periods_}};
+  if (open_from_us_) state["open_from_us"] = *open_from_us_;
+  if (counted_from_us_) state["counted_from_us"] = *counted_from_us_;
   write_file(directory_ + kStateFileName, state.dump());
 }
 

@@ -23,12 +23,16 @@ class FollowState {
   explicit FollowState(std::string directory, std::string command = "export");
 
   const std::string& get_directory() const { return directory_; }
-  // Epochs that start earlier are final. Empty until the first epoch has been marked.
+  bool has_marked_epoch() const { return !revisions_.empty(); }
+  // Saves that the period starts no later than `from_us`. Call it before any epoch is marked.
+  void extend_period(int64_t from_us);
+  // Epochs that end by this time are final. Empty in a new state.
   std::optional<int64_t> get_open_start_us() const;
   bool is_unprocessed(int64_t start_us, const std::string& revision) const;
   bool is_final(int64_t start_us) const;
-  // The records that the output reflects. Empty before the first counted epoch.
-  std::optional<uint64_t> find_record_count(int64_t start_us) const;
+  // The records that the output reflects. Empty before the period, and for an epoch that is no
+  // longer counted.
+  std::optional<uint64_t> find_record_count(int64_t start_us, int64_t end_us) const;
   void set_record_count(int64_t start_us, uint64_t record_count);
 
   // Until it is final, an epoch can have a log of what the command has output for it.
@@ -55,6 +59,9 @@ class FollowState {
   std::string directory_;
   std::string command_;
   FileDescriptor lock_;
+  // Both begin as the period's start, because an epoch can be saved after later ones.
+  std::optional<int64_t> open_from_us_;     // Until an epoch leaves the revision window.
+  std::optional<int64_t> counted_from_us_;  // Until a record count is erased.
   std::map<int64_t, std::string> memory_logs_;
   std::map<int64_t, uint64_t> record_counts_;
   std::map<int64_t, std::string> revisions_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "client/follow/output_file.h"
 #include "client/follow/row_changes.h"
 #include "client/follow/stop_signal.h"
 #include "common/formats/text.h"
@@ -34,8 +35,7 @@ std::string list_follow_fields(const ApiRequest& request) {
 
 }  // namespace
 
-void follow_query(const ApiClient& client, ApiRequest request, const FollowOptions& options,
-                  const ByteSink& sink) {
+void follow_query(const ApiClient& client, ApiRequest request, const FollowOptions& options) {
   for (std::string name : {"group_by", "distinct", "total", "interval", "ingress", "top",
                            "order_by", "order", "limit", "offset", "count", "misdated"}) {
     if (!request.parameters.contains(name)) continue;
@@ -56,6 +56,7 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
     set_epoch_range(request, {epoch, epoch});
     return client.fetch(request);
   };
+  OutputFile output("-");
   std::optional<FollowState> state;
   const auto print_changes = [&](const EpochRevision& epoch) {
     const std::string result = fetch_result(epoch.epoch);
@@ -67,7 +68,8 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
     }
     const std::string changes = format_row_changes(format, state->read_log(epoch.start_us), rows);
     if (changes.empty()) return;
-    sink(changes);  // Before the log, so that a crash repeats rows and omits none.
+    output.append_bytes(changes);
+    output.sync_file();  // Before the log, so that a crash repeats rows and omits none.
     state->replace_log(epoch.start_us, rows);
   };
   ApiEpochSource source(client, /*is_resumable=*/true);
@@ -78,7 +80,7 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
       std::string_view header = result;
       state.emplace(options.state_directory,
                     fmt::format("query --format {} --fields {}", format, fields));
-      if (!header.empty()) sink(prepend_change(format, "change", take_line(header)));
+      if (!header.empty()) output.append_bytes(prepend_change(format, "change", take_line(header)));
     }
     EpochFollower(source, *state, options).follow_epochs(print_changes);
   });

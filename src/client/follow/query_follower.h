@@ -4,9 +4,8 @@
 
 namespace flowstitch::client {
 
-// Passes each flow that `request` matches to `sink` once per epoch, and then its corrections.
+// Prints each flow that `request` matches once per epoch, and then its corrections.
 // Returns on SIGINT or SIGTERM. Throws InputError for a request that groups, orders or limits rows.
-void follow_query(const ApiClient& client, ApiRequest request, const FollowOptions& options,
-                  const ByteSink& sink);
+void follow_query(const ApiClient& client, ApiRequest request, const FollowOptions& options);
 
 }  // namespace flowstitch::client

@@ -11,9 +11,8 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ip/udp.hpp>
-#include <boost/asio/posix/stream_descriptor.hpp>
-#include <boost/asio/write.hpp>
 
+#include "client/follow/output_file.h"
 #include "common/base/error.h"
 #include "common/base/file_descriptor.h"
 #include "common/config/deployment.h"
@@ -85,44 +84,58 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
 
 class FileDestination final : public Destination {
  public:
-  explicit FileDestination(const std::string& path) : path_(path) {
-    const int descriptor =
-        path == "-" ? dup(STDOUT_FILENO) : open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0640);
-    if (descriptor < 0) throw InputError("cannot open {}: {}", path, strerror(errno));
-    stream_.assign(descriptor);
-    if (path == "-" || !std::filesystem::is_regular_file(path)) return;
-    regular_path_ = std::filesystem::canonical(path);
-    const FileDescriptor directory(open(regular_path_.parent_path().c_str(), O_RDONLY));
-    if (fsync(directory.get()) != 0) {
-      throw Error("cannot sync the directory of {}: {}", path, strerror(errno));
-    }
-  }
+  explicit FileDestination(const std::string& path) : path_(path), file_(path) { locate_end(); }
 
   void send_message(std::string_view message) override {
-    boost::system::error_code error;
-    const size_t written_bytes = asio::write(stream_, asio::buffer(message), error);
-    if (!error) return;
-    // A partial message would make every message that is appended later unreadable.
-    const off_t end = lseek(stream_.native_handle(), 0, SEEK_CUR);
-    std::ignore = ftruncate(stream_.native_handle(), end - static_cast<off_t>(written_bytes));
-    throw Error("cannot write to {}: {}", path_, error.message());
+    file_.append_bytes(message);
+    if (end_) end_->size += message.size();
   }
 
   std::optional<FilePosition> sync_messages() override {
-    // EINVAL stands for a pipe or a terminal.
-    if (fsync(stream_.native_handle()) != 0 && errno != EINVAL) {
-      throw Error("cannot sync {}: {}", path_, strerror(errno));
-    }
+    file_.sync_file();
+    if (!end_) return std::nullopt;
+    return FilePosition{end_->path, end_->inode, static_cast<uint64_t>(read_status().st_size)};
+  }
+
+  bool is_rotated() const override {
+    if (!end_) return false;
     struct stat status {};
-    if (regular_path_.empty() || fstat(stream_.native_handle(), &status) != 0) return std::nullopt;
-    return FilePosition{regular_path_, status.st_ino, static_cast<uint64_t>(status.st_size)};
+    if (stat(path_.c_str(), &status) != 0) return errno == ENOENT;
+    return status.st_ino != end_->inode || static_cast<uint64_t>(status.st_size) < end_->size;
+  }
+
+  void reopen_file() override {
+    file_ = OutputFile(path_);
+    locate_end();
   }
 
  private:
+  struct stat read_status() const {
+    struct stat status {};
+    if (fstat(file_.get_descriptor(), &status) != 0) {
+      throw Error("cannot read the status of {}: {}", path_, strerror(errno));
+    }
+    return status;
+  }
+
+  // Also makes the directory entry of a new file durable.
+  void locate_end() {
+    end_.reset();
+    const struct stat status = read_status();
+    if (path_ == "-" || !S_ISREG(status.st_mode)) return;
+    const std::filesystem::path path =
+        std::filesystem::absolute(std::filesystem::weakly_canonical(path_));
+    end_ = FilePosition{path, status.st_ino, static_cast<uint64_t>(status.st_size)};
+    const FileDescriptor directory(open(path.parent_path().c_str(), O_RDONLY));
+    if (fsync(directory.get()) != 0) {
+      throw Error("cannot sync the directory of {}: {}", path_, strerror(errno));
+    }
+  }
+
   std::string path_;
-  std::filesystem::path regular_path_;  // Empty for standard output, a pipe or a device.
-  asio::io_context io_context_;
-  asio::posix::stream_descriptor stream_{io_context_};
+  OutputFile file_;
+  // After this process's last write. Empty for standard output, a pipe or a device.
+  std::optional<FilePosition> end_;
 };
 
 }  // namespace

@@ -25,6 +25,10 @@ class Destination {
   // If the destination is a file, makes the sent messages durable and returns its end. Throws
   // Error.
   virtual std::optional<FilePosition> sync_messages() { return std::nullopt; }
+  // True if the destination is a file that was renamed, deleted or truncated since it was opened.
+  virtual bool is_rotated() const { return false; }
+  // Continues in the file that has the destination's path now. Throws Error.
+  virtual void reopen_file() {}
 };
 
 // `target` is udp://HOST:PORT, tcp://HOST:PORT, "-" for standard output, or a file to append to

@@ -40,7 +40,14 @@ LogEntry subtract_common_volume(FlowRow& row, FlowVolumes& volumes) {
 }  // namespace
 
 void Exporter::export_epoch(Epoch epoch) {
-  source_.read_flows(epoch, [&](std::span<const FlowRow> rows) { send_rows(rows, nullptr); });
+  source_.read_flows(epoch, [&](std::span<const FlowRow> rows) {
+    while (!rows.empty()) {
+      reopen_rotated_file();
+      if (const size_t count = send_rows(rows, nullptr).size(); count > 0) {
+        log_warning("the file's rotation may have omitted {} flows of epoch {}", count, epoch);
+      }
+    }
+  });
   log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch);
 }
 
@@ -114,27 +121,38 @@ void Exporter::send_reserved_rows(const FollowState& state, int64_t start_us, Ex
     delete_reservation(state, log);
   };
   while (!rows.empty()) {
-    const auto reserved_rows = rows.first(std::min(rows.size(), kReservedRowCount));
+    reopen_rotated_file();
+    auto unsent_rows = rows.first(std::min(rows.size(), kReservedRowCount));
+    const size_t reserved_count = unsent_rows.size();
     // A failed sync must leave the previous reservation, so that the next run rolls the file back.
-    save_reservation(state, start_us, log, destination_.sync_messages(), reserved_rows);
+    save_reservation(state, start_us, log, destination_.sync_messages(), unsent_rows);
     try {
-      send_rows(reserved_rows, &log);
+      // The rotated file may have been archived just before its last message.
+      const auto doubtful_rows = send_rows(unsent_rows, &log);
+      report_doubtful_rows(state, start_us, log.get_entry_count() - doubtful_rows.size(),
+                           doubtful_rows, "the file's rotation");
     } catch (const Error&) {
       end_reservation();  // After an orderly stop, no row is doubtful.
       throw;
     }
-    rows = rows.subspan(reserved_rows.size());
+    rows = rows.subspan(reserved_count - unsent_rows.size());
   }
   end_reservation();
 }
 
-void Exporter::send_rows(std::span<const FlowRow> rows, ExportLog* log) {
+void Exporter::reopen_rotated_file() {
+  if (!destination_.is_rotated()) return;
+  destination_.reopen_file();
+  next_template_us_ = 0;
+}
+
+std::span<const FlowRow> Exporter::send_rows(std::span<const FlowRow>& rows, ExportLog* log) {
   while (!rows.empty()) {
     check_stop_signal();
     const int64_t now_us = read_clock_us();
-    if (now_us >= next_template_us_) {
+    if (const int64_t uptime_us = read_clock_us(CLOCK_MONOTONIC); uptime_us >= next_template_us_) {
       destination_.send_message(encoder_.encode_templates(now_us));
-      next_template_us_ = now_us + kTemplateIntervalUs;
+      next_template_us_ = uptime_us + kTemplateIntervalUs;
     }
     const auto message_rows = rows.first(encoder_.encode_rows(rows, now_us, message_));
     // Logged first, so that a crash cannot send them twice.
@@ -147,7 +165,9 @@ void Exporter::send_rows(std::span<const FlowRow> rows, ExportLog* log) {
     }
     record_count_ += message_rows.size();
     rows = rows.subspan(message_rows.size());
+    if (destination_.is_rotated()) return message_rows;
   }
+  return {};
 }
 
 }  // namespace flowstitch::client

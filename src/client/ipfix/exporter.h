@@ -33,13 +33,16 @@ class Exporter {
                        std::vector<FlowRow>& rows);
   void send_reserved_rows(const FollowState& state, int64_t start_us, ExportLog& log,
                           std::span<const FlowRow> rows);
-  void send_rows(std::span<const FlowRow> rows, ExportLog* log);
+  void reopen_rotated_file();
+  // Stops after a message if the file has been rotated, and then returns that message's rows.
+  // Removes the sent rows from `rows`.
+  std::span<const FlowRow> send_rows(std::span<const FlowRow>& rows, ExportLog* log);
 
   EpochSource& source_;
   Destination& destination_;
   IpfixEncoder encoder_;
   std::map<int64_t, Excess> excesses_;  // By the start of an epoch that is not final.
-  int64_t next_template_us_ = 0;
+  int64_t next_template_us_ = 0;        // On CLOCK_MONOTONIC.
   std::string message_;
   uint64_t record_count_ = 0;  // Sent for the current epoch.
 };

@@ -79,6 +79,16 @@ void delete_reservation(const FollowState& state, ExportLog& log) {
   write_file(get_reservation_path(state), "", 0600);
 }
 
+void report_doubtful_rows(const FollowState& state, int64_t start_us, uint64_t entry_index,
+                          std::span<const FlowRow> rows, std::string_view cause) {
+  if (rows.empty()) return;
+  const std::string path =
+      fmt::format("{}/doubtful-{}-{}.csv", state.get_directory(), start_us, entry_index);
+  write_file(path, format_rows_as_csv(rows), 0600);
+  log_warning("{} may have omitted some of {} flows of {}; {} lists them", cause, rows.size(),
+              format_time(start_us), path);
+}
+
 void recover_reservation(const FollowState& state) {
   const std::string path = get_reservation_path(state);
   if (!std::filesystem::exists(path) || std::filesystem::is_empty(path)) return;
@@ -109,13 +119,7 @@ void recover_reservation(const FollowState& state) {
     log.truncate_entries(synced_count);
     log.append_entries(make_log_entries(rows));
   }
-  if (!doubtful_rows.empty()) {
-    const std::string report_path =
-        fmt::format("{}/doubtful-{}-{}.csv", state.get_directory(), start_us, synced_count);
-    write_file(report_path, format_rows_as_csv(doubtful_rows), 0600);
-    log_warning("a crash may have omitted some of {} flows of {}; {} lists them",
-                doubtful_rows.size(), format_time(start_us), report_path);
-  }
+  report_doubtful_rows(state, start_us, synced_count, doubtful_rows, "a crash");
   delete_reservation(state, log);
 }
 

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <set>
 #include <sstream>
 
@@ -37,6 +38,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
     for (uint64_t port = 0; port < 500; ++port) flows_[port] = 100 + port;
   }
 
+  int64_t fetch_time_us() override { return 0; }
   bool is_complete(const EpochRange&) override { return is_complete_; }
 
   std::vector<EpochRevision> list_epochs(const ApiRequest&) override {
@@ -59,6 +61,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
       if (is_killed_at_failure_) throw ProcessKill();
       throw UnavailableError("connection lost");
     }
+    if (before_message_) before_message_();
     if (file_) return file_->send_message(message);
     decode_message(message);
   }
@@ -80,6 +83,9 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
     synced_ = received_;
     return file_ ? file_->sync_messages() : std::nullopt;
   }
+
+  bool is_rotated() const override { return file_ && file_->is_rotated(); }
+  void reopen_file() override { file_->reopen_file(); }
 
   void decode_file(const std::string& path) {
     const std::string content = read_file(path);
@@ -158,6 +164,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   BytesByPort next_flows_;  // Of the next epoch.
   std::string revision_;
   std::unique_ptr<Destination> file_;  // If set, it receives the messages.
+  std::function<void()> before_message_;
   BytesByPort received_;
   BytesByPort synced_;
   std::map<uint64_t, std::vector<std::pair<uint64_t, uint64_t>>> templates_;
@@ -222,6 +229,23 @@ TEST_F(ExporterTest, ReportsDoubtfulRowsIfTheFileWasRotatedAfterACrash) {
   decode_file(path + ".1");
   decode_file(path);
   EXPECT_TRUE(std::ranges::includes(flows_, received_));
+  expect_omissions_are_reported();
+}
+
+TEST_F(ExporterTest, ARotationDuringAWriteMakesOnlyThatMessageDoubtful) {
+  const std::string path = directory_.get_path() + "/flows.ipfix";
+  file_ = open_destination(path, 1);
+  before_message_ = [&, message_count = 0]() mutable {
+    if (++message_count != 5) return;
+    std::filesystem::copy_file(path, path + ".1");
+    std::filesystem::remove(path);
+  };
+  export_revision("a");
+  decode_file(path + ".1");
+  templates_.clear();
+  decode_file(path);
+  EXPECT_TRUE(std::ranges::includes(flows_, received_));
+  EXPECT_LE(read_doubtful_ports().size(), 24);
   expect_omissions_are_reported();
 }
 

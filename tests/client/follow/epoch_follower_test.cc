@@ -1,0 +1,86 @@
+#include "client/follow/epoch_follower.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch::client {
+namespace {
+
+using Epochs = std::vector<Epoch>;
+
+constexpr Epoch kLaunchEpoch = 30'000'000;
+
+// Lists epochs as a collector does.
+class EpochFollowerTest : public testing::Test, public EpochSource {
+ protected:
+  int64_t fetch_time_us() override { return now_us_; }
+  bool is_complete(const EpochRange&) override { return false; }
+  void read_flows(Epoch, const FlowRowHandler&) override {}
+
+  std::vector<EpochRevision> list_epochs(const ApiRequest& period) override {
+    const EpochRange range = parse_epoch_range(period, timing_, now_us_, 3600 * kSecondUs);
+    std::vector<EpochRevision> epochs;
+    for (const auto& [epoch, record_count] : record_counts_) {
+      if (epoch < range.first || epoch > range.last) continue;
+      epochs.push_back(
+          {epoch, timing_.get_start_us(epoch), std::to_string(record_count), record_count});
+    }
+    return epochs;
+  }
+
+  // Starts from the state on disk in the middle of `current_epoch`, and returns what is output.
+  Epochs poll_during(Epoch current_epoch) {
+    now_us_ = timing_.get_start_us(current_epoch) + timing_.epoch_us / 2;
+    FollowState state(directory_.get_path());
+    Epochs epochs;
+    EpochFollower(*this, state, options_).poll_epochs(now_us_, [&](const EpochRevision& epoch) {
+      epochs.push_back(epoch.epoch);
+    });
+    return epochs;
+  }
+
+  TemporaryDirectory directory_;
+  Timing timing_;
+  FollowOptions options_;
+  std::map<Epoch, uint64_t> record_counts_;
+  int64_t now_us_ = 0;
+};
+
+TEST_F(EpochFollowerTest, FromNowStartsWithTheEpochOfTheLaunch) {
+  options_.period.parameters.emplace("from", "now");
+  record_counts_ = {{kLaunchEpoch - 1, 1}, {kLaunchEpoch, 1}, {kLaunchEpoch + 1, 1}};
+  EXPECT_EQ(poll_during(kLaunchEpoch), Epochs{});
+  EXPECT_EQ(poll_during(kLaunchEpoch + 2), (Epochs{kLaunchEpoch, kLaunchEpoch + 1}));
+}
+
+TEST_F(EpochFollowerTest, AnAgeRefersToTheLaunchAlthoughCollectorsAnswerLater) {
+  options_.period.parameters.emplace("from", "1m");
+  options_.launch_us -= 20 * timing_.epoch_us;
+  record_counts_ = {{kLaunchEpoch - 2, 1}, {kLaunchEpoch - 1, 1}};
+  EXPECT_EQ(poll_during(kLaunchEpoch + 20), Epochs{kLaunchEpoch - 1});
+}
+
+TEST_F(EpochFollowerTest, OutputsAnEpochThatIsSavedAfterALaterOne) {
+  record_counts_[kLaunchEpoch - 1] = 1;
+  EXPECT_EQ(poll_during(kLaunchEpoch), Epochs{kLaunchEpoch - 1});
+  record_counts_[kLaunchEpoch - 3] = 1;
+  EXPECT_EQ(poll_during(kLaunchEpoch), Epochs{kLaunchEpoch - 3});
+  EXPECT_EQ(poll_during(kLaunchEpoch + 100), Epochs{});
+  EXPECT_EQ(poll_during(kLaunchEpoch + 101), Epochs{});
+}
+
+TEST_F(EpochFollowerTest, TheRevisionWindowBeginsAtTheEndOfAnEpoch) {
+  options_.revision_window_minutes = 1;
+  for (const uint64_t record_count : {1, 2}) {
+    record_counts_[kLaunchEpoch] = record_count;
+    EXPECT_EQ(poll_during(kLaunchEpoch + 1), Epochs{kLaunchEpoch});
+  }
+}
+
+}  // namespace
+}  // namespace flowstitch::client
