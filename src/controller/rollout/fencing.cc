@@ -1,5 +1,7 @@
 #include "controller/rollout/fencing.h"
 
+#include <algorithm>
+
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
 
@@ -51,6 +53,7 @@ void Fencing::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
 void Fencing::handle_tick(int64_t now_us) {
   const Epoch epoch = config_.timing.get_epoch(now_us);
   collect_saved_fences(epoch);
+  if (has_widespread_outage(now_us)) std::ranges::fill(last_reachable_us_, now_us);
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     const auto fence = fences_.find(router);
     if (rollout_.is_reachable(now_us, router)) {
@@ -66,12 +69,31 @@ void Fencing::handle_tick(int64_t now_us) {
   }
 }
 
+bool Fencing::has_started(RouterId router) const {
+  return routers_.get_state(router).has_reported || last_manifest_epochs_[router] != 0;
+}
+
+// If most owners of ranges are unreachable, the servers are probably the ones that are cut off.
+// Fences would then discard records that the reachable routers cannot replace.
+bool Fencing::has_widespread_outage(int64_t now_us) const {
+  size_t reachable_count = 0;
+  size_t unreachable_count = 0;
+  const std::vector<VersionPointer>& versions = rollout_.get_versions();
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    const bool is_drained =
+        !versions.empty() &&
+        std::ranges::binary_search(versions.back()->get_info().drained_routers(), router);
+    if (is_drained || fences_.contains(router) || !has_started(router)) continue;
+    ++(rollout_.is_reachable(now_us, router) ? reachable_count : unreachable_count);
+  }
+  return reachable_count == 0 || reachable_count < unreachable_count;
+}
+
 bool Fencing::should_fence(int64_t now_us, RouterId router) const {
   if (config_.fence_after_epochs == 0 || config_.retired_routers.contains(router)) return false;
   const Epoch last_manifest_epoch = last_manifest_epochs_[router];
-  const bool has_started = routers_.get_state(router).has_reported || last_manifest_epoch != 0;
   const int64_t timeout_us = std::max(config_.fence_after_epochs * config_.timing.epoch_us,
-                                      has_started ? 0 : kStartupTimeoutUs);
+                                      has_started(router) ? 0 : kStartupTimeoutUs);
   // Without a recent summary, the manifests may be missing because the collectors are down.
   return now_us - last_reachable_us_[router] >= timeout_us &&
          summary_epoch_ + 1 >= config_.timing.get_epoch(now_us) &&

@@ -35,6 +35,8 @@ class Fencing {
     std::optional<Epoch> first_saved_epoch;
   };
 
+  bool has_started(RouterId router) const;
+  bool has_widespread_outage(int64_t now_us) const;
   bool should_fence(int64_t now_us, RouterId router) const;
   void renew_fence(int64_t now_us, RouterId router);
   void collect_saved_fences(Epoch epoch);
@@ -47,7 +49,8 @@ class Fencing {
 
   std::map<RouterId, Fence> fences_;
   std::vector<ObjectId> unsaved_ids_;
-  std::vector<int64_t> last_reachable_us_;   // Indexed by RouterId.
+  // Indexed by RouterId. A widespread outage counts as reachable time.
+  std::vector<int64_t> last_reachable_us_;
   std::vector<Epoch> last_manifest_epochs_;  // Indexed by RouterId.
   Epoch summary_epoch_ = 0;
 };

@@ -261,6 +261,29 @@ TEST_F(ControllerTest, DoesNotFenceRouterWhoseManifestsArrive) {
   }
 }
 
+TEST_F(ControllerTest, FencesNoRouterWhileMostAreUnreachableOrReconnecting) {
+  const auto run_without_fences = [&](double epoch_count) {
+    const Epoch first_epoch = cluster_->get_epoch();
+    cluster_->run_epochs(epoch_count);
+    for (Epoch epoch = first_epoch; epoch <= cluster_->get_epoch() + 2; ++epoch) {
+      EXPECT_FALSE(is_core_fenced(epoch));
+    }
+  };
+  const auto partition_routers = [&](RouterId count) {
+    for (RouterId router = 0; router < kRouterCount; ++router) {
+      cluster_->set_partitioned({Role::kRouter, router}, router < count);
+    }
+  };
+  partition_routers(kRouterCount);
+  run_without_fences(5);
+  partition_routers(kRouterCount - 2);
+  run_without_fences(4);
+  partition_routers(1);
+  run_without_fences(2);
+  cluster_->run_epochs(2);
+  EXPECT_TRUE(is_core_fenced(cluster_->get_epoch() + 1));
+}
+
 TEST_F(ControllerTest, NewLeaderFinishesRollout) {
   const NodeId former_leader = cluster_->get_leader();
   request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
