@@ -3,7 +3,9 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <map>
 #include <string_view>
+#include <vector>
 
 #include "common/base/error.h"
 #include "common/protocol/object_ids.h"
@@ -19,12 +21,14 @@ StoredObject make_misdated_list(std::span<const ObjectId> ids) {
   std::string content = std::string(kListHeader) + encode_object_ids(ids);
   const ObjectId id{.epoch = ids.front().epoch,
                     .kind = ObjectKind::kMisdatedList,
+                    .source = kObservedListSource,
                     .incarnation = XXH3_64bits(content.data(), content.size())};
   return {id, SharedBytes(std::move(content))};
 }
 
 std::set<ObjectId> read_misdated_ids(const EpochSnapshot& snapshot) {
   const auto get_kind = [](const StoredObject& object) { return object.id.kind; };
+  std::map<ObjectId, std::vector<ObjectId>> ids_by_list;
   std::set<ObjectId> ids;
   for (const StoredObject& list :
        std::ranges::equal_range(snapshot.objects, ObjectKind::kMisdatedList, {}, get_kind)) {
@@ -32,7 +36,13 @@ std::set<ObjectId> read_misdated_ids(const EpochSnapshot& snapshot) {
     if (!content.starts_with(kListHeader)) {
       throw Error("{} is not a misdated list of version 1", format_object_id(list.id));
     }
-    for (const ObjectId& id : decode_object_ids(content.substr(kListHeader.size()))) ids.insert(id);
+    for (const ObjectId& id : decode_object_ids(content.substr(kListHeader.size()))) {
+      if (id.kind == ObjectKind::kMisdatedList) ids.insert(id);
+      ids_by_list[list.id].push_back(id);
+    }
+  }
+  for (const auto& [list_id, listed_ids] : ids_by_list) {
+    if (!ids.contains(list_id)) ids.insert(listed_ids.begin(), listed_ids.end());
   }
   return ids;
 }

@@ -9,10 +9,16 @@
 
 namespace flowstitch::collector {
 
-// `ids` are of one epoch. Equal lists get equal ids, so concurrent writers store one object.
+// The ObjectId::source of a list that rests on arrival times. Releases up to 0.5.0 wrote 0, and
+// inferred their lists from the pattern of epochs alone.
+inline constexpr uint16_t kObservedListSource = 1;
+
+// `ids` are of one epoch. Equal lists get equal ids, so concurrent writers store one object. The
+// list replaces the lists among `ids`.
 StoredObject make_misdated_list(std::span<const ObjectId> ids);
 
-// The union of the snapshot's lists. Throws Error for a list of another format version.
+// The union of the snapshot's lists that no other one replaces. It includes the ids of the replaced
+// lists. Throws Error for a list of another format version.
 std::set<ObjectId> read_misdated_ids(const EpochSnapshot& snapshot);
 
 }  // namespace flowstitch::collector

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "collector/misdating/list_review.h"
 #include "collector/misdating/misdated_list.h"
 #include "common/base/log.h"
+#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -13,10 +15,6 @@ constexpr Epoch kComingEpochCount = 2;  // Checked before they begin.
 constexpr Epoch kUploadEpochCount = 2;  // The last ended epochs, whose uploads may be under way.
 // A starting replica checks every stored epoch, and each check loads an index.
 constexpr size_t kMaxCheckedEpochCount = 32;
-
-bool is_recorded_by_router(const ObjectId& id) {
-  return id.kind == ObjectKind::kBatch || id.kind == ObjectKind::kManifest;
-}
 
 std::set<RouterProcess> find_router_processes(const std::vector<ObjectId>& ids) {
   std::set<RouterProcess> processes;
@@ -37,16 +35,43 @@ std::vector<ObjectId> read_saved_ids(ObjectStore& store, Epoch epoch) {
 }  // namespace
 
 void MisdatingDetector::check_epochs(Epoch open_epoch) {
-  if (open_epoch < open_epoch_ || open_epoch > open_epoch_ + kComingEpochCount) {
-    first_steady_epoch_ = open_epoch;
-  }
+  const bool has_stepped = open_epoch < open_epoch_ || open_epoch > open_epoch_ + kComingEpochCount;
+  if (has_stepped) first_steady_epoch_ = open_epoch;
+  // The arrivals since the last call may precede the change of the open epoch.
+  if (open_epoch_ != 0 && open_epoch_ != open_epoch) observe_timely_arrivals();
   open_epoch_ = open_epoch;
+  arrivals_.set_open_epoch(open_epoch, has_stepped);
+  observe_timely_arrivals();
+  observe_future_epochs();
   processes_.clear();
   for (const auto& [epoch, digest] :
        store_.list_local_epochs(open_epoch + 1, open_epoch + kComingEpochCount)) {
     check_coming_epoch(epoch);
   }
   check_changed_epochs();
+}
+
+void MisdatingDetector::observe_timely_arrivals() {
+  for (const EpochDigest& stored :
+       store_.list_local_epochs(get_last_uploaded_epoch() + 1, open_epoch_)) {
+    for (const RouterProcess& process : find_router_processes(list_local_ids_(stored.epoch))) {
+      arrivals_.add_timely_arrival(process, stored.epoch);
+    }
+  }
+}
+
+// While objects of further future epochs arrive, a replica's clock still agrees with their writers,
+// and this clock may be the wrong one.
+void MisdatingDetector::observe_future_epochs() {
+  std::set<Epoch> epochs;
+  for (const EpochDigest& stored : store_.list_local_epochs(open_epoch_ + 1, INT64_MAX)) {
+    if (stored.epoch > open_epoch_ + kMaxFenceLeadEpochCount ||
+        std::ranges::any_of(list_local_ids_(stored.epoch), is_recorded_by_router)) {
+      epochs.insert(stored.epoch);
+    }
+  }
+  if (!std::ranges::includes(future_epochs_, epochs)) first_steady_epoch_ = open_epoch_;
+  future_epochs_ = std::move(epochs);
 }
 
 // Records of an epoch that has not begun mean that the clock was set back. If that step was the
@@ -56,7 +81,7 @@ void MisdatingDetector::check_epochs(Epoch open_epoch) {
 void MisdatingDetector::check_coming_epoch(Epoch epoch) {
   const auto is_batch = [](const ObjectId& id) { return id.kind == ObjectKind::kBatch; };
   if (open_epoch_ - first_steady_epoch_ <= store_.list_local_epochs(epoch, INT64_MAX).size() ||
-      read_processes(epoch).empty() ||
+      !future_epochs_.contains(epoch) || read_processes(epoch).empty() ||
       std::ranges::any_of(read_saved_ids(store_, epoch - 1), is_batch)) {
     return;
   }
@@ -70,6 +95,7 @@ void MisdatingDetector::check_changed_epochs() {
       store_.list_local_epochs(kFirstTimedEpoch, get_last_uploaded_epoch());
   if (epochs.empty()) return;
   checked_digests_.erase(checked_digests_.begin(), checked_digests_.lower_bound(epochs[0].epoch));
+  arrivals_.forget_epochs_before(epochs[0].epoch);
   size_t checked_count = 0;
   for (size_t index = epochs.size() - 1; index-- > 0 && checked_count < kMaxCheckedEpochCount;) {
     const Epoch epoch = epochs[index].epoch;
@@ -81,10 +107,20 @@ void MisdatingDetector::check_changed_epochs() {
   }
 }
 
-// A router runs one process at a time. So if one process has recorded the epochs before, during and
-// after all those of another, the other one's clock was on an excursion.
+// If one process has recorded the epochs before, during and after all those of another, the other
+// one's clock may have been on an excursion. A spare router or a wrong clock of the first process
+// leaves the same pattern, so the arrival times must confirm it.
 bool MisdatingDetector::check_ended_epoch(Epoch epoch) {
-  const std::set<RouterProcess> local_processes = find_router_processes(list_local_ids_(epoch));
+  const std::vector<ObjectId> local_ids = list_local_ids_(epoch);
+  if (std::ranges::count(local_ids, ObjectKind::kMisdatedList, &ObjectId::kind) > 0) {
+    review_lists(epoch);
+  }
+  const auto has_batch = [&](const RouterProcess& process) {
+    return std::ranges::any_of(local_ids, [&](const ObjectId& id) {
+      return id.kind == ObjectKind::kBatch && RouterProcess(id.source, id.incarnation) == process;
+    });
+  };
+  const std::set<RouterProcess> local_processes = find_router_processes(local_ids);
   if (std::ranges::adjacent_find(local_processes, {}, &RouterProcess::first) ==
       local_processes.end()) {
     return true;
@@ -95,7 +131,7 @@ bool MisdatingDetector::check_ended_epoch(Epoch epoch) {
   for (const RouterProcess& inner : processes) {
     for (auto outer = processes.lower_bound({inner.first, 0});
          outer != processes.end() && outer->first == inner.first; ++outer) {
-      if (*outer == inner) continue;
+      if (!arrivals_.shows_wrong_clock(epoch, inner, *outer) || !has_batch(*outer)) continue;
       const Enclosure enclosure = find_enclosure(epoch, inner, *outer);
       if (enclosure == Enclosure::kUndecided) is_decided = false;
       if (enclosure == Enclosure::kEnclosed) enclosed_processes.insert(inner);
@@ -106,6 +142,19 @@ bool MisdatingDetector::check_ended_epoch(Epoch epoch) {
     return is_recorded_by_router(id) && enclosed_processes.contains({id.source, id.incarnation});
   });
   return is_decided;
+}
+
+void MisdatingDetector::review_lists(Epoch epoch) {
+  for (const EpochSnapshotPointer& snapshot : unfiltered_store_.read_retained(epoch, epoch)) {
+    const auto replacement = review_misdated_lists(*snapshot, read_processes(epoch + 1));
+    if (!replacement) continue;
+    store_.write_quorum(*replacement);
+    processes_.erase(epoch);
+    log_warning(
+        "epoch {} had records that were listed as misdated without sufficient evidence; answers "
+        "and bills include them again",
+        epoch);
+  }
 }
 
 MisdatingDetector::Enclosure MisdatingDetector::find_enclosure(Epoch epoch,

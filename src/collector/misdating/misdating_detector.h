@@ -9,12 +9,12 @@
 #include <utility>
 #include <vector>
 
+#include "collector/misdating/arrival_log.h"
 #include "collector/misdating/store_view.h"
 #include "collector/pipeline/step.h"
 
 namespace flowstitch::collector {
 
-using RouterProcess = std::pair<uint16_t, uint64_t>;  // The router and its incarnation.
 // Lists one replica's objects of an epoch without reading them.
 using LocalIdLister = std::function<std::vector<ObjectId>(Epoch)>;
 
@@ -22,7 +22,9 @@ using LocalIdLister = std::function<std::vector<ObjectId>(Epoch)>;
 class MisdatingDetector {
  public:
   MisdatingDetector(ObjectStore& store, LocalIdLister list_local_ids)
-      : store_(store, Dating::kCorrect), list_local_ids_(std::move(list_local_ids)) {}
+      : unfiltered_store_(store),
+        store_(store, Dating::kCorrect),
+        list_local_ids_(std::move(list_local_ids)) {}
 
   // Call it at least once per epoch. Throws UnavailableError; a later call repeats the work.
   void check_epochs(Epoch open_epoch);
@@ -34,20 +36,27 @@ class MisdatingDetector {
  private:
   enum class Enclosure { kNotEnclosed, kUndecided, kEnclosed };
 
+  void observe_timely_arrivals();
+  void observe_future_epochs();
   void check_coming_epoch(Epoch epoch);
   void check_changed_epochs();
   // Returns false if the epoch must be checked again later.
   bool check_ended_epoch(Epoch epoch);
+  void review_lists(Epoch epoch);
   Enclosure find_enclosure(Epoch epoch, const RouterProcess& inner, const RouterProcess& outer);
   Epoch get_last_uploaded_epoch() const;
   const std::set<RouterProcess>& read_processes(Epoch epoch);
   void list_as_misdated(Epoch epoch, const std::function<bool(const ObjectId&)>& is_misdated);
 
   std::mutex step_mutex_;
+  ObjectStore& unfiltered_store_;
   StoreView store_;
   const LocalIdLister list_local_ids_;
   Epoch open_epoch_ = 0;
-  Epoch first_steady_epoch_ = 0;  // The clock has not stepped since this epoch was open.
+  // Since this epoch was open, the clock has not stepped and future_epochs_ has not grown.
+  Epoch first_steady_epoch_ = 0;
+  std::set<Epoch> future_epochs_;  // Those that a clock ahead of this one has written to.
+  ArrivalLog arrivals_;
   std::map<Epoch, uint64_t> checked_digests_;
   std::map<Epoch, std::set<RouterProcess>> processes_;  // The quorum reads of one check_epochs.
 };

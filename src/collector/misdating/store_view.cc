@@ -49,7 +49,8 @@ EpochSnapshotPointer StoreView::select_objects(const EpochSnapshotPointer& snaps
   if (misdated_ids.empty() && dating_ == Dating::kCorrect) return snapshot;
   auto selected = std::make_shared<EpochSnapshot>(*snapshot);
   std::erase_if(selected->objects, [&](const StoredObject& object) {
-    return misdated_ids.contains(object.id) != (dating_ == Dating::kMisdated);
+    if (dating_ == Dating::kCorrect) return misdated_ids.contains(object.id);
+    return !misdated_ids.contains(object.id) || object.id.kind == ObjectKind::kMisdatedList;
   });
   // Reports and bills take the snapshot with fewer objects for the older one. So a copy of the last
   // list, with the next id, replaces each omitted object.

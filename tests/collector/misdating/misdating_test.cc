@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
 
+#include "collector/misdating/misdated_list.h"
 #include "collector/misdating/misdating_detector.h"
+#include "common/protocol/manifest.pb.h"
 #include "tests/support/memory_object_store.h"
 
 namespace flowstitch::collector {
@@ -17,9 +19,33 @@ class MisdatingTest : public testing::Test {
   void record_epochs(uint64_t incarnation, Epoch first, Epoch last) {
     for (Epoch epoch = kEpoch + first; epoch <= kEpoch + last; ++epoch) {
       detector_.check_epochs(epoch);
+      upload_epochs(incarnation, epoch - kEpoch, epoch - kEpoch);
+    }
+  }
+
+  // The collector's clock does not advance.
+  void upload_epochs(uint64_t incarnation, Epoch first, Epoch last, int64_t clock_error_us = 1) {
+    pb::Manifest manifest;
+    manifest.set_clock_error_us(clock_error_us);
+    for (Epoch epoch = kEpoch + first; epoch <= kEpoch + last; ++epoch) {
       for (const ObjectKind kind : {ObjectKind::kBatch, ObjectKind::kManifest}) {
-        store_.write_quorum({{epoch, kind, 0, incarnation}, SharedBytes("content")});
+        store_.write_quorum(
+            {{epoch, kind, 0, incarnation}, SharedBytes(manifest.SerializeAsString())});
       }
+    }
+  }
+
+  void run_clock(Epoch first, Epoch last) {
+    for (Epoch offset = first; offset <= last; ++offset) detector_.check_epochs(kEpoch + offset);
+  }
+
+  void write_lists_of_release_0_5(uint64_t incarnation, Epoch first, Epoch last) {
+    for (Epoch epoch = kEpoch + first; epoch <= kEpoch + last; ++epoch) {
+      StoredObject list =
+          make_misdated_list(std::vector<ObjectId>{{epoch, ObjectKind::kBatch, 0, incarnation},
+                                                   {epoch, ObjectKind::kManifest, 0, incarnation}});
+      list.id.source = 0;
+      store_.write_quorum(list);
     }
   }
 
@@ -95,6 +121,69 @@ TEST_F(MisdatingTest, ABackwardStepOverTwoRestartsHidesNothing) {
   record_epochs(4, 2, 20);
   record_epochs(4, 49, 52);
   EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, ALateSecondRecordingOfOneRouterIsSeparated) {
+  record_epochs(1, 0, 20);
+  upload_epochs(2, 5, 7);
+  run_clock(21, 25);
+  EXPECT_EQ(count_misdated_epochs(), 3);
+  EXPECT_EQ(read_incarnations(6), Incarnations{1});
+}
+
+TEST_F(MisdatingTest, LateUploadsNeverHideRecordsThatArrivedOnTime) {
+  record_epochs(1, 0, 2);
+  record_epochs(2, 3, 6);
+  run_clock(7, 9);
+  upload_epochs(1, 3, 9);
+  record_epochs(1, 10, 15);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, TwoRecordingsThatArrivedOnTimeBothStay) {
+  for (Epoch offset = 0; offset < 12; ++offset) {
+    record_epochs(1, offset, offset);
+    if (offset == 4 || offset == 5) upload_epochs(2, offset, offset);
+  }
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, ABackwardStepOfAllClocksOverAWholeProcessHidesNothing) {
+  record_epochs(1, 5, 7);
+  run_clock(8, 9);
+  record_epochs(2, 2, 15);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, ASlowCollectorClockHidesNothing) {
+  Epoch offset = 0;
+  for (const Epoch lag_epoch_count : {2, 6}) {
+    run_clock(offset, offset + 19);
+    for (offset += 20; offset % 30 != 0; ++offset) {
+      upload_epochs(1, offset + lag_epoch_count, offset + lag_epoch_count);
+      run_clock(offset, offset);
+      EXPECT_EQ(count_misdated_epochs(), 0);
+    }
+  }
+}
+
+TEST_F(MisdatingTest, FutureRecordsReturnIfTheirProcessContinuesOnTime) {
+  record_epochs(1, 30, 32);
+  run_clock(10, 31);
+  record_epochs(1, 33, 42);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, ListsOfRelease05StayOnlyBesideACredibleSecondRecording) {
+  upload_epochs(1, 0, 3);
+  write_lists_of_release_0_5(1, 0, 3);
+  store_.write_quorum({{kEpoch + 1, ObjectKind::kManifest, 0, 2}, SharedBytes("")});
+  upload_epochs(2, 2, 2, /*clock_error_us=*/16 * kSecondUs);
+  upload_epochs(2, 3, 3);
+  record_epochs(3, 10, 15);
+  EXPECT_EQ(count_misdated_epochs(), 1);
+  for (const Epoch offset : {0, 1, 2}) EXPECT_TRUE(read_incarnations(offset).contains(1));
+  EXPECT_EQ(read_incarnations(3), Incarnations{2});
 }
 
 TEST_F(MisdatingTest, RestartsAreNotMisdated) {
