@@ -81,7 +81,7 @@ class Replica final : public StateMachine {
   bool is_fenced(int64_t now_us, const ObjectId& id);
   void send_acknowledgements();
   void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
-                         uint16_t expected_shard_count = 0);
+                         uint16_t expected_shard_count = 0, bool is_future_epoch = false);
 
   void handle_replication(int64_t now_us, NodeId source, const Message& message);
   void handle_sync_request(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);

@@ -50,7 +50,10 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     throw InputError("its certificate does not allow it to write {}", format_object_id(id));
   }
   supersede_incarnation(upload.known_incarnation());
-  if (is_deferred(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
+  if (is_deferred(now_us, id)) {
+    return send_upload_reply(source, id, pb::UploadReply::DEFERRED, /*expected_shard_count=*/0,
+                             /*is_future_epoch=*/id.epoch > timing_.get_epoch(now_us));
+  }
   const std::optional<ObjectRecord> stored = store_.read_verified_object(id);
   if (stored && stored->info.checksum != upload.checksum() && is_router_object(id)) {
     log_error("refusing {}: it is stored with other content", format_object_id(id));
@@ -103,7 +106,8 @@ bool Replica::is_refused(int64_t now_us, const ObjectId& id) {
     const Epoch open_epoch = timing_.get_epoch(now_us + timing_.get_guard_us());
     return id.epoch <= open_epoch || id.epoch > open_epoch + kMaxFenceLeadEpochCount;
   }
-  return is_router_object(id) && is_fenced(now_us, id);
+  // A manifest is sent only after its batches are saved, so it duplicates no neighbor's record.
+  return id.kind == ObjectKind::kBatch && is_fenced(now_us, id);
 }
 
 // A fence that arrived long before its epoch began was written while the clocks ran ahead. No
@@ -130,7 +134,7 @@ void Replica::send_acknowledgements() {
 }
 
 void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
-                                uint16_t expected_shard_count) {
+                                uint16_t expected_shard_count, bool is_future_epoch) {
   CHECK_INVARIANT(status != pb::UploadReply::DURABLE || (!writer_.is_pending(id) && !handover_),
                   "{} is acknowledged before its fsync or after the handover",
                   format_object_id(id));
@@ -138,6 +142,7 @@ void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadRep
   reply.set_id(encode_object_id(id));
   reply.set_status(status);
   reply.set_expected_shard_count(expected_shard_count);
+  reply.set_is_future_epoch(is_future_epoch);
   for (const uint64_t incarnation : peers_.get_incarnations()) reply.add_incarnations(incarnation);
   transport_.send_message(writer, make_message(Channel::kUpload, reply));
 }

@@ -2,7 +2,7 @@
 // epoch and `sequence` is the RouterId. See docs/formats/fence.md.
 //
 // A replica refuses the upload of a fence once its epoch may have begun, or long before it begins,
-// unless it holds that object already. While it holds a fence it refuses the router's uploads for
+// unless it holds that object already. While it holds a fence it refuses the router's batches for
 // that epoch. Neither rule applies to copies between replicas.
 #pragma once
 

@@ -1,5 +1,7 @@
 #include "common/upload/spool.h"
 
+#include <algorithm>
+
 #include "common/base/error.h"
 #include "common/base/log.h"
 #include "common/protocol/object_ids.h"
@@ -17,17 +19,51 @@ Spool::Spool(Disk* disk, TaskExecutor* executor) : disk_(disk), executor_(execut
     const GroupId id = std::strtoull(name.c_str(), nullptr, 10);
     if (get_group_path(id) != "spool/" + name) continue;
     next_id_ = std::max(next_id_, id + 1);
-    ObjectFileScan scan = scan_object_file(disk_->map_file(get_group_path(id)).view());
-    if (scan.unreadable_bytes > 0) {
-      log_warning("{} has {} unreadable bytes", get_group_path(id), scan.unreadable_bytes);
-      // A manifest would state that the lost batches are saved.
-      std::erase_if(scan.objects, [](const ObjectLocation& object) {
-        return object.info.id.kind == ObjectKind::kManifest;
-      });
+    try {
+      groups_.emplace(id, read_group(id));
+    } catch (const Error& error) {
+      log_error("{}; {} is uploaded once it is readable", error.what(), get_group_path(id));
+      unread_ids_.insert(id);
     }
-    Group& group = groups_[id] = {std::move(scan.objects)};
-    for (const ObjectLocation& object : group.objects) group.size += object.info.size;
   }
+}
+
+Spool::Group Spool::read_group(GroupId id) const {
+  const SharedBytes file = disk_->map_file(get_group_path(id));
+  ObjectFileScan scan = scan_object_file(file.view());
+  if (scan.unreadable_bytes > 0) {
+    if (!unread_ids_.contains(id)) {
+      log_warning("{} has {} unreadable bytes", get_group_path(id), scan.unreadable_bytes);
+    }
+    // A manifest would state that the lost batches are saved.
+    std::erase_if(scan.objects, [](const ObjectLocation& object) {
+      return object.info.id.kind == ObjectKind::kManifest;
+    });
+  }
+  Group group{.objects = std::move(scan.objects), .is_partial = scan.has_read_error};
+  for (const ObjectLocation& object : group.objects) group.size += object.info.size;
+  return group;
+}
+
+void Spool::unload_group(GroupId id) {
+  groups_.erase(id);
+  unread_ids_.insert(id);
+}
+
+std::vector<Spool::GroupId> Spool::load_unread_groups() {
+  std::vector<GroupId> loaded_ids;
+  std::erase_if(unread_ids_, [&](GroupId id) {
+    try {
+      Group group = read_group(id);
+      if (group.is_partial) return false;
+      groups_.emplace(id, std::move(group));
+      loaded_ids.push_back(id);
+      return true;
+    } catch (const Error&) {
+      return false;  // The first failure is in the log.
+    }
+  });
+  return loaded_ids;
 }
 
 Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
@@ -81,18 +117,27 @@ std::optional<SharedBytes> Spool::read_content(GroupId id, size_t object_index) 
   const auto& [info, offset] = group.objects[object_index];
   std::weak_ptr<const SharedBytes>& mapped_content = group.mapped_contents[object_index];
   if (const auto content = mapped_content.lock()) return SharedBytes(content, content->view());
+  const std::string path = get_group_path(id);
+  SharedBytes file;
   try {
-    const SharedBytes file = disk_->map_file(get_group_path(id));
-    if (has_valid_content(file.view(), {info, offset})) {
-      const auto content = std::make_shared<const SharedBytes>(file.substr(offset, info.size));
-      mapped_content = content;
-      return SharedBytes(content, content->view());
-    }
-    log_error("{} in {} fails its checksum", format_object_id(info.id), get_group_path(id));
-  } catch (const Error& error) {
-    log_error("{}", error.what());
+    file = disk_->map_file(path);
+  } catch (const Error&) {
+    const auto is_group_file = [&](const std::string& name) { return path == "spool/" + name; };
+    if (std::ranges::any_of(disk_->list_directory("spool"), is_group_file)) throw;
   }
-  return std::nullopt;
+  if (offset + info.size > file.size()) {
+    log_error("{} is lost: {} was deleted or truncated", format_object_id(info.id), path);
+    return std::nullopt;
+  }
+  const auto content = std::make_shared<const SharedBytes>(file.substr(offset, info.size));
+  const ContentState state = check_content(content->view(), info.checksum);
+  if (state == ContentState::kUnreadable) throw Error("cannot read {} at offset {}", path, offset);
+  if (state == ContentState::kCorrupt) {
+    log_error("{} in {} fails its checksum", format_object_id(info.id), path);
+    return std::nullopt;
+  }
+  mapped_content = content;
+  return SharedBytes(content, content->view());
 }
 
 uint64_t Spool::get_total_bytes() const {

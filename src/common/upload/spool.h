@@ -2,6 +2,8 @@
 
 #include <map>
 #include <optional>
+#include <set>
+#include <vector>
 
 #include "common/base/task_executor.h"
 #include "common/storage/object_file.h"
@@ -18,6 +20,7 @@ class Spool {
     std::vector<ObjectLocation> objects;
     std::vector<SharedBytes> contents;  // Empty once the file is written.
     uint64_t size = 0;
+    bool is_partial = false;  // A read error may have hidden further objects of the file.
     // By object index. Transfers to several collectors share a mapping, which is then resident
     // once.
     mutable std::map<size_t, std::weak_ptr<const SharedBytes>> mapped_contents;
@@ -29,7 +32,13 @@ class Spool {
   GroupId add_group(std::vector<ObjectRecord> records);
   void remove_group(GroupId id);
 
-  // Empty if the file is unreadable or the content fails its checksum.
+  // Keeps the group's file for load_unread_groups.
+  void unload_group(GroupId id);
+  // Loads the files that were unreadable and no longer are. Returns their groups.
+  std::vector<GroupId> load_unread_groups();
+
+  // Empty if the content is lost: it fails its checksum, or its file was deleted. Throws Error if
+  // the read fails, which may be temporary.
   std::optional<SharedBytes> read_content(GroupId id, size_t object_index) const;
 
   const std::map<GroupId, Group>& get_groups() const { return groups_; }
@@ -38,9 +47,13 @@ class Spool {
   std::optional<GroupId> find_group_over_memory_limit(uint64_t max_bytes) const;
 
  private:
+  // Throws Error.
+  Group read_group(GroupId id) const;
+
   Disk* disk_;
   TaskExecutor* executor_;
   std::map<GroupId, Group> groups_;
+  std::set<GroupId> unread_ids_;
   GroupId next_id_ = 0;
 };
 

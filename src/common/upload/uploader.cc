@@ -5,6 +5,7 @@
 #include "common/base/elapsed.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
+#include "common/protocol/manifest.pb.h"
 #include "common/protocol/object_ids.h"
 #include "common/protocol/upload.pb.h"
 
@@ -21,6 +22,28 @@ int64_t get_probe_interval_us(const Timing& timing) {
 
 // How long saved objects are still offered to the third replica. Anti-entropy takes over after it.
 int64_t get_third_copy_timeout_us(const Timing& timing) { return timing.epoch_us / 4; }
+
+int64_t get_spool_load_interval_us(const Timing& timing) { return timing.epoch_us / 4; }
+
+// A manifest with the port readings of `object`, which no other router has, and no claim of
+// records.
+std::optional<StoredObject> extract_port_manifest(const StoredObject& object) {
+  pb::Manifest original;
+  if (!original.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) ||
+      original.port_readings().empty() || original.record_budget() == 0) {
+    return std::nullopt;
+  }
+  pb::Manifest manifest;
+  manifest.set_format_version(original.format_version());
+  manifest.set_retained_share(1);
+  manifest.set_clock_error_us(original.clock_error_us());
+  manifest.mutable_measurement()->set_begin_us(original.measurement().begin_us());
+  manifest.mutable_measurement()->set_end_us(original.measurement().begin_us());
+  *manifest.mutable_port_readings() = original.port_readings();
+  ObjectId id = object.id;
+  ++id.sequence;
+  return StoredObject{id, SharedBytes(manifest.SerializeAsString())};
+}
 
 bool is_destination(const ShardLayout& layout, const ObjectInfo& info, uint16_t shard) {
   const Epoch first_epoch = layout.first_epochs[shard];
@@ -45,13 +68,19 @@ Uploader::Uploader(const UploaderOptions& options, Transport& transport,
       executor_(executor),
       spool_(disk, executor),
       collectors_(size_t{options.shards.get_shard_count()} * kReplicaCount) {
-  for (const auto& [group_id, group] : spool_.get_groups()) {
-    // An earlier process may have ended before it removed a group that it had split.
-    for (const ObjectLocation& object : group.objects) {
-      if (uploads_.contains(object.info.id)) remove_group(uploads_.at(object.info.id).group_id);
-    }
-    start_group(0, group_id);
+  for (const auto& [group_id, group] : spool_.get_groups()) start_loaded_group(0, group_id);
+}
+
+// An earlier process may have ended before it removed a group that it had split. The later of two
+// groups with a common object replaces the other.
+void Uploader::start_loaded_group(int64_t now_us, Spool::GroupId group_id) {
+  for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
+    if (!uploads_.contains(object.info.id)) continue;
+    const Spool::GroupId other_id = uploads_.at(object.info.id).group_id;
+    if (other_id > group_id) return spool_.remove_group(group_id);
+    remove_group(other_id);
   }
+  start_group(now_us, group_id);
 }
 
 void Uploader::add_group(int64_t now_us, std::vector<UploadObject> objects) {
@@ -122,7 +151,7 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
   upload.replies[source.index] = {
       reply.status() == pb::UploadReply::DURABLE ? reply.incarnations(replica) : 0,
       reply.status() == pb::UploadReply::REFUSED,
-      reply.expected_shard_count() > upload.info.shard_count};
+      reply.expected_shard_count() > upload.info.shard_count, reply.is_future_epoch()};
   may_have_split_ |= needs_split(upload.info);
   if (reply.status() == pb::UploadReply::MISSING &&
       !upload.postponed_collectors.contains(source.index)) {
@@ -137,12 +166,20 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
 void Uploader::handle_tick(int64_t now_us) {
   drop_misdated_groups(now_us);
   if (may_have_split_) start_next_split(now_us);
-  for (auto entry = groups_.begin(); entry != groups_.end();) {
-    const auto& [group_id, group] = *entry++;
+  if (has_elapsed(now_us, last_spool_load_us_, get_spool_load_interval_us(options_.timing))) {
+    last_spool_load_us_ = now_us;
+    for (const Spool::GroupId id : spool_.load_unread_groups()) start_loaded_group(now_us, id);
+  }
+  std::vector<Spool::GroupId> finished_ids;
+  for (auto& [group_id, group] : groups_) {
+    if (group.pending_count <= group.waiting_manifests.size()) enqueue_manifests(now_us, group);
     if (group.pending_count == 0 &&
         has_elapsed(now_us, group.finished_us, get_third_copy_timeout_us(options_.timing))) {
-      remove_group(group_id);
+      finished_ids.push_back(group_id);
     }
+  }
+  for (const Spool::GroupId group_id : finished_ids) {
+    if (groups_.contains(group_id)) finish_group(now_us, group_id);
   }
   for (uint16_t index = 0; index < collectors_.size(); ++index) {
     send_probes(now_us, index, collectors_[index].in_flight);
@@ -206,18 +243,51 @@ void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id, std::string_v
   remove_group(group_id);
 }
 
-// An object that exists shortly before its epoch begins was dated by a clock that ran ahead. The
-// collectors would soon accept it as a part of the wrong period. Later epochs stay in the spool,
-// because the present reading of the clock may be the wrong one.
+// An object was dated by a clock that ran ahead if its epoch has not begun by the present reading
+// of that clock, nor by those of two collectors. They would soon accept it as a part of the wrong
+// period. Later epochs stay in the spool, because all of these clocks may be wrong.
 void Uploader::drop_misdated_groups(int64_t now_us) {
   const Epoch epoch = options_.timing.get_epoch(now_us) + 2;
+  const auto is_confirmation = [](const auto& reply) { return reply.second.is_future_epoch; };
   std::set<Spool::GroupId> group_ids;
   for (auto entry = uploads_.lower_bound({epoch});
        entry != uploads_.end() && entry->first.epoch == epoch; ++entry) {
-    if (entry->first.kind != ObjectKind::kFence) group_ids.insert(entry->second.group_id);
+    if (entry->first.kind != ObjectKind::kFence &&
+        std::ranges::count_if(entry->second.replies, is_confirmation) >= kQuorumSize) {
+      group_ids.insert(entry->second.group_id);
+    }
   }
   for (const Spool::GroupId group_id : group_ids) {
     drop_group(now_us, group_id, "it was dated by a clock that ran ahead");
+  }
+}
+
+void Uploader::finish_group(int64_t now_us, Spool::GroupId group_id) {
+  const Spool::Group& group = spool_.get_groups().at(group_id);
+  if (group.is_partial) {
+    forget_group(group_id);
+    return spool_.unload_group(group_id);
+  }
+  GroupProgress& progress = groups_.at(group_id);
+  for (size_t index = 0; progress.has_failure && index < group.objects.size(); ++index) {
+    const ObjectId& id = group.objects[index].info.id;
+    if (id.kind != ObjectKind::kManifest) continue;
+    try {
+      const SharedBytes content = spool_.read_content(group_id, index).value_or(SharedBytes());
+      if (const auto manifest = extract_port_manifest({id, content})) {
+        add_group(now_us, {UploadObject{*manifest}});
+      }
+    } catch (const Error& error) {
+      progress.finished_us = now_us;
+      return log_read_error(group_id, error.what());
+    }
+  }
+  remove_group(group_id);
+}
+
+void Uploader::log_read_error(Spool::GroupId group_id, std::string_view reason) {
+  if (!std::exchange(groups_.at(group_id).has_logged_read_error, true)) {
+    log_error("{}; the objects stay in the spool and are read again", reason);
   }
 }
 
@@ -297,6 +367,18 @@ void Uploader::finish_upload(int64_t now_us, Upload& upload, std::string_view fa
   enqueue_manifests(now_us, group);
 }
 
+// Collectors infer from a process's manifest that those of its predecessors have arrived.
+bool Uploader::has_pending_predecessor(const ObjectId& manifest_id) const {
+  const auto is_pending = [](const auto& entry) { return !entry.second.has_result; };
+  return std::ranges::any_of(std::array{manifest_id.epoch - 1, manifest_id.epoch}, [&](Epoch
+                                                                                           epoch) {
+    const auto find_first = [&](uint64_t incarnation) {
+      return uploads_.lower_bound({epoch, ObjectKind::kManifest, manifest_id.source, incarnation});
+    };
+    return std::any_of(find_first(0), find_first(manifest_id.incarnation), is_pending);
+  });
+}
+
 void Uploader::enqueue_manifests(int64_t now_us, GroupProgress& group) {
   const auto is_pending = [&](const ObjectId& id) { return !uploads_.at(id).has_result; };
   if (std::cmp_greater(group.pending_count,
@@ -306,6 +388,8 @@ void Uploader::enqueue_manifests(int64_t now_us, GroupProgress& group) {
   for (const ObjectId& id : std::exchange(group.waiting_manifests, {})) {
     if (group.has_failure) {
       finish_upload(now_us, uploads_.at(id), "one of its batches is not saved");
+    } else if (has_pending_predecessor(id)) {
+      group.waiting_manifests.push_back(id);
     } else {
       enqueue_upload(uploads_.at(id));
     }
@@ -336,15 +420,26 @@ void Uploader::send_queued(int64_t now_us) {
       cancel_transfer(collector, upload);
       if (needs_split(upload.info)) {
         collector.deferred[upload.info.id] = now_us;
-      } else if (auto content = spool_.read_content(upload.group_id, upload.object_index)) {
-        collector.in_flight[upload.info.id] = now_us;
-        collector.in_flight_bytes += upload.info.size;
-        send_upload(index, upload.info, std::move(content));
       } else {
-        finish_upload(now_us, upload, "the spool is damaged");
+        send_content(now_us, index, upload);
       }
     }
   }
+}
+
+void Uploader::send_content(int64_t now_us, uint16_t collector_index, Upload& upload) {
+  Collector& collector = collectors_[collector_index];
+  std::optional<SharedBytes> content;
+  try {
+    content = spool_.read_content(upload.group_id, upload.object_index);
+  } catch (const Error& error) {
+    collector.deferred[upload.info.id] = now_us;  // The reply to a probe repeats the read.
+    return log_read_error(upload.group_id, error.what());
+  }
+  if (!content) return finish_upload(now_us, upload, "the spool is damaged");
+  collector.in_flight[upload.info.id] = now_us;
+  collector.in_flight_bytes += upload.info.size;
+  send_upload(collector_index, upload.info, std::move(content));
 }
 
 void Uploader::send_upload(uint16_t collector_index, const ObjectInfo& info,

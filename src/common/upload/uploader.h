@@ -45,7 +45,9 @@ class Uploader final : public StateMachine {
   Uploader(const UploaderOptions& options, Transport& transport, ResultHandler handle_result = {},
            Disk* disk = nullptr, TaskExecutor* executor = nullptr);
 
-  // Adds objects with new ids. A manifest is sent only after the others of its call are saved.
+  // Adds objects with new ids. A manifest is sent only after the others of its call are saved, and
+  // after the manifests that earlier incarnations wrote for its epoch and the preceding one. If it
+  // fails, its port readings are uploaded in a manifest of their own.
   void add_objects(int64_t now_us, std::vector<UploadObject> objects);
 
   // `shards` has the former shards, and possibly more. Pending objects go to those too.
@@ -63,6 +65,7 @@ class Uploader final : public StateMachine {
     uint64_t acknowledged_incarnation = 0;  // 0 without a valid acknowledgement.
     bool is_refusal = false;
     bool expects_more_shards = false;
+    bool is_future_epoch = false;
   };
 
   struct Upload {
@@ -78,6 +81,7 @@ class Uploader final : public StateMachine {
   struct GroupProgress {
     size_t pending_count = 0;
     bool has_failure = false;
+    bool has_logged_read_error = false;
     std::vector<ObjectId> waiting_manifests;
     int64_t finished_us = 0;
   };
@@ -91,10 +95,14 @@ class Uploader final : public StateMachine {
   };
 
   void add_group(int64_t now_us, std::vector<UploadObject> objects);
+  void start_loaded_group(int64_t now_us, Spool::GroupId group_id);
   void start_group(int64_t now_us, Spool::GroupId group_id);
   void add_destinations(Upload& upload);
   void drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason);
   void drop_misdated_groups(int64_t now_us);
+  // Every object of the group must have a result.
+  void finish_group(int64_t now_us, Spool::GroupId group_id);
+  void log_read_error(Spool::GroupId group_id, std::string_view reason);
   void remove_group(Spool::GroupId group_id);
   void forget_group(Spool::GroupId group_id);  // It stays in the spool.
   void enqueue_upload(const Upload& upload);
@@ -102,10 +110,12 @@ class Uploader final : public StateMachine {
   void evaluate_replies(int64_t now_us, Upload& upload);
   // `failure_reason` is empty if the object is saved.
   void finish_upload(int64_t now_us, Upload& upload, std::string_view failure_reason);
+  bool has_pending_predecessor(const ObjectId& manifest_id) const;
   void enqueue_manifests(int64_t now_us, GroupProgress& group);
   void send_probes(int64_t now_us, uint16_t collector_index,
                    std::map<ObjectId, int64_t>& send_times);
   void send_queued(int64_t now_us);
+  void send_content(int64_t now_us, uint16_t collector_index, Upload& upload);
   void send_upload(uint16_t collector_index, const ObjectInfo& info,
                    std::optional<SharedBytes> content);
   void deliver_results(int64_t now_us);
@@ -126,6 +136,7 @@ class Uploader final : public StateMachine {
   std::vector<UploadResult> results_;  // Not yet delivered.
   uint64_t saved_count_ = 0;
   uint64_t failed_count_ = 0;
+  int64_t last_spool_load_us_ = 0;
   bool may_have_split_ = false;  // A reply may have made can_split_group true.
   bool is_splitting_ = false;
 };

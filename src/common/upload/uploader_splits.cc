@@ -34,7 +34,11 @@ bool Uploader::can_split_group(Spool::GroupId group_id) const {
 void Uploader::start_next_split(int64_t now_us) {
   if (is_splitting_ || executor_ == nullptr) return;
   for (auto entry = groups_.rbegin(); entry != groups_.rend(); ++entry) {
-    if (can_split_group(entry->first)) return start_split(now_us, entry->first);
+    try {
+      if (can_split_group(entry->first)) return start_split(now_us, entry->first);
+    } catch (const Error& error) {
+      log_read_error(entry->first, error.what());  // The reply to a probe repeats the split.
+    }
   }
   may_have_split_ = false;
 }

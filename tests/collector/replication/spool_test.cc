@@ -1,0 +1,108 @@
+// A router keeps what it has recorded until it is saved or provably useless.
+#include "common/protocol/manifest.pb.h"
+#include "tests/collector/replication/test_shard.h"
+
+namespace flowstitch::collector {
+namespace {
+
+class SpoolTest : public ShardTest {
+ protected:
+  void spool_epoch() {
+    isolate_node(kRouter);
+    upload_objects({batch_, manifest_});
+  }
+
+  void expect_saved_epoch() {
+    blocked_links_.clear();
+    run_for(kTiming.epoch_us);
+    EXPECT_EQ(read_quorum(0), get_contents({batch_, manifest_}));
+    EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
+  }
+
+  static StoredObject make_manifest_with_port(Epoch epoch, uint32_t record_budget) {
+    pb::Manifest manifest;
+    manifest.set_format_version(1);
+    manifest.set_record_budget(record_budget);
+    if (record_budget > 0) {
+      manifest.add_batches();
+      manifest.add_periods();
+    }
+    manifest.add_port_readings()->mutable_counts()->set_ingress_byte_count(1500);
+    return {make_manifest(epoch).id, SharedBytes(manifest.SerializeAsString())};
+  }
+
+  const StoredObject batch_ = make_batch(kEpoch, 0);
+  const StoredObject manifest_ = make_manifest(kEpoch);
+};
+
+TEST_F(SpoolTest, PortReadingsOfFencedEpochsAreSavedWithoutRecords) {
+  upload_objects({make_fence(kEpoch + 1), make_fence(kEpoch + 2)}, kController);
+  run_for(3 * kTiming.epoch_us);
+  upload_objects({make_manifest_with_port(kEpoch + 1, 0)});
+  upload_objects({make_batch(kEpoch + 2, 0), make_manifest_with_port(kEpoch + 2, 100)});
+  run_for(kTiming.epoch_us);
+  for (const Epoch epoch : {kEpoch + 1, kEpoch + 2}) {
+    Contents contents = read_quorum(0, epoch, epoch);
+    contents.erase(make_fence(epoch).id);
+    ASSERT_EQ(contents.size(), 1);
+    ASSERT_EQ(contents.begin()->first.kind, ObjectKind::kManifest);
+    const auto manifest = parse_proto<pb::Manifest>(contents.begin()->second);
+    EXPECT_EQ(manifest.port_readings(0).counts().ingress_byte_count(), 1500);
+    EXPECT_EQ(manifest.batches_size() + manifest.periods_size(), 0);
+  }
+  EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
+}
+
+TEST_F(SpoolTest, FailedReadIsRetried) {
+  spool_epoch();
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent);
+  blocked_links_.clear();
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(get_result(batch_), std::nullopt);
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kNone);
+  expect_saved_epoch();
+}
+
+TEST_F(SpoolTest, UnreadableFileBlocksNoStartAndIsLoadedLater) {
+  spool_epoch();
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent);
+  start_writer(kRouter);
+  run_for(kTiming.epoch_us);
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kNone);
+  expect_saved_epoch();
+}
+
+TEST_F(SpoolTest, DeletedFileIsNotRetried) {
+  spool_epoch();
+  disks_[kRouter].remove_path("spool");
+  blocked_links_.clear();
+  run_for(kSecondUs);
+  EXPECT_EQ(get_result(manifest_), false);
+}
+
+TEST_F(SpoolTest, BackwardStepOfTheRouterClockDropsNothing) {
+  spool_epoch();
+  clock_offsets_us_[kRouter] = -4 * kTiming.epoch_us;
+  start_writer(kRouter);
+  run_for(2 * kTiming.epoch_us + kSecondUs);
+  expect_saved_epoch();
+}
+
+TEST_F(SpoolTest, ManifestWaitsForThatOfThePrecedingProcess) {
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent, "spool/0.");
+  spool_epoch();
+  blocked_links_.clear();
+  run_for(2 * kTiming.epoch_us);
+  std::vector<StoredObject> successors;
+  for (const Epoch epoch : {kEpoch, kEpoch + 1, kEpoch + 2}) {
+    ++successors.emplace_back(make_manifest(epoch)).id.incarnation;
+    upload_objects({successors.back()});
+    EXPECT_EQ(get_result(successors.back()).has_value(), epoch == kEpoch + 2);
+  }
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kNone);
+  run_for(kSecondUs);
+  for (const StoredObject& successor : successors) EXPECT_EQ(get_result(successor), true);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
