@@ -8,6 +8,7 @@
 #include "collector/billing/billing_output.h"
 #include "collector/billing/billing_period.h"
 #include "collector/billing/registration_table.h"
+#include "common/api/calendar_time.h"
 #include "common/api/json_text.h"
 #include "common/base/error.h"
 #include "common/base/heap.h"
@@ -232,7 +233,33 @@ ApiRoutes make_shard_routes(const ApiContext& context, BillingService& service) 
     const int64_t timeout_us = request.get_integer("timeout_us", 0, 60 * kSecondUs).value_or(0);
     return ApiResponse{service.read_shard_totals(range, timeout_us).SerializeAsString(), type};
   };
+  // The caller's clock may be ahead, so these ranges are not limited to the ended epochs.
+  const auto handle_history = [&context, &service, type](const ApiRequest& request) {
+    const Timing& timing = context.deployment.timing;
+    const EpochRange range = parse_period(request, timing, kMaxUnixSeconds * kSecondUs);
+    return ApiResponse{service.read_totals_history(range).SerializeAsString(), type};
+  };
+  const auto handle_billed_totals = [&context, &service, type](const ApiRequest& request) {
+    auto totals = service.find_billed_totals(
+        parse_period(request, context.deployment.timing, kMaxUnixSeconds * kSecondUs));
+    if (!totals) throw InputError("no closing of this period lists its totals");
+    return ApiResponse{*std::move(totals), type};
+  };
   return {{"GET",
+           kTotalsHistoryPath,
+           "For other shards: this shard's totals, with the replaced ones",
+           add_time_range_parameters(),
+           handle_history,
+           "An EpochTotalsList message",
+           {type}},
+          {"GET",
+           kBilledTotalsPath,
+           "For other shards: which totals a closed period's bills used",
+           add_time_range_parameters(),
+           handle_billed_totals,
+           "A BilledTotals message",
+           {type}},
+          {"GET",
            kRegistrationsPath,
            "For other shards: all registrations",
            {},

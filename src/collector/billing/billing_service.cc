@@ -1,9 +1,11 @@
 #include "collector/billing/billing_service.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "collector/api/shard_retention.h"
 #include "collector/billing/billing_output.h"
+#include "collector/billing/blob_store.h"
 #include "collector/billing/registration_checks.h"
 #include "common/base/cancellation.h"
 #include "common/base/parallel.h"
@@ -72,10 +74,26 @@ void check_closed_periods(const Registry& before, const Registry& after, const T
   }
 }
 
-bool is_period_closed(const Registry& registry, const EpochRange& range) {
-  return std::ranges::any_of(registry.get_closed_periods(), [&](const pb::ClosedPeriod& period) {
-    return EpochRange{period.first_epoch(), period.last_epoch()} == range;
-  });
+// Null unless exactly `range` is closed.
+const pb::ClosedPeriod* find_closed_period(const Registry& registry, const EpochRange& range) {
+  for (const pb::ClosedPeriod& period : registry.get_closed_periods()) {
+    if (EpochRange{period.first_epoch(), period.last_epoch()} == range) return &period;
+  }
+  return nullptr;
+}
+
+// Returns false if it truncates `list` instead, which happens only between epochs.
+bool append_totals(const StoredTotals& totals, size_t max_list_bytes, size_t& list_bytes,
+                   pb::EpochTotalsList& list) {
+  if (list_bytes >= max_list_bytes && !list.totals().empty() &&
+      list.totals().rbegin()->epoch() != totals.header.epoch) {
+    list.set_next_epoch(totals.header.epoch);
+    return false;
+  }
+  list_bytes += totals.content.size();
+  *list.add_totals() = parse_proto<pb::EpochTotals>(totals.content.view());
+  list.add_totals_hashes(totals.content_hash);
+  return true;
 }
 
 }  // namespace
@@ -179,7 +197,7 @@ bool BillingService::close_period(const EpochRange& range,
   pb::Registration entry;
   while (true) {
     const auto registry = log_.read_registry();
-    if (is_period_closed(*registry, range)) return false;
+    if (find_closed_period(*registry, range) != nullptr) return false;
     check_not_cancelled(cancellation);
     if (billed_registry && (billed_registry == registry ||
                             !find_change_in_period(*billed_registry, *registry, range, timing_))) {
@@ -187,19 +205,35 @@ bool BillingService::close_period(const EpochRange& range,
       continue;
     }
     check_period();
-    const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestUpdateTimeoutUs;
-    if (const auto statements =
-            try_compute_statements(registry, {range}, deadline_us, cancellation)) {
+    std::optional<pb::BilledTotals> billed_totals;
+    const TotalsSource source = make_recording_source(make_current_source(range), billed_totals);
+    if (const auto statements = try_compute_statements(registry, {range}, source, cancellation)) {
       entry = log_.make_closing_entry(range, encode_bills(*statements, /*is_closed=*/true));
+      if (billed_totals) {
+        *entry.mutable_closed_periods(0)->mutable_billed_totals() =
+            write_blob(context_.store, billed_totals->SerializeAsString());
+      }
       billed_registry = registry;
     }
   }
 }
 
 std::optional<std::string> BillingService::find_closed_bills(const EpochRange& range) {
-  if (!is_period_closed(*read_registry(), range)) return std::nullopt;
+  if (find_closed_period(*read_registry(), range) == nullptr) return std::nullopt;
   if (context_.get_local_shard() == kRegistryShard) return log_.find_closed_bills(range);
   ApiRequest request{.path = "/v1/billing"};
+  set_epoch_range(request, range);
+  return context_.fetch_from_shard(kRegistryShard, request);
+}
+
+std::optional<std::string> BillingService::find_billed_totals(const EpochRange& range) {
+  const auto registry = read_registry();
+  const pb::ClosedPeriod* period = find_closed_period(*registry, range);
+  if (period == nullptr || !period->has_billed_totals()) return std::nullopt;
+  if (context_.get_local_shard() == kRegistryShard) {
+    return read_blob(context_.store, period->billed_totals());
+  }
+  ApiRequest request{.path = kBilledTotalsPath};
   set_epoch_range(request, range);
   return context_.fetch_from_shard(kRegistryShard, request);
 }
@@ -252,23 +286,50 @@ pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, i
     }
     const SavedTotals saved = store_.read_totals(day);
     for (const auto& [epoch, totals] : saved.by_epoch) {
-      if (list_bytes >= options_.max_list_bytes) {
-        list.set_next_epoch(epoch);
-        return list;
-      }
-      list_bytes += totals.content.size();
-      *list.add_totals() = parse_proto<pb::EpochTotals>(totals.content.view());
+      if (!append_totals(totals, options_.max_list_bytes, list_bytes, list)) return list;
     }
   }
   return list;
 }
 
+pb::EpochTotalsList BillingService::read_totals_history(const EpochRange& range) {
+  pb::EpochTotalsList list;
+  size_t list_bytes = 0;
+  for (const EpochRange& day : split_by_day(range, timing_)) {
+    for (const StoredTotals& totals : store_.read_totals_history(day)) {
+      if (!append_totals(totals, options_.max_list_bytes, list_bytes, list)) return list;
+    }
+  }
+  return list;
+}
+
+pb::EpochTotalsList BillingService::fetch_totals_history(uint16_t shard, const EpochRange& range) {
+  if (shard == context_.get_local_shard()) return read_totals_history(range);
+  ApiRequest request{.path = kTotalsHistoryPath};
+  set_epoch_range(request, range);
+  return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
+}
+
+TotalsSource BillingService::make_current_source(const EpochRange& range) {
+  const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestUpdateTimeoutUs;
+  const auto read_list = [this, deadline_us](uint16_t shard, const EpochRange& list_range) {
+    const int64_t timeout_us = deadline_us - read_clock_us(CLOCK_MONOTONIC);
+    return fetch_totals(shard, list_range, std::max<int64_t>(timeout_us, 0));
+  };
+  return {read_list, has_earlier_epochs(range.first)};
+}
+
 std::vector<Statement> BillingService::compute_statements(const StatementRequest& request,
                                                           const std::stop_token& cancellation) {
-  const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestUpdateTimeoutUs;
+  const auto billed_totals =
+      request.lists_intervals ? find_billed_totals(request.range) : std::nullopt;
+  const TotalsSource source =
+      billed_totals
+          ? make_closed_source(std::bind_front(&BillingService::fetch_totals_history, this),
+                               parse_proto<pb::BilledTotals>(*billed_totals))
+          : make_current_source(request.range);
   while (true) {
-    if (auto statements =
-            try_compute_statements(read_registry(), request, deadline_us, cancellation)) {
+    if (auto statements = try_compute_statements(read_registry(), request, source, cancellation)) {
       return *std::move(statements);
     }
   }
@@ -278,14 +339,11 @@ std::vector<Statement> BillingService::compute_statements(const StatementRequest
 // from unknown accounts. Returns nothing if a registration has outdated the one that was read.
 std::optional<std::vector<Statement>> BillingService::try_compute_statements(
     const std::shared_ptr<const Registry>& registry, const StatementRequest& request,
-    int64_t deadline_us, const std::stop_token& cancellation) {
-  StatementBuilder builder(*registry, timing_, request, has_earlier_epochs(request.range.first));
+    const TotalsSource& source, const std::stop_token& cancellation) {
+  StatementBuilder builder(*registry, timing_, request, source.has_earlier_epochs);
   std::vector<TotalsCursor> cursors;
   for (uint16_t shard = 0; shard < context_.deployment.get_shard_count(); ++shard) {
-    cursors.emplace_back(request.range, [this, shard, deadline_us](const EpochRange& range) {
-      const int64_t timeout_us = deadline_us - read_clock_us(CLOCK_MONOTONIC);
-      return fetch_totals(shard, range, std::max<int64_t>(timeout_us, 0));
-    });
+    cursors.emplace_back(request.range, std::bind_front(std::cref(source.read_list), shard));
   }
   std::vector<const pb::EpochTotals*> shard_totals;
   for (Epoch epoch = request.range.first; epoch <= request.range.last; ++epoch) {

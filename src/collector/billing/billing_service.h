@@ -7,6 +7,7 @@
 #include "collector/billing/registration_plan.h"
 #include "collector/billing/registry_log.h"
 #include "collector/billing/statement.h"
+#include "collector/billing/totals_source.h"
 #include "collector/billing/totals_updater.h"
 #include "collector/pipeline/step.h"
 
@@ -15,6 +16,8 @@ namespace flowstitch::collector {
 // The routes between shards. Their bodies are Protocol Buffers messages.
 inline constexpr const char* kRegistrationsPath = "/v1/shard/registrations";
 inline constexpr const char* kShardTotalsPath = "/v1/shard/billing-totals";
+inline constexpr const char* kTotalsHistoryPath = "/v1/shard/billing-history";
+inline constexpr const char* kBilledTotalsPath = "/v1/shard/billed-totals";
 
 struct BillingOptions {
   // A list of totals is truncated at this size, which bounds a request's memory.
@@ -54,16 +57,23 @@ class BillingService {
                     const std::stop_token& cancellation);
   // The JSON that close_period saved for exactly this range.
   std::optional<std::string> find_closed_bills(const EpochRange& range);
+  // The serialized BilledTotals of that closing, if it has any.
+  std::optional<std::string> find_billed_totals(const EpochRange& range);
 
   // This shard's totals, brought up to date for at most `timeout_us`.
   pb::EpochTotalsList read_shard_totals(const EpochRange& range, int64_t timeout_us);
+  // All totals that this shard has ever saved for `range`, so an epoch may have several.
+  pb::EpochTotalsList read_totals_history(const EpochRange& range);
+  // The intervals of a closed period come from the totals of its bills.
   std::vector<Statement> compute_statements(const StatementRequest& request,
                                             const std::stop_token& cancellation);
 
  private:
   std::optional<std::vector<Statement>> try_compute_statements(
       const std::shared_ptr<const Registry>& registry, const StatementRequest& request,
-      int64_t deadline_us, const std::stop_token& cancellation);
+      const TotalsSource& source, const std::stop_token& cancellation);
+  TotalsSource make_current_source(const EpochRange& range);
+  pb::EpochTotalsList fetch_totals_history(uint16_t shard, const EpochRange& range);
   bool has_earlier_epochs(Epoch epoch) const;
   pb::EpochTotalsList fetch_totals(uint16_t shard, const EpochRange& range, int64_t timeout_us);
   Epoch find_first_recomputable_epoch(Epoch first);

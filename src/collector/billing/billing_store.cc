@@ -50,9 +50,21 @@ SavedTotals BillingStore::read_totals(const EpochRange& range) {
   for (const StoredObject& object : objects) {
     const TotalsHeader header = read_header(object);
     if (header.epoch < range.first || header.epoch > range.last) continue;
-    saved.by_epoch[header.epoch] = {header, object.content};
+    saved.by_epoch[header.epoch] = {header, object.content, object.id.incarnation};
   }
   return saved;
+}
+
+std::vector<StoredTotals> BillingStore::read_totals_history(const EpochRange& range) {
+  std::vector<StoredTotals> history;
+  for (const StoredObject& object :
+       read_in_sequence(get_day(timing_, range.first), ObjectKind::kBillingTotals)) {
+    const TotalsHeader header = read_header(object);
+    if (header.epoch < range.first || header.epoch > range.last) continue;
+    history.push_back({header, object.content, object.id.incarnation});
+  }
+  std::ranges::stable_sort(history, {}, [](const StoredTotals& item) { return item.header.epoch; });
+  return history;
 }
 
 std::shared_ptr<const DayHeaders> BillingStore::read_day_headers(Epoch epoch) {

@@ -33,6 +33,7 @@ struct TotalsHeader {
 struct StoredTotals {
   TotalsHeader header;
   SharedBytes content;  // A serialized EpochTotals.
+  uint64_t content_hash = 0;
 };
 
 struct SavedTotals {
@@ -54,6 +55,8 @@ class BillingStore {
 
   // `range` must lie within one day. Parses only objects whose headers are not cached.
   SavedTotals read_totals(const EpochRange& range);
+  // Also the replaced ones, ascending by epoch. `range` must lie within one day.
+  std::vector<StoredTotals> read_totals_history(const EpochRange& range);
   // For the day of `epoch`. Maps no file while that day's totals are unchanged.
   std::shared_ptr<const DayHeaders> read_day_headers(Epoch epoch);
   void write_totals(const pb::EpochTotals& totals, uint32_t sequence);

@@ -170,7 +170,7 @@ TEST_F(RegistryLogTest, StoresBillsAboveTheMessageLimitInParts) {
 }
 
 TEST_F(RegistryLogTest, CompletesAnInterruptedClosingInTheBackground) {
-  constexpr int kLastWriteIndex = 3;
+  constexpr int kLastWriteIndex = 4;
   ASSERT_TRUE(crash_peer(make_closing(), kLastWriteIndex).has_value());
   EXPECT_EQ(read_billed_customer(), "first,false\n");
   shards_[0].billing.make_totals_step().run_task({});
@@ -205,7 +205,7 @@ TEST_P(RegistryCrashTest, AFailedClosingNeverReplacesConfirmedBills) {
   EXPECT_EQ(read_billed_customer(), expected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Writes, RegistryCrashTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Writes, RegistryCrashTest, testing::Range(0, 5));
 
 // Runs one task at a time, and switches between them where they call suspend_task.
 class TaskInterleaver {

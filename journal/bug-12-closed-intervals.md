@@ -1,0 +1,13 @@
+# A closed bill's intervals differed from the bill
+
+A known issue of release 0.5.0, which the billing tester (a model) reproduced.
+
+After late records, the intervals of a closed period added up to more than its bill. Only the bills were saved, and `--intervals` used the current totals.
+
+Saving the intervals too would take up to 200 million rows. Replaced totals are never deleted, though. So a closing now lists the hashes of the
+totals that it used, and `--intervals` for exactly that period selects those.
+
+Test: `ClosedIntervalsTest.LateRecordsChangeOnlyTheIntervalsOfOtherPeriods`, which failed on the former code.
+
+Cost: 8 bytes per epoch and shard in a closing, and the request transfers every version of the period's totals. A period that release 0.5.0
+closed has no list, so its intervals still follow the current totals.

@@ -1,0 +1,37 @@
+#include "tests/collector/billing/billing_fixture.h"
+
+namespace flowstitch::collector {
+namespace {
+
+using ClosedIntervalsTest = BillingTest;
+
+TEST_F(ClosedIntervalsTest, LateRecordsChangeOnlyTheIntervalsOfOtherPeriods) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2026-01-01\nidle,11.0.0.0/8,2026-01-01\n");
+  now_us_ += kDayUs;
+  // The period spans two days. One epoch has a revision before the closing, and one has no totals.
+  const Parameters period{{"epoch", std::to_string(kFirstEpoch - 5)}, {"epoch_count", "10"}};
+  Parameters intervals = period;
+  intervals.emplace("intervals", "true");
+  for (const int minute : {-2, -1, 0, 1, 3}) add_flows(minute, 100);
+  read_statements(period);
+  add_flow(1, 0, "10.0.0.1", "1.1.1.1", 1);
+  const std::string expected = read_rows("/v1/billing", intervals);
+  Parameters closing = period;
+  closing.emplace("allow_incomplete", "true");
+  send_request({"POST", "/v1/billing/close", closing});
+
+  for (const int minute : {-9, -1, 0, 2}) add_flows(minute, 1000);
+  register_table("customer,prefix\nlater,12.0.0.0/8\n");
+  EXPECT_EQ(read_columns({"outbound_bytes"}, {{"epoch", std::to_string(kFirstEpoch - 5)},
+                                              {"epoch_count", "9"},
+                                              {"intervals", "true"},
+                                              {"customer", "a"}}),
+            "2400\n4601\n");
+  EXPECT_EQ(read_rows("/v1/billing", intervals), expected);
+  intervals.emplace("customer", "a");
+  EXPECT_EQ(read_columns({"outbound_bytes"}, intervals), "400\n601\n");
+  EXPECT_EQ(read_columns({"outbound_bytes"}, period), "1001\n0\n");
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
