@@ -118,6 +118,11 @@ std::optional<Epoch> CatchUp::take_first_undeleted_epoch() {
   return std::exchange(first_undeleted_epoch_, std::nullopt);
 }
 
+bool CatchUp::is_starting() const {
+  return !startup_sessions_.empty() &&
+         store_.get_elapsed_us() - start_us_ < get_startup_hold_us(timing_) + timing_.epoch_us;
+}
+
 // Gives `epochs` sessions of their own, so that they do not delay the older epochs.
 void CatchUp::await_readable_epochs(std::list<SyncSession>& sessions, ReplicaIndex peer,
                                     EpochIntervals epochs) {

@@ -37,6 +37,9 @@ class CatchUp {
   // the first epoch that no replica has deleted.
   std::optional<Epoch> take_first_undeleted_epoch();
 
+  // False once the peers and writers have had time to state the incarnations of former processes.
+  bool is_starting() const;
+
   // With `peer`, only the epochs that wait for that replica.
   EpochIntervals list_pending_epochs(std::optional<ReplicaIndex> peer = {}) const;
   bool has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer = {}) const;

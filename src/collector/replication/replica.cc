@@ -164,6 +164,11 @@ bool Replica::supersede_incarnation(uint64_t known_incarnation) {
     throw InputError("incarnation {} exceeds {}", known_incarnation, INT64_MAX);
   }
   peers_.raise_own_incarnation(known_incarnation + 1);
+  if (has_peer_confirmation_ && !catch_up_.is_starting()) {
+    // The incarnation may be a successor's, which can have acknowledged objects of any epoch.
+    log_warning("another process has run as this collector; comparing all epochs with both peers");
+    catch_up_.add_lost_epochs({{0, kLastEpoch + 1}});
+  }
   return true;
 }
 
@@ -250,6 +255,7 @@ void Replica::handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Rep
   if (supersede_incarnation(reply.known_requester_incarnation())) {
     return catch_up_.restart_sessions();
   }
+  has_peer_confirmation_ = true;
   if (reply.has_handover() && !handover_ &&
       catch_up_.accept_handover(peer, header.incarnation(),
                                 decode_epoch_intervals(reply.handover().unproven_epochs()))) {

@@ -108,6 +108,7 @@ class Replica final : public StateMachine {
   std::optional<HandoverSender> handover_;
   std::function<void()> handle_handover_end_;
 
+  bool has_peer_confirmation_ = false;  // A peer has known this process as the newest one.
   uint64_t handled_loss_count_ = 0;
   Epoch handled_first_retained_epoch_ = store_.get_first_retained_epoch();
   std::pair<Epoch, Epoch> handled_evicted_epochs_;

@@ -73,6 +73,24 @@ TEST_F(ReplicationTest, WipedReplicaNeitherAnswersNorVotesUntilBothPeersHaveAnsw
   EXPECT_EQ(read_quorum(0), get_contents({batch_}));
 }
 
+TEST_F(ReplicationTest, ReplacedProcessThatResumesAcknowledgesNothingWithoutBothPeers) {
+  auto paused_process = processes_.extract(get_collector(0));
+  start_replica(0);
+  run_for(kSecondUs);
+  upload_objects({make_batch(kEpoch - 1, 0)});  // The router learns the successor's incarnation.
+  stop_replica(0);
+  processes_.insert(std::move(paused_process));
+  isolate_node(get_collector(2));
+  run_for(2 * kTiming.epoch_us);
+  const StoredObject batch = make_batch(kEpoch + 2, 0);
+  upload_objects({batch});
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(get_result(batch), std::nullopt);
+  blocked_links_.clear();
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(get_result(batch), true);
+}
+
 TEST_F(ReplicationTest, OldDiskCatchesUpOnMoreEpochsThanOneComparisonHolds) {
   const std::vector<StoredObject> objects = upload_epochs(kEpoch - 600, kEpoch - 1);
   const MemoryDisk backup = get_disk(0);
