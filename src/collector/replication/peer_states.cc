@@ -47,7 +47,10 @@ int64_t PeerStates::get_latest_time_us(int64_t now_us) const {
 ShardClock PeerStates::get_shard_clock(int64_t now_us) const {
   const std::vector<int64_t> times_us = list_peer_times_us();
   if (times_us.empty()) return {timing_.get_epoch(now_us), false};
-  return {timing_.get_epoch(std::max(now_us, std::ranges::min(times_us))), true};
+  const auto [min_us, max_us] = std::ranges::minmax(times_us);
+  const int64_t majority_us =
+      times_us.size() == 1 ? std::min(now_us, min_us) : std::clamp(now_us, min_us, max_us);
+  return {timing_.get_epoch(std::max(now_us, min_us)), true, timing_.get_epoch(majority_us)};
 }
 
 Epoch PeerStates::compute_first_shard_epoch(Epoch own_first_unexpired_epoch) const {

@@ -52,7 +52,8 @@ Epoch RetentionPolicy::get_first_recent_epoch(const ShardClock& clock) const {
 }
 
 // After a forward step, the last epochs before the step stay protected for their usual time.
-Epoch RetentionPolicy::find_first_protected_epoch(const ShardClock& clock) {
+Epoch RetentionPolicy::find_first_protected_epoch(const ShardClock& clock,
+                                                  std::span<const EpochUsage> epochs) {
   const int64_t elapsed_us = store_.get_elapsed_us();
   const auto count_epochs_since = [&](int64_t time_us) {
     return timing_.get_epoch(elapsed_us - time_us);
@@ -66,6 +67,11 @@ Epoch RetentionPolicy::find_first_protected_epoch(const ShardClock& clock) {
     const Epoch expected_epoch = epoch + count_epochs_since(time_us);
     if (expected_epoch + 1 < clock.open_epoch) open_epoch = std::min(open_epoch, expected_epoch);
   }
+  // A clock that was fast at the start shows no step, so a peer or a stored epoch must support it.
+  Epoch supported_epoch = clock.majority_epoch;
+  const auto end = std::ranges::upper_bound(epochs, clock.open_epoch, {}, &EpochUsage::epoch);
+  if (end != epochs.begin()) supported_epoch = std::max(supported_epoch, std::prev(end)->epoch);
+  if (supported_epoch + 1 < clock.open_epoch) open_epoch = std::min(open_epoch, supported_epoch);
   return std::max(open_epoch, kFirstTimedEpoch) - kProtectedEpochCount;
 }
 
@@ -108,7 +114,7 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock,
     return std::ranges::lower_bound(epochs, epoch, {}, &EpochUsage::epoch);
   };
   auto past = epochs.begin();
-  const auto past_end = find_epoch(find_first_protected_epoch(clock));
+  const auto past_end = find_epoch(find_first_protected_epoch(clock, epochs));
   auto future = clock.is_confirmed ? find_epoch(get_first_future_epoch(clock)) : epochs.end();
   const uint64_t expiry_bytes = max_bytes_ - max_bytes_ / 100 * kExpiryMarginPercent;
   const int64_t protected_us = static_cast<int64_t>(kProtectedEpochCount) * timing_.epoch_us;

@@ -13,6 +13,7 @@ namespace flowstitch::collector {
 struct ShardClock {
   Epoch open_epoch = 0;
   bool is_confirmed = false;  // No clock of a majority is in a later epoch.
+  Epoch majority_epoch = 0;   // Two clocks have reached it. 0 without a reachable peer.
 };
 
 // True if retention from `first_retained_epoch` on does not serve the last ended epoch. It never
@@ -55,7 +56,7 @@ class RetentionPolicy {
 
  private:
   Epoch get_first_recent_epoch(const ShardClock& clock) const;
-  Epoch find_first_protected_epoch(const ShardClock& clock);
+  Epoch find_first_protected_epoch(const ShardClock& clock, std::span<const EpochUsage> epochs);
   void reopen_present_epochs(const ShardClock& clock);
   void apply_age_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
   void apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);

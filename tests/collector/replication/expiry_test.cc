@@ -102,6 +102,16 @@ TEST_F(ExpiryTest, HandoverProvesNothingAboutEpochsThatItsSenderDeleted) {
   EXPECT_EQ(read_quorum(0), expected);
 }
 
+TEST_F(ExpiryTest, StartWithAFastClockDoesNotExposeTheLastEpochsToTheSizeLimit) {
+  upload_epochs(kEpoch - 9, kEpoch);
+  clock_offsets_us_[get_collector(0)] = 1000 * kTiming.epoch_us;
+  start_replica(0, {.retention_bytes = 1});
+  run_for(kSecondUs / 2);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 3);
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 2);
+}
+
 TEST_F(ExpiryTest, FailedDeletionDoesNotStopRetention) {
   upload_epochs(kEpoch - 9, kEpoch - 1);
   get_disk(0).set_unremovable_path(get_epoch_directory(kEpoch - 9));
