@@ -8,6 +8,7 @@
 #include "collector/api/shard_retention.h"
 #include "collector/misdating/misdating_detector.h"
 #include "collector/node/api_host.h"
+#include "collector/replication/directory_identity.h"
 #include "collector/replication/replicated_store.h"
 #include "common/base/heap.h"
 #include "common/base/log.h"
@@ -60,6 +61,7 @@ void run_collector(const CollectorNodeOptions& options) {
   const NodeId self{Role::kCollector, options.index};
   NodeRuntime runtime(deployment, self, runtime_options);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
+  claim_data_directory(*disk, deployment.shard_seed, options.index / kReplicaCount);
   ArrivalNotifier arrivals;
   StoreOptions store_options{thread_count, timing};
   store_options.max_pending_bytes =
