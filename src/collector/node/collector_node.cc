@@ -35,6 +35,7 @@ MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& optio
   if (maintenance.retention_bytes == UINT64_MAX) {
     maintenance.retention_bytes = compute_default_retention_bytes(
         std::filesystem::space(options.node.data_directory).capacity, used_bytes);
+    if (maintenance.retention_bytes != UINT64_MAX) maintenance.min_retention_bytes = used_bytes;
   }
   log_info("the store has {} bytes; above {} the oldest epochs are deleted", used_bytes,
            maintenance.retention_bytes);

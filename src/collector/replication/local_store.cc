@@ -440,13 +440,18 @@ void LocalStore::measure_resized_epochs() {
 
 // After an error the last known size stays, and the next measure_epochs tries again.
 void LocalStore::measure_epoch(Epoch epoch) {
-  uint64_t& known_bytes = epoch_bytes_[epoch];
   try {
-    const uint64_t bytes = disk_.get_used_bytes(get_epoch_directory(epoch));
-    used_bytes_ += bytes - std::exchange(known_bytes, bytes);
+    set_epoch_usage(epoch, disk_.measure_usage(get_epoch_directory(epoch)));
   } catch (const Error&) {
+    epoch_bytes_.try_emplace(epoch);
     previously_resized_epochs_.insert(epoch);
   }
+}
+
+void LocalStore::set_epoch_usage(Epoch epoch, const DiskUsage& usage) {
+  const DiskUsage former = std::exchange(epoch_bytes_[epoch], usage);
+  used_bytes_ += usage.used_bytes - former.used_bytes;
+  overhead_bytes_ += usage.overhead_bytes - former.overhead_bytes;
 }
 
 std::vector<EpochUsage> LocalStore::measure_epochs() {
@@ -457,7 +462,7 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
   for (const auto& [epoch, stored] : epochs_) {
     const std::optional<WriteTimes>& times = stored.get_write_times();
     if (epoch < first_retained_epoch_ || !times) continue;
-    usages.push_back({epoch, epoch_bytes_[epoch], elapsed_us - times->object_us});
+    usages.push_back({epoch, epoch_bytes_[epoch].used_bytes, elapsed_us - times->object_us});
   }
   return usages;
 }
@@ -528,7 +533,7 @@ void LocalStore::remove_epoch(Epoch epoch) {
     log_error("{}; retention continues with the other epochs", error.what());
     return measure_epoch(epoch);
   }
-  used_bytes_ -= epoch_bytes_[epoch];
+  set_epoch_usage(epoch, {});
   epoch_bytes_.erase(epoch);
 }
 

@@ -88,6 +88,7 @@ class LocalStore {
   const StoreOptions& get_options() const { return options_; }
   Disk& get_disk() const { return disk_; }
   uint64_t get_used_bytes() const { return used_bytes_; }
+  uint64_t get_overhead_bytes() const { return overhead_bytes_; }
   // Makes measure_epochs measure the epoch's directory again.
   void mark_size_changed(Epoch epoch);
 
@@ -126,6 +127,7 @@ class LocalStore {
   void reopen_epoch(Epoch epoch);
   uint32_t allocate_segment(Epoch epoch);
   void measure_epoch(Epoch epoch);
+  void set_epoch_usage(Epoch epoch, const DiskUsage& usage);
   void start_clock();
   void write_epoch(Epoch epoch, std::span<const ObjectRecord> records);
   void append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
@@ -145,6 +147,7 @@ class LocalStore {
   std::atomic<Epoch> expiry_boundary_ = kFirstTimedEpoch;
   std::atomic<Epoch> first_shard_epoch_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
+  std::atomic<uint64_t> overhead_bytes_ = 0;
   SnapshotCache snapshots_;
 
   mutable std::mutex mutex_;
@@ -161,7 +164,7 @@ class LocalStore {
   // created, so no record follows a torn one.
   std::map<Epoch, std::vector<std::optional<OpenSegment>>> open_segments_;
   std::set<Epoch> previously_resized_epochs_;
-  std::map<Epoch, uint64_t> epoch_bytes_;
+  std::map<Epoch, DiskUsage> epoch_bytes_;
   Epoch next_retried_epoch_ = 0;
 };
 

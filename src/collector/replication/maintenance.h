@@ -11,6 +11,8 @@ struct MaintenanceOptions {
   uint64_t retention_bytes = UINT64_MAX;
   uint64_t scrub_bytes_per_second = uint64_t{32} << 20;
   int64_t scrub_interval_us = 86'400 * kSecondUs;  // Least time between the starts of two passes.
+  // The file system's overhead counts against the part of retention_bytes above this value.
+  uint64_t min_retention_bytes = UINT64_MAX;
 };
 
 // Retention, index files and scrubbing.
@@ -22,7 +24,8 @@ class Maintenance {
       : options_(options),
         timing_(timing),
         store_(store),
-        retention_(timing, options.retention_us, options.retention_bytes, store),
+        retention_(timing, options.retention_us, options.retention_bytes,
+                   options.min_retention_bytes, store),
         scrubber_(store),
         write_executor_(write_executor),
         scrub_executor_(scrub_executor) {}

@@ -116,7 +116,8 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock,
   auto past = epochs.begin();
   const auto past_end = find_epoch(find_first_protected_epoch(clock, epochs));
   auto future = clock.is_confirmed ? find_epoch(get_first_future_epoch(clock)) : epochs.end();
-  const uint64_t expiry_bytes = max_bytes_ - max_bytes_ / 100 * kExpiryMarginPercent;
+  const uint64_t max_bytes = get_max_bytes();
+  const uint64_t expiry_bytes = max_bytes - max_bytes / 100 * kExpiryMarginPercent;
   const int64_t protected_us = static_cast<int64_t>(kProtectedEpochCount) * timing_.epoch_us;
   for (uint64_t used_bytes = store_.get_used_bytes(); used_bytes > expiry_bytes;) {
     const bool is_future =
@@ -125,10 +126,10 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock,
     if (!is_future && past == past_end) return;
     const EpochUsage& usage = is_future ? *future++ : *past++;
     if (!is_future) expire_epochs_before(usage.epoch + 1);
-    if (used_bytes > max_bytes_) {
+    if (used_bytes > max_bytes) {
       early_deletion_count_ += usage.epoch >= get_first_recent_epoch(clock) ? 1 : 0;
       log_warning("deleting epoch {} before its retention age: {} bytes exceed the limit of {}",
-                  usage.epoch, used_bytes, max_bytes_);
+                  usage.epoch, used_bytes, max_bytes);
       if (is_future) {
         store_.evict_future_epoch(usage.epoch);
       } else {

@@ -28,10 +28,12 @@ uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_
 
 class RetentionPolicy {
  public:
-  RetentionPolicy(const Timing& timing, int64_t retention_us, uint64_t max_bytes, LocalStore& store)
+  RetentionPolicy(const Timing& timing, int64_t retention_us, uint64_t max_bytes,
+                  uint64_t min_limit_bytes, LocalStore& store)
       : timing_(timing),
         retention_us_(retention_us),
         max_bytes_(max_bytes),
+        min_limit_bytes_(std::min(min_limit_bytes, max_bytes)),
         store_(store),
         first_unexpired_epoch_(store.get_first_retained_epoch()),
         expiry_boundary_(store.get_expiry_boundary()) {}
@@ -52,7 +54,9 @@ class RetentionPolicy {
   }
   // The number of epochs that the size limit has deleted before their retention age.
   uint64_t get_early_deletion_count() const { return early_deletion_count_; }
-  uint64_t get_max_bytes() const { return max_bytes_; }
+  uint64_t get_max_bytes() const {
+    return max_bytes_ - std::min(store_.get_overhead_bytes(), max_bytes_ - min_limit_bytes_);
+  }
 
  private:
   Epoch get_first_recent_epoch(const ShardClock& clock) const;
@@ -65,6 +69,7 @@ class RetentionPolicy {
   const Timing timing_;
   const int64_t retention_us_;
   const uint64_t max_bytes_;
+  const uint64_t min_limit_bytes_;  // See MaintenanceOptions::min_retention_bytes.
   LocalStore& store_;
   std::atomic<Epoch> first_unexpired_epoch_;  // By this replica's limits.
   std::atomic<Epoch> expiry_boundary_;

@@ -10,6 +10,11 @@
 
 namespace flowstitch {
 
+struct DiskUsage {
+  uint64_t used_bytes = 0;      // See Disk::get_used_bytes.
+  uint64_t overhead_bytes = 0;  // Of directories, and from rounding files up to whole blocks.
+};
+
 // A node's data directory. Paths are relative to it. Every call blocks and may throw Error, so
 // state machines write, sync and remove only through a TaskExecutor. Thread-safe.
 class Disk {
@@ -20,8 +25,7 @@ class Disk {
   virtual std::vector<std::string> list_directory(const std::string& directory) = 0;
   // The total size of the files at or below `path`; 0 if it does not exist.
   virtual uint64_t get_used_bytes(const std::string& path) = 0;
-  // The same for the space that the files and directories occupy on the file system.
-  virtual uint64_t get_allocated_bytes(const std::string& path) { return get_used_bytes(path); }
+  virtual DiskUsage measure_usage(const std::string& path) { return {get_used_bytes(path)}; }
   // The file's current content, which stays readable after the file is extended or removed.
   virtual SharedBytes map_file(const std::string& path) = 0;
   // Creates the file and its directories if necessary. A failure may leave a part appended.

@@ -63,17 +63,25 @@ class PosixDisk final : public Disk {
   }
 
   uint64_t get_used_bytes(const std::string& path) override {
+    return measure_usage(path).used_bytes;
+  }
+
+  DiskUsage measure_usage(const std::string& path) override {
     struct stat status {};
     if (const fs::path full_path = root_ / path; stat(full_path.c_str(), &status) != 0) {
       check_result(errno == ENOENT, "examine", full_path);
-      return 0;
+      return {};
     }
-    if (!S_ISDIR(status.st_mode)) return status.st_size;
-    uint64_t used_bytes = 0;
+    const auto allocated_bytes = static_cast<uint64_t>(status.st_blocks) * S_BLKSIZE;
+    const auto size = static_cast<uint64_t>(status.st_size);
+    if (!S_ISDIR(status.st_mode)) return {size, std::max(allocated_bytes, size) - size};
+    DiskUsage total{0, allocated_bytes};
     for (const std::string& name : list_directory(path)) {
-      used_bytes += get_used_bytes(fs::path(path) / name);
+      const DiskUsage usage = measure_usage(fs::path(path) / name);
+      total.used_bytes += usage.used_bytes;
+      total.overhead_bytes += usage.overhead_bytes;
     }
-    return used_bytes;
+    return total;
   }
 
   SharedBytes map_file(const std::string& path) override {

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "collector/replication/retention_policy.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch::collector {
@@ -35,6 +36,23 @@ TEST(LocalStoreTest, ParallelWritesKeepSelectionsExactAndSurviveARestart) {
   for (const auto& [info, content, min_age_us] : make_large_records(0, 14)) {
     EXPECT_EQ(restarted.read_verified_object(info.id).value().info.checksum, info.checksum);
   }
+}
+
+TEST(LocalStoreTest, DefaultSizeLimitCountsTheBlocksOfSmallFiles) {
+  constexpr uint64_t kLimitBytes = 100'000;
+  constexpr Epoch kOpenEpoch = kStoredEpoch + 40;
+  const TemporaryDirectory directory;
+  const std::unique_ptr<Disk> disk = open_disk(directory.get_path());
+  LocalStore store(*disk);
+  const SharedBytes content(std::string(1000, 'x'));
+  for (Epoch epoch = kStoredEpoch; epoch < kOpenEpoch; ++epoch) {
+    store.write_objects({{{{epoch}, compute_checksum(content.view()), 1000}, content}});
+    RetentionPolicy({}, 86'400 * kSecondUs, kLimitBytes, 0, store).apply_limits({epoch + 1});
+  }
+  const DiskUsage usage = disk->measure_usage("epochs");
+  if (usage.overhead_bytes < usage.used_bytes) GTEST_SKIP() << "the file system packs small files";
+  EXPECT_GT(store.get_first_retained_epoch(), kStoredEpoch);
+  EXPECT_LE(store.get_used_bytes() + store.get_overhead_bytes(), kLimitBytes);
 }
 
 }  // namespace
