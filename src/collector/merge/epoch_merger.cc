@@ -72,7 +72,7 @@ class EpochMerger {
   void open_batches() {
     batches_.reserve(changes_.size() + input_.get_previous_batches().size());
     for (const auto objects : {input_.get_batches(), input_.get_previous_batches()}) {
-      for (const StoredObject& object : objects) batches_.emplace_back(object.content.view());
+      for (const StoredObject& object : objects) batches_.push_back(open_stored_batch(object));
     }
     run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
       batches_[index].load_all_sections();

@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "common/batch/batch_reader.h"
 #include "common/protocol/format_versions.h"
+#include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
 
@@ -24,10 +24,21 @@ std::span<const StoredObject> MergeInput::get_previous_batches() const {
   return get_objects(previous_snapshot, ObjectKind::kBatch);
 }
 
+BatchReader open_stored_batch(const StoredObject& batch) {
+  BatchReader reader(batch.content.view());
+  const BatchInfo& info = reader.get_info();
+  const ObjectId stated_id{info.epoch, ObjectKind::kBatch, info.router, info.incarnation,
+                           info.sequence};
+  if (stated_id != batch.id) {
+    throw CorruptDataError("{} has the content of {}", format_object_id(batch.id),
+                           format_object_id(stated_id));
+  }
+  return reader;
+}
+
 bool has_batch_with_ttls(std::span<const StoredObject> batches) {
-  return std::ranges::any_of(batches, [](const StoredObject& batch) {
-    return BatchReader(batch.content.view()).has_ttls();
-  });
+  return std::ranges::any_of(
+      batches, [](const StoredObject& batch) { return open_stored_batch(batch).has_ttls(); });
 }
 
 bool MergeInput::is_legacy() const {

@@ -3,12 +3,16 @@
 #include <cstdint>
 #include <span>
 
+#include "common/batch/batch_reader.h"
 #include "common/protocol/object_store.h"
 
 namespace flowstitch::collector {
 
 // Empty if `snapshot` is null.
 std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind);
+
+// Throws CorruptDataError, also if the content is another batch, whose own checksums would pass.
+BatchReader open_stored_batch(const StoredObject& batch);
 
 // Throws CorruptDataError.
 bool has_batch_with_ttls(std::span<const StoredObject> batches);

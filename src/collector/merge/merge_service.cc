@@ -91,7 +91,7 @@ std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last) {
     try {
       statuses.push_back({input.get_epoch(), input.compute_revision()});
       for (const StoredObject& batch : input.get_batches()) {
-        statuses.back().record_count += BatchReader(batch.content.view()).get_record_count();
+        statuses.back().record_count += open_stored_batch(batch).get_record_count();
       }
     } catch (const CorruptDataError& error) {
       throw_corruption(input, error);
@@ -182,7 +182,7 @@ void MergeService::report_corrupt_batches(const MergeInput& input) {
   for (const auto batches : {input.get_batches(), input.get_previous_batches()}) {
     for (const StoredObject& batch : batches) {
       try {
-        BatchReader(batch.content.view()).load_all_sections();
+        open_stored_batch(batch).load_all_sections();
       } catch (const CorruptDataError& error) {
         log_error("batch {} of router {} in epoch {} is corrupt: {}", batch.id.sequence,
                   batch.id.source, batch.id.epoch, error.what());

@@ -27,9 +27,9 @@ void read_run_indexes(RankBitmap runs, RowSelection rows, uint64_t* output) {
 
 }  // namespace
 
-MergedBatch::MergedBatch(std::string_view batch_bytes, const SectionReader& overlay_file,
+MergedBatch::MergedBatch(const BatchReader& reader, const SectionReader& overlay_file,
                          size_t overlay_section, RowKind kind)
-    : reader_(batch_bytes),
+    : reader_(reader),
       overlay_file_(overlay_file),
       unread_overlay_section_(overlay_section),
       kind_(kind) {}

@@ -17,8 +17,8 @@ inline constexpr std::array kEndpoints = {Endpoint::kSource, Endpoint::kDestinat
 // thread-safe. Every function may throw CorruptDataError.
 class MergedBatch {
  public:
-  MergedBatch(std::string_view batch_bytes, const SectionReader& overlay_file,
-              size_t overlay_section, RowKind kind);
+  MergedBatch(const BatchReader& reader, const SectionReader& overlay_file, size_t overlay_section,
+              RowKind kind);
 
   const BatchReader& get_reader() const { return reader_; }
   const AddressDictionary& get_dictionary(Endpoint endpoint) const {

@@ -39,7 +39,7 @@ void MergedEpoch::scan_rows(RowKind kind, const FlowRowHandler& handle_rows) con
 void MergedEpoch::visit_batch(size_t batch_index, RowKind kind,
                               const std::function<void(MergedBatch& batch)>& visit) const {
   run_with_corruption_handler([&] {
-    MergedBatch batch(batches_[batch_index].content.view(), sections_,
+    MergedBatch batch(open_stored_batch(batches_[batch_index]), sections_,
                       kFirstBatchOverlaySection + batch_index, kind);
     visit(batch);
   });

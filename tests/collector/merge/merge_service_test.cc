@@ -142,6 +142,17 @@ TEST_F(MergeServiceTest, ReportsACorruptBatchAndGivesNoAnswer) {
   EXPECT_TRUE(store_.get_corrupt_ids() == std::vector(2, batch.id));
 }
 
+TEST_F(MergeServiceTest, ReportsABatchThatHasTheContentOfAnother) {
+  save_packet(0, 10, 100);
+  save_packet(0, 5 * kSecondUs, 200);
+  read_epoch();
+  const ObjectId id = store_.read_local(kEpoch)->objects.at(0).id;
+  store_.write_quorum({id, store_.read_local(kEpoch + 5)->objects.at(0).content});
+  EXPECT_THROW(read_flow_bytes(), UnavailableError);  // Found by the scan.
+  EXPECT_THROW(read_epoch(), UnavailableError);       // Found by the merge.
+  EXPECT_TRUE(store_.get_corrupt_ids() == std::vector(2, id));
+}
+
 TEST_F(MergeServiceTest, AnswersWhenTheOverlayCannotBeSaved) {
   save_packet(0, 10, 100);
   std::filesystem::create_directory(get_overlay_path());

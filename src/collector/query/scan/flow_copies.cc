@@ -28,7 +28,7 @@ void visit_flows_as_batches(std::span<const FlowRow> flows,
     const std::string overlay = overlay_writer.finish_file();
     const SectionReader overlay_file(overlay, kOverlayFormat);
     const std::string batch_bytes = encode_batch(info, records);
-    MergedBatch batch(batch_bytes, overlay_file, 0, RowKind::kFlows);
+    MergedBatch batch(BatchReader(batch_bytes), overlay_file, 0, RowKind::kFlows);
     visit(batch);
   }
 }
