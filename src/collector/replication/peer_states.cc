@@ -73,6 +73,11 @@ Epoch PeerStates::count_votes(Epoch own_vote, int64_t max_age_us) const {
   return std::max(votes[kQuorumSize - 1], kFirstTimedEpoch);
 }
 
+bool PeerStates::has_state_since(int64_t time_us) const {
+  return std::ranges::any_of(
+      peers_, [&](const auto& entry) { return entry.second.state.time_us() >= time_us; });
+}
+
 uint32_t PeerStates::get_max_shard_count() const {
   uint32_t shard_count = 0;
   for (const auto& [index, peer] : peers_)

@@ -24,6 +24,8 @@ class PeerStates {
   // The same without the votes of unreachable peers, which may have withdrawn them.
   Epoch compute_expiry_boundary(Epoch own_first_unexpired_epoch) const;
   uint32_t get_max_shard_count() const;
+  // True if a peer has stated its shard count at `time_us` or later, by its own clock.
+  bool has_state_since(int64_t time_us) const;
 
  private:
   struct Peer {

@@ -51,7 +51,12 @@ void Replica::handle_message(int64_t now_us, NodeId source, const Message& messa
 void Replica::handle_tick(int64_t now_us) {
   for (SyncSession& session : anti_entropy_sessions_) {
     const int64_t idle_us = std::abs(now_us - session.get_progress_us());
-    if (session.is_finished() && idle_us >= timing_.epoch_us / 4) session.restart();
+    // Uploads for a new epoch wait for a peer's message.
+    const bool is_new_epoch =
+        !peer_states_.has_state_since(timing_.get_start_us(timing_.get_epoch(now_us)));
+    const int64_t interval_us =
+        is_new_epoch ? get_retry_interval_us(timing_) : timing_.epoch_us / 4;
+    if (session.is_finished() && idle_us >= interval_us) session.restart();
   }
   advance_all(now_us);
   advance_handover();
@@ -182,6 +187,7 @@ void Replica::advance_all(int64_t now_us) {
   for (QuorumRead& read : reads_) advance_read(now_us, read);
   peers_.send_fetch_requests(now_us);
   peers_.send_requested_copies();
+  request_deferred_uploads(now_us);
   send_acknowledgements();
   finish_reads(now_us);
 }

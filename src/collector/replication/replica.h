@@ -79,6 +79,7 @@ class Replica final : public StateMachine {
   bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(int64_t now_us, const ObjectId& id);
   bool is_fenced(int64_t now_us, const ObjectId& id);
+  void request_deferred_uploads(int64_t now_us);
   void send_acknowledgements();
   void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
                          uint16_t expected_shard_count = 0, bool is_future_epoch = false);
@@ -115,6 +116,7 @@ class Replica final : public StateMachine {
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;
+  std::map<std::pair<ObjectId, NodeId>, int64_t> uploads_awaiting_peer_;  // With the last attempt.
 
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;

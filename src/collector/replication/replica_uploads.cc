@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "collector/replication/replica.h"
+#include "common/base/elapsed.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
@@ -65,6 +66,11 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
                                shards_.get_shard_count(id.epoch + 1));
     }
     if (is_refused(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+    // A replica that is cut off from both peers may have missed the revision that adds a shard.
+    if (is_router_object(id) && !peer_states_.has_state_since(timing_.get_start_us(id.epoch))) {
+      uploads_awaiting_peer_[{id, source}] = now_us;
+      return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
+    }
     if (!writer_.can_accept(now_us)) return;
     if (upload.is_probe()) return send_upload_reply(source, id, pb::UploadReply::MISSING);
     if (!is_well_formed(id, message.payload.view())) {
@@ -120,6 +126,18 @@ bool Replica::is_fenced(int64_t now_us, const ObjectId& id) {
         return is_fence_for_router(fence, id.source) &&
                store_.get_min_age_us(fence) <= max_age_us + max_age_us / kDriftDivisor;
       });
+}
+
+// Spares the writers the wait for their next probe, which renews an entry.
+void Replica::request_deferred_uploads(int64_t now_us) {
+  std::erase_if(uploads_awaiting_peer_, [&](const auto& entry) {
+    const auto& [id, writer] = entry.first;
+    if (!peer_states_.has_state_since(timing_.get_start_us(id.epoch))) {
+      return has_elapsed(now_us, entry.second, timing_.epoch_us);
+    }
+    send_upload_reply(writer, id, pb::UploadReply::MISSING);
+    return true;
+  });
 }
 
 void Replica::send_acknowledgements() {

@@ -105,6 +105,23 @@ TEST_F(LateShardTest, BatchThatAnUninformedReplicaHoldsIsNotSplit) {
   EXPECT_EQ(read_quorum(3, kEpoch, kEpoch), get_contents({manifest_}));
 }
 
+TEST_F(LateShardTest, ReplicaThatWasCutOffBeforeTheEpochStoresNothing) {
+  now_us_ -= kTiming.epoch_us;
+  start_all_replicas();
+  run_for(kSecondUs);
+  isolate_node(get_collector(2));
+  add_shard(kEpoch, {0, 1});
+  run_for(kTiming.get_start_us(kEpoch) - now_us_);
+  blocked_links_.erase({kRouter, get_collector(2)});
+  upload_epoch_for_one_shard();
+  EXPECT_FALSE(has_valid_copy(2, batch_));
+  get_uploader().set_shards(shards_);
+  get_process(2).replica->set_shards(shards_);
+  blocked_links_.clear();
+  run_for(5 * kSecondUs);
+  expect_each_record_once_on_its_shard();
+}
+
 TEST_F(LateShardTest, EpochBeforeTheShardGoesWholeToBothShards) {
   add_shard(kEpoch + 1);
   upload_epoch_for_one_shard();
