@@ -218,6 +218,13 @@ std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selecti
   return objects;
 }
 
+std::optional<EpochIndex> LocalStore::copy_index(Epoch epoch) {
+  return visit_epoch(epoch, [](StoredEpoch& stored) {
+    EpochIndex index = stored.copy_index();
+    return stored.has_unreadable_data() ? std::nullopt : std::optional(std::move(index));
+  });
+}
+
 EpochSnapshotPointer LocalStore::make_snapshot(const EpochSelection& selection) {
   const int64_t now_us = get_elapsed_us();
   const uint64_t loss_count = loss_count_;
@@ -413,10 +420,7 @@ void LocalStore::write_index_files() {
     const std::optional<Epoch> epoch = take_unindexed_epoch();
     if (!epoch) return;
     // The former index file keeps the unreadable objects known to the next process.
-    const auto index = visit_epoch(*epoch, [](StoredEpoch& stored) {
-      EpochIndex copy = stored.copy_index();
-      return stored.has_unreadable_data() ? std::nullopt : std::optional(std::move(copy));
-    });
+    const std::optional<EpochIndex> index = copy_index(*epoch);
     if (index) write_index_file(disk_, *epoch, *index);
   }
 }

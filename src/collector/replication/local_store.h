@@ -50,6 +50,8 @@ class LocalStore {
   bool contains_object(const ObjectId& id);
   // Empty if the object is missing, unreadable or corrupt, which discards it.
   std::optional<ObjectRecord> read_verified_object(const ObjectId& id);
+  // Empty if the epoch does not exist or has unreadable data.
+  std::optional<EpochIndex> copy_index(Epoch epoch);
   // Has no objects if the epoch does not exist. Omits and discards corrupt objects, except for
   // batches, which their readers verify.
   EpochSnapshotPointer make_snapshot(const EpochSelection& selection);

@@ -49,6 +49,22 @@ void Maintenance::start_retention(const ShardClock& clock) {
       });
 }
 
+void Maintenance::restore_omitted_objects() {
+  std::vector<ObjectRecord> records = scrubber_.take_omitted_objects();
+  if (records.empty()) return;
+  log_warning("restoring {} objects that the index of epoch {} omits", records.size(),
+              records.front().info.id.epoch);
+  write_executor_.submit_task(
+      [this, records = std::move(records)] {
+        try {
+          store_.write_objects(records);
+        } catch (const Error& error) {
+          log_error("{}; the next scrub tries again", error.what());
+        }
+      },
+      [](int64_t /*end_us*/) {});
+}
+
 void Maintenance::start_scrub(int64_t now_us) {
   if (!scrubber_.has_unfinished_pass()) {
     if (now_us - scrub_start_us_ < options_.scrub_interval_us) return;
@@ -60,6 +76,7 @@ void Maintenance::start_scrub(int64_t now_us) {
   scrub_executor_.submit_task([this, byte_count] { *byte_count = scrubber_.verify_next_objects(); },
                               [this, byte_count](int64_t end_us) {
                                 scrubbed_bytes_ += *byte_count;
+                                restore_omitted_objects();
                                 next_scrub_us_ =
                                     end_us + static_cast<int64_t>(*byte_count * kSecondUs /
                                                                   options_.scrub_bytes_per_second);

@@ -39,6 +39,7 @@ class Maintenance {
   void start_retention(const ShardClock& clock);
   void start_boundary_write();
   void save_expiry_boundary();
+  void restore_omitted_objects();
   void start_scrub(int64_t now_us);
 
   MaintenanceOptions options_;

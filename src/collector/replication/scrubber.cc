@@ -30,8 +30,37 @@ uint64_t Scrubber::verify_next_objects() {
     if (const auto record = store_.read_verified_object(ids_.back()))
       byte_count += record->info.size;
   }
-  if (ids_.empty()) save_position();
+  if (ids_.empty()) {
+    find_omitted_objects();
+    save_position();
+  }
   return byte_count;
+}
+
+// An index omits an intact object if a read once returned wrong bytes, or failed in release 0.5.0.
+void Scrubber::find_omitted_objects() {
+  const std::optional<EpochIndex> index = store_.copy_index(end_);
+  if (!index) return;
+  SegmentSizes indexed_bytes;
+  for (const auto& [id, entry] : index->entries) {
+    indexed_bytes[entry.position.segment] += get_record_size({.size = entry.size});
+  }
+  for (const auto& [segment, size] : index->segment_sizes) {
+    if (indexed_bytes[segment] == size) continue;
+    try {
+      const SharedBytes file =
+          store_.get_disk().map_file(get_segment_path(end_, segment)).substr(0, size);
+      for (const auto& [info, offset] : scan_object_file(file.view()).objects) {
+        if (info.id.epoch != end_ || index->entries.contains(info.id) ||
+            !has_valid_content(file.view(), {info, offset}))
+          continue;
+        omitted_objects_.push_back(
+            {info, file.substr(offset, info.size), store_.get_min_age_us(info.id)});
+      }
+    } catch (const Error&) {
+      continue;  // The indexed objects are readable, so the segment holds only replaced ones.
+    }
+  }
 }
 
 void Scrubber::save_position() {

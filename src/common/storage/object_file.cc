@@ -43,10 +43,6 @@ static_assert(sizeof(Header) == 56 && std::has_unique_object_representations_v<H
 
 size_t get_padding_size(uint32_t size) { return -size_t{size} % kAlignment; }
 
-uint64_t get_record_size(const ObjectInfo& info) {
-  return sizeof(Header) + info.size + get_padding_size(info.size);
-}
-
 Header encode_header(const ObjectInfo& info) {
   const ObjectId& id = info.id;
   Header header{kMagic,           kFormatVersion, id.kind,   id.source,         id.epoch,
@@ -76,6 +72,10 @@ std::optional<ObjectInfo> decode_header(std::string_view bytes) {
 }
 
 }  // namespace
+
+uint64_t get_record_size(const ObjectInfo& info) {
+  return sizeof(Header) + info.size + get_padding_size(info.size);
+}
 
 uint64_t compute_checksum(std::string_view content) {
   return XXH3_64bits(content.data(), content.size());

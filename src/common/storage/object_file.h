@@ -40,6 +40,9 @@ struct ObjectFileScan {
 // kUnreadable may be temporary: reading the file failed, or the file has been truncated.
 enum class ContentState : uint8_t { kValid, kCorrupt, kUnreadable };
 
+// Includes the header and the padding.
+uint64_t get_record_size(const ObjectInfo& info);
+
 uint64_t compute_checksum(std::string_view content);
 // Both are for content in a file mapping.
 ContentState check_content(std::string_view content, uint64_t checksum);

@@ -81,6 +81,20 @@ INSTANTIATE_TEST_SUITE_P(Faults, ReadErrorTest,
                                          ReadFault{ReadFailure::kContent, ""},
                                          ReadFault{ReadFailure::kMetadata, ""}));
 
+TEST_F(ShardTest, ScrubRestoresAnIntactObjectThatEveryIndexOmits) {
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch, kEpoch);
+  processes_.erase(kRouter);
+  for (const uint16_t replica : {0, 1, 2}) {
+    EpochIndex index = read_index_file(get_disk(replica), kEpoch, IndexParts::kAll).value();
+    index.object_count -= index.entries.erase(objects.front().id);
+    index.digest -= hash_object_id(objects.front().id);
+    write_index_file(get_disk(replica), kEpoch, index);
+  }
+  start_all_replicas();
+  run_for(kSecondUs);
+  EXPECT_EQ(read_quorum(0), get_contents(objects));
+}
+
 using UnreadableSegmentTest = ReadErrorTest;
 
 TEST_P(UnreadableSegmentTest, PeersReplaceItsObjects) {
