@@ -9,7 +9,7 @@ from collector_processes import CollectorProcesses
 def create_deployment(directory):
     directory.mkdir()
     collectors = CollectorProcesses(directory, 2)
-    collectors.initialize_deployment("--shards", 2)
+    collectors.initialize_deployment("--collectors", ",".join(["127.0.0.1"] * 6))
     return collectors
 
 
