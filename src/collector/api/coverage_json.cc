@@ -43,8 +43,7 @@ void add_figures(const CoverageTotals& totals, Json& object) {
   object["is_complete"] = totals.is_complete;
   object["peak_utilization"] = totals.peak_utilization;
   object["measured_flow_coverage"] = flows ? Json(flows->coverage) : Json();
-  object["measured_flow_coverage_interval"] =
-      flows ? Json::array({flows->lower_limit, flows->upper_limit}) : Json();
+  object["measured_flow_coverage_interval"] = describe_optional(totals.flow_coverage_interval);
   object["sampled_flow_count"] = flows ? flows->sampled_flow_count : 0;
   object["byte_coverage"] = describe_optional(totals.byte_coverage);
   object["min_coverage"] = totals.get_min_coverage();

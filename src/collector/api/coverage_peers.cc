@@ -1,9 +1,11 @@
 #include "collector/api/coverage_peers.h"
 
 #include <atomic>
+#include <memory>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
+#include "collector/api/shard_batches.h"
 #include "collector/merge/merged_batch.h"
 #include "common/base/parallel.h"
 #include "common/protocol/message.h"
@@ -12,7 +14,6 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr const char* kMergedBytesPath = "/v1/shard/merged-bytes";
-constexpr const char* kSummariesPath = "/v1/shard/summaries";
 constexpr const char* kProtobufType = "application/x-protobuf";
 constexpr size_t kBatchesPerCountingThread = 256;
 
@@ -89,7 +90,12 @@ ApiRoutes make_coverage_peer_routes(const ApiContext& context, MergeService& mer
     return ApiResponse{
         nlohmann::json{{"byte_count", count_shard_bytes(merge_service, epoch)}}.dump()};
   };
-  const auto serve_summaries = [&](const ApiRequest& request) {
+  const auto counter = std::make_shared<BatchCounter>(context.store, periods);
+  const auto serve_summaries = [&, counter](const ApiRequest& request) {
+    if (request.get_flag(kBatchCountsParameter)) {
+      const EpochRange range = parse_peer_range(context, request, UINT64_MAX);
+      return ApiResponse{counter->count_batches(range).SerializeAsString(), kProtobufType};
+    }
     const EpochRange range = parse_peer_range(context, request, kMaxFetchedSummaryCount);
     const auto unit = request.get_flag("blocks") ? SummaryUnit::kBlock : SummaryUnit::kEpoch;
     return ApiResponse{.body = periods.list_cached_summaries(range, unit).SerializeAsString(),
@@ -101,7 +107,9 @@ ApiRoutes make_coverage_peer_routes(const ApiContext& context, MergeService& mer
            kSummariesPath,
            "For other collectors: this replica's cached coverage summaries",
            add_time_range_parameters(
-               {{"blocks", "Return the sums of blocks of 64 epochs instead", "boolean"}}),
+               {{"blocks", "Return the sums of blocks of 64 epochs instead", "boolean"},
+                {kBatchCountsParameter, "Return the number of saved batches per epoch instead",
+                 "boolean"}}),
            serve_summaries,
            "A CoverageSummaryList message",
            {kProtobufType}}};

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "common/api/time_range.h"
 
@@ -21,9 +23,17 @@ struct PeriodCoverage {
   // A lower bound. Empty if an epoch's ingress bytes are unknown or it has not been merged yet.
   std::optional<double> byte_coverage;
   bool awaits_byte_coverage = false;  // An epoch has not been merged yet, so ask again later.
+  bool has_unobserved_link = false;   // Of any epoch. See CoverageSummary.
 };
 
-// Tells queries and bills how much of a period the cluster holds. Thread-safe. Both methods throw
+// The unexpired epochs since the deployment began that lack records which are late or lost.
+struct UndeliveredEpochs {
+  uint64_t epoch_count = 0;
+  Epoch first_epoch = 0;
+  std::vector<std::string> causes;  // Such as "ams (no_manifest)". An empty epoch has none.
+};
+
+// Tells queries and bills how much of a period the cluster holds. Thread-safe. All methods throw
 // UnavailableError.
 class CoverageProvider {
  public:
@@ -34,6 +44,8 @@ class CoverageProvider {
   virtual PeriodCoverage get_period_coverage(const EpochRange& range) const = 0;
   // The first epoch from `first` on that no other shard has deleted.
   virtual Epoch find_first_retained_epoch(Epoch first) const = 0;
+  // A provider without reports knows of none.
+  virtual UndeliveredEpochs find_undelivered_epochs(EpochRange /*range*/) const { return {}; }
 };
 
 }  // namespace flowstitch::collector

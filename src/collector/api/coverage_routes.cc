@@ -4,7 +4,9 @@
 
 #include "collector/api/coverage_json.h"
 #include "collector/api/path_listing.h"
+#include "collector/api/shard_batches.h"
 #include "collector/api/shard_retention.h"
+#include "collector/coverage/summary_metrics.h"
 #include "common/api/json_text.h"
 #include "common/base/error.h"
 
@@ -177,7 +179,7 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
   const Epoch first = find_first_retained_epoch(skip_expiring_epochs(context_, range.first));
-  CoveragePeriod period = periods_.read_period({first, range.last}, {merge_timeout_});
+  CoveragePeriod period = read_checked_period({first, range.last}, {merge_timeout_});
   periods_.mark_deployment_start(range.first, period);
   const CoverageTotals totals = period.sum_range(range);
   PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),
@@ -185,14 +187,50 @@ PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) con
                           .json = format_json(describe_period(context_.deployment, range, period)),
                           .byte_coverage = totals.byte_coverage};
   if (!period.get_epochs().empty()) coverage.first_reported_epoch = period.get_epochs()[0].epoch;
-  if (const auto& flows = totals.flow_coverage) {
-    coverage.measured_flow_coverage = flows->coverage;
-    coverage.measured_flow_coverage_interval = {flows->lower_limit, flows->upper_limit};
-  }
+  if (totals.flow_coverage) coverage.measured_flow_coverage = totals.flow_coverage->coverage;
+  coverage.measured_flow_coverage_interval = totals.flow_coverage_interval;
   coverage.awaits_byte_coverage = std::ranges::any_of(period.get_epochs(), [](const auto& epoch) {
     return epoch.ingress_bytes && !epoch.merged_byte_count;
   });
+  coverage.has_unobserved_link =
+      std::ranges::any_of(period.get_epochs(), &EpochFigures::has_unobserved_link);
   return coverage;
+}
+
+UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) const {
+  range.first = find_first_unexpired_epoch(context_, range.first);
+  CoveragePeriod period = read_checked_period(range, {});
+  if (period.get_pending_epoch_count() > 0 ||
+      std::ranges::any_of(period.get_epochs(), &EpochFigures::is_provisional)) {
+    throw UnavailableError(
+        "the coverage reports of the period are still being computed; retry later");
+  }
+  periods_.mark_deployment_start(range.first, period);
+  UndeliveredEpochs undelivered;
+  for (Epoch epoch = range.first + period.count_pre_deployment_epochs(range); epoch <= range.last;
+       ++epoch) {
+    const auto figures = period.find_epochs({epoch, epoch});
+    if (!figures.empty() && !figures[0].has_delivery_gap) continue;
+    if (undelivered.epoch_count++ == 0) undelivered.first_epoch = epoch;
+  }
+  if (undelivered.epoch_count == 0) return undelivered;
+  // The gaps of `period` include those before the deployment began.
+  for (const PeriodGap& gap :
+       periods_.read_period({undelivered.first_epoch, range.last}, {}).rank_gaps()) {
+    if (!is_delivery_gap(gap.total.reason())) continue;
+    undelivered.causes.push_back(fmt::format(
+        "{} ({})", describe_router(context_.deployment, gap.total.router()).get<std::string>(),
+        get_reason_name(gap.total.reason())));
+  }
+  return undelivered;
+}
+
+CoveragePeriod ClusterCoverage::read_checked_period(const EpochRange& range,
+                                                    const MergeWait& wait) const {
+  CoveragePeriod period = periods_.read_period(range, wait);
+  if (check_remote_batches(context_, periods_, period.get_epochs()))
+    period = periods_.read_period(range, wait);
+  return period;
 }
 
 Epoch ClusterCoverage::find_first_retained_epoch(Epoch first) const {

@@ -27,8 +27,12 @@ class ClusterCoverage final : public CoverageProvider {
 
   PeriodCoverage get_period_coverage(const EpochRange& range) const override;
   Epoch find_first_retained_epoch(Epoch first) const override;
+  UndeliveredEpochs find_undelivered_epochs(EpochRange range) const override;
 
  private:
+  // Reflects the batches that the other shards hold during the call.
+  CoveragePeriod read_checked_period(const EpochRange& range, const MergeWait& wait) const;
+
   const ApiContext& context_;
   PeriodService& periods_;
   const std::chrono::microseconds merge_timeout_;

@@ -21,12 +21,23 @@ Epoch get_first_protected_epoch(const ApiContext& context) {
   return context.deployment.timing.get_epoch(context.get_time_us()) - kProtectedEpochCount + 1;
 }
 
+// A replica that is cut off does not learn which epochs its peers let expire.
 Json fetch_replica_description(const ApiContext& context, uint16_t shard) {
-  return Json::parse(context.fetch_from_shard(shard, {.path = "/v1/replica"}));
+  try {
+    return Json::parse(context.fetch_from_shard(
+        shard, {.path = "/v1/replica", .parameters = {{"quorum", "true"}}}));
+  } catch (const InputError&) {
+    // Releases up to 0.5.0 refuse the parameter.
+    return Json::parse(context.fetch_from_shard(shard, {.path = "/v1/replica"}));
+  }
 }
 
 Epoch get_first_continuous_epoch(const Json& replica) {
   return replica.at("first_continuous_epoch").get<Epoch>();
+}
+
+Epoch get_first_shard_epoch(const ApiContext& context, uint16_t shard) {
+  return context.deployment.collectors.at(size_t{shard} * kReplicaCount).first_epoch;
 }
 
 // Returns the first epoch of `range` that `shard` holds, or the one after `range`.
@@ -34,6 +45,8 @@ Epoch find_first_held_epoch(const ApiContext& context, uint16_t shard, EpochRang
   const Timing& timing = context.deployment.timing;
   const Json replica = fetch_replica_description(context, shard);
   range.first = std::clamp(get_first_continuous_epoch(replica), range.first, range.last + 1);
+  // An added shard's first epochs are empty if the routers learned of it late.
+  if (get_first_shard_epoch(context, shard) > 0) return range.first;
   if (const Json& oldest_us = replica.at("oldest_us"); !oldest_us.is_null()) {
     range.last = std::min(range.last, timing.get_epoch(oldest_us) - 1);
   }
@@ -44,10 +57,6 @@ Epoch find_first_held_epoch(const ApiContext& context, uint16_t shard, EpochRang
   set_epoch_range(request, range);
   const Json epochs = Json::parse(context.fetch_from_shard(shard, request)).at("epochs");
   return epochs.empty() ? range.last + 1 : epochs.front().at("epoch").get<Epoch>();
-}
-
-Epoch get_first_shard_epoch(const ApiContext& context, uint16_t shard) {
-  return context.deployment.collectors.at(size_t{shard} * kReplicaCount).first_epoch;
 }
 
 // A shard that was added later has no manifests of earlier epochs, so it cannot state their
@@ -105,12 +114,8 @@ Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
   return std::max(first, boundary);
 }
 
-Epoch skip_expiring_epochs(const ApiContext& context, Epoch first,
-                           std::optional<Epoch> min_epoch_count) {
-  check_shard_existed(context, first);
+Epoch find_first_unexpired_epoch(const ApiContext& context, Epoch first) {
   const Epoch first_protected = get_first_protected_epoch(context);
-  if (first >= first_protected) return first;
-  // The latest first served epoch of a shard on which any has expired.
   const Epoch boundary = find_latest_shard_epoch(context, [&](uint16_t shard) -> Epoch {
     const Epoch first_needed =
         std::max({first, kFirstTimedEpoch, get_first_shard_epoch(context, shard)});
@@ -121,7 +126,16 @@ Epoch skip_expiring_epochs(const ApiContext& context, Epoch first,
             : get_first_continuous_epoch(fetch_replica_description(context, shard));
     return first_served > first_needed ? first_served : 0;
   });
-  if (boundary == 0 || boundary >= first_protected) return first;
+  return std::max(first, boundary);
+}
+
+Epoch skip_expiring_epochs(const ApiContext& context, Epoch first,
+                           std::optional<Epoch> min_epoch_count) {
+  check_shard_existed(context, first);
+  const Epoch first_protected = get_first_protected_epoch(context);
+  if (first >= first_protected) return first;
+  const Epoch boundary = find_first_unexpired_epoch(context, first);
+  if (boundary == first || boundary >= first_protected) return first;
   const Epoch expiring_count = (first_protected - boundary) * kExpiringEpochPercent / 100;
   const Epoch min_count =
       min_epoch_count.value_or(context.deployment.timing.get_epoch(kMinQueryDurationUs - 1) + 2);

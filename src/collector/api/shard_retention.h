@@ -21,6 +21,10 @@ ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes
 // Implements CoverageProvider::find_first_retained_epoch. Throws as the routes above do.
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first);
 
+// The first epoch from `first` on that has expired on no shard. Unlike the function above, it does
+// not skip the epochs that a shard lacks for another reason.
+Epoch find_first_unexpired_epoch(const ApiContext& context, Epoch first);
+
 // If `first` has expired on a shard, the epochs that follow are about to expire too. Returns
 // the first epoch from `first` on that is likely to be served until a query ends.
 // `min_epoch_count` replaces the least margin, which is that of a query.

@@ -197,7 +197,10 @@ ApiResponse serve_status(const ApiContext& context, const StatusSources& sources
 }
 
 ApiResponse serve_replica(const ApiContext& context, const StatusSources& sources,
-                          const ApiRequest& /*request*/) {
+                          const ApiRequest& request) {
+  if (request.get_flag("quorum") && sources.get_replica_health().reachable_peer_count == 0) {
+    throw UnavailableError("no quorum: this replica reaches no other replica of its shard");
+  }
   return {format_json(describe_local_replica(context, sources))};
 }
 
@@ -243,7 +246,7 @@ ApiRoutes make_status_routes(const ApiContext& context, const StatusSources& sou
           {"GET",
            "/v1/replica",
            "State of this replica",
-           {},
+           {{"quorum", "Fail with status 503 if it reaches no other replica", "boolean"}},
            bind(serve_replica),
            "Its state, peers and disk use"},
           {.method = "GET",

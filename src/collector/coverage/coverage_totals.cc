@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "collector/coverage/epoch_recordings.h"
+
 namespace flowstitch::collector {
 namespace {
 
@@ -13,22 +15,33 @@ bool has_gap_reason(const pb::CoverageSummary& summary, pb::Gap::Reason reason) 
 // Long flows stay in the sample, so the errors of successive epochs are correlated. The weighted
 // means of their limits hold for any correlation. An epoch without an estimate has the mean weight,
 // and the lesser of the mean coverage and its own expected_coverage.
+// A sample that lacks a manifest may omit many flows. Its epoch therefore weighs at least as much
+// as the last one without a delivery gap, and only the upper limit takes the difference as held.
 std::optional<FlowCoverageEstimate> sum_flow_coverage(std::span<const EpochFigures> epochs) {
   FlowCoverageEstimate total{.upper_limit = 0};
   double measured_count = 0;
   double unmeasured_bound_sum = 0;
+  const auto is_reference = [](const EpochFigures& epoch) {
+    return epoch.flow_coverage && !epoch.has_delivery_gap;
+  };
+  const auto first_reference = std::ranges::find_if(epochs, is_reference);
+  double reference_count =
+      first_reference == epochs.end() ? 0 : first_reference->flow_coverage->flow_count;
   for (const EpochFigures& epoch : epochs) {
     if (!epoch.flow_coverage) {
+      if (epoch.has_delivery_gap) return std::nullopt;
       unmeasured_bound_sum += epoch.unlisted_path_coverage;
       continue;
     }
     const FlowCoverageEstimate& estimate = *epoch.flow_coverage;
     measured_count += 1;
     total.sampled_flow_count += estimate.sampled_flow_count;
-    total.flow_count += estimate.flow_count;
+    if (is_reference(epoch)) reference_count = estimate.flow_count;
+    const double unseen_count = std::max(reference_count - estimate.flow_count, 0.0);
+    total.flow_count += estimate.flow_count + unseen_count;
     total.coverage += estimate.flow_count * estimate.coverage;
     total.lower_limit += estimate.flow_count * estimate.lower_limit;
-    total.upper_limit += estimate.flow_count * estimate.upper_limit;
+    total.upper_limit += estimate.flow_count * estimate.upper_limit + unseen_count;
   }
   if (measured_count == 0) return std::nullopt;
   const auto epoch_count = static_cast<double>(epochs.size());
@@ -61,6 +74,7 @@ std::optional<double> compute_byte_coverage(std::span<const EpochFigures> epochs
 }
 
 double estimate_held_share(const EpochFigures& epoch) {
+  if (epoch.has_unobserved_link) return 0;
   return epoch.flow_coverage ? epoch.flow_coverage->coverage : epoch.expected_coverage;
 }
 
@@ -69,11 +83,16 @@ double estimate_held_share(const EpochFigures& epoch) {
 EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
     : epoch(summary.epoch()),
       is_final(summary.is_final()),
-      is_complete(!has_gap_reason(summary, pb::Gap::NO_MANIFEST) &&
-                  !has_gap_reason(summary, pb::Gap::FENCED) &&
-                  !has_gap_reason(summary, pb::Gap::MISSING_BATCH)),
+      is_provisional(summary.is_provisional()),
+      has_delivery_gap(std::ranges::any_of(summary.gaps(), is_delivery_gap, &pb::Gap::reason)),
+      is_complete(!is_provisional && !has_delivery_gap &&
+                  !has_gap_reason(summary, pb::Gap::FENCED)),
       has_misdated_records(summary.has_misdated_records() ||
                            has_gap_reason(summary, pb::Gap::CLOCK_ERROR)),
+      has_unobserved_link(summary.has_unobserved_link()),
+      batch_counts(summary.batch_counts().begin(), summary.batch_counts().end()),
+      incomplete_shards(summary.incomplete_shards().begin(), summary.incomplete_shards().end()),
+      local_batch_count(summary.local_batch_count()),
       record_count(summary.record_count()),
       peak_utilization(summary.peak_utilization()),
       min_listed_coverage(summary.min_listed_coverage()),
@@ -115,6 +134,11 @@ CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_
   totals.expected_coverage /= static_cast<double>(epoch_count);
   // Nothing bounds the number of flows in a missing epoch.
   if (totals.missing_epoch_count == 0) totals.flow_coverage = sum_flow_coverage(epochs);
+  if (const auto flows = totals.flow_coverage) {
+    const bool is_bounded = std::ranges::none_of(epochs, &EpochFigures::has_unobserved_link);
+    totals.flow_coverage_interval = {is_bounded ? flows->lower_limit : 0, flows->upper_limit};
+    if (!is_bounded) totals.flow_coverage.reset();
+  }
   totals.worst_epoch = std::ranges::min_element(epochs, {}, [](const EpochFigures& epoch) {
                          return std::pair(estimate_held_share(epoch), epoch.expected_coverage);
                        })->epoch;

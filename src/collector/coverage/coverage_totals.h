@@ -23,8 +23,14 @@ struct EpochFigures {
 
   Epoch epoch;
   bool is_final;
-  bool is_complete;           // Every router's manifest and batches are saved.
+  bool is_provisional;
+  bool has_delivery_gap;      // See is_delivery_gap.
+  bool is_complete;           // Every router's manifests and batches are saved.
   bool has_misdated_records;  // Proven, or possible after a clock error.
+  bool has_unobserved_link;
+  std::vector<uint32_t> batch_counts;
+  std::vector<uint32_t> incomplete_shards;
+  uint32_t local_batch_count;
   uint64_t record_count;
   double peak_utilization;
   double min_listed_coverage;
@@ -46,7 +52,8 @@ struct CoverageTotals {
   double min_listed_coverage = 0;
   double unlisted_path_coverage = 0;
   double expected_coverage = 0;
-  std::optional<FlowCoverageEstimate> flow_coverage;  // Empty if an epoch is missing.
+  std::optional<FlowCoverageEstimate> flow_coverage;  // Empty if an epoch's flows are unbounded.
+  std::optional<std::array<double, 2>> flow_coverage_interval;  // From 0 if a link was unobserved.
   std::optional<double> byte_coverage;
 
   double get_min_coverage() const { return std::min(min_listed_coverage, unlisted_path_coverage); }

@@ -20,6 +20,7 @@ struct DecodedManifest {
   ObjectId id;
   pb::Manifest manifest;
   bool has_measurement = false;
+  bool reaches_end = false;  // Its process ran until the end of the epoch.
 };
 
 uint32_t get_context_key(const Context& context) {
@@ -33,6 +34,11 @@ DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object
   DecodedManifest decoded{object.id, parse_proto<pb::Manifest>(object.content.view())};
   pb::Manifest& manifest = decoded.manifest;
   decoded.has_measurement = manifest.has_measurement();
+  const auto reaches_end = [&](const auto& period) {
+    return period.end_us() == timing.get_end_us(object.id.epoch);
+  };
+  decoded.reaches_end =
+      reaches_end(manifest.measurement()) || std::ranges::any_of(manifest.periods(), reaches_end);
   manifest.clear_measurement();
   const auto is_within_epoch = [&](const auto& period) {
     return timing.get_start_us(object.id.epoch) <= period.begin_us() &&
@@ -44,6 +50,8 @@ DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object
       !(manifest.retained_share() >= 0 && manifest.retained_share() <= 1) ||
       (manifest.retained_share() == 1 && manifest.refused_packet_count() > 0 &&
        std::ranges::none_of(manifest.periods(), is_eviction)) ||
+      std::ranges::any_of(manifest.batches(),
+                          [](const auto& batch) { return batch.shard() > UINT16_MAX; }) ||
       !std::ranges::all_of(manifest.periods(), is_within_epoch) ||
       !std::ranges::all_of(manifest.drops(), is_within_epoch)) {
     throw InputError("manifest of router {} is inconsistent", object.id.source);
@@ -134,12 +142,22 @@ class RecordingsReader {
         snapshot_(snapshot),
         manifests_(config.router_count),
         is_fenced_(config.router_count),
+        has_port_manifest_(config.router_count),
+        has_lost_manifest_(config.router_count),
         router_gaps_(config.router_count) {
     recordings_.routers.resize(config.router_count);
   }
 
-  EpochRecordings read_all() {
+  EpochRecordings read_all(const ExternalEvidence* evidence) {
     decode_objects();
+    for (RouterId router = 0; router < config_.router_count; ++router) {
+      if (is_unfinished(router)) recordings_.unfinished_routers.push_back(router);
+    }
+    if (evidence != nullptr) {
+      recordings_.stopped_routers =
+          evidence->find_stopped_routers(snapshot_.epoch, recordings_.unfinished_routers);
+      recordings_.incomplete_shards = evidence->list_incomplete_shards(snapshot_.epoch);
+    }
     run_tasks(config_.router_count, {config_.thread_count},
               [&](size_t index, size_t /*thread_index*/) { add_router(index); });
     for (const auto& gaps : router_gaps_) {
@@ -177,12 +195,41 @@ class RecordingsReader {
       }
       if (has_only_port_readings(manifests_[id.source].back().manifest)) {
         manifests_[id.source].pop_back();
+        // With another sequence, it replaces a manifest whose batches could not be saved.
+        (id.sequence == 0 ? has_port_manifest_ : has_lost_manifest_)[id.source] = true;
         continue;
       }
+      count_batches(manifests_[id.source].back().manifest);
       const uint32_t key_id = manifests_[id.source].back().manifest.hash_key_id();
       ++key_counts[key_id];
       if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
     }
+  }
+
+  void count_batches(const pb::Manifest& manifest) {
+    std::vector<uint32_t>& counts = recordings_.batch_counts;
+    for (const pb::BatchReference& batch : manifest.batches()) {
+      counts.resize(std::max(counts.size(), size_t{batch.shard()} + 1));
+      ++counts[batch.shard()];
+    }
+  }
+
+  bool is_unfinished(RouterId router) const {
+    return !manifests_[router].empty() &&
+           std::ranges::none_of(manifests_[router], &DecodedManifest::reaches_end);
+  }
+
+  // Whether the router's manifests account for all of the epoch. A process uploads a manifest only
+  // after those of earlier processes for the same and the preceding epoch. So it suffices that one
+  // reaches the epoch's end, or that a process which began after that end has uploaded one. Behind
+  // a fence, the latter proves nothing, because the earlier manifests were refused.
+  bool has_delivered_all(RouterId router) const {
+    if (!recordings_.routers[router].has_manifest || has_lost_manifest_[router]) return false;
+    if (manifests_[router].empty()) return !is_fenced_[router];
+    return !is_unfinished(router) ||
+           (!is_fenced_[router] &&
+            (has_port_manifest_[router] ||
+             std::ranges::binary_search(recordings_.stopped_routers, router)));
   }
 
   pb::Gap& find_or_add_gap(RouterId router, pb::Gap::Reason reason) {
@@ -194,7 +241,7 @@ class RecordingsReader {
     RouterRecording& recording = recordings_.routers[router];
     recording.is_active = recording.has_observed_all =
         recording.has_manifest || config_.is_router_active(router, snapshot_.epoch);
-    if (recording.is_active && !recording.has_manifest) {
+    if (config_.is_router_active(router, snapshot_.epoch) && !has_delivered_all(router)) {
       find_or_add_gap(router, is_fenced_[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
     }
     // Port readings alone give a NOT_RECORDING gap of the whole epoch.
@@ -251,10 +298,11 @@ class RecordingsReader {
       ObjectId batch_id = decoded.id;
       batch_id.kind = ObjectKind::kBatch;
       batch_id.sequence = batch.sequence();
-      if (batch.shard() == config_.shard &&
-          !std::ranges::binary_search(snapshot_.objects, batch_id, {}, &StoredObject::id)) {
-        return pb::Gap::MISSING_BATCH;
-      }
+      const bool is_missing =
+          batch.shard() == config_.shard
+              ? !std::ranges::binary_search(snapshot_.objects, batch_id, {}, &StoredObject::id)
+              : std::ranges::binary_search(recordings_.incomplete_shards, batch.shard());
+      if (is_missing) return pb::Gap::MISSING_BATCH;
     }
     if (is_repeated || decoded.manifest.clock_error_us() > config_.timing.clock_error_us) {
       return pb::Gap::CLOCK_ERROR;
@@ -293,6 +341,8 @@ class RecordingsReader {
   const EpochSnapshot& snapshot_;
   std::vector<std::vector<DecodedManifest>> manifests_;  // By router; only the valid ones.
   std::vector<bool> is_fenced_;
+  std::vector<bool> has_port_manifest_;
+  std::vector<bool> has_lost_manifest_;
   uint32_t hash_key_id_ = 0;
   std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
   std::mutex recording_indexes_mutex_;
@@ -329,8 +379,14 @@ pb::Gap make_gap(RouterId router, pb::Gap::Reason reason) {
   return gap;
 }
 
-EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot) {
-  return RecordingsReader(config, snapshot).read_all();
+bool is_delivery_gap(pb::Gap::Reason reason) {
+  return reason == pb::Gap::NO_MANIFEST || reason == pb::Gap::INVALID_MANIFEST ||
+         reason == pb::Gap::MISSING_BATCH;
+}
+
+EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                                const ExternalEvidence* evidence) {
+  return RecordingsReader(config, snapshot).read_all(evidence);
 }
 
 }  // namespace flowstitch::collector

@@ -7,6 +7,7 @@
 
 #include "collector/coverage/context_recording.h"
 #include "collector/coverage/coverage.pb.h"
+#include "collector/coverage/external_evidence.h"
 #include "common/protocol/object_store.h"
 
 namespace flowstitch::collector {
@@ -32,6 +33,11 @@ struct EpochRecordings {
   std::vector<RouterRecording> routers;  // Indexed by RouterId.
   std::vector<pb::Gap> gaps;  // One per router and reason, without path_count and expected_loss.
   std::vector<ContextRecording> distinct_recordings;
+  // As in CoverageSummary.
+  std::vector<uint32_t> batch_counts;
+  std::vector<uint32_t> unfinished_routers;
+  std::vector<uint32_t> stopped_routers;
+  std::vector<uint32_t> incomplete_shards;
 
   // Returns nullptr if the context had no range.
   const ContextRecording* find_context(const Context& context) const;
@@ -51,9 +57,13 @@ struct CoverageConfig {
 
 pb::Gap make_gap(RouterId router, pb::Gap::Reason reason);
 
-// A manifest yields holdings only if it is valid, its batches in this shard are present, its clock
-// was within the bound and it names the epoch's most common hash key. A router uploads a manifest
-// only after its batches are saved, which vouches for the batches in other shards.
-EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot);
+// Whether records that would fill such a gap may still arrive, or are lost. An epoch is complete if
+// it has no such gap and no FENCED one.
+bool is_delivery_gap(pb::Gap::Reason reason);
+
+// A manifest yields holdings only if it is valid, no shard lacks its batches, its clock was within
+// the bound and it names the epoch's most common hash key. `evidence` may be null.
+EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                                const ExternalEvidence* evidence = nullptr);
 
 }  // namespace flowstitch::collector

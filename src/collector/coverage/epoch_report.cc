@@ -16,6 +16,9 @@
 namespace flowstitch::collector {
 namespace {
 
+// Below this result of compute_observed_link_share, the sample says too little about all flows.
+constexpr double kMinObservedLinkShare = 0.5;
+
 // Larger counts lose their precision in JSON.
 uint64_t limit_path_count(double path_count) {
   return static_cast<uint64_t>(std::min(path_count, 0x1p53));
@@ -60,19 +63,59 @@ void add_network_gaps(const NetworkBound& bound, pb::CoverageSummary& summary) {
                    });
 }
 
-}  // namespace
+uint64_t hash_object_id(const ObjectId& id, uint64_t seed) {
+  const std::array<uint64_t, 5> fields = {id.epoch, static_cast<uint64_t>(id.kind), id.source,
+                                          id.incarnation, id.sequence};
+  return XXH3_64bits_withSeed(fields.data(), sizeof(fields), seed);
+}
 
-uint64_t compute_report_revision(const EpochSnapshot& snapshot) {
+uint64_t compute_batch_digest(const EpochSnapshot& snapshot) {
+  uint64_t digest = 0;
+  for (const auto& [id, content] : snapshot.objects) {
+    if (id.kind == ObjectKind::kBatch) digest = hash_object_id(id, digest);
+  }
+  return digest;
+}
+
+// Batches count only while one is missing, so that the revision is otherwise equal on all shards.
+uint64_t compute_report_revision(const pb::CoverageSummary& summary,
+                                 const EpochSnapshot& snapshot) {
+  const bool lacks_batch =
+      std::ranges::count(summary.gaps(), pb::Gap::MISSING_BATCH, &pb::Gap::reason) > 0;
   uint64_t revision = snapshot.epoch << 8 | kCoverageSummaryFormatVersion;
   for (const auto& [id, content] : snapshot.objects) {
     if (id.kind == ObjectKind::kManifest || id.kind == ObjectKind::kRoutingHistory ||
         id.kind == ObjectKind::kFence || id.kind == ObjectKind::kMisdatedList) {
-      const std::array<uint64_t, 5> fields = {id.epoch, static_cast<uint64_t>(id.kind), id.source,
-                                              id.incarnation, id.sequence};
-      revision = XXH3_64bits_withSeed(fields.data(), sizeof(fields), revision);
+      revision = hash_object_id(id, revision);
     }
   }
+  if (lacks_batch) revision += 1 + summary.local_batch_digest();
+  for (const auto* list : {&summary.stopped_routers(), &summary.incomplete_shards()}) {
+    revision = XXH3_64bits_withSeed(list->data(), list->size() * sizeof(uint32_t), revision);
+  }
   return revision;
+}
+
+void add_completeness_inputs(const EpochRecordings& recordings, const EpochSnapshot& snapshot,
+                             pb::CoverageSummary& summary) {
+  const auto copy_list = [](const std::vector<uint32_t>& source, auto* destination) {
+    destination->Assign(source.begin(), source.end());
+  };
+  copy_list(recordings.batch_counts, summary.mutable_batch_counts());
+  copy_list(recordings.unfinished_routers, summary.mutable_unfinished_routers());
+  copy_list(recordings.stopped_routers, summary.mutable_stopped_routers());
+  copy_list(recordings.incomplete_shards, summary.mutable_incomplete_shards());
+  summary.set_local_batch_count(std::ranges::count_if(
+      snapshot.objects,
+      [](const StoredObject& object) { return object.id.kind == ObjectKind::kBatch; }));
+  summary.set_local_batch_digest(compute_batch_digest(snapshot));
+}
+
+}  // namespace
+
+bool describes_snapshot(const pb::CoverageSummary& summary, const EpochSnapshot& snapshot) {
+  return summary.local_batch_digest() == compute_batch_digest(snapshot) &&
+         summary.revision() == compute_report_revision(summary, snapshot);
 }
 
 bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapshot) {
@@ -101,21 +144,18 @@ struct EpochReport::EgressTotals {
 };
 
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
-                         const EpochHistoryPointer& history)
+                         const EpochHistoryPointer& history, const ExternalEvidence* evidence)
     : timing_(config.timing),
       thread_count_(config.thread_count),
       max_exact_class_count_(config.max_exact_class_count),
-      recordings_(read_recordings(config, snapshot)),
+      recordings_(read_recordings(config, snapshot, evidence)),
       paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_)),
       pair_coverages_(config.router_count) {
   summary_.set_format_version(kCoverageSummaryFormatVersion);
   summary_.set_epoch(snapshot.epoch);
   summary_.set_snapshot_digest(snapshot.digest);
   summary_.set_active_router_count(config.count_active_routers(snapshot.epoch));
-  // The arrival of a batch revises only a report that lacks one.
-  const std::set<RouterId> routers_without_batches = find_routers_without_batches(recordings_);
-  const bool has_all_batches = routers_without_batches.empty();
-  summary_.set_revision(has_all_batches ? compute_report_revision(snapshot) : snapshot.digest);
+  add_completeness_inputs(recordings_, snapshot, summary_);
   const bool has_earlier_release =
       std::ranges::any_of(recordings_.routers, &RouterRecording::omits_discards);
   // Merge needs the routing history for the batches of an earlier release.
@@ -124,7 +164,8 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
       std::ranges::none_of(snapshot.objects, [&](const StoredObject& object) {
         return object.id.kind == ObjectKind::kRoutingHistory && object.id.epoch == snapshot.epoch;
       });
-  summary_.set_is_final(has_all_batches && has_all_manifests(config, snapshot) && !awaits_history);
+  summary_.set_is_final(std::ranges::none_of(recordings_.gaps, is_delivery_gap, &pb::Gap::reason) &&
+                        !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);
   summary_.set_has_misdated_records(std::ranges::any_of(
       snapshot.objects,
@@ -133,13 +174,15 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   summary_.mutable_gaps()->Assign(recordings_.gaps.begin(), recordings_.gaps.end());
   *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::UNASSIGNED);
 
-  const AuditSample sample(timing_, snapshot, config.router_count, routers_without_batches);
-  add_measurements(snapshot, sample);
+  const AuditSample sample(timing_, snapshot, config.router_count,
+                           find_routers_without_batches(recordings_));
+  add_measurements(snapshot, sample, *history);
   const NetworkBound bound = compute_network_bound(get_walk_inputs());
   summary_.set_unlisted_path_coverage(bound.coverage);
   evaluate_paths(sample);
   add_network_gaps(bound, summary_);
   if (has_earlier_release) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
+  summary_.set_revision(compute_report_revision(summary_, snapshot));
   const double min_coverage = get_min_coverage(summary_);
   CHECK_INVARIANT(min_coverage == 1 || (min_coverage >= 0 && summary_.gaps_size() > 0),
                   "epoch {} has min_coverage {} and {} gaps", snapshot.epoch, min_coverage,
@@ -175,16 +218,24 @@ void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const 
   });
 }
 
-void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample) {
+void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample,
+                                   const EpochHistory& history) {
   const std::vector<RouterCounters> counters =
       read_router_counters(timing_, snapshot, recordings_.routers.size());
   link_losses_ = find_link_losses(sample, counters);
+  double observed_share = 1;
+  const std::vector<bool> is_active = list_active_flags(recordings_);
+  for (const RoutingStatePointer& state : history.states) {
+    observed_share = std::min(observed_share,
+                              compute_observed_link_share(counters, is_active, state->get_links()));
+  }
+  summary_.set_has_unobserved_link(observed_share < kMinObservedLinkShare);
   if (const auto estimate = estimate_flow_coverage(timing_, sample, counters)) {
     pb::FlowCoverage& message = *summary_.mutable_flow_coverage();
     message.set_sampled_flow_count(estimate->sampled_flow_count);
     message.set_flow_count(estimate->flow_count);
     message.set_coverage(estimate->coverage);
-    message.set_lower_limit(estimate->lower_limit);
+    message.set_lower_limit(estimate->lower_limit * observed_share);
     message.set_upper_limit(estimate->upper_limit);
   }
   if (const auto bytes = sum_ingress_bytes(counters, get_edge_routers())) {

@@ -13,13 +13,14 @@
 
 namespace flowstitch::collector {
 
-inline constexpr uint32_t kCoverageSummaryFormatVersion = 2;
+inline constexpr uint32_t kCoverageSummaryFormatVersion = 3;
 inline constexpr size_t kMaxReportThreadCount = 8;
 
-// Equal for snapshots that have the same manifests, routing histories, fences and misdated lists.
-uint64_t compute_report_revision(const EpochSnapshot& snapshot);
+// Whether `summary` was computed from the objects of `snapshot` on which a report depends.
+bool describes_snapshot(const pb::CoverageSummary& summary, const EpochSnapshot& snapshot);
 
-// Whether `snapshot` has a manifest or a fence for every active router.
+// Whether `snapshot` has a manifest or a fence for every active router. That decides when to
+// publish a report, but does not prove that the epoch is complete.
 bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapshot);
 
 // A lower bound for every path, listed or not.
@@ -35,7 +36,7 @@ class EpochReport {
   using Visitor = std::function<void(const RoutedPath& path, double coverage)>;
 
   EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
-              const EpochHistoryPointer& history);
+              const EpochHistoryPointer& history, const ExternalEvidence* evidence = nullptr);
 
   // It has no merged_byte_count, which SummaryService adds.
   const pb::CoverageSummary& get_summary() const { return summary_; }
@@ -59,7 +60,8 @@ class EpochReport {
  private:
   struct EgressTotals;
 
-  void add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample);
+  void add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample,
+                        const EpochHistory& history);
   void evaluate_paths(const AuditSample& sample);
   WalkInputs get_walk_inputs() const {
     return {timing_, summary_.epoch(), recordings_, link_losses_, thread_count_};

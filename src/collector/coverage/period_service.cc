@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <iterator>
 #include <set>
 #include <utility>
 
@@ -19,7 +20,7 @@ using Deadline = std::chrono::steady_clock::time_point;
 
 static_assert(kMaxFetchedSummaryCount % kBlockEpochCount == 0);
 constexpr size_t kReaderThreadCount = 4;
-constexpr uint32_t kCoverageBlockFormatVersion = 2;
+constexpr uint32_t kCoverageBlockFormatVersion = 3;
 // Fewer summaries of recent epochs are computed, because an unresponsive replica would delay them.
 constexpr ptrdiff_t kMinFetchedSummaryCount = 4;
 // The time that one call spends on summaries that it can do without.
@@ -186,11 +187,15 @@ class PeriodService::Reader {
     }
   }
 
-  // A summary from an earlier release or configuration only understates. It stands in until there
-  // is time to replace it.
+  // A summary from an earlier release or configuration stands in until there is time to replace
+  // it, but does not prove its epoch complete.
   CoverageSummaryPointer complete_summary(Epoch epoch, const CoverageSummaryPointer& known) {
     if (has_current_rules(known)) return service_.summaries_.update_merged_bytes(known, wait_);
-    if (known && !has_time()) return known;
+    if (known && !has_time() && service_.get_evidence().matches_summary(*known)) {
+      const auto provisional = std::make_shared<pb::CoverageSummary>(*known);
+      provisional->set_is_provisional(true);
+      return provisional;
+    }
     const int64_t start_us = service_.reports_.get_time_us();
     CoverageSummaryPointer summary = service_.summaries_.get_summary(epoch, wait_);
     if (epoch < first_awaited_epoch_)
@@ -279,6 +284,24 @@ pb::CoverageSummaryList PeriodService::list_cached_summaries(const EpochRange& r
   return list;
 }
 
+std::vector<EpochFigures> PeriodService::list_cached_figures(Digests epochs) {
+  std::vector<EpochFigures> figures;
+  for (const Digests part : split_epochs(epochs, kBlockEpochCount)) {
+    if (const BlockPointer block = find_block(part)) {
+      std::ranges::copy(block->period.get_epochs(), std::back_inserter(figures));
+      continue;
+    }
+    for (const auto& [epoch, digest] : part) {
+      const CoverageSummaryPointer summary = summaries_.get_cache().find_summary(epoch);
+      if (summary && summary->snapshot_digest() == digest &&
+          summary->format_version() == kCoverageSummaryFormatVersion) {
+        figures.emplace_back(*summary);
+      }
+    }
+  }
+  return figures;
+}
+
 bool PeriodService::prepare_block(Epoch epoch, const std::stop_token& stop) {
   const EpochRange range = get_aligned_range(epoch);
   const std::vector<EpochDigest> epochs = store_.list_local_epochs(range.first, range.last);
@@ -297,6 +320,7 @@ bool PeriodService::prepare_block(Epoch epoch, const std::stop_token& stop) {
 void PeriodService::evict_expired_epochs() {
   const Epoch first = store_.get_first_served_epoch();
   summaries_.get_cache().evict_summaries_before(first);
+  get_evidence().evict_epochs_before(first);
   const std::lock_guard lock(mutex_);
   blocks_.erase(blocks_.begin(), blocks_.lower_bound(get_aligned_range(first).first));
 }
@@ -304,8 +328,10 @@ void PeriodService::evict_expired_epochs() {
 // Includes the preceding epoch, on which the merged bytes of the first one depend.
 uint64_t PeriodService::compute_block_digest(Digests epochs) const {
   const auto previous = store_.list_local_epochs(epochs[0].epoch - 1, epochs[0].epoch - 1);
-  return XXH3_64bits_withSeed(epochs.data(), epochs.size_bytes(),
-                              previous.empty() ? 0 : previous[0].digest);
+  return XXH3_64bits_withSeed(
+      epochs.data(), epochs.size_bytes(),
+      (previous.empty() ? 0 : previous[0].digest) +
+          reports_.get_evidence().compute_digest({epochs[0].epoch, epochs.back().epoch}));
 }
 
 PeriodService::BlockPointer PeriodService::find_block(Digests epochs) {

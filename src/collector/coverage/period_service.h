@@ -41,6 +41,10 @@ class PeriodService {
   // Implements PeerSummaryFunction. Computes nothing and needs no quorum.
   pb::CoverageSummaryList list_cached_summaries(const EpochRange& range, SummaryUnit unit);
 
+  // The figures of those of the ascending `epochs` that have a current summary. Computes no report.
+  std::vector<EpochFigures> list_cached_figures(std::span<const EpochDigest> epochs);
+  ExternalEvidence& get_evidence() { return reports_.get_evidence(); }
+
   // Sums and saves the block that contains `epoch`, so that no request needs to. Returns false if
   // a summary is still incomplete.
   bool prepare_block(Epoch epoch, const std::stop_token& stop = {});

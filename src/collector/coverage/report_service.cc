@@ -43,14 +43,14 @@ EpochReportPointer ReportService::get_report(Epoch epoch) {
 
 bool ReportService::has_current_rules(const pb::CoverageSummary& summary) const {
   return summary.format_version() == kCoverageSummaryFormatVersion &&
-         summary.active_router_count() == config_.count_active_routers(summary.epoch());
+         summary.active_router_count() == config_.count_active_routers(summary.epoch()) &&
+         evidence_.matches_summary(summary);
 }
 
 bool ReportService::is_current(const pb::CoverageSummary& summary,
                                const EpochSnapshotPointer& snapshot) {
   return has_current_rules(summary) &&
-         (summary.revision() == snapshot->digest ||
-          summary.revision() == compute_report_revision(*add_earlier_history(store_, snapshot)));
+         describes_snapshot(summary, *add_earlier_history(store_, snapshot));
 }
 
 void ReportService::collect_metrics(Metrics& metrics) const {
@@ -115,9 +115,12 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
   const std::lock_guard report_lock(cached->mutex);
   if (cached->report) {
     if (is_current(cached->report->get_summary(), snapshot)) return cached->report;
-    // A concurrent request may have read the store later and reached this point first.
+    // Either a concurrent request read the store later and reached this point first, or objects
+    // have been lost. Another read tells which.
     if (!snapshot->objects.empty() && snapshot->objects.size() < cached->object_count) {
-      return SnapshotScope::get_snapshot() ? compute_report(snapshot) : cached->report;
+      if (SnapshotScope::get_snapshot()) return compute_report(snapshot);
+      snapshot = read_epoch(snapshot->epoch);
+      if (is_current(cached->report->get_summary(), snapshot)) return cached->report;
     }
   }
   snapshot =
@@ -134,8 +137,8 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
 EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& snapshot) {
   const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-  auto report =
-      std::make_shared<EpochReport>(config_, *inputs, history_builder_.build_history(*inputs));
+  auto report = std::make_shared<EpochReport>(config_, *inputs,
+                                              history_builder_.build_history(*inputs), &evidence_);
   const std::lock_guard lock(mutex_);
   ++report_count_;
   total_compute_us_ += read_clock_us(CLOCK_MONOTONIC) - start_us;

@@ -86,6 +86,24 @@ std::optional<FlowCoverageEstimate> estimate_flow_coverage(
       .upper_limit = 1 - min_missing_count / (flow_count + tally.hidden_count)};
 }
 
+double compute_observed_link_share(std::span<const RouterCounters> routers,
+                                   const std::vector<bool>& is_active,
+                                   std::span<const Link> links) {
+  int64_t longest_us = 0;
+  for (const RouterCounters& router : routers) longest_us = std::max(longest_us, router.counted_us);
+  if (longest_us == 0) return 1;
+  const auto is_deployed = [&](RouterId router) {
+    return router < routers.size() && is_active[router];
+  };
+  int64_t least_us = longest_us;
+  for (const Link& link : links) {
+    if (!is_deployed(link.source) || !is_deployed(link.target)) continue;
+    least_us = std::min(least_us,
+                        std::max(routers[link.source].counted_us, routers[link.target].counted_us));
+  }
+  return static_cast<double>(least_us) / static_cast<double>(longest_us);
+}
+
 std::optional<IngressBytes> sum_ingress_bytes(std::span<const RouterCounters> routers,
                                               std::span<const RouterId> edge_routers) {
   const auto is_known = [&](RouterId router) { return are_ingress_bytes_known(routers[router]); };

@@ -8,6 +8,7 @@
 
 #include "collector/measurement/audit_sample.h"
 #include "collector/measurement/router_counters.h"
+#include "common/topology/topology.h"
 
 namespace flowstitch::collector {
 
@@ -24,6 +25,12 @@ struct FlowCoverageEstimate {
 std::optional<FlowCoverageEstimate> estimate_flow_coverage(const Timing& timing,
                                                            const AuditSample& sample,
                                                            std::span<const RouterCounters> routers);
+
+// No router samples the flows between two adjacent routers while neither counts. Returns the least
+// time in which an end of a link counted, as a share of the longest time of any router. `is_active`
+// is indexed like `routers`.
+double compute_observed_link_share(std::span<const RouterCounters> routers,
+                                   const std::vector<bool>& is_active, std::span<const Link> links);
 
 // The bytes that entered the network in an epoch and in the margins of RouterCounters.
 struct IngressBytes {

@@ -80,6 +80,14 @@ PortCount sum_disjoint_intervals(std::vector<PortInterval>& intervals) {
 
 }  // namespace
 
+size_t count_epoch_routers(const EpochSnapshot& snapshot, size_t configured_count) {
+  size_t count = configured_count;
+  for (const auto& [id, content] : snapshot.objects) {
+    if (id.kind == ObjectKind::kManifest) count = std::max(count, size_t{id.source} + 1);
+  }
+  return count;
+}
+
 std::vector<RouterCounters> read_router_counters(const Timing& timing,
                                                  const EpochSnapshot& snapshot,
                                                  size_t router_count) {

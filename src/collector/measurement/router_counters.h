@@ -51,6 +51,10 @@ struct RouterCounters {
   std::optional<uint64_t> following_byte_count;
 };
 
+// At least `configured_count`, and enough for every router that has a manifest in `snapshot`. With
+// it, saved results stay right when this collector learns of a router that has been added.
+size_t count_epoch_routers(const EpochSnapshot& snapshot, size_t configured_count);
+
 // Indexed by RouterId. Every shard has all manifests, so `snapshot` may come from any shard.
 std::vector<RouterCounters> read_router_counters(const Timing& timing,
                                                  const EpochSnapshot& snapshot,

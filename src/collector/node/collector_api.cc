@@ -5,6 +5,7 @@
 #include "collector/api/coverage_peers.h"
 #include "collector/api/coverage_routes.h"
 #include "collector/api/peer_clients.h"
+#include "collector/api/shard_batches.h"
 #include "collector/api/shard_retention.h"
 #include "collector/api/web_routes.h"
 #include "collector/billing/billing_routes.h"
@@ -114,8 +115,9 @@ class CollectorApi final : public ApiServices {
   std::vector<Step> make_steps(const ApiEnvironment& environment) {
     const Timing& timing = deployment_.timing;
     std::vector<Step> steps = {make_overlay_step(merge_service_, store_, timing),
-                               retention_monitor_.make_poll_step(), billing_.make_totals_step(),
-                               environment.misdating_step};
+                               retention_monitor_.make_poll_step(),
+                               make_batch_check_step(context_, periods_, retention_monitor_),
+                               billing_.make_totals_step(), environment.misdating_step};
     for (const auto& group : {coverage_steps_.make_steps(),
                               make_index_steps(store_, timing,
                                                make_index_builders(context_, merge_service_,

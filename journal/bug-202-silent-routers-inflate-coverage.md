@@ -1,0 +1,19 @@
+# Bug 202: Silent routers inflated a period's measured coverage
+
+Found by the query and answers testers (models). A period stated 96% while it held 52% of the flows.
+
+**Cause.** An epoch was weighted by its sampled flows, so the worse its outage, the less it counted. The interval also
+allowed for no flow between two silent routers.
+
+**Fix.** If both routers of a link were silent for most of an epoch, the figure is null for that epoch, its periods and
+its bills. A shorter silence lowers the interval. In a period, an epoch that lacks a manifest weighs at least as much as
+the last one that lacks none.
+
+**Tests.** `CompletenessTest.MeasuresNoFlowCoverageIfBothEndsOfALinkAreSilent` and
+`AnEpochThatLacksAManifestWeighsAsMuchAsItsNeighbor` failed before the fix.
+
+**Cost and limits.** The figure is null more often, as while two adjacent routers are still uploading. Flows that enter
+and leave at one silent router remain an estimate in a single epoch, behind a fence and in bills.
+
+A first attempt dropped the interval too, but its upper limit still holds and the history check needs it. It now begins
+at 0.
