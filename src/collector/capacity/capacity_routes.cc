@@ -4,6 +4,7 @@
 #include <cmath>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <span>
 
 #include "collector/api/table_writer.h"
 #include "collector/capacity/traffic_loads.h"
@@ -22,9 +23,22 @@ constexpr int64_t kDefaultEpochCount = 15;
 constexpr size_t kMaxCapacityThreadCount = 4;
 constexpr int kCapacityNiceIncrement = 10;
 
+// The ended epochs of `range`, apart from those before the deployment's first. `stored_epochs` are
+// the non-empty ones of `range`, of which there must be one.
+uint64_t count_deployed_epochs(const ApiContext& context, EpochRange range,
+                               std::span<const EpochIdentity> stored_epochs) {
+  if (context.store.get_first_served_epoch() <= kFirstTimedEpoch &&
+      context.store.list_local_epochs(kFirstTimedEpoch, range.first - 1).empty()) {
+    range.first = stored_epochs.front().epoch;
+  }
+  const Epoch last_ended = context.deployment.timing.get_epoch(context.get_time_us()) - 1;
+  range.last = std::max(std::min(range.last, last_ended), stored_epochs.back().epoch);
+  return range.get_epoch_count();
+}
+
 // Passes the entries of the request's period to `add_entry`, one at a time: at least those of
-// kCountedEpochs and of the tables from `first` to `last`. Returns the number of epochs that have
-// counters. Every shard has all manifests, so the local one suffices.
+// kCountedEpochs and of the tables from `first` to `last`. Returns the result of
+// count_deployed_epochs. Every shard has all manifests, so the local one suffices.
 uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& request,
                               TrafficTable first, TrafficTable last,
                               const TrafficEntryHandler& add_entry) {
@@ -56,9 +70,10 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
     return true;
   };
   const SnapshotScope scope(context.pin_period(range));
+  const std::vector<EpochIdentity> stored_epochs =
+      read_epoch_identities(context.store, range.first, range.last);
   const std::vector<EpochIdentity> remaining_epochs = read_index_files(
-      context.store, kTrafficRollup, read_epoch_identities(context.store, range.first, range.last),
-      threads, request.cancellation, read_rollup);
+      context.store, kTrafficRollup, stored_epochs, threads, request.cancellation, read_rollup);
   run_tasks(remaining_epochs.size(), threads, [&](size_t index, size_t /*thread_index*/) {
     check_not_cancelled(request.cancellation);
     const Epoch epoch = remaining_epochs[index].epoch;
@@ -72,7 +87,7 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
                      format_time(timing.get_start_us(range.first)),
                      format_time(timing.get_end_us(range.last)));
   }
-  return epoch_count;
+  return count_deployed_epochs(context, range, stored_epochs);
 }
 
 size_t parse_row_limit(const ApiRequest& request) {

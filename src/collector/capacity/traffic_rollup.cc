@@ -26,12 +26,7 @@ const IndexKind kTrafficRollup{
 
 void list_traffic_entries(const Deployment& deployment, const EpochSnapshot& snapshot,
                           TrafficTable last_table, const TrafficEntryHandler& handle_entry) {
-  // A saved rollup must stay right when this collector learns of a router that has been added.
-  size_t router_count = deployment.routers.size();
-  for (const auto& [id, content] : snapshot.objects) {
-    if (id.kind == ObjectKind::kManifest)
-      router_count = std::max<size_t>(router_count, id.source + 1);
-  }
+  const size_t router_count = count_epoch_routers(snapshot, deployment.routers.size());
   const std::vector<RouterCounters> routers =
       read_router_counters(deployment.timing, snapshot, router_count);
   list_load_entries(snapshot.epoch, routers, handle_entry);

@@ -82,6 +82,15 @@ TEST_F(TrafficRollupTest, RollupsOfFifteenDaysGiveTheTablesOfTheManifests) {
   EXPECT_EQ(fetch_tables(kFirst + 1), expected_without_first_epoch);
 }
 
+TEST_F(TrafficRollupTest, EpochsWithoutCountersAreIncompleteOnceTheDeploymentHasBegun) {
+  // Each table has a row that is complete in all 7 stored epochs.
+  for (const size_t table : {1, 2}) {
+    EXPECT_NE(fetch_tables()[table].find(",21600,21593\n"), std::string::npos);
+    EXPECT_NE(fetch_tables(kFirst - 100)[table].find(",21500,21493\n"), std::string::npos);
+    EXPECT_NE(fetch_tables(kFirst + 3)[table].find(",21600,21596\n"), std::string::npos);
+  }
+}
+
 TEST_F(TrafficRollupTest, LateManifestCountsBeforeAndAfterTheNextUpdate) {
   update_rollups();
   EXPECT_NE(fetch_tables()[1].find("\nb,c,90,9000,"), std::string::npos);
