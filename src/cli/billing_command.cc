@@ -148,7 +148,7 @@ void add_billing_command(CLI::App& app) {
   add_table_action("withdraw", "End the assignment of prefixes or ports", "prefix or router,port");
   add_flag(add_action("close", "Freeze the bills of --month, or of --from and --to, for ever"),
            "--allow-incomplete", "allow_incomplete",
-           "Close it although a router has not reported its last epoch");
+           "Close it although records are undelivered or lost");
   command.callback([&command, options] { run_billing(command, *options); });
 }
 

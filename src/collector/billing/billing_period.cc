@@ -14,6 +14,12 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr int kMaxBillingYear = 5000;
+constexpr int64_t kDefaultBillingPeriodUs = 30 * kDayUs;
+
+// The first epoch that starts at or after `time_us`.
+Epoch get_first_epoch_from(const Timing& timing, int64_t time_us) {
+  return std::max(timing.get_epoch(std::max<int64_t>(time_us, 1) - 1) + 1, kFirstTimedEpoch);
+}
 
 absl::TimeZone load_time_zone(const std::string& name) {
   // The library would also accept a path, or the host's own zone.
@@ -41,7 +47,15 @@ EpochRange parse_billing_period(const ApiRequest& request, const Timing& timing,
   if (request.get_text("from") || request.get_text("to") || request.get_text("epoch")) {
     if (month_text || zone_name)
       throw InputError("month and time_zone cannot be combined with from, to or epoch");
-    return parse_epoch_range(request, timing, now_us, 30 * kDayUs);
+    EpochRange range = parse_epoch_range(request, timing, now_us, kDefaultBillingPeriodUs);
+    // A search includes the epoch that contains its start, which the preceding bill already has.
+    if (const auto from = request.get_text("from")) {
+      range.first = get_first_epoch_from(timing, parse_time_us(*from, now_us));
+    } else if (const auto to = request.get_text("to")) {
+      range.first =
+          get_first_epoch_from(timing, parse_time_us(*to, now_us) - kDefaultBillingPeriodUs);
+    }
+    return range;
   }
   const absl::TimeZone zone = load_time_zone(zone_name.value_or("UTC"));
   auto month = absl::ToCivilMonth(absl::FromUnixMicros(now_us), zone);
@@ -50,8 +64,7 @@ EpochRange parse_billing_period(const ApiRequest& request, const Timing& timing,
     throw InputError("month '{}' must have the form YYYY-MM", *month_text);
   }
   const auto get_first_epoch = [&](absl::CivilMonth start) {
-    const int64_t start_us = std::max<int64_t>(absl::ToUnixMicros(absl::FromCivil(start, zone)), 1);
-    return std::max(timing.get_epoch(start_us - 1) + 1, kFirstTimedEpoch);
+    return get_first_epoch_from(timing, absl::ToUnixMicros(absl::FromCivil(start, zone)));
   };
   return {get_first_epoch(month), get_first_epoch(month + 1) - 1};
 }

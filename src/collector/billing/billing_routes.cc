@@ -7,6 +7,7 @@
 
 #include "collector/billing/billing_output.h"
 #include "collector/billing/billing_period.h"
+#include "collector/billing/closing_check.h"
 #include "collector/billing/registration_table.h"
 #include "common/api/calendar_time.h"
 #include "common/api/json_text.h"
@@ -61,18 +62,6 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
        .is_bulk = true});
 }
 
-// A router that is cut off may still hold records of the period, and then lacks its last epoch.
-void check_last_epoch(BillingService& service, const EpochRange& range, const ApiRequest& request) {
-  for (const Statement& statement :
-       service.compute_statements({{range.last, range.last}}, request.cancellation)) {
-    if (statement.usage.get_byte_coverage()) continue;
-    throw InputError(
-        "the last epoch of the period is incomplete for customer {}, so late records may change "
-        "its bill; wait for the routers that `flowstitch status` lists, or pass --allow-incomplete",
-        quote_text(statement.account.customer));
-  }
-}
-
 ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
   const auto handle = [&](const ApiRequest& request) -> ApiResponse {
     if (context.get_local_shard() != kRegistryShard)
@@ -80,12 +69,14 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
     const Timing& timing = context.deployment.timing;
     const int64_t now_us = context.get_time_us();
     const EpochRange range = parse_period(request, timing, now_us);
+    if (range.get_epoch_count() == 0) throw InputError("no epoch that ended starts in the period");
     if (range.last + kClosingDelayEpochCount >= timing.get_epoch(now_us)) {
       throw InputError("only a month or period that ended at least {} epochs ago can be closed",
                        kClosingDelayEpochCount);
     }
     const auto check_period = [&] {
-      if (!request.get_flag("allow_incomplete")) check_last_epoch(service, range, request);
+      if (!request.get_flag("allow_incomplete"))
+        check_period_complete(service, timing, range, request.cancellation);
     };
     const bool was_closed = !service.close_period(range, check_period, request.cancellation);
     const nlohmann::ordered_json result{{"from", format_time(timing.get_start_us(range.first))},
@@ -93,15 +84,15 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
                                         {"was_closed", was_closed}};
     return {format_json(result) + "\n"};
   };
-  return {.method = "POST",
-          .path = "/v1/billing/close",
-          .summary = "Freeze the bills of a month or period",
-          .parameters = add_billing_period_parameters(
-              {{"allow_incomplete", "Close it although a router has not reported its last epoch",
-                "boolean"}}),
-          .handle = handle,
-          .response_description = "from, to and was_closed, once two replicas have saved the bills",
-          .is_bulk = true};
+  return {
+      .method = "POST",
+      .path = "/v1/billing/close",
+      .summary = "Freeze the bills of a month or period",
+      .parameters = add_billing_period_parameters(
+          {{"allow_incomplete", "Close it although records are undelivered or lost", "boolean"}}),
+      .handle = handle,
+      .response_description = "from, to and was_closed, once two replicas have saved the bills",
+      .is_bulk = true};
 }
 
 // The ports of `table` that this replica's manifests of the last few epochs do not list.

@@ -60,6 +60,7 @@ class BillingService {
   // The serialized BilledTotals of that closing, if it has any.
   std::optional<std::string> find_billed_totals(const EpochRange& range);
 
+  const CoverageProvider& get_coverage() const { return coverage_; }
   // This shard's totals, brought up to date for at most `timeout_us`.
   pb::EpochTotalsList read_shard_totals(const EpochRange& range, int64_t timeout_us);
   // All totals that this shard has ever saved for `range`, so an epoch may have several.

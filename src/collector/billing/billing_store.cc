@@ -26,7 +26,9 @@ TotalsHeader make_header(const pb::EpochTotals& totals) {
           .port_digest = totals.port_digest(),
           .merge_rules_version = totals.merge_rules_version(),
           .is_dense = !dense_keys.empty(),
-          .awaits_byte_coverage = totals.awaits_byte_coverage()};
+          .awaits_byte_coverage = totals.awaits_byte_coverage(),
+          .router_count = totals.router_count(),
+          .witness_id = totals.witness_id()};
 }
 
 }  // namespace

@@ -28,6 +28,8 @@ struct TotalsHeader {
   uint32_t merge_rules_version = 0;
   bool is_dense = false;
   bool awaits_byte_coverage = false;
+  uint32_t router_count = 0;
+  std::string witness_id;
 };
 
 struct StoredTotals {

@@ -1,8 +1,15 @@
 #include "collector/billing/totals_updater.h"
 
+#include <algorithm>
+#include <ranges>
+#include <string>
+
 #include "collector/billing/epoch_totals.h"
+#include "collector/misdating/misdated_list.h"
 #include "common/base/error.h"
 #include "common/protocol/format_versions.h"
+#include "common/protocol/message.h"
+#include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -17,11 +24,19 @@ bool has_same_records(const TotalsHeader& saved, uint64_t digest, uint64_t previ
          (previous_digest == 0 || saved.previous_digest == previous_digest);
 }
 
+std::string select_witness_id(const EpochSnapshot& snapshot) {
+  for (const auto& [id, content] : snapshot.objects) {
+    if (id.kind == ObjectKind::kBatch || id.kind == ObjectKind::kManifest)
+      return encode_object_id(id);
+  }
+  return {};
+}
+
 }  // namespace
 
 pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
                                                  const std::function<bool()>& should_stop) {
-  const auto epochs = context_.store.list_local_epochs(range.first - 1, range.last);
+  const auto epochs = context_.store.read_quorum_digests(range.first - 1, range.last);
   pb::EpochTotalsList outdated;
   if (epochs.empty()) return outdated;
   std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(range.first);
@@ -53,9 +68,9 @@ pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, Accoun
     try {
       totals = compute_totals(epoch, table, header);
     } catch (const UnavailableError&) {
-      // Statements can show an epoch as missing, but must not present outdated totals as current.
       if (header != nullptr) throw;
       store_.read_totals({epoch, epoch});  // Throws if the whole shard is unavailable.
+      outdated.add_reassigned_epochs(epoch);
     }
     if (totals) store_.write_totals(*totals, saved->next_sequence);
   }
@@ -73,10 +88,49 @@ bool TotalsUpdater::has_same_inputs(const TotalsHeader& saved, uint64_t digest,
   const uint64_t prefix_digest =
       saved.is_dense ? table.get_dense_digest() : table.get_digest(Basis::kPrefix);
   const uint64_t port_digest = has_port_accounts(table) ? table.get_digest(Basis::kPort) : 0;
-  return has_same_records(saved, digest, previous_digest) &&
+  return has_same_records(saved, digest, previous_digest) && !lacks_router(saved, table) &&
          saved.merge_rules_version >= min_rules_version && saved.prefix_digest == prefix_digest &&
          (saved.is_dense ||
           saved.port_digest == port_digest);  // Dense totals predate port counters.
+}
+
+// Whether the writer of `saved` may not have known a router of that epoch. Without a router_count,
+// only port totals are worth the recomputation, because the other totals lack no bytes.
+bool TotalsUpdater::lacks_router(const TotalsHeader& saved, const AccountTable& table) const {
+  if (saved.router_count == 0) return !saved.is_dense && has_port_accounts(table);
+  return std::ranges::any_of(
+      context_.deployment.routers | std::views::drop(saved.router_count),
+      [&](const RouterConfig& router) { return router.is_active(saved.epoch); });
+}
+
+// Retention deletes whole epochs. So an epoch that still has the witness, even as a misdated
+// object, has all inputs of `saved`. Otherwise a late upload or a wrong clock has recreated the
+// epoch.
+bool TotalsUpdater::may_replace_totals(const TotalsHeader& saved, const EpochSnapshot& snapshot) {
+  if (snapshot.objects.size() < saved.object_count) return false;
+  if (saved.witness_id.empty()) return true;
+  const ObjectId witness = decode_object_id(saved.witness_id);
+  return std::ranges::count(snapshot.objects, witness, &StoredObject::id) > 0 ||
+         read_misdated_ids(snapshot).contains(witness) || outlasts_saved_totals(saved.epoch);
+}
+
+// Whether the stored epochs continue without a hole from `first` to one that has no totals of other
+// records. The right recording outlasts one of clocks that ran ahead, whereas a recording of clocks
+// that stepped back ends when they are corrected.
+bool TotalsUpdater::outlasts_saved_totals(Epoch first) {
+  const auto epochs = context_.store.list_local_epochs(first, INT64_MAX);
+  if (epochs.empty()) return false;
+  for (const EpochRange& day :
+       split_by_day({first, first + epochs.size() - 1}, context_.deployment.timing)) {
+    const std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(day.first);
+    for (Epoch epoch = day.first; epoch <= day.last; ++epoch) {
+      const EpochDigest& stored = epochs[epoch - first];
+      if (stored.epoch != epoch) return false;
+      const auto entry = saved->by_epoch.find(epoch);
+      if (entry == saved->by_epoch.end() || entry->second.digest == stored.digest) return true;
+    }
+  }
+  return false;
 }
 
 // The order of the reads matters. Objects only accumulate, so coverage that is read before the
@@ -93,34 +147,51 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
   totals.set_digest(snapshot.digest);
   totals.set_previous_digest(snapshots.size() == 2 ? snapshots.front()->digest : 0);
   totals.set_object_count(snapshot.objects.size());
-  // Fewer objects mean that retention deleted the epoch and a late upload recreated a part.
-  if (saved != nullptr && totals.object_count() < saved->object_count) return std::nullopt;
+  totals.set_witness_id(select_witness_id(snapshot));
+  if (saved != nullptr && !may_replace_totals(*saved, snapshot)) return std::nullopt;
   const bool is_unchanged =
       saved != nullptr && has_same_inputs(*saved, totals.digest(), totals.previous_digest(), table);
   if (is_unchanged && !saved->awaits_byte_coverage) return std::nullopt;
 
-  if (table.has_accounts(Basis::kPrefix) && !add_flows_and_coverage(table, totals)) {
+  const bool has_saved_coverage = saved != nullptr && saved->digest == totals.digest();
+  if (table.has_accounts(Basis::kPrefix) &&
+      !add_flows_and_coverage(table, has_saved_coverage, totals)) {
     return std::nullopt;
   }
   if (is_unchanged && totals.awaits_byte_coverage()) return std::nullopt;
-  if (has_port_accounts(table)) {
-    const Deployment& deployment = context_.deployment;
-    add_port_totals(read_router_counters(deployment.timing, snapshot, deployment.routers.size()),
-                    table, deployment.timing, totals);
-  }
+  const Deployment& deployment = context_.deployment;
+  const std::vector<RouterCounters> routers = read_router_counters(
+      deployment.timing, snapshot, count_epoch_routers(snapshot, deployment.routers.size()));
+  totals.set_router_count(deployment.routers.size());
+  totals.set_has_running_router(std::ranges::any_of(
+      routers, [](const RouterCounters& router) { return router.counted_us > 0; }));
+  if (has_port_accounts(table)) add_port_totals(routers, table, deployment.timing, totals);
   return totals;
 }
 
-bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table, pb::EpochTotals& totals) {
+PeriodCoverage TotalsUpdater::read_saved_coverage(Epoch epoch) {
+  const auto saved = parse_proto<pb::EpochTotals>(
+      store_.read_totals({epoch, epoch}).by_epoch[epoch].content.view());
+  PeriodCoverage coverage{saved.min_coverage(), saved.expected_coverage()};
+  if (saved.has_measured_flow_coverage())
+    coverage.measured_flow_coverage = saved.measured_flow_coverage();
+  if (saved.has_byte_coverage()) coverage.byte_coverage = saved.byte_coverage();
+  return coverage;
+}
+
+bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table, bool has_saved_coverage,
+                                           pb::EpochTotals& totals) {
   const Epoch epoch = totals.epoch();
   merge_service_.read_epochs(epoch, epoch);  // Only a merged epoch has a byte coverage.
-  const PeriodCoverage coverage = coverage_.get_period_coverage({epoch, epoch});
+  PeriodCoverage coverage = coverage_.get_period_coverage({epoch, epoch});
   const int64_t age_us = context_.get_time_us() - context_.deployment.timing.get_end_us(epoch);
   if (!coverage.first_reported_epoch && age_us < kReportDeadlineUs) return false;
+  // An epoch loses its report once it expires on any shard, whose totals remain.
+  if (!coverage.first_reported_epoch && has_saved_coverage) coverage = read_saved_coverage(epoch);
   totals.set_min_coverage(coverage.min_coverage);
   totals.set_expected_coverage(coverage.expected_coverage);
-  if (coverage.measured_flow_coverage) {
-    totals.set_measured_flow_coverage(*coverage.measured_flow_coverage);
+  if (coverage.measured_flow_coverage || coverage.has_unobserved_link) {
+    totals.set_measured_flow_coverage(coverage.measured_flow_coverage.value_or(0));
   }
   if (coverage.byte_coverage) totals.set_byte_coverage(*coverage.byte_coverage);
   totals.set_awaits_byte_coverage(coverage.awaits_byte_coverage);

@@ -23,6 +23,7 @@ class TotalsUpdater {
   // Recomputes the outdated totals of `range` until `should_stop` returns true. The oldest come
   // first, because retention deletes their flows first.
   // The result has no totals, but names the epochs that remain outdated.
+  // Throws UnavailableError if this replica cannot read all of `range` from a quorum.
   // `range` must have ended and lie within one day.
   // Changes the time of `table`.
   pb::EpochTotalsList update_totals(const EpochRange& range, AccountTable& table,
@@ -32,11 +33,17 @@ class TotalsUpdater {
   bool has_port_accounts(const AccountTable& table) const;
   bool has_same_inputs(const TotalsHeader& saved, uint64_t digest, uint64_t previous_digest,
                        AccountTable& table) const;
+  bool lacks_router(const TotalsHeader& saved, const AccountTable& table) const;
+  bool may_replace_totals(const TotalsHeader& saved, const EpochSnapshot& snapshot);
+  bool outlasts_saved_totals(Epoch first);
   // Empty if `saved`, which may be null, should stay.
   std::optional<pb::EpochTotals> compute_totals(Epoch epoch, AccountTable& table,
                                                 const TotalsHeader* saved);
   // Returns false if the epoch's report is still to come, or retention has deleted the epoch.
-  bool add_flows_and_coverage(const AccountTable& table, pb::EpochTotals& totals);
+  // `has_saved_coverage` says that the saved totals describe the same records.
+  bool add_flows_and_coverage(const AccountTable& table, bool has_saved_coverage,
+                              pb::EpochTotals& totals);
+  PeriodCoverage read_saved_coverage(Epoch epoch);
 
   const ApiContext& context_;
   const CoverageProvider& coverage_;

@@ -8,8 +8,15 @@ namespace {
 // A coverage of 0 does not tell how much was missed, so it counts as not measured.
 MeasuredShare make_epoch_share(uint64_t held_count, double coverage) {
   const auto count = static_cast<double>(held_count);
-  return coverage > 0 ? MeasuredShare{count, count / coverage, 1, count / coverage}
-                      : MeasuredShare{.peak_count = count};
+  return coverage > 0 ? MeasuredShare{count, count / coverage, 1} : MeasuredShare{};
+}
+
+// Dense totals have no flow_count.
+bool has_recorded_flows(const pb::EpochTotals& totals) {
+  const auto is_positive = [](uint64_t byte_count) { return byte_count > 0; };
+  return totals.flow_count() > 0 ||
+         std::ranges::any_of(totals.dense_inbound_bytes(), is_positive) ||
+         std::ranges::any_of(totals.dense_outbound_bytes(), is_positive);
 }
 
 }  // namespace
@@ -18,7 +25,6 @@ void MeasuredShare::add_share(const MeasuredShare& other) {
   held_count += other.held_count;
   total_count += other.total_count;
   epoch_count += other.epoch_count;
-  peak_count = std::max(peak_count, other.peak_count);
 }
 
 std::optional<double> MeasuredShare::get_share() const {
@@ -49,12 +55,7 @@ std::optional<double> Usage::get_flow_coverage() const {
 }
 
 std::optional<double> Usage::get_byte_coverage() const {
-  const uint32_t unmeasured_count = epoch_count - byte_coverage.epoch_count;
-  if (unmeasured_count == 0) return byte_coverage.get_share();
-  if (unmeasured_count >= byte_coverage.epoch_count || byte_coverage.peak_count == 0)
-    return std::nullopt;
-  return byte_coverage.held_count /
-         (byte_coverage.total_count + unmeasured_count * byte_coverage.peak_count);
+  return byte_coverage.epoch_count == epoch_count ? byte_coverage.get_share() : std::nullopt;
 }
 
 void UsageReader::set_epoch(int64_t start_us,
@@ -67,11 +68,16 @@ void UsageReader::set_epoch(int64_t start_us,
   double byte_coverage = 1;
   uint64_t flow_count = 0;
   uint64_t byte_count = 0;
+  has_flows_ = has_running_router_ = has_unbounded_loss_ = false;
   for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
     shard_readers_[shard].set_totals(shard_totals[shard], start_us);
     const pb::EpochTotals& totals =
         shard_totals[shard] != nullptr ? *shard_totals[shard] : pb::EpochTotals::default_instance();
-    has_deployment_begun_ |= totals.flow_count() > 0 || totals.expected_coverage() > 0;
+    has_flows_ |= has_recorded_flows(totals);
+    has_running_router_ |= totals.has_running_router();
+    has_unbounded_loss_ |=
+        totals.has_measured_flow_coverage() && totals.measured_flow_coverage() == 0;
+    has_deployment_begun_ |= has_flows_ || totals.expected_coverage() > 0;
     flow_coverage = std::min(flow_coverage, totals.measured_flow_coverage());
     byte_coverage = std::min(byte_coverage, totals.byte_coverage());
     flow_count += totals.flow_count();
@@ -89,8 +95,10 @@ std::optional<Usage> UsageReader::find_usage(AccountId account) const {
 
 Usage UsageReader::get_prefix_usage(AccountId account) const {
   Usage usage{.epoch_count = 1};
+  bool has_totals = false;
   for (const TotalsReader& reader : shard_readers_) {
     if (const auto bytes = reader.find_prefix_bytes(account)) {
+      has_totals = true;
       const pb::EpochTotals& totals = *reader.get_totals();
       usage.add_usage({*bytes, totals.min_coverage(),
                        totals.expected_coverage() / static_cast<double>(shard_readers_.size())});
@@ -103,9 +111,13 @@ Usage UsageReader::get_prefix_usage(AccountId account) const {
   if (usage.missing_epoch_count == 0) {
     usage.flow_coverage = flow_coverage_;
     usage.byte_coverage = byte_coverage_;
+    usage.lost_epoch_count = has_unbounded_loss_ ? 1 : 0;
   }
-  const bool is_recorded = usage.coverage_sum > 0 || usage.bytes.inbound + usage.bytes.outbound > 0;
-  usage.recorded_epoch_count = is_recorded ? 1 : 0;
+  const bool is_recorded = usage.coverage_sum > 0 || has_flows_;
+  // Without flows or coverage, an epoch may be idle or lost. It then counts as missing, but the
+  // rate includes its time, so that neither figure is too high.
+  const bool may_be_idle = has_running_router_ && has_deployment_begun_;
+  usage.recorded_epoch_count = has_totals && (is_recorded || may_be_idle) ? 1 : 0;
   if (usage.missing_epoch_count > 0) return usage;
   if (!is_recorded && usage.flow_coverage.epoch_count == 0) {
     usage.missing_epoch_count = 1;

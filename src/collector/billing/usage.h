@@ -14,7 +14,6 @@ struct MeasuredShare {
   double held_count = 0;
   double total_count = 0;
   uint32_t epoch_count = 0;
-  double peak_count = 0;  // The greatest known count of an epoch, measured or not.
 
   void add_share(const MeasuredShare& other);
   std::optional<double> get_share() const;
@@ -30,8 +29,9 @@ struct Usage {
   uint32_t epoch_count = 0;
   uint32_t missing_epoch_count = 0;   // Epochs for which a shard or a port has no totals.
   uint32_t recorded_epoch_count = 0;  // Epochs in which anything was recording for this account.
-  uint32_t lost_epoch_count =
-      0;  // The missing epochs of a prefix account since the deployment began.
+  // The epochs of a prefix account, since the deployment began, that lack an unknown number of
+  // flows.
+  uint32_t lost_epoch_count = 0;
   // Of 1 - expected_coverage, over the billed epochs without a measured flow coverage.
   double unmeasured_loss_sum = 0;
   bool is_outage = false;  // Of one epoch: it is missing although it has totals.
@@ -40,8 +40,7 @@ struct Usage {
   double get_expected_coverage() const { return coverage_sum / epoch_count; }
   // Empty if an epoch is lost, because nothing bounds the number of its flows.
   std::optional<double> get_flow_coverage() const;
-  // An unmeasured epoch counts with coverage 0 and the weight of the busiest epoch. Empty unless
-  // most epochs were measured.
+  // Empty if an epoch is unmeasured, because nothing bounds its bytes.
   std::optional<double> get_byte_coverage() const;
 };
 
@@ -66,6 +65,10 @@ class UsageReader {
   AccountTable table_;
   bool has_deployment_begun_;
   std::deque<TotalsReader> shard_readers_;
+  // These describe the current epoch of the whole network.
+  bool has_flows_ = false;
+  bool has_running_router_ = false;
+  bool has_unbounded_loss_ = false;
   MeasuredShare flow_coverage_;
   MeasuredShare byte_coverage_;
 };

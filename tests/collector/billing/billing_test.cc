@@ -187,7 +187,7 @@ TEST_F(BillingTest, KeepsTheBillsOfAClosedMonthInItsTimeZone) {
   expect_input_error([&] { read_statements({{"time_zone", "Europe/Atlantis"}}); }, "tzdata");
 }
 
-TEST_F(BillingTest, CountsAnUnmeasuredEpochAsTheLossOfTheBusiestOne) {
+TEST_F(BillingTest, StatesNoByteCoverageIfOneEpochIsUnmeasured) {
   register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
   for (const int minute : {0, 1, 2}) {
     add_flows(minute, minute == 0 ? 3'000'000'000 : 2'000'000'000);
@@ -195,7 +195,8 @@ TEST_F(BillingTest, CountsAnUnmeasuredEpochAsTheLossOfTheBusiestOne) {
     now_us_ = kTiming.get_end_us(kFirstEpoch + minute);
     read_statements();
   }
-  EXPECT_EQ(read_columns({"byte_coverage", "unmeasured_epoch_count"}), "0.625,1\n");
+  EXPECT_EQ(read_columns({"byte_coverage", "partial_byte_coverage", "unmeasured_epoch_count"}),
+            "null,1.0,1\n");
   const std::string table = send_request({"GET", "/v1/billing", {{"format", "table"}}});
   now_us_ += kDayUs;
   EXPECT_NO_THROW(

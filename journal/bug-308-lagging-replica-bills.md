@@ -1,0 +1,15 @@
+# Bug 308: A replica that lacked saved records billed without them
+
+Found by the billing, storage and answers testers (models). A replica with a small disk, or one that had just returned
+from a partition, served a short bill and closed it.
+
+**Cause.** It compared the saved totals with its own list of epochs. It also presented an epoch as missing if the first
+computation of its totals failed.
+
+**Fix.** The comparison uses quorum digests, and a failed computation makes the bill fail with status 503.
+
+**Tests.** `TotalsTest.ALaggingReplicaDetectsStaleTotals` and `FailsABillWhoseFirstTotalsCouldNotBeComputed` failed
+before the fix.
+
+**Cost and limits.** One quorum read per retained day of a bill, and of each background update. A bill needs two
+replicas that hold the retained epochs of its period.

@@ -1,0 +1,14 @@
+# Bug 309: A collector that was late for an added router saved its ports as 0
+
+Found by the billing and operations testers (models). The port bills of an added router stayed 0 on all collectors,
+although its manifests were saved.
+
+**Cause.** Totals read only the routers of the writer's deployment, which was not among their inputs.
+
+**Fix.** Port totals read every router that has a manifest. Totals also save the writer's router count, so that a
+collector which knows more routers of that epoch recomputes their coverage.
+
+**Tests.** `TotalsTest.RecomputesTotalsOfACollectorThatLackedARouter` failed before the fix.
+
+**Cost and limits.** If ports are registered, shard 0 recomputes the retained totals of 0.4.0 and 0.5.0 once, and stores
+them a second time. Wrong totals whose flows have expired stay wrong.

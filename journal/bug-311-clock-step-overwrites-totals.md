@@ -1,0 +1,15 @@
+# Bug 311: A second recording of expired epochs overwrote their totals
+
+Found by the billing tester (a model). After all clocks had stepped back beyond the retention, a saved bill had four
+times its bytes.
+
+**Cause.** Any recording with at least as many objects replaced the totals.
+
+**Fix.** Totals name one of their objects. Retention deletes whole epochs, so a recording without that witness is
+another one. Refusing it always would keep the totals of clocks that ran ahead, so it counts once it continues beyond
+the epochs of the saved totals.
+
+**Tests.** `TotalsTest.KeepsTotalsOfDeletedFlowsIfSomeEpochsAreRecordedAgain` failed before the fix.
+
+**Cost and limits.** 26 bytes per epoch and shard. Totals of 0.5.0 have no witness and keep the former rule. Clocks that
+stay behind until they reach a retained epoch, or one without totals, still overwrite the totals on their way.

@@ -1,0 +1,13 @@
+# Bug 315: Adjacent bills shared their boundary epoch
+
+Found by the answers tester (a model). The bills of two adjacent periods added up to more than the true bytes if the
+boundary lay inside an epoch.
+
+**Cause.** Bills used the rule of searches, which selects every epoch that overlaps the period.
+
+**Fix.** A billing period has the epochs that start in it, as months and registrations already did.
+
+**Tests.** `TotalsTest.AdjacentPeriodsShareNoEpoch` failed before the fix.
+
+**Cost and limits.** A period that 0.5.0 closed with a `--from` inside an epoch must be requested with the `from` that
+`billing close` printed. A bill whose `--to` lies in the open epoch gains that epoch once it has ended.

@@ -1,0 +1,48 @@
+#include "collector/billing/closing_check.h"
+
+#include <fmt/format.h>
+
+#include <string>
+#include <vector>
+
+#include "common/base/error.h"
+#include "common/formats/text.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kMaxListedCauseCount = 10;
+constexpr const char* kIncompletePeriodRemedy =
+    "wait for the routers that `flowstitch status` lists, or pass --allow-incomplete if the "
+    "records are lost";
+
+std::string format_delivery_causes(std::vector<std::string> causes) {
+  if (causes.empty()) return "no router has uploaded anything";
+  if (const size_t count = causes.size(); count > kMaxListedCauseCount) {
+    causes.resize(kMaxListedCauseCount);
+    causes.push_back(fmt::format("and {} more", count - kMaxListedCauseCount));
+  }
+  return fmt::format("{}", fmt::join(causes, ", "));
+}
+
+}  // namespace
+
+void check_period_complete(BillingService& service, const Timing& timing, const EpochRange& range,
+                           const std::stop_token& cancellation) {
+  const UndeliveredEpochs undelivered = service.get_coverage().find_undelivered_epochs(range);
+  if (undelivered.epoch_count > 0) {
+    throw InputError(
+        "the period is incomplete: it lacks records of {} of its epochs, first at {}: {}; {}",
+        undelivered.epoch_count, format_time(timing.get_start_us(undelivered.first_epoch)),
+        format_delivery_causes(undelivered.causes), kIncompletePeriodRemedy);
+  }
+  // A fenced router delivers no flows, but one that is still cut off may hold port counts.
+  for (const Statement& statement :
+       service.compute_statements({{range.last, range.last}}, cancellation)) {
+    if (statement.usage.missing_epoch_count == 0) continue;
+    throw InputError("the last epoch of the period is incomplete for customer {}; {}",
+                     quote_text(statement.account.customer), kIncompletePeriodRemedy);
+  }
+}
+
+}  // namespace flowstitch::collector

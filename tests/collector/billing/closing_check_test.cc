@@ -1,0 +1,74 @@
+// Closes periods whose coverage comes from real reports.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <string>
+
+#include "collector/api/coverage_routes.h"
+#include "collector/billing/billing_routes.h"
+#include "tests/collector/coverage/line_network.h"
+#include "tests/common/formats/input_error.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// The period has three epochs, of which the second lacks the manifest of the transit router b.
+class ClosingCheckTest : public testing::Test, protected LineNetwork {
+ protected:
+  ClosingCheckTest() {
+    for (const Epoch epoch : {kEpoch, kEpoch + 1, kEpoch + 2}) {
+      for (const RouterId router : {0, 1, 2}) {
+        if (epoch != kEpoch + 1 || router != 1) save_manifest(epoch, router);
+      }
+    }
+    now_us = kTiming.get_end_us(kEpoch + 30);
+  }
+
+  void save_manifest(Epoch epoch, RouterId router, int64_t begin_us = 0) {
+    EpochInputs epoch_inputs(kTiming, epoch, topology);
+    epoch_inputs.add_period(epoch_inputs.add_manifest(router), 1, begin_us, kTiming.epoch_us, {});
+    epoch_inputs.save_objects(store);
+  }
+
+  void close_period(Epoch first = kEpoch, Epoch last = kEpoch + 2) {
+    ApiRequest request{"POST", "/v1/billing/close"};
+    set_epoch_range(request, {first, last});
+    const ApiRoutes routes = make_billing_routes(context_, billing_);
+    std::ranges::find(routes, request.path, &ApiRoute::path)->handle(request);
+  }
+
+  Deployment deployment_{.routers = {{"a"}, {"b"}, {"c"}},
+                         .collectors = std::vector<CollectorConfig>(kReplicaCount)};
+  ApiContext context_{deployment_, 0, store, history_builder, get_time_us};
+  ClusterCoverage coverage_{context_, periods};
+  MergeService merges_{kTiming, store, history_builder};
+  BillingService billing_{context_, coverage_, merges_};
+};
+
+TEST_F(ClosingCheckTest, RefusesUntilEveryRouterHasDeliveredEveryEpoch) {
+  expect_input_error([&] { close_period(); }, "b (no_manifest)");
+  save_manifest(kEpoch + 1, 1, /*begin_us=*/kSecondUs);
+  EXPECT_NO_THROW(close_period());
+}
+
+TEST_F(ClosingCheckTest, RefusesAnEmptyEpochUnlessItPrecedesTheDeployment) {
+  EpochInputs first_inputs(kTiming, kEpoch + 1, topology);
+  first_inputs.add_steady_manifest(1, {}).add_batches()->set_record_count(1);
+  first_inputs.save_objects(store);
+  store.write_quorum({{kEpoch + 1, ObjectKind::kBatch, 1, 1}});
+  expect_input_error([&] { close_period(kEpoch - 5, kEpoch + 3); }, "records of 1 of its epochs");
+  EXPECT_NO_THROW(close_period(kEpoch - 5));
+}
+
+TEST_F(ClosingCheckTest, AcceptsAFencedRouter) {
+  store.write_quorum({{.epoch = kEpoch + 1, .kind = ObjectKind::kFence, .sequence = 1}});
+  EXPECT_NO_THROW(close_period());
+}
+
+TEST_F(ClosingCheckTest, AcceptsExpiredEpochs) {
+  store.set_first_served_epoch(kEpoch + 2);
+  EXPECT_NO_THROW(close_period());
+}
+
+}  // namespace
+}  // namespace flowstitch::collector

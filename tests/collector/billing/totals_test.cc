@@ -1,0 +1,166 @@
+// Which epochs a bill has, and when saved totals are replaced.
+#include <string>
+#include <vector>
+
+#include "common/protocol/format_versions.h"
+#include "common/protocol/manifest.pb.h"
+#include "tests/collector/billing/billing_fixture.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// A replica that has none of its shard's objects until a quorum read copies them.
+class LaggingStore final : public ObjectStore {
+ public:
+  explicit LaggingStore(ObjectStore& shard) : shard_(shard) {}
+
+  Epoch get_first_served_epoch() override { return shard_.get_first_served_epoch(); }
+  std::vector<EpochDigest> list_local_epochs(Epoch /*first*/, Epoch /*last*/) override {
+    return {};
+  }
+  EpochSnapshotPointer read_local(Epoch epoch) override {
+    return std::make_shared<EpochSnapshot>(EpochSnapshot{epoch});
+  }
+  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override {
+    return shard_.read_retained(first, last);
+  }
+  void write_quorum(const StoredObject& object) override { shard_.write_quorum(object); }
+  void report_corruption(const ObjectId& id) override { shard_.report_corruption(id); }
+  std::string get_cache_directory(Epoch epoch) override {
+    return shard_.get_cache_directory(epoch);
+  }
+
+ private:
+  ObjectStore& shard_;
+};
+
+class TotalsTest : public BillingTest {
+ protected:
+  TotalsTest() { register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n"); }
+
+  // A manifest of a whole epoch, in which the port `transit` received `byte_count` bytes.
+  void add_manifest(int epoch_index, RouterId router, uint64_t byte_count) {
+    const Epoch epoch = kFirstEpoch + epoch_index;
+    pb::Manifest manifest;
+    manifest.set_format_version(kManifestFormatVersion);
+    manifest.mutable_measurement()->set_begin_us(kTiming.get_start_us(epoch));
+    manifest.mutable_measurement()->set_end_us(kTiming.get_end_us(epoch));
+    pb::PortMeasurement& port = *manifest.mutable_measurement()->add_ports();
+    port.set_name("transit");
+    port.set_ingress_byte_count(byte_count);
+    for (Shard& shard : shards_) {
+      shard.store.write_quorum(
+          {{epoch, ObjectKind::kManifest, router}, SharedBytes(manifest.SerializeAsString())});
+    }
+  }
+
+  // Bills three epochs of 200 bytes each, and deletes their flows. The store accepts them again.
+  void save_totals_without_flows() {
+    for (const int minute : {0, 1, 2}) add_flows(minute, 100);
+    now_us_ = kTiming.get_end_us(kFirstEpoch + 3);
+    ASSERT_EQ(read_columns({"outbound_bytes"}), "600\n");
+    for (Shard& shard : shards_) {
+      for (const int minute : {0, 1, 2}) shard.store.remove_epoch(kFirstEpoch + minute);
+    }
+  }
+};
+
+TEST_F(TotalsTest, RateIncludesEpochsWithOnlyOtherTraffic) {
+  coverage_ = {0, 0};
+  add_flows(0, 1500);
+  for (int minute = 1; minute < 5; ++minute) {
+    for (const uint16_t shard : {0, 1}) add_flow(shard, minute, "2.2.2.2", "1.1.1.1", 9);
+  }
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 4);
+  EXPECT_EQ(read_columns({"billable_bps", "missing_epoch_count"}), "80,0\n");
+}
+
+TEST_F(TotalsTest, RateIncludesEpochsInWhichRoutersSawNoTraffic) {
+  coverage_ = {0, 0};
+  add_flows(0, 1500);
+  for (int minute = 0; minute < 5; ++minute) add_manifest(minute, 0, 0);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 4);
+  EXPECT_EQ(read_columns({"billable_bps"}), "80\n");
+}
+
+TEST_F(TotalsTest, AdjacentPeriodsShareNoEpoch) {
+  for (const int minute : {0, 1, 2}) add_flows(minute, 1 << minute);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 2);
+  for (const char* boundary : {"2027-01-01T00:01:20Z", "2027-01-01T00:02:00Z"}) {
+    EXPECT_EQ(read_columns({"outbound_bytes"}, {{"from", "2027-01-01"}, {"to", boundary}}), "6\n");
+    EXPECT_EQ(read_columns({"outbound_bytes"}, {{"from", boundary}}), "8\n");
+  }
+}
+
+TEST_F(TotalsTest, RecomputesTotalsOfACollectorThatLackedARouter) {
+  register_table("customer,router,port,from\nb,fra,transit,2027-01-01\n");
+  add_manifest(0, 1, 300);
+  deployment_.routers.pop_back();
+  coverage_ = {0.5, 0.5};
+  const std::vector<std::string> columns{"customer", "outbound_bytes", "min_coverage"};
+  EXPECT_EQ(read_columns(columns), "a,0,0.5\nb,300,1.0\n");
+  deployment_.routers.push_back({"fra"});
+  coverage_ = {1, 1};
+  EXPECT_EQ(read_columns(columns), "a,0,1.0\nb,300,1.0\n");
+}
+
+TEST_F(TotalsTest, ALaggingReplicaDetectsStaleTotals) {
+  add_flows(0, 300);
+  read_statements();
+  add_flows(0, 50);
+  Shard& shard = shards_[0];
+  LaggingStore store(shard.store);
+  const ApiContext context{deployment_, 1, store, shard.histories, shard.context.get_time_us};
+  BillingStore billing_store(shard.store, kTiming);
+  const auto registry = shard.billing.read_registry();
+  AccountTable table(*registry);
+  const pb::EpochTotalsList outdated =
+      TotalsUpdater(context, shard, shard.merges, billing_store)
+          .update_totals({kFirstEpoch, kFirstEpoch}, table, [] { return true; });
+  EXPECT_EQ(outdated.stale_epochs_size(), 1);
+}
+
+TEST_F(TotalsTest, FailsABillWhoseFirstTotalsCouldNotBeComputed) {
+  add_flows(0, 300);
+  concurrent_action_ = [] { throw UnavailableError("no quorum"); };
+  EXPECT_THROW(read_statements(), UnavailableError);
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "600\n");
+}
+
+TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfSomeEpochsAreRecordedAgain) {
+  save_totals_without_flows();
+  for (const int minute : {0, 1}) add_flows(minute, 5000);
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "600\n");
+}
+
+TEST_F(TotalsTest, ReplacesTotalsOfDeletedFlowsOnceARecordingOutlastsThem) {
+  save_totals_without_flows();
+  for (const int minute : {0, 1, 2, 3}) add_flows(minute, 5000);
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "40000\n");
+}
+
+// Another shard has deleted every epoch.
+class ExpiredCoverage final : public CoverageProvider {
+ public:
+  PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override { return {}; }
+  Epoch find_first_retained_epoch(Epoch /*first*/) const override { return kFirstEpoch + 1; }
+};
+
+TEST_F(TotalsTest, ARegistrationKeepsTheCoverageOfAnEpochWithoutAReport) {
+  coverage_.byte_coverage = 0.75;
+  add_flows(0, 300);
+  const Parameters period{{"epoch", std::to_string(kFirstEpoch)}, {"customer", "a"}};
+  const std::string bill = read_rows("/v1/billing", period);
+  register_table("customer,prefix,from\nb,11.0.0.0/8,2027-01-01\n");
+  now_us_ += kDayUs;
+  Shard& shard = shards_[0];
+  BillingStore store(shard.store, kTiming);
+  const auto registry = shard.billing.read_registry();
+  AccountTable table(*registry);
+  TotalsUpdater(shard.context, ExpiredCoverage(), shard.merges, store)
+      .update_totals({kFirstEpoch, kFirstEpoch}, table, [] { return false; });
+  EXPECT_EQ(read_rows("/v1/billing", period), bill);
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
