@@ -34,7 +34,8 @@ void add_summary_metrics(const Timing& timing, const pb::CoverageSummary& summar
     const pb::FlowCoverage& flows = summary.flow_coverage();
     metrics.insert(
         metrics.end(),
-        {{"coverage_flows_ratio", "Measured share of flows that are held", flows.coverage()},
+        {{"coverage_flows_ratio", "Measured share of flows that are held",
+          summary.has_unobserved_link() ? flows.lower_limit() : flows.coverage()},
          {"coverage_flows_lower_ratio", "Lower limit of its 99% interval", flows.lower_limit()},
          {"coverage_flows_upper_ratio", "Upper limit of its 99% interval", flows.upper_limit()}});
   }
