@@ -13,6 +13,7 @@ A commit mark after the write, as the testers suggested, was not tried: a crash 
 
 Tests: `RegistryCrashTest` crashes the writer in each of its writes. `RegistryHistoryTest` interleaves duplicated, failing and delayed
 requests at every store operation, for 100 seeds. Both failed on the former code. They run on a model of the store, not on simulated replicas.
+Without the adoption of accepted entries, 38 seeds failed; without the check for higher ballots, 13.
 
 Costs:
 
