@@ -14,3 +14,6 @@ have left every catch-up of the permanent partition unfinished. Billing splits l
 
 **Cost:** Two new replication messages. A 0.5.0 peer receives an oversized object only after its upgrade. The sender
 verifies the whole object for each part.
+
+**Upgrade:** In one run, release 0.5.0 closed 200,000 bills and two collectors exited. The fixed programs then started
+on the same directories, became healthy, and each held all 94 MB of the permanent partition.
