@@ -3,6 +3,7 @@
 #include <array>
 #include <cctype>
 #include <charconv>
+#include <climits>
 
 #include "common/base/error.h"
 #include "common/config/revision_marker.h"
@@ -114,7 +115,14 @@ RouterId Deployment::get_router_id(std::string_view name) const {
 }
 
 std::string Deployment::get_node_name(NodeId node) const {
-  if (node.role == Role::kRouter) return "router-" + escape_file_name(routers.at(node.index).name);
+  if (node.role == Role::kRouter) {
+    constexpr size_t kPrefixLength = 200;
+    const std::string name = "router-" + escape_file_name(routers.at(node.index).name);
+    // Escaping can triple the length. It leaves no '~', so a shortened name is unique.
+    return name.size() <= NAME_MAX
+               ? name
+               : fmt::format("{}~{}", name.substr(0, kPrefixLength), node.index);
+  }
   return fmt::format("{}-{}", kRoleNames.at(static_cast<size_t>(node.role)), node.index);
 }
 
