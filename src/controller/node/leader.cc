@@ -28,6 +28,10 @@ bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& 
   return epoch != 0 && epoch != previous.hash_keys().next_key_epoch();
 }
 
+uint32_t get_last_key_id(const pb::HashKeySchedule& schedule) {
+  return get_hash_key_id(schedule, UINT64_MAX);
+}
+
 // Returns nothing if `next` states the same as `previous`.
 std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
                                        const pb::VersionInfo& next) {
@@ -116,7 +120,8 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
   assign_router_modes(now_us, proposal);
   proposal.cause = find_cause(get_newest_info(), info);
-  if (!proposal.cause && is_blocked) proposal.cause = VersionCause::kRestore;
+  if (!proposal.cause && (is_blocked || is_behind_routers()))
+    proposal.cause = VersionCause::kRestore;
   const bool follows_link_event =
       proposal.cause == VersionCause::kTopology && routes->update.event_count() != 0;
   info.set_cause_us(follows_link_event ? routes->update.last_event_us() : now_us);
@@ -160,9 +165,30 @@ bool Leader::can_rotate_key(int64_t now_us, uint32_t key_id) const {
   return true;
 }
 
+// Key ids only rise, so a router with a greater one knows a rotation that a restore has lost.
+const pb::HashKeySchedule& Leader::find_latest_hash_keys() const {
+  const std::vector<VersionPointer>& versions = rollout_.get_versions();
+  const uint32_t oldest_number = versions.empty() ? 1 : versions.front()->get_number();
+  const pb::HashKeySchedule* latest = &get_newest_info().hash_keys();
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    const RouterState& state = routers_.get_state(router);
+    if (state.newest_version >= oldest_number &&
+        get_last_key_id(state.hash_keys) > get_last_key_id(*latest)) {
+      latest = &state.hash_keys;
+    }
+  }
+  return *latest;
+}
+
+// Only a version above theirs then puts all routers under one plan and one key.
+bool Leader::is_behind_routers() const {
+  return choose_version_number() > get_newest_info().version() + 1 ||
+         get_last_key_id(find_latest_hash_keys()) > get_last_key_id(get_newest_info().hash_keys());
+}
+
 pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
   const Epoch epoch = config_.timing.get_epoch(now_us);
-  pb::HashKeySchedule current = get_newest_info().hash_keys();
+  pb::HashKeySchedule current = find_latest_hash_keys();
   // Routers with late clocks or queued packets need the former key for a little longer.
   if (current.next_key_id() != 0 && epoch <= current.next_key_epoch()) {
     // Only a leader whose clock was ahead can have scheduled a rotation this far in the future.
@@ -176,10 +202,8 @@ pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
   pb::HashKeySchedule schedule;
   schedule.set_key_id(std::max(get_hash_key_id(current, epoch), kFirstHashKeyId));
   const uint32_t requested_id = election_.get_requests().hash_key_id;
-  if (requested_id == 0 || requested_id == schedule.key_id() ||
-      !can_rotate_key(now_us, requested_id)) {
-    return schedule;
-  }
+  // An older copy of etcd may request a key that has been replaced.
+  if (requested_id <= schedule.key_id() || !can_rotate_key(now_us, requested_id)) return schedule;
   schedule.set_next_key_id(requested_id);
   schedule.set_next_key_epoch(epoch + kKeyRotationEpochCount);
   return schedule;
@@ -217,7 +241,7 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   pb::VersionInfo& info = *stored.mutable_info() = proposal.info;
   if (last_result_.move_cause && schedules_rotation(get_newest_info(), info)) {
     // The rotation waits for a version that moves no range; see can_rotate_key.
-    *info.mutable_hash_keys() = get_newest_info().hash_keys();
+    *info.mutable_hash_keys() = find_latest_hash_keys();
   }
   const VersionCause other_cause =
       proposal.cause == VersionCause::kRestore
@@ -282,7 +306,7 @@ pb::ControllerStatus Leader::make_status(int64_t now_us) const {
     info.set_send_us(rollout_.get_send_us(version->get_number()));
   }
   const uint32_t requested_key_id = election_.get_requests().hash_key_id;
-  if (requested_key_id != get_hash_key_id(get_newest_info().hash_keys(), UINT64_MAX)) {
+  if (requested_key_id > get_last_key_id(get_newest_info().hash_keys())) {
     status.set_requested_hash_key_id(requested_key_id);
   }
   const std::vector<double>& loads = last_result_.evaluation.router_loads;

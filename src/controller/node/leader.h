@@ -46,6 +46,8 @@ class Leader {
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
+  const pb::HashKeySchedule& find_latest_hash_keys() const;
+  bool is_behind_routers() const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
   bool can_rotate_key(int64_t now_us, uint32_t key_id) const;
   int64_t choose_cutover_us(int64_t now_us) const;

@@ -119,8 +119,11 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
       std::ranges::binary_search(version.get_info().fenced_routers(), router)) {
     return true;
   }
+  // After a restore, a router may have removed the leader's oldest version.
+  const bool holds_oldest =
+      routers_.get_state(router).oldest_version <= versions_.front()->get_number();
   return std::ranges::any_of(versions_, [&](const VersionPointer& other) {
-    return (other == versions_.front() || other->get_number() == acknowledged) &&
+    return ((holds_oldest && other == versions_.front()) || other->get_number() == acknowledged) &&
            are_range_tables_equal(other->get_table(router), version.get_table(router));
   });
 }

@@ -31,6 +31,7 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
   state.oldest_version = report.oldest_version();
   state.newest_version = report.newest_version();
   state.hash_key_ids.assign(report.hash_key_ids().begin(), report.hash_key_ids().end());
+  state.hash_keys = report.hash_keys();
   if (report.has_load()) {
     state.clock_offset_us = report.load().time_us() - now_us;
     state.record_count = report.load().record_count();

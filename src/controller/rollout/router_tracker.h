@@ -19,6 +19,7 @@ struct RouterState {
   uint32_t oldest_version = 0;
   uint32_t newest_version = 0;
   std::vector<uint32_t> hash_key_ids;
+  pb::HashKeySchedule hash_keys;
   uint32_t record_count = 0;
   uint32_t record_budget = 0;
   double retained_share = 1;

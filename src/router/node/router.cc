@@ -243,6 +243,9 @@ void Router::send_report(bool includes_load) {
   report.set_oldest_version(assignment_.get_oldest_version());
   report.set_newest_version(assignment_.get_newest_version());
   for (const auto& entry : hash_keys_) report.add_hash_key_ids(entry.first);
+  report.mutable_hash_keys()->set_key_id(assignment_.key.id);
+  report.mutable_hash_keys()->set_next_key_id(assignment_.next_key.id);
+  report.mutable_hash_keys()->set_next_key_epoch(assignment_.next_key_epoch);
   if (includes_load) *report.mutable_load() = measure_load(recorder_);
   endpoints_.add_to_report(environment_.source, report);
   const Message message = make_message(Channel::kControl, report);

@@ -99,6 +99,7 @@ void ModelRouter::add_traffic(int64_t begin_us, int64_t end_us,
 pb::RouterReport ModelRouter::make_report(bool has_load) {
   report_.set_sequence(report_.sequence() + 1);
   pb::RouterReport report = report_;
+  *report.mutable_hash_keys() = hash_keys_;
   if (!has_load) return report;
   pb::RouterLoad& load = *report.mutable_load();
   load.set_time_us(time_us_);
