@@ -3,6 +3,7 @@
 
 #include "cli/command.h"
 #include "common/config/access_list.h"
+#include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/formats/text_table.h"
 
@@ -43,13 +44,13 @@ void add_token_command(CLI::App& app) {
   create.add_flag("--admin", options->is_administrative,
                   "Also allow changes, such as to customers");
   create.callback([options] {
-    const Deployment deployment = load_deployment(options->config_path);
+    const auto [lock, deployment] = lock_deployment(options->config_path);
     fmt::print("{}\n", create_named_token(deployment, options->name, options->is_administrative));
     print_publish_instruction();
   });
   list.callback([options] { print_tokens(load_deployment(options->config_path)); });
   revoke.callback([options] {
-    const Deployment deployment = load_deployment(options->config_path);
+    const auto [lock, deployment] = lock_deployment(options->config_path);
     revoke_named_token(deployment, options->name);
     print_publish_instruction();
   });
@@ -65,7 +66,7 @@ void add_revoke_command(CLI::App& app) {
                   "router-NAME, collector-INDEX, controller-INDEX, etcd-INDEX, feed-0 or operator")
       ->required();
   command.callback([options] {
-    const Deployment deployment = load_deployment(options->config_path);
+    const auto [lock, deployment] = lock_deployment(options->config_path);
     const std::string directory = replace_node_key(deployment, options->name);
     fmt::print(
         "Revoked the key of {}. Its new key and certificate are in {}; copy them to its host.\n",

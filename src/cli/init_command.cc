@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "common/base/error.h"
+#include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/setup/setup.h"
 
@@ -19,6 +20,7 @@ struct InitOptions {
 };
 
 Deployment run_update(const InitOptions& options) {
+  const LockedDeployment locked = lock_deployment(Deployment{options.directory}.get_config_path());
   DeploymentUpdate update =
       update_deployment(options.directory, options.inputs, read_clock_us(), options.shards);
   for (const std::string& change : update.changes) fmt::print("{}\n", change);
@@ -28,7 +30,7 @@ Deployment run_update(const InitOptions& options) {
 
 void run_init(const InitOptions& options) {
   if (options.is_renewal) {
-    renew_certificates(load_deployment(Deployment{options.directory}.get_config_path()));
+    renew_certificates(lock_deployment(Deployment{options.directory}.get_config_path()).deployment);
     fmt::print("Renewed every certificate in {}\n", options.directory);
     return;
   }

@@ -19,7 +19,7 @@ void add_maintenance_commands(CLI::App& app) {
   CLI::App& rotate =
       *app.add_subcommand("rotate-key", "Add a flow hash key and switch all routers to it");
   add_config_option(rotate, options->config_path);
-  rotate.add_option("--key-id", options->key_id, "Switch to this existing key instead")
+  rotate.add_option("--key-id", options->key_id, "Switch to this existing, unused key instead")
       ->check(CLI::PositiveNumber);
   rotate.callback([options] { controller::rotate_key(*options); });
 }

@@ -1,5 +1,8 @@
+#include <utility>
+
 #include "cli/command.h"
 #include "client/publish/publisher.h"
+#include "common/config/revision_marker.h"
 #include "feed/ospf_tracker.h"
 #include "router/live/interface_map.h"
 
@@ -7,7 +10,8 @@ namespace flowstitch {
 namespace {
 
 void run_publish(const std::string& config_path, const client::PublishOptions& options) {
-  const Deployment deployment = load_deployment(config_path);
+  LockedDeployment locked = lock_deployment(config_path);
+  const Deployment& deployment = locked.deployment;
   const std::vector<std::string> names = deployment.get_router_names();
   const auto check_interfaces = [&](const std::string& path) {
     for (RouterId router = 0; router < names.size(); ++router) {
@@ -18,7 +22,8 @@ void run_publish(const std::string& config_path, const client::PublishOptions& o
   const auto check_ospf_routers = [&](const std::string& path) {
     feed::read_ospf_router_map(path, names);
   };
-  client::publish_revision(deployment, options, {check_interfaces, check_ospf_routers});
+  client::publish_revision(deployment, std::move(locked.lock), options,
+                           {check_interfaces, check_ospf_routers});
 }
 
 void add_publish_command(CLI::App& app) {

@@ -21,6 +21,8 @@ class MemoryEtcd : public controller::EtcdClient {
       const auto entry = entries_.find(condition->key);
       const int64_t revision = entry == entries_.end() ? 0 : entry->second.create_revision;
       if (revision != condition->create_revision) return {false, revision_};
+      const int64_t lease = entry == entries_.end() ? 0 : entry->second.lease;
+      if (condition->lease != 0 && lease != condition->lease) return {false, revision_};
     }
     validate_puts(transaction.puts);
     revision_ += !transaction.deletions.empty() || !transaction.puts.empty();
@@ -53,6 +55,13 @@ class MemoryEtcd : public controller::EtcdClient {
   void revoke_lease(int64_t lease) override {
     leases_.erase(lease);
     expire_leases();
+  }
+
+  // As in etcd, revisions then start again, but lease ids do not.
+  void erase_data() {
+    entries_.clear();
+    leases_.clear();
+    revision_ = 1;
   }
 
  private:

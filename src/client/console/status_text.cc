@@ -160,7 +160,12 @@ std::string format_revision(const Json& deployment, int64_t now_us) {
     rows.push_back(
         {node.at("node"), format_age(node.at("last_report_us"), now_us), node.at("reason")});
   }
-  return text + format_section("Nodes that are behind", "<><", rows);
+  std::vector<TextRow> ahead_rows = {{"NODE", "REVISION", "REMEDY"}};
+  for (const Json& node : deployment.value("nodes_ahead", Json::array())) {
+    ahead_rows.push_back({node.at("node"), node.at("revision").dump(), "publish again"});
+  }
+  return text + format_section("Nodes that are behind", "<><", rows) +
+         format_section("Nodes with a revision that this collector lacks", "<><", ahead_rows);
 }
 
 }  // namespace

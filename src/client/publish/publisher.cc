@@ -5,14 +5,18 @@
 #include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
+#include <utility>
 
 #include "client/console/status_text.h"
 #include "common/api_client/client.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/formats/network_files.h"
+#include "common/protocol/message.h"
+#include "common/revision/directory_recovery.h"
 #include "common/revision/revision.h"
 
 namespace flowstitch::client {
@@ -26,26 +30,50 @@ constexpr std::chrono::milliseconds kPollInterval(100);
 
 struct CollectorChoice {
   std::shared_ptr<ApiClient> client;
-  uint64_t newest_number = 0;  // Among all collectors that answered.
+  uint64_t newest_number = 0;  // Among all collectors that answered, and the nodes that they know.
+  pb::NodeReports reports;     // Of each node, that with the greatest revision number.
 };
+
+struct CollectorState {
+  Json revision;
+  pb::NodeReports reports;
+};
+
+CollectorState fetch_collector_state(const ApiClient& client) {
+  CollectorState state;
+  state.revision = Json::parse(client.fetch({.path = kRevisionPath}));
+  if (state.revision.contains("nodes_ahead")) {  // Release 0.5.0 lacks this field and the route.
+    state.reports = parse_proto<pb::NodeReports>(client.fetch({.path = "/v1/revision/reports"}));
+  }
+  return state;
+}
+
+void add_node_reports(const pb::NodeReports& reports, CollectorChoice& choice) {
+  for (const auto& [node_id, report] : reports.reports()) {
+    const uint64_t number = get_known_revision_number(report);
+    choice.newest_number = std::max(choice.newest_number, number);
+    pb::NodeReport& chosen = (*choice.reports.mutable_reports())[node_id];
+    if (number >= get_known_revision_number(chosen)) chosen = report;
+  }
+}
 
 // The collector to which most nodes report is neither cut off nor part of a shard that is new.
 CollectorChoice choose_collector(const Deployment& deployment) {
   const std::string token = load_api_token(deployment.get_operator_directory());
-  std::vector<std::pair<std::shared_ptr<ApiClient>, std::future<std::string>>> requests;
+  std::vector<std::pair<std::shared_ptr<ApiClient>, std::future<CollectorState>>> requests;
   for (const CollectorConfig& collector : deployment.collectors) {
     const auto client = std::make_shared<ApiClient>(std::vector{collector.api_address},
                                                     deployment.get_authority_path(), token);
-    requests.emplace_back(client, std::async(std::launch::async, [client] {
-                            return client->fetch({.path = kRevisionPath});
-                          }));
+    requests.emplace_back(client, std::async(std::launch::async,
+                                             [client] { return fetch_collector_state(*client); }));
   }
   CollectorChoice choice;
   size_t max_node_count = 0;
   std::string failures;
-  for (auto& [client, body] : requests) {
+  for (auto& [client, result] : requests) {
     try {
-      const Json state = Json::parse(body.get());
+      const auto [state, reports] = result.get();
+      add_node_reports(reports, choice);
       choice.newest_number = std::max(choice.newest_number, state.at("revision").get<uint64_t>());
       const size_t node_count = state.at("reporting_node_count");
       if (choice.client && node_count <= max_node_count) continue;
@@ -79,11 +107,15 @@ void mark_as_published(const Deployment& deployment, uint64_t number) {
   mark_all_directories(deployment, number);
 }
 
-void wait_for_nodes(const ApiClient& client, uint64_t number, double timeout_seconds) {
+// Returns the nodes that are behind, none of which is running.
+Json wait_for_nodes(const ApiClient& client, uint64_t number, double timeout_seconds) {
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + convert_to_us(timeout_seconds);
   while (true) {
     const std::string body = client.fetch({.path = kRevisionPath});
-    const Json nodes = Json::parse(body).at("nodes_behind");
+    const Json state = Json::parse(body);
+    Json nodes = state.at("nodes_behind");
+    // A node that knows a greater number ignores the revision.
+    for (const Json& node : state.value("nodes_ahead", Json::array())) nodes.push_back(node);
     const auto pending_count = std::count_if(nodes.begin(), nodes.end(), [](const Json& node) {
       return node.at("is_reporting") == true;
     });
@@ -92,16 +124,43 @@ void wait_for_nodes(const ApiClient& client, uint64_t number, double timeout_sec
       continue;
     }
     fmt::print("{}", format_revision_text(body, read_clock_us()));
-    if (pending_count == 0) return;
+    if (pending_count == 0) return nodes;
     throw Error("revision {} is published, but {} running nodes are still behind after {} s",
                 number, pending_count, timeout_seconds);
   }
 }
 
+// Only its controller installs the etcd.crl of a member, which may run without it.
+void check_etcd_members(const Deployment& deployment, const pb::NodeReports& reports,
+                        const Json& nodes_behind) {
+  const SerialNumbers revoked =
+      load_etcd_revocations(deployment, get_authority_directory(deployment));
+  std::string names;
+  for (NodeId node{Role::kController, 0};
+       node.index < std::min(deployment.controllers.size(), deployment.etcd_members.size());
+       ++node.index) {
+    const bool is_behind = std::any_of(
+        nodes_behind.begin(), nodes_behind.end(),
+        [&](const Json& entry) { return entry.at("node") == deployment.get_node_name(node); });
+    const auto report = reports.reports().find(format_node_id(node));
+    const SerialNumbers installed = parse_revocation_list(
+        report == reports.reports().end() ? "" : report->second.etcd_revocation_list(),
+        deployment.get_etcd_tls_files("").authority_path);
+    if (is_behind && !std::ranges::includes(installed, revoked)) {
+      names += fmt::format("{}etcd-{}", names.empty() ? "" : ", ", node.index);
+    }
+  }
+  if (names.empty()) return;
+  throw Error(
+      "the revision is published, but {} may still accept revoked certificates; start the "
+      "controller on each such host, or copy nodes/etcd-INDEX/{} to it",
+      names, kEtcdRevocationListFileName);
+}
+
 }  // namespace
 
-void publish_revision(const Deployment& deployment, const PublishOptions& options,
-                      const TableChecks& checks) {
+void publish_revision(const Deployment& deployment, FileDescriptor lock,
+                      const PublishOptions& options, const TableChecks& checks) {
   const fs::path authority_directory = get_authority_directory(deployment);
   if (!fs::exists(authority_directory)) {
     throw InputError("{} is absent; publish from the directory that `init` wrote",
@@ -115,21 +174,26 @@ void publish_revision(const Deployment& deployment, const PublishOptions& option
   update_table(options.ospf_routers_path, authority_directory / kOspfRoutersFileName,
                checks.check_ospf_routers);
 
-  const auto [client, newest_number] = choose_collector(deployment);
+  const auto [client, newest_number, reports] = choose_collector(deployment);
   const uint64_t last_signed_number = read_revision_marker(authority_directory);
-  if (newest_number > last_signed_number && !options.is_forced) {
+  const bool is_outdated = newest_number > last_signed_number;
+  if (is_outdated && !options.is_forced) {
     throw InputError(
         "the cluster has revision {}, but the last one from {} is {}; --force would undo the "
         "changes between them",
         newest_number, deployment.directory, last_signed_number);
+  }
+  for (const std::string& message : recover_directory(deployment, reports, is_outdated)) {
+    fmt::print(stderr, "{}\n", message);
   }
   const uint64_t number = std::max(newest_number, last_signed_number) + 1;
   const std::string revision = create_revision(deployment, number, read_clock_us());
   write_revision_marker(authority_directory, number);  // A failed request may still take effect.
   client->fetch({.method = "POST", .path = kRevisionPath, .body = revision});
   mark_as_published(deployment, number);
+  lock = FileDescriptor();  // Nodes on this host need it to apply the revision.
   fmt::print(stderr, "Published revision {}; waiting for the running nodes\n", number);
-  wait_for_nodes(*client, number, options.timeout_seconds);
+  check_etcd_members(deployment, reports, wait_for_nodes(*client, number, options.timeout_seconds));
 }
 
 }  // namespace flowstitch::client

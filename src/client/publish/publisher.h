@@ -4,6 +4,7 @@
 #include <functional>
 #include <string>
 
+#include "common/base/file_descriptor.h"
 #include "common/config/deployment.h"
 
 namespace flowstitch::client {
@@ -23,7 +24,8 @@ struct TableChecks {
 
 // Stores the next revision on a collector, waits until every node that reports to it has applied
 // the revision, and prints the nodes that are behind. Throws Error after the timeout.
-void publish_revision(const Deployment& deployment, const PublishOptions& options,
-                      const TableChecks& checks);
+// Releases `lock`, that of the directory, before it waits.
+void publish_revision(const Deployment& deployment, FileDescriptor lock,
+                      const PublishOptions& options, const TableChecks& checks);
 
 }  // namespace flowstitch::client

@@ -5,6 +5,7 @@
 
 #include "common/api/json_text.h"
 #include "common/config/revision_marker.h"
+#include "common/revision/directory_recovery.h"
 #include "common/revision/server.h"
 
 namespace flowstitch::collector {
@@ -26,7 +27,7 @@ std::string find_reason_behind(const pb::NodeReport& report, const ExpectedRepor
   if (report.applied_number() < expected.revision_number) {
     return fmt::format("has not applied revision {}", expected.revision_number);
   }
-  if (report.applied_number() > expected.revision_number) return "";
+  if (get_known_revision_number(report) > expected.revision_number) return "";
   if (report.shard_count() < expected.shard_count) return "its deployment.toml lacks a shard";
   if (expected.files_digest.empty() || report.files_digest() == expected.files_digest) return "";
   return "its shared files differ from those of " + expected.files_source;
@@ -49,6 +50,14 @@ void check_added_shards(const ApiContext& context, const Deployment& next) {
 ApiResponse serve_revision(const ApiContext& context, const RevisionServer& server,
                            const ApiRequest& /*request*/) {
   return {format_json(describe_revision(context, server))};
+}
+
+ApiResponse serve_node_reports(const RevisionServer& server, const ApiRequest& /*request*/) {
+  pb::NodeReports message;
+  for (const auto& [node, received] : server.get_reports()) {
+    (*message.mutable_reports())[format_node_id(node)] = received.report;
+  }
+  return {.body = message.SerializeAsString(), .content_type = "application/octet-stream"};
 }
 
 ApiResponse accept_revision(const ApiContext& context, RevisionServer& server,
@@ -82,6 +91,7 @@ Json describe_revision(const ApiContext& context, const RevisionServer& server) 
     expected.files_source = deployment.get_node_name(self);
   }
   Json nodes_behind = Json::array();
+  Json nodes_ahead = Json::array();
   Json next_expiry;
   size_t reporting_count = 0;
   for (const NodeId node : list_nodes(deployment)) {
@@ -101,6 +111,10 @@ Json describe_revision(const ApiContext& context, const RevisionServer& server) 
     reporting_count += is_recent;
     const std::string reason = find_reason_behind(report, expected);
     if (!reason.empty()) add_node_behind(reason, is_recent, received_us);
+    if (const uint64_t number = get_known_revision_number(report);
+        number > expected.revision_number) {
+      nodes_ahead.push_back({{"node", name}, {"revision", number}, {"is_reporting", is_recent}});
+    }
     if (next_expiry.is_null() ||
         report.certificate_expiry_us() < next_expiry["time_us"].get<int64_t>()) {
       next_expiry = {{"node", name}, {"time_us", report.certificate_expiry_us()}};
@@ -110,6 +124,7 @@ Json describe_revision(const ApiContext& context, const RevisionServer& server) 
           {"published_us", revision ? Json(revision->get_time_us()) : Json()},
           {"reporting_node_count", reporting_count},
           {"nodes_behind", std::move(nodes_behind)},
+          {"nodes_ahead", std::move(nodes_ahead)},
           {"next_certificate_expiry", std::move(next_expiry)}};
 }
 
@@ -133,6 +148,12 @@ ApiRoutes make_revision_routes(const ApiContext& context, RevisionServer& server
            .summary = "The newest revision of the deployment",
            .handle = std::bind_front(serve_revision, std::cref(context), std::cref(server)),
            .response_description = "Its number, and the nodes that are behind. Needs no quorum"},
+          {.method = "GET",
+           .path = "/v1/revision/reports",
+           .summary = "The last report of each node, for `flowstitch publish`",
+           .handle = std::bind_front(serve_node_reports, std::cref(server)),
+           .response_description = "A NodeReports message of revision.proto. Needs no quorum",
+           .response_types = {"application/octet-stream"}},
           {.method = "POST",
            .path = "/v1/revision",
            .summary = "Publish a revision of the deployment",

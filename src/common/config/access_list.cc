@@ -1,6 +1,8 @@
 #include "common/config/access_list.h"
 
 #include <filesystem>
+#include <mutex>
+#include <optional>
 #include <sstream>
 #include <utility>
 
@@ -29,13 +31,21 @@ AccessList parse_access_list(const toml::table& root) {
   for (const toml::table* token : get_tables(root, "token", {"name", "sha256", "admin"})) {
     list.tokens[get_string(*token, "name")] = {get_digest(*token), (*token)["admin"] == true};
   }
+  std::map<std::string, std::string> revocations;
   for (const toml::table* key : get_tables(root, "revoked_key", {"node", "sha256"})) {
-    list.revoked_keys[get_digest(*key)] = get_string(*key, "node");
+    revocations[get_digest(*key)] = get_string(*key, "node");
   }
+  list.add_revocations(revocations);
   return list;
 }
 
 }  // namespace
+
+void AccessList::add_revocations(const std::map<std::string, std::string>& revocations) {
+  revoked_keys.insert(revocations.begin(), revocations.end());
+  std::erase_if(tokens,
+                [&](const auto& entry) { return revoked_keys.contains(entry.second.digest); });
+}
 
 std::string get_access_list_path(const std::string& authority_path) {
   return std::filesystem::path(authority_path).replace_filename("access.toml");
@@ -43,7 +53,11 @@ std::string get_access_list_path(const std::string& authority_path) {
 
 AccessList load_access_list(const std::string& path) {
   if (!std::filesystem::exists(path)) return {};
-  return parse_document(path, read_file(path, kMaxFileBytes), parse_access_list);
+  return parse_access_list_text(path, read_file(path, kMaxFileBytes));
+}
+
+AccessList parse_access_list_text(const std::string& path, std::string_view text) {
+  return parse_document(path, text, parse_access_list);
 }
 
 void save_access_list(const std::string& path, const AccessList& list) {
@@ -62,28 +76,48 @@ void save_access_list(const std::string& path, const AccessList& list) {
   write_file(path, text.str());
 }
 
-AccessListWatcher::AccessListWatcher(std::string path)
-    : path_(std::move(path)), list_(std::make_shared<AccessList>(load_access_list(path_))) {}
+struct AccessListWatcher::State {
+  explicit State(const std::string& file_path)
+      : path(file_path), list(std::make_shared<AccessList>(load_access_list(file_path))) {}
 
-std::shared_ptr<const AccessList> AccessListWatcher::get_list() {
-  const std::lock_guard lock(mutex_);
+  const std::string path;
+  std::mutex mutex;
+  std::shared_ptr<const AccessList> list;
+  std::optional<int64_t> read_us;  // By the monotonic clock.
+  std::string last_error;          // A repeated error is logged once.
+};
+
+AccessListWatcher::AccessListWatcher(const std::string& path) {
+  static std::mutex mutex;
+  static std::map<std::string, std::shared_ptr<State>> states_by_path;
+  const std::lock_guard lock(mutex);
+  std::shared_ptr<State>& state = states_by_path[path];
+  if (!state) state = std::make_shared<State>(path);
+  state_ = state;
+}
+
+std::shared_ptr<const AccessList> AccessListWatcher::get_list(int64_t max_age_us) {
+  State& state = *state_;
+  const std::lock_guard lock(state.mutex);
   const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
-  if (now_us < next_read_us_) return list_;
-  next_read_us_ = now_us + kSecondUs;
+  if (state.read_us && now_us - *state.read_us < max_age_us) return state.list;
+  state.read_us = now_us;
   AccessList list;
   try {
-    list = load_access_list(path_);
-    last_error_.clear();
+    list = load_access_list(state.path);
+    state.last_error.clear();
   } catch (const std::runtime_error& error) {
-    if (std::exchange(last_error_, error.what()) != error.what()) log_error("{}", last_error_);
+    if (std::exchange(state.last_error, error.what()) != error.what()) {
+      log_error("{}", state.last_error);
+    }
   }
-  list.revoked_keys.insert(list_->revoked_keys.begin(), list_->revoked_keys.end());
-  if (list != *list_) {
-    log_info("{} now has {} tokens and {} revoked keys", path_, list.tokens.size(),
+  list.add_revocations(state.list->revoked_keys);
+  if (list != *state.list) {
+    log_info("{} now has {} tokens and {} revoked keys", state.path, list.tokens.size(),
              list.revoked_keys.size());
-    list_ = std::make_shared<AccessList>(std::move(list));
+    state.list = std::make_shared<AccessList>(std::move(list));
   }
-  return list_;
+  return state.list;
 }
 
 }  // namespace flowstitch

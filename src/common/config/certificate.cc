@@ -76,6 +76,13 @@ std::string format_alternative_names(const std::vector<std::string>& hosts) {
   return names;
 }
 
+std::string format_serial_number(const ASN1_INTEGER* number) {
+  const Handle<char> text(i2s_ASN1_INTEGER(nullptr, number),
+                          [](char* data) { OPENSSL_free(data); });
+  check_result(text != nullptr, "format a serial number");
+  return text.get();
+}
+
 }  // namespace
 
 void create_authority(const std::string& common_name, const std::string& certificate_path,
@@ -107,7 +114,10 @@ void issue_certificate(const CertificateRequest& request) {
 }
 
 bool is_issued(const CertificateRequest& request) {
-  if (!std::filesystem::exists(request.files.certificate_path)) return false;
+  if (!std::filesystem::exists(request.files.certificate_path) ||
+      has_expired(read_file(request.files.certificate_path), request.files.certificate_path)) {
+    return false;
+  }
   return std::ranges::all_of(request.hosts, [&](const std::string& host) {
     const auto certificate = read_certificate(request.files.certificate_path);
     return X509_check_ip_asc(certificate.get(), host.c_str(), 0) == 1 ||
@@ -122,21 +132,53 @@ bool matches_private_key(std::string_view certificate_text, const std::string& k
              read_private_key(key_path).get()) == 1;
 }
 
-std::string create_revocation_list(std::string_view certificate_texts,
+bool has_expired(std::string_view certificate_text, const std::string& path) {
+  const auto certificate = parse_certificate(certificate_text, path);
+  return X509_cmp_current_time(X509_get0_notAfter(certificate.get())) < 0;
+}
+
+SerialNumbers parse_serial_numbers(std::string_view certificate_texts) {
+  SerialNumbers numbers;
+  const Handle<BIO> input = open_input_stream(certificate_texts);
+  while (const Handle<X509> certificate{PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr),
+                                        X509_free}) {
+    numbers.insert(format_serial_number(X509_get0_serialNumber(certificate.get())));
+  }
+  ERR_clear_error();  // The end of the input counts as an error.
+  return numbers;
+}
+
+SerialNumbers parse_revocation_list(std::string_view list, const std::string& authority_path) {
+  if (list.empty()) return {};
+  const Handle<X509_CRL> parsed(d2i_X509_CRL_bio(open_input_stream(list).get(), nullptr),
+                                X509_CRL_free);
+  const auto authority = read_certificate(authority_path);
+  if (!parsed || X509_CRL_verify(parsed.get(), X509_get0_pubkey(authority.get())) != 1) {
+    ERR_clear_error();
+    return {};
+  }
+  SerialNumbers numbers;
+  const auto* entries = X509_CRL_get_REVOKED(parsed.get());
+  for (int index = 0; index < sk_X509_REVOKED_num(entries); ++index) {
+    numbers.insert(format_serial_number(
+        X509_REVOKED_get0_serialNumber(sk_X509_REVOKED_value(entries, index))));
+  }
+  return numbers;
+}
+
+std::string create_revocation_list(const SerialNumbers& serial_numbers,
                                    const std::string& authority_path,
                                    const std::string& authority_key_path) {
   const Authority issuer(authority_path, authority_key_path);
   const Handle<X509_CRL> list(X509_CRL_new(), X509_CRL_free);
   const Handle<ASN1_TIME> now(X509_gmtime_adj(nullptr, 0), ASN1_TIME_free);
-  const Handle<BIO> input = open_input_stream(certificate_texts);
-  while (const Handle<X509> certificate{PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr),
-                                        X509_free}) {
+  for (const std::string& text : serial_numbers) {
+    const Handle<ASN1_INTEGER> number(s2i_ASN1_INTEGER(nullptr, text.c_str()), ASN1_INTEGER_free);
     Handle<X509_REVOKED> entry(X509_REVOKED_new(), X509_REVOKED_free);
-    check_result(
-        X509_REVOKED_set_serialNumber(entry.get(), X509_get_serialNumber(certificate.get())) &&
-            X509_REVOKED_set_revocationDate(entry.get(), now.get()) &&
-            X509_CRL_add0_revoked(list.get(), entry.release()),
-        "revoke a certificate");
+    check_result(number && X509_REVOKED_set_serialNumber(entry.get(), number.get()) &&
+                     X509_REVOKED_set_revocationDate(entry.get(), now.get()) &&
+                     X509_CRL_add0_revoked(list.get(), entry.release()),
+                 "revoke a certificate");
   }
   X509* authority = issuer.certificate.get();
   return serialize_to_string("create a revocation list", [&](BIO* stream) {

@@ -4,7 +4,9 @@
 #include <openssl/types.h>
 
 #include <cstdint>
+#include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/config/deployment.h"
@@ -25,14 +27,25 @@ void create_authority(const std::string& common_name, const std::string& certifi
 // Writes a certificate. Keeps an existing private key, so a renewal replaces exactly one file.
 void issue_certificate(const CertificateRequest& request);
 
-// Whether the certificate exists and names every one of request.hosts.
+// Whether the certificate exists, has not expired and names every one of request.hosts.
 bool is_issued(const CertificateRequest& request);
 
 // False if `key_path` is absent or holds another key than that of the PEM certificate.
 bool matches_private_key(std::string_view certificate_text, const std::string& key_path);
 
-// Returns a CRL in DER that revokes each of the concatenated PEM certificates.
-std::string create_revocation_list(std::string_view certificate_texts,
+// Whether the validity of the PEM certificate has ended. `path` is for the error message.
+bool has_expired(std::string_view certificate_text, const std::string& path);
+
+using SerialNumbers = std::set<std::string>;  // As i2s_ASN1_INTEGER formats them.
+
+// Those of the concatenated PEM certificates.
+SerialNumbers parse_serial_numbers(std::string_view certificate_texts);
+
+// Those that a CRL in DER revokes. Empty unless `list` is a CRL that the authority has signed.
+SerialNumbers parse_revocation_list(std::string_view list, const std::string& authority_path);
+
+// Returns a CRL in DER.
+std::string create_revocation_list(const SerialNumbers& serial_numbers,
                                    const std::string& authority_path,
                                    const std::string& authority_key_path);
 

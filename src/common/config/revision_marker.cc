@@ -12,14 +12,13 @@
 #include "common/config/toml_document.h"
 
 namespace flowstitch {
-namespace {
 
-std::string get_marker_path(const std::string& directory) { return directory + "/revision.toml"; }
-
-}  // namespace
+std::string get_revision_marker_path(const std::string& directory) {
+  return directory + "/revision.toml";
+}
 
 uint64_t read_revision_marker(const std::string& directory) {
-  const std::string path = get_marker_path(directory);
+  const std::string path = get_revision_marker_path(directory);
   if (!std::filesystem::exists(path)) return 0;
   return parse_document(path, read_file(path, kMaxFileBytes), [](const toml::table& root) {
     return get_number<int64_t>(root["revision"], "revision", 0, INT64_MAX);
@@ -28,12 +27,11 @@ uint64_t read_revision_marker(const std::string& directory) {
 
 void write_revision_marker(const std::string& directory, uint64_t number) {
   if (read_revision_marker(directory) == number) return;
-  write_file(get_marker_path(directory),
+  write_file(get_revision_marker_path(directory),
              fmt::format("format_version = {}\nrevision = {}\n", kFormatVersion, number));
 }
 
 void mark_all_directories(const Deployment& deployment, uint64_t number) {
-  const FileDescriptor lock = lock_revision_files(deployment.directory);
   write_revision_marker(deployment.directory, number);
   for (const NodeId node : list_nodes(deployment)) {
     write_revision_marker(deployment.get_node_directory(node), number);
@@ -49,6 +47,11 @@ FileDescriptor lock_revision_files(const std::string& directory) {
     if (errno != EINTR) throw Error("cannot lock {}: {}", path, strerror(errno));
   }
   return lock;
+}
+
+LockedDeployment lock_deployment(const std::string& config_path) {
+  return {lock_revision_files(load_deployment(config_path).directory),
+          load_deployment(config_path)};
 }
 
 }  // namespace flowstitch

@@ -152,28 +152,27 @@ fs::path get_renewed_certificates_path(const Deployment& deployment,
   return get_authority_directory(deployment) / "etcd-renewed" / (request.common_name + ".crt");
 }
 
+bool is_certificate_revoked(const Deployment& deployment, const CertificateRequest& request) {
+  const std::string& path = request.files.certificate_path;
+  if (!fs::exists(path)) return false;
+  if (is_etcd_certificate(deployment, request)) {
+    const SerialNumbers revoked =
+        load_etcd_revocations(deployment, get_authority_directory(deployment));
+    return std::ranges::any_of(parse_serial_numbers(read_file(path)),
+                               [&](const std::string& number) { return revoked.contains(number); });
+  }
+  return load_access_list(get_access_list_path(deployment.get_authority_path()))
+      .revoked_keys.contains(read_key_digest(path));
+}
+
 void reissue_certificate(const Deployment& deployment, const CertificateRequest& request) {
   if (is_etcd_certificate(deployment, request) && fs::exists(request.files.certificate_path)) {
+    // A new serial number would make the revoked key valid again.
+    if (is_certificate_revoked(deployment, request)) return;
     const fs::path path = get_renewed_certificates_path(deployment, request);
     write_file(path, read_optional_file(path) + read_file(request.files.certificate_path));
   }
   issue_certificate(request);
-}
-
-// Adds the concatenated PEM certificates to the list of every etcd member.
-void extend_etcd_revocation_list(const Deployment& deployment, const std::string& certificates) {
-  const fs::path directory = get_authority_directory(deployment);
-  if (!certificates.empty() || !fs::exists(directory / kEtcdRevocationListFileName)) {
-    const fs::path revoked_path = directory / "etcd-revoked.crt";
-    const std::string revoked = read_optional_file(revoked_path) + certificates;
-    const std::string list = create_revocation_list(
-        revoked, deployment.get_etcd_tls_files("").authority_path, directory / "etcd-ca.key");
-    write_file(revoked_path, revoked);
-    write_file(directory / kEtcdRevocationListFileName, list);
-  }
-  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
-    copy_secret(deployment, kEtcdRevocationListFileName, get_etcd_directory(deployment, index));
-  }
 }
 
 template <typename Edit>
@@ -195,7 +194,8 @@ void replace_key(const Deployment& deployment, const CertificateRequest& request
   if (is_etcd_certificate(deployment, request)) {
     const fs::path renewed_path = get_renewed_certificates_path(deployment, request);
     extend_etcd_revocation_list(
-        deployment, read_optional_file(renewed_path) + read_file(files.certificate_path));
+        deployment,
+        parse_serial_numbers(read_optional_file(renewed_path) + read_file(files.certificate_path)));
     fs::remove(renewed_path);
   } else {
     edit_access_list(deployment, [&](AccessList& list) {
@@ -236,7 +236,7 @@ void update_node_directories(const Deployment& deployment) {
   for (const CertificateRequest& request : list_certificates(deployment)) {
     if (!is_issued(request)) reissue_certificate(deployment, request);
   }
-  extend_etcd_revocation_list(deployment, "");
+  extend_etcd_revocation_list(deployment, {});
   for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
     write_etcd_config(deployment, index);
   }
@@ -263,6 +263,43 @@ std::string replace_node_key(const Deployment& deployment, const std::string& no
                    node_name, deployment.directory);
 }
 
+// The list is the union of all copies, so the loss of one file undoes no revocation.
+size_t extend_etcd_revocation_list(const Deployment& deployment, SerialNumbers serial_numbers) {
+  const fs::path directory = get_authority_directory(deployment);
+  const fs::path path = directory / kEtcdRevocationListFileName;
+  const SerialNumbers listed = load_etcd_revocations(deployment, directory);
+  serial_numbers.insert(listed.begin(), listed.end());
+  // Release 0.5.0 also kept the revoked certificates.
+  serial_numbers.merge(parse_serial_numbers(read_optional_file(directory / "etcd-revoked.crt")));
+  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
+    serial_numbers.merge(load_etcd_revocations(deployment, get_etcd_directory(deployment, index)));
+  }
+  if (serial_numbers != listed || !fs::exists(path)) {
+    write_file(path, create_revocation_list(serial_numbers,
+                                            deployment.get_etcd_tls_files("").authority_path,
+                                            directory / "etcd-ca.key"));
+  }
+  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
+    copy_secret(deployment, kEtcdRevocationListFileName, get_etcd_directory(deployment, index));
+  }
+  return serial_numbers.size() - listed.size();
+}
+
+SerialNumbers load_etcd_revocations(const Deployment& deployment, const fs::path& directory) {
+  return parse_revocation_list(read_optional_file(directory / kEtcdRevocationListFileName),
+                               deployment.get_etcd_tls_files("").authority_path);
+}
+
+std::set<std::string> list_revoked_directories(const Deployment& deployment) {
+  std::set<std::string> directories;
+  for (const CertificateRequest& request : list_certificates(deployment)) {
+    if (is_certificate_revoked(deployment, request)) {
+      directories.insert(fs::path(request.files.key_path).parent_path().string());
+    }
+  }
+  return directories;
+}
+
 std::string create_named_token(const Deployment& deployment, const std::string& name,
                                bool is_administrative) {
   const auto is_allowed = [](char character) {
@@ -283,22 +320,41 @@ std::string create_named_token(const Deployment& deployment, const std::string& 
 
 void revoke_named_token(const Deployment& deployment, const std::string& name) {
   edit_access_list(deployment, [&](AccessList& list) {
-    if (list.tokens.erase(name) == 0) throw InputError("no token is named '{}'", name);
+    const auto token = list.tokens.find(name);
+    if (token == list.tokens.end()) throw InputError("no token is named '{}'", name);
+    list.add_revocations({{token->second.digest, "token " + name}});
   });
 }
 
-uint32_t add_hash_key(const Deployment& deployment) {
-  const fs::path directory = get_authority_directory(deployment);
-  const uint32_t id = load_hash_keys(directory).rbegin()->first + 1;
-  const fs::path path = directory / kHashKeysFileName;
-  write_file(path, read_file(path) + generate_hash_key_line(id), kSecretMode);
-  copy_shared_secrets(deployment);
+uint32_t add_hash_key(const Deployment& deployment, uint32_t max_used_id) {
+  HashKeys keys = load_hash_keys(get_authority_directory(deployment));
+  const uint32_t id = std::max(keys.rbegin()->first, max_used_id) + 1;
+  keys.merge(parse_hash_keys("the new hash key", generate_hash_key_line(id)));
+  save_hash_keys(deployment, keys);
   return id;
+}
+
+std::string format_hash_keys(const HashKeys& keys) {
+  std::string text;
+  for (const auto& [id, key] : keys) {
+    text += fmt::format("{} {}\n", id, absl::BytesToHexString(std::string(key.begin(), key.end())));
+  }
+  return text;
+}
+
+void save_hash_keys(const Deployment& deployment, const HashKeys& keys) {
+  write_file(get_authority_directory(deployment) / kHashKeysFileName, format_hash_keys(keys),
+             kSecretMode);
+  copy_shared_secrets(deployment);
 }
 
 HashKeys load_hash_keys(const std::string& owner_directory) {
   const std::string path = fs::path(owner_directory) / kHashKeysFileName;
-  std::istringstream stream(read_file(path));
+  return parse_hash_keys(path, read_file(path));
+}
+
+HashKeys parse_hash_keys(const std::string& path, const std::string& text) {
+  std::istringstream stream(text);
   HashKeys keys;
   do {
     uint32_t id = 0;

@@ -53,9 +53,10 @@ class HttpClient::Implementation {
   }
 
   void check_key_not_revoked() {
-    const AccessList access = load_access_list(get_access_list_path(options_.tls.authority_path));
-    if (access.revoked_keys.contains(
-            compute_key_digest(SSL_get0_peer_certificate(stream_->native_handle())))) {
+    AccessListWatcher access(get_access_list_path(options_.tls.authority_path));
+    if (access.get_list(/*max_age_us=*/0)
+            ->revoked_keys.contains(
+                compute_key_digest(SSL_get0_peer_certificate(stream_->native_handle())))) {
       throw UnavailableError("{} failed: the server's key is revoked", description_);
     }
   }

@@ -1,10 +1,15 @@
 #include "common/revision/node_files.h"
 
 #include <algorithm>
+#include <chrono>
 #include <filesystem>
+#include <optional>
+#include <utility>
+#include <vector>
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/config/access_list.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
@@ -25,17 +30,93 @@ uint64_t combine_markers(uint64_t shared_number, uint64_t node_number) {
   return shared_number == 0 ? node_number : std::min(shared_number, node_number);
 }
 
-void install_file(const fs::path& path, PublishedFile::Kind kind, std::string content) {
-  using enum PublishedFile::Kind;
-  // The etcd member runs on another host, or its new key has not been copied yet.
-  if (!fs::exists(path.parent_path()) ||
-      (kind == kCertificate &&
-       !matches_private_key(content, fs::path(path).replace_extension("key")))) {
-    return;
+// Empty if the file is invalid, which a revision then repairs.
+template <typename Result>
+std::optional<Result> load_if_valid(Result (*load)(const std::string&), const std::string& path) {
+  try {
+    return load(path);
+  } catch (const InputError&) {
+    return std::nullopt;
   }
-  if (kind == kSecret) content = decrypt_bytes(content, path.parent_path() / "node.key");
-  if (fs::exists(path) && read_file(path) == content) return;
-  write_file(path, content, kind == kSecret ? 0600 : 0644);
+}
+
+void write_if_changed(const fs::path& path, const std::string& content, mode_t mode = 0644) {
+  if (!fs::exists(path) || read_file(path) != content) write_file(path, content, mode);
+}
+
+// Installed shared files and their marker get this modification time, which tells them from copies.
+fs::file_time_type get_revision_time(const Revision& revision) {
+  const std::chrono::microseconds time(std::min(revision.get_time_us(), read_clock_us()));
+  return std::chrono::file_clock::from_sys(std::chrono::system_clock::time_point(time));
+}
+
+void set_file_time(const fs::path& path, fs::file_time_type time) {
+  std::error_code error;  // A file of another owner keeps its time.
+  fs::last_write_time(path, time, error);
+}
+
+// The result has the revocations of both the file and the revision, and the tokens of one of them.
+void install_access_list(const Revision& revision, const fs::path& path, bool keeps_local_tokens) {
+  const std::string& content = *revision.find_content(kAccessFileName);
+  const AccessList published = parse_access_list_text(path, content);
+  const std::optional<AccessList> local = load_if_valid(load_access_list, path);
+  AccessList merged = keeps_local_tokens && local ? *local : published;
+  merged.add_revocations(published.revoked_keys);
+  if (local) merged.add_revocations(local->revoked_keys);
+  const fs::file_time_type time = keeps_local_tokens && fs::exists(path)
+                                      ? fs::last_write_time(path)
+                                      : get_revision_time(revision);
+  if (merged == published) {
+    write_if_changed(path, content);
+  } else if (merged != local) {
+    save_access_list(path, merged);
+  }
+  set_file_time(path, time);
+}
+
+std::string merge_hash_keys(const fs::path& path, const std::string& content) {
+  const HashKeys published = parse_hash_keys(path, content);
+  HashKeys merged = load_if_valid(load_hash_keys, path.parent_path()).value_or(HashKeys());
+  for (const auto& [id, key] : published) {
+    if (merged.emplace(id, key).first->second == key) continue;
+    throw InputError("its hash key {} differs from that in {}; publish again", id, path.string());
+  }
+  return merged == published ? content : format_hash_keys(merged);
+}
+
+// Returns what `file` must contain after the installation, or nothing if it stays as it is.
+std::optional<std::string> prepare_content(const Revision& revision, const Deployment& running,
+                                           const PublishedFile& file) {
+  using enum PublishedFile::Kind;
+  const fs::path path = fs::path(running.directory) / file.path;
+  const std::string* content = revision.find_content(file.path);
+  // The etcd member may run on another host.
+  if (content == nullptr || !fs::exists(path.parent_path())) return std::nullopt;
+  // A new key may not have been copied yet.
+  if (file.kind == kCertificate &&
+      (!matches_private_key(*content, fs::path(path).replace_extension("key")) ||
+       has_expired(*content, path))) {
+    return std::nullopt;
+  }
+  if (file.kind == kSecret) {
+    return merge_hash_keys(path, decrypt_bytes(*content, path.parent_path() / "node.key"));
+  }
+  if (path.filename() == kEtcdRevocationListFileName &&
+      !std::ranges::includes(
+          parse_revocation_list(*content, running.get_etcd_tls_files("").authority_path),
+          load_etcd_revocations(running, path.parent_path()))) {
+    throw InputError("it lacks revocations of {}; publish again", path.string());
+  }
+  return *content;
+}
+
+// Whether the shared file was replaced after both the last installation and the signing of
+// `revision`. On a host without a marker, every file is a copy, of whatever age.
+bool is_later_copy(const Revision& revision, const fs::path& path) {
+  const fs::path marker_path = get_revision_marker_path(path.parent_path());
+  return fs::exists(path) && fs::exists(marker_path) &&
+         fs::last_write_time(path) >
+             std::max(fs::last_write_time(marker_path), get_revision_time(revision));
 }
 
 }  // namespace
@@ -53,30 +134,40 @@ void install_revision(const Revision& revision, const Deployment& running, NodeI
   const Deployment& next = revision.get_deployment();
   const fs::path directory = running.directory;
   const FileDescriptor lock = lock_revision_files(directory);
+  const fs::path access_path = directory / kAccessFileName;
   const uint64_t shared_number = read_revision_marker(directory);
   std::string node_directory = running.get_node_directory(node);
   if (!fs::exists(node_directory)) node_directory = next.get_node_directory(node);  // Renamed.
   if (combine_markers(shared_number, read_revision_marker(node_directory)) >=
       revision.get_number()) {
-    return;
+    return install_access_list(revision, access_path, /*keeps_local_tokens=*/true);
   }
   check_transition(running, next);
-  std::vector<std::pair<PublishedFile, const std::string*>> files;
-  for (const PublishedFile& file : list_published_files(next, node)) {
-    // Another node of this host may have installed a later revision.
-    if (file.kind == PublishedFile::Kind::kShared && shared_number > revision.get_number())
-      continue;
-    files.emplace_back(file, revision.find_content(file.path));
-  }
+  const std::vector<PublishedFile> files = list_published_files(next, node);
+  for (const PublishedFile& file : files) revision.find_content(file.path);  // Throws if absent.
+  // Another node of this host may have installed a later revision.
+  const auto is_later = [&](const fs::path& path) {
+    return shared_number > revision.get_number() || is_later_copy(revision, path);
+  };
+  install_access_list(revision, access_path, is_later(access_path));
   // It names routers, so a crash must not leave the former one beside the new deployment.toml.
-  if (node.role == Role::kController && shared_number <= revision.get_number()) {
+  if (node.role == Role::kController && !is_later(directory / kDemandsFileName)) {
     fs::remove(directory / kDemandsFileName);
   }
   fs::rename(node_directory, next.get_node_directory(node));
-  for (const auto& [file, content] : files) {
-    if (content != nullptr) install_file(directory / file.path, file.kind, *content);
+  for (const PublishedFile& file : files) {
+    const fs::path path = directory / file.path;
+    const bool is_shared = file.kind == PublishedFile::Kind::kShared;
+    if (path == access_path || (is_shared && is_later(path))) continue;
+    const std::optional<std::string> content = prepare_content(revision, running, file);
+    if (!content) continue;
+    write_if_changed(path, *content, file.kind == PublishedFile::Kind::kSecret ? 0600 : 0644);
+    if (is_shared) set_file_time(path, get_revision_time(revision));
   }
-  write_revision_marker(directory, std::max(shared_number, revision.get_number()));
+  if (shared_number < revision.get_number()) {
+    write_revision_marker(directory, revision.get_number());
+    set_file_time(get_revision_marker_path(directory), get_revision_time(revision));
+  }
   write_revision_marker(next.get_node_directory(node), revision.get_number());
 }
 
@@ -86,10 +177,21 @@ void describe_node_files(const LoadedDeployment& loaded, NodeId node, pb::NodeRe
   report.set_shard_count(deployment.get_shard_count());
   report.set_files_digest(combine_file_digests(loaded.config_digest, loaded.topology_digest,
                                                read_file_digest(directory / kAccessFileName)));
-  if (node.role != Role::kRouter) return;
-  for (const auto& [id, key] : load_hash_keys(deployment.get_node_directory(node))) {
-    report.add_hash_key_ids(id);
+  const std::string node_directory = deployment.get_node_directory(node);
+  report.set_installed_number(
+      std::max(read_revision_marker(directory), read_revision_marker(node_directory)));
+  const auto access =
+      AccessListWatcher(get_access_list_path(deployment.get_authority_path())).get_list();
+  report.mutable_revoked_keys()->insert(access->revoked_keys.begin(), access->revoked_keys.end());
+  if (node.role == Role::kController) {
+    const fs::path path = get_etcd_directory(deployment, node.index) / kEtcdRevocationListFileName;
+    if (fs::exists(path)) report.set_etcd_revocation_list(read_file(path));
   }
+  if (node.role != Role::kRouter) return;
+  const HashKeys keys = load_hash_keys(node_directory);
+  for (const auto& [id, key] : keys) report.add_hash_key_ids(id);
+  report.set_encrypted_hash_keys(
+      encrypt_bytes(format_hash_keys(keys), deployment.get_tls_files(node).certificate_path));
 }
 
 int64_t read_earliest_expiry_us(const Deployment& deployment, NodeId node) {

@@ -27,7 +27,7 @@ struct LoadedDeployment {
 LoadedDeployment load_node_deployment(const std::string& config_path);
 
 // Replaces the files of `node`, unless they include `revision` already. They may then be later
-// edits, which stay.
+// edits, which stay. No revocation and no hash key is ever removed.
 void install_revision(const Revision& revision, const Deployment& running, NodeId node);
 
 // Sets the fields of `report` that depend on files which a node rereads while it runs.

@@ -25,6 +25,7 @@ inline EtcdKeyRange make_prefix_range(const std::string& prefix) {
 struct EtcdCondition {
   std::string key;
   int64_t create_revision = 0;  // 0 requires that the key is absent.
+  int64_t lease = 0;            // Unless 0, the key must also have this lease.
 };
 
 struct EtcdPut {

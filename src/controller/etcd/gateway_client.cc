@@ -36,6 +36,12 @@ Json encode_transaction(const EtcdTransaction& transaction) {
                                   {"target", "CREATE"},
                                   {"result", "EQUAL"},
                                   {"create_revision", std::to_string(condition->create_revision)}});
+    if (condition->lease != 0) {
+      request["compare"].push_back({{"key", absl::Base64Escape(condition->key)},
+                                    {"target", "LEASE"},
+                                    {"result", "EQUAL"},
+                                    {"lease", std::to_string(condition->lease)}});
+    }
   }
   Json& operations = request["success"];
   for (const EtcdKeyRange& range : transaction.deletions) {

@@ -1,10 +1,13 @@
 #include "controller/node/maintenance_requests.h"
 
+#include <algorithm>
 #include <chrono>
 #include <thread>
 
 #include "common/base/error.h"
+#include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
+#include "common/protocol/control.h"
 #include "controller/etcd/gateway_client.h"
 #include "controller/rollout/control_store.h"
 
@@ -55,16 +58,32 @@ void drain_router(const MaintenanceRequest& options) {
 }
 
 void rotate_key(const MaintenanceRequest& options) {
-  const Deployment deployment = load_deployment(options.config_path);
+  const LockedDeployment locked = lock_deployment(options.config_path);
+  const Deployment& deployment = locked.deployment;
   const auto etcd = make_gateway_client(deployment, deployment.get_operator_directory());
-  // Fails before any key file changes if etcd is unreachable.
-  run_on_any_member(deployment, [&] { read_active_versions(*etcd); });
-  const uint32_t key_id = options.key_id != 0 ? options.key_id : add_hash_key(deployment);
+  // A directory that was restored from a backup lacks the latest keys.
+  const auto versions = run_on_any_member(deployment, [&] { return read_active_versions(*etcd); });
+  const uint32_t current_id =
+      versions.empty() ? 0 : get_hash_key_id(versions.back()->get_info().hash_keys(), UINT64_MAX);
+  const uint32_t requested_id =
+      run_on_any_member(deployment, [&] { return read_requests(*etcd).hash_key_id; });
+  if (options.key_id != 0 && options.key_id < current_id) {
+    throw InputError("--key-id is {}, but hash key {} has replaced that key", options.key_id,
+                     current_id);
+  }
+  const uint32_t key_id = options.key_id != 0
+                              ? options.key_id
+                              : add_hash_key(deployment, std::max(current_id, requested_id));
   run_on_any_member(deployment, [&] { request_hash_key(*etcd, key_id); });
   fmt::print(
       "Requested hash key {}. It applies two epochs after every router has it in its {} file. "
       "Run `flowstitch publish` to send it to them.\n",
       key_id, kHashKeysFileName);
+  if (options.key_id == 0 && current_id != 0 &&
+      !load_hash_keys(get_authority_directory(deployment)).contains(current_id)) {
+    fmt::print("Do not copy the files before that: they lack hash key {}, which is in force.\n",
+               current_id);
+  }
 }
 
 }  // namespace flowstitch::controller

@@ -62,6 +62,10 @@ void request_hash_key(EtcdClient& etcd, uint32_t key_id) {
   etcd.run_transaction({.puts = {{kHashKeyRequestKey, std::to_string(key_id)}}});
 }
 
+OperatorRequests read_requests(EtcdClient& etcd) {
+  return parse_requests(etcd.run_transaction({.reads = {make_prefix_range(kRequestPrefix)}}));
+}
+
 std::vector<VersionPointer> read_active_versions(EtcdClient& etcd) {
   return parse_versions(etcd.run_transaction({.reads = {make_prefix_range(kVersionPrefix)}}));
 }
@@ -125,7 +129,8 @@ bool ControlStore::write_as_leader(EtcdTransaction transaction) {
 
 EtcdResult ControlStore::run_as_leader(EtcdTransaction transaction) {
   if (term_ == 0) return {};
-  transaction.condition = {kLeaderKey, term_};
+  // Revisions repeat after etcd has lost its data, but lease ids do not.
+  transaction.condition = {kLeaderKey, term_, lease_};
   return etcd_.run_transaction(transaction);
 }
 

@@ -18,6 +18,7 @@ struct OperatorRequests {
 
 void request_drain(EtcdClient& etcd, RouterId router, bool is_drained);
 void request_hash_key(EtcdClient& etcd, uint32_t key_id);
+OperatorRequests read_requests(EtcdClient& etcd);
 
 // The committed versions that are not deactivated, ascending.
 std::vector<VersionPointer> read_active_versions(EtcdClient& etcd);

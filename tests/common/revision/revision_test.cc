@@ -5,11 +5,13 @@
 #include <filesystem>
 
 #include "common/base/file.h"
+#include "common/config/access_list.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/config/signature.h"
 #include "common/protocol/message.h"
+#include "common/revision/directory_recovery.h"
 #include "common/revision/node_files.h"
 #include "common/setup/setup.h"
 #include "tests/support/temporary_directory.h"
@@ -163,6 +165,137 @@ TEST_F(RevisionTest, ChangesThatStoredDataForbidsAreRefused) {
   changed[2].routers.pop_back();
   ++changed[3].collectors[3].first_epoch;
   for (const Deployment& next : changed) EXPECT_THROW(check_transition(running, next), InputError);
+}
+
+constexpr NodeId kOtherRouter{Role::kRouter, 1};
+constexpr NodeId kController{Role::kController, 0};
+
+// The host also runs router b, controller 0 and etcd member 0. All have applied revision 1, which
+// has one token, and of which there is a backup.
+class RestoreTest : public RevisionTest {
+ protected:
+  RestoreTest() {
+    for (const NodeId node : {kOtherRouter, kController}) copy_node_directory(node);
+    fs::copy(get_etcd_directory(source_, 0), get_etcd_directory(host_, 0));
+    create_named_token(source_, "analyst", /*is_administrative=*/false);
+    install_on_all_nodes(publish_revision(1));
+    fs::copy(source_.directory, root_ / "backup", fs::copy_options::recursive);
+  }
+
+  void install_on_all_nodes(const Revision& revision) {
+    for (const NodeId node : nodes_) install_on_host(revision, node);
+  }
+
+  void publish_and_restore_backup() {
+    install_on_all_nodes(publish_revision(2));
+    fs::remove_all(source_.directory);
+    fs::rename(root_ / "backup", source_.directory);
+  }
+
+  pb::NodeReports collect_reports(const std::vector<NodeId>& nodes) {
+    pb::NodeReports reports;
+    for (const NodeId node : nodes) {
+      describe_node_files(load_node_deployment(host_.get_config_path()), node,
+                          (*reports.mutable_reports())[format_node_id(node)]);
+    }
+    return reports;
+  }
+
+  void recover_source() {
+    recover_directory(source_, collect_reports(nodes_), /*is_outdated=*/true);
+  }
+
+  static AccessList load_access(const Deployment& deployment) {
+    return load_access_list(get_access_list_path(deployment.get_authority_path()));
+  }
+
+  HashKeys load_host_keys() { return load_hash_keys(host_.get_node_directory(kRouter)); }
+
+  const std::vector<NodeId> nodes_ = {kRouter, kOtherRouter, kCollector, kController};
+};
+
+TEST_F(RestoreTest, NodeKeepsRevocationsAndHashKeysThatARevisionLacks) {
+  add_hash_key(source_);
+  revoke_named_token(source_, "analyst");
+  replace_node_key(source_, "collector-2");
+  replace_node_key(source_, "operator");
+  publish_and_restore_backup();
+  const Revision revision = publish_revision(3);
+  install_on_host(revision, kRouter);
+  EXPECT_EQ(load_host_keys().size(), 2);
+  EXPECT_TRUE(load_access(host_).tokens.empty());
+  EXPECT_EQ(load_access(host_).revoked_keys.size(), 2);
+  EXPECT_THROW(install_on_host(revision, kController), InputError);
+  EXPECT_EQ(load_etcd_revocations(host_, get_etcd_directory(host_, 0)).size(), 1);
+}
+
+TEST_F(RestoreTest, DirectoryRecoversRevocationsAndHashKeysFromReports) {
+  add_hash_key(source_);
+  revoke_named_token(source_, "analyst");
+  replace_node_key(source_, "operator");
+  publish_and_restore_backup();
+  EXPECT_EQ(get_known_revision_number(collect_reports(nodes_).reports().at("router:0")), 2);
+  recover_source();
+  EXPECT_EQ(load_hash_keys(get_authority_directory(source_)), load_host_keys());
+  EXPECT_EQ(load_access(source_), load_access(host_));
+  // The renewal has not given the revoked key a valid certificate.
+  EXPECT_TRUE(list_revoked_directories(source_).contains(source_.get_operator_directory()));
+  EXPECT_NO_THROW(install_on_all_nodes(publish_revision(3)));
+}
+
+TEST_F(RestoreTest, ReportOfOneNodeChangesNeitherAccessListNorHashKeys) {
+  add_hash_key(source_);
+  revoke_named_token(source_, "analyst");
+  publish_and_restore_backup();
+  EXPECT_TRUE(
+      recover_directory(source_, collect_reports({kRouter}), /*is_outdated=*/false).empty());
+  EXPECT_EQ(load_hash_keys(get_authority_directory(source_)).size(), 1);
+  EXPECT_EQ(load_access(source_).tokens.size(), 1);
+}
+
+TEST_F(RestoreTest, SecondHashKeyWithTheSameIdIsRefused) {
+  add_hash_key(source_);
+  publish_and_restore_backup();
+  const HashKeys keys = load_host_keys();
+  ASSERT_EQ(add_hash_key(source_), 2);
+  EXPECT_THROW(install_on_host(publish_revision(3), kRouter), InputError);
+  EXPECT_EQ(load_host_keys(), keys);
+  EXPECT_THROW(recover_source(), InputError);
+  EXPECT_EQ(load_hash_keys(get_authority_directory(source_)), keys);
+  EXPECT_EQ(add_hash_key(source_, /*max_used_id=*/5), 6);
+}
+
+TEST_F(RestoreTest, HashKeysAreNotPublishedForARevokedRouterKey) {
+  replace_node_key(source_, "router-c");
+  publish_and_restore_backup();
+  EXPECT_THROW(recover_source(), InputError);
+  replace_node_key(source_, "router-c");
+  EXPECT_NO_THROW(recover_source());
+}
+
+TEST_F(RestoreTest, MissedRevisionReplacesOnlyTheFilesThatWereNotCopiedLater) {
+  create_named_token(source_, "auditor", /*is_administrative=*/false);
+  const Revision missed = publish_revision(2);
+  set_budget(7);
+  write_file(host_.get_config_path(), read_file(source_.get_config_path()));
+  install_on_all_nodes(missed);
+  EXPECT_EQ(read_host_budget(), 7);
+  EXPECT_EQ(load_access(host_).tokens.size(), 2);
+
+  set_budget(8);
+  install_on_all_nodes(Revision(create_revision(source_, 3, read_clock_us()), source_.directory));
+  EXPECT_EQ(read_host_budget(), 8);
+}
+
+TEST_F(RestoreTest, WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent) {
+  const std::string path = get_access_list_path(source_.get_authority_path());
+  replace_node_key(source_, "collector-2");
+  ASSERT_EQ(AccessListWatcher(path).get_list()->tokens.size(), 1);
+  const AccessList expected{.revoked_keys = load_access(source_).revoked_keys};
+  write_file(path, "[[token");
+  EXPECT_EQ(*AccessListWatcher(path).get_list(/*max_age_us=*/0), expected);
+  fs::remove(path);
+  EXPECT_EQ(*AccessListWatcher(path).get_list(/*max_age_us=*/0), expected);
 }
 
 }  // namespace

@@ -51,6 +51,15 @@ TEST_F(ControlStoreTest, RenewedTermExcludesOtherControllers) {
   EXPECT_TRUE(second_.run_campaign());
 }
 
+TEST_F(ControlStoreTest, TermEndsWhenEtcdLosesItsDataAndRepeatsTheRevision) {
+  const uint64_t number = first_.run_campaign().value().number;
+  etcd_.erase_data();
+  ASSERT_EQ(second_.run_campaign().value().number, number);
+  EXPECT_FALSE(first_.confirm_term());
+  EXPECT_FALSE(first_.commit_version(*make_version(1)));
+  EXPECT_TRUE(second_.confirm_term());
+}
+
 TEST_F(ControlStoreTest, DeposedLeaderCommitsNothing) {
   const Term first_term = first_.run_campaign().value();
   ASSERT_TRUE(first_.commit_version(*make_version(1)));

@@ -1,0 +1,11 @@
+# Bug 604: a vanished access list undid revocations for outgoing connections
+
+**Found.** The operations tester (a model) removed `access.toml` on a running collector. It then sent `api.token` to a server with a revoked key.
+
+**Cause.** `HttpClient` read the file at each connection, and an absent file is an empty list. Only the listeners remembered revocations, each for itself.
+
+**Fix.** All `AccessListWatcher` objects of one path share one state for the life of the process, and `HttpClient` uses one. A node that restarts without the file also gets the revocations of the current revision back.
+
+**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`, and `tests/cluster/test_access_list.py`.
+
+**Cost and limits.** None. A node that starts without the file knows no revocation until a collector has sent the revision.

@@ -1,0 +1,11 @@
+# Bug 610: an etcd member without its controller accepts a revoked key (partly open)
+
+**Found.** The operations tester (a model) revoked the operator's key while a controller was stopped. `publish` exited with 0, and the etcd member on that host accepted the key.
+
+**Cause.** Only the controller installs `etcd.crl`.
+
+**Fix.** `publish` names each member whose controller is behind and has not reported every revocation, and exits with 1. The member itself still accepts the key until its controller starts or the file is copied: no other process of the product runs on that host. The tester's script therefore still shows the bug.
+
+**Test.** `test_publish_names_an_etcd_member_that_lacks_a_revocation` in `tests/cluster/test_restores.py`. The expected failure beside it shows the open part.
+
+**Cost and limits.** If any etcd certificate is revoked and no collector has a report of a stopped controller, `publish` exits with 1 although the member may have the list.

@@ -1,0 +1,22 @@
+// Completes an administration directory that was restored from a backup, from the nodes' reports.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "common/config/deployment.h"
+#include "common/revision/revision.pb.h"
+
+namespace flowstitch {
+
+// The greatest revision number that the node knows. It ignores revisions up to that number.
+uint64_t get_known_revision_number(const pb::NodeReport& report);
+
+// Adds the revocations and hash keys that the nodes have and the directory lacks. Renews the
+// certificates if `is_outdated`, or if a node has later ones. Returns messages for the operator.
+// Throws InputError if the operator must act before the directory can be published.
+std::vector<std::string> recover_directory(const Deployment& deployment,
+                                           const pb::NodeReports& reports, bool is_outdated);
+
+}  // namespace flowstitch

@@ -1,0 +1,37 @@
+"""Commands that edit the administration directory."""
+
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+from cluster_support import run_flowstitch
+
+
+def create_directory(tmp_path, *router_names):
+    rows = ["source,target,weight", *(f"a,{name},1" for name in router_names)]
+    (tmp_path / "links.csv").write_text("\n".join(rows), encoding="utf-8")
+    run_flowstitch("init", "--topology", tmp_path / "links.csv", "--output", tmp_path)
+
+
+def test_concurrent_commands_lose_no_change(tmp_path):
+    create_directory(tmp_path, *"bcd")
+
+    def run_concurrently(commands):
+        option = f"--config={tmp_path}/deployment.toml"
+        with ThreadPoolExecutor(len(commands)) as executor:
+            list(executor.map(lambda command: run_flowstitch(*command, option), commands))
+        return tomllib.loads((tmp_path / "access.toml").read_text())
+
+    token_names = [f"analyst-{index}" for index in range(12)]
+    access = run_concurrently([("token", "create", name) for name in token_names])
+    assert {token["name"] for token in access["token"]} == set(token_names)
+
+    node_names = [f"router-{name}" for name in "abcd"]
+    commands = [("token", "revoke", name) for name in token_names]
+    access = run_concurrently(commands + [("revoke", name) for name in node_names])
+    assert "token" not in access
+    assert {key["node"] for key in access["revoked_key"]} >= set(node_names)
+
+
+def test_longest_non_ascii_router_names_get_distinct_directories(tmp_path):
+    create_directory(tmp_path, "\u0416" * 100, "\u0416" * 99 + "\u0417")
+    assert len(list(tmp_path.glob("nodes/router-*/node.key"))) == 3
