@@ -35,12 +35,18 @@ EpochRange parse_period(const ApiRequest& request, const Timing& timing, int64_t
   return range;
 }
 
-ApiRoute make_statement_route(const ApiContext& context, BillingService& service) {
-  const auto handle = [&](const ApiRequest& request) {
+ApiRoute make_statement_route(const ApiContext& context, BillingService& service,
+                              const PeerClocks& clocks) {
+  const auto handle = [&, clocks](const ApiRequest& request) {
     const TableFormat format = parse_table_format(request);
-    const StatementRequest selection{
-        parse_period(request, context.deployment.timing, context.get_time_us()),
-        request.get_text("customer"), request.get_flag("intervals")};
+    const Timing& timing = context.deployment.timing;
+    const int64_t now_us = context.get_time_us();
+    const StatementRequest selection{parse_period(request, timing, now_us),
+                                     request.get_text("customer"), request.get_flag("intervals")};
+    if (selection.range.last + 1 >= timing.get_epoch(now_us) &&
+        now_us < clocks.get_passed_time_us()) {
+      check_clock(context, clocks);  // A slow clock may have truncated the period.
+    }
     if (selection.lists_intervals) {
       return format_intervals(service.compute_statements(selection, request.cancellation), format);
     }
@@ -62,8 +68,9 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
        .is_bulk = true});
 }
 
-ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
-  const auto handle = [&](const ApiRequest& request) -> ApiResponse {
+ApiRoute make_close_route(const ApiContext& context, BillingService& service,
+                          const PeerClocks& clocks) {
+  const auto handle = [&, clocks](const ApiRequest& request) -> ApiResponse {
     if (context.get_local_shard() != kRegistryShard)
       return {context.fetch_from_shard(kRegistryShard, request)};
     const Timing& timing = context.deployment.timing;
@@ -75,6 +82,7 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
                        kClosingDelayEpochCount);
     }
     const auto check_period = [&] {
+      check_clock(context, clocks);
       if (!request.get_flag("allow_incomplete"))
         check_period_complete(service, timing, range, request.cancellation);
     };
@@ -160,7 +168,7 @@ RegistrationRequest parse_registration_request(const ApiRequest& request) {
 }
 
 ApiResponse handle_registration(const ApiContext& context, BillingService& service,
-                                const ApiRequest& request) {
+                                const PeerClocks& clocks, const ApiRequest& request) {
   if (context.get_local_shard() != kRegistryShard) {
     return {context.fetch_from_shard(kRegistryShard, request)};
   }
@@ -173,6 +181,7 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
       request.body,
       {request.get_text("file_name").value_or("registration"), request.get_flag("withdraw"),
        get_default_from_us(context.get_time_us()), context.deployment.get_router_names()});
+  if (table.uses_present_time || mode.replaces_list) check_clock(context, clocks);
   nlohmann::ordered_json result{{"prefix_count", table.registration.prefix_assignments_size()},
                                 {"port_count", table.registration.port_assignments_size()}};
   if (const auto ports = list_unknown_ports(context, table.registration); !ports.empty()) {
@@ -188,7 +197,8 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
   return {format_json(result) + "\n"};
 }
 
-ApiRoute make_register_route(const ApiContext& context, BillingService& service) {
+ApiRoute make_register_route(const ApiContext& context, BillingService& service,
+                             const PeerClocks& clocks) {
   return {
       .method = "POST",
       .path = "/v1/customers",
@@ -204,7 +214,9 @@ ApiRoute make_register_route(const ApiContext& context, BillingService& service)
                       "Refuse the table unless /v1/customers/version has this value", "integer"},
                      {"file_name", "Names the table in error messages"}},
       .handle =
-          [&](const ApiRequest& request) { return handle_registration(context, service, request); },
+          [&, clocks](const ApiRequest& request) {
+            return handle_registration(context, service, clocks, request);
+          },
       .response_description =
           "prefix_count, port_count, changed_count and ignored_columns, once two replicas have "
           "saved all rows",
@@ -268,13 +280,14 @@ ApiRoutes make_shard_routes(const ApiContext& context, BillingService& service) 
 
 }  // namespace
 
-ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service) {
+ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service,
+                              const PeerClocks& clocks) {
   ApiRoutes routes = make_shard_routes(context, service);
   routes.push_back(make_list_route(context, service));
   routes.push_back(make_version_route(service));
-  routes.push_back(make_register_route(context, service));
-  routes.push_back(make_statement_route(context, service));
-  routes.push_back(make_close_route(context, service));
+  routes.push_back(make_register_route(context, service, clocks));
+  routes.push_back(make_statement_route(context, service, clocks));
+  routes.push_back(make_close_route(context, service, clocks));
   return routes;
 }
 

@@ -1,10 +1,13 @@
 #pragma once
 
 #include "collector/billing/billing_service.h"
+#include "collector/billing/clock_check.h"
 
 namespace flowstitch::collector {
 
-// /v1/billing, /v1/customers and the routes between shards. Both arguments must outlive them.
-ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service);
+// /v1/billing, /v1/customers and the routes between shards. `context` and `service` must outlive
+// them.
+ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service,
+                              const PeerClocks& clocks = {});
 
 }  // namespace flowstitch::collector

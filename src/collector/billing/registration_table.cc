@@ -12,6 +12,7 @@
 #include "common/base/error.h"
 #include "common/flow/address.h"
 #include "common/formats/router_index.h"
+#include "common/formats/row_splitter.h"
 #include "common/formats/table_reader.h"
 #include "common/formats/text.h"
 
@@ -67,6 +68,11 @@ bool resembles_date(std::string_view value) {
   }
 }
 
+bool resembles_prefix(std::string_view value) {
+  const size_t slash = value.find('/');
+  return slash != value.npos && parse_ip_address(value.substr(0, slash));
+}
+
 std::string get_name(const TableRow& row, Column column) {
   const std::string_view name = row.get_text(column);
   if (!is_valid_name(name, kMaxNameBytes)) {
@@ -85,6 +91,29 @@ std::string get_prefix(const TableRow& row) {
   return std::string(prefix);
 }
 
+// The table reader ignores the lines above the header, where sorting a file can move rows.
+void check_lines_above_header(std::string_view text, Basis basis, const TableSchema& schema,
+                              const RegistrationOptions& options) {
+  const auto min_cell_count = std::ranges::count(schema.columns, true, &TableColumn::is_required);
+  const auto names_resource = [&](const std::string& cell) {
+    return basis == Basis::kPrefix
+               ? resembles_prefix(trim_spaces(cell))
+               : std::ranges::count(options.router_names, trim_spaces(cell)) > 0;
+  };
+  text = remove_byte_order_mark(text);
+  for (size_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string line(take_line(text));
+    if (has_table_header(line, schema)) return;
+    if (is_ignored_line(line)) continue;
+    const std::vector<std::string> cells = absl::StrSplit(
+        line, absl::ByAnyChar(std::string(kFieldSeparators) + '"'), absl::SkipWhitespace());
+    if (std::ssize(cells) >= min_cell_count && std::ranges::any_of(cells, names_resource)) {
+      throw InputError("{}:{}: this row is above the header; move it, or start it with #",
+                       options.file_name, line_number);
+    }
+  }
+}
+
 class RegistrationParser {
  public:
   RegistrationParser(const RegistrationOptions& options, Basis basis)
@@ -94,9 +123,7 @@ class RegistrationParser {
   void check_ignored_cell(std::string_view column_name, std::string_view value) {
     const bool is_length = has_word(column_name, {"mask", "netmask", "prefixlen"}) ||
                            std::ranges::count(kLengthNames, normalize_name(column_name)) > 0;
-    const size_t slash = value.find('/');
-    const bool is_prefix = slash != value.npos && parse_ip_address(value.substr(0, slash));
-    if (basis_ == Basis::kPrefix && (is_length || is_prefix)) {
+    if (basis_ == Basis::kPrefix && (is_length || resembles_prefix(value))) {
       throw InputError(
           "column {} is unknown; write each prefix as ADDRESS/LENGTH in the column prefix, and "
           "remove this one",
@@ -131,6 +158,7 @@ class RegistrationParser {
     }
     assignment.set_from_us(get_time_us(row, kFromColumn).value_or(options_.now_us));
     assignment.set_is_undated(!row.has_value(kFromColumn));
+    uses_present_time_ |= assignment.is_undated();
     assignment.set_to_us(get_time_us(row, kToColumn).value_or(kOpenEndUs));
     if (!options_.is_withdrawal && !row.has_value(kFromColumn) &&
         assignment.to_us() <= options_.now_us) {
@@ -139,6 +167,8 @@ class RegistrationParser {
       add_period(assignment);
     }
   }
+
+  bool uses_present_time() const { return uses_present_time_; }
 
   pb::Registration take_registration() {
     if (row_count_ == 0) throw InputError("{} has no rows", options_.file_name);
@@ -150,9 +180,16 @@ class RegistrationParser {
   static constexpr std::string_view kLengthNames[] = {"length",     "len",  "prefix_length",
                                                       "prefix_len", "bits", "cidr"};
 
-  std::optional<int64_t> get_time_us(const TableRow& row, Column column) const {
+  std::optional<int64_t> get_time_us(const TableRow& row, Column column) {
     if (!row.has_value(column)) return std::nullopt;
-    return parse_time_us(row.get_text(column), options_.now_us);
+    const std::string_view text = row.get_text(column);
+    if (column == kToColumn && try_parse_duration_us(text)) {
+      throw InputError("to ({0}) is a duration; write a date, or -{0} for a time in the past",
+                       text);
+    }
+    uses_present_time_ |=
+        text == "now" || try_parse_duration_us(text.substr(text.starts_with('-') ? 1 : 0));
+    return parse_time_us(text, options_.now_us);
   }
 
   void add_period(const pb::CustomerAssignment& assignment) {
@@ -174,6 +211,7 @@ class RegistrationParser {
   const RouterIndex routers_;
   pb::Registration registration_;
   size_t row_count_ = 0;
+  bool uses_present_time_ = false;
   std::optional<std::string> ignored_date_column_;
   std::map<ResourceId, std::map<int64_t, int64_t>> periods_;  // Ends by start; they do not overlap.
 };
@@ -197,7 +235,8 @@ RegistrationTable parse_registration_table(std::string_view text,
   schema.check_ignored_cell = std::bind_front(&RegistrationParser::check_ignored_cell, &parser);
   std::vector<std::string> ignored_columns = parse_table(
       text, options.file_name, schema, std::bind_front(&RegistrationParser::add_row, &parser));
-  return {parser.take_registration(), std::move(ignored_columns)};
+  check_lines_above_header(text, basis, schema, options);
+  return {parser.take_registration(), std::move(ignored_columns), parser.uses_present_time()};
 }
 
 }  // namespace flowstitch::collector

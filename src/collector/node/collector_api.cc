@@ -134,6 +134,9 @@ class CollectorApi final : public ApiServices {
     const StatusSources status_sources{environment.versions, environment.get_replica_health,
                                        std::bind_front(&PeerClients::fetch_replica_status, &peers_),
                                        environment.revisions};
+    const PeerClocks peer_clocks{
+        status_sources.fetch_replica_status,
+        [get_health = environment.get_replica_health] { return get_health().open_epoch_start_us; }};
     const std::vector<ApiRoutes> route_groups = {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
@@ -141,7 +144,7 @@ class CollectorApi final : public ApiServices {
         make_coverage_peer_routes(context_, merge_service_, periods_),
         misdated_queries_.take_flagged_requests(
             make_query_routes(context_, coverage_, merge_service_)),
-        make_billing_routes(context_, billing_),
+        make_billing_routes(context_, billing_, peer_clocks),
         refuse_epochs_before_shard(context_, make_capacity_routes(context_)),
     };
     ApiRoutes routes;

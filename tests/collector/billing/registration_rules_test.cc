@@ -154,6 +154,19 @@ TEST_F(RegistrationRulesTest, RefusesATableWithPrefixesAndPorts) {
   expect_refusal("customer,router,port,subnet\nb,ams,1,192.0.2.0/31\n", "both prefixes and ports");
 }
 
+TEST_F(RegistrationRulesTest, RefusesARowAboveTheHeader) {
+  expect_refusal("a,10.0.0.0/8\ncustomer,prefix\nd,11.0.0.0/8\n",
+                 ":1: this row is above the header");
+  expect_refusal("a;ams;1\ncustomer;router;port\nd;ams;2\n", "above the header");
+  register_table("Customers in 10.0.0.0/8\n# a,10.0.0.0/8\ncustomer,prefix\nd,10.0.0.0/9\n");
+  register_table("Site,ams,\ncustomer,router,port\nd,ams,2\n");
+}
+
+TEST_F(RegistrationRulesTest, RefusesADurationAsAnEnd) {
+  register_rows("a,10.0.0.0/8,2020-01-01,");
+  expect_refusal("customer,prefix,to\na,10.0.0.0/8,365d\n", "is a duration");
+}
+
 TEST_F(RegistrationRulesTest, WithdrawsOnlyFromTheNamedCustomer) {
   register_rows("a,10.0.0.0/8,2020-01-01,\na,11.0.0.0/8,2020-01-01,");
   register_rows("b,10.0.0.0/8,2040-01-01,\nb,11.0.0.0/8,2021-01-01,");
