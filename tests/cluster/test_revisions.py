@@ -1,5 +1,6 @@
 """Changes a live cluster with `publish` alone, while traffic flows and nodes fail."""
 
+import math
 import shutil
 import signal
 import threading
@@ -23,6 +24,7 @@ from live_network import (
 from published_cluster import PublishedCluster
 
 REPLACEMENT_ADDRESS = "10.200.0.2"
+GUARD_US = 200_000  # Twice the default clock error, plus the default path delay.
 
 
 @contextmanager
@@ -163,6 +165,25 @@ def retire_router_and_revoke_token_while_a_collector_is_down(cluster, token_path
     poll_until(lambda: not cluster.is_token_accepted(token_path, 1))
 
 
+def get_min_row_bytes(records, reports):
+    """The bytes of the largest of a flow's `records` in one epoch, with one exception.
+
+    If a downstream record reaches the epoch's last guard interval, merge counts only the upstream
+    router, provided that this gives up no more than the packets of one guard interval.
+    """
+    [end_us] = [report["end_us"] for report in reports if report["epoch"] == records[0]["epoch"]]
+    largest = max(records, key=lambda record: record["bytes"])
+    upstream = min(records, key=lambda record: (record["router"], -record["bytes"]))
+    reaches_end = any(
+        record["router"] != upstream["router"] and record["last_us"] >= end_us - GUARD_US
+        for record in records
+    )
+    guard_share = GUARD_US / max(end_us - upstream["first_us"], GUARD_US)
+    tolerated_share = math.ceil(upstream["packets"] * guard_share) / upstream["packets"]
+    is_tolerated = largest["bytes"] <= round(upstream["bytes"] * (1 + tolerated_share))
+    return (upstream if reaches_end and is_tolerated else largest)["bytes"]
+
+
 def check_flows(cluster, reports, sent_flows):
     """Merge may understate only a flow that a new version moved to another router.
 
@@ -185,7 +206,12 @@ def check_flows(cluster, reports, sent_flows):
         if port in moved_ports:
             assert all(count <= sent_count for count, sent_count in zip(counters, sent_flows[port]))
             assert sum(map(sum, byte_counts[port].values())) >= sent_flows[port][1]
-            assert counters[1] >= max(byte_counts[port][min(byte_counts[port])])
+            first_records = [
+                record
+                for record in records
+                if (record["src_port"], record["epoch"]) == (port, min(byte_counts[port]))
+            ]
+            assert counters[1] >= get_min_row_bytes(first_records, reports), first_records
         elif len(set().union(*(routers[port, epoch] for epoch in byte_counts[port]))) > 1:
             assert counters[0] <= sent_flows[port][0]
             assert counters[1] + unproven_bytes[port] == sent_flows[port][1]
