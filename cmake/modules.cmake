@@ -1,10 +1,32 @@
+# use_precompiled_header(TARGET KIND) affects only sanitizer builds. KIND is module or test, because
+# the header must be compiled at the target's optimization level.
+function(use_precompiled_header target kind)
+  if(FLOWSTITCH_SANITIZERS)
+    target_precompile_headers(${target} REUSE_FROM precompiled_${kind})
+  endif()
+endfunction()
+
+# Assertions take long to optimize, so tests use the level that each compiler builds fastest.
+set(test_optimization_level $<IF:$<CXX_COMPILER_ID:GNU>,-Og,-O0>)
+if(FLOWSTITCH_SANITIZERS)
+  # The header and its users need the same language options and instruction sets.
+  add_compile_options(-fopenmp-simd $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mpopcnt>)
+  file(CONFIGURE OUTPUT generated/empty.cc CONTENT "")
+  foreach(kind module test)
+    add_library(precompiled_${kind} OBJECT EXCLUDE_FROM_ALL ${PROJECT_BINARY_DIR}/generated/empty.cc)
+    target_precompile_headers(precompiled_${kind} PRIVATE cmake/precompiled.h)
+  endforeach()
+  target_precompile_headers(precompiled_test PRIVATE <gtest/gtest.h>)
+  target_compile_options(precompiled_test PRIVATE ${test_optimization_level})
+endif()
+
 # add_unit_test(NAME SOURCE...) builds the GoogleTest program NAME_test.
 add_custom_target(unit_tests)
 function(add_unit_test name)
   add_executable(${name}_test ${ARGN})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
-  # Assertions take long to optimize, so tests use the level that each compiler builds fastest.
-  target_compile_options(${name}_test PRIVATE $<IF:$<CXX_COMPILER_ID:GNU>,-Og,-O0>)
+  target_compile_options(${name}_test PRIVATE ${test_optimization_level})
+  use_precompiled_header(${name}_test test)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main)
   add_dependencies(unit_tests ${name}_test)
   add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
@@ -54,6 +76,7 @@ function(add_module)
 
   add_library(${target} STATIC ${sources})
   set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
+  use_precompiled_header(${target} module)
   add_dependencies(${target} check_role_includes)
   target_include_directories(${target} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_include_directories(${target} SYSTEM PUBLIC ${generated_directory})
