@@ -18,3 +18,6 @@ compare at the start of each epoch.
 **Limits and rejected designs:** If two replicas of one shard and a router all miss the revision and reach only each
 other, they still save unsplit batches. They cannot tell that from one replica being down, so the check in
 docs/deployment.md stays.
+
+**Script:** With an unoptimized build, the tester's script timed out waiting for the fence that it needs. With epochs of
+4 s instead of 2 s, it gave the expected 400 rows.

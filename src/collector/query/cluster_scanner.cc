@@ -1,5 +1,6 @@
 #include "collector/query/cluster_scanner.h"
 
+#include <algorithm>
 #include <exception>
 #include <mutex>
 
@@ -63,7 +64,17 @@ uint64_t ClusterScanner::run_on_shards(ApiRequest request,
       return;
     }
     lower_thread_priority(limits_.threads.nice_increment);
-    call_shard(remote_shards_[index], request, limits_.threads.thread_count + index);
+    // A shard that has yet to learn of its postponement would serve its copy of an earlier epoch.
+    const uint16_t shard = remote_shards_[index];
+    EpochRange range = query_.source.range;
+    range.first =
+        std::max(range.first, context_.deployment.get_shard_layout().first_epochs.at(shard));
+    ApiRequest clamped_request = request;
+    if (range.first != query_.source.range.first) {
+      if (range.first > range.last) return;
+      set_epoch_range(clamped_request, range);
+    }
+    call_shard(shard, clamped_request, limits_.threads.thread_count + index);
   };
 
   std::exception_ptr first_error;

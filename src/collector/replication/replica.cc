@@ -12,10 +12,7 @@ namespace flowstitch::collector {
 Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& environment,
                  int64_t now_us)
     : timing_(options.timing),
-      shards_(options.shards),
-      first_stored_epoch_(std::max(shards_.first_epochs.at(options.collector_index / kReplicaCount),
-                                   kFirstTimedEpoch + 1) -
-                          1),
+      shard_(options.collector_index / kReplicaCount),
       transport_(environment.transport),
       store_(environment.store),
       writer_(store_, environment.write_executor, get_retry_interval_us(timing_),
@@ -28,9 +25,15 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       catch_up_(timing_, store_, peers_),
       read_error_repair_(timing_, store_, peers_),
       witness_(timing_, store_, peers_) {
+  set_shards(options.shards);
   peers_.raise_own_incarnation(std::max<int64_t>(now_us, 1));
   update_shared_state(now_us);
   add_sessions(anti_entropy_sessions_, SyncMode::kAntiEntropy, 0, kLastEpoch);
+}
+
+void Replica::set_shards(const ShardLayout& shards) {
+  shards_ = shards;
+  first_stored_epoch_ = std::max(shards_.first_epochs.at(shard_), kFirstTimedEpoch + 1) - 1;
 }
 
 void Replica::start_handover(std::function<void()> handle_end) {

@@ -44,8 +44,9 @@ class Replica final : public StateMachine {
   // `handle_end` once, when that has succeeded or timed out.
   void start_handover(std::function<void()> handle_end);
 
-  // `shards` has the former shards, and possibly more.
-  void set_shards(const ShardLayout& shards) { shards_ = shards; }
+  // `shards` has the former shards, and possibly more. One that is not in use may have been
+  // postponed.
+  void set_shards(const ShardLayout& shards);
 
   // Thread-safe. As of the last tick.
   ReplicaHealth get_health() const;
@@ -96,7 +97,8 @@ class Replica final : public StateMachine {
 
   const Timing timing_;
   ShardLayout shards_;
-  const Epoch first_stored_epoch_;  // The shard receives no earlier timed epoch.
+  const uint16_t shard_;
+  Epoch first_stored_epoch_ = 0;  // The shard receives no earlier timed epoch.
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter writer_;

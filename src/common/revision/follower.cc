@@ -1,5 +1,6 @@
 #include "common/revision/follower.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "common/base/elapsed.h"
@@ -8,6 +9,13 @@
 #include "common/revision/server.h"
 
 namespace flowstitch {
+namespace {
+
+bool is_added_collector(const Deployment& deployment, NodeId node) {
+  return node.role == Role::kCollector && deployment.collectors.at(node.index).first_epoch != 0;
+}
+
+}  // namespace
 
 RevisionFollower::RevisionFollower(LoadedDeployment loaded, NodeId self, NodeRuntime& runtime,
                                    DeploymentHandler handle_deployment, RevisionServer* server)
@@ -18,6 +26,7 @@ RevisionFollower::RevisionFollower(LoadedDeployment loaded, NodeId self, NodeRun
       timing_(loaded.deployment.timing),
       start_name_(loaded.deployment.get_node_name(self)),
       applied_(std::move(loaded)),
+      fixed_collector_count_(is_added_collector(applied_.deployment, self) ? 0 : SIZE_MAX),
       certificate_expiry_us_(read_earliest_expiry_us(applied_.deployment, self)),
       executor_(runtime) {}
 
@@ -84,10 +93,12 @@ void RevisionFollower::start_installation() {
         auto revision = bytes ? std::make_shared<const Revision>(bytes->view(), running.directory)
                               : server_->get_revision();
         if (server_ != nullptr) server_->store_revision(revision);
-        install_revision(*revision, running, self_);
+        install_revision(*revision, running, self_, fixed_collector_count_);
         *loaded = load_node_deployment(running.get_config_path());
         loaded->revision_number = revision->get_number();
-        check_transition(running, loaded->deployment);
+        check_transition(running, loaded->deployment, fixed_collector_count_);
+        fixed_collector_count_ =
+            std::max(fixed_collector_count_, revision->get_deployment().collectors.size());
       },
       [this, loaded](const std::string& error) {
         if (!error.empty()) return record_failure("cannot install the revision: " + error);

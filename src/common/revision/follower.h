@@ -51,6 +51,9 @@ class RevisionFollower final : public StateMachine {
   const std::string start_name_;  // The same.
 
   LoadedDeployment applied_;
+  // An added collector starts before its shard is published, and its first_epoch can change until a
+  // revision lists it. Other nodes never accept such a change. See check_transition.
+  size_t fixed_collector_count_;
   std::optional<SharedBytes> received_bytes_;  // A revision that is not verified yet.
   std::optional<LoadedDeployment> pending_;    // Installed, but not yet adopted by the role.
   bool is_transport_updated_ = false;          // For pending_.

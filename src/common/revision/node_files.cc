@@ -130,7 +130,8 @@ LoadedDeployment load_node_deployment(const std::string& config_path) {
 }
 
 // The markers are written last, so a node that crashes installs the revision again.
-void install_revision(const Revision& revision, const Deployment& running, NodeId node) {
+void install_revision(const Revision& revision, const Deployment& running, NodeId node,
+                      size_t fixed_collector_count) {
   const Deployment& next = revision.get_deployment();
   const fs::path directory = running.directory;
   const FileDescriptor lock = lock_revision_files(directory);
@@ -142,7 +143,7 @@ void install_revision(const Revision& revision, const Deployment& running, NodeI
       revision.get_number()) {
     return install_access_list(revision, access_path, /*keeps_local_tokens=*/true);
   }
-  check_transition(running, next);
+  check_transition(running, next, fixed_collector_count);
   const std::vector<PublishedFile> files = list_published_files(next, node);
   for (const PublishedFile& file : files) revision.find_content(file.path);  // Throws if absent.
   // Another node of this host may have installed a later revision.

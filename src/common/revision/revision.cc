@@ -1,5 +1,6 @@
 #include "common/revision/revision.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "common/base/file.h"
@@ -96,7 +97,8 @@ std::string create_revision(const Deployment& deployment, uint64_t number, int64
   return revision.SerializeAsString();
 }
 
-void check_transition(const Deployment& running, const Deployment& next) {
+void check_transition(const Deployment& running, const Deployment& next,
+                      size_t fixed_collector_count) {
   if (next.timing.epoch_us != running.timing.epoch_us || next.shard_seed != running.shard_seed) {
     throw InputError("epoch_seconds must stay {} and shard_seed {}: stored data depends on them",
                      convert_to_seconds(running.timing.epoch_us),
@@ -105,7 +107,8 @@ void check_transition(const Deployment& running, const Deployment& next) {
   check_node_count("routers", running.routers.size(), next.routers.size());
   check_node_count("controllers", running.controllers.size(), next.controllers.size());
   check_node_count("collectors", running.collectors.size(), next.collectors.size());
-  for (size_t index = 0; index < running.collectors.size(); ++index) {
+  for (size_t index = 0; index < std::min(running.collectors.size(), fixed_collector_count);
+       ++index) {
     if (next.collectors[index].first_epoch == running.collectors[index].first_epoch) continue;
     throw InputError("first_epoch of collector {} must stay {}: routers divide their flows by it",
                      index, running.collectors[index].first_epoch);

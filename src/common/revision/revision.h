@@ -44,7 +44,9 @@ std::string combine_file_digests(const std::string& config_digest,
 std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us);
 
 // Throws InputError if data that was stored under `running` would be misread under `next`.
-void check_transition(const Deployment& running, const Deployment& next);
+// Only the collectors from index `fixed_collector_count` on may get another first_epoch.
+void check_transition(const Deployment& running, const Deployment& next,
+                      size_t fixed_collector_count = SIZE_MAX);
 
 // A revision whose signature and contents have been verified.
 class Revision {

@@ -122,6 +122,14 @@ TEST_F(LateShardTest, ReplicaThatWasCutOffBeforeTheEpochStoresNothing) {
   expect_each_record_once_on_its_shard();
 }
 
+TEST_F(LateShardTest, PostponedShardDoesNotServeTheEpochBeforeIt) {
+  add_shard(kEpoch - 5, {});
+  shards_.first_epochs.back() = kEpoch + 1;
+  get_process(3).replica->set_shards(shards_);
+  run_for(kSecondUs / 10);
+  EXPECT_EQ(get_process(3).store->get_first_served_epoch(), kEpoch + 1);
+}
+
 TEST_F(LateShardTest, EpochBeforeTheShardGoesWholeToBothShards) {
   add_shard(kEpoch + 1);
   upload_epoch_for_one_shard();
