@@ -128,13 +128,16 @@ void BillingService::update_totals(Epoch last, const std::function<bool()>& shou
   const auto epochs = context_.store.list_local_epochs(kFirstTimedEpoch, last);
   if (epochs.empty()) return;
   store_.evict_headers_before(epochs.front().epoch);
-  const auto registry = read_registry();
-  AccountTable table(*registry);
   const Epoch first = epochs.front().epoch;
   const Epoch first_recent = std::max(first, epochs.back().epoch - kRecentBillingEpochCount);
   // An old epoch that is unavailable must not delay the totals of new ones.
   for (const EpochRange& range :
        {EpochRange{first_recent, epochs.back().epoch}, EpochRange{first, first_recent - 1}}) {
+    if (range.get_epoch_count() == 0) continue;
+    // In this order, the registry is at least as new as that of any totals which are replaced.
+    const SnapshotScope scope(store_.pin_totals(range));
+    const auto registry = read_registry();
+    AccountTable table(*registry);
     for (const EpochRange& day : split_by_day(range, timing_)) {
       if (!should_stop()) updater_.update_totals(day, table, should_stop);
     }
@@ -273,19 +276,38 @@ pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, i
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
   const auto should_stop = [&] { return read_clock_us(CLOCK_MONOTONIC) >= deadline_us; };
   const Epoch first_served = context_.store.get_first_served_epoch();
-  const auto registry = range.last >= first_served ? read_registry() : nullptr;
+  std::shared_ptr<const Registry> registry;
   std::optional<AccountTable> table;
-  if (registry) table.emplace(*registry);
+  const auto refresh_table = [&] {
+    auto current = read_registry();
+    if (current != registry) table.emplace(*current);
+    registry = std::move(current);
+  };
+  // Empty if the day's totals have changed meanwhile. A concurrent writer with older inputs may
+  // then have replaced some, so only a pass that finds nothing to write proves them current.
+  const auto try_read_totals = [&](const EpochRange& day) -> std::optional<SavedTotals> {
+    if (!table || day.last < first_served) return store_.read_totals(day);
+    const uint64_t digest = store_.read_day_digest(day.first);
+    pb::EpochTotalsList outdated;
+    run_tasks(1, {.nice_increment = options_.nice_increment},
+              [&](size_t, size_t) { outdated = updater_.update_totals(day, *table, should_stop); });
+    SavedTotals saved = store_.read_totals(day);
+    if (store_.read_day_digest(day.first) != digest) return std::nullopt;
+    list.MergeFrom(outdated);
+    return saved;
+  };
   const SnapshotScope scope(store_.pin_totals(range));
+  if (range.last >= first_served) refresh_table();
   size_t list_bytes = 0;
   for (const EpochRange& day : split_by_day(range, timing_)) {
-    if (table && day.last >= first_served) {
-      run_tasks(1, {.nice_increment = options_.nice_increment}, [&](size_t, size_t) {
-        list.MergeFrom(updater_.update_totals(day, *table, should_stop));
-      });
+    std::optional<SavedTotals> saved = try_read_totals(day);
+    // A pinned day changes only by this request's writes, which end at the deadline.
+    while (!saved) {
+      const SnapshotScope day_scope(store_.pin_totals(day));
+      refresh_table();
+      saved = try_read_totals(day);
     }
-    const SavedTotals saved = store_.read_totals(day);
-    for (const auto& [epoch, totals] : saved.by_epoch) {
+    for (const auto& [epoch, totals] : saved->by_epoch) {
       if (!append_totals(totals, options_.max_list_bytes, list_bytes, list)) return list;
     }
   }

@@ -69,10 +69,15 @@ std::vector<StoredTotals> BillingStore::read_totals_history(const EpochRange& ra
   return history;
 }
 
-std::shared_ptr<const DayHeaders> BillingStore::read_day_headers(Epoch epoch) {
+uint64_t BillingStore::read_day_digest(Epoch epoch) const {
   const Epoch day = get_day(timing_, epoch);
   const std::vector<EpochDigest> digests = store_.read_quorum_digests(day, day);
-  const uint64_t digest = digests.empty() ? 0 : digests[0].digest;
+  return digests.empty() ? 0 : digests[0].digest;
+}
+
+std::shared_ptr<const DayHeaders> BillingStore::read_day_headers(Epoch epoch) {
+  const Epoch day = get_day(timing_, epoch);
+  const uint64_t digest = read_day_digest(epoch);
   std::unique_lock lock(header_mutex_);
   const auto cached = day_headers_.find(day);
   if (cached != day_headers_.end() && cached->second->digest == digest) return cached->second;
@@ -83,6 +88,8 @@ std::shared_ptr<const DayHeaders> BillingStore::read_day_headers(Epoch epoch) {
   for (const auto& [saved_epoch, totals] : saved.by_epoch) {
     headers->by_epoch[saved_epoch] = totals.header;
   }
+  // A request that has pinned `digest` must not get the headers of later totals.
+  if (read_day_digest(epoch) != digest) return headers;
   lock.lock();
   return day_headers_[day] = headers;
 }

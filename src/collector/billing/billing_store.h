@@ -59,6 +59,8 @@ class BillingStore {
   SavedTotals read_totals(const EpochRange& range);
   // Also the replaced ones, ascending by epoch. `range` must lie within one day.
   std::vector<StoredTotals> read_totals_history(const EpochRange& range);
+  // Changes with every write of totals for the day of `epoch`.
+  uint64_t read_day_digest(Epoch epoch) const;
   // For the day of `epoch`. Maps no file while that day's totals are unchanged.
   std::shared_ptr<const DayHeaders> read_day_headers(Epoch epoch);
   void write_totals(const pb::EpochTotals& totals, uint32_t sequence);

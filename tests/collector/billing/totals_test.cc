@@ -127,6 +127,17 @@ TEST_F(TotalsTest, FailsABillWhoseFirstTotalsCouldNotBeComputed) {
   EXPECT_EQ(read_columns({"outbound_bytes"}), "600\n");
 }
 
+TEST_F(TotalsTest, RecomputesTotalsThatAnOutdatedWriterReplacesDuringTheRequest) {
+  add_flows(0, 300);
+  read_statements();
+  const auto outdated = shards_[0].billing.read_shard_totals({kFirstEpoch, kFirstEpoch}, 0);
+  register_table("customer,prefix,from\nb,10.0.0.0/8,2027-01-01\n");
+  concurrent_action_ = [&] {
+    BillingStore(shards_[0].store, kTiming).write_totals(outdated.totals(0), /*sequence=*/5);
+  };
+  EXPECT_EQ(read_columns({"customer", "outbound_bytes", "missing_epoch_count"}), "b,600,0\n");
+}
+
 TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfSomeEpochsAreRecordedAgain) {
   save_totals_without_flows();
   for (const int minute : {0, 1}) add_flows(minute, 5000);
