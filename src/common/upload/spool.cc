@@ -77,7 +77,8 @@ Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
   if (disk_ == nullptr) return id;
   const auto locations = std::make_shared<std::vector<ObjectLocation>>();
   executor_->submit_task(
-      [disk = disk_, id, locations, records = std::move(records)]() mutable {
+      [disk = disk_, id, locations, tasks = tasks_by_unwritten_group_,
+       records = std::move(records)]() mutable {
         try {
           uint64_t file_size = 0;
           auto written = append_records(*disk, get_group_path(id), records, file_size);
@@ -85,6 +86,7 @@ Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
           *locations = std::move(written);
         } catch (const Error& error) {
           log_error("{}; the objects stay in memory", error.what());
+          tasks->try_emplace(id);
         }
         records.clear();
       },
@@ -101,12 +103,24 @@ void Spool::remove_group(GroupId id) {
   groups_.erase(id);
   if (disk_ == nullptr) return;
   executor_->submit_task(
-      [disk = disk_, id] {
+      [disk = disk_, id, tasks = tasks_by_unwritten_group_] {
+        if (const auto entry = tasks->extract(id)) {
+          for (const std::function<void()>& task : entry.mapped()) task();
+        }
         try {
           disk->remove_path(get_group_path(id));
         } catch (const Error& error) {
           log_error("{}", error.what());
         }
+      },
+      [](int64_t) {});
+}
+
+void Spool::run_after_spooling(std::function<void()> task) {
+  executor_->submit_task(
+      [id = next_id_ - 1, tasks = tasks_by_unwritten_group_, task = std::move(task)] {
+        if (!tasks->contains(id)) return task();
+        tasks->at(id).push_back(task);
       },
       [](int64_t) {});
 }

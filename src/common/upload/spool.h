@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -31,6 +33,10 @@ class Spool {
 
   GroupId add_group(std::vector<ObjectRecord> records);
   void remove_group(GroupId id);
+  // Runs `task` on the executor once the last added group is in its file, or has been removed.
+  void run_after_spooling(std::function<void()> task);
+  // The executor must be idle.
+  bool has_write_error(GroupId id) const { return tasks_by_unwritten_group_->contains(id); }
 
   // Keeps the group's file for load_unread_groups.
   void unload_group(GroupId id);
@@ -55,6 +61,9 @@ class Spool {
   std::map<GroupId, Group> groups_;
   std::set<GroupId> unread_ids_;
   GroupId next_id_ = 0;
+  using GroupTasks = std::map<GroupId, std::vector<std::function<void()>>>;
+  // Changed only by the executor's tasks.
+  const std::shared_ptr<GroupTasks> tasks_by_unwritten_group_ = std::make_shared<GroupTasks>();
 };
 
 }  // namespace flowstitch

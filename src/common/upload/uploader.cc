@@ -131,6 +131,12 @@ size_t Uploader::get_pending_count() const {
   return pending_count;
 }
 
+bool Uploader::has_unspooled_objects() const {
+  return std::ranges::any_of(groups_, [this](const auto& entry) {
+    return entry.second.pending_count > 0 && spool_.has_write_error(entry.first);
+  });
+}
+
 void Uploader::handle_message(int64_t now_us, NodeId source, const Message& message) {
   if (message.channel != Channel::kUpload || source.role != Role::kCollector) return;
   const auto reply = parse_proto<pb::UploadReply>(message.header.view());

@@ -55,6 +55,12 @@ class Uploader final : public StateMachine {
 
   // The objects that have no result yet.
   size_t get_pending_count() const;
+  // True if pending objects could not be written to the spool. The executor must be idle.
+  bool has_unspooled_objects() const;
+  // Runs `task` on the executor once the last added objects are in the spool or have their results.
+  void run_after_spooling(std::function<void()> task) {
+    spool_.run_after_spooling(std::move(task));
+  }
 
   void handle_message(int64_t now_us, NodeId source, const Message& message) override;
   void handle_tick(int64_t now_us) override;

@@ -171,6 +171,14 @@ void Router::stop_recording(int64_t now_us) {
   exporter_.upload_all_epochs();
 }
 
+bool Router::is_drained() const {
+  const auto has_no_range = [](const RouterVersionPointer& version) {
+    return std::ranges::all_of(version->ranges,
+                               [](const auto& entry) { return entry.second.empty(); });
+  };
+  return !assignment_.versions.empty() && std::ranges::all_of(assignment_.versions, has_no_range);
+}
+
 void Router::check_clock(int64_t now_us) {
   if (now_us < latest_us_ - get_max_backward_step_us(options_.timing)) {
     throw Error("the clock stepped back by {} s; the router must restart to record again",

@@ -66,6 +66,8 @@ class Router final : public StateMachine {
 
   // Exports the open epoch up to now, for an orderly exit. No other call may follow.
   void stop_recording(int64_t now_us);
+  // True if it holds versions, and none gives it a range.
+  bool is_drained() const;
 
  private:
   // An assignment that needs another hash key than the epoch in which it arrived.

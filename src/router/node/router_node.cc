@@ -2,6 +2,8 @@
 
 #include <latch>
 
+#include "common/base/elapsed.h"
+#include "common/base/log.h"
 #include "common/config/secrets.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
@@ -51,6 +53,36 @@ void wait_for_tasks(TaskExecutor& executor) {
   completion->wait();
 }
 
+// Ends NodeRuntime::run once nothing is pending, or after a timeout.
+class UploadWaiter final : public StateMachine {
+ public:
+  UploadWaiter(NodeRuntime& runtime, const Uploader& uploader)
+      : runtime_(runtime), uploader_(uploader), start_us_(runtime.get_time_us()) {}
+
+  void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}
+  void handle_tick(int64_t now_us) override {
+    constexpr int64_t kTimeoutUs = 5 * kSecondUs;
+    if (uploader_.get_pending_count() == 0 || has_elapsed(now_us, start_us_, kTimeoutUs)) {
+      runtime_.stop();
+    }
+  }
+
+ private:
+  NodeRuntime& runtime_;
+  const Uploader& uploader_;
+  int64_t start_us_;
+};
+
+void finish_uploads(NodeRuntime& runtime, Uploader& uploader) {
+  constexpr int64_t kTickIntervalUs = 20 * kMillisecondUs;
+  UploadWaiter waiter(runtime, uploader);
+  runtime.run({&uploader, &waiter}, kTickIntervalUs);
+  if (const size_t pending_count = uploader.get_pending_count()) {
+    log_warning("{} objects are not saved yet; start the router again to upload them",
+                pending_count);
+  }
+}
+
 }  // namespace
 
 void run_router(const RouterNodeOptions& options, const CaptureFactory& open_capture) {
@@ -92,10 +124,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
             if (event_log) event_log->log_recording_start(now_us, version);
           },
       .save_stop_record = std::bind_front(save_stop_record, options.node.data_directory),
-      .run_after_spooling =
-          [&](std::function<void()> task) {
-            executor.submit_task(std::move(task), [](int64_t /*now_us*/) {});
-          }};
+      .run_after_spooling = std::bind_front(&Uploader::run_after_spooling, &*uploader)};
   RouterOptions router_options = get_router_options(options, deployment, self.index, start_us);
   router_options.recovery_directory = recovery_directory.get_path();
   router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;
@@ -112,7 +141,15 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   runtime.run({&router, &*uploader, &follower}, capture.tick_interval_us);
 
   router.stop_recording(runtime.get_time_us());
+  // A drained router may never start again. Any other would only lengthen the gap of its restart.
+  if (router.is_drained()) finish_uploads(runtime, *uploader);
   wait_for_tasks(executor);
+  if (uploader->has_unspooled_objects()) {
+    throw Error(
+        "the spool in {} cannot be written; repair it and start the router before the next reboot, "
+        "to recover the unsaved epochs from {}",
+        options.node.data_directory, options.memory_directory);
+  }
   recovery_directory.remove_directory();
 }
 

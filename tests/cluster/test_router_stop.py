@@ -1,0 +1,45 @@
+"""SIGTERM loses no open epoch, whether the router is drained or its spool cannot be written."""
+
+from live_cluster import requires_namespaces, start_live_cluster
+from live_network import poll_until
+
+# No epoch is likely to end while the spool is being replaced.
+LONG_EPOCH_SECONDS = 60
+
+
+def stop_router(cluster, name):
+    process = cluster.processes[f"router-{name}"]
+    process.terminate()
+    return process.wait(timeout=60)
+
+
+@requires_namespaces
+def test_drained_router_uploads_its_open_epoch_before_it_exits(tmp_path):
+    with start_live_cluster(tmp_path, ["a", "b", "c"]) as cluster:
+        cluster.wait_for_recording(["a", "b", "c"])
+        cluster.run_client("drain", "b")
+        assert stop_router(cluster, "b") == 0
+        report = cluster.wait_for_report(
+            lambda report: report["is_final"], f"--epoch={read_stop_epoch(tmp_path, 'b')}"
+        )
+        reasons = {gap["reason"] for gap in report["gaps"] if gap["router"] == "b"}
+        assert reasons.isdisjoint({"no_manifest", "fenced"})
+
+
+def read_stop_epoch(directory, name):
+    return int((directory / f"router-{name}/data/stop-record").read_text().split()[1])
+
+
+@requires_namespaces
+def test_unwritable_spool_keeps_the_open_epoch_for_the_next_process(tmp_path):
+    with start_live_cluster(tmp_path, ["a", "b", "c"], LONG_EPOCH_SECONDS) as cluster:
+        cluster.wait_for_recording(["a"])
+        spool_path = tmp_path / "router-a/data/spool"
+        if spool_path.exists():
+            spool_path.rename(tmp_path / "former-spool")
+        spool_path.write_text("")
+        assert stop_router(cluster, "a") != 0
+        spool_path.unlink()
+        expected_text = f"records of epoch {read_stop_epoch(tmp_path, 'a')}"
+        cluster.start_router("a")
+        poll_until(lambda: expected_text in (tmp_path / "router-a/log").read_text())
