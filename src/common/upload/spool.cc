@@ -75,6 +75,7 @@ Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
     group.size += info.size;
   }
   if (disk_ == nullptr) return id;
+  group.is_being_written = true;
   const auto locations = std::make_shared<std::vector<ObjectLocation>>();
   executor_->submit_task(
       [disk = disk_, id, locations, tasks = tasks_by_unwritten_group_,
@@ -92,7 +93,9 @@ Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
       },
       [this, id, locations](int64_t) {
         const auto entry = groups_.find(id);
-        if (entry == groups_.end() || locations->empty()) return;
+        if (entry == groups_.end()) return;
+        entry->second.is_being_written = false;
+        if (locations->empty()) return;
         entry->second.objects = std::move(*locations);
         entry->second.contents.clear();
       });
@@ -164,7 +167,7 @@ std::optional<Spool::GroupId> Spool::find_group_over_memory_limit(uint64_t max_b
   std::optional<GroupId> oldest_id;
   uint64_t memory_bytes = 0;
   for (const auto& [id, group] : groups_) {
-    if (group.contents.empty() || id == groups_.rbegin()->first) continue;
+    if (group.contents.empty() || group.is_being_written || id == groups_.rbegin()->first) continue;
     oldest_id = oldest_id.value_or(id);
     memory_bytes += group.size;
   }

@@ -22,6 +22,7 @@ class Spool {
     std::vector<ObjectLocation> objects;
     std::vector<SharedBytes> contents;  // Empty once the file is written.
     uint64_t size = 0;
+    bool is_being_written = false;
     bool is_partial = false;  // A read error may have hidden further objects of the file.
     // By object index. Transfers to several collectors share a mapping, which is then resident
     // once.
@@ -49,7 +50,7 @@ class Spool {
 
   const std::map<GroupId, Group>& get_groups() const { return groups_; }
   uint64_t get_total_bytes() const;
-  // The oldest group that is only in memory, if those before the newest exceed `max_bytes`.
+  // The oldest group that could not be written, if those before the newest exceed `max_bytes`.
   std::optional<GroupId> find_group_over_memory_limit(uint64_t max_bytes) const;
 
  private:

@@ -72,6 +72,20 @@ TEST_F(SpoolTest, UnreadableFileBlocksNoStartAndIsLoadedLater) {
   expect_saved_epoch();
 }
 
+TEST_F(SpoolTest, MemoryLimitAppliesOnlyToFailedWrites) {
+  start_writer(kRouter, {.timing = kTiming, .max_memory_bytes = 1});
+  isolate_node(kRouter);
+  processes_.at(kRouter).is_disk_stalled = true;
+  for (const uint32_t sequence : {0, 1}) upload_objects({make_batch(kEpoch, sequence)});
+  EXPECT_TRUE(results_.empty());
+
+  processes_.at(kRouter).is_disk_stalled = false;
+  run_for(kSecondUs);
+  disks_[kRouter].set_free_bytes(0);
+  for (const uint32_t sequence : {2, 3}) upload_objects({make_batch(kEpoch, sequence)});
+  EXPECT_EQ(results_, (std::map<ObjectId, bool>{{make_batch(kEpoch, 2).id, false}}));
+}
+
 TEST_F(SpoolTest, DeletedFileIsNotRetried) {
   spool_epoch();
   disks_[kRouter].remove_path("spool");
