@@ -19,11 +19,12 @@ def test_drained_router_uploads_its_open_epoch_before_it_exits(tmp_path):
         cluster.wait_for_recording(["a", "b", "c"])
         cluster.run_client("drain", "b")
         assert stop_router(cluster, "b") == 0
-        report = cluster.wait_for_report(
-            lambda report: report["is_final"], f"--epoch={read_stop_epoch(tmp_path, 'b')}"
+        # Only a saved manifest, which follows its batches, gives this gap.
+        cluster.wait_for_report(
+            lambda report: ("b", "not_recording")
+            in [(gap["router"], gap["reason"]) for gap in report["gaps"]],
+            f"--epoch={read_stop_epoch(tmp_path, 'b')}",
         )
-        reasons = {gap["reason"] for gap in report["gaps"] if gap["router"] == "b"}
-        assert reasons.isdisjoint({"no_manifest", "fenced"})
 
 
 def read_stop_epoch(directory, name):
