@@ -4,9 +4,11 @@ import csv
 import json
 import resource
 import signal
+import socket
 import subprocess
 import time
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 import pytest
 from cluster_support import PROGRAM, run_flowstitch, wait_until
@@ -15,6 +17,7 @@ from collectors import EPOCH_SECONDS, LOADER, Collectors
 KEY_FIELDS = ("epoch", "src_addr", "src_port", "dst_addr", "dst_port", "protocol")
 FILTER = "--filter=src port < 3000"
 TIMEOUT_SECONDS = 90
+TEMPLATE_SET_ID = 2
 
 
 @pytest.fixture(scope="module")
@@ -180,3 +183,26 @@ def test_followed_query_syncs_its_output_before_its_state(config_path, tmp_path)
             finally:
                 process.terminate()
     assert f"{tmp_path / 'output'}>" in (tmp_path / "log").read_text().partition(log_name)[0]
+
+
+def test_export_repeats_its_templates_while_its_clock_stands_still(config_path):
+    epoch = get_past_epoch(150)
+    upload_routers(config_path, epoch, 1)
+    [library_path] = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    environment = {
+        "LD_PRELOAD": str(library_path),
+        "FAKETIME": time.strftime("%F %T", time.gmtime()),
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "TZ": "UTC",
+    }
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        receiver.settimeout(TIMEOUT_SECONDS)
+        command = [PROGRAM, "export", f"--config={config_path}", f"--epoch={epoch}", "--rate=10"]
+        command.append(f"--destination=udp://127.0.0.1:{receiver.getsockname()[1]}")
+        with subprocess.Popen(command, env=environment) as process:
+            try:
+                set_ids = [int.from_bytes(receiver.recv(2000)[16:18]) for _ in range(25)]
+            finally:
+                process.kill()
+    assert set_ids.count(TEMPLATE_SET_ID) >= 2
