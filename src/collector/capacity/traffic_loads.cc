@@ -58,14 +58,11 @@ void list_link_entries(Epoch epoch, std::span<const RouterCounters> routers,
     return get_completeness(target) > get_completeness(source);
   };
   std::map<std::pair<RouterId, RouterId>, TrafficCount> counts;
-  for (const RouterCounters& counters : routers) {
-    for (const auto& [context, count] : counters.contexts) {
-      if (is_router(context.next) && !is_counted_by_target(context.router, context.next)) {
-        counts[{context.router, context.next}] += count.traffic;
-      }
-      if (is_router(context.previous) && is_counted_by_target(context.previous, context.router)) {
-        counts[{context.previous, context.router}] += count.traffic;
-      }
+  for (size_t index = 0; index < routers.size(); ++index) {
+    const auto router = static_cast<RouterId>(index);
+    for (const auto& [neighbor, count] : get_link_counts(routers[router])) {
+      if (!is_counted_by_target(router, neighbor)) counts[{router, neighbor}] += count.sent;
+      if (is_counted_by_target(neighbor, router)) counts[{neighbor, router}] += count.received;
     }
   }
   for (const auto& [link, count] : counts) {

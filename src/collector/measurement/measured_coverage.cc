@@ -62,6 +62,17 @@ bool are_ingress_bytes_known(const RouterCounters& router) {
   return router.is_complete && router.preceding_byte_count && router.following_byte_count;
 }
 
+// A lower bound on the packets in the target's contexts that the source did not forward in this
+// epoch, such as its own BFD and BGP packets.
+uint64_t count_originated_packets(std::span<const RouterCounters> routers, RouterId source,
+                                  RouterId target) {
+  const std::optional<LinkCounts>& sender = routers[source].link_readings;
+  const std::optional<LinkCounts>& receiver = routers[target].link_readings;
+  if (!sender || !receiver || !sender->contains(target) || !receiver->contains(source)) return 0;
+  const uint64_t received_count = receiver->at(source).received_initial_ttl_count;
+  return received_count - std::min(received_count, sender->at(target).sent_initial_ttl_count);
+}
+
 }  // namespace
 
 std::optional<FlowCoverageEstimate> estimate_flow_coverage(
@@ -134,6 +145,10 @@ std::vector<LinkLoss> find_link_losses(const AuditSample& sample,
       }
       deficits[{context.previous, context.router}] -= static_cast<double>(count.traffic.packets);
     }
+  }
+  for (auto& [link, deficit] : deficits) {
+    if (is_complete(link.first) && is_complete(link.second))
+      deficit += static_cast<double>(count_originated_packets(routers, link.first, link.second));
   }
   for (const auto& [link, flow_count] : sample.get_lost_flow_counts()) {
     deficits[link] = std::max(deficits[link], flow_count);

@@ -24,6 +24,18 @@ void add_measurement(RouterId router, const pb::Measurement& measurement,
   }
 }
 
+LinkCounts read_link_counts(const pb::LinkReadings& readings) {
+  LinkCounts counts;
+  for (const pb::LinkReading& link : readings.links()) {
+    counts[static_cast<RouterId>(link.neighbor())] = {
+        {link.sent_packet_count(), link.sent_byte_count()},
+        {link.received_packet_count(), link.received_byte_count()},
+        link.sent_initial_ttl_count(),
+        link.received_initial_ttl_count()};
+  }
+  return counts;
+}
+
 struct PortInterval {
   int64_t begin_us = 0;
   int64_t end_us = 0;
@@ -80,6 +92,16 @@ PortCount sum_disjoint_intervals(std::vector<PortInterval>& intervals) {
 
 }  // namespace
 
+LinkCounts get_link_counts(const RouterCounters& counters) {
+  if (counters.link_readings) return *counters.link_readings;
+  LinkCounts counts;
+  for (const auto& [context, count] : counters.contexts) {
+    if (is_router(context.next)) counts[context.next].sent += count.traffic;
+    if (is_router(context.previous)) counts[context.previous].received += count.traffic;
+  }
+  return counts;
+}
+
 size_t count_epoch_routers(const EpochSnapshot& snapshot, size_t configured_count) {
   size_t count = configured_count;
   for (const auto& [id, content] : snapshot.objects) {
@@ -100,7 +122,11 @@ std::vector<RouterCounters> read_router_counters(const Timing& timing,
     add_measurement(object.id.source, manifest->measurement(), counters);
     counters.counted_us =
         std::min(counters.counted_us + compute_counted_us(*manifest), timing.epoch_us);
-    counters.is_complete = counters.is_complete || is_measurement_complete(timing, *manifest);
+    if (is_measurement_complete(timing, *manifest)) {
+      counters.is_complete = true;
+      if (manifest->has_link_readings())
+        counters.link_readings = read_link_counts(manifest->link_readings());
+    }
     add_port_intervals(timing, object.id.epoch, *manifest, port_intervals[object.id.source]);
   }
   for (size_t router = 0; router < router_count; ++router) {

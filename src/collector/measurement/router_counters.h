@@ -37,6 +37,16 @@ struct PortCount {
   bool is_complete = false;
 };
 
+// See LinkReading in manifest.proto.
+struct LinkCount {
+  TrafficCount sent;
+  TrafficCount received;
+  uint64_t sent_initial_ttl_count = 0;
+  uint64_t received_initial_ttl_count = 0;
+};
+
+using LinkCounts = std::map<RouterId, LinkCount>;  // By neighbor.
+
 // Sums over all processes of one router, strictly within the epoch by the router's clock.
 struct RouterCounters {
   // The time in which a process ran without capture drops. It is 0 without a manifest, and for a
@@ -49,7 +59,11 @@ struct RouterCounters {
   // after it. Empty if unknown.
   std::optional<uint64_t> preceding_byte_count;
   std::optional<uint64_t> following_byte_count;
+  std::optional<LinkCounts> link_readings;  // Empty unless a complete manifest has them.
 };
+
+// Returns counters.link_readings or, without them, the sums of counters.contexts.
+LinkCounts get_link_counts(const RouterCounters& counters);
 
 // At least `configured_count`, and enough for every router that has a manifest in `snapshot`. With
 // it, saved results stay right when this collector learns of a router that has been added.

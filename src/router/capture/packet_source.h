@@ -44,6 +44,21 @@ struct CaptureDrop {
   bool is_address_rewrite = false;
 };
 
+// One direction of a link. LinkReading in manifest.proto defines the counts.
+struct LinkTraffic {
+  uint64_t packet_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t initial_ttl_count = 0;
+
+  bool operator==(const LinkTraffic&) const = default;
+};
+
+struct LinkReading {
+  RouterId neighbor = kNoRouter;
+  LinkTraffic sent;
+  LinkTraffic received;
+};
+
 // The capture queue of a router. Used from one thread; no call blocks.
 class PacketSource {
  public:
@@ -68,6 +83,12 @@ class PacketSource {
 
   // The names of the external ports, by PortIndex; that of kNoPort is empty. They never change.
   virtual std::vector<std::string> get_port_names() const { return {""}; }
+  // True if named ports are counted apart from these packets, after their output queues.
+  virtual bool has_port_counters() const { return false; }
+
+  // Returns the traffic of each link that was read since the previous call. Nothing if the contexts
+  // of this kind of source state all of it.
+  virtual std::optional<std::vector<LinkReading>> take_link_readings() { return {}; }
 
   // The addresses from which this router may send encapsulated packets, as 4 or 16 bytes each.
   // Nothing if this kind of source knows no tunnels.

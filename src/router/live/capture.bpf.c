@@ -166,6 +166,7 @@ static __always_inline int complete_arrival(struct Ring ring, struct PendingArri
   const __u32 output_index = packet->ifindex;
   if (IS_UNLIKELY(signature.hash == 0 || signature.hash != arrival->signature ||
                   (signature.ttl >= arrival->ttl && signature.ttl != kLabeledTtl) ||
+                  (signature.ttl + 1 != arrival->ttl && is_initial_ttl(signature.ttl)) ||
                   (output_index > kMaxCompactInterfaceIndex && arrival->output_shift != 0) ||
                   !set_output(ring, arrival, output_index))) {
     return 0;

@@ -140,6 +140,10 @@ static inline __u32 get_compact_record_size(__u32 kind) {
          ((kind & kExtendedKindBit) ? kExtensionSize : 0);
 }
 
+// Whether routers send their own packets with `ttl`. A packet that leaves with such a TTL has a
+// departure record, unless it arrived with `ttl` + 1.
+static inline int is_initial_ttl(__u32 ttl) { return ttl == 1 || ttl == 64 || ttl == 255; }
+
 static inline __u32 get_record_size(__u32 captured_size, __u32 flags) {
   const __u32 aggregate_size = (flags & kRecordIsAggregate) ? sizeof(struct CaptureAggregate) : 0;
   const __u32 size = sizeof(struct CaptureRecord) + captured_size + aggregate_size;

@@ -30,7 +30,8 @@ class LiveSource : public PacketSource {
         ports_(options.ports),
         bypass_detector_(program_, monitor_, ports_.get()),
         compact_reader_(monitor_, endpoints_),
-        resolver_(monitor_, endpoints_, queue_, std::bind_front(&LiveSource::add_drop, this)) {}
+        resolver_(monitor_, endpoints_, queue_, links_,
+                  std::bind_front(&LiveSource::add_drop, this)) {}
 
   size_t read_packets(std::span<Packet> packets, int64_t limit_us) override {
     if (queue_.has_packets()) return queue_.read_packets(packets);
@@ -69,6 +70,12 @@ class LiveSource : public PacketSource {
 
   std::vector<std::string> get_port_names() const override { return monitor_.get_map().port_names; }
 
+  bool has_port_counters() const override { return true; }
+
+  std::optional<std::vector<LinkReading>> take_link_readings() override {
+    return links_.take_readings();
+  }
+
   std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const override {
     return monitor_.get_tunnel_endpoints();
   }
@@ -94,6 +101,7 @@ class LiveSource : public PacketSource {
       if (used_share == 0) continue;
       peak_ring_share_ = std::max(peak_ring_share_, used_share);
       size_t packet_count = read_ring(ring, packets, limit_us);
+      links_.add_plain_packets(packets.first(packet_count));
       packet_count += queue_.read_packets(packets.subspan(packet_count));
       if (packet_count > 0) return packet_count;
     }
@@ -207,6 +215,7 @@ class LiveSource : public PacketSource {
   BypassDetector bypass_detector_;
   TunnelEndpoints endpoints_;
   PacketQueue queue_;
+  LinkCounters links_;
   CompactReader compact_reader_;
   RecordResolver resolver_;
 

@@ -30,10 +30,11 @@ CapturedPacket apply_translation(const CapturedPacket& received, const CapturedP
 }  // namespace
 
 RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints& endpoints,
-                               PacketQueue& queue, DropHandler handle_drop)
+                               PacketQueue& queue, LinkCounters& links, DropHandler handle_drop)
     : monitor_(monitor),
       endpoints_(endpoints),
       queue_(queue),
+      links_(links),
       handle_drop_(std::move(handle_drop)),
       matcher_({std::bind_front(&RecordResolver::queue_forwarded, this),
                 std::bind_front(&RecordResolver::queue_discarded, this),
@@ -42,12 +43,19 @@ RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints&
 void RecordResolver::add_record(const CaptureRecord& record, int output_index, uint32_t cpu,
                                 int64_t time_us) {
   CapturedPacket packet;
-  if ((record.flags & kRecordIsMatched) != 0 || !read_packet(record, cpu, time_us, packet)) return;
-  if ((record.flags & kRecordIsDeparture) != 0) return matcher_.add_departure(packet);
+  if (!read_packet(record, cpu, time_us, packet)) return;
+  if ((record.flags & kRecordIsDeparture) != 0) {
+    links_.add_departure(packet, monitor_.find_role(packet.output_index, time_us).neighbor);
+    if ((record.flags & kRecordIsMatched) == 0) matcher_.add_departure(packet);
+    return;
+  }
   if (output_index == kClaimedOutput) return matcher_.add_arrival(packet);
   if (output_index == kDroppedOutput) return queue_discarded(packet);
-  if (check_interfaces(packet, output_index))
-    queue_packet(packet, monitor_.find_role(output_index, time_us));
+  if (!check_interfaces(packet, output_index)) return;
+  const InterfaceRole output = monitor_.find_role(output_index, time_us);
+  links_.add_arrival(packet);
+  links_.add_plain_departure(packet, output.neighbor);
+  queue_packet(packet, output);
 }
 
 bool RecordResolver::try_match_departure(const CaptureRecord& record, uint32_t cpu,
@@ -58,6 +66,7 @@ bool RecordResolver::try_match_departure(const CaptureRecord& record, uint32_t c
 
 void RecordResolver::queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent) {
   if (!check_interfaces(received, sent.output_index)) return;
+  links_.add_arrival(received);
   const InterfaceRole output = monitor_.find_role(sent.output_index, received.time_us);
   const PacketSummary before = summarize_packet(received.get_ip_bytes());
   const PacketSummary after = summarize_packet(sent.get_ip_bytes());
@@ -82,6 +91,7 @@ void RecordResolver::queue_discarded(const CapturedPacket& received) {
   // An unlisted interface that forwards nothing, such as a management port, causes no gap.
   if (received.input.is_captured() && !received.is_for_other_host &&
       !is_link_local(received.get_ip_bytes())) {
+    links_.add_arrival(received);
     queue_packet(received, {InterfaceRole::Kind::kCaptured, kDiscardHop});
   }
 }

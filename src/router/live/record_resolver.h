@@ -6,6 +6,7 @@
 #include "common/protocol/translated_prefixes.h"
 #include "router/live/departure_matcher.h"
 #include "router/live/interface_monitor.h"
+#include "router/live/link_counters.h"
 #include "router/live/packet_queue.h"
 
 namespace flowstitch::router {
@@ -18,7 +19,7 @@ class RecordResolver {
 
   // The referenced objects must outlive the resolver.
   RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints& endpoints, PacketQueue& queue,
-                 DropHandler handle_drop);
+                 LinkCounters& links, DropHandler handle_drop);
 
   // `output_index` replaces the field of `record`, which the kernel may be changing.
   void add_record(const CaptureRecord& record, int output_index, uint32_t cpu, int64_t time_us);
@@ -46,6 +47,7 @@ class RecordResolver {
   InterfaceMonitor& monitor_;
   const TunnelEndpoints& endpoints_;
   PacketQueue& queue_;
+  LinkCounters& links_;
   const DropHandler handle_drop_;
   DepartureMatcher matcher_;
   TranslatedPrefixes translated_prefixes_;

@@ -1,12 +1,13 @@
 #include "router/node/endpoint_exchange.h"
 
+#include <algorithm>
 #include <filesystem>
+#include <utility>
 #include <vector>
 
 #include "common/base/file.h"
 #include "common/base/log.h"
 #include "common/protocol/message.h"
-#include "common/protocol/translated_prefixes.h"
 
 namespace flowstitch::router {
 
@@ -21,14 +22,51 @@ void EndpointExchange::add_to_report(const PacketSource& source, pb::RouterRepor
     *list.add_translators() = prefixes->encode_prefixes(router_);
 }
 
-void EndpointExchange::add_to_manifest(const PacketSource& source, pb::Manifest& manifest) const {
-  pb::RouterReport report;
-  add_to_report(source, report);
-  if (!report.has_tunnel_endpoints()) return;
-  pb::KeyChanges& changes = *manifest.mutable_key_changes();
-  *changes.mutable_tunnel_endpoints() = report.tunnel_endpoints().addresses();
-  *changes.mutable_translators() = report.tunnel_endpoints().translators();
-  for (const auto& [router, translator] : translators_) *changes.add_translators() = translator;
+bool EndpointExchange::update_key_changes(const PacketSource& source, int64_t now_us) {
+  auto addresses = source.get_local_tunnel_endpoints();
+  if (!addresses) return false;
+  const TranslatedPrefixes* prefixes = source.get_translated_prefixes();
+  const bool has_new_prefixes = prefixes != nullptr && *prefixes != local_prefixes_;
+  if (!std::exchange(needs_update_, false) && !has_new_prefixes && *addresses == local_addresses_)
+    return false;
+  local_addresses_ = std::move(*addresses);
+  if (has_new_prefixes) local_prefixes_ = *prefixes;
+
+  for (auto& [address, end_us] : endpoint_end_times_us_) end_us = std::min(end_us, now_us);
+  for (const std::string& address : local_addresses_) endpoint_end_times_us_[address] = INT64_MAX;
+  for (const std::string& address : addresses_) endpoint_end_times_us_[address] = INT64_MAX;
+  if (!local_prefixes_.is_empty())
+    epoch_translators_[router_].add_prefixes(local_prefixes_.encode_prefixes(router_));
+  for (const auto& [router, translator] : translators_)
+    epoch_translators_[router].add_prefixes(translator);
+  return true;
+}
+
+pb::KeyChanges EndpointExchange::get_key_changes() const {
+  pb::KeyChanges changes;
+  for (const auto& entry : endpoint_end_times_us_) changes.add_tunnel_endpoints(entry.first);
+  for (const auto& [router, prefixes] : epoch_translators_)
+    *changes.add_translators() = prefixes.encode_prefixes(static_cast<RouterId>(router));
+  return changes;
+}
+
+void EndpointExchange::resume_epoch(const pb::KeyChanges& changes, int64_t now_us) {
+  for (const std::string& address : changes.tunnel_endpoints())
+    endpoint_end_times_us_.emplace(address, now_us);
+  for (const pb::Translator& translator : changes.translators())
+    epoch_translators_[translator.router()].add_prefixes(translator);
+  needs_update_ = true;
+}
+
+void EndpointExchange::finish_epoch(const PacketSource& source, int64_t now_us,
+                                    int64_t epoch_end_us, pb::Manifest& manifest) {
+  needs_update_ = true;
+  if (!update_key_changes(source, now_us)) return;
+  *manifest.mutable_key_changes() = get_key_changes();
+  std::erase_if(endpoint_end_times_us_,
+                [&](const auto& entry) { return entry.second < epoch_end_us; });
+  epoch_translators_.clear();
+  needs_update_ = true;
 }
 
 void EndpointExchange::recover_list(const std::string& recovery_directory, PacketSource& source) {
@@ -44,6 +82,10 @@ void EndpointExchange::recover_list(const std::string& recovery_directory, Packe
 
 void EndpointExchange::apply_list(const pb::TunnelEndpointList& list, PacketSource& source) {
   const std::vector<std::string> received = read_endpoint_addresses(list);
+  // Validates the prefixes before any state changes.
+  for (const pb::Translator& translator : list.translators())
+    TranslatedPrefixes().add_prefixes(translator);
+  needs_update_ = true;
   if (list.is_complete()) addresses_.clear();
   addresses_.insert(received.begin(), received.end());
   for (const pb::Translator& translator : list.translators()) {

@@ -4,8 +4,11 @@
 #include <map>
 #include <set>
 #include <string>
+#include <vector>
 
+#include "common/base/time.h"
 #include "common/protocol/manifest.pb.h"
+#include "common/protocol/translated_prefixes.h"
 #include "common/protocol/tunnel_endpoints.h"
 #include "router/capture/packet_source.h"
 
@@ -17,7 +20,17 @@ class EndpointExchange {
   explicit EndpointExchange(RouterId router) : router_(router) {}
 
   void add_to_report(const PacketSource& source, pb::RouterReport& report) const;
-  void add_to_manifest(const PacketSource& source, pb::Manifest& manifest) const;
+
+  // Adds the current endpoints and translators of all routers to those of the open epoch. Returns
+  // false if get_key_changes has not changed since the previous call, or if `source` has none.
+  bool update_key_changes(const PacketSource& source, int64_t now_us);
+  // All that this router has known at any time of the open epoch.
+  pb::KeyChanges get_key_changes() const;
+  // Adds what an earlier process knew in the open epoch.
+  void resume_epoch(const pb::KeyChanges& changes, int64_t now_us);
+  // Sets the manifest's key_changes, and forgets those that ended before `epoch_end_us`.
+  void finish_epoch(const PacketSource& source, int64_t now_us, int64_t epoch_end_us,
+                    pb::Manifest& manifest);
 
   // A recovered router records before it hears a controller, so it needs its predecessor's list.
   // Later lists are saved in `recovery_directory` too, unless that is empty.
@@ -33,6 +46,13 @@ class EndpointExchange {
   std::set<std::string> addresses_;
   std::map<uint32_t, pb::Translator> translators_;  // By router.
   uint64_t digest_ = 0;
+
+  // The source's state in the last update_key_changes call.
+  std::vector<std::string> local_addresses_;
+  TranslatedPrefixes local_prefixes_;
+  bool needs_update_ = true;
+  std::map<std::string, int64_t> endpoint_end_times_us_;  // INT64_MAX for a current endpoint.
+  std::map<uint32_t, TranslatedPrefixes> epoch_translators_;
 };
 
 }  // namespace flowstitch::router

@@ -78,4 +78,17 @@ std::vector<EpochState> recover_epochs(const Timing& timing,
   return epochs;
 }
 
+void add_uncounted_port_readings(pb::EpochCheckpoint& checkpoint) {
+  if (checkpoint.is_closed()) return;  // Its manifest may have been uploaded.
+  pb::Manifest& manifest = *checkpoint.mutable_manifest();
+  for (const pb::PortMeasurement& port : manifest.measurement().ports()) {
+    pb::PortReading& reading = *manifest.add_port_readings();
+    reading.set_begin_us(manifest.measurement().begin_us());
+    reading.set_end_us(manifest.measurement().end_us());
+    *reading.mutable_counts() = port;
+    reading.mutable_counts()->clear_egress_packet_count();
+    reading.mutable_counts()->clear_egress_byte_count();
+  }
+}
+
 }  // namespace flowstitch::router

@@ -13,4 +13,8 @@ namespace flowstitch::router {
 // which its table is complete. Deletes those that are invalid, and open ones without recording.
 std::vector<EpochState> recover_epochs(const Timing& timing, const std::string& recovery_directory);
 
+// Gives each port of a recovered open epoch a reading with the captured ingress and no counted
+// time. Otherwise collectors would use the captured egress, which includes what a queue dropped.
+void add_uncounted_port_readings(pb::EpochCheckpoint& checkpoint);
+
 }  // namespace flowstitch::router

@@ -27,6 +27,19 @@ void write_measurement(const TrafficMeter& meter, const RecordStore& records,
   });
 }
 
+void write_link_readings(std::span<const LinkReading> links, pb::LinkReadings& readings) {
+  for (const LinkReading& link : links) {
+    pb::LinkReading& message = *readings.add_links();
+    message.set_neighbor(link.neighbor);
+    message.set_sent_packet_count(link.sent.packet_count);
+    message.set_sent_byte_count(link.sent.byte_count);
+    message.set_sent_initial_ttl_count(link.sent.initial_ttl_count);
+    message.set_received_packet_count(link.received.packet_count);
+    message.set_received_byte_count(link.received.byte_count);
+    message.set_received_initial_ttl_count(link.received.initial_ttl_count);
+  }
+}
+
 void write_overflow(const TableStatus& status, pb::Manifest& manifest) {
   manifest.set_retained_share(static_cast<double>(status.priority_threshold) / kHashSpaceSize);
   manifest.set_refused_flow_count(std::llround(status.refusals.flow_count));

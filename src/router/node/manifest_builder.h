@@ -17,6 +17,7 @@ namespace flowstitch::router {
 // Sets the measurement of the checkpoint's manifest.
 void write_measurement(const TrafficMeter& meter, const RecordStore& records,
                        pb::EpochCheckpoint& checkpoint);
+void write_link_readings(std::span<const LinkReading> links, pb::LinkReadings& readings);
 // Sets retained_share and the counts of refusals.
 void write_overflow(const TableStatus& status, pb::Manifest& manifest);
 

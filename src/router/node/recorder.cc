@@ -60,6 +60,7 @@ void Recorder::resume_epoch(EpochState state) {
   const pb::EpochCheckpoint& checkpoint = state.checkpoint;
   for (const uint32_t hops : checkpoint.context_hops()) sampler_.add_context(hops);
   manifest_.resume_epoch(checkpoint.manifest());
+  is_resumed_epoch_ = true;
   files_ = std::move(state.files);
   TrafficMeter& meter = sampler_.get_meter();
   meter.resume_epoch(timing_.get_start_us(epoch_), files_.get_meter_path(),
@@ -250,6 +251,12 @@ pb::EpochCheckpoint Recorder::make_checkpoint(pb::Manifest manifest) const {
   return checkpoint;
 }
 
+void Recorder::save_key_changes(pb::KeyChanges changes) {
+  key_changes_ = std::move(changes);
+  checkpoint_state_.reset();
+  update_checkpoint();
+}
+
 void Recorder::update_checkpoint() {
   if (!files_.has_directory()) return;
   size_t observed_count = 0;
@@ -261,6 +268,7 @@ void Recorder::update_checkpoint() {
   pb::EpochCheckpoint checkpoint =
       make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, hash_key_id_));
   *checkpoint.mutable_assignment() = encode_assignment(assignment_);
+  if (key_changes_) *checkpoint.mutable_manifest()->mutable_key_changes() = *key_changes_;
   files_.save_checkpoint(checkpoint);
 }
 
@@ -268,6 +276,10 @@ EpochState Recorder::finish_epoch() {
   EpochState state{make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_id_)), files_};
   handle_epoch_end_(epoch_, sampler_, *state.checkpoint.mutable_manifest());
   write_measurement(sampler_.get_meter(), sampler_.get_table(), state.checkpoint);
+  const auto links = source_.take_link_readings();
+  // The link counts of the earlier process are not in the files.
+  if (!std::exchange(is_resumed_epoch_, false) && links)
+    write_link_readings(*links, *state.checkpoint.mutable_manifest()->mutable_link_readings());
   return state;
 }
 

@@ -54,6 +54,8 @@ class Recorder {
   void withhold_budget(uint32_t record_count) { sampler_.withhold_budget(record_count); }
   // Applies from the next epoch on.
   void set_next_record_budget(uint32_t record_budget) { next_record_budget_ = record_budget; }
+  // Saves `changes` in the checkpoint now, and in all later ones. May precede start_measuring.
+  void save_key_changes(pb::KeyChanges changes);
   // Ends recording at get_processed_us() and exports the open epoch. No call may follow.
   void stop_recording();
 
@@ -115,7 +117,9 @@ class Recorder {
   EpochFiles files_;
   // The manifest's revision and the number of observed contexts in the last checkpoint.
   std::optional<std::pair<uint64_t, size_t>> checkpoint_state_;
+  std::optional<pb::KeyChanges> key_changes_;
   Epoch epoch_ = 0;
+  bool is_resumed_epoch_ = false;
   int64_t limit_us_ = 0;
   int64_t processed_us_ = 0;
   uint32_t hash_key_id_ = 0;

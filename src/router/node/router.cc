@@ -63,14 +63,17 @@ void Router::recover_and_start(int64_t now_us) {
   if (assignment && can_resume(recovered.back(), key.id, now_us)) {
     resumed = std::move(recovered.back());
     recovered.pop_back();
+    endpoints_.resume_epoch(resumed->checkpoint.manifest().key_changes(), now_us);
     log_info("resuming epoch {} with {} records", epoch, resumed->records->get_record_count());
   }
   for (EpochState& state : recovered) {
+    if (environment_.source.has_port_counters()) add_uncounted_port_readings(state.checkpoint);
     const Epoch closed_epoch = state.checkpoint.epoch();
     const uint32_t record_count = exporter_.add_recovered_epoch(std::move(state));
     log_info("recovered {} records of epoch {}", record_count, closed_epoch);
     if (closed_epoch == epoch) add_to_stop_record(epoch, record_count);
   }
+  save_key_changes();
   recorder_.start_measuring(now_us, assignment.value_or(RouterAssignment{.key = key}),
                             std::move(resumed));
   recorder_.withhold_budget(options_.previous_stop.get_record_count(epoch));
@@ -122,7 +125,8 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   const auto received = parse_proto<pb::Assignment>(message.header.view());
   if (received.router_incarnation() != options_.incarnation) return;
   if (received.has_tunnel_endpoints()) {
-    return endpoints_.apply_list(received.tunnel_endpoints(), environment_.source);
+    endpoints_.apply_list(received.tunnel_endpoints(), environment_.source);
+    return save_key_changes();
   }
 
   check_clock(now_us);
@@ -143,6 +147,7 @@ void Router::handle_tick(int64_t now_us) {
   check_clock(now_us);
   adopt_deferred_assignment();
   recorder_.process_packets(now_us);
+  save_key_changes();
   peak_queue_share_ = std::max(peak_queue_share_, environment_.source.take_peak_queue_share());
   // With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so
   // that a process that starts later cannot record in it again.
@@ -223,8 +228,14 @@ void Router::adopt_assignment(int64_t effective_us, RouterAssignment assignment)
   send_report(false);
 }
 
+void Router::save_key_changes() {
+  if (endpoints_.update_key_changes(environment_.source, latest_us_))
+    recorder_.save_key_changes(endpoints_.get_key_changes());
+}
+
 void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest) {
-  endpoints_.add_to_manifest(environment_.source, manifest);
+  endpoints_.finish_epoch(environment_.source, latest_us_, options_.timing.get_end_us(epoch),
+                          manifest);
   totals_.add_epoch(sampler);
   previous_peak_queue_share_ = std::exchange(peak_queue_share_, 0);
   if (sampler.get_retained_share() < 1) {

@@ -85,6 +85,7 @@ class Router final : public StateMachine {
   void adopt_deferred_assignment();
   void finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest);
   void upload_epoch(std::vector<UploadObject> objects, std::function<void()> remove_files);
+  void save_key_changes();
   void send_report(bool includes_load);
   void request_version();
   void send_unless_congested(NodeId destination, const Message& message);

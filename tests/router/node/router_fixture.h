@@ -39,7 +39,17 @@ class QueueSource : public PacketSource {
   int64_t get_watermark_us() const override { return std::min(limit_us_, stall_us); }
   std::vector<CaptureDrop> take_drops() override { return std::exchange(drops, {}); }
   std::vector<std::string> get_port_names() const override { return port_names; }
+  bool has_port_counters() const override { return is_live; }
+  std::optional<std::vector<LinkReading>> take_link_readings() override { return links; }
+  std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const override {
+    return is_live ? std::optional(endpoints) : std::nullopt;
+  }
+  const TranslatedPrefixes* get_translated_prefixes() const override { return &prefixes; }
 
+  bool is_live = false;
+  std::optional<std::vector<LinkReading>> links;
+  std::vector<std::string> endpoints;
+  TranslatedPrefixes prefixes;
   TestTraffic traffic;
   std::vector<std::string> port_names = {"", "east"};
   std::vector<CaptureDrop> drops;
