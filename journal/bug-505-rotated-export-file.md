@@ -9,3 +9,5 @@
 
 A new session after each rotation would have been simpler, but an export without a state directory would then repeat its period.
 `copytruncate` discards whatever is written between its copy and its truncation, and the writer cannot learn how much that was.
+
+The first fix closed the rotated file without a sync, so a power loss could have omitted flows that the log listed. The access tester (a model) saw that with strace.

@@ -142,6 +142,7 @@ void Exporter::send_reserved_rows(const FollowState& state, int64_t start_us, Ex
 
 void Exporter::reopen_rotated_file() {
   if (!destination_.is_rotated()) return;
+  destination_.sync_messages();
   destination_.reopen_file();
   next_template_us_ = 0;
 }

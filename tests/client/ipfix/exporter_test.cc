@@ -61,6 +61,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
       if (is_killed_at_failure_) throw ProcessKill();
       throw UnavailableError("connection lost");
     }
+    is_synced_ = false;
     if (before_message_) before_message_();
     if (file_) return file_->send_message(message);
     decode_message(message);
@@ -81,11 +82,15 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
 
   std::optional<FilePosition> sync_messages() override {
     synced_ = received_;
+    is_synced_ = true;
     return file_ ? file_->sync_messages() : std::nullopt;
   }
 
   bool is_rotated() const override { return file_ && file_->is_rotated(); }
-  void reopen_file() override { file_->reopen_file(); }
+  void reopen_file() override {
+    EXPECT_TRUE(is_synced_);
+    file_->reopen_file();
+  }
 
   void decode_file(const std::string& path) {
     const std::string content = read_file(path);
@@ -168,6 +173,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   BytesByPort received_;
   BytesByPort synced_;
   std::map<uint64_t, std::vector<std::pair<uint64_t, uint64_t>>> templates_;
+  bool is_synced_ = true;
   bool is_complete_ = false;
   bool is_killed_at_failure_ = false;
   int read_count_ = 0;
