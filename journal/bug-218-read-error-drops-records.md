@@ -18,7 +18,7 @@ damaged. A failed first write can no longer remove a segment that a failed listi
 `open`, `stat` and listings; only the testers' scripts inject failing page reads.
 
 **Cost:** If a copy stays unreadable and no caught-up peers can replace it, its epoch gets status 503 until an operator
-removes the file. That includes a segment with a damaged inode when all three replicas restart together. `SyncReply` has
+removes the file. [Bug 927](bug-927-unreadable-replica-blocks-shard.md) narrows that. `SyncReply` has
 a new field, which 0.5.0 ignores.
 
 **Limits and rejected designs:** Stopping a whole catch-up at the unreadable epoch would have blocked every older epoch

@@ -115,6 +115,7 @@ Json describe_local_replica(const ApiContext& context, const StatusSources& sour
       context.store.list_local_epochs(kFirstTimedEpoch, timing.get_epoch(context.get_time_us()));
   Json replica =
       describe_collector(context.deployment, context.collector_index, get_replica_state(health));
+  if (!health.read_error.empty()) replica["error"] = health.read_error;
   if (!health.write_error.empty()) replica["error"] = health.write_error;
   replica["software_version"] = FLOWSTITCH_VERSION;
   replica["reachable_peer_count"] = health.reachable_peer_count;

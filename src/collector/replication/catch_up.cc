@@ -8,6 +8,10 @@ namespace flowstitch::collector {
 
 CatchUp::CatchUp(const Timing& timing, LocalStore& store, PeerGroup& peers)
     : timing_(timing), store_(store), peers_(peers), start_us_(store.get_elapsed_us()) {
+  for (const EpochSelection& selection : store_.select_epochs(0, kLastEpoch)) {
+    initial_epochs_.push_back({selection.epoch, selection.epoch + 1});
+  }
+  initial_epochs_ = normalize_ranges(std::move(initial_epochs_));
   restart_sessions();
 }
 
@@ -96,8 +100,11 @@ void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::
        {&startup_sessions_, &loss_sessions_, &reopening_sessions_}) {
     for (SyncSession& session : *sessions) {
       if (!session.handle_reply(now_us, peer_incarnation, reply)) continue;
-      await_readable_epochs(*sessions, session.get_scope().peer,
-                            decode_epoch_intervals(reply.unreadable_epochs()));
+      EpochIntervals epochs = decode_epoch_intervals(reply.unreadable_epochs());
+      // The peer's disk counts as the shard's one failed disk, so this replica trusts the epochs
+      // that it held at its start. Otherwise that disk and a power loss would stop the shard.
+      if (sessions == &startup_sessions_) epochs = subtract_ranges(epochs, initial_epochs_);
+      await_readable_epochs(*sessions, session.get_scope().peer, std::move(epochs));
       break;
     }
   }
@@ -164,6 +171,17 @@ EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) co
         unite_ranges(pending_epochs, list_epochs(session, first_epoch_after_reopening_));
   }
   return pending_epochs;
+}
+
+bool CatchUp::is_awaiting_readable_epoch(Epoch first, Epoch last, ReplicaIndex peer) const {
+  const auto is_waiting = [&](const SyncSession& session) {
+    const SyncScope& scope = session.get_scope();
+    return scope.mode == SyncMode::kAwaitReadable && scope.peer == peer && scope.first <= last &&
+           first < session.get_pending_end();
+  };
+  return std::ranges::any_of(startup_sessions_, is_waiting) ||
+         std::ranges::any_of(loss_sessions_, is_waiting) ||
+         std::ranges::any_of(reopening_sessions_, is_waiting);
 }
 
 bool CatchUp::has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer) const {

@@ -43,6 +43,8 @@ class CatchUp {
   // With `peer`, only the epochs that wait for that replica.
   EpochIntervals list_pending_epochs(std::optional<ReplicaIndex> peer = {}) const;
   bool has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer = {}) const;
+  // True if an epoch in [first, last] waits until `peer` can read it.
+  bool is_awaiting_readable_epoch(Epoch first, Epoch last, ReplicaIndex peer) const;
 
  private:
   void add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch last);
@@ -53,7 +55,8 @@ class CatchUp {
   const Timing timing_;
   LocalStore& store_;
   PeerGroup& peers_;
-  const int64_t start_us_;  // On the store's clock.
+  const int64_t start_us_;         // On the store's clock.
+  EpochIntervals initial_epochs_;  // Those that the disk held at the start.
   Epoch first_future_epoch_ = kLastEpoch + 1;
   Epoch first_own_epoch_ = kLastEpoch + 1;
   std::list<SyncSession> startup_sessions_;

@@ -471,6 +471,14 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
   return usages;
 }
 
+uint64_t LocalStore::count_unremoved_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [epoch, usage] : epoch_bytes_) {
+    if (is_deleted(epoch)) byte_count += usage.used_bytes;
+  }
+  return byte_count;
+}
+
 void LocalStore::set_first_retained_epoch(Epoch first) {
   first_retained_epoch_ = first;
   first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), first);

@@ -104,6 +104,8 @@ class LocalStore {
   void write_index_files();
   // The non-empty timed epochs, ascending. Also updates get_used_bytes.
   std::vector<EpochUsage> measure_epochs();
+  // The part of get_used_bytes that failed deletions have left behind.
+  uint64_t count_unremoved_bytes() const;
   // Deletes the timed epochs before `first`, or accepts those from `first` on again.
   void set_first_retained_epoch(Epoch first);
   void save_expiry_boundary(Epoch boundary);

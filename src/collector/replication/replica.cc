@@ -73,7 +73,8 @@ void Replica::handle_tick(int64_t now_us) {
              .write_error = writer_.get_error(),
              .first_continuous_epoch = store_.find_first_continuous_epoch(clock.open_epoch),
              .open_epoch_start_us = timing_.get_start_us(clock.open_epoch),
-             .hides_present = hides_present(store_.get_first_retained_epoch(), clock.open_epoch)};
+             .hides_present = hides_present(store_.get_first_retained_epoch(), clock.open_epoch),
+             .read_error = store_.find_read_error(0, kLastEpoch)};
 }
 
 void Replica::collect_metrics(Metrics& metrics) const {

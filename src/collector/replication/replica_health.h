@@ -16,6 +16,7 @@ struct ReplicaHealth {
   Epoch first_continuous_epoch = 0;  // See LocalStore::find_first_continuous_epoch.
   int64_t open_epoch_start_us = 0;   // By PeerStates::get_shard_clock.
   bool hides_present = false;        // Retention is ahead of the clock, so uploads wait.
+  std::string read_error;            // Empty unless an epoch has unreadable data.
 };
 
 }  // namespace flowstitch::collector

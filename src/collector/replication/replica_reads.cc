@@ -82,6 +82,12 @@ std::string Replica::describe_read_failure(const QuorumRead& read) const {
   const bool is_catching_up = !is_caught_up(read.first, read.last);
   std::vector<uint16_t> silent_collectors;
   for (const ReplicaIndex peer : peers_.get_peers()) {
+    if (catch_up_.is_awaiting_readable_epoch(read.first, read.last, peer)) {
+      return fmt::format(
+          "collector {} cannot read records that this replica may lack; `flowstitch status` names "
+          "the file",
+          peers_.get_collector_index(peer));
+    }
     const bool is_needed =
         !is_catching_up || catch_up_.has_pending_epoch(read.first, read.last, peer);
     if (is_needed && !peer_states_.has_contact_within(peer, get_read_timeout_us(timing_) / 2)) {

@@ -119,7 +119,9 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock,
   const uint64_t max_bytes = get_max_bytes();
   const uint64_t expiry_bytes = max_bytes - max_bytes / 100 * kExpiryMarginPercent;
   const int64_t protected_us = static_cast<int64_t>(kProtectedEpochCount) * timing_.epoch_us;
-  for (uint64_t used_bytes = store_.get_used_bytes(); used_bytes > expiry_bytes;) {
+  // Each run would otherwise delete further epochs for the bytes of the same failed deletion.
+  uint64_t used_bytes = store_.get_used_bytes() - store_.count_unremoved_bytes();
+  while (used_bytes > expiry_bytes) {
     const bool is_future =
         future != epochs.end() &&
         future->min_age_us >= (past == past_end ? protected_us : past->min_age_us);

@@ -66,6 +66,11 @@ std::vector<Spool::GroupId> Spool::load_unread_groups() {
   return loaded_ids;
 }
 
+bool Spool::has_unread_objects() const {
+  return !unread_ids_.empty() ||
+         std::ranges::any_of(groups_, [](const auto& entry) { return entry.second.is_partial; });
+}
+
 Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
   const GroupId id = next_id_++;
   Group& group = groups_[id];

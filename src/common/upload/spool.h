@@ -43,6 +43,8 @@ class Spool {
   void unload_group(GroupId id);
   // Loads the files that were unreadable and no longer are. Returns their groups.
   std::vector<GroupId> load_unread_groups();
+  // True while a read error hides objects of an earlier process.
+  bool has_unread_objects() const;
 
   // Empty if the content is lost: it fails its checksum, or its file was deleted. Throws Error if
   // the read fails, which may be temporary.

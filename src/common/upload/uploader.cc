@@ -102,6 +102,11 @@ void Uploader::add_group(int64_t now_us, std::vector<UploadObject> objects) {
 }
 
 void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
+  for (const UploadObject& upload : objects) {
+    const ObjectId& id = upload.object.id;
+    if (id.kind == ObjectKind::kManifest)
+      first_manifest_epochs_.try_emplace(id.incarnation, id.epoch);
+  }
   add_group(now_us, std::move(objects));
   while (groups_.size() > 1 && spool_.get_total_bytes() > options_.max_spool_bytes) {
     drop_group(now_us, groups_.begin()->first, "the spool is full");
@@ -375,6 +380,12 @@ void Uploader::finish_upload(int64_t now_us, Upload& upload, std::string_view fa
 
 // Collectors infer from a process's manifest that those of its predecessors have arrived.
 bool Uploader::has_pending_predecessor(const ObjectId& manifest_id) const {
+  // A predecessor's last epoch is at most the first one of its successor.
+  const auto first_epoch = first_manifest_epochs_.find(manifest_id.incarnation);
+  if (first_epoch != first_manifest_epochs_.end() && manifest_id.epoch <= first_epoch->second + 1 &&
+      spool_.has_unread_objects()) {
+    return true;
+  }
   const auto is_pending = [](const auto& entry) { return !entry.second.has_result; };
   return std::ranges::any_of(std::array{manifest_id.epoch - 1, manifest_id.epoch}, [&](Epoch
                                                                                            epoch) {

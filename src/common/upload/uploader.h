@@ -143,7 +143,8 @@ class Uploader final : public StateMachine {
   uint64_t saved_count_ = 0;
   uint64_t failed_count_ = 0;
   int64_t last_spool_load_us_ = 0;
-  bool may_have_split_ = false;  // A reply may have made can_split_group true.
+  std::map<uint64_t, Epoch> first_manifest_epochs_;  // Of add_objects, by incarnation.
+  bool may_have_split_ = false;                      // A reply may have made can_split_group true.
   bool is_splitting_ = false;
 };
 

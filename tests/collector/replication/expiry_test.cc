@@ -112,6 +112,25 @@ TEST_F(ExpiryTest, StartWithAFastClockDoesNotExposeTheLastEpochsToTheSizeLimit) 
   EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 2);
 }
 
+TEST_F(ExpiryTest, FailedDeletionCostsNoFurtherEpoch) {
+  upload_epochs(kEpoch - 19, kEpoch - 1);
+  get_disk(0).set_unremovable_path(get_epoch_directory(kEpoch - 19));
+  start_replica(0, {.retention_bytes = get_disk(0).get_used_bytes("epochs") - 1});
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 18);
+}
+
+TEST_F(ExpiryTest, RemovingEveryBoundaryBringsBackWhatTheThirdReplicaHolds) {
+  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
+  delete_old_epochs({0, 1});
+  for (const uint16_t index : {0, 1, 2}) stop_replica_in_order(index);
+  for (const uint16_t index : {0, 1}) get_disk(index).remove_path("first-retained-epoch");
+  get_disk(2).remove_path(
+      fmt::format("first-retained-epoch/first-unexpired-{}", kFirstServedEpoch - 1));
+  start_all_replicas();
+  for (const uint16_t index : {0, 1, 2}) EXPECT_EQ(read_quorum(index), expected);
+}
+
 TEST_F(ExpiryTest, FailedDeletionDoesNotStopRetention) {
   upload_epochs(kEpoch - 9, kEpoch - 1);
   get_disk(0).set_unremovable_path(get_epoch_directory(kEpoch - 9));

@@ -40,6 +40,7 @@ TEST_P(ReadErrorTest, OnlyCopyMakesItsEpochUnavailableUntilItIsReadable) {
   start_all_replicas();
   run_for(kTiming.epoch_us);
   EXPECT_NE(get_read_error(0).find(get_epoch_directory(kFaultyEpoch)), std::string::npos);
+  EXPECT_NE(get_read_error(1).find("collector 0 cannot read"), std::string::npos);
   for (const uint16_t index : {0, 1, 2}) {
     EXPECT_NE(get_read_error(index, kFaultyEpoch, kFaultyEpoch), "");
     EXPECT_EQ(read_quorum(index, 0, kFaultyEpoch - 1).size(), 2);
@@ -60,6 +61,14 @@ TEST_P(ReadErrorTest, ErrorOnAllReplicasLosesNothingAcrossRestarts) {
     if (should_restart) start_all_replicas();
     expect_on_all_replicas(expected);
   }
+}
+
+TEST_P(ReadErrorTest, TwoIntactReplicasServeAfterAllRestart) {
+  const Contents expected = save_epochs();
+  start_fault(0);
+  start_all_replicas();
+  run_for(kSecondUs);
+  for (const uint16_t index : {1, 2}) EXPECT_EQ(read_quorum(index), expected);
 }
 
 TEST_P(ReadErrorTest, RemovingTheUnreadableFilesEndsTheRefusal) {

@@ -72,6 +72,23 @@ TEST_F(SpoolTest, UnreadableFileBlocksNoStartAndIsLoadedLater) {
   expect_saved_epoch();
 }
 
+TEST_F(SpoolTest, FirstManifestsWaitForAnUnreadFileOfThePrecedingProcess) {
+  spool_epoch();
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent, "spool/0.");
+  start_writer(kRouter);
+  blocked_links_.clear();
+  run_for(2 * kTiming.epoch_us);
+  std::vector<StoredObject> successors;
+  for (const Epoch epoch : {kEpoch, kEpoch + 1, kEpoch + 2}) {
+    ++successors.emplace_back(make_manifest(epoch)).id.incarnation;
+    upload_objects({successors.back()});
+    EXPECT_EQ(get_result(successors.back()).has_value(), epoch == kEpoch + 2);
+  }
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kNone);
+  run_for(kTiming.epoch_us);
+  for (const StoredObject& successor : successors) EXPECT_EQ(get_result(successor), true);
+}
+
 TEST_F(SpoolTest, MemoryLimitAppliesOnlyToFailedWrites) {
   start_writer(kRouter, {.timing = kTiming, .max_memory_bytes = 1});
   isolate_node(kRouter);
