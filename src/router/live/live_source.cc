@@ -185,7 +185,7 @@ class LiveSource : public PacketSource {
   // Reports what the kernel did not queue since the previous call.
   void detect_loss(int64_t limit_us) {
     const int64_t previous_us = std::exchange(checked_us_, read_clock_us());
-    boot_us_ = read_clock_origin_us(CLOCK_BOOTTIME);
+    boot_us_ = select_clock_origin_us(boot_us_, read_clock_origin_us(CLOCK_BOOTTIME));
     if (const auto map = take_interface_update_ ? take_interface_update_() : std::nullopt) {
       monitor_.set_map(*map);
       if (ports_) ports_->set_interface_map(*map);
