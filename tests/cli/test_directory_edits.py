@@ -35,3 +35,12 @@ def test_concurrent_commands_lose_no_change(tmp_path):
 def test_longest_non_ascii_router_names_get_distinct_directories(tmp_path):
     create_directory(tmp_path, "\u0416" * 100, "\u0416" * 99 + "\u0417")
     assert len(list(tmp_path.glob("nodes/router-*/node.key"))) == 3
+
+
+def test_refused_publish_stores_no_table(tmp_path):
+    create_directory(tmp_path, "b")
+    (tmp_path / "planned.csv").write_text("interface,neighbor\nto-*,external\n")
+    options = [f"--interfaces={tmp_path}/planned.csv", f"--ospf-routers={tmp_path}/absent.csv"]
+    options.append(f"--config={tmp_path}/deployment.toml")
+    assert "absent.csv" in run_flowstitch("publish", *options, expected_status=2).stderr
+    assert not (tmp_path / "authority/interfaces.csv").exists()

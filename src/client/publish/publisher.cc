@@ -88,11 +88,12 @@ CollectorChoice choose_collector(const Deployment& deployment) {
 }
 
 // A table of an earlier revision is checked again, because the routers may have changed.
-void update_table(const std::string& new_path, const fs::path& published_path,
-                  const std::function<void(const std::string&)>& check_table) {
+void read_new_table(const std::string& new_path, const fs::path& published_path,
+                    const std::function<void(const std::string&)>& check_table,
+                    FileContents& new_tables) {
   if (!new_path.empty()) {
     check_table(new_path);
-    write_file(published_path, read_file(new_path));
+    new_tables[published_path.filename().string()] = read_file(new_path);
   } else if (fs::exists(published_path)) {
     check_table(published_path);
   }
@@ -169,10 +170,11 @@ void publish_revision(const Deployment& deployment, FileDescriptor lock,
   if (fs::exists(deployment.get_demands_path())) {
     read_demands(deployment.get_demands_path(), load_initial_topology(deployment));
   }
-  update_table(options.interfaces_path, authority_directory / kInterfacesFileName,
-               checks.check_interfaces);
-  update_table(options.ospf_routers_path, authority_directory / kOspfRoutersFileName,
-               checks.check_ospf_routers);
+  FileContents new_tables;
+  read_new_table(options.interfaces_path, authority_directory / kInterfacesFileName,
+                 checks.check_interfaces, new_tables);
+  read_new_table(options.ospf_routers_path, authority_directory / kOspfRoutersFileName,
+                 checks.check_ospf_routers, new_tables);
 
   const auto [client, newest_number, reports] = choose_collector(deployment);
   const uint64_t last_signed_number = read_revision_marker(authority_directory);
@@ -187,9 +189,10 @@ void publish_revision(const Deployment& deployment, FileDescriptor lock,
     fmt::print(stderr, "{}\n", message);
   }
   const uint64_t number = std::max(newest_number, last_signed_number) + 1;
-  const std::string revision = create_revision(deployment, number, read_clock_us());
+  const std::string revision = create_revision(deployment, number, read_clock_us(), new_tables);
   write_revision_marker(authority_directory, number);  // A failed request may still take effect.
   client->fetch({.method = "POST", .path = kRevisionPath, .body = revision});
+  for (const auto& [name, content] : new_tables) write_file(authority_directory / name, content);
   mark_as_published(deployment, number);
   lock = FileDescriptor();  // Nodes on this host need it to apply the revision.
   fmt::print(stderr, "Published revision {}; waiting for the running nodes\n", number);

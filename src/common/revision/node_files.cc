@@ -1,5 +1,7 @@
 #include "common/revision/node_files.h"
 
+#include <absl/strings/str_replace.h>
+
 #include <algorithm>
 #include <chrono>
 #include <filesystem>
@@ -84,6 +86,21 @@ std::string merge_hash_keys(const fs::path& path, const std::string& content) {
   return merged == published ? content : format_hash_keys(merged);
 }
 
+// The start of each quoted path in an etcd.yaml, such as `"/etc/flowstitch/`. Empty if unknown.
+std::string find_etcd_path_prefix(const std::string& config) {
+  const size_t end = config.find("etcd-ca.crt\"");
+  const size_t begin = config.rfind('"', end);
+  return end == std::string::npos || begin == std::string::npos ? ""
+                                                                : config.substr(begin, end - begin);
+}
+
+// A revision has the paths of the administration directory, which may have moved.
+std::string keep_etcd_paths(const std::string& installed, const std::string& published) {
+  const std::string prefix = find_etcd_path_prefix(installed);
+  if (prefix.empty()) return published;
+  return absl::StrReplaceAll(published, {{find_etcd_path_prefix(published), prefix}});
+}
+
 // Returns what `file` must contain after the installation, or nothing if it stays as it is.
 std::optional<std::string> prepare_content(const Revision& revision, const Deployment& running,
                                            const PublishedFile& file) {
@@ -106,6 +123,9 @@ std::optional<std::string> prepare_content(const Revision& revision, const Deplo
           parse_revocation_list(*content, running.get_etcd_tls_files("").authority_path),
           load_etcd_revocations(running, path.parent_path()))) {
     throw InputError("it lacks revocations of {}; publish again", path.string());
+  }
+  if (path.filename() == "etcd.yaml" && fs::exists(path)) {
+    return keep_etcd_paths(read_file(path), *content);
   }
   return *content;
 }

@@ -65,7 +65,8 @@ std::string combine_file_digests(const std::string& config_digest,
   return compute_digest(config_digest + topology_digest + access_digest);
 }
 
-std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us) {
+std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us,
+                            const FileContents& new_tables) {
   load_initial_topology(deployment);
   load_hash_keys(get_authority_directory(deployment));
   const std::string access_path = get_access_list_path(deployment.get_authority_path());
@@ -77,6 +78,10 @@ std::string create_revision(const Deployment& deployment, uint64_t number, int64
   index.set_format_version(kRevisionFormatVersion);
   index.set_number(number);
   index.set_time_us(now_us);
+  for (const auto& [path, content] : new_tables) {
+    (*revision.mutable_contents())[path] = content;
+    (*index.mutable_digests())[path] = compute_digest(content);
+  }
   for (const NodeId node : list_nodes(deployment)) {
     for (const PublishedFile& file : list_published_files(deployment, node)) {
       const bool is_secret = file.kind == PublishedFile::Kind::kSecret;
@@ -105,6 +110,15 @@ void check_transition(const Deployment& running, const Deployment& next,
                      static_cast<int64_t>(running.shard_seed));
   }
   check_node_count("routers", running.routers.size(), next.routers.size());
+  // A restored directory that adds the routers again may give them each other's ids.
+  for (size_t id = 0; id < running.routers.size(); ++id) {
+    if (next.routers[id].first_epoch == running.routers[id].first_epoch) continue;
+    throw InputError(
+        "router id {} belongs to '{}' with first_epoch {}, not {}; after a restore, copy the "
+        "shared files and that router's directory back from its host",
+        id, running.routers[id].name, running.routers[id].first_epoch,
+        next.routers[id].first_epoch);
+  }
   check_node_count("controllers", running.controllers.size(), next.controllers.size());
   check_node_count("collectors", running.collectors.size(), next.collectors.size());
   for (size_t index = 0; index < std::min(running.collectors.size(), fixed_collector_count);

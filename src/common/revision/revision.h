@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -39,9 +40,12 @@ std::string combine_file_digests(const std::string& config_digest,
                                  const std::string& topology_digest,
                                  const std::string& access_digest);
 
+using FileContents = std::map<std::string, std::string>;  // By PublishedFile::path.
+
 // Returns a serialized pb::Revision of the files in deployment.directory, which must have the
-// authority's key. Throws InputError if a file is invalid.
-std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us);
+// authority's key. `new_tables` replace the stored ones. Throws InputError if a file is invalid.
+std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us,
+                            const FileContents& new_tables = {});
 
 // Throws InputError if data that was stored under `running` would be misread under `next`.
 // Only the collectors from index `fixed_collector_count` on may get another first_epoch.

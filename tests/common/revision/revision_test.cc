@@ -287,6 +287,30 @@ TEST_F(RestoreTest, MissedRevisionReplacesOnlyTheFilesThatWereNotCopiedLater) {
   EXPECT_EQ(read_host_budget(), 8);
 }
 
+TEST_F(RestoreTest, RoutersThatAreAddedAgainCannotTakeExistingIds) {
+  const int64_t now_us = read_clock_us();
+  const Deployment running =
+      update_deployment(source_.directory, {write_links("a,b,1\nb,c,1\nc,e,1\nc,d,1\n")}, now_us)
+          .deployment;
+  const Deployment restored =
+      update_deployment(root_ / "backup", {write_links("a,b,1\nb,c,1\nc,d,1\nc,e,1\n")},
+                        now_us + running.timing.epoch_us)
+          .deployment;
+  EXPECT_NO_THROW(check_transition(source_, running));
+  EXPECT_THROW(check_transition(running, restored), InputError);
+}
+
+TEST_F(RestoreTest, EtcdKeepsItsPathsWhenTheDirectoryMoves) {
+  source_.directory = root_ / "backup";
+  source_.timing.path_delay_us = 400 * kMillisecondUs;
+  save_deployment(source_);
+  install_on_host(publish_revision(2), kController);
+  const std::string config = read_file(host_.get_etcd_config_path(0));
+  EXPECT_NE(config.find("election-timeout: 8000"), std::string::npos);
+  EXPECT_NE(config.find("/source/nodes/etcd-0/etcd.key"), std::string::npos);
+  EXPECT_EQ(config.find("/backup/"), std::string::npos);
+}
+
 TEST_F(RestoreTest, WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent) {
   const std::string path = get_access_list_path(source_.get_authority_path());
   replace_node_key(source_, "collector-2");
