@@ -63,6 +63,7 @@ class Replica final : public StateMachine {
     int64_t start_us = 0;
     std::optional<ObjectId> written_id;  // Must be durable before the sessions start.
     std::list<SyncSession> sessions;     // One per peer; the first to finish decides.
+    std::optional<int64_t> local_write_end_us;
   };
 
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
@@ -91,6 +92,7 @@ class Replica final : public StateMachine {
 
   void advance_read(int64_t now_us, QuorumRead& read);
   bool is_conclusive(const QuorumRead& read, const SyncSession& session) const;
+  bool is_waiting_for_disk(const QuorumRead& read) const;
   std::optional<QuorumResult> get_read_result(int64_t now_us, const QuorumRead& read) const;
   std::string describe_read_failure(const QuorumRead& read) const;
   void finish_reads(int64_t now_us);

@@ -13,6 +13,11 @@ namespace {
 // A quorum read fails after this long without progress.
 int64_t get_read_timeout_us(const Timing& timing) { return 8 * get_retry_interval_us(timing); }
 
+// The timeouts while a replica that answers is still saving an object. The latency of a disk does
+// not depend on the epoch's length. A write waits longer, because its failure has no known outcome.
+constexpr int64_t kReadDiskTimeoutUs = 4 * kSecondUs;
+constexpr int64_t kWriteDiskTimeoutUs = 10 * kSecondUs;
+
 }  // namespace
 
 void Replica::read_quorum(int64_t now_us, Epoch first, Epoch last, QuorumHandler handle_result) {
@@ -30,6 +35,7 @@ void Replica::advance_read(int64_t now_us, QuorumRead& read) {
   if (!is_caught_up(read.first, read.last)) return read.sessions.clear();
   if (read.sessions.empty() && (!read.written_id || store_.contains_object(*read.written_id))) {
     add_sessions(read.sessions, SyncMode::kQuorumRead, read.first, read.last);
+    if (read.written_id && !read.local_write_end_us) read.local_write_end_us = now_us;
   }
   for (SyncSession& session : read.sessions) session.advance_sync(now_us);
 }
@@ -45,12 +51,21 @@ bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) 
          !has_served_epoch_before(store_, read.first, read.last, session.get_first_shared_epoch());
 }
 
+bool Replica::is_waiting_for_disk(const QuorumRead& read) const {
+  if (!writer_.get_error().empty()) return false;
+  if (read.written_id && writer_.is_pending(*read.written_id)) return true;
+  return std::ranges::any_of(read.sessions, [&](const SyncSession& session) {
+    return session.is_copying() &&
+           peer_states_.has_contact_within(session.get_scope().peer, get_read_timeout_us(timing_));
+  });
+}
+
 std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const QuorumRead& read) const {
   if (peer_states_.get_max_shard_count() > shards_.get_shard_count()) {
     return QuorumResult{
         "a shard has been added, which this collector's deployment.toml still lacks"};
   }
-  int64_t progress_us = read.start_us;
+  int64_t progress_us = read.local_write_end_us.value_or(read.start_us);
   for (const SyncSession& session : read.sessions) {
     if (is_conclusive(read, session)) {
       CHECK_INVARIANT(!handover_ && !catch_up_.has_pending_epoch(read.first, read.last),
@@ -63,10 +78,15 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
   }
   const bool has_all_replies =
       !read.sessions.empty() && std::ranges::all_of(read.sessions, &SyncSession::is_finished);
-  if (has_all_replies || has_elapsed(now_us, progress_us, get_read_timeout_us(timing_))) {
-    return QuorumResult{describe_read_failure(read)};
+  if (!has_all_replies && !has_elapsed(now_us, progress_us, get_read_timeout_us(timing_))) {
+    return std::nullopt;
   }
-  return std::nullopt;
+  if (!is_waiting_for_disk(read)) return QuorumResult{describe_read_failure(read)};
+  const int64_t timeout_us = read.written_id ? kWriteDiskTimeoutUs : kReadDiskTimeoutUs;
+  if (!has_elapsed(now_us, progress_us, timeout_us)) return std::nullopt;
+  return QuorumResult{fmt::format(
+      "no quorum: two replicas did not save an object within {} s; check the disks of this shard",
+      timeout_us / kSecondUs)};
 }
 
 std::string Replica::describe_read_failure(const QuorumRead& read) const {

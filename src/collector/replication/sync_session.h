@@ -35,6 +35,7 @@ class SyncSession {
   void restart();
 
   bool is_finished() const { return end_ <= scope_.first; }
+  bool is_copying() const { return transfer_.has_value(); }
   const SyncScope& get_scope() const { return scope_; }
   // The epochs of the scope from this one on are reconciled.
   Epoch get_pending_end() const { return end_; }
