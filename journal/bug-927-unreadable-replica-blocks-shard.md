@@ -14,3 +14,8 @@ epochs, while that peer's repair waited for caught-up peers.
 
 **Cost:** If a second disk is outdated and holds only a part of such an epoch, answers omit what the unreadable disk alone
 holds, until it is readable and, at worst, scrubbed. An epoch that a restarted intact replica lacks still gets status 503.
+
+**Still open:** While every read keeps failing, that replica copies and loses the same objects again and again, and its
+peers' catch-up with it is slow: about two seconds for each epoch with an unoptimized build on an overloaded machine. The
+tester's script, which waits 12 s, passed in two runs on tmpfs and failed in four on a busy disk. The cause of the
+slowness was not established.
