@@ -10,5 +10,6 @@ collector which knows more routers of that epoch recomputes their coverage.
 
 **Tests.** `TotalsTest.RecomputesTotalsOfACollectorThatLackedARouter` failed before the fix.
 
-**Cost and limits.** If ports are registered, shard 0 recomputes the retained totals of 0.4.0 and 0.5.0 once, and stores
-them a second time. Wrong totals whose flows have expired stay wrong.
+**Cost and limits.** If a router was added, shard 0 recomputes the retained totals of 0.4.0 and 0.5.0 that lack a port. Wrong totals whose flows have expired stay wrong.
+
+The original scripts pass with the fix.

@@ -9,5 +9,10 @@ boundary lay inside an epoch.
 
 **Tests.** `TotalsTest.AdjacentPeriodsShareNoEpoch` failed before the fix.
 
-**Cost and limits.** A period that 0.5.0 closed with a `--from` inside an epoch must be requested with the `from` that
-`billing close` printed. A bill whose `--to` lies in the open epoch gains that epoch once it has ended.
+The tester of the billing fixes (a model) showed that this reopened a period which 0.5.0 had closed with a `--from` inside
+an epoch. Those options select the closed period again: `APeriodThatAnEarlierReleaseClosedFromInsideAnEpochStaysClosed`,
+which was not run without that change.
+
+**Cost and limits.** A bill whose `--to` lies in the open epoch gains that epoch once it has ended.
+
+The original script passes with the fix.

@@ -17,6 +17,8 @@ uint64_t hash_account(const Account& account) {
 
 }  // namespace
 
+uint64_t hash_account_key(uint64_t key) { return XXH3_64bits(&key, sizeof key); }
+
 AccountTable::AccountTable(const Registry& registry)
     : registry_(registry), resources_(registry.get_resources().size()) {
   for (const Account& account : registry.get_accounts())
@@ -76,7 +78,7 @@ void AccountTable::change_account(AccountId account, uint64_t added_weight,
   if (account == kNoAccount) return;
   AccountState& state = accounts_[account];
   const auto hash_state = [&state]() -> uint64_t {
-    return state.resource_count == 0 ? 0 : XXH3_64bits(&state.key, sizeof state.key);
+    return state.resource_count == 0 ? 0 : hash_account_key(state.key);
   };
   uint64_t& digest = digests_[static_cast<size_t>(registry_.get_accounts()[account].basis)];
   digest -= hash_state();

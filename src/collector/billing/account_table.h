@@ -10,6 +10,9 @@
 
 namespace flowstitch::collector {
 
+// The term of an account in AccountTable::get_digest, which is their sum.
+uint64_t hash_account_key(uint64_t key);
+
 // The resources that each account of a Registry holds at one time. Not thread-safe.
 class AccountTable {
  public:

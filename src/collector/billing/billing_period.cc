@@ -69,4 +69,10 @@ EpochRange parse_billing_period(const ApiRequest& request, const Timing& timing,
   return {get_first_epoch(month), get_first_epoch(month + 1) - 1};
 }
 
+bool starts_inside_epoch(const ApiRequest& request, const Timing& timing, int64_t now_us) {
+  return (request.get_text("from") || request.get_text("to")) &&
+         parse_epoch_range(request, timing, now_us, kDefaultBillingPeriodUs).first + 1 ==
+             parse_billing_period(request, timing, now_us).first;
+}
+
 }  // namespace flowstitch::collector

@@ -14,4 +14,7 @@ std::vector<ApiParameter> add_billing_period_parameters(std::vector<ApiParameter
 // have ended or not. Throws InputError.
 EpochRange parse_billing_period(const ApiRequest& request, const Timing& timing, int64_t now_us);
 
+// Whether `from`, or its default, lies inside an epoch. Releases up to 0.5.0 included that epoch.
+bool starts_inside_epoch(const ApiRequest& request, const Timing& timing, int64_t now_us);
+
 }  // namespace flowstitch::collector

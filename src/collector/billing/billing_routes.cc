@@ -35,13 +35,30 @@ EpochRange parse_period(const ApiRequest& request, const Timing& timing, int64_t
   return range;
 }
 
+// As parse_period, but the parameters with which a release up to 0.5.0 closed a period still select
+// it. Such a closing has no billed_totals.
+EpochRange resolve_period(const ApiRequest& request, BillingService& service, const Timing& timing,
+                          int64_t now_us) {
+  const EpochRange range = parse_period(request, timing, now_us);
+  if (!starts_inside_epoch(request, timing, now_us)) return range;
+  const EpochRange former_range{range.first - 1, range.last};
+  const auto registry = service.read_registry();
+  for (const pb::ClosedPeriod& period : registry->get_closed_periods()) {
+    if (!period.has_billed_totals() &&
+        EpochRange{period.first_epoch(), period.last_epoch()} == former_range) {
+      return former_range;
+    }
+  }
+  return range;
+}
+
 ApiRoute make_statement_route(const ApiContext& context, BillingService& service,
                               const PeerClocks& clocks) {
   const auto handle = [&, clocks](const ApiRequest& request) {
     const TableFormat format = parse_table_format(request);
     const Timing& timing = context.deployment.timing;
     const int64_t now_us = context.get_time_us();
-    const StatementRequest selection{parse_period(request, timing, now_us),
+    const StatementRequest selection{resolve_period(request, service, timing, now_us),
                                      request.get_text("customer"), request.get_flag("intervals")};
     if (selection.range.last + 1 >= timing.get_epoch(now_us) &&
         now_us < clocks.get_passed_time_us()) {
@@ -75,7 +92,7 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service,
       return {context.fetch_from_shard(kRegistryShard, request)};
     const Timing& timing = context.deployment.timing;
     const int64_t now_us = context.get_time_us();
-    const EpochRange range = parse_period(request, timing, now_us);
+    const EpochRange range = resolve_period(request, service, timing, now_us);
     if (range.get_epoch_count() == 0) throw InputError("no epoch that ended starts in the period");
     if (range.last + kClosingDelayEpochCount >= timing.get_epoch(now_us)) {
       throw InputError("only a month or period that ended at least {} epochs ago can be closed",

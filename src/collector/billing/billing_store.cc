@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "collector/billing/account_table.h"
 #include "collector/billing/billing_object.h"
 
 namespace flowstitch::collector {
@@ -12,6 +13,14 @@ Epoch get_day(const Timing& timing, Epoch epoch) { return timing.get_start_us(ep
 
 Epoch get_last_epoch_of_day(const Timing& timing, Epoch day) {
   return timing.get_epoch(static_cast<int64_t>(day + 1) * kDayUs - 1);
+}
+
+bool has_unlisted_port(const pb::EpochTotals& totals) {
+  uint64_t listed_digest = 0;
+  for (const pb::PortTotals& port : totals.ports()) {
+    if (!port.has_missing_port()) listed_digest += hash_account_key(port.account_key());
+  }
+  return listed_digest != totals.port_digest();
 }
 
 TotalsHeader make_header(const pb::EpochTotals& totals) {
@@ -28,7 +37,8 @@ TotalsHeader make_header(const pb::EpochTotals& totals) {
           .is_dense = !dense_keys.empty(),
           .awaits_byte_coverage = totals.awaits_byte_coverage(),
           .router_count = totals.router_count(),
-          .witness_id = totals.witness_id()};
+          .witness_id = totals.witness_id(),
+          .has_unlisted_port = has_unlisted_port(totals)};
 }
 
 }  // namespace

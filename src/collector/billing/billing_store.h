@@ -30,6 +30,7 @@ struct TotalsHeader {
   bool awaits_byte_coverage = false;
   uint32_t router_count = 0;
   std::string witness_id;
+  bool has_unlisted_port = false;  // A registered port has no count.
 };
 
 struct StoredTotals {

@@ -88,19 +88,21 @@ bool TotalsUpdater::has_same_inputs(const TotalsHeader& saved, uint64_t digest,
   const uint64_t prefix_digest =
       saved.is_dense ? table.get_dense_digest() : table.get_digest(Basis::kPrefix);
   const uint64_t port_digest = has_port_accounts(table) ? table.get_digest(Basis::kPort) : 0;
-  return has_same_records(saved, digest, previous_digest) && !lacks_router(saved, table) &&
+  return has_same_records(saved, digest, previous_digest) && !lacks_router(saved) &&
          saved.merge_rules_version >= min_rules_version && saved.prefix_digest == prefix_digest &&
          (saved.is_dense ||
           saved.port_digest == port_digest);  // Dense totals predate port counters.
 }
 
 // Whether the writer of `saved` may not have known a router of that epoch. Without a router_count,
-// only port totals are worth the recomputation, because the other totals lack no bytes.
-bool TotalsUpdater::lacks_router(const TotalsHeader& saved, const AccountTable& table) const {
-  if (saved.router_count == 0) return !saved.is_dense && has_port_accounts(table);
-  return std::ranges::any_of(
-      context_.deployment.routers | std::views::drop(saved.router_count),
-      [&](const RouterConfig& router) { return router.is_active(saved.epoch); });
+// only totals that may lack an added router's port are worth the recomputation.
+bool TotalsUpdater::lacks_router(const TotalsHeader& saved) const {
+  if (saved.router_count == 0 && !saved.has_unlisted_port) return false;
+  return std::ranges::any_of(context_.deployment.routers | std::views::drop(saved.router_count),
+                             [&](const RouterConfig& router) {
+                               return router.is_active(saved.epoch) &&
+                                      (saved.router_count > 0 || router.first_epoch > 0);
+                             });
 }
 
 // Retention deletes whole epochs. So an epoch that still has the witness, even as a misdated

@@ -33,7 +33,7 @@ class TotalsUpdater {
   bool has_port_accounts(const AccountTable& table) const;
   bool has_same_inputs(const TotalsHeader& saved, uint64_t digest, uint64_t previous_digest,
                        AccountTable& table) const;
-  bool lacks_router(const TotalsHeader& saved, const AccountTable& table) const;
+  bool lacks_router(const TotalsHeader& saved) const;
   bool may_replace_totals(const TotalsHeader& saved, const EpochSnapshot& snapshot);
   bool outlasts_saved_totals(Epoch first);
   // Empty if `saved`, which may be null, should stay.

@@ -104,6 +104,45 @@ TEST_F(TotalsTest, RecomputesTotalsOfACollectorThatLackedARouter) {
   EXPECT_EQ(read_columns(columns), "a,0,1.0\nb,300,1.0\n");
 }
 
+TEST_F(TotalsTest, RecomputesTotalsWithoutARouterCountOnlyIfTheyMayLackAnAddedRoutersPort) {
+  register_table("customer,router,port,from\nb,fra,transit,2027-01-01\n");
+  add_manifest(0, 1, 300);
+  read_statements();
+  auto totals = shards_[0].billing.read_shard_totals({kFirstEpoch, kFirstEpoch}, 0).totals(0);
+  totals.clear_router_count();
+  totals.mutable_ports(0)->set_outbound_bytes(299);  // A recomputation restores 300.
+  BillingStore store(shards_[0].store, kTiming);
+  store.write_totals(totals, /*sequence=*/5);
+  deployment_.routers[1].first_epoch = kFirstEpoch;
+  EXPECT_EQ(read_columns({"outbound_bytes"}, {{"customer", "b"}}), "299\n");
+
+  totals.mutable_ports(0)->set_has_missing_port(true);
+  store.write_totals(totals, /*sequence=*/10);
+  deployment_.routers[1].first_epoch = 0;
+  EXPECT_EQ(read_columns({"outbound_bytes"}, {{"customer", "b"}}), "299\n");
+
+  totals.clear_ports();
+  store.write_totals(totals, /*sequence=*/15);
+  deployment_.routers[1].first_epoch = kFirstEpoch;
+  EXPECT_EQ(read_columns({"outbound_bytes"}, {{"customer", "b"}}), "300\n");
+}
+
+TEST_F(TotalsTest, APeriodThatAnEarlierReleaseClosedFromInsideAnEpochStaysClosed) {
+  for (const int minute : {0, 1}) add_flows(minute, 100);
+  now_us_ += kDayUs;
+  auto bills = nlohmann::ordered_json::parse(send_request({"GET", "/v1/billing"}));
+  bills[0]["is_closed"] = true;
+  RegistryLog log(shards_[0].store, 0, shards_[0].context.get_time_us);
+  ASSERT_TRUE(log.try_append_entry(
+      *log.read_registry(), log.make_closing_entry({kFirstEpoch, kFirstEpoch + 1}, bills.dump())));
+  const auto read_bill = [&](const char* from) {
+    return read_columns({"outbound_bytes", "is_closed"},
+                        {{"from", from}, {"to", "2027-01-01T00:02:00Z"}});
+  };
+  EXPECT_EQ(read_bill("2027-01-01T00:00:20Z"), "400,true\n");
+  EXPECT_EQ(read_bill("2027-01-01T00:01:00Z"), "200,false\n");
+}
+
 TEST_F(TotalsTest, ALaggingReplicaDetectsStaleTotals) {
   add_flows(0, 300);
   read_statements();
