@@ -11,3 +11,5 @@ Test: `ClosedIntervalsTest.LateRecordsChangeOnlyTheIntervalsOfOtherPeriods`, whi
 
 Cost: 8 bytes per epoch and shard in a closing, and the request transfers every version of the period's totals. A period that release 0.5.0
 closed has no list, so its intervals still follow the current totals.
+
+The original script passes with the fix.

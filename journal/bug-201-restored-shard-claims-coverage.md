@@ -15,3 +15,5 @@ came with the fix, and only the former failed before the fix.
 **Cost and limits.** One more request per other shard and query. Totals with prefixes wait while another shard has no
 quorum. A shard that runs 0.5.0 is not checked. Counts are compared, not ids, so batches without a manifest can mask as
 many lost ones; such an epoch has another gap.
+
+The original scripts pass with the fix.

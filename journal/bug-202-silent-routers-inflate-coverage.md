@@ -17,3 +17,5 @@ and leave at one silent router remain an estimate in a single epoch, behind a fe
 
 A first attempt dropped the interval too, but its upper limit still holds and the history check needs it. It now begins
 at 0.
+
+The original scripts pass with the fix.

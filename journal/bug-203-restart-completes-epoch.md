@@ -15,3 +15,5 @@ from which `is_final`, `is_complete` and closing all follow.
 **Cost and limits.** Summaries and blocks have format version 3, and are recomputed after an upgrade. An epoch in which
 a router stopped stays incomplete if the router misses the whole next epoch and has no port readings. The proof assumes
 that a process uploads the spooled manifests of its predecessors first, which routers up to 0.5.0 do not.
+
+The original script passes with the fix.

@@ -13,3 +13,5 @@ version 3 discards the summaries that were wrong.
 
 **Cost and limits.** A batch that arrives without a manifest now causes a new computation. In a long period, a summary
 of 0.5.0 stands in, as incomplete, until it is recomputed.
+
+The original script passes with the fix.

@@ -12,3 +12,5 @@ saved, so a closing stays atomic. Smaller bills stay inside the entry, where rel
 Test: `RegistryLogTest.StoresBillsAboveTheMessageLimitInParts`. It uses the new class, so it was not run on the former code.
 
 Cost: the parts of a failed closing are never deleted, and reading large bills reads all parts.
+
+The original scripts pass with the fix.

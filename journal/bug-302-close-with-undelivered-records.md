@@ -13,5 +13,16 @@ still not be missing for any bill, because a fenced router may hold port counts.
 **Tests.** `ClosingCheckTest.RefusesUntilEveryRouterHasDeliveredEveryEpoch` and
 `RefusesAnEmptyEpochUnlessItPrecedesTheDeployment` failed before the fix.
 
-**Cost and limits.** A router that was down for a whole retained epoch now needs `--allow-incomplete`. Late records of
+The first version also refused the downtime of a stopped router, so every reboot needed `--allow-incomplete`. Closing now
+accepts the epochs between a manifest that ends early and the next `recording_since_us`, or the fence or retirement of a
+drained router. `StoppedRouterClosingTest` came with that change, and was not run without it.
+
+The tester of the billing fixes (a model) also saw a refusal of the oldest epoch. By reading, it had expired during the
+check, so the boundary is now read again before a refusal. No test covers that.
+
+**Cost and limits.** A router that lost its open epoch needs `--allow-incomplete`, as does one that stops for good without
+a drain. Reports still show a downtime as `no_manifest`. If a router restarts twice while it is cut off, closing does not
+await the records of the middle process once the last one has uploaded. Late records of
 the epoch before the period are not awaited, although they can remove boundary packets from its first epoch.
+
+The original script passes with the fix.

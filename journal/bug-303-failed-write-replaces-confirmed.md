@@ -20,3 +20,5 @@ Costs:
 - A change takes four quorum writes instead of one, and its entry is stored twice.
 - A failed request can still take effect, but only before the next confirmed one.
 - A collector of release 0.5.0 writes no ballots, so the order holds once all collectors of shard 0 are upgraded.
+
+The original scripts pass with the fix.

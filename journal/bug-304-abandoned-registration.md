@@ -17,3 +17,5 @@ Tests: `RegistryLogTest.AppliesARequestIdOnce`, `RefusesADelayedRequestAfterACon
 `DiscardsARequestWhoseClientDisconnectedDuringAPause`. All failed on the former code.
 
 Cost: one more request per command, and four small objects for a table without changes.
+
+The original script passes with the fix.

@@ -12,3 +12,5 @@ Tests: `RegistrationRulesTest.RefusesAnOutdatedListWithoutDatesAfterEachKindOfEn
 300 random files with a small model. Both failed on the former code. `RegistrationTest.ReplacesTheListOfOneBasisFromNowOn` relied on the bug, and now passes `reinstate`.
 
 Cost: a returning customer needs a `from` or `--reinstate`.
+
+The original script passes with the fix.

@@ -13,3 +13,5 @@ before the fix.
 
 **Cost and limits.** One more field in the totals, and every shard parses the manifests for it. Totals of 0.5.0 lack the
 field, so an epoch of theirs without coverage and without any flow in the whole network is still left out of the rate.
+
+The original script passes with the fix.

@@ -9,3 +9,5 @@ For the other shards the check already asked which epochs they really hold. It n
 cluster that lost its boundary under an earlier release.
 
 Test: `RegistrationRulesTest.RefusesBackdatingIntoDeletedFlowsWhoseExpiryIsUnknown`, which failed on the former code.
+
+The original script passes with the fix.

@@ -13,3 +13,5 @@ before the fix.
 
 **Cost and limits.** One quorum read per retained day of a bill, and of each background update. A bill needs two
 replicas that hold the retained epochs of its period.
+
+The original scripts pass with the fix.

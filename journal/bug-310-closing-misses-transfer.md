@@ -8,3 +8,5 @@ The closing now commits only directly after a registry that gives every account 
 Otherwise the bills are computed again. A registration that leaves the period alone causes no recomputation.
 
 Tests: `RegistryLogTest.ClosesWithATransferThatWasConfirmedAfterTheBillsWereComputed` and `RegistryHistoryTest`. Both failed on the former code.
+
+The original script passes with the fix.

@@ -13,3 +13,5 @@ the epochs of the saved totals.
 
 **Cost and limits.** 26 bytes per epoch and shard. Totals of 0.5.0 have no witness and keep the former rule. Clocks that
 stay behind until they reach a retained epoch, or one without totals, still overwrite the totals on their way.
+
+The original script passes with the fix.

@@ -11,3 +11,5 @@ epoch.
 **Tests.** `TotalsTest.ARegistrationKeepsTheCoverageOfAnEpochWithoutAReport` failed before the fix.
 
 **Cost and limits.** One more read of the day's totals for each such epoch.
+
+The original script passes with the fix.

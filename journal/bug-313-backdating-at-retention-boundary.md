@@ -11,3 +11,5 @@ Test: `RegistrationRulesTest.RefusesBackdatingIntoFlowsThatAreAboutToExpire`, wh
 
 Retention still does not wait for a recomputation. If a shard has no quorum for longer than the margin just after such a change, or its size limit
 deletes more than the margin at once, the epochs count in `missing_epoch_count`.
+
+The original script passes with the fix.

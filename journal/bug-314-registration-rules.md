@@ -15,3 +15,5 @@ Times with fractions that an earlier release stored, or that a file states, are 
 break programs that parse the listing.
 
 `BillingTest.KeepsTheBillsOfAClosedMonthInItsTimeZone` backdated a new customer into its closed month. That customer now begins at the month's end.
+
+The original script passes with the fix.

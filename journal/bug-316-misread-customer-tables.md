@@ -9,3 +9,5 @@ Found by the answers tester (a model). The tests are in `RegistrationRulesTest`,
 | `#N/A` was a comment in the first column and a name elsewhere | The reader knew no error values | Every table refuses them in a column that is read | `RefusesTheErrorValuesOfASpreadsheet` |
 
 Cost: a prefix table that also has `router` and `port` columns was accepted with a warning, and now needs one of them renamed.
+
+The original script passes with the fix.

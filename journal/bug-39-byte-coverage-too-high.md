@@ -13,3 +13,5 @@ the same workload.
 
 **Cost and limits.** One restart of an edge router empties `byte_coverage`, and the table's `coverage`, for the whole
 month.
+
+The original script passes with the fix.

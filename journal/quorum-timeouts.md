@@ -10,4 +10,5 @@ The first guess, a replica that had not caught up, was wrong: the message blamed
 
 **Tests.** `SlowDiskTest`, with one replica down. It was not run on the former code.
 
-**Cost.** A request to a replica with a stalled disk fails over later.
+**Cost.** A request to a replica with a stalled disk fails over later. With every sync delayed by 0.3 s, a registration now takes about 15 s.
+With 0.9 s it still fails, with the new error.

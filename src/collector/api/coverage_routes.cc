@@ -4,6 +4,7 @@
 
 #include "collector/api/coverage_json.h"
 #include "collector/api/path_listing.h"
+#include "collector/api/router_downtime.h"
 #include "collector/api/shard_batches.h"
 #include "collector/api/shard_retention.h"
 #include "collector/coverage/summary_metrics.h"
@@ -206,11 +207,27 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) con
         "the coverage reports of the period are still being computed; retry later");
   }
   periods_.mark_deployment_start(range.first, period);
+  RouterDowntime downtime(context_.deployment, context_.store);
+  const auto lacks_records = [&](Epoch epoch) {
+    const CoveragePeriod epoch_period = periods_.read_period({epoch, epoch}, {});
+    return epoch_period.get_epochs().empty() ||
+           std::ranges::any_of(epoch_period.rank_gaps(), [&](const PeriodGap& gap) {
+             return gap.total.reason() == pb::Gap::NO_MANIFEST
+                        ? !downtime.is_router_stopped(gap.total.router(), epoch)
+                        : is_delivery_gap(gap.total.reason());
+           });
+  };
+  // The oldest epochs may expire during this call.
+  const auto has_expired = [&](Epoch epoch) {
+    return find_first_unexpired_epoch(context_, epoch) > epoch;
+  };
   UndeliveredEpochs undelivered;
   for (Epoch epoch = range.first + period.count_pre_deployment_epochs(range); epoch <= range.last;
        ++epoch) {
     const auto figures = period.find_epochs({epoch, epoch});
     if (!figures.empty() && !figures[0].has_delivery_gap) continue;
+    // One undelivered epoch decides, so the later ones are only counted.
+    if (undelivered.epoch_count == 0 && (!lacks_records(epoch) || has_expired(epoch))) continue;
     if (undelivered.epoch_count++ == 0) undelivered.first_epoch = epoch;
   }
   if (undelivered.epoch_count == 0) return undelivered;

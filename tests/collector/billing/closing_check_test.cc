@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <string>
+#include <vector>
 
 #include "collector/api/coverage_routes.h"
 #include "collector/billing/billing_routes.h"
@@ -63,6 +64,64 @@ TEST_F(ClosingCheckTest, RefusesAnEmptyEpochUnlessItPrecedesTheDeployment) {
 TEST_F(ClosingCheckTest, AcceptsAFencedRouter) {
   store.write_quorum({{.epoch = kEpoch + 1, .kind = ObjectKind::kFence, .sequence = 1}});
   EXPECT_NO_THROW(close_period());
+}
+
+// Router b has no manifest of the three epochs after kStopEpoch.
+class StoppedRouterClosingTest : public ClosingCheckTest {
+ protected:
+  static constexpr Epoch kStopEpoch = kEpoch + 3;
+  static constexpr Epoch kReturnEpoch = kStopEpoch + 3;
+
+  StoppedRouterClosingTest() {
+    for (Epoch epoch = kStopEpoch; epoch <= kReturnEpoch; ++epoch) {
+      for (const RouterId router : {0, 2}) save_manifest(epoch, router);
+    }
+  }
+
+  // The times are relative to the start of `epoch`.
+  void save_process(Epoch epoch, int64_t since_us, int64_t end_us, bool has_ranges = true) {
+    EpochInputs epoch_inputs(kTiming, epoch, topology);
+    pb::Manifest& manifest = epoch_inputs.add_manifest(1);
+    std::vector<ContextRanges> ranges;
+    if (has_ranges) ranges.push_back({{.router = 1}, {{0, 100}}});
+    epoch_inputs.add_period(manifest, 1, std::max<int64_t>(since_us, 0), end_us, ranges);
+    manifest.set_recording_since_us(kTiming.get_start_us(epoch) + since_us);
+    epoch_inputs.save_objects(store);
+  }
+
+  void close_downtime() { close_period(kStopEpoch, kReturnEpoch - 1); }
+};
+
+TEST_F(StoppedRouterClosingTest, AcceptsTheEpochsBetweenAStopAndTheNextStart) {
+  save_process(kStopEpoch, 0, kSecondUs);
+  EXPECT_THROW(close_downtime(), InputError);
+  save_process(kReturnEpoch, kSecondUs, kTiming.epoch_us);
+  EXPECT_NO_THROW(close_downtime());
+  EXPECT_NO_THROW(close_period(kStopEpoch + 1, kReturnEpoch));
+}
+
+TEST_F(StoppedRouterClosingTest, RefusesIfTheNextProcessRecordedAnUndeliveredEpoch) {
+  save_process(kStopEpoch, 0, kSecondUs);
+  save_process(kReturnEpoch, -kSecondUs, kTiming.epoch_us);
+  EXPECT_THROW(close_downtime(), InputError);
+}
+
+TEST_F(StoppedRouterClosingTest, RefusesIfTheEpochOfTheStopIsLost) {
+  save_process(kStopEpoch, 0, kTiming.epoch_us);
+  save_process(kReturnEpoch, kSecondUs, kTiming.epoch_us);
+  EXPECT_THROW(close_downtime(), InputError);
+}
+
+TEST_F(StoppedRouterClosingTest, AcceptsADrainedRouterThatNeverReturns) {
+  save_process(kStopEpoch, 0, kSecondUs, /*has_ranges=*/false);
+  store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, RefusesARouterWithRangesThatNeverReturns) {
+  save_process(kStopEpoch, 0, kSecondUs);
+  store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  EXPECT_THROW(close_downtime(), InputError);
 }
 
 TEST_F(ClosingCheckTest, AcceptsExpiredEpochs) {

@@ -1,0 +1,32 @@
+// Tells a router that was stopped from one that may still hold records.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "common/api/time_range.h"
+#include "common/config/deployment.h"
+#include "common/protocol/object_store.h"
+
+namespace flowstitch::collector {
+
+// For one request. It reads every epoch of a downtime once.
+class RouterDowntime {
+ public:
+  RouterDowntime(const Deployment& deployment, ObjectStore& store)
+      : deployment_(deployment), store_(store) {}
+
+  // Whether a process of `router` stopped in or before `epoch` with its records saved, and either
+  // the next one began recording after `epoch`, or it owned no ranges and was then fenced or
+  // retired.
+  bool is_router_stopped(RouterId router, Epoch epoch);
+
+ private:
+  std::optional<EpochRange> find_downtime(RouterId router, Epoch epoch) const;
+
+  const Deployment& deployment_;
+  ObjectStore& store_;
+  std::map<RouterId, EpochRange> last_downtimes_;
+};
+
+}  // namespace flowstitch::collector
