@@ -10,4 +10,4 @@ Trusting the node directory's marker alone was rejected: it does not cover a cop
 
 **Test.** `MissedRevisionReplacesOnlyTheFilesThatWereNotCopiedLater` in `tests/common/revision/revision_test.cc`.
 
-**Cost and limits.** An outdated file that is copied after the signing stays until the next revision, and `status` lists the node. On a host that has never installed a revision, only the node directory's marker protects a copy.
+**Cost and limits.** An outdated file that is copied after the signing stays until the next revision, and `status` lists the node. A table that is copied without the node's directory is still replaced (see bug 922). On a host that has never installed a revision, only the node directory's marker protects a copy.

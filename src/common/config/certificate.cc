@@ -101,6 +101,11 @@ void issue_certificate(const CertificateRequest& request) {
   const auto key = load_or_create_key(request.files.key_path);
   const auto certificate =
       create_certificate(request.common_name, key.get(), kCertificateValidityDays);
+  if (request.keeps_serial_number && std::filesystem::exists(request.files.certificate_path)) {
+    const auto former = read_certificate(request.files.certificate_path);
+    check_result(X509_set_serialNumber(certificate.get(), X509_get_serialNumber(former.get())),
+                 "set the serial number");
+  }
   const bool is_server = !request.hosts.empty();
   Extensions extensions{{NID_basic_constraints, "critical,CA:FALSE"},
                         {NID_key_usage, "critical,digitalSignature"},

@@ -18,6 +18,7 @@ struct CertificateRequest {
   std::vector<std::string> hosts;  // Empty for a client that is never a server.
   TlsFiles files;                  // authority_path is read; the other two are written.
   std::string authority_key_path;
+  bool keeps_serial_number = false;  // That of the existing certificate, if there is one.
 };
 
 // Writes a self-signed authority and its private key.

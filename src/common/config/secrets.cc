@@ -12,6 +12,7 @@
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/base/log.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
@@ -49,7 +50,7 @@ std::vector<CertificateRequest> list_certificates(const Deployment& deployment) 
   const auto add_etcd_user = [&](const fs::path& directory, std::vector<std::string> hosts) {
     requests.push_back({directory.filename(), std::move(hosts),
                         deployment.get_etcd_tls_files(directory),
-                        authority_directory / "etcd-ca.key"});
+                        authority_directory / "etcd-ca.key", /*keeps_serial_number=*/true});
   };
   for (size_t index = 0; index < deployment.routers.size(); ++index) {
     add_node(Role::kRouter, index, {});
@@ -146,7 +147,8 @@ std::string read_optional_file(const fs::path& path) {
   return fs::exists(path) ? read_file(path) : "";
 }
 
-// etcd revokes by serial number, so every certificate that a key has had is kept.
+// etcd revokes by serial number. Renewals keep it, but those of release 0.5.0 did not, so every
+// certificate that a key has had is kept.
 fs::path get_renewed_certificates_path(const Deployment& deployment,
                                        const CertificateRequest& request) {
   return get_authority_directory(deployment) / "etcd-renewed" / (request.common_name + ".crt");
@@ -186,6 +188,11 @@ void edit_access_list(const Deployment& deployment, Edit edit) {
 void replace_key(const Deployment& deployment, const CertificateRequest& request,
                  const std::string& owner_name) {
   const TlsFiles& files = request.files;
+  if (is_certificate_revoked(deployment, request)) {
+    log_warning(
+        "{} was revoked already; a key that replaced it after this directory's backup stays valid",
+        files.certificate_path);
+  }
   // Issuing comes first, so that nothing changes if the authority's key is absent.
   CertificateRequest replacement = request;
   replacement.files.key_path += ".new";

@@ -36,6 +36,15 @@ void recover_revocations(const Deployment& deployment, const pb::NodeReports& re
     serial_numbers.merge(parse_revocation_list(report.etcd_revocation_list(),
                                                deployment.get_etcd_tls_files("").authority_path));
   }
+  for (const auto& [node_id, report] : reports.reports()) {
+    for (const auto& [digest, owner] : report.revoked_keys()) {
+      if (list.revoked_keys.contains(digest)) continue;
+      messages.push_back(
+          fmt::format("Only {} has revoked {}, so its files will differ; to confirm that, copy the "
+                      "[[revoked_key]] with sha256 {} from its access.toml to {}",
+                      node_id, owner, digest, path));
+    }
+  }
   if (list != original) save_access_list(path, list);
   if (const size_t count = extend_etcd_revocation_list(deployment, serial_numbers); count > 0) {
     messages.push_back(fmt::format("Recovered the revocation of {} etcd certificates", count));

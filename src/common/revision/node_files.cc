@@ -135,8 +135,23 @@ std::optional<std::string> prepare_content(const Revision& revision, const Deplo
 bool is_later_copy(const Revision& revision, const fs::path& path) {
   const fs::path marker_path = get_revision_marker_path(path.parent_path());
   return fs::exists(path) && fs::exists(marker_path) &&
+         fs::last_write_time(path) <= fs::file_time_type::clock::now() &&
          fs::last_write_time(path) >
              std::max(fs::last_write_time(marker_path), get_revision_time(revision));
+}
+
+// The shared files other than access.toml name each other's routers, so all of them stay or none.
+// Reports have no digest of the tables, so a later table counts only with `has_later_node_files`.
+bool has_later_network_files(const Revision& revision, const fs::path& directory,
+                             const std::vector<PublishedFile>& files, bool has_later_node_files) {
+  return std::ranges::any_of(files, [&](const PublishedFile& file) {
+    const bool is_reported = file.path == kConfigFileName || file.path == kTopologyFileName;
+    const std::string* content = revision.find_content(file.path);
+    return file.kind == PublishedFile::Kind::kShared && file.path != kAccessFileName &&
+           (is_reported || has_later_node_files) &&
+           is_later_copy(revision, directory / file.path) &&
+           (content == nullptr || *content != read_file(directory / file.path));
+  });
 }
 
 }  // namespace
@@ -167,19 +182,22 @@ void install_revision(const Revision& revision, const Deployment& running, NodeI
   const std::vector<PublishedFile> files = list_published_files(next, node);
   for (const PublishedFile& file : files) revision.find_content(file.path);  // Throws if absent.
   // Another node of this host may have installed a later revision.
-  const auto is_later = [&](const fs::path& path) {
-    return shared_number > revision.get_number() || is_later_copy(revision, path);
-  };
-  install_access_list(revision, access_path, is_later(access_path));
+  const bool is_superseded = shared_number > revision.get_number();
+  const bool has_later_files = has_later_network_files(
+      revision, directory, files, read_revision_marker(node_directory) >= revision.get_number());
+  const bool keeps_shared_files = is_superseded || has_later_files;
+  install_access_list(revision, access_path, is_superseded || is_later_copy(revision, access_path));
   // It names routers, so a crash must not leave the former one beside the new deployment.toml.
-  if (node.role == Role::kController && !is_later(directory / kDemandsFileName)) {
+  if (node.role == Role::kController && !keeps_shared_files) {
     fs::remove(directory / kDemandsFileName);
   }
-  fs::rename(node_directory, next.get_node_directory(node));
+  const std::string next_directory =
+      has_later_files ? node_directory : next.get_node_directory(node);
+  fs::rename(node_directory, next_directory);
   for (const PublishedFile& file : files) {
     const fs::path path = directory / file.path;
     const bool is_shared = file.kind == PublishedFile::Kind::kShared;
-    if (path == access_path || (is_shared && is_later(path))) continue;
+    if (path == access_path || (is_shared && keeps_shared_files)) continue;
     const std::optional<std::string> content = prepare_content(revision, running, file);
     if (!content) continue;
     write_if_changed(path, *content, file.kind == PublishedFile::Kind::kSecret ? 0600 : 0644);
@@ -189,7 +207,7 @@ void install_revision(const Revision& revision, const Deployment& running, NodeI
     write_revision_marker(directory, revision.get_number());
     set_file_time(get_revision_marker_path(directory), get_revision_time(revision));
   }
-  write_revision_marker(next.get_node_directory(node), revision.get_number());
+  write_revision_marker(next_directory, revision.get_number());
 }
 
 void describe_node_files(const LoadedDeployment& loaded, NodeId node, pb::NodeReport& report) {

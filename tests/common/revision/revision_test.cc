@@ -243,12 +243,31 @@ TEST_F(RestoreTest, DirectoryRecoversRevocationsAndHashKeysFromReports) {
   EXPECT_NO_THROW(install_on_all_nodes(publish_revision(3)));
 }
 
+TEST_F(RestoreTest, EditedDeploymentIsNotMixedWithTheTopologyOfAMissedRevision) {
+  update_deployment(source_.directory, {write_links("a,b,1\nb,c,1\nc,d,1\n")}, read_clock_us());
+  const Revision missed = publish_revision(2);
+  write_file(host_.get_config_path(), read_file(host_.get_config_path()) + "# Edited.\n");
+  install_on_host(missed, kController);
+  EXPECT_NO_THROW(load_initial_topology(load_deployment(host_.get_config_path())));
+}
+
+TEST_F(RestoreTest, RevocationCoversEtcdCertificatesThatWereRenewedAfterTheBackup) {
+  renew_certificates(source_);
+  const std::string renewed = read_file(source_.get_operator_directory() + "/etcd.crt");
+  publish_and_restore_backup();
+  replace_node_key(source_, "operator");
+  EXPECT_EQ(load_etcd_revocations(source_, get_authority_directory(source_)),
+            parse_serial_numbers(renewed));
+}
+
 TEST_F(RestoreTest, ReportOfOneNodeChangesNeitherAccessListNorHashKeys) {
   add_hash_key(source_);
   revoke_named_token(source_, "analyst");
   publish_and_restore_backup();
-  EXPECT_TRUE(
-      recover_directory(source_, collect_reports({kRouter}), /*is_outdated=*/false).empty());
+  const auto messages =
+      recover_directory(source_, collect_reports({kRouter}), /*is_outdated=*/false);
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_TRUE(messages[0].starts_with("Only router:0 has revoked token analyst"));
   EXPECT_EQ(load_hash_keys(get_authority_directory(source_)).size(), 1);
   EXPECT_EQ(load_access(source_).tokens.size(), 1);
 }
