@@ -15,7 +15,7 @@ still not be missing for any bill, because a fenced router may hold port counts.
 
 The first version also refused the downtime of a stopped router, so every reboot needed `--allow-incomplete`. Closing now
 accepts the epochs between a manifest that ends early and the next `recording_since_us`, or the fence or retirement of a
-drained router. `StoppedRouterClosingTest` came with that change, and was not run without it.
+drained router. Two cases of `StoppedRouterClosingTest` failed without that change.
 
 The tester of the billing fixes (a model) also saw a refusal of the oldest epoch. By reading, it had expired during the
 check, so the boundary is now read again before a refusal. No test covers that.

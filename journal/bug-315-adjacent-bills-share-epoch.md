@@ -11,7 +11,7 @@ boundary lay inside an epoch.
 
 The tester of the billing fixes (a model) showed that this reopened a period which 0.5.0 had closed with a `--from` inside
 an epoch. Those options select the closed period again: `APeriodThatAnEarlierReleaseClosedFromInsideAnEpochStaysClosed`,
-which was not run without that change.
+which failed without that change.
 
 **Cost and limits.** A bill whose `--to` lies in the open epoch gains that epoch once it has ended.
 

@@ -15,3 +15,5 @@ covers the order of the reads.
 
 **Cost and limits.** A request that writes totals makes another pass over that day, and a background update reads the
 registry twice. An outdated writer can still win against a concurrent one until the next update or request.
+
+Both original scripts pass with the fix.

@@ -6,7 +6,7 @@ Found by the tester of the billing fixes (a model). It is a regression of the fi
 
 **Fix.** They are outdated only if a registered port has no count and an added router was active in that epoch.
 
-**Tests.** `TotalsTest.RecomputesTotalsWithoutARouterCountOnlyIfTheyMayLackAnAddedRoutersPort`. It was not run on the
+**Tests.** `TotalsTest.RecomputesTotalsWithoutARouterCountOnlyIfTheyMayLackAnAddedRoutersPort`. It failed on the
 former code.
 
 **Cost and limits.** A deployment with an added router and a registered port that no router lists still recomputes

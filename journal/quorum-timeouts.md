@@ -8,7 +8,7 @@ The first guess, a replica that had not caught up, was wrong: the message blamed
 
 **Fix.** While the local write is pending, or a peer that answers is copying, a write waits 10 s for each disk and a read 4 s. The error then names the disks.
 
-**Tests.** `SlowDiskTest`, with one replica down. It was not run on the former code.
+**Tests.** `SlowDiskTest`, with one replica down. Three of its cases failed with the longer timeouts disabled.
 
 **Cost.** A request to a replica with a stalled disk fails over later. With every sync delayed by 0.3 s, a registration now takes about 15 s.
 With 0.9 s it still fails, with the new error.
