@@ -18,6 +18,7 @@ if(FLOWSTITCH_SANITIZERS)
   endforeach()
   target_precompile_headers(precompiled_test PRIVATE <gtest/gtest.h>)
   target_compile_options(precompiled_test PRIVATE ${test_optimization_level})
+  target_link_libraries(precompiled_test PRIVATE GTest::gtest_main)
 endif()
 
 # add_unit_test(NAME SOURCE...) builds the GoogleTest program NAME_test.
