@@ -12,3 +12,6 @@ alone.
 `MisdatingTest.TwoRecordingsThatArrivedOnTimeBothStay`, which failed before the fix.
 
 **Cost and limits:** The epochs that both hosts claim have a `clock_error` gap, so their coverage is understated.
+
+The original script passed in two runs and reported its bug in a third, in which the resumed router added 111 records of its own
+to one epoch. The script demands equal counts. No count fell, and the billed bytes and rates were unchanged.

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/batch/batch_reader.h"
-#include "common/protocol/key_rotation.h"
 #include "common/protocol/object_ids.h"
 #include "common/versions/version.h"
 
@@ -212,8 +211,7 @@ void Checker::check_single_owner(Epoch epoch, FlowId flow) {
           owners[record.version].insert((*path)[hop]);
       }
     }
-    for (auto& [record_version, routers] : owners) {
-      const uint32_t version = get_published_version(record_version);
+    for (auto& [version, routers] : owners) {
       // A version may keep an overlap with a router that it names as unreachable.
       for (const RouterId router : versions_.at(version).unreachable_routers())
         routers.erase(router);

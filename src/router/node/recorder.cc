@@ -53,7 +53,6 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
   }
   // The first checkpoint replaces the recovered one, so it must have the assignment already.
   apply_assignment(std::move(assignment));
-  select_hash_keys();
 }
 
 void Recorder::resume_epoch(EpochState state) {
@@ -215,20 +214,9 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
         std::move(scheduled_cutovers_.extract(scheduled_cutovers_.begin()).mapped());
     sampler_.split_at_cutover(std::move(lost), std::move(gained));
   }
-  select_hash_keys();
-}
-
-void Recorder::select_hash_keys() {
   if (const NumberedHashKey& key = assignment_.get_key(epoch_); key.id != hash_key_id_) {
     sampler_.set_hash_key(key.bytes);
     hash_key_id_ = key.id;
-  }
-  if (const NumberedHashKey& key = assignment_.get_key(epoch_ + 1); key.id != hash_key_id_) {
-    sampler_.set_next_hash_key(key.bytes, timing_.get_end_us(epoch_) - timing_.get_guard_us());
-    // Under the next key, every range has flows that other routers have recorded so far.
-    for (const RouterVersionPointer& version : assignment_.versions) {
-      add_context_ranges(version->ranges, gained_in_previous_epoch_);
-    }
   }
 }
 

@@ -88,7 +88,6 @@ class Recorder {
   void limit_exporter_memory();
   void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);
-  void select_hash_keys();
   // Returns the records of the preceding epoch.
   RecordStore open_new_epoch();
   pb::EpochCheckpoint make_checkpoint(pb::Manifest manifest) const;

@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "common/flow/translation.h"
-#include "common/protocol/key_rotation.h"
 
 namespace flowstitch::router {
 namespace {
@@ -43,7 +42,6 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
 
 RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_start_us_ = earliest_us_ = start_us;
-  next_hasher_.reset();
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
   previous_record_count_ = previous_records.get_record_count();
   if (const uint32_t budget = table_.get_capacity(); budget != previous_records.get_capacity()) {
@@ -155,7 +153,6 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     count_new_flows();
     record_selected_packets(get_upcoming_quarter(3));
     record_deferred_packets();
-    record_next_key_packets();
   }
   table_.get_status().refusals = shedder_.get_refusals();
 }
@@ -333,28 +330,6 @@ void Sampler::record_deferred_packets() {
       splitter_.count_packet(table_, slot, packet);
     } else {
       admit_flow(packet, context, hash, selection_.find_owning_version(context, hash.position));
-    }
-  }
-}
-
-void Sampler::record_next_key_packets() {
-  if (!next_hasher_) return;
-  for (size_t index = 0; index < batch_.size; ++index) {
-    const CountedPacket packet = get_counted_packet(index);
-    const ContextIndex context = packet_contexts_[index];
-    const FlowHash hash = batch_.hashes[index];
-    if (packet.parsed.time_us < next_key_start_us_ ||
-        selection_.owns_position(context, hash.position)) {
-      continue;
-    }
-    const uint32_t version =
-        selection_.find_version(context, next_hasher_->hash_key(packet.parsed.key).position);
-    if (version <= last_revoked_version_) continue;
-    const SlotIndex slot = table_.find_slot(packet.parsed.key, context, hash, kNoSlot);
-    if (slot != kNoSlot) {
-      splitter_.count_packet(table_, slot, packet);
-    } else {
-      admit_flow(packet, context, hash, version + kNextKeyVersionOffset);
     }
   }
 }

@@ -2,8 +2,6 @@
 
 #include <set>
 
-#include "common/protocol/key_rotation.h"
-
 namespace flowstitch::testbed {
 namespace {
 
@@ -148,7 +146,7 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
       truth_.list_paths(flow, std::max<size_t>(epoch_index_, 1) - 1,
                         std::min(epoch_index_ + 1, truth_.get_scenario().epoch_count - 1));
   for (const auto& [version, routers] : routers_by_version) {
-    const auto entry = observations_.versions.find(get_published_version(version));
+    const auto entry = observations_.versions.find(version);
     if (entry == observations_.versions.end()) continue;
     // Promise 1 excludes the routers that the version names as unreachable.
     const size_t owner_count = std::ranges::count_if(routers, [&](RouterId router) {

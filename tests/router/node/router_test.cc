@@ -261,25 +261,6 @@ TEST_F(RouterTest, RotatesTheHashKeyAtTheNamedEpoch) {
   }
 }
 
-// The next router, which owns the upper half, may see the last packets under the new key.
-TEST_F(RouterTest, RecordsUnderBothKeysInTheGuardIntervalBeforeARotation) {
-  constexpr uint32_t kFlowCount = 80;
-  key_schedule_.set_next_key_id(2);
-  key_schedule_.set_next_key_epoch(2);
-  add_packets({3990, 7990, 11'990}, kFlowCount);
-  send_versions(0, {{1, kLowerHalf}});
-  run_tick(12'000);
-  for (uint32_t flow = 0; flow < kFlowCount; ++flow) {
-    const FlowRecord record{.key = make_flow_key(flow)};
-    EXPECT_EQ(has_record(0, flow), is_in_lower_half(record, 1));
-    EXPECT_EQ(has_record(1, flow), is_in_lower_half(record, 1) || is_in_lower_half(record, 2));
-    EXPECT_EQ(has_record(2, flow), is_in_lower_half(record, 2));
-  }
-  for (const FlowRecord& record : get_records(1)) {
-    EXPECT_EQ(record.version, is_in_lower_half(record, 1) ? 1 : 1'000'000'001);
-  }
-}
-
 TEST_F(RouterTest, DefersAMissedRotationToTheNextEpoch) {
   send_versions(0, {{1, kLowerHalf}});
   key_schedule_.set_key_id(2);
