@@ -1,0 +1,6 @@
+# Bug 917: an empty etcd and an added shard restarted the plan
+
+- **Found by** the core tester (a model).
+- **How it showed:** With etcd wiped and shard 0 paused, the added shard listed no version, so the leader published a second `initial` version with hash key 1.
+- **Cause:** the leader trusted its stores over what the routers held.
+- **Fix and test:** those of [603](bug-603-restored-plan.md). The tester's script showed the bug before that fix and passed after it. It has no test of its own.
