@@ -8,6 +8,6 @@
 
 Downloading the last signed revision from a collector was the first design. It does not help when the collectors are restored too.
 
-**Test.** `tests/cluster/test_restores.py`, and the `RestoreTest` cases in `tests/common/revision/revision_test.cc`.
+**Test.** The `RestoreTest` cases in `tests/common/revision/revision_test.cc`.
 
 **Cost and limits.** Each node report grows by about 80 bytes per revocation. Tokens that release 0.5.0 revoked have no entry, so a backup from before that revocation brings them back. A node that has not reported to any answering collector is not considered; `status` lists it once it reports.

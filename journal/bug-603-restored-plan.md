@@ -6,6 +6,6 @@
 
 **Fix.** Routers report their key schedule. If one has a greater version or key id, the leader publishes a version above it at once, with the latest schedule. It no longer assumes that such a router holds its oldest version.
 
-**Test.** The `OlderShard` cases in `tests/controller/node/restore_test.cc`, and `tests/cluster/test_restores.py`.
+**Test.** The `OlderShard` cases in `tests/controller/node/restore_test.cc`.
 
 **Cost and limits.** One more field in `RouterReport`. Routers of release 0.5.0 do not send it, so their key is not recovered. If the restored leader reuses a version number while every router that holds it is cut off, and the key is the same, the difference is not detected until the next version.

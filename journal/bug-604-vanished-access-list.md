@@ -6,6 +6,6 @@
 
 **Fix.** All `AccessListWatcher` objects of one path share one state for the life of the process, and `HttpClient` uses one. A node that restarts without the file also gets the revocations of the current revision back.
 
-**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`, and `tests/cluster/test_access_list.py`.
+**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`.
 
 **Cost and limits.** None. A node that starts without the file knows no revocation until a collector has sent the revision.

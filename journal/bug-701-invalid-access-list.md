@@ -6,6 +6,6 @@
 
 **Fix.** That of bug 604: outgoing connections use the process's one view of the list.
 
-**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`, and `tests/cluster/test_access_list.py`.
+**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`.
 
 **Cost and limits.** None. A node still does not start with an invalid file, as documented.

@@ -1,0 +1,147 @@
+"""Restores backups and revokes keys while the routers keep running."""
+
+import shutil
+import subprocess
+import time
+from contextlib import ExitStack
+
+import pytest
+from cluster_support import PROGRAM
+from live_cluster import requires_namespaces
+from live_network import MANAGEMENT_ADDRESS, LiveNetwork, poll_until
+from published_cluster import PublishedCluster
+
+pytestmark = requires_namespaces
+
+COLLECTORS = ["collector-0", "collector-1", "collector-2"]
+NODE_COUNT = 6
+# By backup: its directory, and the nodes that stop while it is copied.
+BACKUPS = {
+    "directory": ("deployment", []),
+    "shard": ("collector-0/data", COLLECTORS),
+    "etcd": ("etcd/data", ["controller-0", "etcd"]),
+}
+
+
+class RestoredCluster(PublishedCluster):
+    def start_all_nodes(self):
+        self.write_inputs("ac", ["ac"])
+        self.run_init(
+            self.topology_option,
+            f"--epoch-seconds={self.epoch_seconds}",
+            f"--controllers={MANAGEMENT_ADDRESS}",
+            f"--collectors={','.join([MANAGEMENT_ADDRESS] * 3)}",
+        )
+        for name in ["controller-0", *COLLECTORS]:
+            role, index = name.split("-")
+            self.start_node("management", name, PROGRAM, role, f"--index={index}")
+        host_directory = self.get_host_directory("controller-0")
+        text = (host_directory / "nodes/etcd-0/etcd.yaml").read_text()
+        path = self.directory / "etcd.yaml"
+        path.write_text(text.replace(str(self.directory / "deployment"), str(host_directory)))
+        self.commands["etcd"] = ("management", "etcd", "etcd", f"--config-file={path}")
+        self.restart_nodes(["etcd"])
+        for name in "ac":
+            self.start_router(name)
+        self.wait_for_recording("ac")
+
+    def kill_nodes(self, names):
+        for name in names:
+            self.processes[name].kill()
+            self.processes[name].wait()
+
+    def restart_nodes(self, names):
+        for name in names:
+            self.processes[name] = self.network.start_process(*self.commands[name])
+
+    def take_backups(self, backup_names):
+        for backup_name in backup_names:
+            path, node_names = BACKUPS[backup_name]
+            self.kill_nodes(node_names)
+            command = ["cp", "-a", "--sparse=always", path, f"backup-{backup_name}"]
+            subprocess.run(command, cwd=self.directory, check=True)
+            self.restart_nodes(node_names)
+
+    def restore_backups(self, backup_names):
+        node_names = [name for backup_name in backup_names for name in BACKUPS[backup_name][1]]
+        self.kill_nodes(node_names)
+        for name in set(node_names) & set(COLLECTORS[1:]):
+            shutil.rmtree(self.directory / name / "data")
+        for backup_name in backup_names:
+            path = self.directory / BACKUPS[backup_name][0]
+            shutil.rmtree(path)
+            (self.directory / f"backup-{backup_name}").rename(path)
+        self.restart_nodes(node_names)
+
+    def wait_for_hash_key(self, key_id):
+        """Waits until all nodes report, and the routers hold the leader's only version."""
+
+        def is_in_force():
+            try:
+                self.run_client("drain", "a", "--return", "--timeout=1")  # Needs a version in etcd.
+                status = self.read_status()
+            except subprocess.CalledProcessError:
+                return False
+            leader = status["controller"]
+            if not leader or len(leader["versions"]) != 1:
+                return False
+            version = leader["versions"][0]
+            return (
+                status["deployment"]["reporting_node_count"] == NODE_COUNT
+                and all(replica["state"] == "healthy" for replica in status["replicas"])
+                and {row["acknowledged_version"] for row in leader["routers"]}
+                == {version["version"]}
+                and leader["requested_hash_key_id"] == 0
+                and leader["received_us"] > start_us
+                and (version["next_hash_key"] or {"id": version["hash_key_id"]})["id"] == key_id
+            )
+
+        start_us = time.time() * 1e6
+        poll_until(is_in_force)
+
+
+@pytest.fixture(name="cluster")
+def start_two_router_cluster(tmp_path):
+    with ExitStack() as cleanup:
+        cleanup.callback(shutil.rmtree, tmp_path / "etcd/data", ignore_errors=True)
+        network = LiveNetwork(cleanup, tmp_path)
+        network.create_hosts(["a", "c"], [("a", "c")])
+        cluster = RestoredCluster(network, tmp_path, epoch_seconds=1)
+        cluster.start_all_nodes()
+        yield cluster
+
+
+def test_restored_directory_does_not_reuse_a_hash_key_id(cluster):
+    cluster.take_backups(["directory"])
+    assert "hash key 2." in cluster.run_client("rotate-key")
+    cluster.restore_backups(["directory"])
+    assert "hash key 3." in cluster.run_client("rotate-key")
+
+
+def revoke_operator_without_controller(cluster):
+    """Returns the result of `publish`. The backup of the directory keeps the revoked key."""
+    cluster.wait_for_hash_key(1)
+    cluster.take_backups(["directory"])
+    cluster.kill_nodes(["controller-0"])
+    cluster.run_client("publish")
+    cluster.run_client("revoke", "operator")
+    command = cluster.network.wrap_command("management", PROGRAM, "publish", cluster.config_option)
+    return subprocess.run(command, capture_output=True, text=True, timeout=120)
+
+
+def test_publish_names_an_etcd_member_that_lacks_a_revocation(cluster):
+    result = revoke_operator_without_controller(cluster)
+    assert result.returncode == 1 and "etcd-0 may still accept" in result.stderr
+    cluster.restart_nodes(["controller-0"])
+    poll_until(lambda: cluster.list_nodes_behind() == ["feed-0"])  # No feed runs.
+    cluster.run_client("publish")
+
+
+@pytest.mark.xfail(
+    raises=pytest.fail.Exception, strict=True, reason="only a running controller installs etcd.crl"
+)
+def test_etcd_member_without_a_controller_refuses_a_revoked_key(cluster):
+    revoke_operator_without_controller(cluster)
+    cluster.restore_backups(["directory"])
+    with pytest.raises(subprocess.CalledProcessError):
+        cluster.run_client("drain", "a", "--return")
