@@ -11,7 +11,7 @@ control leaves b-d intact.
 
 import time
 
-from live_harness import PORT_ROWS, PROGRAM, list_gaps, live_network, poll_until, run_scenario
+from live_harness import PORT_ROWS, PROGRAM, list_gaps, live_network, run_scenario
 
 ROUTERS = ["a", "b", "c", "d"]
 format_fast_config = live_network.format_ospf_config
@@ -48,8 +48,8 @@ def check_histories(harness, arguments):
     socket_option = f"--ospf-socket={harness.directory}/frr-d/ospfd.vty"
     harness.start_node("d", "feed", PROGRAM, "feed", harness.ospf_option, socket_option)
     network.wait_for_route(["a", "c"])
-    poll_until(lambda: "to-b" in network.run_ip("d", "route show 10.2.0.0/24"))
-    poll_until(lambda: "to-c" in network.run_ip("b", "route show 10.2.0.0/24"))
+    live_network.poll_until(lambda: "to-b" in network.run_ip("d", "route show 10.2.0.0/24"))
+    live_network.poll_until(lambda: "to-c" in network.run_ip("b", "route show 10.2.0.0/24"))
     time.sleep(15)
     if not arguments.control:
         for router, interface in [("b", "to-d"), ("d", "to-b")]:
