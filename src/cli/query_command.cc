@@ -38,10 +38,7 @@ void add_input_files(const QueryOptions& options, ApiRequest& request) {
     for (const AddressRange& range : parse_address_list({text, *options.prefix_path, column})) {
       request.body += format_address_range(range) + '\n';
     }
-    if (request.body.empty()) {
-      log_warning("{} is empty, so no flow matches", *options.prefix_path);
-      request.body = "\n";  // Distinguishes the list from none, also before an AS table.
-    }
+    if (request.body.empty()) log_warning("{} is empty, so no flow matches", *options.prefix_path);
   }
   if (options.as_table_path) {
     collector::append_body_part(collector::kAsTableSizeParameter,

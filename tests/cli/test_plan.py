@@ -45,6 +45,27 @@ def test_names_the_limiting_routers_and_sufficient_budgets(tmp_path, line_networ
     assert (plan["min_coverage"], plan["limiting_routers"]) == (1, [])
 
 
+def test_states_sufficient_budgets_if_only_a_budget_of_0_limits_coverage(tmp_path):
+    tables = {
+        "links": "source,target,weight r1,r2,1 r1,r6,1 r0,r1,2 r2,r3,1 r3,r4,2 r4,r5,1 r4,r7,1 "
+        "r5,r6,1 r6,r7,1 r7,r8,2",
+        "demands": "source,target,flows r6,r7,2619 r3,r7,1336 r6,r6,6785 r7,r2,14457 r2,r3,6790 "
+        "r0,r5,14957 r3,r4,670 r0,r3,1053 r1,r3,3365 r8,r5,26691 r4,r6,5836 r7,r8,28043 "
+        "r3,r5,12062",
+        "budgets": "router,budget r2,0",
+    }
+    for name, rows in tables.items():
+        (tmp_path / name).write_text(rows.replace(" ", "\n"))
+    inputs = ["--demands", tmp_path / "demands", "--budgets", tmp_path / "budgets"]
+    plan, _ = compute_plan(tmp_path, tmp_path / "links", *inputs)
+    assert plan["min_coverage"] < 0.9
+    assert [row["router"] for row in plan["limiting_routers"]] == ["r2"]
+
+    rows = [f"{row['router']},{row['full_coverage_budget']}" for row in plan["routers"]]
+    (tmp_path / "budgets").write_text("\n".join(["router,budget", *rows]))
+    assert compute_plan(tmp_path, tmp_path / "links", *inputs)[0]["min_coverage"] == 1
+
+
 def test_reads_budgets_per_router(tmp_path, line_network):
     budgets = tmp_path / "budgets.csv"
     budgets.write_text("router,budget\nc,500\n")

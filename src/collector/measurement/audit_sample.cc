@@ -104,6 +104,7 @@ class AuditSample::Builder {
       --unread_manifest_counts_[router];
       read_list(router, manifest.measurement(), observations);
     }
+    sample_.is_router_complete_ = is_complete_;
     std::ranges::sort(record_fingerprints_);
     std::ranges::stable_sort(observations, {}, &Observation::fingerprint);
     for (auto begin = observations.begin(); begin != observations.end();) {
@@ -172,6 +173,8 @@ class AuditSample::Builder {
         .is_discarded = last_hop.context.next == kDiscardHop,
         .is_interior = interior_level == min_level,
         .is_recorded = std::ranges::binary_search(record_fingerprints_, first_hop.fingerprint)};
+    flow.is_ingress_silent =
+        flow.ingress != first_hop.context.router && !is_complete_[flow.ingress];
     flow.is_from_router = is_complete_[flow.ingress] && is_unseen_by(flow.ingress, observations);
     flow.may_have_unlisted_record = std::ranges::any_of(
         observations, std::bind_front(&Builder::has_unread_manifest, this), &Observation::context);

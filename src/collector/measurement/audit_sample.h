@@ -33,6 +33,8 @@ struct AuditFlow {
   bool is_recorded = false;   // A router's batches have a record of it.
   // It passed a router whose manifest lists no usable fingerprints, as in release 0.3.0.
   bool may_have_unlisted_record = false;
+  bool is_ingress_silent =
+      false;                    // Only a neighbor names `ingress`, which missed some of the epoch.
   bool is_from_router = false;  // `ingress` did not forward it but sent it, as with OSPF.
 };
 
@@ -53,6 +55,11 @@ class AuditSample {
   const AuditFlow* find_flow(uint64_t fingerprint) const {
     const uint64_t word = filter_[fingerprint / 64 & (filter_.size() - 1)];
     return (word >> fingerprint % 64 & 1) == 0 ? nullptr : search_flow(fingerprint);
+  }
+
+  // Whether `router` counted the whole epoch.
+  bool is_router_complete(RouterId router) const {
+    return router < is_router_complete_.size() && is_router_complete_[router];
   }
 
   // Empty for 0, which stands for an unnamed or unknown port.
@@ -76,6 +83,7 @@ class AuditSample {
   std::vector<AuditFlow> flows_;  // Ascending by fingerprint.
   std::vector<uint64_t> filter_;  // A Bloom filter with one bit per flow. Its size is a power of 2.
   std::vector<std::string> port_names_;
+  std::vector<bool> is_router_complete_;
   FlowCountsByLink lost_flow_counts_;
   std::vector<double> unseen_flow_counts_;
 };

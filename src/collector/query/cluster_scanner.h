@@ -24,6 +24,7 @@ class ClusterScanner {
   ClusterScanner(const ApiContext& context, MergeService& merge_service, QueryLimits limits,
                  ApiRequest request, Query query, std::vector<uint16_t> remote_shards);
 
+  const ApiContext& get_context() const { return context_; }
   const Deployment& get_deployment() const { return context_.deployment; }
   ObjectStore& get_store() const { return context_.store; }
   const std::shared_ptr<PinnedSnapshot>& get_snapshot() const { return snapshot_; }

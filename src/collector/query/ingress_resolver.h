@@ -18,9 +18,10 @@ class IngressResolver {
   // The edge routers whose traffic could reach `context` in `epoch`. Throws UnavailableError.
   std::vector<RouterId> find_ingress_routers(Epoch epoch, const Context& context);
 
- private:
+  // Throws UnavailableError.
   EpochHistoryPointer get_history(Epoch epoch);
 
+ private:
   ObjectStore& store_;
   HistoryBuilder& history_builder_;
   std::mutex mutex_;

@@ -1,10 +1,12 @@
 #include "collector/query/ingress_shares.h"
 
+#include <algorithm>
 #include <mutex>
 #include <nlohmann/json.hpp>
 #include <unordered_map>
 
 #include "collector/measurement/audit_sample.h"
+#include "collector/query/ingress_resolver.h"
 #include "common/api/json_text.h"
 #include "common/batch/flow_fingerprint.h"
 
@@ -59,24 +61,39 @@ class SampleCache {
   std::map<Epoch, std::shared_ptr<Entry>> entries_;
 };
 
+// Whether traffic can reach `router` from a neighbor that would not have listed it.
+bool has_silent_neighbor(RouterId router, const EpochHistory& history, const AuditSample& sample) {
+  return std::ranges::any_of(history.states, [&](const RoutingStatePointer& state) {
+    return std::ranges::any_of(state->get_links(), [&](const Link& link) {
+      return link.target == router && !sample.is_router_complete(link.source);
+    });
+  });
+}
+
 // Thread-safe.
 class IngressCounter {
  public:
-  explicit IngressCounter(const Deployment& deployment) : samples_(deployment) {}
+  explicit IngressCounter(const ApiContext& context)
+      : samples_(context.deployment), resolver_(context.store, context.history_builder) {}
 
   void add_rows(FieldReader& reader, RowSelection rows) {
     const std::shared_ptr<const AuditSample> sample = samples_.get_sample(reader.get_snapshot());
     ValueBlock fingerprints;
     read_fingerprints(reader, rows, fingerprints);
-    std::vector<const AuditFlow*> flows;
+    std::vector<std::pair<const AuditFlow*, RouterId>> flows;  // With their ingress, if known.
     for (const uint64_t fingerprint : std::span(fingerprints).first(rows.size())) {
       const AuditFlow* flow = sample->find_flow(fingerprint);
-      if (flow && flow->ingress_weight > 0) flows.push_back(flow);
+      if (!flow || flow->ingress_weight == 0) continue;
+      const bool is_unknown =
+          flow->is_ingress_silent &&
+          has_silent_neighbor(flow->ingress, *resolver_.get_history(reader.get_snapshot().epoch),
+                              *sample);
+      flows.emplace_back(flow, is_unknown ? kNoRouter : flow->ingress);
     }
     const std::lock_guard lock(mutex_);
     counts_.matching_flow_count += rows.size();
-    for (const AuditFlow* flow : flows) {
-      counts_.estimates[{flow->ingress, sample->get_port_name(flow->ingress_port)}].add_estimate(
+    for (const auto& [flow, ingress] : flows) {
+      counts_.estimates[{ingress, sample->get_port_name(flow->ingress_port)}].add_estimate(
           {1, flow->ingress_weight, compute_added_variance(*flow)});
     }
   }
@@ -99,6 +116,7 @@ class IngressCounter {
   }
 
   SampleCache samples_;
+  IngressResolver resolver_;
   std::mutex mutex_;
   IngressCounts counts_;
   std::unordered_map<uint64_t, uint32_t> row_counts_;  // By fingerprint.
@@ -131,7 +149,7 @@ void IngressCounts::add_encoded_counts(std::string_view json) {
 }
 
 IngressCounts count_ingress_flows(const ClusterScanner& scanner) {
-  IngressCounter counter(scanner.get_deployment());
+  IngressCounter counter(scanner.get_context());
   scanner.scan_shards(
       scanner.get_shard_request(),
       [&](FieldReader& reader, RowSelection rows, size_t /*thread_index*/) {

@@ -119,8 +119,19 @@ struct QueryEndpoint {
     if (statuses.empty() || !statuses[0].flow_count) --range.last;
   }
 
+  // Another collector's clock may be slightly ahead, and saved records show that this one is slow.
+  void check_period_begun(const EpochRange& range) const {
+    const Epoch open_epoch = context.deployment.timing.get_epoch(context.get_time_us());
+    if (range.first <= open_epoch ||
+        !context.store.list_local_epochs(range.first, INT64_MAX).empty())
+      return;
+    throw InputError("epoch {} has not begun; the last ended epoch is {}", range.first,
+                     open_epoch - 1);
+  }
+
   ApiResponse handle_query(ApiRequest request) const {
     Query query = parse_query(request, kind, context.deployment, context.get_time_us());
+    if (!request.get_flag("misdated")) check_period_begun(query.source.range);
     if (request.get_flag(kSkipUnmergedParameter)) remove_unmerged_end(query.source.range);
     request.parameters.erase(kSkipUnmergedParameter);  // The other shards get the resulting range.
     std::vector<uint16_t> remote_shards;

@@ -1,6 +1,7 @@
 #include "common/address_list/address_list.h"
 
 #include <algorithm>
+#include <bit>
 #include <cctype>
 #include <map>
 #include <string>
@@ -51,24 +52,36 @@ CellPointers find_address_cells(ListRow row) {
   return cells;
 }
 
-// The block that starts at `first`, if `text` is its prefix length or, as in the delegation files
-// of the registries, its number of addresses.
-std::optional<AddressRange> find_aligned_block(const NumericAddress& first, std::string_view text) {
-  if (const auto length = try_parse_prefix_length(text, first.ip_version)) {
-    const AddressRange prefix = make_prefix_range(first, *length);
-    return prefix.first == first ? std::optional(prefix) : std::nullopt;
-  }
+std::optional<AddressRange> find_aligned_prefix(const NumericAddress& first,
+                                                std::string_view text) {
+  const std::optional<uint32_t> length = try_parse_prefix_length(text, first.ip_version);
+  if (!length) return std::nullopt;
+  const AddressRange prefix = make_prefix_range(first, *length);
+  return prefix.first == first ? std::optional(prefix) : std::nullopt;
+}
+
+// The IPv4 block that starts at `first`, if `text` is its number of addresses, as in the delegation
+// files of the registries.
+std::optional<AddressRange> find_counted_block(const NumericAddress& first, std::string_view text) {
   const uint32_t count = try_parse_decimal(text).value_or(0);
   const __uint128_t start = convert_to_integer(first);
-  if (first.ip_version != 4 || count == 0 || (start | count) % kAddressCountUnit != 0 ||
+  const uint32_t alignment = count < kAddressCountUnit ? std::bit_ceil(count) : kAddressCountUnit;
+  if (first.ip_version != 4 || count == 0 || (start | count) % alignment != 0 ||
       start + count - 1 > UINT32_MAX) {
     return std::nullopt;
   }
   return AddressRange{first, convert_to_address(4, start + count - 1)};
 }
 
+// Whether `text` is a number of addresses that cannot be a prefix length or a small score.
+bool is_large_address_count(const NumericAddress& first, std::string_view text) {
+  return try_parse_decimal(text) >= kAddressCountUnit && find_counted_block(first, text);
+}
+
 bool is_likely_block_size(const NumericAddress& first, const ListCell& cell) {
-  if (find_aligned_block(first, cell.text)) return !cell.has_name_word({"port"});
+  if (find_aligned_prefix(first, cell.text) || is_large_address_count(first, cell.text)) {
+    return !cell.has_name_word({"port"});
+  }
   return !cell.is_named() && first.ip_version == 4 &&
          try_parse_prefix_length(cell.text, 4) >= kMinLikelyPrefixLength;
 }
@@ -111,26 +124,38 @@ void visit_rows(const AddressListSource& source, const ListRowHandler& handle_ro
   (is_json_list(text) ? visit_json_rows : visit_text_rows)(text, source.name, handle_row);
 }
 
-// The column that holds a block size in most of the first rows, whatever its name. Empty if none.
-std::string find_block_size_column(const AddressListSource& source) {
-  std::map<std::string, size_t> match_counts;
+struct BlockSizeColumn {
+  std::string name;                 // Empty if the list has none.
+  bool has_address_counts = false;  // For IPv4. An IPv6 row always has a prefix length.
+};
+
+// The column that holds a block size in most of the first rows with a number, whatever its name.
+BlockSizeColumn find_block_size_column(const AddressListSource& source) {
+  struct Evidence {
+    size_t match_count = 0;
+    bool has_address_counts = false;
+  };
+  std::map<std::string, Evidence> columns;
   size_t row_count = 0;
-  size_t address_count = 0;
+  size_t sampled_count = 0;
   visit_rows(source, [&](ListRow row) {
     const CellPointers addresses = find_address_cells(row);
+    bool has_number = false;
     if (addresses.size() == 1 && is_single_address(*addresses[0])) {
-      bool has_number = false;
+      const NumericAddress& first = addresses[0]->range->first;
       for (const ListCell& cell : row) {
         if (!try_parse_decimal(cell.text)) continue;
         has_number = true;
-        match_counts[cell.column] += is_likely_block_size(addresses[0]->range->first, cell);
+        columns[cell.column].match_count += is_likely_block_size(first, cell);
+        columns[cell.column].has_address_counts |= is_large_address_count(first, cell.text);
       }
-      address_count += has_number;
     }
-    return ++row_count < kSampledRowCount;
+    sampled_count += has_number;
+    row_count += !addresses.empty();
+    return sampled_count < kSampledRowCount && row_count < kMaxAddressListSize;
   });
-  for (const auto& [column, count] : match_counts) {
-    if (2 * count > address_count) return column;
+  for (const auto& [name, evidence] : columns) {
+    if (2 * evidence.match_count > sampled_count) return {name, evidence.has_address_counts};
   }
   return {};
 }
@@ -138,7 +163,7 @@ std::string find_block_size_column(const AddressListSource& source) {
 // Turns rows into entries.
 class EntryReader {
  public:
-  EntryReader(std::string block_size_column, bool has_next_hops,
+  EntryReader(BlockSizeColumn block_size_column, bool has_next_hops,
               const ListEntryHandler& handle_entry)
       : block_size_column_(std::move(block_size_column)),
         has_next_hops_(has_next_hops),
@@ -185,17 +210,25 @@ class EntryReader {
   void read_address(ListRow row, const ListCell& address) const {
     const auto size_cell = std::ranges::find_if(row, [&](const ListCell& cell) {
       return &cell != &address && !cell.text.empty() &&
-             (is_explicit_length(cell) || cell.column == block_size_column_);
+             (is_explicit_length(cell) || cell.column == block_size_column_.name);
     });
     if (size_cell == row.end() || !is_single_address(address)) {
       return add_entry(*address.range, row, {&address});
     }
     const std::string_view size = size_cell->text;
+    const NumericAddress& first = address.range->first;
+    const bool is_count = block_size_column_.has_address_counts && first.ip_version == 4;
     const std::optional<AddressRange> block =
         is_explicit_length(*size_cell)
             ? parse_range_notation(
                   fmt::format("{}/{}", address.text, size.substr(size.starts_with('/'))))
-            : find_aligned_block(address.range->first, size);
+            : (is_count ? find_counted_block : find_aligned_prefix)(first, size);
+    if (!block && is_count) {
+      throw InputError(
+          "column {} holds numbers of addresses, but no block of {:.20} starts at {}; "
+          "write the row as a range, {}",
+          size_cell->column, size, address.text, kColumnHint);
+    }
     if (!block) {
       throw InputError(
           "column {} resembles a prefix length, but {}/{:.20} is not a network; name it mask, {}",
@@ -212,7 +245,7 @@ class EntryReader {
     handle_entry_(range, other_cells);
   }
 
-  std::string block_size_column_;
+  BlockSizeColumn block_size_column_;
   bool has_next_hops_;
   const ListEntryHandler& handle_entry_;
   std::optional<std::string> address_column_;  // That of the last entry.
@@ -225,8 +258,8 @@ void visit_address_list(const AddressListSource& source, const ListEntryHandler&
     throw InputError("{} contains NUL bytes; save it as CSV in UTF-8", source.name);
   }
   const std::string column = normalize_name(source.column);
-  EntryReader reader(column.empty() ? find_block_size_column(source) : "", source.has_next_hops,
-                     handle_entry);
+  EntryReader reader(column.empty() ? find_block_size_column(source) : BlockSizeColumn(),
+                     source.has_next_hops, handle_entry);
   visit_rows(source, [&](ListRow row) {
     if (!column.empty()) {
       const auto cell = std::ranges::find(row, column, &ListCell::column);

@@ -31,8 +31,9 @@ std::optional<uint32_t> try_parse_dotted_quad(std::string_view text) {
 
 std::optional<NumericAddress> try_parse_single_address(std::string_view text) {
   if (const auto value = try_parse_dotted_quad(text)) return convert_to_address(4, *value);
-  if (!parse_ip_address(text)) return std::nullopt;
-  return parse_address_range(text).first;
+  const std::optional<ParsedIpAddress> parsed = parse_ip_address(text);
+  if (!parsed) return std::nullopt;
+  return make_numeric_address(parsed->address, parsed->ip_version);
 }
 
 std::optional<AddressRange> try_parse_range_end(const NumericAddress& first,
@@ -84,18 +85,29 @@ std::optional<AddressRange> try_parse_range_notation(std::string_view text) {
   if (separator == kNotFound) return AddressRange{*address, *address};
   const std::string_view suffix = trim_spaces(text.substr(separator + 1));
   if (text[separator] == '-') return try_parse_range_end(*address, suffix);
-  // The length of an IPv4-mapped prefix counts IPv6 bits.
-  const bool is_ipv6_text = address_text.find(':') != kNotFound;
-  const std::optional<uint32_t> length = try_parse_prefix_length(suffix, is_ipv6_text ? 6 : 4);
+  const std::optional<uint32_t> length = try_parse_prefix_length(suffix, address->ip_version);
   if (!length) return std::nullopt;
-  return is_ipv6_text && address->ip_version == 4
-             ? parse_address_range(fmt::format("{}/{}", address_text, *length))
-             : make_prefix_range(*address, *length);
+  return make_prefix_range(*address, *length);
 }
 
 AddressRange parse_range_notation(std::string_view text) {
   if (const auto range = try_parse_range_notation(text)) return *range;
   throw InputError("'{:.90}' is not an IP address, a prefix or an ascending range", text);
+}
+
+std::optional<AddressRange> find_mapped_ipv4_range(const AddressRange& range) {
+  constexpr __uint128_t kFirstMappedAddress = __uint128_t{0xFFFF} << kIpv4BitCount;
+  const __uint128_t first = convert_to_integer(range.first) - kFirstMappedAddress;
+  const __uint128_t last = convert_to_integer(range.last) - kFirstMappedAddress;
+  if (first > UINT32_MAX || last > UINT32_MAX || last - first == UINT32_MAX) return std::nullopt;
+  return AddressRange{convert_to_address(4, first), convert_to_address(4, last)};
+}
+
+void add_searched_range(const AddressRange& range, std::string_view text,
+                        std::vector<AddressRange>& ranges) {
+  ranges.push_back(range);
+  const std::optional<AddressRange> ipv4_range = find_mapped_ipv4_range(range);
+  if (ipv4_range && text.find('.') != kNotFound) ranges.push_back(*ipv4_range);
 }
 
 std::string_view remove_port_suffix(std::string_view text) {

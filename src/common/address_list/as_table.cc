@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <numeric>
+#include <queue>
 
 #include "common/address_list/address_notation.h"
 #include "common/address_list/as_rows.h"
@@ -35,22 +36,30 @@ AsTable::AsTable(std::vector<AsEntry> entries) {
     return left.range.first != right.range.first ? left.range.first < right.range.first
                                                  : left.range.last > right.range.last;
   });
-  std::vector<AsEntry> open_entries;  // Those that contain the current address, innermost last.
-  const auto close_innermost_entry = [&] {
-    const NumericAddress last = open_entries.back().range.last;
-    while (!open_entries.empty() && open_entries.back().range.last <= last) open_entries.pop_back();
+  // The smallest of the entries that contain the current address is on top, or the last of equally
+  // small ones. An entry that has ended is removed once it reaches the top.
+  const auto has_lower_priority = [](const AsEntry* left, const AsEntry* right) {
+    const auto get_size = [](const AsEntry* entry) {
+      return convert_to_integer(entry->range.last) - convert_to_integer(entry->range.first);
+    };
+    return get_size(left) != get_size(right) ? get_size(left) > get_size(right) : left < right;
+  };
+  std::priority_queue open_entries(has_lower_priority, std::vector<const AsEntry*>());
+  const auto close_smallest_entry = [&] {
+    const NumericAddress last = open_entries.top()->range.last;
+    while (!open_entries.empty() && open_entries.top()->range.last <= last) open_entries.pop();
     if (open_entries.empty()) return;
     add_boundary(convert_to_address(last.ip_version, convert_to_integer(last) + 1),
-                 open_entries.back().as_number);
+                 open_entries.top()->as_number);
   };
   for (const AsEntry& entry : entries) {
-    while (!open_entries.empty() && open_entries.back().range.last < entry.range.first) {
-      close_innermost_entry();
+    while (!open_entries.empty() && open_entries.top()->range.last < entry.range.first) {
+      close_smallest_entry();
     }
-    add_boundary(entry.range.first, entry.as_number);
-    open_entries.push_back(entry);
+    open_entries.push(&entry);
+    add_boundary(entry.range.first, open_entries.top()->as_number);
   }
-  while (!open_entries.empty()) close_innermost_entry();
+  while (!open_entries.empty()) close_smallest_entry();
   build_slots();
 }
 

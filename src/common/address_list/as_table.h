@@ -22,7 +22,7 @@ struct AsEntry {
 // Immutable. The functions that read input throw InputError.
 class AsTable {
  public:
-  // An entry that lies within another one takes precedence.
+  // Where entries overlap, the smaller one takes precedence.
   explicit AsTable(std::vector<AsEntry> entries);
 
   // Reads an address list with a column of AS numbers, or a result of encode_table.

@@ -25,6 +25,7 @@ bool visit_json_value(const nlohmann::json& value, const std::string& name,
         return false;
       }
       if (member.is_string()) cells.emplace_back(normalize_name(key), member.get<std::string>());
+      if (member.is_null()) cells.emplace_back(normalize_name(key), "");
       if (member.is_number()) cells.emplace_back(normalize_name(key), member.dump());
     }
   }

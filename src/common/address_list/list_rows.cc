@@ -65,6 +65,10 @@ class TextRowReader {
   // Removes one row from `text`. Returns no cells for the rows before the first address.
   ListCells take_row(std::string_view& text) {
     const std::string_view row_start = text;
+    if (text.starts_with(';') && !allows_empty_first_cell(text)) {
+      has_commented_entry_ |= std::ranges::any_of(make_cells(take_fields(text, ';')), has_address);
+      return {};
+    }
     ListCells cells = take_cells(text);
     if (has_entry_) return cells;
     const auto address = std::ranges::find_if(cells, has_address);
@@ -76,12 +80,42 @@ class TextRowReader {
       return {};
     }
     has_entry_ = true;
-    read_header(address - cells.begin());
+    first_address_index_ = address - cells.begin();
+    read_header(first_address_index_);
+    if (separator_ == ';' && first_address_index_ > 0) check_no_commented_entry();
     text = row_start;
     return make_cells(take_fields(text, separator_));
   }
 
+  // Call this after the last row.
+  void check_end() const {
+    if (!has_entry_) check_no_commented_entry();
+  }
+
  private:
+  void check_no_commented_entry() const {
+    if (!has_commented_entry_) return;
+    throw InputError(
+        "the ; before the first address may start a comment or follow an empty cell; add a header "
+        "such as note;address, or start comments with #");
+  }
+
+  // Whether the leading semicolon of the first row of `text` follows a cell, and starts no comment.
+  bool allows_empty_first_cell(std::string_view text) const {
+    const ListCells cells = make_cells(take_fields(text, ';'));
+    if (has_entry_) {
+      return separator_ == ';' && (first_address_index_ > 0 || cells.size() <= names_.size());
+    }
+    const size_t index = std::ranges::find_if(cells, has_address) - cells.begin();
+    if (index == cells.size()) return true;  // It may be the header.
+    return std::ranges::any_of(preamble_, [&](std::string_view row) {
+      const std::vector<std::string> names = take_fields(row, ';');
+      return index < names.size() && !names[index].empty() &&
+             (!names[0].empty() || (is_address_column_name(names[index]) &&
+                                    std::ranges::count(trim_spaces(names[index]), ' ') <= 1));
+    });
+  }
+
   // A comment that follows an address ends the row.
   ListCells make_cells(const std::vector<std::string>& fields) const {
     if (fields.size() > kMaxListColumnCount) {
@@ -145,6 +179,8 @@ class TextRowReader {
   std::vector<std::string> names_;
   char separator_ = ',';
   bool has_entry_ = false;
+  size_t first_address_index_ = 0;
+  bool has_commented_entry_ = false;
 };
 
 }  // namespace
@@ -196,6 +232,7 @@ void visit_text_rows(std::string_view text, std::string_view source_name,
         remaining = text;
         if (!handle_row(reader.take_row(remaining))) return;
       }
+      if (remaining.empty()) reader.check_end();
     } catch (const InputError& error) {
       throw InputError("{}:{}: {}", source_name, line_number, error.what());
     }

@@ -5,7 +5,6 @@
 
 #include "common/base/error.h"
 #include "common/formats/importers.h"
-#include "common/formats/number.h"
 #include "common/formats/text.h"
 
 namespace flowstitch {
@@ -110,11 +109,13 @@ void read_node(GmlReader& reader, GraphBuilder& builder) {
 
 GmlEdge read_edge(GmlReader& reader) {
   GmlEdge edge;
+  WeightAttributes weights;
   while (const auto entry = reader.read_entry(kElementDepth)) {
     if (entry->key == "source") edge.source_id = entry->value;
     if (entry->key == "target") edge.target_id = entry->value;
-    if (is_weight_attribute(entry->key)) edge.weight = parse_number(entry->value, entry->key);
+    if (is_weight_attribute(entry->key)) weights.emplace_back(entry->key, entry->value);
   }
+  edge.weight = select_edge_weight(std::move(weights));
   return edge;
 }
 

@@ -122,6 +122,20 @@ bool is_weight_attribute(std::string_view name) {
   return normalized == "weight" || normalized == "cost" || normalized == "metric";
 }
 
+double select_edge_weight(WeightAttributes attributes) {
+  const auto is_alias = [](const auto& entry) { return normalize_name(entry.first) != "weight"; };
+  if (!std::ranges::all_of(attributes, is_alias)) std::erase_if(attributes, is_alias);
+  if (attributes.empty()) return 1;
+  const auto& [first_name, first_text] = attributes[0];
+  const double weight = parse_number(first_text, first_name);
+  for (const auto& [name, text] : attributes) {
+    if (parse_number(text, name) == weight) continue;
+    throw InputError("an edge has both {} {} and {} {}; name only the routing metric weight",
+                     first_name, first_text, name, text);
+  }
+  return weight;
+}
+
 bool is_label_attribute(std::string_view name) {
   const std::string normalized = normalize_name(name);
   return normalized == "label" || normalized == "name";

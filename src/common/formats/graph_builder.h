@@ -3,6 +3,7 @@
 #include <string>
 #include <string_view>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "common/formats/network_files.h"
@@ -50,6 +51,11 @@ class GraphBuilder {
 
 // True if an edge attribute with this name holds the routing weight.
 bool is_weight_attribute(std::string_view name);
+// The weight attributes of one edge, as names and values.
+using WeightAttributes = std::vector<std::pair<std::string, std::string>>;
+// Returns `weight` if the edge has it, else its `cost` or `metric`, else 1. Throws InputError if
+// the attributes that remain disagree.
+double select_edge_weight(WeightAttributes attributes);
 // True if a node attribute with this name holds the router's name.
 bool is_label_attribute(std::string_view name);
 

@@ -1,9 +1,10 @@
+#include <algorithm>
 #include <pugixml.hpp>
 #include <set>
+#include <vector>
 
 #include "common/base/error.h"
 #include "common/formats/importers.h"
-#include "common/formats/number.h"
 #include "common/formats/text.h"
 
 namespace flowstitch {
@@ -14,8 +15,7 @@ using KeyIds = std::set<std::string_view>;
 // The <key> declarations that matter for routing.
 struct Keys {
   KeyIds label_ids;
-  KeyIds weight_ids;
-  double default_weight = 1;
+  std::vector<pugi::xml_node> weight_keys;
 };
 
 std::string_view get_attribute(pugi::xml_node element, const char* name) {
@@ -27,10 +27,8 @@ Keys read_keys(pugi::xml_node root) {
   for (const pugi::xml_node key : root.children("key")) {
     const std::string_view name = get_attribute(key, "attr.name");
     if (is_label_attribute(name)) keys.label_ids.insert(get_attribute(key, "id"));
-    if (!is_weight_attribute(name) || get_attribute(key, "for") == "node") continue;
-    keys.weight_ids.insert(get_attribute(key, "id"));
-    if (const auto text = trim_spaces(key.child_value("default")); !text.empty()) {
-      keys.default_weight = parse_number(text, "default weight");
+    if (is_weight_attribute(name) && get_attribute(key, "for") != "node") {
+      keys.weight_keys.push_back(key);
     }
   }
   return keys;
@@ -43,6 +41,25 @@ std::string_view find_data(pugi::xml_node element, const KeyIds& key_ids) {
     if (!value.empty() && key_ids.contains(get_attribute(data, "key"))) return value;
   }
   return {};
+}
+
+double read_edge_weight(pugi::xml_node edge, const Keys& keys) {
+  WeightAttributes weights;
+  WeightAttributes default_weights;
+  for (const pugi::xml_node key : keys.weight_keys) {
+    const std::string_view name = get_attribute(key, "attr.name");
+    const std::string_view text = find_data(edge, {get_attribute(key, "id")});
+    const std::string_view default_text = trim_spaces(key.child_value("default"));
+    if (!text.empty()) weights.emplace_back(name, text);
+    if (!default_text.empty()) default_weights.emplace_back(name, default_text);
+  }
+  // NetworkX declares one key for each type of an attribute, so a value replaces their defaults.
+  for (const auto& entry : default_weights) {
+    if (std::ranges::count(weights, entry.first, &WeightAttributes::value_type::first) == 0) {
+      weights.push_back(entry);
+    }
+  }
+  return select_edge_weight(std::move(weights));
 }
 
 void add_graph(pugi::xml_node graph, const Keys& keys, size_t depth, GraphBuilder& builder) {
@@ -60,10 +77,8 @@ void add_graph(pugi::xml_node graph, const Keys& keys, size_t depth, GraphBuilde
   }
   const bool is_directed = get_attribute(graph, "edgedefault") == "directed";
   for (const pugi::xml_node edge : graph.children("edge")) {
-    const std::string_view weight = find_data(edge, keys.weight_ids);
     builder.add_edge(get_attribute(edge, "source"), get_attribute(edge, "target"),
-                     weight.empty() ? keys.default_weight : parse_number(weight, "weight"),
-                     edge.attribute("directed").as_bool(is_directed));
+                     read_edge_weight(edge, keys), edge.attribute("directed").as_bool(is_directed));
   }
 }
 

@@ -1,7 +1,9 @@
 #include "common/formats/network_files.h"
 
 #include <algorithm>
+#include <array>
 #include <iterator>
+#include <unordered_set>
 
 #include "common/base/error.h"
 #include "common/base/file.h"
@@ -57,13 +59,35 @@ void check_ignored_link_cell(std::string_view column_name, std::string_view /*va
   }
 }
 
+// A router may be named like a total, but then its link joins the links of the other rows.
+void check_no_total_row(const std::vector<std::array<std::string, 2>>& links,
+                        const std::string& path) {
+  const auto is_total_link = [](const auto& names) {
+    constexpr std::array kTotalNames = {"total", "totals", "grand_total", "subtotal",
+                                        "sum",   "summe",  "gesamt"};
+    return std::ranges::count(kTotalNames, normalize_name(names[0])) > 0;
+  };
+  std::unordered_set<std::string_view> other_names;
+  for (const auto& names : links) {
+    if (!is_total_link(names)) other_names.insert(names.begin(), names.end());
+  }
+  for (const auto& [source, target] : links) {
+    if (other_names.empty() || other_names.contains(source) || other_names.contains(target))
+      continue;
+    throw InputError("{}: the row of {} and {} is a total and not a link; remove it", path,
+                     quote_text(source), quote_text(target));
+  }
+}
+
 GraphBuilder parse_link_table(std::string_view text, const std::string& path) {
   TableSchema schema =
       make_pair_schema({{"weight", {"cost", "metric"}},
                         {"reverse_weight", {"reverse_cost", "reverse_metric"}, false}});
   schema.check_ignored_cell = check_ignored_link_cell;
   GraphBuilder builder;
+  std::vector<std::array<std::string, 2>> links;
   parse_table(text, path, schema, [&](const TableRow& row) {
+    links.push_back({std::string(row.get_text(kSource)), std::string(row.get_text(kTarget))});
     for (const size_t column : {kSource, kTarget}) {
       if (!builder.has_node(row.get_text(column))) builder.add_node(row.get_text(column), "");
     }
@@ -71,6 +95,7 @@ GraphBuilder parse_link_table(std::string_view text, const std::string& path) {
         row.get_text(kSource), row.get_text(kTarget), row.get_integer(kValue, 1),
         row.get_integer(row.has_value(kReverseValue) ? kReverseValue : kValue, 1));
   });
+  check_no_total_row(links, path);
   return builder;
 }
 

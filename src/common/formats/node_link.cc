@@ -17,13 +17,20 @@ std::string format_scalar(const json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
 }
 
-// Returns the first non-null attribute whose name matches, as text, or `default_text`.
-std::string find_attribute(const json& element, bool (*is_match)(std::string_view),
-                           const char* default_text) {
-  for (const auto& [name, value] : element.items()) {
-    if (!value.is_null() && is_match(name)) return format_scalar(value);
+std::string find_label(const json& node) {
+  for (const auto& [name, value] : node.items()) {
+    if (!value.is_null() && is_label_attribute(name)) return format_scalar(value);
   }
-  return default_text;
+  return "";
+}
+
+double read_link_weight(const json& edge) {
+  WeightAttributes weights;
+  for (const auto& [name, value] : edge.items()) {
+    if (!value.is_null() && is_weight_attribute(name))
+      weights.emplace_back(name, format_scalar(value));
+  }
+  return select_edge_weight(std::move(weights));
 }
 
 // D3 files identify nodes by their index.
@@ -36,15 +43,13 @@ GraphBuilder convert_graph(const json& document) {
   GraphBuilder builder;
   const json& nodes = get_json_array(document, "nodes");
   for (size_t index = 0; index < nodes.size(); ++index) {
-    builder.add_node(get_node_id(nodes, index),
-                     find_attribute(nodes[index], is_label_attribute, ""));
+    builder.add_node(get_node_id(nodes, index), find_label(nodes[index]));
   }
   const bool is_directed = document.contains("directed") && document["directed"] == true;
   for (const json& edge :
        get_json_array(document, document.contains("links") ? "links" : "edges")) {
     builder.add_edge(format_scalar(get_json_member(edge, "source")),
-                     format_scalar(get_json_member(edge, "target")),
-                     parse_number(find_attribute(edge, is_weight_attribute, "1"), "weight"),
+                     format_scalar(get_json_member(edge, "target")), read_link_weight(edge),
                      is_directed);
   }
   return builder;

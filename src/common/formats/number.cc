@@ -63,6 +63,18 @@ double parse_number(std::string_view text, std::string_view field_name, char sep
   throw InputError("{} {} is not a non-negative number", field_name, quote_text(text));
 }
 
+void NumberConventionCheck::add_number(std::string_view text) {
+  if (text.find_first_of(".,") == std::string_view::npos) return;
+  const std::optional<double> point_value = parse_localized_number(text, '.');
+  const std::optional<double> comma_value = parse_localized_number(text, ',');
+  if (!comma_value || point_value == comma_value) return;
+  (point_value ? ambiguous_text_ : decimal_comma_text_) = text;
+  if (ambiguous_text_.empty() || decimal_comma_text_.empty()) return;
+  throw InputError(
+      "{} is ambiguous in a table that also has {}; write numbers without digit groups",
+      quote_text(ambiguous_text_), quote_text(decimal_comma_text_));
+}
+
 uint32_t convert_to_integer(double value, std::string_view field_name, uint32_t minimum,
                             uint32_t maximum) {
   if (value != std::floor(value) || value < minimum || value > maximum) {

@@ -196,7 +196,9 @@ std::string_view TableRow::get_text(size_t column) const {
 }
 
 double TableRow::get_number(size_t column) const {
-  return parse_number(get_text(column), schema_.columns[column].name, separator_);
+  const double value = parse_number(get_text(column), schema_.columns[column].name, separator_);
+  convention_check_.add_number(get_text(column));
+  return value;
 }
 
 uint32_t TableRow::get_integer(size_t column, uint32_t minimum, uint32_t maximum) const {
@@ -211,6 +213,7 @@ std::vector<std::string> parse_table(std::string_view text, std::string_view sou
   text = remove_byte_order_mark(text);
   const Layout layout = find_layout(text, source_name, schema);
   RowSplitter splitter(layout.separator);
+  NumberConventionCheck convention_check;
   IgnoredColumns ignored_columns(schema, layout);
   std::vector<std::string_view> cells(schema.columns.size());
   for (size_t line_number = 1; !text.empty(); ++line_number) {
@@ -231,7 +234,8 @@ std::vector<std::string> parse_table(std::string_view text, std::string_view sou
       if (result != RowSplitter::Result::kComplete) throw InputError("a quote is not balanced");
       if (select_cells(splitter.get_fields(), layout, cells)) {
         ignored_columns.add_row(splitter.get_fields());
-        handle_row(TableRow(schema, cells, layout.field_indexes, layout.separator));
+        handle_row(
+            TableRow(schema, cells, layout.field_indexes, layout.separator, convention_check));
       }
     } catch (const InputError& error) {
       throw InputError("{}:{}: {}", source_name, first_line_number, error.what());

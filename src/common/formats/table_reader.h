@@ -11,6 +11,8 @@
 
 namespace flowstitch {
 
+class NumberConventionCheck;
+
 struct TableColumn {
   std::string_view name;                  // Lower case, with underscores between words.
   std::vector<std::string_view> aliases;  // Other accepted names, in the same form.
@@ -32,8 +34,13 @@ struct TableSchema {
 class TableRow {
  public:
   TableRow(const TableSchema& schema, std::span<const std::string_view> cells,
-           std::span<const std::optional<size_t>> field_indexes, char separator)
-      : schema_(schema), cells_(cells), field_indexes_(field_indexes), separator_(separator) {}
+           std::span<const std::optional<size_t>> field_indexes, char separator,
+           NumberConventionCheck& convention_check)
+      : schema_(schema),
+        cells_(cells),
+        field_indexes_(field_indexes),
+        separator_(separator),
+        convention_check_(convention_check) {}
 
   // False if the table lacks this optional column.
   bool has_column(size_t column) const { return field_indexes_[column].has_value(); }
@@ -50,6 +57,7 @@ class TableRow {
   std::span<const std::string_view> cells_;
   std::span<const std::optional<size_t>> field_indexes_;
   char separator_;
+  NumberConventionCheck& convention_check_;
 };
 
 using RowHandler = std::function<void(const TableRow& row)>;

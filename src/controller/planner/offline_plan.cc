@@ -117,21 +117,39 @@ std::string format_plan_file(const PlanInput& input, const PlanReport& report) {
   return fmt::to_string(text);
 }
 
+// What each router lacks for full coverage, in descending order.
+std::vector<std::pair<double, RouterId>> list_budget_increases(const PlanInput& input,
+                                                               const PlanReport& report) {
+  std::vector<std::pair<double, RouterId>> increases;
+  for (size_t router = 0; router < input.routers.size(); ++router) {
+    const double increase =
+        report.full_coverage_budgets[router] - input.routers[router].record_budget;
+    if (increase > 0) increases.emplace_back(increase, router);
+  }
+  std::ranges::sort(increases, std::greater{});
+  return increases;
+}
+
+// The linear program prices a relative increase of a budget, which is worthless for the budget 0.
+std::vector<LimitingRouter> rank_by_budget_increase(const PlanInput& input,
+                                                    const PlanReport& report) {
+  const auto increases = list_budget_increases(input, report);
+  double sum = 0;
+  for (const auto& [increase, router] : increases) sum += increase;
+  std::vector<LimitingRouter> routers;
+  routers.reserve(increases.size());
+  for (const auto& [increase, router] : increases) routers.push_back({router, increase / sum});
+  return routers;
+}
+
 std::string format_limits(const PlanInput& input, const PlanReport& report) {
   const std::vector<std::string>& names = input.topology.router_names;
   std::vector<std::string> limiting_lines;
   for (const auto& [router, weight] : report.plan.limiting_routers) {
     limiting_lines.push_back(fmt::format("{:<20} {:5.1f}%", names[router], 100 * weight));
   }
-  std::vector<std::pair<double, size_t>> increases;
-  for (size_t router = 0; router < names.size(); ++router) {
-    const double increase =
-        report.full_coverage_budgets[router] - input.routers[router].record_budget;
-    if (increase > 0) increases.emplace_back(increase, router);
-  }
-  std::ranges::sort(increases, std::greater{});
   std::vector<std::string> budget_lines;
-  for (const auto& [increase, router] : increases) {
+  for (const auto& [increase, router] : list_budget_increases(input, report)) {
     budget_lines.push_back(fmt::format("{:<20} {:.0f} (+{:.0f})", names[router],
                                        report.full_coverage_budgets[router], increase));
   }
@@ -251,7 +269,9 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
           return make_deadline_check(CLOCK_MONOTONIC, convert_to_us(share * limit_seconds));
         });
   }
-  if (report.plan.limiting_routers.empty()) {
+  if (report.plan.limiting_routers.empty() && report.alternatives) {
+    report.plan.limiting_routers = rank_by_budget_increase(input, report);
+  } else if (report.plan.limiting_routers.empty()) {
     std::ranges::transform(input.routers, report.full_coverage_budgets.begin(),
                            &RouterCapacity::record_budget);
   }

@@ -1,5 +1,7 @@
+#include <algorithm>
 #include <utility>
 
+#include "common/base/error.h"
 #include "common/base/time.h"
 #include "router/capture/capture_decoder.h"
 
@@ -10,6 +12,7 @@ constexpr uint32_t kMicrosecondMagic = 0xA1B2C3D4;
 constexpr uint32_t kNanosecondMagic = 0xA1B23C4D;
 constexpr size_t kFileHeaderSize = 24;
 constexpr size_t kPcapMinorVersionOffset = 6;
+constexpr size_t kPcapSnapshotLengthOffset = 16;
 constexpr size_t kLinkTypeOffset = 20;
 constexpr size_t kRecordHeaderSize = 16;
 constexpr size_t kCapturedLengthOffset = 8;
@@ -27,6 +30,14 @@ class PcapDecoder : public CaptureDecoder {
       auto frame_size = order_.read_integer<uint32_t>(bytes, kCapturedLengthOffset);
       auto original_size = order_.read_integer<uint32_t>(bytes, kOriginalLengthOffset);
       if (may_swap_lengths_ && frame_size > original_size) std::swap(frame_size, original_size);
+      const bool is_zeroed =
+          (frame_size | original_size) == 0 && order_.read_integer<uint64_t>(bytes, 0) == 0;
+      // Some writers understate one of the two limits, so only exceeding both is an error.
+      if (frame_size > std::max(original_size, snapshot_size_) || is_zeroed) {
+        if (progress.packet_count > 0) break;
+        throw InputError("the record is corrupt: it declares {} captured bytes of a packet of {}",
+                         frame_size, original_size);
+      }
       const size_t record_size = kRecordHeaderSize + frame_size;
       if (record_size > bytes.size()) {
         progress.required_byte_count = record_size;
@@ -50,6 +61,8 @@ class PcapDecoder : public CaptureDecoder {
     link_type_ = static_cast<uint16_t>(order_.read_integer<uint32_t>(bytes, kLinkTypeOffset));
     // Before version 2.4 the two lengths of a record may be in either order.
     may_swap_lengths_ = order_.read_integer<uint16_t>(bytes, kPcapMinorVersionOffset) < 4;
+    const auto snapshot_size = order_.read_integer<uint32_t>(bytes, kPcapSnapshotLengthOffset);
+    if (snapshot_size > 0) snapshot_size_ = snapshot_size;
     has_file_header_ = true;
     return {.consumed_byte_count = kFileHeaderSize};
   }
@@ -59,6 +72,7 @@ class PcapDecoder : public CaptureDecoder {
   bool has_file_header_ = false;
   bool may_swap_lengths_ = false;
   uint16_t link_type_ = 0;
+  uint32_t snapshot_size_ = UINT32_MAX;
 };
 
 }  // namespace

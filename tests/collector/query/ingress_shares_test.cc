@@ -90,6 +90,42 @@ TEST(IngressSharesTest, DoNotDependOnTheShardCount) {
   EXPECT_NE(text.find("\na,'=west,"), std::string::npos);
 }
 
+// The routers form the line 0 - 1 - 2, and router 2 lists flows that it received from router 1.
+TEST(IngressSharesTest, NameASilentRouterOnlyIfItsNeighborsReported) {
+  const Timing timing;
+  const int64_t start_us = timing.get_start_us(ShardedApi::kFirstEpoch);
+  const uint32_t hops = pack_hops(1, kNoRouter);
+  for (const bool has_first_router_reported : {false, true}) {
+    EpochInputs inputs(timing, ShardedApi::kFirstEpoch,
+                       make_symmetric_topology(3, {{0, 1}, {1, 2}}));
+    router::ParsedPacket packet;
+    packet.key = make_flow_key(2);
+    packet.time_us = start_us + kSecondUs;
+    packet.hops = hops;
+    for (const RouterId router : {0, 2}) {
+      if (router == 0 && !has_first_router_reported) continue;
+      router::TrafficMeter meter({timing, 0, {""}}, 1);
+      meter.start_epoch(start_us);
+      meter.set_context_count(1);
+      const FlowHash hash{};
+      const uint16_t context_index = 0;
+      if (router == 2) meter.add_packets({&packet, 1}, &hash, &context_index);
+      pb::Measurement& measurement = *inputs.add_manifest(router).mutable_measurement();
+      meter.write_measurement(std::vector{hops}, measurement);
+      measurement.set_end_us(start_us + timing.epoch_us);
+    }
+    ShardedApi api(1);
+    api.save_records(ShardedApi::kFirstEpoch,
+                     {make_single_part_record(packet.key, {1, 2, kNoRouter},
+                                              {1, 40, packet.time_us, packet.time_us})});
+    inputs.save_objects(api.get_store(0));
+    const nlohmann::json rows = fetch_ingress_rows(api, "any");
+    ASSERT_EQ(rows.size(), 1);
+    EXPECT_EQ(rows[0]["sampled_flows"], 1);
+    EXPECT_EQ(rows[0]["ingress_router"].dump(), has_first_router_reported ? "\"=1+1\"" : "null");
+  }
+}
+
 TEST(IngressSharesTest, StateTheMatchingFlowsIfNoneIsSampled) {
   ShardedApi api(2);
   api.save_records(ShardedApi::kFirstEpoch,

@@ -213,6 +213,7 @@ TEST_F(QueryFormatTest, RefusesInvalidParameters) {
                                                      {"tcp_flags", "syn,!syn"},
                                                      {"from", "2099-01-01"},
                                                      {"from", "now"},
+                                                     {"epoch", "30001000"},
                                                      {"group_by", "dst_port/8"},
                                                      {"group_by", "src_addr/33"},
                                                      {"group_by", "src_addr/24/48/64"},

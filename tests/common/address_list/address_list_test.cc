@@ -37,7 +37,12 @@ TEST(AddressListTest, ReadsEveryNotationOfOneNetwork) {
            "Threat feed\n\"203.0.113.0\",\"203.0.113.255\",\"3405803776\"\n",
            "203.0.113.0-203.0.113.255\n",
            "203.0.113.0 - 255 # scanners, such as 192.0.2.1\n",
-           "::ffff:203.0.113.0/120\n",
+           "203.0.113.0/24\n;192.0.2.0/24\n",
+           ";Block list\n;192.0.2.0/24\n203.0.113.0/24\n",
+           "203.0.113.0/24 ; SBL1\n;192.0.2.0/24 ; SBL2\n",
+           "cidr;note\n203.0.113.0/24;a\n;192.0.2.0/24;b\n",
+           "note;host\n;203.0.113.0/24\n",
+           ";CIDR\n;203.0.113.0/24\n",
            "# Top\nStart\tEnd\tNetblock\tName\n203.000.113.000\t203.000.113.255\t24\ta \"b\", c\n",
            "Start End\n203.0.113.0 203.0.113.255\n",
            "; Updated daily\n;\n203.0.113.0/24 ; SBL1\n; 192.0.2.0/24 ; SBL2\n;end\n",
@@ -54,11 +59,11 @@ TEST(AddressListTest, ReadsEveryNotationOfOneNetwork) {
 }
 
 TEST(AddressListTest, ReadsEveryNotationOfOneAddress) {
-  for (const char* text : {"::ffff:203.0.113.10", "::FFFF:cb00:710a", "203[.]0[.]113[.]10",
-                           "203.0.113.10:443", "203.0.113.10\t5\n", "203.0.113.10 command server\n",
-                           "203.0.113.10#seen\n", "source.ip,port\n203.0.113.10,31\n",
-                           ("####\n\"first_seen_utc\",\"dst_ip\",\"dst_port\"\n"
-                            "\"2027-01-08 12:56:10\",\"203.0.113.10\",\"22\"\n")}) {
+  for (const char* text :
+       {"203[.]0[.]113[.]10", "203.0.113.10:443", "203.0.113.10\t5\n",
+        "203.0.113.10 command server\n", "203.0.113.10#seen\n", "source.ip,port\n203.0.113.10,31\n",
+        ("####\n\"first_seen_utc\",\"dst_ip\",\"dst_port\"\n"
+         "\"2027-01-08 12:56:10\",\"203.0.113.10\",\"22\"\n")}) {
     EXPECT_EQ(read_list(text), "203.0.113.10") << text;
   }
 }
@@ -69,6 +74,24 @@ TEST(AddressListTest, OmitsNoAddressOfARow) {
   EXPECT_EQ(read_list("ipv4,ipv6\n192.0.2.1,\n,2001:db8::1\n"), "192.0.2.1 2001:db8::1");
   EXPECT_EQ(read_list("[2001:db8::1]:443\n2001:db8::,48\n192.0.2.3-192.0.2.9\n"),
             "2001:db8::1 2001:db8::/48 192.0.2.3-192.0.2.9");
+}
+
+TEST(AddressListTest, ReadsARowWithAnEmptyFirstCell) {
+  EXPECT_EQ(read_list("ipv4;ipv6\n192.0.2.1;\n;2001:db8::1\n"), "192.0.2.1 2001:db8::1");
+  EXPECT_EQ(read_list("bot;192.0.2.1\n;192.0.2.2\n"), "192.0.2.1 192.0.2.2");
+}
+
+TEST(AddressListTest, FindsTheBlockSizesAfterManySingleAddresses) {
+  std::string text;
+  for (int index = 0; index < 1000; ++index) text += "10.0.0.1\n";
+  EXPECT_TRUE(read_list(text + "192.0.2.0,24\n").ends_with(" 192.0.2.0/24"));
+}
+
+TEST(AddressListTest, ReadsSmallBlocksOfADelegationFileAsAddressCounts) {
+  EXPECT_EQ(
+      read_list(
+          "x|ipv4|192.0.2.32|32\nx|ipv4|10.0.0.0|256\nx|ipv4|10.0.1.64|64\nx|ipv6|2001:db8::|32\n"),
+      "192.0.2.32/27 10.0.0.0/24 10.0.1.64/26 2001:db8::/32");
 }
 
 TEST(AddressListTest, ReadsOnlyTheSelectedColumn) {
@@ -93,6 +116,9 @@ TEST(AddressListTest, RefusesInvalidAndAmbiguousRows) {
            {"network,mask\n192.0.2.0,#REF!\n", "'192.0.2.0/#REF!' is not"},
            {"src_ip,dst_ip\n10.0.0.1,10.0.0.2\n", "columns src_ip and dst_ip both hold"},
            {"203.0.113.10,24\n", "column 2 resembles a prefix length"},
+           {"10.0.0.0,256\n192.0.2.0,24\n", "list:2: column 2 holds numbers of addresses"},
+           {";192.0.2.1\nbot;192.0.2.2\n", "may start a comment or follow an empty cell"},
+           {";192.0.2.1\n;192.0.2.2\n", "may start a comment or follow an empty cell"},
            {"0.0.0.0 malware.example\n", "hosts file"},
            {"{\"ip\":\"192.0.2.1\"}\n{\"ip\":\"example.org\"}\n", "list:2: 'example.org' is not"},
            {"{\"ip\":\"192.0.2.1\"}\n{\"ip\":\"192.0", "list:2: invalid JSON"},

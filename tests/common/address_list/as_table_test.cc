@@ -79,14 +79,20 @@ TEST(AsTableTest, ReadsPrefixTables) {
 }
 
 TEST(AsTableTest, FindsTheOriginInTablesOfRoutes) {
-  for (const char* text :
-       {"64496_64500,10.1.0.0/24\n", "192.0.2.1,64500,10.1.0.0/24\n",
-        "! Networks\n10.2.0.0/24\n7,192.0.2.1,64496_64500,10.1.0.0/24\nCustomer#1,,,10.3.0.0/24\n",
-        "% Dump\n64500\t10.1.0.0/24\t312\n64511\t10.1.0.0/24\t2\n",
-        "64511\t10.1.0.0/24\t2\n{64500,64501}\t10.1.0.0/24\t312\n",
-        "prefix,peer_as,origin_as,peers\n10.1.0.0/24,64496,64500,9\n10.1.0.0/24,64496,64511,1\n",
-        "start,end,asn,score\n10.2.0.0,10.2.0.255,,5\n10.1.0.0,10.1.0.255,64500,5\n",
-        "10.1.0.0,10.1.0.255,64500,5\n10.2.0.0,10.2.0.255,,5\n"}) {
+  for (
+      const char* text :
+      {"64496_64500,10.1.0.0/24\n", "192.0.2.1,64500,10.1.0.0/24\n",
+       "! Networks\n10.2.0.0/24\n7,192.0.2.1,64496_64500,10.1.0.0/24\nCustomer#1,,,10.3.0.0/24\n",
+       "% Dump\n64500\t10.1.0.0/24\t312\n64511\t10.1.0.0/24\t2\n",
+       "64511\t10.1.0.0/24\t2\n{64500,64501}\t10.1.0.0/24\t312\n",
+       "prefix,peer_as,origin_as,peers\n10.1.0.0/24,64496,64500,9\n10.1.0.0/24,64496,64511,1\n",
+       "start,end,asn,score\n10.2.0.0,10.2.0.255,,5\n10.1.0.0,10.1.0.255,64500,5\n",
+       "customer1,64496_64500,10.1.0.0/24\n", "prefix,neighbor_as,asn\n10.1.0.0/24,64496,64500\n",
+       "prefix,origin,origin_as\n10.1.0.0/24,IGP,64500\n",
+       "::ffff:10.1.0.0/120,64500\n::ffff:0:0/96,7\n",
+       R"({"network":"10.1.0.0/24","asn":"AS64500","as_domain":""})",
+       R"([{"net":"10.1.0.0/24","asn":64500,"as_size":9},{"net":"10.2.0.0/24","asn":null,"as_size":9}])",
+       "10.1.0.0,10.1.0.255,64500,5\n10.2.0.0,10.2.0.255,,5\n"}) {
     const AsTable table = AsTable::parse_table(text, "table");
     EXPECT_EQ(find_as(table, "10.1.0.1"), 64500) << text;
     EXPECT_EQ(find_as(table, "10.2.0.1"), 0) << text;
@@ -95,6 +101,29 @@ TEST(AsTableTest, FindsTheOriginInTablesOfRoutes) {
   EXPECT_THROW(AsTable::parse_table("10.1.0.0/24\n", "table"), InputError);
   EXPECT_THROW(AsTable::parse_table("prefix,asn\n10.1.0.0/24,1\n10.2.0.0/24,x\n", "table"),
                InputError);
+}
+
+TEST(AsTableTest, RefusesTwoColumnsThatMayHoldTheOrigin) {
+  EXPECT_THROW(AsTable::parse_table("prefix,src_as,dst_as\n10.1.0.0/24,1,2\n", "table"),
+               InputError);
+}
+
+TEST(AsTableTest, TheSmallestOfPartlyOverlappingRangesDecides) {
+  std::mt19937 random(1);
+  std::vector<AsEntry> entries;  // By descending size.
+  for (uint32_t size = 60; size > 0; --size) {
+    const uint32_t first = random() % 500;
+    entries.push_back({{convert_to_address(4, first), convert_to_address(4, first + size)}, size});
+  }
+  const AsTable table(entries);
+  for (uint32_t value = 0; value < 600; ++value) {
+    const NumericAddress address = convert_to_address(4, value);
+    uint32_t expected = 0;
+    for (const auto& [range, as_number] : entries) {
+      if (range.first <= address && address <= range.last) expected = as_number;
+    }
+    EXPECT_EQ(table.find_as_number(address), expected) << value;
+  }
 }
 
 TEST(AsTableTest, TheLongestPrefixDecidesAfterEncoding) {

@@ -93,6 +93,18 @@ TEST_F(NetworkFiles, FractionalWeightsKeepTheirRatio) {
   EXPECT_EQ(topology.find_link(1, 0)->weight * 4, topology.find_link(1, 2)->weight);
 }
 
+TEST_F(NetworkFiles, WeightTakesPrecedenceOverCost) {
+  for (const char* text :
+       {R"({"nodes": [{}, {}], "links": [{"source": 0, "target": 1, "weight": 10, "cost": 9000}]})",
+        "graph [ node [ id 0 ] node [ id 1 ] edge [ source 0 target 1 weight 10 cost 9000 ] ]",
+        R"(<graphml><key id="c" attr.name="cost"/><key id="w" attr.name="weight"/><graph>
+           <node id="a"/><node id="b"/><edge source="a" target="b"><data key="c">9000</data>
+           <data key="w">10</data></edge></graph></graphml>)",
+        "source,target,cost,weight\nTotal,b,9000,10\nb,c,1,1\n"}) {
+    EXPECT_EQ(read_topology(write_input(text)).find_link(0, 1)->weight, 10) << text;
+  }
+}
+
 TEST_F(NetworkFiles, InvalidTopologiesNameTheCause) {
   std::string deep_gml = "graph [";
   std::string deep_graphml;
@@ -107,6 +119,9 @@ TEST_F(NetworkFiles, InvalidTopologiesNameTheCause) {
            {"source,target,weight\nZ\xFCrich,b,1\n", "UTF-8"},
            {"graph [ node [ id 1 ] node [ id 1 ] ]", "node id \"1\" appears twice"},
            {"graph [ node [ id 1 ] edge [ source 1 target 2 ] ]", "undefined node \"2\""},
+           {"source|target|weight\na|b|10.000\nb|c|1.000.000\n", ":3: \"10.000\" is ambiguous"},
+           {"source,target,weight\na,b,1\nTotal,all,1\n", "is a total and not a link"},
+           {"graph [ edge [ cost 1 metric 2 ] ]", "both cost 1 and metric 2"},
            {"<html/>", "expected a <graphml> element"},
            {R"({"nodes": [1], "links": []})", "node 0 must be an object"},
            {deep_gml, "nested more than"},

@@ -97,6 +97,19 @@ TEST_P(CaptureFileTest, ReturnsIntactPcapRecordsBeforeAnError) {
   EXPECT_EQ(packets_.size(), 1);
 }
 
+TEST_P(CaptureFileTest, RefusesImpossiblePcapRecordHeaders) {
+  for (const Words& header : {Words{0, 0, 0, 0}, Words{1, 3, 136, 60}}) {
+    bytes_.clear();
+    add_words({0xA1B2C3D4, join_fields(2, 4), 0, 0, 64, 1});
+    add_pcap_record(1, 2, 80);
+    add_words(header);
+    bytes_.append(header[2], 'x');
+    add_pcap_record(1, 4, 60);
+    EXPECT_NE(read_capture().find("offset 120: the record is corrupt"), std::string::npos);
+    EXPECT_EQ(packets_.size(), 1);
+  }
+}
+
 TEST_P(CaptureFileTest, ReadsPcapngSectionsWithTheirOwnByteOrderAndInterfaces) {
   add_section();
   add_block(1, {join_fields(1, 0), 0});

@@ -175,7 +175,9 @@ class ExpressionParser {
   std::vector<AddressRange> parse_addresses() {
     std::vector<AddressRange> ranges;
     const auto parse_item = [&] {
-      ranges.push_back(tokens_.take_value("an IP address or a prefix", try_parse_network));
+      const std::string text(tokens_.peek_token());
+      add_searched_range(tokens_.take_value("an IP address or a prefix", try_parse_network), text,
+                         ranges);
     };
     if (tokens_.accept_keyword({"in"})) {
       parse_list(parse_item);

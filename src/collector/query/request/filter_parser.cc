@@ -29,26 +29,36 @@ ValueRange parse_value_range(const std::string& name, const std::string& item, u
   return range;
 }
 
+std::vector<AddressRange> parse_request_list(const ApiRequest& request, std::string_view list) {
+  std::vector<AddressRange> ranges;
+  for (const AddressRange& range :
+       parse_address_list({list, "prefix list", request.get_text("prefix_column").value_or("")})) {
+    ranges.push_back(range);
+    if (const auto ipv4_range = find_mapped_ipv4_range(range)) ranges.push_back(*ipv4_range);
+  }
+  return ranges;
+}
+
+Condition make_address_condition(std::string_view name, std::vector<AddressRange> ranges) {
+  if (ranges.empty()) return make_disjunction({});
+  return {AddressTest{PrefixSet(std::move(ranges)), name != "dst_addr", name != "src_addr"}};
+}
+
 void add_address_conditions(const ApiRequest& request, Conjunction& conditions) {
   const std::array<std::string, 3> names = {"src_addr", "dst_addr", "address"};
   const std::string list_target = request.get_text("prefix_list").value_or("address");
   if (std::ranges::count(names, list_target) == 0) {
     throw InputError("prefix_list '{:.60}' is not address, src_addr or dst_addr", list_target);
   }
-  const std::optional<std::string_view> list = split_request_body(request).address_list;
   for (const std::string& name : names) {
     std::vector<AddressRange> ranges;
-    if (list && name == list_target) {
-      ranges = parse_address_list(
-          {*list, "prefix list", request.get_text("prefix_column").value_or("")});
-    }
     for (const std::string& item : get_list_items(request, name)) {
-      ranges.push_back(parse_range_notation(item));
+      add_searched_range(parse_range_notation(item), item, ranges);
     }
-    if (ranges.empty() && list && name == list_target) conditions.push_back(make_disjunction({}));
-    if (ranges.empty()) continue;
-    conditions.push_back(
-        {AddressTest{PrefixSet(std::move(ranges)), name != "dst_addr", name != "src_addr"}});
+    if (!ranges.empty()) conditions.push_back(make_address_condition(name, std::move(ranges)));
+  }
+  if (const std::optional<std::string_view> list = split_request_body(request).address_list) {
+    conditions.push_back(make_address_condition(list_target, parse_request_list(request, *list)));
   }
 }
 
@@ -104,7 +114,7 @@ std::vector<ApiParameter> get_filter_parameters() {
       {"src_addr", "Source addresses or prefixes", "array"},
       {"dst_addr", "Destination addresses or prefixes", "array"},
       {"prefix_list",
-       "The filter that a prefix list adds to: address (default), src_addr, dst_addr"},
+       "Which address must be in the prefix list: address (either; default), src_addr, dst_addr"},
       {"prefix_column", "The name or number of the only column to read from a prefix list"},
       {"port", "Ports or ranges such as 6660-6669, as the source or the destination", "array"},
       {"src_port", "Source ports or ranges", "array"},

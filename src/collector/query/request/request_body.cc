@@ -23,6 +23,8 @@ RequestBody split_request_body(const ApiRequest& request) {
 void append_body_part(const std::string& size_parameter, std::string_view bytes,
                       ApiRequest& request) {
   if (request.method != "POST") request.body.clear();
+  // Before another part, an empty list needs one byte to differ from no list.
+  if (request.method == "POST" && request.body.empty()) request.body = "\n";
   request.method = "POST";
   request.body += bytes;
   request.parameters.emplace(size_parameter, std::to_string(bytes.size()));
