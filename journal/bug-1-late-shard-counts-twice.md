@@ -15,9 +15,22 @@ compare at the start of each epoch.
 
 **Cost:** Replicas that routers reach but that hear no peer save no records of later epochs. Those wait in the spools.
 
-**Limits and rejected designs:** If two replicas of one shard and a router all miss the revision and reach only each
-other, they still save unsplit batches. They cannot tell that from one replica being down, so the check in
-docs/deployment.md stays.
-
 **Script:** With an unoptimized build, the tester's script timed out waiting for the fence that it needs. With epochs of
 4 s instead of 2 s, it gave the expected 400 rows.
+
+## Two replicas that both miss the revision
+
+They cannot tell that from one replica being down, so they saved a late router's unsplit batches.
+
+**Fix:** The addition is now saved on a quorum of every existing shard before any collector stores the revision. Any two
+replicas then include one that knows of it, and that one states the new shard count to the other.
+
+**Test:** `LateShardTest.TwoReplicasThatMissTheRevisionStoreNothingAfterItsAnnouncement`, which fails with the fix
+disabled, and `tests/cluster/test_postponed_shard.py`.
+
+**Cost:** Adding a shard needs a quorum in every shard, and upgraded collectors in the other shards. If a shard loses its quorum
+between the dry run and the write, the others may hold an announcement without a revision. Their uploads then wait from
+its first epoch until `publish` is repeated, as its error says. Files that are copied instead of published get no announcement.
+
+**Rejected on paper:** Withholding the revision from routers until the collectors have it fails when a spooled batch is
+split later. Moving the flows of an unsplit batch afterwards needs rewritten manifests on two shards.

@@ -13,5 +13,5 @@ hide a router's only records, or those with the smaller clock error.
 **Test:** `MisdatingTest.LateUploadsNeverHideRecordsThatArrivedOnTime` and
 `MisdatingTest.ListsOfRelease05StayOnlyBesideACredibleSecondRecording`, which failed before the fix.
 
-**Cost and limits:** Arrival times are in memory, so both recordings stay if all three replicas restart between them.
+**Cost and limits:** Both recordings stay if all three replicas are replaced between them.
 A correct list of an earlier release is also replaced if the router has no other records in that epoch.

@@ -14,7 +14,7 @@ epoch.
 **Test:** The three `ExpiryTest.Survives*` cases failed before the fix.
 `BoundaryFromFastClocksOnAReturningReplicaHidesNothing` guards against the rejected design below.
 
-**Cost:** Expiry is final: raising a limit no longer brings back expired epochs that the third replica holds, unless all three are stopped ([bug 929](bug-929-raised-limit-restores-nothing.md)). One new marker file, which 0.5.0 ignores.
+**Cost:** It caused [bug 929](bug-929-raised-limit-restores-nothing.md). One new marker file, which 0.5.0 ignores.
 
 **Limits and rejected designs:** Adopting any one peer's saved boundary is simpler, but a replica that was down while
 fast clocks were corrected would later hide correctly dated records. A shard whose three markers were all lost under

@@ -13,6 +13,23 @@ the listed process continues. An enclosed process is listed only by the rule of 
 **Test:** `MisdatingTest.ASlowCollectorClockHidesNothing`, `FutureRecordsReturnIfTheirProcessContinuesOnTime` and
 `ABackwardStepOfAllClocksOverAWholeProcessHidesNothing`, which failed before the fix.
 
-**Cost and limits:** After such a reboot both recordings stay, with a `clock_error` gap. A list of 0.5.0 that chose
-the wrong one of two recordings is replaced only if the other manifest states a greater clock error; nothing else that
-is stored tells them apart.
+**Cost:** After such a reboot both recordings stay, with a `clock_error` gap.
+
+## Lists of 0.5.0 that chose the wrong recording
+
+We first believed that nothing stored tells them from right ones. But a process whose clock is corrected continues beyond
+the epochs that it skipped. A list of 0.5.0 now stays only with such evidence; docs/formats/misdated-list.md has the rule.
+A first version reviewed the lists before the records that follow the correction had arrived, and restored a right list.
+
+**Test:** `MisdatingTest.ListOfRelease05ThatChoseTheWrongRecordingIsReplaced`, which fails with the fix disabled.
+
+**Cost:** A right list is dropped too if a restart corrected the clock, and both recordings then stay. The review reads every
+epoch's index once, and each epoch with such a list is merged again.
+
+## Restarts erased the arrival times
+
+After a rolling restart, a late second recording was never listed. Each collector now saves its arrival log.
+
+**Test:** `MisdatingTest.ArrivalTimesSurviveARestartOfTheCollector`, which fails with the fix disabled.
+
+**Cost:** One small synced file per epoch.

@@ -14,4 +14,13 @@ shard, and its replica applies the value. A query also asks each other shard onl
 **Test:** `tests/cluster/test_postponed_shard.py` and `LateShardTest.PostponedShardDoesNotServeTheEpochBeforeIt`. No test
 isolates the query's clamp. The tester's script now gives 200 rows and 25,600 billed bytes for every epoch.
 
-**Limit:** A new collector that has not yet received the revision still uses the former value for requests sent to it.
+## A new collector that misses the revision
+
+It kept the former value for the requests sent to it.
+
+**Fix:** An added collector defers uploads and refuses reads of timed epochs until a revision, or the files of a collector
+of shard 0, confirm its `first_epoch` (`ShardConfirmation`).
+
+**Test:** `LateShardTest.AddedReplicaNeitherStoresNorServesUntilItsFirstEpochIsFinal`, which fails with the fix disabled.
+
+**Cost:** If the shard was added by copying files, its collectors wait at each start for one report of shard 0, about 5 s.

@@ -13,9 +13,20 @@ epochs, while that peer's repair waited for caught-up peers.
 **Test:** `ReadErrorTest.TwoIntactReplicasServeAfterAllRestart`; three of its four cases failed before the fix.
 
 **Cost:** If a second disk is outdated and holds only a part of such an epoch, answers omit what the unreadable disk alone
-holds, until it is readable and, at worst, scrubbed. An epoch that a restarted intact replica lacks still gets status 503.
+holds, until it is readable and, at worst, scrubbed.
 
-**Still open:** While every read keeps failing, that replica copies and loses the same objects again and again, and its
-peers' catch-up with it is slow: about two seconds for each epoch with an unoptimized build on an overloaded machine. The
-tester's script, which waits 12 s, passed in two runs on tmpfs and failed in four on a busy disk. The cause of the
-slowness was not established.
+## While every read keeps failing
+
+The peers' catch-up took about two seconds for each epoch on an overloaded machine. Reading the code gave three causes:
+
+| Cause | Fix | Test |
+|---|---|---|
+| A catch-up took one round trip for each epoch that the peer lacked, and the peer read up to 32 indexes for each. | One reply settles all epochs that it lists. | `ShardTest.CatchUpWithAPeerThatLacksEveryEpochTakesFewRoundTrips` |
+| The replica copied and lost the same objects again and again. Each loss raised its incarnation, and its disk filled. | A copy for an unreadable epoch counts only if it can be read back. | `UnreadableReplicaTest.StopsCopyingWhatItLosesAtOnce` |
+| A peer that lacked an epoch waited until the replica could read it, even with all of its objects. | The replica lists the unreadable ids, and the peer waits only for those. | `UnreadableReplicaTest.WipedPeerServesOnceItHoldsTheUnreadableObjects` |
+
+The first two tests fail with all three fixes disabled. The third passes then, probably because the repeated copies make the epoch
+briefly readable. The tester's script also passed in one run before these fixes.
+
+**Cost:** Two new fields, which 0.5.0 ignores. If the unreadable ids are unknown, a peer that starts without the epoch still
+answers for it with status 503, because the unreadable disk may hold the only copy of a saved record.

@@ -67,8 +67,10 @@ class MemoryDisk final : public Disk {
 
   void set_free_bytes(uint64_t free_bytes) { free_bytes_ = free_bytes; }
   void set_sync_failure(bool has_failure) { has_sync_failure_ = has_failure; }
-  // Applies to the paths that begin with `path_prefix`.
-  void set_read_failure(ReadFailure failure, const std::string& path_prefix = "") {
+  // Applies to the paths that begin with `path_prefix` and end with `path_suffix`.
+  void set_read_failure(ReadFailure failure, const std::string& path_prefix = "",
+                        const std::string& path_suffix = "") {
+    unreadable_suffix_ = path_suffix;
     read_failure_ = failure;
     unreadable_prefix_ = path_prefix;
   }
@@ -110,7 +112,8 @@ class MemoryDisk final : public Disk {
   using Files = std::map<std::string, File>;
 
   void check_readable(const std::string& path, ReadFailure min_failure) const {
-    if (read_failure_ >= min_failure && path.starts_with(unreadable_prefix_)) {
+    if (read_failure_ >= min_failure && path.starts_with(unreadable_prefix_) &&
+        path.ends_with(unreadable_suffix_)) {
       throw Error("cannot read {}: input/output error", path);
     }
   }
@@ -130,6 +133,7 @@ class MemoryDisk final : public Disk {
   bool has_sync_failure_ = false;
   ReadFailure read_failure_ = ReadFailure::kNone;
   std::string unreadable_prefix_;
+  std::string unreadable_suffix_;
   std::string unremovable_path_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "collector/api/shard_announcement.h"
 #include "common/api/json_text.h"
 #include "common/config/revision_marker.h"
 #include "common/revision/directory_recovery.h"
@@ -66,6 +67,7 @@ ApiResponse accept_revision(const ApiContext& context, RevisionServer& server,
       std::make_shared<const Revision>(request.body, context.deployment.directory);
   check_transition(context.deployment, revision->get_deployment());
   check_added_shards(context, revision->get_deployment());
+  announce_added_shards(context, revision->get_deployment());
   // A client repeats a request whose answer was lost.
   if (!server.store_revision(revision) &&
       server.get_revision()->get_time_us() != revision->get_time_us()) {

@@ -1,9 +1,11 @@
 #include "collector/misdating/misdating_detector.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "collector/misdating/list_review.h"
 #include "collector/misdating/misdated_list.h"
+#include "common/base/file.h"
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
 
@@ -12,7 +14,6 @@ namespace {
 
 constexpr int64_t kChecksPerEpoch = 4;
 constexpr Epoch kComingEpochCount = 2;  // Checked before they begin.
-constexpr Epoch kUploadEpochCount = 2;  // The last ended epochs, whose uploads may be under way.
 // A starting replica checks every stored epoch, and each check loads an index.
 constexpr size_t kMaxCheckedEpochCount = 32;
 
@@ -34,6 +35,20 @@ std::vector<ObjectId> read_saved_ids(ObjectStore& store, Epoch epoch) {
 
 }  // namespace
 
+MisdatingDetector::MisdatingDetector(ObjectStore& store, LocalIdLister list_local_ids,
+                                     std::string arrival_log_path)
+    : unfiltered_store_(store),
+      store_(store, Dating::kCorrect),
+      list_local_ids_(std::move(list_local_ids)),
+      arrival_log_path_(std::move(arrival_log_path)) {
+  if (std::error_code error; !std::filesystem::exists(arrival_log_path_, error)) return;
+  try {
+    arrivals_ = ArrivalLog(read_file(arrival_log_path_));
+  } catch (const Error& error) {
+    log_warning("ignoring {}: {}", arrival_log_path_, error.what());
+  }
+}
+
 void MisdatingDetector::check_epochs(Epoch open_epoch) {
   const bool has_stepped = open_epoch < open_epoch_ || open_epoch > open_epoch_ + kComingEpochCount;
   if (has_stepped) first_steady_epoch_ = open_epoch;
@@ -42,6 +57,7 @@ void MisdatingDetector::check_epochs(Epoch open_epoch) {
   open_epoch_ = open_epoch;
   arrivals_.set_open_epoch(open_epoch, has_stepped);
   observe_timely_arrivals();
+  save_arrival_log();
   observe_future_epochs();
   processes_.clear();
   for (const auto& [epoch, digest] :
@@ -57,6 +73,18 @@ void MisdatingDetector::observe_timely_arrivals() {
     for (const RouterProcess& process : find_router_processes(list_local_ids_(stored.epoch))) {
       arrivals_.add_timely_arrival(process, stored.epoch);
     }
+  }
+}
+
+// A failure only loses evidence, so the checks continue on a full disk.
+void MisdatingDetector::save_arrival_log() {
+  std::string encoded = arrivals_.encode_log();
+  if (encoded == saved_arrival_log_) return;
+  saved_arrival_log_ = std::move(encoded);
+  try {
+    write_file(arrival_log_path_, saved_arrival_log_);
+  } catch (const Error& error) {
+    log_warning("cannot save the arrival times: {}", error.what());
   }
 }
 
@@ -105,6 +133,7 @@ void MisdatingDetector::check_changed_epochs() {
     ++checked_count;
     if (check_ended_epoch(epoch)) checked_digests_[epoch] = digest;
   }
+  if (checked_count < kMaxCheckedEpochCount) recorded_spans_.reset();
 }
 
 // If one process has recorded the epochs before, during and after all those of another, the other
@@ -113,6 +142,8 @@ void MisdatingDetector::check_changed_epochs() {
 bool MisdatingDetector::check_ended_epoch(Epoch epoch) {
   const std::vector<ObjectId> local_ids = list_local_ids_(epoch);
   if (std::ranges::count(local_ids, ObjectKind::kMisdatedList, &ObjectId::kind) > 0) {
+    // The records that follow a corrected clock are evidence too, and may still be under way.
+    if (open_epoch_ - first_steady_epoch_ <= kUploadEpochCount) return false;
     review_lists(epoch);
   }
   const auto has_batch = [&](const RouterProcess& process) {
@@ -146,15 +177,37 @@ bool MisdatingDetector::check_ended_epoch(Epoch epoch) {
 
 void MisdatingDetector::review_lists(Epoch epoch) {
   for (const EpochSnapshotPointer& snapshot : unfiltered_store_.read_retained(epoch, epoch)) {
-    const auto replacement = review_misdated_lists(*snapshot, read_processes(epoch + 1));
-    if (!replacement) continue;
-    store_.write_quorum(*replacement);
+    const auto review =
+        review_misdated_lists(*snapshot, read_processes(epoch + 1),
+                              std::bind_front(&MisdatingDetector::read_recorded_spans, this));
+    if (!review) continue;
+    store_.write_quorum(review->replacement);
     processes_.erase(epoch);
+    if (!review->has_restored_records) continue;
     log_warning(
         "epoch {} had records that were listed as misdated without sufficient evidence; answers "
         "and bills include them again",
         epoch);
   }
+}
+
+const RecordedSpans& MisdatingDetector::read_recorded_spans() {
+  if (recorded_spans_) return *recorded_spans_;
+  const std::vector<EpochDigest> local_epochs =
+      store_.list_local_epochs(kFirstTimedEpoch, open_epoch_);
+  const Epoch first = local_epochs.empty() ? open_epoch_ : local_epochs.front().epoch;
+  RecordedSpans spans;
+  // The quorum read completes the local epochs.
+  for (const EpochDigest& stored : store_.read_quorum_digests(first, open_epoch_)) {
+    std::vector<ObjectId> ids = list_local_ids_(stored.epoch);
+    std::erase_if(ids, [](const ObjectId& id) { return id.kind != ObjectKind::kBatch; });
+    for (const RouterProcess& process : find_router_processes(ids)) {
+      RecordedSpan& span = spans.try_emplace(process, RecordedSpan{stored.epoch}).first->second;
+      span.last_epoch = stored.epoch;
+      ++span.epoch_count;
+    }
+  }
+  return recorded_spans_.emplace(std::move(spans));
 }
 
 MisdatingDetector::Enclosure MisdatingDetector::find_enclosure(Epoch epoch,

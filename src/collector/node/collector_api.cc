@@ -5,6 +5,7 @@
 #include "collector/api/coverage_peers.h"
 #include "collector/api/coverage_routes.h"
 #include "collector/api/peer_clients.h"
+#include "collector/api/shard_announcement.h"
 #include "collector/api/shard_batches.h"
 #include "collector/api/shard_retention.h"
 #include "collector/api/web_routes.h"
@@ -141,6 +142,7 @@ class CollectorApi final : public ApiServices {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
         make_revision_routes(context_, environment.revisions),
+        make_shard_announcement_routes(context_),
         make_coverage_peer_routes(context_, merge_service_, periods_),
         misdated_queries_.take_flagged_requests(
             make_query_routes(context_, coverage_, merge_service_)),

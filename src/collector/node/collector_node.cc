@@ -8,6 +8,7 @@
 #include "collector/api/shard_retention.h"
 #include "collector/misdating/misdating_detector.h"
 #include "collector/node/api_host.h"
+#include "collector/node/shard_confirmation.h"
 #include "collector/replication/directory_identity.h"
 #include "collector/replication/replicated_store.h"
 #include "common/base/heap.h"
@@ -74,8 +75,10 @@ void run_collector(const CollectorNodeOptions& options) {
   WorkerExecutor scrub_executor(runtime);
   WorkerExecutor copy_executor(runtime);
   WorkerExecutor version_executor(runtime);
+  const Epoch first_shard_epoch = deployment.collectors.at(options.index).first_epoch;
   Replica replica(
-      {options.index, timing, maintenance, deployment.get_shard_layout()},
+      {options.index, timing, maintenance, deployment.get_shard_layout(),
+       /*is_shard_confirmed=*/first_shard_epoch == 0},
       {runtime.get_transport(), local_store, write_executor, scrub_executor, copy_executor},
       runtime.get_time_us());
   ReplicatedStore store(replica, local_store, options.node.data_directory, [&](auto task) {
@@ -85,10 +88,12 @@ void run_collector(const CollectorNodeOptions& options) {
   StoreView dated_store(store, Dating::kCorrect);
   StoreView misdated_store(store, Dating::kMisdated);
   MisdatingDetector misdating_detector(
-      store, [&](Epoch epoch) { return local_store.read_inventory(epoch).second; });
+      store, [&](Epoch epoch) { return local_store.read_inventory(epoch).second; },
+      options.node.data_directory + "/arrivals");
   const Step misdating_step = misdating_detector.make_step(
       timing, [&] { return get_shard_open_epoch(timing, replica.get_health()); });
   RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
+  ShardConfirmation shard_confirmation(options.index, first_shard_epoch, revisions, replica);
   std::optional<ApiHost> api;
   const absl::Cleanup stop_threads = [&] {
     store.close();
@@ -106,11 +111,13 @@ void run_collector(const CollectorNodeOptions& options) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
     replica.set_shards(next.deployment.get_shard_layout());
+    shard_confirmation.set_first_epoch(next.deployment.collectors.at(options.index).first_epoch);
     return true;
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment, &revisions);
   runtime.post_task([&] { store.open(); });
-  runtime.run({&replica, &versions, &*api, &revisions, &follower}, kCollectorTickUs);
+  runtime.run({&replica, &versions, &*api, &revisions, &follower, &shard_confirmation},
+              kCollectorTickUs);
 
   store.close();
   replica.start_handover([&] { runtime.stop(); });

@@ -1,6 +1,7 @@
 #include "collector/replication/local_store.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 
 #include "collector/replication/retention_marker.h"
@@ -133,6 +134,14 @@ std::vector<EpochSelection> LocalStore::select_epochs(Epoch first, Epoch last, s
   return selections;
 }
 
+Epoch LocalStore::find_first_timed_epoch() const {
+  const std::scoped_lock lock(mutex_);
+  const auto entry =
+      std::find_if(epochs_.lower_bound(first_retained_epoch_), epochs_.end(),
+                   [](const auto& candidate) { return candidate.second.get_object_count() > 0; });
+  return entry == epochs_.end() ? UINT64_MAX : entry->first;
+}
+
 uint64_t LocalStore::sum_digests(Epoch first, Epoch last) const {
   const std::scoped_lock lock(mutex_);
   uint64_t digest = 0;
@@ -263,6 +272,32 @@ EpochIntervals LocalStore::list_unreadable_epochs() const {
   return unreadable_epochs_;
 }
 
+EpochIntervals LocalStore::list_unscanned_epochs() const {
+  const std::scoped_lock lock(mutex_);
+  EpochIntervals epochs;
+  for (const auto& [begin, end] : unreadable_epochs_) {
+    for (Epoch epoch = begin; epoch < end; ++epoch) {
+      if (epochs_.at(epoch).has_unscanned_data()) epochs.push_back({epoch, epoch + 1});
+    }
+  }
+  return normalize_ranges(std::move(epochs));
+}
+
+std::vector<ObjectId> LocalStore::list_known_ids(Epoch epoch) {
+  load_index(epoch);
+  return visit_epoch(epoch, [](StoredEpoch& stored) {
+    const std::vector<ObjectId> readable_ids = stored.list_ids(std::nullopt);
+    std::vector<ObjectId> ids;
+    std::ranges::set_union(readable_ids, stored.get_unreadable_ids(), std::back_inserter(ids));
+    return ids;
+  });
+}
+
+bool LocalStore::is_repair_suspended(Epoch epoch) const {
+  const std::scoped_lock lock(mutex_);
+  return suspended_repair_epochs_.contains(epoch);
+}
+
 std::string LocalStore::find_read_error(Epoch first, Epoch last) const {
   const std::scoped_lock lock(mutex_);
   const EpochIntervals epochs = intersect_ranges(unreadable_epochs_, {{first, last + 1}});
@@ -281,6 +316,10 @@ void LocalStore::forget_unreadable_data(Epoch first, Epoch end, uint64_t loss_co
 }
 
 void LocalStore::retry_unreadable_epochs() {
+  {
+    const std::scoped_lock lock(mutex_);
+    suspended_repair_epochs_.clear();
+  }
   // A call continues after the last epoch of the previous one, so that every epoch gets its turn.
   const int64_t deadline_us = get_elapsed_us() + kMaxRetryDurationUs;
   for (const auto& [begin, end] : list_unreadable_epochs()) {
@@ -405,6 +444,10 @@ void LocalStore::append_to_segment(Epoch epoch, std::span<const ObjectRecord> re
     if (!open_segment) disk_.remove_path(path);
     throw;
   }
+  if (!is_repair_readable(epoch, path, open_segment ? open_segment->size : 0)) {
+    if (!open_segment) disk_.remove_path(path);
+    return;
+  }
   slot = segment;
   visit_epoch(epoch, [&](StoredEpoch& stored) {
     unindexed_epochs_.insert(epoch);
@@ -413,6 +456,21 @@ void LocalStore::append_to_segment(Epoch epoch, std::span<const ObjectRecord> re
     return resized_epochs_.insert(epoch).second;
   });
   options_.handle_arrival(epoch);
+}
+
+// While every read fails, each copy would be lost at once. That would fill the disk, and each loss
+// raises the incarnation, which restarts the peers' sessions.
+bool LocalStore::is_repair_readable(Epoch epoch, const std::string& path, uint64_t offset) {
+  if (find_read_error(epoch, epoch).empty()) return true;
+  bool is_readable = true;
+  try {
+    is_readable = is_memory_readable(disk_.map_file(path).substr(offset).view());
+  } catch (const Error&) {
+    is_readable = false;
+  }
+  const std::scoped_lock lock(mutex_);
+  if (!is_readable) suspended_repair_epochs_.insert(epoch);
+  return is_readable;
 }
 
 void LocalStore::write_index_files() {

@@ -43,6 +43,8 @@ class LocalStore {
 
   // The newest `max_count` non-empty epochs in [first, last], ascending.
   std::vector<EpochSelection> select_epochs(Epoch first, Epoch last, size_t max_count = SIZE_MAX);
+  // The first retained one that has objects; UINT64_MAX if there is none.
+  Epoch find_first_timed_epoch() const;
   uint64_t sum_digests(Epoch first, Epoch last) const;
   // The objects of one epoch and their sorted ids, at the same moment.
   std::pair<EpochSelection, std::vector<ObjectId>> read_inventory(Epoch epoch);
@@ -64,6 +66,13 @@ class LocalStore {
   std::set<Epoch> take_epochs_with_loss();
   // These epochs omit objects that the disk may still hold.
   EpochIntervals list_unreadable_epochs() const;
+  // Those among them whose omitted objects have unknown ids.
+  EpochIntervals list_unscanned_epochs() const;
+  // The sorted ids of one epoch's readable and unreadable objects.
+  std::vector<ObjectId> list_known_ids(Epoch epoch);
+  // True if a copy that was just written to `epoch` was unreadable too. Further ones would be
+  // useless until the next retry_unreadable_epochs.
+  bool is_repair_suspended(Epoch epoch) const;
   // The cause for the first such epoch in [first, last]; empty if there is none.
   std::string find_read_error(Epoch first, Epoch last) const;
   // Gives up the unreadable data of the epochs in [first, end), unless get_loss_count has risen
@@ -136,6 +145,7 @@ class LocalStore {
   void write_epoch(Epoch epoch, std::span<const ObjectRecord> records);
   void append_to_segment(Epoch epoch, std::span<const ObjectRecord> records,
                          std::optional<OpenSegment>& slot);
+  bool is_repair_readable(Epoch epoch, const std::string& path, uint64_t offset);
   std::optional<Epoch> take_unindexed_epoch();
   void measure_resized_epochs();
   void mark_and_remove_epochs(const std::function<void()>& remove_epochs);
@@ -159,6 +169,7 @@ class LocalStore {
   std::deque<Epoch> loaded_epochs_;  // Most recently used first.
   std::set<Epoch> epochs_with_loss_;
   EpochIntervals unreadable_epochs_;
+  std::set<Epoch> suspended_repair_epochs_;
   std::set<Epoch> resized_epochs_;
   std::set<Epoch> unindexed_epochs_;
   Epoch evicted_begin_ = 0;

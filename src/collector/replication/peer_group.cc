@@ -67,7 +67,9 @@ size_t PeerGroup::fetch_objects(int64_t now_us, ReplicaIndex peer, std::span<con
   for (const ObjectId& id : ids) {
     if (store_.is_deleted(id.epoch) || store_.contains_object(id)) continue;
     ++missing_count;
-    if (writer_.is_pending(id) || is_requested(peer, id)) continue;
+    if (writer_.is_pending(id) || is_requested(peer, id) || store_.is_repair_suspended(id.epoch)) {
+      continue;
+    }
     queues_[peer].scheduled.try_emplace(id, is_urgent ? now_us : now_us + retry_interval_us_ / 2);
   }
   return missing_count;

@@ -73,6 +73,13 @@ Epoch PeerStates::count_votes(Epoch own_vote, int64_t max_age_us) const {
   return std::max(votes[kQuorumSize - 1], kFirstTimedEpoch);
 }
 
+bool PeerStates::has_peer_withdrawing_expiry() const {
+  return std::ranges::any_of(peers_, [&](const auto& entry) {
+    return entry.second.state.is_withdrawing_expiry() &&
+           has_contact_within(entry.first, get_contact_timeout_us(timing_));
+  });
+}
+
 bool PeerStates::has_state_since(int64_t time_us) const {
   return std::ranges::any_of(
       peers_, [&](const auto& entry) { return entry.second.state.time_us() >= time_us; });

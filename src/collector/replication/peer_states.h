@@ -23,6 +23,8 @@ class PeerStates {
   Epoch compute_first_shard_epoch(Epoch own_first_unexpired_epoch) const;
   // The same without the votes of unreachable peers, which may have withdrawn them.
   Epoch compute_expiry_boundary(Epoch own_first_unexpired_epoch) const;
+  // See ReplicaState. Only reachable peers count.
+  bool has_peer_withdrawing_expiry() const;
   uint32_t get_max_shard_count() const;
   // True if a peer has stated its shard count at `time_us` or later, by its own clock.
   bool has_state_since(int64_t time_us) const;

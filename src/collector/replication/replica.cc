@@ -13,6 +13,7 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
                  int64_t now_us)
     : timing_(options.timing),
       shard_(options.collector_index / kReplicaCount),
+      is_shard_confirmed_(options.is_shard_confirmed),
       transport_(environment.transport),
       store_(environment.store),
       writer_(store_, environment.write_executor, get_retry_interval_us(timing_),
@@ -118,6 +119,10 @@ bool Replica::is_caught_up(Epoch first, Epoch last) const {
 
 void Replica::update_expiry_boundary(const ShardClock& clock) {
   RetentionPolicy& retention = maintenance_.get_retention();
+  is_withdrawing_expiry_ = is_withdrawing_expiry_ && catch_up_.is_starting();
+  if (is_withdrawing_expiry_ || peer_states_.has_peer_withdrawing_expiry()) {
+    return retention.withdraw_expiry_boundary();
+  }
   retention.adopt_expiry_boundary(
       peer_states_.compute_expiry_boundary(retention.get_first_unexpired_epoch()), clock);
   // What one replica has deleted and no other holds has expired too, as after a restore.
@@ -135,11 +140,34 @@ void Replica::update_shared_state(int64_t now_us) {
   pb::ReplicaState state;
   state.set_time_us(now_us);
   state.set_first_unexpired_epoch(first_unexpired_epoch);
-  state.set_shard_count(shards_.get_shard_count(timing_.get_epoch(now_us) + 1));
+  const Epoch next_epoch = timing_.get_epoch(now_us) + 1;
+  update_announced_shard_count(next_epoch);
+  state.set_shard_count(std::max(shards_.get_shard_count(next_epoch), announced_shard_count_));
+  state.set_is_withdrawing_expiry(is_withdrawing_expiry_);
   peers_.set_own_state(std::move(state));
   store_.set_first_shard_epoch(
       std::max(peer_states_.compute_first_shard_epoch(first_unexpired_epoch), first_stored_epoch_));
   catch_up_.set_time(peer_states_.get_latest_time_us(now_us));
+}
+
+void Replica::update_announced_shard_count(Epoch next_epoch) {
+  const uint64_t digest = store_.sum_digests(kPermanentEpoch, kPermanentEpoch);
+  if (std::exchange(permanent_digest_, digest) != digest) {
+    announcements_.clear();
+    for (const ObjectId& id : store_.list_ids(kPermanentEpoch, kShardAnnouncementKind)) {
+      announcements_.push_back(decode_shard_announcement(id));
+    }
+  }
+  announced_shard_count_ = 0;
+  for (const auto& [shard_count, first_epoch] : announcements_) {
+    if (shard_count <= shards_.get_shard_count() || first_epoch > next_epoch) continue;
+    announced_shard_count_ = std::max(announced_shard_count_, shard_count);
+  }
+}
+
+bool Replica::lacks_added_shard() const {
+  return std::max<uint32_t>(peer_states_.get_max_shard_count(), announced_shard_count_) >
+         shards_.get_shard_count();
 }
 
 // Losing an object is a partial wipe: earlier acknowledgements no longer count, and the epoch needs
@@ -239,9 +267,15 @@ void Replica::handle_sync_request(int64_t now_us, ReplicaIndex peer,
   pb::Replication response;
   pb::SyncReply& reply = *response.mutable_sync_reply();
   // Other threads make epochs readable or unreadable during the comparison.
-  EpochIntervals unreadable_epochs = store_.list_unreadable_epochs();
+  const uint64_t loss_count = store_.get_loss_count();
+  const auto list_unlisted_epochs = [&] {
+    return request.includes_unreadable_objects() && store_.get_loss_count() == loss_count
+               ? store_.list_unscanned_epochs()
+               : store_.list_unreadable_epochs();
+  };
+  EpochIntervals unreadable_epochs = list_unlisted_epochs();
   reply = answer_sync_request(now_us, peer, request, store_, peers_);
-  unreadable_epochs = unite_ranges(unreadable_epochs, store_.list_unreadable_epochs());
+  unreadable_epochs = unite_ranges(unreadable_epochs, list_unlisted_epochs());
   handle_losses();  // A reply that omits a lost object must come from a new incarnation.
   reply.set_requester_incarnation(header.incarnation());
   reply.set_known_requester_incarnation(peers_.get_incarnations()[peer]);

@@ -9,6 +9,7 @@
 #include "collector/replication/read_error_repair.h"
 #include "collector/replication/replica_health.h"
 #include "common/base/shard_layout.h"
+#include "common/protocol/shard_announcement.h"
 #include "common/protocol/upload.pb.h"
 
 namespace flowstitch::collector {
@@ -18,6 +19,7 @@ struct ReplicaOptions {
   Timing timing;
   MaintenanceOptions maintenance;
   ShardLayout shards;
+  bool is_shard_confirmed = true;  // See Replica::confirm_shard.
 };
 
 // The references must outlive the replica, and the executors must stop before it is destroyed.
@@ -47,6 +49,9 @@ class Replica final : public StateMachine {
   // `shards` has the former shards, and possibly more. One that is not in use may have been
   // postponed.
   void set_shards(const ShardLayout& shards);
+  // The first epoch of this replica's shard is final. Until then, it neither accepts uploads nor
+  // serves timed epochs, because it cannot tell its own epochs from its copy of their predecessor.
+  void confirm_shard() { is_shard_confirmed_ = true; }
 
   // Thread-safe. As of the last tick.
   ReplicaHealth get_health() const;
@@ -69,6 +74,8 @@ class Replica final : public StateMachine {
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
   bool is_caught_up(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
+  void update_announced_shard_count(Epoch next_epoch);
+  bool lacks_added_shard() const;
   void update_expiry_boundary(const ShardClock& clock);
   void handle_losses();
   void handle_reopened_epochs();
@@ -101,6 +108,10 @@ class Replica final : public StateMachine {
   ShardLayout shards_;
   const uint16_t shard_;
   Epoch first_stored_epoch_ = 0;  // The shard receives no earlier timed epoch.
+  bool is_shard_confirmed_;
+  uint64_t permanent_digest_ = 0;  // When announcements_ was read.
+  std::vector<ShardAnnouncement> announcements_;
+  uint16_t announced_shard_count_ = 0;  // For the next epoch; 0 unless shards_ has fewer shards.
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter writer_;
@@ -113,6 +124,10 @@ class Replica final : public StateMachine {
   std::optional<HandoverSender> handover_;
   std::function<void()> handle_handover_end_;
 
+  // See ReplicaState. The operator removes the marker to get deleted epochs back.
+  bool is_withdrawing_expiry_ = store_.get_first_retained_epoch() == kFirstTimedEpoch &&
+                                store_.get_expiry_boundary() == kFirstTimedEpoch &&
+                                !store_.select_epochs(kFirstTimedEpoch, kLastEpoch, 1).empty();
   bool has_peer_confirmation_ = false;  // A peer has known this process as the newest one.
   uint64_t handled_loss_count_ = 0;
   Epoch handled_first_retained_epoch_ = store_.get_first_retained_epoch();

@@ -61,9 +61,15 @@ bool Replica::is_waiting_for_disk(const QuorumRead& read) const {
 }
 
 std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const QuorumRead& read) const {
-  if (peer_states_.get_max_shard_count() > shards_.get_shard_count()) {
+  // A repeated `publish` must be able to save its announcement, which is in the permanent
+  // partition.
+  if (lacks_added_shard() && read.last != kPermanentEpoch) {
     return QuorumResult{
-        "a shard has been added, which this collector's deployment.toml still lacks"};
+        "a shard has been added, which this collector's deployment.toml still lacks; see "
+        "`flowstitch status`, or publish the addition again"};
+  }
+  if (!is_shard_confirmed_ && read.last >= kFirstTimedEpoch) {
+    return QuorumResult{"this collector has not received the revision that adds its shard"};
   }
   int64_t progress_us = read.local_write_end_us.value_or(read.start_us);
   for (const SyncSession& session : read.sessions) {

@@ -86,7 +86,7 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
 // merge removes the duplicate. A feed that lacks a shard would not send it the routing history.
 // The writer waits until it or this replica has applied the revision that adds the shard.
 bool Replica::has_same_shards(const ObjectId& id, const pb::Upload& upload) const {
-  if (peer_states_.get_max_shard_count() > shards_.get_shard_count()) return false;
+  if (lacks_added_shard()) return false;
   const uint32_t shard_count =
       upload.shard_count() == 0 ? shards_.get_shard_count(0) : upload.shard_count();
   const uint32_t expected_count = shards_.get_shard_count(id.epoch + 1);
@@ -95,6 +95,7 @@ bool Replica::has_same_shards(const ObjectId& id, const pb::Upload& upload) cons
 }
 
 bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {
+  if (!is_shard_confirmed_) return true;
   // A restarted replica does not catch up on later epochs, so none may be acknowledged early.
   if (id.kind != ObjectKind::kFence &&
       id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) {

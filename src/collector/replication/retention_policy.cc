@@ -44,6 +44,13 @@ void RetentionPolicy::adopt_expiry_boundary(Epoch boundary, const ShardClock& cl
   }
 }
 
+void RetentionPolicy::withdraw_expiry_boundary() {
+  const Epoch first_stored_epoch = store_.find_first_timed_epoch();
+  if (first_stored_epoch >= expiry_boundary_) return;
+  const Epoch boundary = std::max(first_stored_epoch - 1, store_.get_first_retained_epoch());
+  expiry_boundary_ = std::min<Epoch>(expiry_boundary_, boundary);
+}
+
 // The first epoch that the wall clock keeps. It is the predecessor of the oldest served one.
 Epoch RetentionPolicy::get_first_recent_epoch(const ShardClock& clock) const {
   const Epoch retained_count =

@@ -47,6 +47,9 @@ class RetentionPolicy {
   // for it, so that the boundary outlasts the replicas whose limits have set it. One vote alone
   // expires nothing, which makes a boundary from wrong clocks harmless on a returning replica.
   void adopt_expiry_boundary(Epoch boundary, const ShardClock& clock);
+  // Lowers the adopted boundary so that it expires no stored epoch. Two replicas whose own limits
+  // exclude such an epoch raise it again.
+  void withdraw_expiry_boundary();
   Epoch get_expiry_boundary() const { return expiry_boundary_; }
   // This replica's vote: the shard omits the epochs that two replicas regard as expired.
   Epoch get_first_unexpired_epoch() const {

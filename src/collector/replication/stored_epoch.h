@@ -46,6 +46,8 @@ class StoredEpoch {
   // True once after an object that was durable has been found missing, corrupt or unreadable.
   bool take_loss() { return std::exchange(has_loss_, false); }
   bool has_unreadable_data() const { return has_unscanned_data_ || !unreadable_ids_.empty(); }
+  bool has_unscanned_data() const { return has_unscanned_data_; }
+  const std::set<ObjectId>& get_unreadable_ids() const { return unreadable_ids_; }
   // The cause, while has_unreadable_data is true.
   const std::string& get_read_error() const { return read_error_; }
 

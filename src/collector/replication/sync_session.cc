@@ -120,6 +120,7 @@ void SyncSession::send_offer(int64_t now_us) {
 
 void SyncSession::send_request(int64_t now_us, pb::SyncRequest request) {
   request.set_first_retained_epoch(store_.get_first_retained_epoch());
+  request.set_includes_unreadable_objects(scope_.mode == SyncMode::kAwaitReadable);
   pb::Replication message;
   *message.mutable_sync_request() = request;
   request_ = std::move(request);
@@ -180,13 +181,21 @@ void SyncSession::handle_comparison(int64_t now_us, const pb::SyncReply& reply) 
   }
   accept_epochs(listed_range_, reply.has_difference() ? reply.epoch() + 1 : listed_range_.first);
   if (!reply.has_difference()) return;
-  peers_.fetch_objects(now_us, scope_.peer, decode_object_ids(reply.older_ids()),
-                       is_urgent(scope_.mode));
+  const size_t older_missing_count = peers_.fetch_objects(
+      now_us, scope_.peer, decode_object_ids(reply.older_ids()), is_urgent(scope_.mode));
   const std::vector<ObjectId> peer_ids = decode_object_ids(reply.ids());
   const auto [selection, local_ids] = store_.read_inventory(reply.epoch());
   transfer_ = {selection};
   transfer_->selection.later_ids = subtract_ids(peer_ids, local_ids);
-  if (scope_.mode != SyncMode::kQuorumRead) return;
+  if (scope_.mode != SyncMode::kQuorumRead) {
+    // A peer that only lacks objects would otherwise take one round trip for each epoch.
+    if (transfer_->selection.later_ids.empty() && older_missing_count == 0 &&
+        reply.first_listed_epoch() != 0) {
+      end_ = reply.first_listed_epoch();
+      transfer_.reset();
+    }
+    return;
+  }
   transfer_->offered_ids = subtract_ids(local_ids, peer_ids);
   transfer_->peer_missing_count = transfer_->offered_ids.size();
 }

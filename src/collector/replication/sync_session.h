@@ -8,7 +8,7 @@ namespace flowstitch::collector {
 
 enum class SyncMode {
   kCatchUp,        // Fetches the peer's objects at once.
-  kAwaitReadable,  // The same, once the peer has no unreadable data in the scope.
+  kAwaitReadable,  // The same, and also awaits those that the peer cannot read.
   kAntiEntropy,    // Fetches those that their writers do not deliver meanwhile.
   kQuorumRead,     // Also copies to the peer, which must have caught up.
 };

@@ -2,8 +2,10 @@
 
 #include "collector/misdating/misdated_list.h"
 #include "collector/misdating/misdating_detector.h"
+#include "common/base/file.h"
 #include "common/protocol/manifest.pb.h"
 #include "tests/support/memory_object_store.h"
+#include "tests/support/temporary_directory.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -15,10 +17,17 @@ using Incarnations = std::set<uint64_t>;
 // Epochs are given as offsets from kEpoch. One router records them.
 class MisdatingTest : public testing::Test {
  protected:
+  MisdatingTest() { restart_collector(); }
+
+  void restart_collector() {
+    detector_.emplace(
+        store_, [this](Epoch epoch) { return list_ids(epoch); }, arrival_log_path_);
+  }
+
   // The clock runs from the start of `first` to the end of `last`.
   void record_epochs(uint64_t incarnation, Epoch first, Epoch last) {
     for (Epoch epoch = kEpoch + first; epoch <= kEpoch + last; ++epoch) {
-      detector_.check_epochs(epoch);
+      detector_->check_epochs(epoch);
       upload_epochs(incarnation, epoch - kEpoch, epoch - kEpoch);
     }
   }
@@ -36,7 +45,7 @@ class MisdatingTest : public testing::Test {
   }
 
   void run_clock(Epoch first, Epoch last) {
-    for (Epoch offset = first; offset <= last; ++offset) detector_.check_epochs(kEpoch + offset);
+    for (Epoch offset = first; offset <= last; ++offset) detector_->check_epochs(kEpoch + offset);
   }
 
   void write_lists_of_release_0_5(uint64_t incarnation, Epoch first, Epoch last) {
@@ -70,7 +79,9 @@ class MisdatingTest : public testing::Test {
   }
 
   MemoryObjectStore store_;
-  MisdatingDetector detector_{store_, [this](Epoch epoch) { return list_ids(epoch); }};
+  TemporaryDirectory directory_;
+  const std::string arrival_log_path_ = directory_.get_path() + "/arrivals";
+  std::optional<MisdatingDetector> detector_;
 };
 
 TEST_F(MisdatingTest, FutureRecordsAreSeparatedBeforeTheirEpochArrives) {
@@ -191,6 +202,56 @@ TEST_F(MisdatingTest, RestartsAreNotMisdated) {
   record_epochs(2, 4, 4);
   record_epochs(3, 4, 5);
   record_epochs(4, 5, 12);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, ListOfRelease05ThatChoseTheWrongRecordingIsReplaced) {
+  upload_epochs(1, 10, 12);
+  upload_epochs(2, 3, 14);  // Its clock is 12 epochs behind, and is then corrected.
+  write_lists_of_release_0_5(1, 10, 12);
+  record_epochs(2, 27, 32);
+  for (const Epoch offset : {10, 11, 12})
+    EXPECT_EQ(read_incarnations(offset), (Incarnations{1, 2}));
+}
+
+TEST_F(MisdatingTest, ListOfRelease05ThatChoseTheRightRecordingStays) {
+  upload_epochs(1, 0, 20);
+  upload_epochs(2, 5, 7);
+  write_lists_of_release_0_5(2, 5, 7);
+  record_epochs(2, 24, 30);
+  restart_collector();
+  record_epochs(2, 31, 35);
+  for (const Epoch offset : {5, 6, 7}) EXPECT_EQ(read_incarnations(offset), Incarnations{1});
+}
+
+TEST_F(MisdatingTest, ArrivalTimesSurviveARestartOfTheCollector) {
+  record_epochs(1, 0, 20);
+  restart_collector();
+  record_epochs(1, 21, 25);
+  upload_epochs(2, 5, 7);
+  run_clock(26, 30);
+  EXPECT_EQ(count_misdated_epochs(), 3);
+  EXPECT_EQ(read_incarnations(6), Incarnations{1});
+}
+
+TEST_F(MisdatingTest, RecordsThatArriveWhileTheCollectorIsDownAreNotLate) {
+  record_epochs(1, 0, 10);
+  run_clock(11, 11);
+  upload_epochs(2, 9, 10);
+  upload_epochs(1, 11, 19);
+  restart_collector();
+  record_epochs(1, 20, 25);
+  EXPECT_EQ(count_misdated_epochs(), 0);
+}
+
+TEST_F(MisdatingTest, DamagedArrivalLogIsIgnored) {
+  record_epochs(1, 0, 20);
+  std::string content = read_file(arrival_log_path_);
+  content[content.size() / 2] ^= 1;
+  write_file(arrival_log_path_, content);
+  restart_collector();
+  upload_epochs(2, 5, 7);
+  record_epochs(1, 21, 25);
   EXPECT_EQ(count_misdated_epochs(), 0);
 }
 

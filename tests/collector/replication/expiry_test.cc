@@ -144,5 +144,37 @@ TEST_F(ExpiryTest, FailedDeletionDoesNotStopRetention) {
   EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 9)), 0);
 }
 
+TEST_F(ExpiryTest, RemovingOneMarkerAtATimeBringsBackWhatTheThirdReplicaHolds) {
+  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
+  delete_old_epochs({0, 1});
+  for (const uint16_t index : {0, 1}) {
+    stop_replica_in_order(index);
+    get_disk(index).remove_path("first-retained-epoch");
+    start_replica(index);
+    run_for(kTiming.epoch_us);
+    for (const uint16_t reader : {0, 2}) EXPECT_EQ(read_quorum(reader), expected);
+  }
+  start_all_replicas();
+  run_for(kTiming.epoch_us);
+  for (const uint16_t index : {0, 1, 2}) {
+    EXPECT_EQ(read_quorum(index), expected);
+    EXPECT_LE(get_first_served_epoch(index), kEpoch - 9);
+  }
+}
+
+TEST_F(ExpiryTest, RemovingAMarkerKeepsEpochsExpiredThatNoReplicaHolds) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  delete_old_epochs({0, 1, 2});
+  for (const uint16_t index : {1, 2, 0, 1, 2}) {
+    stop_replica_in_order(index);
+    get_disk(index).remove_path("first-retained-epoch");
+    start_replica(index);
+    run_for(kTiming.epoch_us / 2);
+    for (const uint16_t reader : {0, 1, 2}) {
+      EXPECT_EQ(get_first_served_epoch(reader), kFirstServedEpoch);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

@@ -141,5 +141,58 @@ TEST_F(LateShardTest, EpochBeforeTheShardGoesWholeToBothShards) {
   }
 }
 
+TEST_F(LateShardTest, TwoReplicasThatMissTheRevisionStoreNothingAfterItsAnnouncement) {
+  const auto announce_shard = [&](uint16_t index) {
+    std::optional<std::string> error;
+    get_process(index).replica->write_quorum(
+        now_us_, encode_shard_announcement({.shard_count = 2, .first_epoch = kEpoch}),
+        [&](int64_t, const QuorumResult& result) { error = result.error; });
+    while (!error) run_for(1);
+    return *error;
+  };
+  now_us_ -= 3 * kTiming.epoch_us;
+  start_all_replicas();
+  run_for(kSecondUs);
+  isolate_node(get_collector(2));
+  ASSERT_EQ(announce_shard(0), "");
+  blocked_links_.clear();
+  isolate_node(get_collector(0));
+  add_shard(kEpoch, {0});
+  const StoredObject earlier_batch = make_batch(kEpoch - 3, 0);
+  upload_objects({earlier_batch});
+  EXPECT_EQ(get_result(earlier_batch), true);
+
+  run_for(kTiming.get_start_us(kEpoch) - now_us_);
+  upload_epoch_for_one_shard();
+  for (const uint16_t index : {1, 2}) EXPECT_FALSE(has_valid_copy(index, batch_));
+  EXPECT_EQ(announce_shard(1), "");
+  get_uploader().set_shards(shards_);
+  for (const uint16_t index : {1, 2}) get_process(index).replica->set_shards(shards_);
+  blocked_links_.clear();
+  run_for(5 * kSecondUs);
+  expect_each_record_once_on_its_shard();
+}
+
+TEST_F(LateShardTest, AddedReplicaNeitherStoresNorServesUntilItsFirstEpochIsFinal) {
+  is_shard_confirmed_ = false;
+  add_shard(kEpoch - 5, {});
+  shards_.first_epochs.back() = kEpoch + 1;
+  get_uploader().set_shards(shards_);
+  const auto apply_revision = [&](uint16_t index) {
+    get_process(index).replica->set_shards(shards_);
+    get_process(index).replica->confirm_shard();
+  };
+  for (const uint16_t index : {0, 1, 2, 3}) apply_revision(index);
+  upload_epoch_for_one_shard();
+  EXPECT_EQ(get_result(batch_), std::nullopt);
+  apply_revision(4);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(get_result(batch_), true);
+  EXPECT_NE(get_read_error(5, kEpoch, kEpoch), "");
+  apply_revision(5);
+  EXPECT_EQ(get_read_error(5, kEpoch, kEpoch), "");
+  EXPECT_EQ(get_process(5).store->get_first_served_epoch(), kEpoch + 1);
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

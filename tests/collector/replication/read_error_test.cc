@@ -104,6 +104,60 @@ TEST_F(ShardTest, ScrubRestoresAnIntactObjectThatEveryIndexOmits) {
   EXPECT_EQ(read_quorum(0), get_contents(objects));
 }
 
+// No segment of replica 0 is readable, including those that it writes later.
+class UnreadableReplicaTest : public ShardTest {
+ protected:
+  Contents save_epochs_and_start_fault(Epoch epoch_count) {
+    Contents contents = get_contents(upload_epochs(kEpoch - epoch_count, kEpoch - 1));
+    run_for(kTiming.epoch_us);
+    processes_.erase(kRouter);
+    get_disk(0).set_read_failure(ReadFailure::kContent, "epochs/", ".objects");
+    start_replica(0);
+    run_for(kTiming.epoch_us);
+    return contents;
+  }
+};
+
+TEST_F(UnreadableReplicaTest, StopsCopyingWhatItLosesAtOnce) {
+  const Contents expected = save_epochs_and_start_fault(5);
+  const uint64_t used_bytes = get_disk(0).get_used_bytes("epochs");
+  const uint64_t loss_count = get_process(0).store->get_loss_count();
+  for (int round = 0; round < 4; ++round) {
+    EXPECT_NE(get_read_error(0), "");
+    run_for(kSecondUs);
+  }
+  EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), used_bytes);
+  EXPECT_EQ(get_process(0).store->get_loss_count(), loss_count);
+  get_disk(0).set_read_failure(ReadFailure::kNone);
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(read_quorum(0), expected);
+}
+
+TEST_F(UnreadableReplicaTest, WipedPeerServesOnceItHoldsTheUnreadableObjects) {
+  const Contents expected = save_epochs_and_start_fault(5);
+  get_disk(1) = {};
+  for (const uint16_t index : {1, 2}) start_replica(index);
+  run_for(kTiming.epoch_us);
+  for (const uint16_t index : {1, 2}) EXPECT_EQ(read_quorum(index), expected);
+}
+
+TEST_F(ShardTest, CatchUpWithAPeerThatLacksEveryEpochTakesFewRoundTrips) {
+  constexpr int kEpochCount = 100;
+  upload_epochs(kEpoch - kEpochCount, kEpoch - 1);
+  processes_.erase(kRouter);
+  get_disk(0) = {};
+  start_all_replicas();
+  get_process(0).is_disk_stalled = true;
+  int reply_count = 0;
+  should_drop_message_ = [&](NodeId source, const Message& message) {
+    reply_count += source == get_collector(0) &&
+                   parse_proto<pb::Replication>(message.header.view()).has_sync_reply();
+    return false;
+  };
+  while (!get_process(1).replica->get_health().is_caught_up) run_for(1);
+  EXPECT_LT(reply_count, kEpochCount / 2);
+}
+
 using UnreadableSegmentTest = ReadErrorTest;
 
 TEST_P(UnreadableSegmentTest, PeersReplaceItsObjects) {

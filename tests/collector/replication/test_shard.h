@@ -89,7 +89,8 @@ class ShardTest : public testing::Test {
   int64_t now_us_ = kTiming.get_start_us(kEpoch);  // Changing it steps every wall clock.
   int64_t monotonic_us_ = 0;
   std::map<NodeId, int64_t> clock_offsets_us_;
-  ShardLayout shards_;  // For replicas that start later.
+  ShardLayout shards_;  // Both are for replicas that start later.
+  bool is_shard_confirmed_ = true;
   std::map<NodeId, MemoryDisk> disks_;
   std::map<NodeId, TestProcess> processes_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;
