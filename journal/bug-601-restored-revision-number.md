@@ -6,8 +6,10 @@
 
 **Fix.** `publish` fetches the nodes' reports, numbers the revision above all of them, and adds their revocations to the directory. Nodes with a greater number are listed in `nodes_ahead`, and a running one makes `publish` fail. Nodes never remove a revocation. A revoked token is a `[[revoked_key]]` entry, because release 0.5.0 refuses a file with a new table.
 
-Downloading the last signed revision from a collector was the first design. It does not help when the collectors are restored too.
+Release 0.5.0 revoked a token by removing it. The first `publish` from a directory that it wrote therefore revokes each of its tokens that a later revision lacks, or two nodes that have had it.
+
+The collectors' signed revision alone is not enough, because they may be restored too.
 
 **Test.** The `RestoreTest` cases in `tests/common/revision/revision_test.cc`.
 
-**Cost and limits.** Each node report grows by about 80 bytes per revocation. Tokens that release 0.5.0 revoked have no entry, so a backup from before that revocation brings them back. A node that has not reported to any answering collector is not considered; `status` lists it once it reports.
+**Cost and limits.** Each node report grows by about 80 bytes per revocation. If 0.5.0 both distributed and revoked a token by copying only, nothing tells it from a token that was never distributed, and it returns. A node that has not reported to any answering collector is not considered; `status` lists it once it reports.

@@ -8,4 +8,4 @@
 
 **Test.** `test_concurrent_commands_lose_no_change` in `tests/cli/test_directory_edits.py`. It fails with release 0.5.0.
 
-**Cost and limits.** Commands wait for each other. `publish` releases the lock before it waits for the nodes.
+**Cost and limits.** Commands wait for each other. `publish` holds no lock while it asks the collectors or waits for the nodes.

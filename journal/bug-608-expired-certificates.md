@@ -6,6 +6,6 @@
 
 **Fix.** `publish` reissues expired certificates, and renews all if the directory is outdated or a node reports a later expiry. Nodes skip an expired certificate. A revoked etcd certificate is not renewed, because a new serial number would make its key valid again.
 
-**Test.** None in the project. The tester's script passes.
+**Test.** `ExpiredCertificateIsNeitherPublishedNorInstalled` in `tests/common/revision/revision_test.cc`.
 
 **Cost and limits.** None.

@@ -8,4 +8,4 @@
 
 **Test.** `EditedDeploymentIsNotMixedWithTheTopologyOfAMissedRevision` in `tests/common/revision/revision_test.cc`.
 
-**Cost and limits.** A missed revision replaces a table that was copied alone, as in release 0.5.0.
+**Cost and limits.** A table that was copied later keeps a revision that renames a router from being installed, and `status` lists the node.

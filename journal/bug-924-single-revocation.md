@@ -4,8 +4,8 @@
 
 **Cause.** Nodes keep revocations since the fix of bug 601, and `publish` silently skipped one that a single node reports.
 
-**Fix.** `publish` names the node, the revocation and the entry to copy.
+**Fix.** Each revocation gets a proof in `access.toml`, a digest keyed with the authority's key. One report with a valid proof is enough, as is the signed revision. The first fix only named the entry to copy.
 
-**Test.** `ReportOfOneNodeChangesNeitherAccessListNorHashKeys` in `tests/common/revision/revision_test.cc`.
+**Test.** `ProvenRevocationOfOneNodeIsRecovered` and `UnprovenReportOfOneNodeChangesNeitherAccessListNorHashKeys` in `tests/common/revision/revision_test.cc`.
 
-**Cost and limits.** `publish` still exits with 1 until the operator confirms the entry, because one compromised node must not revoke others.
+**Cost and limits.** A proof is a `[[revoked_key]]`, so that release 0.5.0 reads the file; its `revoked_keys` metric counts proofs too. An entry that 0.5.0 or an editor wrote has no proof. If only one node has it, it cannot be told from a compromised node's, so `publish` names it and exits with 1.

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "client/publish/cluster_state.h"
 #include "controller/node/maintenance_requests.h"
 
 namespace flowstitch {
@@ -21,7 +22,12 @@ void add_maintenance_commands(CLI::App& app) {
   add_config_option(rotate, options->config_path);
   rotate.add_option("--key-id", options->key_id, "Switch to this existing, unused key instead")
       ->check(CLI::PositiveNumber);
-  rotate.callback([options] { controller::rotate_key(*options); });
+  rotate.callback([options] {
+    if (options->key_id == 0) {
+      options->max_used_key_id = client::synchronize_hash_keys(options->config_path);
+    }
+    controller::rotate_key(*options);
+  });
 }
 
 const CommandRegistration kMaintenanceCommands("drain", add_maintenance_commands);

@@ -1,8 +1,5 @@
-#include <utility>
-
 #include "cli/command.h"
 #include "client/publish/publisher.h"
-#include "common/config/revision_marker.h"
 #include "feed/ospf_tracker.h"
 #include "router/live/interface_map.h"
 
@@ -10,20 +7,17 @@ namespace flowstitch {
 namespace {
 
 void run_publish(const std::string& config_path, const client::PublishOptions& options) {
-  LockedDeployment locked = lock_deployment(config_path);
-  const Deployment& deployment = locked.deployment;
-  const std::vector<std::string> names = deployment.get_router_names();
-  const auto check_interfaces = [&](const std::string& path) {
+  const auto check_interfaces = [](const Deployment& deployment, const std::string& path) {
+    const std::vector<std::string> names = deployment.get_router_names();
     for (RouterId router = 0; router < names.size(); ++router) {
       if (!deployment.routers[router].retired_epoch)
         router::read_interface_map(path, names, router);
     }
   };
-  const auto check_ospf_routers = [&](const std::string& path) {
-    feed::read_ospf_router_map(path, names);
+  const auto check_ospf_routers = [](const Deployment& deployment, const std::string& path) {
+    feed::read_ospf_router_map(path, deployment.get_router_names());
   };
-  client::publish_revision(deployment, std::move(locked.lock), options,
-                           {check_interfaces, check_ospf_routers});
+  client::publish_revision(config_path, options, {check_interfaces, check_ospf_routers});
 }
 
 void add_publish_command(CLI::App& app) {

@@ -1,7 +1,10 @@
 """Commands that edit the administration directory."""
 
+import fcntl
+import socket
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 from cluster_support import run_flowstitch
 
@@ -35,6 +38,22 @@ def test_concurrent_commands_lose_no_change(tmp_path):
 def test_longest_non_ascii_router_names_get_distinct_directories(tmp_path):
     create_directory(tmp_path, "\u0416" * 100, "\u0416" * 99 + "\u0417")
     assert len(list(tmp_path.glob("nodes/router-*/node.key"))) == 3
+
+
+def test_publish_holds_no_lock_while_it_waits_for_a_collector(tmp_path):
+    create_directory(tmp_path, "b")
+    path = tmp_path / "deployment.toml"
+    with ExitStack() as cleanup:
+        executor = cleanup.enter_context(ThreadPoolExecutor(1))
+        for collector in tomllib.loads(path.read_text())["collector"]:
+            listener = cleanup.enter_context(socket.create_server(("127.0.0.1", 0)))
+            address = f"127.0.0.1:{listener.getsockname()[1]}"
+            path.write_text(path.read_text().replace(collector["api_address"], address))
+        result = executor.submit(run_flowstitch, "publish", f"--config={path}", expected_status=1)
+        listener.settimeout(60)
+        with listener.accept()[0], (tmp_path / "ca.crt").open() as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    assert "publishing needs one running collector" in result.result().stderr
 
 
 def test_refused_publish_stores_no_table(tmp_path):

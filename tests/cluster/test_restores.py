@@ -1,9 +1,11 @@
 """Restores backups and revokes keys while the routers keep running."""
 
+import itertools
+import json
 import shutil
 import subprocess
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 from cluster_support import PROGRAM
@@ -70,11 +72,15 @@ class RestoredCluster(PublishedCluster):
         for backup_name in backup_names:
             path = self.directory / BACKUPS[backup_name][0]
             shutil.rmtree(path)
-            (self.directory / f"backup-{backup_name}").rename(path)
+            command = ["cp", "-a", "--sparse=always", f"backup-{backup_name}", path]
+            subprocess.run(command, cwd=self.directory, check=True)
         self.restart_nodes(node_names)
 
     def wait_for_hash_key(self, key_id):
-        """Waits until all nodes report, and the routers hold the leader's only version."""
+        """Waits until all nodes report, and the routers hold the leader's only version.
+
+        Returns the status at that time.
+        """
 
         def is_in_force():
             try:
@@ -94,16 +100,18 @@ class RestoredCluster(PublishedCluster):
                 and leader["requested_hash_key_id"] == 0
                 and leader["received_us"] > start_us
                 and (version["next_hash_key"] or {"id": version["hash_key_id"]})["id"] == key_id
+                and status
             )
 
         start_us = time.time() * 1e6
-        poll_until(is_in_force)
+        return poll_until(is_in_force)
 
 
 @pytest.fixture(name="cluster")
 def start_two_router_cluster(tmp_path):
     with ExitStack() as cleanup:
         cleanup.callback(shutil.rmtree, tmp_path / "etcd/data", ignore_errors=True)
+        cleanup.callback(shutil.rmtree, tmp_path / "backup-etcd", ignore_errors=True)
         network = LiveNetwork(cleanup, tmp_path)
         network.create_hosts(["a", "c"], [("a", "c")])
         cluster = RestoredCluster(network, tmp_path, epoch_seconds=1)
@@ -111,11 +119,94 @@ def start_two_router_cluster(tmp_path):
         yield cluster
 
 
+def test_no_restore_undoes_a_rotation_a_revocation_or_a_renewal(cluster, tmp_path):
+    token_path = tmp_path / "analyst.token"
+    token_path.write_text(cluster.run_client("token", "create", "analyst"))
+    cluster.run_client("publish")
+    cluster.wait_for_hash_key(1)
+    cluster.take_backups(BACKUPS)
+    cluster.wait_for_hash_key(1)
+
+    cluster.run_client("rotate-key")
+    cluster.run_client("token", "revoke", "analyst")
+    cluster.run_init("--renew-certificates")
+    cluster.run_client("publish")
+    before = cluster.wait_for_hash_key(2)["deployment"]
+    keys_path = cluster.get_host_directory("router-a") / "nodes/router-a/hash.keys"
+    keys = keys_path.read_text()
+
+    for names in [names for size in (1, 2, 3) for names in itertools.combinations(BACKUPS, size)]:
+        print("restoring", names)
+        cluster.restore_backups(names)
+        cluster.wait_for_hash_key(2)
+        cluster.run_client("publish", "--force")
+        after = cluster.wait_for_hash_key(2)["deployment"]
+        assert after["revision"] > before["revision"]
+        expiries = [state["next_certificate_expiry"]["time_us"] for state in (before, after)]
+        assert expiries == sorted(expiries)
+        assert keys_path.read_text() == keys
+        assert (tmp_path / "deployment/authority/hash.keys").read_text() == keys
+        assert not any(cluster.is_token_accepted(token_path, index) for index in range(3))
+        before = after
+
+
+def test_missed_revision_does_not_undo_a_copied_revocation(cluster, tmp_path):
+    token_path = tmp_path / "analyst.token"
+    token_path.write_text(cluster.run_client("token", "create", "analyst"))
+    cluster.run_client("publish")
+    cluster.kill_nodes(["collector-2"])
+    cluster.run_client("publish")
+    cluster.run_client("token", "revoke", "analyst")
+    directory = cluster.get_host_directory("collector-2")
+    shutil.copy(tmp_path / "deployment/access.toml", directory)
+    cluster.restart_nodes(["collector-2"])
+    marker = (tmp_path / "deployment/revision.toml").read_text()
+    poll_until(lambda: (directory / "nodes/collector-2/revision.toml").read_text() == marker)
+    assert "[[token]]" not in (directory / "access.toml").read_text()
+
+
 def test_restored_directory_does_not_reuse_a_hash_key_id(cluster):
+    cluster.wait_for_hash_key(1)
     cluster.take_backups(["directory"])
     assert "hash key 2." in cluster.run_client("rotate-key")
     cluster.restore_backups(["directory"])
     assert "hash key 3." in cluster.run_client("rotate-key")
+
+
+def test_rotation_after_restoring_the_directory_and_etcd_keeps_the_routers_keys(cluster, tmp_path):
+    cluster.wait_for_hash_key(1)
+    cluster.take_backups(["directory", "etcd"])
+    cluster.wait_for_hash_key(1)
+    cluster.run_client("rotate-key")
+    cluster.run_client("publish")
+    keys = (tmp_path / "deployment/authority/hash.keys").read_text()
+    cluster.restore_backups(["directory", "etcd"])
+    cluster.kill_nodes(["controller-0"])  # A leader would store the routers' key id in etcd.
+
+    def try_rotation():
+        with suppress(subprocess.CalledProcessError):
+            return cluster.run_client("rotate-key")
+
+    assert "hash key 3." in poll_until(try_rotation)
+    assert (tmp_path / "deployment/nodes/router-a/hash.keys").read_text().startswith(keys)
+
+
+@pytest.mark.parametrize("content", ["[[token", None])
+def test_outgoing_connections_keep_the_revocations_of_a_broken_access_list(cluster, content):
+    address = cluster.read_deployment()["collector"][0]["api_address"]
+    cluster.run_client("revoke", "collector-2")
+    path = cluster.get_host_directory("collector-0") / "access.toml"
+    shutil.copy(cluster.directory / "deployment/access.toml", path)
+
+    def is_only_collector_2_refused():
+        with suppress(subprocess.CalledProcessError):
+            status = json.loads(cluster.run_client("status", "--format=json", f"--url={address}"))
+            states = [replica["state"] for replica in status["replicas"]]
+            return [state == "unreachable" for state in states] == [False, False, True]
+
+    poll_until(is_only_collector_2_refused)
+    path.write_text(content) if content else path.unlink()
+    poll_until(is_only_collector_2_refused)
 
 
 def revoke_operator_without_controller(cluster):

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <future>
 #include <nlohmann/json.hpp>
 #include <thread>
 #include <utility>
 
 #include "client/console/status_text.h"
+#include "client/publish/cluster_state.h"
 #include "common/api_client/client.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
@@ -15,7 +15,6 @@
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/formats/network_files.h"
-#include "common/protocol/message.h"
 #include "common/revision/directory_recovery.h"
 #include "common/revision/revision.h"
 
@@ -25,67 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-constexpr const char* kRevisionPath = "/v1/revision";
 constexpr std::chrono::milliseconds kPollInterval(100);
-
-struct CollectorChoice {
-  std::shared_ptr<ApiClient> client;
-  uint64_t newest_number = 0;  // Among all collectors that answered, and the nodes that they know.
-  pb::NodeReports reports;     // Of each node, that with the greatest revision number.
-};
-
-struct CollectorState {
-  Json revision;
-  pb::NodeReports reports;
-};
-
-CollectorState fetch_collector_state(const ApiClient& client) {
-  CollectorState state;
-  state.revision = Json::parse(client.fetch({.path = kRevisionPath}));
-  if (state.revision.contains("nodes_ahead")) {  // Release 0.5.0 lacks this field and the route.
-    state.reports = parse_proto<pb::NodeReports>(client.fetch({.path = "/v1/revision/reports"}));
-  }
-  return state;
-}
-
-void add_node_reports(const pb::NodeReports& reports, CollectorChoice& choice) {
-  for (const auto& [node_id, report] : reports.reports()) {
-    const uint64_t number = get_known_revision_number(report);
-    choice.newest_number = std::max(choice.newest_number, number);
-    pb::NodeReport& chosen = (*choice.reports.mutable_reports())[node_id];
-    if (number >= get_known_revision_number(chosen)) chosen = report;
-  }
-}
-
-// The collector to which most nodes report is neither cut off nor part of a shard that is new.
-CollectorChoice choose_collector(const Deployment& deployment) {
-  const std::string token = load_api_token(deployment.get_operator_directory());
-  std::vector<std::pair<std::shared_ptr<ApiClient>, std::future<CollectorState>>> requests;
-  for (const CollectorConfig& collector : deployment.collectors) {
-    const auto client = std::make_shared<ApiClient>(std::vector{collector.api_address},
-                                                    deployment.get_authority_path(), token);
-    requests.emplace_back(client, std::async(std::launch::async,
-                                             [client] { return fetch_collector_state(*client); }));
-  }
-  CollectorChoice choice;
-  size_t max_node_count = 0;
-  std::string failures;
-  for (auto& [client, result] : requests) {
-    try {
-      const auto [state, reports] = result.get();
-      add_node_reports(reports, choice);
-      choice.newest_number = std::max(choice.newest_number, state.at("revision").get<uint64_t>());
-      const size_t node_count = state.at("reporting_node_count");
-      if (choice.client && node_count <= max_node_count) continue;
-      choice.client = client;
-      max_node_count = node_count;
-    } catch (const Error& error) {
-      failures += fmt::format("\n{}", error.what());
-    }
-  }
-  if (!choice.client) throw UnavailableError("publishing needs one running collector:{}", failures);
-  return choice;
-}
 
 // A table of an earlier revision is checked again, because the routers may have changed.
 void read_new_table(const std::string& new_path, const fs::path& published_path,
@@ -160,23 +99,28 @@ void check_etcd_members(const Deployment& deployment, const pb::NodeReports& rep
 
 }  // namespace
 
-void publish_revision(const Deployment& deployment, FileDescriptor lock,
-                      const PublishOptions& options, const TableChecks& checks) {
-  const fs::path authority_directory = get_authority_directory(deployment);
+void publish_revision(const std::string& config_path, const PublishOptions& options,
+                      const TableChecks& checks) {
+  const Deployment unlocked = load_deployment(config_path);
+  const fs::path authority_directory = get_authority_directory(unlocked);
   if (!fs::exists(authority_directory)) {
     throw InputError("{} is absent; publish from the directory that `init` wrote",
                      authority_directory.string());
   }
+  const ClusterState cluster = fetch_cluster_state(unlocked);  // May be slow, so it holds no lock.
+  LockedDeployment locked = lock_deployment(config_path);
+  const Deployment& deployment = locked.deployment;
   if (fs::exists(deployment.get_demands_path())) {
     read_demands(deployment.get_demands_path(), load_initial_topology(deployment));
   }
   FileContents new_tables;
   read_new_table(options.interfaces_path, authority_directory / kInterfacesFileName,
-                 checks.check_interfaces, new_tables);
+                 std::bind_front(checks.check_interfaces, deployment), new_tables);
   read_new_table(options.ospf_routers_path, authority_directory / kOspfRoutersFileName,
-                 checks.check_ospf_routers, new_tables);
+                 std::bind_front(checks.check_ospf_routers, deployment), new_tables);
 
-  const auto [client, newest_number, reports] = choose_collector(deployment);
+  const auto& [client, newest_number, reports, failures] = cluster;
+  if (!client) throw UnavailableError("publishing needs one running collector:{}", failures);
   const uint64_t last_signed_number = read_revision_marker(authority_directory);
   const bool is_outdated = newest_number > last_signed_number;
   if (is_outdated && !options.is_forced) {
@@ -194,7 +138,8 @@ void publish_revision(const Deployment& deployment, FileDescriptor lock,
   client->fetch({.method = "POST", .path = kRevisionPath, .body = revision});
   for (const auto& [name, content] : new_tables) write_file(authority_directory / name, content);
   mark_as_published(deployment, number);
-  lock = FileDescriptor();  // Nodes on this host need it to apply the revision.
+  clear_unverified_tokens(deployment);
+  locked.lock = FileDescriptor();  // Nodes on this host need it to apply the revision.
   fmt::print(stderr, "Published revision {}; waiting for the running nodes\n", number);
   check_etcd_members(deployment, reports, wait_for_nodes(*client, number, options.timeout_seconds));
 }

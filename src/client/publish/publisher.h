@@ -4,7 +4,6 @@
 #include <functional>
 #include <string>
 
-#include "common/base/file_descriptor.h"
 #include "common/config/deployment.h"
 
 namespace flowstitch::client {
@@ -18,14 +17,14 @@ struct PublishOptions {
 
 // Each throws InputError if the nodes would refuse the table at `path`.
 struct TableChecks {
-  std::function<void(const std::string& path)> check_interfaces;
-  std::function<void(const std::string& path)> check_ospf_routers;
+  std::function<void(const Deployment&, const std::string& path)> check_interfaces;
+  std::function<void(const Deployment&, const std::string& path)> check_ospf_routers;
 };
 
 // Stores the next revision on a collector, waits until every node that reports to it has applied
 // the revision, and prints the nodes that are behind. Throws Error after the timeout.
-// Releases `lock`, that of the directory, before it waits.
-void publish_revision(const Deployment& deployment, FileDescriptor lock,
-                      const PublishOptions& options, const TableChecks& checks);
+// Locks the directory only while it creates and sends the revision.
+void publish_revision(const std::string& config_path, const PublishOptions& options,
+                      const TableChecks& checks);
 
 }  // namespace flowstitch::client

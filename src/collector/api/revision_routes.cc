@@ -58,6 +58,9 @@ ApiResponse serve_node_reports(const RevisionServer& server, const ApiRequest& /
   for (const auto& [node, received] : server.get_reports()) {
     (*message.mutable_reports())[format_node_id(node)] = received.report;
   }
+  if (const auto revision = server.get_revision()) {
+    message.set_revision(revision->serialize_for_recovery());
+  }
   return {.body = message.SerializeAsString(), .content_type = "application/octet-stream"};
 }
 

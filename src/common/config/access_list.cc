@@ -14,6 +14,9 @@
 namespace flowstitch {
 namespace {
 
+// Release 0.5.0 refuses unknown tables and keys, so a proof is a [[revoked_key]] of this node.
+constexpr const char* kProofOwnerName = "proof";
+
 std::string get_digest(const toml::table& table) {
   constexpr size_t kDigitCount = 64;
   std::string digest = get_string(table, "sha256");
@@ -33,7 +36,11 @@ AccessList parse_access_list(const toml::table& root) {
   }
   std::map<std::string, std::string> revocations;
   for (const toml::table* key : get_tables(root, "revoked_key", {"node", "sha256"})) {
-    revocations[get_digest(*key)] = get_string(*key, "node");
+    if (const std::string owner = get_string(*key, "node"); owner == kProofOwnerName) {
+      list.revocation_proofs.insert(get_digest(*key));
+    } else {
+      revocations[get_digest(*key)] = owner;
+    }
   }
   list.add_revocations(revocations);
   return list;
@@ -45,6 +52,11 @@ void AccessList::add_revocations(const std::map<std::string, std::string>& revoc
   revoked_keys.insert(revocations.begin(), revocations.end());
   std::erase_if(tokens,
                 [&](const auto& entry) { return revoked_keys.contains(entry.second.digest); });
+}
+
+void AccessList::merge_revocations(const AccessList& other) {
+  add_revocations(other.revoked_keys);
+  revocation_proofs.insert(other.revocation_proofs.begin(), other.revocation_proofs.end());
 }
 
 std::string get_access_list_path(const std::string& authority_path) {
@@ -63,9 +75,11 @@ AccessList parse_access_list_text(const std::string& path, std::string_view text
 void save_access_list(const std::string& path, const AccessList& list) {
   std::ostringstream text;
   text << "format_version = " << kFormatVersion << '\n';
-  for (const auto& [digest, node] : list.revoked_keys) {
+  const auto write_revocation = [&](const std::string& node, const std::string& digest) {
     text << "\n[[revoked_key]]\n" << toml::table{{"node", node}, {"sha256", digest}} << '\n';
-  }
+  };
+  for (const auto& [digest, node] : list.revoked_keys) write_revocation(node, digest);
+  for (const std::string& proof : list.revocation_proofs) write_revocation(kProofOwnerName, proof);
   for (const auto& [name, token] : list.tokens) {
     text << "\n[[token]]\n"
          << toml::table{{"name", name},

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -22,9 +23,12 @@ struct AccessList {
   std::map<std::string, NamedToken> tokens;  // By name.
   // Owner names by the result of compute_key_digest, or by the digest of a revoked token.
   std::map<std::string, std::string> revoked_keys;
+  std::set<std::string> revocation_proofs;  // Results of compute_revocation_proof.
 
   // Extends revoked_keys, and removes the tokens that it lists.
   void add_revocations(const std::map<std::string, std::string>& revocations);
+  // The same for the revocations of `other`, with their proofs.
+  void merge_revocations(const AccessList& other);
 
   bool operator==(const AccessList&) const = default;
 };

@@ -1,9 +1,11 @@
 #include "common/config/certificate.h"
 
 #include <absl/strings/escaping.h>
+#include <openssl/hmac.h>
 #include <openssl/x509v3.h>
 
 #include <algorithm>
+#include <array>
 #include <filesystem>
 #include <memory>
 
@@ -83,6 +85,26 @@ std::string format_serial_number(const ASN1_INTEGER* number) {
   return text.get();
 }
 
+std::vector<Handle<X509>> parse_certificates(std::string_view texts) {
+  std::vector<Handle<X509>> certificates;
+  const Handle<BIO> input = open_input_stream(texts);
+  // An invalid block does not hide those that follow.
+  for (size_t former_size = 0; BIO_ctrl_pending(input.get()) != former_size;) {
+    former_size = BIO_ctrl_pending(input.get());
+    X509* certificate = PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr);
+    if (certificate != nullptr) certificates.emplace_back(certificate, X509_free);
+  }
+  ERR_clear_error();  // The end of the input counts as an error.
+  return certificates;
+}
+
+// `description` is for the error message.
+int64_t convert_to_unix_seconds(const ASN1_TIME* time, const std::string& description) {
+  tm fields{};
+  check_result(ASN1_TIME_to_tm(time, &fields), "read " + description);
+  return timegm(&fields);
+}
+
 }  // namespace
 
 void create_authority(const std::string& common_name, const std::string& certificate_path,
@@ -144,13 +166,31 @@ bool has_expired(std::string_view certificate_text, const std::string& path) {
 
 SerialNumbers parse_serial_numbers(std::string_view certificate_texts) {
   SerialNumbers numbers;
-  const Handle<BIO> input = open_input_stream(certificate_texts);
-  while (const Handle<X509> certificate{PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr),
-                                        X509_free}) {
+  for (const Handle<X509>& certificate : parse_certificates(certificate_texts)) {
     numbers.insert(format_serial_number(X509_get0_serialNumber(certificate.get())));
   }
-  ERR_clear_error();  // The end of the input counts as an error.
   return numbers;
+}
+
+std::vector<CertificateSummary> parse_signed_certificates(std::string_view certificate_texts,
+                                                          const std::string& authority_path) {
+  const auto authority = read_certificate(authority_path);
+  std::vector<CertificateSummary> summaries;
+  for (const Handle<X509>& handle : parse_certificates(certificate_texts)) {
+    X509* certificate = handle.get();
+    if (X509_verify(certificate, X509_get0_pubkey(authority.get())) != 1) continue;
+    std::array<char, 65> name{};
+    X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName, name.data(),
+                              name.size());
+    summaries.push_back(
+        {serialize_to_string("encode a certificate",
+                             [&](BIO* stream) { return PEM_write_bio_X509(stream, certificate); }),
+         name.data(), format_serial_number(X509_get0_serialNumber(certificate)),
+         compute_key_digest(certificate),
+         convert_to_unix_seconds(X509_get0_notBefore(certificate), "a certificate's start time")});
+  }
+  ERR_clear_error();
+  return summaries;
 }
 
 SerialNumbers parse_revocation_list(std::string_view list, const std::string& authority_path) {
@@ -198,10 +238,8 @@ std::string create_revocation_list(const SerialNumbers& serial_numbers,
 
 int64_t read_certificate_expiry(const std::string& certificate_path) {
   const auto certificate = read_certificate(certificate_path);
-  tm expiry{};
-  check_result(ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &expiry),
-               "read the expiry time of " + certificate_path);
-  return timegm(&expiry);
+  return convert_to_unix_seconds(X509_get0_notAfter(certificate.get()),
+                                 "the expiry time of " + certificate_path);
 }
 
 std::string compute_digest(std::string_view bytes) {
@@ -209,6 +247,15 @@ std::string compute_digest(std::string_view bytes) {
   check_result(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(digest.data()),
                           nullptr, EVP_sha256(), nullptr),
                "compute a digest");
+  return absl::BytesToHexString(digest);
+}
+
+std::string compute_keyed_digest(std::string_view key, std::string_view bytes) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  check_result(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
+                    reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(),
+                    reinterpret_cast<uint8_t*>(digest.data()), nullptr) != nullptr,
+               "compute a keyed digest");
   return absl::BytesToHexString(digest);
 }
 

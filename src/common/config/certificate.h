@@ -42,6 +42,18 @@ using SerialNumbers = std::set<std::string>;  // As i2s_ASN1_INTEGER formats the
 // Those of the concatenated PEM certificates.
 SerialNumbers parse_serial_numbers(std::string_view certificate_texts);
 
+struct CertificateSummary {
+  std::string text;  // PEM.
+  std::string common_name;
+  std::string serial_number;
+  std::string key_digest;
+  int64_t start_seconds = 0;  // The start of the validity, in Unix seconds.
+};
+
+// Those of the concatenated PEM certificates that the authority has signed.
+std::vector<CertificateSummary> parse_signed_certificates(std::string_view certificate_texts,
+                                                          const std::string& authority_path);
+
 // Those that a CRL in DER revokes. Empty unless `list` is a CRL that the authority has signed.
 SerialNumbers parse_revocation_list(std::string_view list, const std::string& authority_path);
 
@@ -55,6 +67,8 @@ int64_t read_certificate_expiry(const std::string& certificate_path);
 
 // SHA-256 in hexadecimal.
 std::string compute_digest(std::string_view bytes);
+// HMAC-SHA-256 in hexadecimal.
+std::string compute_keyed_digest(std::string_view key, std::string_view bytes);
 // The digest of the certificate's public key, which renewals do not change.
 std::string compute_key_digest(const X509* certificate);
 // Throws InputError.

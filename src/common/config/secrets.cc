@@ -12,8 +12,8 @@
 
 #include "common/base/error.h"
 #include "common/base/file.h"
-#include "common/base/log.h"
 #include "common/config/access_list.h"
+#include "common/config/authority_files.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
 
@@ -36,41 +36,6 @@ std::string generate_hex(size_t byte_count) {
 
 std::string generate_hash_key_line(uint32_t id) {
   return fmt::format("{} {}\n", id, generate_hex(sizeof(HashKeys::mapped_type)));
-}
-
-std::vector<CertificateRequest> list_certificates(const Deployment& deployment) {
-  const fs::path authority_directory = get_authority_directory(deployment);
-  std::vector<CertificateRequest> requests;
-  const auto add_node = [&](Role role, size_t index, std::vector<std::string> hosts) {
-    const NodeId node{role, static_cast<uint16_t>(index)};
-    requests.push_back({format_node_id(node), std::move(hosts), deployment.get_tls_files(node),
-                        authority_directory / "ca.key"});
-    return node;
-  };
-  const auto add_etcd_user = [&](const fs::path& directory, std::vector<std::string> hosts) {
-    requests.push_back({directory.filename(), std::move(hosts),
-                        deployment.get_etcd_tls_files(directory),
-                        authority_directory / "etcd-ca.key", /*keeps_serial_number=*/true});
-  };
-  for (size_t index = 0; index < deployment.routers.size(); ++index) {
-    add_node(Role::kRouter, index, {});
-  }
-  for (size_t index = 0; index < deployment.collectors.size(); ++index) {
-    const CollectorConfig& collector = deployment.collectors[index];
-    add_node(Role::kCollector, index, {collector.address.host, collector.api_address.host});
-  }
-  for (size_t index = 0; index < deployment.controllers.size(); ++index) {
-    const NodeId node = add_node(Role::kController, index, {deployment.controllers[index].host});
-    add_etcd_user(deployment.get_node_directory(node), {});
-  }
-  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
-    const EtcdMemberConfig& member = deployment.etcd_members[index];
-    add_etcd_user(get_etcd_directory(deployment, index),
-                  {member.client_address.host, member.peer_address.host});
-  }
-  add_node(Role::kFeed, 0, {});
-  add_etcd_user(deployment.get_operator_directory(), {});
-  return requests;
 }
 
 // etcd binds only to IP addresses, so a member with a DNS name listens on all interfaces.
@@ -122,13 +87,6 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
                   10 * heartbeat_ms, revocation_list.str()));
 }
 
-void copy_secret(const Deployment& deployment, std::string_view name, const fs::path& directory) {
-  const std::string content = read_file(get_authority_directory(deployment) / name);
-  if (!fs::exists(directory / name) || read_file(directory / name) != content) {
-    write_file(directory / name, content, kSecretMode);
-  }
-}
-
 void copy_shared_secrets(const Deployment& deployment) {
   for (NodeId node{Role::kRouter, 0}; node.index < deployment.routers.size(); ++node.index) {
     copy_secret(deployment, kHashKeysFileName, deployment.get_node_directory(node));
@@ -139,81 +97,56 @@ void copy_shared_secrets(const Deployment& deployment) {
   copy_secret(deployment, kApiTokenFileName, deployment.get_operator_directory());
 }
 
-bool is_etcd_certificate(const Deployment& deployment, const CertificateRequest& request) {
-  return request.files.authority_path != deployment.get_authority_path();
-}
-
-std::string read_optional_file(const fs::path& path) {
-  return fs::exists(path) ? read_file(path) : "";
-}
-
-// etcd revokes by serial number. Renewals keep it, but those of release 0.5.0 did not, so every
-// certificate that a key has had is kept.
-fs::path get_renewed_certificates_path(const Deployment& deployment,
-                                       const CertificateRequest& request) {
-  return get_authority_directory(deployment) / "etcd-renewed" / (request.common_name + ".crt");
-}
-
-bool is_certificate_revoked(const Deployment& deployment, const CertificateRequest& request) {
-  const std::string& path = request.files.certificate_path;
-  if (!fs::exists(path)) return false;
-  if (is_etcd_certificate(deployment, request)) {
-    const SerialNumbers revoked =
-        load_etcd_revocations(deployment, get_authority_directory(deployment));
-    return std::ranges::any_of(parse_serial_numbers(read_file(path)),
-                               [&](const std::string& number) { return revoked.contains(number); });
-  }
-  return load_access_list(get_access_list_path(deployment.get_authority_path()))
-      .revoked_keys.contains(read_key_digest(path));
-}
-
+// A new serial number would make a revoked etcd key valid again.
 void reissue_certificate(const Deployment& deployment, const CertificateRequest& request) {
-  if (is_etcd_certificate(deployment, request) && fs::exists(request.files.certificate_path)) {
-    // A new serial number would make the revoked key valid again.
-    if (is_certificate_revoked(deployment, request)) return;
-    const fs::path path = get_renewed_certificates_path(deployment, request);
-    write_file(path, read_optional_file(path) + read_file(request.files.certificate_path));
-  }
+  if (is_etcd_certificate(deployment, request) && is_certificate_revoked(deployment, request))
+    return;
   issue_certificate(request);
 }
 
-template <typename Edit>
-void edit_access_list(const Deployment& deployment, Edit edit) {
-  const std::string path = get_access_list_path(deployment.get_authority_path());
-  AccessList list = load_access_list(path);
-  edit(list);
-  save_access_list(path, list);
-}
-
-void replace_key(const Deployment& deployment, const CertificateRequest& request,
-                 const std::string& owner_name) {
-  const TlsFiles& files = request.files;
-  if (is_certificate_revoked(deployment, request)) {
-    log_warning(
-        "{} was revoked already; a key that replaced it after this directory's backup stays valid",
-        files.certificate_path);
-  }
-  // Issuing comes first, so that nothing changes if the authority's key is absent.
-  CertificateRequest replacement = request;
-  replacement.files.key_path += ".new";
-  replacement.files.certificate_path += ".new";
-  issue_certificate(replacement);
-  if (is_etcd_certificate(deployment, request)) {
-    const fs::path renewed_path = get_renewed_certificates_path(deployment, request);
-    extend_etcd_revocation_list(
-        deployment,
-        parse_serial_numbers(read_optional_file(renewed_path) + read_file(files.certificate_path)));
-    fs::remove(renewed_path);
-  } else {
-    edit_access_list(deployment, [&](AccessList& list) {
-      list.revoked_keys[read_key_digest(files.certificate_path)] = owner_name;
-    });
-  }
-  fs::rename(replacement.files.key_path, files.key_path);
-  fs::rename(replacement.files.certificate_path, files.certificate_path);
-}
-
 }  // namespace
+
+std::vector<CertificateRequest> list_certificates(const Deployment& deployment) {
+  const fs::path authority_directory = get_authority_directory(deployment);
+  std::vector<CertificateRequest> requests;
+  const auto add_node = [&](Role role, size_t index, std::vector<std::string> hosts) {
+    const NodeId node{role, static_cast<uint16_t>(index)};
+    requests.push_back({format_node_id(node), std::move(hosts), deployment.get_tls_files(node),
+                        authority_directory / "ca.key"});
+    return node;
+  };
+  const auto add_etcd_user = [&](const fs::path& directory, std::vector<std::string> hosts) {
+    requests.push_back({directory.filename(), std::move(hosts),
+                        deployment.get_etcd_tls_files(directory),
+                        authority_directory / "etcd-ca.key", /*keeps_serial_number=*/true});
+  };
+  for (size_t index = 0; index < deployment.routers.size(); ++index) {
+    add_node(Role::kRouter, index, {});
+  }
+  for (size_t index = 0; index < deployment.collectors.size(); ++index) {
+    const CollectorConfig& collector = deployment.collectors[index];
+    add_node(Role::kCollector, index, {collector.address.host, collector.api_address.host});
+  }
+  for (size_t index = 0; index < deployment.controllers.size(); ++index) {
+    const NodeId node = add_node(Role::kController, index, {deployment.controllers[index].host});
+    add_etcd_user(deployment.get_node_directory(node), {});
+  }
+  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
+    const EtcdMemberConfig& member = deployment.etcd_members[index];
+    add_etcd_user(get_etcd_directory(deployment, index),
+                  {member.client_address.host, member.peer_address.host});
+  }
+  add_node(Role::kFeed, 0, {});
+  add_etcd_user(deployment.get_operator_directory(), {});
+  return requests;
+}
+
+void copy_secret(const Deployment& deployment, std::string_view name, const fs::path& directory) {
+  const std::string content = read_file(get_authority_directory(deployment) / name);
+  if (!fs::exists(directory / name) || read_file(directory / name) != content) {
+    write_file(directory / name, content, kSecretMode);
+  }
+}
 
 fs::path get_authority_directory(const Deployment& deployment) {
   return deployment.directory + "/authority";
@@ -231,6 +164,7 @@ void initialize_deployment(const Deployment& deployment, const Topology& topolog
     const fs::path directory = get_authority_directory(deployment);
     write_file(directory / kHashKeysFileName, generate_hash_key_line(1), kSecretMode);
     write_file(directory / kApiTokenFileName, generate_hex(kApiTokenBytes) + "\n", kSecretMode);
+    clear_unverified_tokens(deployment);
     create_authority("flowstitch etcd authority", deployment.get_etcd_tls_files("").authority_path,
                      directory / "etcd-ca.key");
     create_authority("flowstitch node authority", deployment.get_authority_path(),
@@ -248,6 +182,10 @@ void update_node_directories(const Deployment& deployment) {
     write_etcd_config(deployment, index);
   }
   copy_shared_secrets(deployment);
+  for (NodeId node{Role::kController, 0}; node.index < deployment.controllers.size();
+       ++node.index) {
+    copy_secret(deployment, kKnownCertificatesFileName, deployment.get_node_directory(node));
+  }
   mark_all_directories(deployment, read_revision_marker(deployment.directory));
 }
 
@@ -255,56 +193,7 @@ void renew_certificates(const Deployment& deployment) {
   for (const CertificateRequest& request : list_certificates(deployment)) {
     reissue_certificate(deployment, request);
   }
-}
-
-std::string replace_node_key(const Deployment& deployment, const std::string& node_name) {
-  std::string node_directory;
-  for (const CertificateRequest& request : list_certificates(deployment)) {
-    const fs::path directory = fs::path(request.files.key_path).parent_path();
-    if (directory.filename() != node_name) continue;
-    replace_key(deployment, request, node_name);
-    node_directory = directory;
-  }
-  if (!node_directory.empty()) return node_directory;
-  throw InputError("'{}' is neither 'operator' nor the name of a node's directory in {}/nodes",
-                   node_name, deployment.directory);
-}
-
-// The list is the union of all copies, so the loss of one file undoes no revocation.
-size_t extend_etcd_revocation_list(const Deployment& deployment, SerialNumbers serial_numbers) {
-  const fs::path directory = get_authority_directory(deployment);
-  const fs::path path = directory / kEtcdRevocationListFileName;
-  const SerialNumbers listed = load_etcd_revocations(deployment, directory);
-  serial_numbers.insert(listed.begin(), listed.end());
-  // Release 0.5.0 also kept the revoked certificates.
-  serial_numbers.merge(parse_serial_numbers(read_optional_file(directory / "etcd-revoked.crt")));
-  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
-    serial_numbers.merge(load_etcd_revocations(deployment, get_etcd_directory(deployment, index)));
-  }
-  if (serial_numbers != listed || !fs::exists(path)) {
-    write_file(path, create_revocation_list(serial_numbers,
-                                            deployment.get_etcd_tls_files("").authority_path,
-                                            directory / "etcd-ca.key"));
-  }
-  for (size_t index = 0; index < deployment.etcd_members.size(); ++index) {
-    copy_secret(deployment, kEtcdRevocationListFileName, get_etcd_directory(deployment, index));
-  }
-  return serial_numbers.size() - listed.size();
-}
-
-SerialNumbers load_etcd_revocations(const Deployment& deployment, const fs::path& directory) {
-  return parse_revocation_list(read_optional_file(directory / kEtcdRevocationListFileName),
-                               deployment.get_etcd_tls_files("").authority_path);
-}
-
-std::set<std::string> list_revoked_directories(const Deployment& deployment) {
-  std::set<std::string> directories;
-  for (const CertificateRequest& request : list_certificates(deployment)) {
-    if (is_certificate_revoked(deployment, request)) {
-      directories.insert(fs::path(request.files.key_path).parent_path().string());
-    }
-  }
-  return directories;
+  extend_etcd_revocation_list(deployment, {});
 }
 
 std::string create_named_token(const Deployment& deployment, const std::string& name,
@@ -317,20 +206,13 @@ std::string create_named_token(const Deployment& deployment, const std::string& 
     throw InputError("token name '{}' must consist of ASCII letters, digits and -_.@", name);
   }
   std::string token = generate_hex(kApiTokenBytes);
+  load_unverified_tokens(deployment);  // Fixes that set, which must not include the new token.
   edit_access_list(deployment, [&](AccessList& list) {
     if (!list.tokens.insert({name, {compute_digest(token), is_administrative}}).second) {
       throw InputError("a token named '{}' exists; revoke it first", name);
     }
   });
   return token;
-}
-
-void revoke_named_token(const Deployment& deployment, const std::string& name) {
-  edit_access_list(deployment, [&](AccessList& list) {
-    const auto token = list.tokens.find(name);
-    if (token == list.tokens.end()) throw InputError("no token is named '{}'", name);
-    list.add_revocations({{token->second.digest, "token " + name}});
-  });
 }
 
 uint32_t add_hash_key(const Deployment& deployment, uint32_t max_used_id) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 
 #include "common/config/deployment.h"
 
@@ -14,6 +15,10 @@ namespace flowstitch {
 
 // In the directory of each etcd member: the revoked etcd certificates, as a CRL in DER.
 inline constexpr std::string_view kEtcdRevocationListFileName = "etcd.crl";
+// In authority/, with a copy for each controller: the certificates that a backup may lack.
+inline constexpr std::string_view kKnownCertificatesFileName = "known-certificates.crt";
+
+struct AccessList;
 
 // Holds the authorities' keys and the originals of the shared secrets. No node needs it.
 std::filesystem::path get_authority_directory(const Deployment& deployment);
@@ -29,11 +34,29 @@ void update_node_directories(const Deployment& deployment);
 // Replaces every node, etcd and operator certificate. The authorities stay.
 void renew_certificates(const Deployment& deployment);
 
-// Revokes the keys of the node with this directory name, such as "router-ams", and issues
+// Revokes every known key of the node with this directory name, such as "router-ams", and issues
 // certificates with new keys. Returns the node's directory. Throws InputError for an unknown node.
 std::string replace_node_key(const Deployment& deployment, const std::string& node_name);
 
-// Adds serial numbers to the list of every etcd member. Returns how many of them are new.
+// Stores those of the PEM certificates that an authority has signed, for later revocations. Revokes
+// those that an earlier replace_node_key missed, and returns the names of their owners.
+std::set<std::string> recover_certificates(const Deployment& deployment,
+                                           const std::string& certificate_texts);
+
+// A keyed digest that only the holder of authority/ca.key can compute. Empty without that file.
+std::string compute_revocation_proof(const Deployment& deployment, const std::string& digest,
+                                     const std::string& owner_name);
+// Adds the revocation of a key or token to `list`, with its proof.
+void add_proven_revocation(const Deployment& deployment, const std::string& digest,
+                           const std::string& owner_name, AccessList& list);
+
+// The digests of the tokens that the directory had when release 0.5.0 last wrote it. That release
+// left no trace of a token that it revoked, so `publish` compares them with the cluster's once.
+std::set<std::string> load_unverified_tokens(const Deployment& deployment);
+void clear_unverified_tokens(const Deployment& deployment);
+
+// Adds serial numbers to the list of every etcd member, with those of all known certificates for
+// the same keys. Returns how many of them are new.
 size_t extend_etcd_revocation_list(const Deployment& deployment,
                                    std::set<std::string> serial_numbers);
 

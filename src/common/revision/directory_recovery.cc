@@ -2,13 +2,17 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
+#include <set>
 
 #include "common/base/error.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
+#include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/config/signature.h"
 #include "common/revision/node_files.h"
+#include "common/revision/revision.h"
 
 namespace flowstitch {
 namespace {
@@ -20,22 +24,73 @@ constexpr uint64_t kMaxReportedNumber = UINT32_MAX;
 
 using Messages = std::vector<std::string>;
 
-void recover_revocations(const Deployment& deployment, const pb::NodeReports& reports,
-                         Messages& messages) {
+// Empty unless the authority has signed it.
+std::optional<Revision> parse_reported_revision(const Deployment& deployment,
+                                                const pb::NodeReports& reports) {
+  try {
+    return Revision(reports.revision(), deployment.directory);
+  } catch (const Error&) {
+    return std::nullopt;
+  }
+}
+
+AccessList parse_published_list(const std::optional<Revision>& revision) {
+  if (!revision) return {};
+  return parse_access_list_text(kAccessFileName, *revision->find_content(kAccessFileName));
+}
+
+// Release 0.5.0 revoked a token by removing it. The cluster has had it if it has a later revision
+// than the directory, or if the revision lists it.
+void recover_removed_tokens(const Deployment& deployment, const pb::NodeReports& reports,
+                            const std::optional<Revision>& revision, AccessList& list,
+                            Messages& messages) {
+  const std::set<std::string> unverified_digests = load_unverified_tokens(deployment);
+  const uint64_t signed_number = read_revision_marker(get_authority_directory(deployment));
+  const AccessList published = parse_published_list(revision);
+  const std::map<std::string, NamedToken> tokens = list.tokens;
+  for (const auto& entry : tokens) {
+    const std::string& digest = entry.second.digest;
+    if (!unverified_digests.contains(digest)) continue;
+    const bool is_published = std::ranges::any_of(
+        published.tokens, [&](const auto& other) { return other.second.digest == digest; });
+    const uint64_t min_number = is_published ? revision->get_number() : signed_number + 1;
+    size_t report_count = 0;
+    for (const auto& [node_id, report] : reports.reports()) {
+      report_count += report.has_access_list() &&
+                      std::max(report.applied_number(), report.installed_number()) >= min_number &&
+                      std::ranges::count(report.token_digests(), digest) == 0;
+    }
+    const bool is_unlisted = revision && !is_published && revision->get_number() >= min_number;
+    if (!is_unlisted && report_count < kMinReportCount) continue;
+    add_proven_revocation(deployment, digest, "token " + entry.first, list);
+    messages.push_back(fmt::format("Revoked token {}, which the cluster has removed", entry.first));
+  }
+}
+
+void recover_access_list(const Deployment& deployment, const pb::NodeReports& reports,
+                         const std::optional<Revision>& revision, Messages& messages) {
   const std::string path = get_access_list_path(deployment.get_authority_path());
   const AccessList original = load_access_list(path);
   AccessList list = original;
+  list.merge_revocations(parse_published_list(revision));
   std::map<std::string, size_t> report_counts;
-  SerialNumbers serial_numbers;
+  std::map<std::string, std::string> proofs;  // By digest and owner.
   for (const auto& [node_id, report] : reports.reports()) {
     for (const auto& [digest, owner] : report.revoked_keys()) {
-      if (list.revoked_keys.contains(digest) || ++report_counts[digest] < kMinReportCount) continue;
-      list.add_revocations({{digest, owner}});
-      messages.push_back(fmt::format("Recovered the revocation of {}", owner));
+      std::string& proof = proofs[digest + '\n' + owner];
+      if (proof.empty()) proof = compute_revocation_proof(deployment, digest, owner);
+      if (!proof.empty() && std::ranges::count(report.revocation_proofs(), proof) > 0) {
+        list.merge_revocations({.revoked_keys = {{digest, owner}}, .revocation_proofs = {proof}});
+      } else if (++report_counts[digest] >= kMinReportCount) {
+        list.add_revocations({{digest, owner}});
+      }
     }
-    serial_numbers.merge(parse_revocation_list(report.etcd_revocation_list(),
-                                               deployment.get_etcd_tls_files("").authority_path));
   }
+  for (const auto& [digest, owner] : list.revoked_keys) {
+    if (original.revoked_keys.contains(digest)) continue;
+    messages.push_back(fmt::format("Recovered the revocation of {}", owner));
+  }
+  recover_removed_tokens(deployment, reports, revision, list, messages);
   for (const auto& [node_id, report] : reports.reports()) {
     for (const auto& [digest, owner] : report.revoked_keys()) {
       if (list.revoked_keys.contains(digest)) continue;
@@ -46,8 +101,31 @@ void recover_revocations(const Deployment& deployment, const pb::NodeReports& re
     }
   }
   if (list != original) save_access_list(path, list);
+}
+
+// CRLs and certificates count by their signatures.
+void recover_signed_files(const Deployment& deployment, const pb::NodeReports& reports,
+                          const std::optional<Revision>& revision, Messages& messages) {
+  std::vector<std::string> lists;
+  std::string certificates;
+  if (revision) {
+    lists = revision->list_contents(".crl");
+    for (const std::string& text : revision->list_contents(".crt")) certificates += text;
+  }
+  for (const auto& [node_id, report] : reports.reports()) {
+    lists.push_back(report.etcd_revocation_list());
+    certificates += report.certificates();
+  }
+  SerialNumbers serial_numbers;
+  for (const std::string& list : lists) {
+    serial_numbers.merge(
+        parse_revocation_list(list, deployment.get_etcd_tls_files("").authority_path));
+  }
   if (const size_t count = extend_etcd_revocation_list(deployment, serial_numbers); count > 0) {
     messages.push_back(fmt::format("Recovered the revocation of {} etcd certificates", count));
+  }
+  for (const std::string& owner : recover_certificates(deployment, certificates)) {
+    messages.push_back(fmt::format("Revoked a key of {} that was issued after the backup", owner));
   }
 }
 
@@ -64,8 +142,9 @@ HashKeys decrypt_reported_keys(const Deployment& deployment, const std::string& 
   }
 }
 
-void recover_hash_keys(const Deployment& deployment, const pb::NodeReports& reports,
-                       Messages& messages) {
+// Returns the id of a key that the directory had with other bytes, or 0.
+uint32_t recover_hash_keys(const Deployment& deployment, const pb::NodeReports& reports,
+                           Messages& messages) {
   std::map<uint32_t, std::map<HashKeys::mapped_type, size_t>> report_counts;
   for (const auto& [node_id, report] : reports.reports()) {
     for (const auto& [id, key] : decrypt_reported_keys(deployment, node_id, report)) {
@@ -83,12 +162,9 @@ void recover_hash_keys(const Deployment& deployment, const pb::NodeReports& repo
   }
   if (keys != original) save_hash_keys(deployment, keys);
   for (const auto& [id, key] : original) {
-    if (keys.at(id) == key) continue;
-    throw InputError(
-        "the routers already have another hash key {}, which has now replaced that in {}; run "
-        "`flowstitch rotate-key` again, and then publish",
-        id, deployment.directory);
+    if (keys.at(id) != key) return id;
   }
+  return 0;
 }
 
 bool has_later_certificates(const Deployment& deployment, const pb::NodeReports& reports) {
@@ -125,14 +201,40 @@ uint64_t get_known_revision_number(const pb::NodeReport& report) {
 std::vector<std::string> recover_directory(const Deployment& deployment,
                                            const pb::NodeReports& reports, bool is_outdated) {
   Messages messages;
-  recover_revocations(deployment, reports, messages);
-  recover_hash_keys(deployment, reports, messages);
+  const std::optional<Revision> revision = parse_reported_revision(deployment, reports);
+  recover_access_list(deployment, reports, revision, messages);
+  recover_signed_files(deployment, reports, revision, messages);
+  if (const uint32_t id = recover_hash_keys(deployment, reports, messages); id != 0) {
+    throw InputError(
+        "the routers already have another hash key {}, which has now replaced that in {}; run "
+        "`flowstitch rotate-key` again, and then publish",
+        id, deployment.directory);
+  }
   check_private_keys(deployment, messages);
   if (is_outdated || has_later_certificates(deployment, reports)) {
     renew_certificates(deployment);
     messages.emplace_back("Renewed the certificates, because nodes may have later ones");
   }
   return messages;
+}
+
+uint32_t prepare_key_rotation(const Deployment& deployment, const pb::NodeReports& reports,
+                              int64_t now_us) {
+  Messages messages;
+  recover_hash_keys(deployment, reports, messages);
+  for (const std::string& message : messages) fmt::print(stderr, "{}\n", message);
+  // An id that an earlier rotation chose in this way is less than the present time.
+  const auto time_based_id = static_cast<uint32_t>(now_us / kSecondUs);
+  uint32_t max_id = 0;
+  for (NodeId node{Role::kRouter, 0}; node.index < deployment.routers.size(); ++node.index) {
+    if (deployment.routers[node.index].retired_epoch) continue;
+    const auto report = reports.reports().find(format_node_id(node));
+    if (report == reports.reports().end() || report->second.hash_key_ids().empty()) {
+      return time_based_id;
+    }
+    max_id = std::max(max_id, std::ranges::max(report->second.hash_key_ids()));
+  }
+  return std::min(max_id, time_based_id);  // A compromised router must not exhaust the ids.
 }
 
 }  // namespace flowstitch

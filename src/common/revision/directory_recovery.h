@@ -13,10 +13,15 @@ namespace flowstitch {
 // The greatest revision number that the node knows. It ignores revisions up to that number.
 uint64_t get_known_revision_number(const pb::NodeReport& report);
 
-// Adds the revocations and hash keys that the nodes have and the directory lacks. Renews the
+// Adds the revocations, certificates and hash keys that only the cluster has. Renews the
 // certificates if `is_outdated`, or if a node has later ones. Returns messages for the operator.
 // Throws InputError if the operator must act before the directory can be published.
 std::vector<std::string> recover_directory(const Deployment& deployment,
                                            const pb::NodeReports& reports, bool is_outdated);
+
+// Adds only the hash keys. Returns the `max_used_id` for add_hash_key: the greatest id among the
+// routers' keys, or the time in Unix seconds if some active router's keys are unknown.
+uint32_t prepare_key_rotation(const Deployment& deployment, const pb::NodeReports& reports,
+                              int64_t now_us);
 
 }  // namespace flowstitch

@@ -87,22 +87,23 @@ void RevisionFollower::start_task(std::function<void()> task,
 
 void RevisionFollower::start_installation() {
   const auto loaded = std::make_shared<LoadedDeployment>();
+  const auto problem = std::make_shared<std::string>();
   start_task(
-      [this, loaded, bytes = std::exchange(received_bytes_, std::nullopt)] {
+      [this, loaded, problem, bytes = std::exchange(received_bytes_, std::nullopt)] {
         const Deployment& running = applied_.deployment;
         auto revision = bytes ? std::make_shared<const Revision>(bytes->view(), running.directory)
                               : server_->get_revision();
         if (server_ != nullptr) server_->store_revision(revision);
-        install_revision(*revision, running, self_, fixed_collector_count_);
+        *problem = install_revision(*revision, running, self_, fixed_collector_count_);
         *loaded = load_node_deployment(running.get_config_path());
         loaded->revision_number = revision->get_number();
         check_transition(running, loaded->deployment, fixed_collector_count_);
         fixed_collector_count_ =
             std::max(fixed_collector_count_, revision->get_deployment().collectors.size());
       },
-      [this, loaded](const std::string& error) {
+      [this, loaded, problem](const std::string& error) {
         if (!error.empty()) return record_failure("cannot install the revision: " + error);
-        restart_reason_ = find_restart_reason(loaded->deployment);
+        restart_reason_ = problem->empty() ? find_restart_reason(loaded->deployment) : *problem;
         pending_ = std::move(*loaded);
         pending_->deployment.timing = timing_;
         is_transport_updated_ = false;

@@ -1,11 +1,13 @@
 #include "common/revision/node_files.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <chrono>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -63,8 +65,8 @@ void install_access_list(const Revision& revision, const fs::path& path, bool ke
   const AccessList published = parse_access_list_text(path, content);
   const std::optional<AccessList> local = load_if_valid(load_access_list, path);
   AccessList merged = keeps_local_tokens && local ? *local : published;
-  merged.add_revocations(published.revoked_keys);
-  if (local) merged.add_revocations(local->revoked_keys);
+  merged.merge_revocations(published);
+  if (local) merged.merge_revocations(*local);
   const fs::file_time_type time = keeps_local_tokens && fs::exists(path)
                                       ? fs::last_write_time(path)
                                       : get_revision_time(revision);
@@ -84,6 +86,15 @@ std::string merge_hash_keys(const fs::path& path, const std::string& content) {
     throw InputError("its hash key {} differs from that in {}; publish again", id, path.string());
   }
   return merged == published ? content : format_hash_keys(merged);
+}
+
+std::string merge_certificates(const std::string& installed, std::string published) {
+  const std::string end_line = "-----END CERTIFICATE-----\n";
+  for (const absl::string_view part : absl::StrSplit(installed, end_line, absl::SkipEmpty())) {
+    const std::string certificate = std::string(part) + end_line;
+    if (published.find(certificate) == std::string::npos) published += certificate;
+  }
+  return published;
 }
 
 // The start of each quoted path in an etcd.yaml, such as `"/etc/flowstitch/`. Empty if unknown.
@@ -124,6 +135,9 @@ std::optional<std::string> prepare_content(const Revision& revision, const Deplo
           load_etcd_revocations(running, path.parent_path()))) {
     throw InputError("it lacks revocations of {}; publish again", path.string());
   }
+  if (path.filename() == kKnownCertificatesFileName && fs::exists(path)) {
+    return merge_certificates(read_file(path), *content);
+  }
   if (path.filename() == "etcd.yaml" && fs::exists(path)) {
     return keep_etcd_paths(read_file(path), *content);
   }
@@ -131,27 +145,46 @@ std::optional<std::string> prepare_content(const Revision& revision, const Deplo
 }
 
 // Whether the shared file was replaced after both the last installation and the signing of
-// `revision`. On a host without a marker, every file is a copy, of whatever age.
-bool is_later_copy(const Revision& revision, const fs::path& path) {
+// `revision`. Without a marker, the node's key tells when the host was set up; if that was after
+// the signing, every file is a copy, of whatever age.
+bool is_later_copy(const Revision& revision, const fs::path& path, const fs::path& node_directory) {
+  if (!fs::exists(path)) return false;
+  const fs::file_time_type time = fs::last_write_time(path);
+  if (time <= get_revision_time(revision) || time > fs::file_time_type::clock::now()) return false;
   const fs::path marker_path = get_revision_marker_path(path.parent_path());
-  return fs::exists(path) && fs::exists(marker_path) &&
-         fs::last_write_time(path) <= fs::file_time_type::clock::now() &&
-         fs::last_write_time(path) >
-             std::max(fs::last_write_time(marker_path), get_revision_time(revision));
+  if (fs::exists(marker_path)) return time > fs::last_write_time(marker_path);
+  return fs::last_write_time(node_directory / "node.key") <= get_revision_time(revision);
 }
 
-// The shared files other than access.toml name each other's routers, so all of them stay or none.
-// Reports have no digest of the tables, so a later table counts only with `has_later_node_files`.
-bool has_later_network_files(const Revision& revision, const fs::path& directory,
-                             const std::vector<PublishedFile>& files, bool has_later_node_files) {
-  return std::ranges::any_of(files, [&](const PublishedFile& file) {
-    const bool is_reported = file.path == kConfigFileName || file.path == kTopologyFileName;
+// The shared files, other than access.toml, that are later copies and differ from `revision`.
+std::set<std::string> list_later_files(const Revision& revision, const fs::path& directory,
+                                       const fs::path& node_directory,
+                                       const std::vector<PublishedFile>& files) {
+  std::set<std::string> paths;
+  for (const PublishedFile& file : files) {
     const std::string* content = revision.find_content(file.path);
-    return file.kind == PublishedFile::Kind::kShared && file.path != kAccessFileName &&
-           (is_reported || has_later_node_files) &&
-           is_later_copy(revision, directory / file.path) &&
-           (content == nullptr || *content != read_file(directory / file.path));
-  });
+    // A revision without such a table leaves that of the host as it is.
+    if (content == nullptr && file.path != kDemandsFileName) continue;
+    if (file.kind == PublishedFile::Kind::kShared && file.path != kAccessFileName &&
+        is_later_copy(revision, directory / file.path, node_directory) &&
+        (content == nullptr || *content != read_file(directory / file.path))) {
+      paths.insert(file.path);
+    }
+  }
+  return paths;
+}
+
+// Whether a shared file that is valid under `running` is certain to be valid under `next`.
+bool is_valid_after_transition(const std::string& path, const Deployment& running,
+                               const Deployment& next) {
+  if (path == kConfigFileName || path == kTopologyFileName) return false;
+  for (size_t id = 0; id < running.routers.size(); ++id) {
+    const RouterConfig& before = running.routers[id];
+    const RouterConfig& after = next.routers[id];
+    const bool is_retired = after.retired_epoch && !before.retired_epoch;
+    if (after.name != before.name || (is_retired && path == kDemandsFileName)) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -165,8 +198,8 @@ LoadedDeployment load_node_deployment(const std::string& config_path) {
 }
 
 // The markers are written last, so a node that crashes installs the revision again.
-void install_revision(const Revision& revision, const Deployment& running, NodeId node,
-                      size_t fixed_collector_count) {
+std::string install_revision(const Revision& revision, const Deployment& running, NodeId node,
+                             size_t fixed_collector_count) {
   const Deployment& next = revision.get_deployment();
   const fs::path directory = running.directory;
   const FileDescriptor lock = lock_revision_files(directory);
@@ -176,19 +209,29 @@ void install_revision(const Revision& revision, const Deployment& running, NodeI
   if (!fs::exists(node_directory)) node_directory = next.get_node_directory(node);  // Renamed.
   if (combine_markers(shared_number, read_revision_marker(node_directory)) >=
       revision.get_number()) {
-    return install_access_list(revision, access_path, /*keeps_local_tokens=*/true);
+    install_access_list(revision, access_path, /*keeps_local_tokens=*/true);
+    return "";
   }
   check_transition(running, next, fixed_collector_count);
   const std::vector<PublishedFile> files = list_published_files(next, node);
   for (const PublishedFile& file : files) revision.find_content(file.path);  // Throws if absent.
   // Another node of this host may have installed a later revision.
   const bool is_superseded = shared_number > revision.get_number();
-  const bool has_later_files = has_later_network_files(
-      revision, directory, files, read_revision_marker(node_directory) >= revision.get_number());
-  const bool keeps_shared_files = is_superseded || has_later_files;
-  install_access_list(revision, access_path, is_superseded || is_later_copy(revision, access_path));
+  const std::set<std::string> later_paths =
+      list_later_files(revision, directory, node_directory, files);
+  // The shared files name each other's routers, so a later one may make all of them stay. A copy of
+  // the node's directory came with all shared files.
+  const bool has_later_node_files = read_revision_marker(node_directory) >= revision.get_number();
+  const bool has_later_files = std::ranges::any_of(later_paths, [&](const std::string& path) {
+    return has_later_node_files || !is_valid_after_transition(path, running, next);
+  });
+  const auto keeps_shared_file = [&](const std::string& path) {
+    return is_superseded || has_later_files || later_paths.contains(path);
+  };
+  install_access_list(revision, access_path,
+                      is_superseded || is_later_copy(revision, access_path, node_directory));
   // It names routers, so a crash must not leave the former one beside the new deployment.toml.
-  if (node.role == Role::kController && !keeps_shared_files) {
+  if (node.role == Role::kController && !keeps_shared_file(kDemandsFileName)) {
     fs::remove(directory / kDemandsFileName);
   }
   const std::string next_directory =
@@ -197,7 +240,7 @@ void install_revision(const Revision& revision, const Deployment& running, NodeI
   for (const PublishedFile& file : files) {
     const fs::path path = directory / file.path;
     const bool is_shared = file.kind == PublishedFile::Kind::kShared;
-    if (path == access_path || (is_shared && keeps_shared_files)) continue;
+    if (path == access_path || (is_shared && keeps_shared_file(file.path))) continue;
     const std::optional<std::string> content = prepare_content(revision, running, file);
     if (!content) continue;
     write_if_changed(path, *content, file.kind == PublishedFile::Kind::kSecret ? 0600 : 0644);
@@ -208,6 +251,9 @@ void install_revision(const Revision& revision, const Deployment& running, NodeI
     set_file_time(get_revision_marker_path(directory), get_revision_time(revision));
   }
   write_revision_marker(next_directory, revision.get_number());
+  if (later_paths.empty() || is_superseded || has_later_node_files) return "";
+  return fmt::format("keeps its {}, which was modified after revision {} was signed",
+                     *later_paths.begin(), revision.get_number());
 }
 
 void describe_node_files(const LoadedDeployment& loaded, NodeId node, pb::NodeReport& report) {
@@ -222,6 +268,18 @@ void describe_node_files(const LoadedDeployment& loaded, NodeId node, pb::NodeRe
   const auto access =
       AccessListWatcher(get_access_list_path(deployment.get_authority_path())).get_list();
   report.mutable_revoked_keys()->insert(access->revoked_keys.begin(), access->revoked_keys.end());
+  for (const std::string& proof : access->revocation_proofs) report.add_revocation_proofs(proof);
+  const std::string access_path = directory / kAccessFileName;
+  if (const auto list = load_if_valid(load_access_list, access_path);
+      list && fs::exists(access_path)) {
+    report.set_has_access_list(true);
+    for (const auto& [name, token] : list->tokens) report.add_token_digests(token.digest);
+  }
+  for (const PublishedFile& file : list_published_files(deployment, node)) {
+    if (file.path.ends_with(".crt") && fs::exists(directory / file.path)) {
+      report.mutable_certificates()->append(read_file(directory / file.path));
+    }
+  }
   if (node.role == Role::kController) {
     const fs::path path = get_etcd_directory(deployment, node.index) / kEtcdRevocationListFileName;
     if (fs::exists(path)) report.set_etcd_revocation_list(read_file(path));

@@ -28,9 +28,10 @@ LoadedDeployment load_node_deployment(const std::string& config_path);
 
 // Replaces the files of `node`, unless they include `revision` already. They may then be later
 // edits, which stay. No revocation and no hash key is ever removed.
-// See check_transition for `fixed_collector_count`.
-void install_revision(const Revision& revision, const Deployment& running, NodeId node,
-                      size_t fixed_collector_count = SIZE_MAX);
+// See check_transition for `fixed_collector_count`. Returns a problem for the node's report if a
+// later copy of a shared file stays, and otherwise an empty string.
+std::string install_revision(const Revision& revision, const Deployment& running, NodeId node,
+                             size_t fixed_collector_count = SIZE_MAX);
 
 // Sets the fields of `report` that depend on files which a node rereads while it runs.
 void describe_node_files(const LoadedDeployment& loaded, NodeId node, pb::NodeReport& report);

@@ -51,6 +51,7 @@ std::vector<PublishedFile> list_published_files(const Deployment& deployment, No
   if (node.role != Role::kController) return files;
   files.push_back({kDemandsFileName});
   add_file(deployment.get_etcd_tls_files(directory).certificate_path, kCertificate);
+  add_file(directory / kKnownCertificatesFileName, kPlain);
   if (node.index >= deployment.etcd_members.size()) return files;
   const fs::path member_directory = get_etcd_directory(deployment, node.index);
   add_file(deployment.get_etcd_tls_files(member_directory).certificate_path, kCertificate);
@@ -185,6 +186,24 @@ std::string Revision::serialize_for_node(NodeId node) const {
     }
   }
   return selection.SerializeAsString();
+}
+
+std::string Revision::serialize_for_recovery() const {
+  pb::Revision selection = message_;
+  for (const auto& [path, content] : message_.contents()) {
+    const bool is_needed =
+        path.ends_with(".toml") || path.ends_with(".crt") || path.ends_with(".crl");
+    if (!is_needed) selection.mutable_contents()->erase(path);
+  }
+  return selection.SerializeAsString();
+}
+
+std::vector<std::string> Revision::list_contents(std::string_view extension) const {
+  std::vector<std::string> contents;
+  for (const auto& [path, content] : message_.contents()) {
+    if (path.ends_with(extension)) contents.push_back(content);
+  }
+  return contents;
 }
 
 }  // namespace flowstitch

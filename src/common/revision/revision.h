@@ -68,6 +68,10 @@ class Revision {
 
   // Returns a serialized pb::Revision with the contents that `node` needs.
   std::string serialize_for_node(NodeId node) const;
+  // The same with the access list, the certificates and the CRLs.
+  std::string serialize_for_recovery() const;
+  // The contents of the files whose path ends with `extension`.
+  std::vector<std::string> list_contents(std::string_view extension) const;
 
  private:
   pb::Revision message_;

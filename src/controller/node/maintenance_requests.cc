@@ -71,9 +71,10 @@ void rotate_key(const MaintenanceRequest& options) {
     throw InputError("--key-id is {}, but hash key {} has replaced that key", options.key_id,
                      current_id);
   }
-  const uint32_t key_id = options.key_id != 0
-                              ? options.key_id
-                              : add_hash_key(deployment, std::max(current_id, requested_id));
+  const uint32_t key_id =
+      options.key_id != 0
+          ? options.key_id
+          : add_hash_key(deployment, std::max({current_id, requested_id, options.max_used_key_id}));
   run_on_any_member(deployment, [&] { request_hash_key(*etcd, key_id); });
   fmt::print(
       "Requested hash key {}. It applies two epochs after every router has it in its {} file. "

@@ -12,6 +12,7 @@ struct MaintenanceRequest {
   bool is_return = false;
   double timeout_seconds = 120;
   uint32_t key_id = 0;
+  uint32_t max_used_key_id = 0;  // A new key gets a greater id.
 };
 
 // Both print their result to standard output.

@@ -2,11 +2,15 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <filesystem>
+#include <functional>
+#include <optional>
 
 #include "common/base/file.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
+#include "common/config/pem.h"
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/config/signature.h"
@@ -54,8 +58,9 @@ class RevisionTest : public testing::Test {
     return revision;
   }
 
-  void install_on_host(const Revision& revision, NodeId node) {
-    install_revision(Revision(revision.serialize_for_node(node), host_.directory), host_, node);
+  std::string install_on_host(const Revision& revision, NodeId node) {
+    return install_revision(Revision(revision.serialize_for_node(node), host_.directory), host_,
+                            node);
   }
 
   void set_budget(uint32_t budget) {
@@ -167,6 +172,25 @@ TEST_F(RevisionTest, ChangesThatStoredDataForbidsAreRefused) {
   for (const Deployment& next : changed) EXPECT_THROW(check_transition(running, next), InputError);
 }
 
+TEST_F(RevisionTest, ExpiredCertificateIsNeitherPublishedNorInstalled) {
+  const std::string path = source_.get_tls_files(kRouter).certificate_path;
+  const std::string valid = read_file(path);
+  const auto certificate = read_certificate(path);
+  const auto authority_key = read_private_key(get_authority_directory(source_) / "ca.key");
+  X509_gmtime_adj(X509_getm_notAfter(certificate.get()), -60);
+  ASSERT_GT(X509_sign(certificate.get(), authority_key.get(), EVP_sha256()), 0);
+  const std::string expired = serialize_to_string(
+      "encode", [&](BIO* stream) { return PEM_write_bio_X509(stream, certificate.get()); });
+  const std::string relative_path = "nodes/router-a/node.crt";
+  install_on_host(
+      Revision(create_revision(source_, 1, 0, {{relative_path, expired}}), host_.directory),
+      kRouter);
+  EXPECT_EQ(read_file(host_.get_tls_files(kRouter).certificate_path), valid);
+
+  write_file(path, expired);
+  EXPECT_FALSE(has_expired(*publish_revision(2).find_content(relative_path), path));
+}
+
 constexpr NodeId kOtherRouter{Role::kRouter, 1};
 constexpr NodeId kController{Role::kController, 0};
 
@@ -201,6 +225,37 @@ class RestoreTest : public RevisionTest {
     return reports;
   }
 
+  // What a collector that has `revision` answers while no node reports.
+  static pb::NodeReports make_collector_answer(const Revision& revision) {
+    pb::NodeReports reports;
+    reports.set_revision(revision.serialize_for_recovery());
+    return reports;
+  }
+
+  // As release 0.5.0 revokes a token. It did not write authority/unverified-tokens either.
+  void remove_tokens_without_revocation() {
+    save_access_list(get_access_list_path(source_.get_authority_path()), {});
+    fs::remove(root_ / "backup/authority/unverified-tokens");
+  }
+
+  bool is_etcd_certificate_revoked(const std::string& text) {
+    return std::ranges::includes(load_etcd_revocations(source_, get_authority_directory(source_)),
+                                 parse_serial_numbers(text));
+  }
+
+  std::string get_operator_certificate_path() {
+    return source_.get_operator_directory() + "/etcd.crt";
+  }
+
+  void publish_interfaces_and_copy_later_table(const std::function<void()>& change_deployment) {
+    change_deployment();
+    source_ = load_deployment(source_.get_config_path());
+    missed_.emplace(create_revision(source_, 2, read_clock_us(), {{kInterfacesFileName, "old"}}),
+                    source_.directory);
+    write_file(root_ / "host" / kInterfacesFileName, "copied");
+    fs::last_write_time(root_ / "host" / kInterfacesFileName, fs::file_time_type::clock::now());
+  }
+
   void recover_source() {
     recover_directory(source_, collect_reports(nodes_), /*is_outdated=*/true);
   }
@@ -212,6 +267,7 @@ class RestoreTest : public RevisionTest {
   HashKeys load_host_keys() { return load_hash_keys(host_.get_node_directory(kRouter)); }
 
   const std::vector<NodeId> nodes_ = {kRouter, kOtherRouter, kCollector, kController};
+  std::optional<Revision> missed_;
 };
 
 TEST_F(RestoreTest, NodeKeepsRevocationsAndHashKeysThatARevisionLacks) {
@@ -260,12 +316,146 @@ TEST_F(RestoreTest, RevocationCoversEtcdCertificatesThatWereRenewedAfterTheBacku
             parse_serial_numbers(renewed));
 }
 
-TEST_F(RestoreTest, ReportOfOneNodeChangesNeitherAccessListNorHashKeys) {
+// The parameter is whether `revoke` runs before the first `publish`.
+class LostKeyTest : public RestoreTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(LostKeyTest, RevocationCoversKeysThatWereIssuedAfterTheBackup) {
+  const std::string collector_path = source_.get_tls_files({Role::kCollector, 2}).certificate_path;
+  for (const char* name : {"collector-2", "operator"}) replace_node_key(source_, name);
+  const std::string lost_digest = read_key_digest(collector_path);
+  const std::string lost_certificate = read_file(get_operator_certificate_path());
+  publish_and_restore_backup();
+  if (!GetParam()) {
+    recover_source();
+    // The operator may still copy these keys back.
+    EXPECT_FALSE(load_access(source_).revoked_keys.contains(lost_digest));
+    EXPECT_FALSE(is_etcd_certificate_revoked(lost_certificate));
+  }
+  for (const char* name : {"collector-2", "operator"}) replace_node_key(source_, name);
+  if (GetParam()) recover_source();
+  EXPECT_TRUE(load_access(source_).revoked_keys.contains(lost_digest));
+  EXPECT_TRUE(is_etcd_certificate_revoked(lost_certificate));
+  EXPECT_TRUE(list_revoked_directories(source_).empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Orders, LostKeyTest, testing::Bool());
+
+TEST_F(RestoreTest, ReplacementInTheBackupDoesNotRevokeALaterOne) {
+  replace_node_key(source_, "operator");
+  fs::remove_all(root_ / "backup");
+  fs::copy(source_.directory, root_ / "backup", fs::copy_options::recursive);
+  replace_node_key(source_, "operator");
+  const std::string later_certificate = read_file(get_operator_certificate_path());
+  publish_and_restore_backup();
+  recover_source();
+  EXPECT_FALSE(is_etcd_certificate_revoked(later_certificate));
+}
+
+TEST_F(RestoreTest, RevocationCoversASerialNumberThatOnlyTheStoredRevisionHas) {
+  const std::string path = get_etcd_directory(source_, 1) / "etcd.crt";
+  fs::remove(path);  // The key gets a new serial number, as in a renewal by release 0.5.0.
+  const pb::NodeReports reports = make_collector_answer(publish_revision(2));
+  const std::string renewed = read_file(path);
+  publish_and_restore_backup();
+  recover_directory(source_, reports, /*is_outdated=*/true);
+  EXPECT_FALSE(is_etcd_certificate_revoked(renewed));
+  replace_node_key(source_, "etcd-1");
+  EXPECT_TRUE(is_etcd_certificate_revoked(renewed));
+}
+
+TEST_F(RestoreTest, RenewalInARestoredDirectoryDoesNotValidateARevokedKey) {
+  replace_node_key(source_, "operator");
+  const SerialNumbers revoked = load_etcd_revocations(source_, get_authority_directory(source_));
+  publish_and_restore_backup();
+  renew_certificates(source_);
+  EXPECT_EQ(parse_serial_numbers(read_file(get_operator_certificate_path())), revoked);
+  fs::remove(get_operator_certificate_path());
+  renew_certificates(source_);
+  recover_source();
+  EXPECT_TRUE(is_etcd_certificate_revoked(read_file(get_operator_certificate_path())));
+}
+
+TEST_F(RestoreTest, TokenThatTheNodesHaveRemovedStaysRevoked) {
+  remove_tokens_without_revocation();
+  publish_and_restore_backup();
+  write_revision_marker(get_authority_directory(source_), 1);
+  create_named_token(source_, "auditor", /*is_administrative=*/false);
+  recover_source();
+  EXPECT_FALSE(load_access(source_).tokens.contains("analyst"));
+  EXPECT_TRUE(load_access(source_).tokens.contains("auditor"));
+}
+
+TEST_F(RestoreTest, TokenThatALaterRevisionHasRemovedStaysRevoked) {
+  remove_tokens_without_revocation();
+  const pb::NodeReports reports = make_collector_answer(publish_revision(2));
+  publish_and_restore_backup();
+  write_revision_marker(get_authority_directory(source_), 2);
+  recover_directory(source_, reports, /*is_outdated=*/false);
+  EXPECT_EQ(load_access(source_).tokens.size(), 1);  // It may have been created after revision 2.
+  write_revision_marker(get_authority_directory(source_), 1);
+  recover_directory(source_, reports, /*is_outdated=*/true);
+  EXPECT_TRUE(load_access(source_).tokens.empty());
+}
+
+TEST_F(RestoreTest, UnverifiedTokenStaysIfNodesHaveItOrHaveNoAccessList) {
+  fs::remove(root_ / "backup/authority/unverified-tokens");
+  publish_and_restore_backup();
+  recover_source();
+  fs::remove(get_access_list_path(host_.get_authority_path()));
+  recover_source();
+  EXPECT_EQ(load_access(source_).tokens.size(), 1);
+}
+
+TEST_F(RestoreTest, ProvenRevocationOfOneNodeIsRecovered) {
+  revoke_named_token(source_, "analyst");
+  replace_node_key(source_, "collector-2");
+  publish_and_restore_backup();
+  recover_directory(source_, collect_reports({kRouter}), /*is_outdated=*/false);
+  EXPECT_EQ(load_access(source_), load_access(host_));
+  EXPECT_EQ(load_access(source_).revoked_keys.size(), 2);
+}
+
+TEST_F(RestoreTest, RotationInARestoredDirectoryKeepsTheRoutersKeysAndChoosesAnUnusedId) {
+  add_hash_key(source_);
+  publish_and_restore_backup();
+  const int64_t now_us = read_clock_us();
+  pb::NodeReports reports = collect_reports(nodes_);
+  EXPECT_EQ(prepare_key_rotation(source_, reports, now_us), now_us / kSecondUs);
+  EXPECT_EQ(load_hash_keys(source_.get_node_directory(kRouter)), load_host_keys());
+  (*reports.mutable_reports())["router:2"].add_hash_key_ids(3);
+  EXPECT_EQ(prepare_key_rotation(source_, reports, now_us), 3);
+}
+
+TEST_F(RestoreTest, MissedRevisionKeepsATableThatWasCopiedAlone) {
+  publish_interfaces_and_copy_later_table([&] { set_budget(7); });
+  EXPECT_TRUE(install_on_host(*missed_, kRouter).starts_with("keeps its interfaces.csv"));
+  EXPECT_EQ(read_file(root_ / "host" / kInterfacesFileName), "copied");
+  EXPECT_EQ(read_host_budget(), 7);
+}
+
+TEST_F(RestoreTest, FirstRevisionOfAHostKeepsATableThatWasCopiedLater) {
+  fs::remove(get_revision_marker_path(host_.directory));
+  publish_interfaces_and_copy_later_table([] {});
+  install_on_host(*missed_, kRouter);
+  EXPECT_EQ(read_file(root_ / "host" / kInterfacesFileName), "copied");
+}
+
+TEST_F(RestoreTest, LaterTableIsNotMixedWithRenamedRouters) {
+  publish_interfaces_and_copy_later_table([&] {
+    update_deployment(source_.directory, {.renames = {{"b", "z"}}}, read_clock_us());
+  });
+  install_on_host(*missed_, kRouter);
+  EXPECT_EQ(read_file(root_ / "host" / kInterfacesFileName), "copied");
+  EXPECT_EQ(load_deployment(host_.get_config_path()).routers[1].name, "b");
+}
+
+TEST_F(RestoreTest, UnprovenReportOfOneNodeChangesNeitherAccessListNorHashKeys) {
   add_hash_key(source_);
   revoke_named_token(source_, "analyst");
   publish_and_restore_backup();
-  const auto messages =
-      recover_directory(source_, collect_reports({kRouter}), /*is_outdated=*/false);
+  pb::NodeReports reports = collect_reports({kRouter});
+  reports.mutable_reports()->at("router:0").set_revocation_proofs(0, std::string(64, '0'));
+  const auto messages = recover_directory(source_, reports, /*is_outdated=*/false);
   ASSERT_EQ(messages.size(), 1);
   EXPECT_TRUE(messages[0].starts_with("Only router:0 has revoked token analyst"));
   EXPECT_EQ(load_hash_keys(get_authority_directory(source_)).size(), 1);

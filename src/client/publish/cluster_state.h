@@ -1,0 +1,30 @@
+// What the collectors know of revisions and of the nodes' files.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "common/api_client/client.h"
+#include "common/revision/revision.pb.h"
+
+namespace flowstitch::client {
+
+inline constexpr const char* kRevisionPath = "/v1/revision";
+
+struct ClusterState {
+  // The collector to which most nodes report, which is neither cut off nor part of a new shard.
+  // Null if none has answered.
+  std::shared_ptr<ApiClient> client;
+  uint64_t newest_number = 0;  // Among all collectors that answered, and the nodes that they know.
+  pb::NodeReports reports;     // The revision and each node's report with the greatest number.
+  std::string failures;        // A line for each collector that has not answered.
+};
+
+// Asks all collectors. Once most have answered, it waits only briefly for the others.
+ClusterState fetch_cluster_state(const Deployment& deployment);
+
+// Adds the routers' hash keys to the directory. Returns the result of prepare_key_rotation.
+uint32_t synchronize_hash_keys(const std::string& config_path);
+
+}  // namespace flowstitch::client
