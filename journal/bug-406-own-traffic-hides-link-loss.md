@@ -5,13 +5,17 @@ sent 50 packets per second to the other.
 
 **Cause:** The receiver counted the sender's own packets, and the sender did not, so they offset the lost ones.
 
-**Fix:** Both ends count the packets that have the TTL 1, 64 or 255 on the link. The sender originated the receiver's
-excess, which the comparison leaves out. Counting the sender's own packets in the egress filter was considered and not
-tried: it would include tunnels' outer packets and those that a queue drops, and so invent losses.
+**First fix, replaced:** Both ends counted the packets with the TTL 1, 64 or 255, and the receiver's excess was left out. Own packets with another TTL or a
+label, and packets after a transit NAT, still offset a loss, and the rule caused [933](bug-933-queue-drops-count-as-link-load.md).
 
-**Test:** `LiveSource.LinksCountInitialTtlsAsTheyAreOnTheWire` and `LinkReadings.OriginatedPacketsDoNotOffsetALoss`;
-the second was seen to fail with the fix disabled. The original script gets a `link_loss` gap in 8 of 8 epochs.
+**Fix:** Both ends count every unicast packet on the link, and the egress filter writes a record for the host's own. So that no loss is invented, it leaves out
+those that the queue refuses, and those for another link address than the forwarded packets have. A loss is limited to the packets that a later router may own.
 
-**Cost:** A packet whose TTL a rule or a popped label sets to one of those values needs a departure record.
+**Test:** `LiveSource.LinksCompareTheOwnPacketsThatReachTheNeighbor`, `LinksDoNotCompareMulticastOrWhatIsSentNearTheEndOfAnEpoch` and three cases of `LinkReadings`.
+They replace the two tests of the first fix.
 
-**Still open:** A router's own packets with another TTL or an MPLS label, and packets after a transit NAT, can offset a loss.
+**Cost:** Each packet that the host sends or encapsulates takes 72 bytes of a ring and the slow path of the process. The egress filter compares one link address
+for each forwarded packet. Neither time was measured.
+
+**Still open (bug 10):** A loss below the share of an epoch's boundary, about 0.4%. A sender cannot know in which epoch the receiver counts those packets, so
+per-epoch counters cannot tell them from lost ones.

@@ -1,6 +1,13 @@
-# Bug 934: stacked interfaces double a link load (open)
+# Bug 934: Stacked interfaces doubled a link load
 
-Found by the tester of the capture fixes (a model), in one run without a control. With a macvlan and its parent both mapped to the neighbor,
-100 packets gave a load of 200. 0.5.0 gave 100, so this is a regression of the fix of 405.
+**Found by:** the tester of the capture fixes (a model). With a macvlan and its parent both mapped to the neighbor, 100 packets gave a load of 200.
+0.5.0 gave 100, so this was a regression of the fix of 405.
 
-`RecordResolver::add_record` counts every departure record, also the second one of a packet. No fix was attempted, and no test shows it.
+**Cause:** The packet passed two egress filters, and the second wrote a departure record.
+
+**Fix:** The egress filter skips a packet that has just left on another interface, with the same buffer, input, length and headers. The buffer and the
+length alone would not do, because the kernel reuses one buffer for equal fragments.
+
+**Test:** `LiveSource.APacketThatPassesAMacvlanAndItsParentIsOnTheLinkOnce`, which failed before the fix.
+
+**Limit:** The table is per CPU. A packet that a queue on the upper interface moves to another CPU still counts twice.

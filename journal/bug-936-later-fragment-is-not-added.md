@@ -1,7 +1,13 @@
-# Bug 936: a later fragment is rarely not added (open)
+# Bug 936: A later fragment was rarely not added
 
-Found by CI. `LiveSource.FragmentsWithoutPortsFromANeighborCountAsTheirDatagram/Unbatched` counted 820 instead of 1,120 bytes once,
-under ASan and beside another test. The same program then passed 30 repetitions of both variants on an idle machine.
+**Found by:** CI. `LiveSource.FragmentsWithoutPortsFromANeighborCountAsTheirDatagram/Unbatched` counted 820 instead of 1,120 bytes once,
+under ASan and beside another test.
 
-The cause is not established. `PacketQueue::extend_first_fragment`, which is as in 0.5.0, finds the first fragment only while it is still
-queued, so fragments that reach the queue in separate reads would give this result. The test is unchanged.
+**Cause:** A later fragment was added to the first only while that was among the last 16 queued packets. The process defers records that are younger
+than 10 ms, so two fragments can fall into separate reads. That this happened in the failed run is inferred; the new test shows the same loss in every run.
+
+**Fix:** `FragmentJoiner` holds the fragments of a datagram until it is complete, 500 ms have passed or the epoch ends. The watermark waits for it.
+
+**Test:** `LiveFragments.ADatagramWithoutPortsIsCompleteAlthoughItsFragmentsAreInSeparateReads`, which failed before the fix. The original test is unchanged.
+
+**Cost and limits:** Up to 1,024 waiting datagrams, or about 0.4 MiB. Fragments that arrive in the epoch after their first one are not counted.

@@ -2,7 +2,7 @@
 
     client -- a -- b -- c -- server        b also has a scrubber.
               |         |                  a has VXLAN tunnels to c, through b, and to d, through e.
-              e ------- d
+              e ------- d                  The client has one to c.
 
 Each case has its own destination, which stands for a customer, and its own epochs.
 """
@@ -26,6 +26,7 @@ EPOCH_SECONDS = 2
 FLOW_COUNT = 60
 PACKETS_PER_FLOW = 3
 VXLAN_PORT = 4789
+CUSTOMER_VXLAN_PORT = 4790
 # Merge cannot tell whether two parts this close in time share a packet.
 GUARD_SECONDS = 0.3
 
@@ -59,6 +60,13 @@ CASES = {
     "fragmented_outside": Case(packet_bytes=2000),
     "vxlan_link": Case("a ip route add DST via 10.4.1.2"),
     "vxlan_external": Case("a ip route add DST via 10.4.2.2"),
+    "vxlan_external_with_nat": Case(
+        "a ip route add DST via 10.4.2.2\nc nft add rule ip t nat ip daddr DST snat to 10.8.0.1"
+    ),
+    "vxlan_external_with_fragments": Case(
+        "a ip route add DST via 10.4.2.2 mtu 1400", packet_bytes=1500
+    ),
+    "vxlan_customer": Case(f"client ip route add DST via 10.5.0.1 src {CLIENT_ADDRESS}"),
     "vxlan_unknown_link": Case("a ip route add DST via 10.4.3.2", uses_known_links=False),
     "alternating_ttl": Case(ttl_step=30),
     "transit_nat": Case("b nft add rule ip t nat ip daddr DST snat to 10.0.1.1"),
@@ -80,7 +88,7 @@ TUNNELS = {
     2: [("a", "to-external", "10.0.1.2"), ("c", "to-external", "10.0.0.1")],
     3: [("a", "to-d", "10.0.3.1"), ("d", "to-a", "10.0.4.2")],
 }
-COMMON_COMMANDS = """a ip route add 10.9.0.0/24 via 10.0.0.2
+COMMON_COMMANDS = f"""a ip route add 10.9.0.0/24 via 10.0.0.2
 b ip route add 10.9.0.0/24 via 10.0.1.2
 c ip route add 10.9.0.0/24 via 10.2.0.2
 d ip route add 10.9.0.0/24 via 10.0.2.1
@@ -90,9 +98,16 @@ c ip route add 10.0.0.0/24 via 10.0.1.1
 a ip route add 10.0.3.0/24 via 10.0.4.1
 d ip route add 10.0.4.0/24 via 10.0.3.2
 c nft add table ip t
-c nft add chain ip t forward { type filter hook forward priority 0 ; }
+c nft add chain ip t forward {{ type filter hook forward priority 0 ; }}
+c nft add chain ip t nat {{ type nat hook postrouting priority 100 ; }}
 b nft add table ip t
-b nft add chain ip t nat { type nat hook postrouting priority 100 ; }
+b nft add chain ip t nat {{ type nat hook postrouting priority 100 ; }}
+b ip route add 10.1.0.0/24 via 10.0.0.1
+c ip route add 10.1.0.0/24 via 10.0.1.1
+c ip link add to-customer up type vxlan id 4 remote {CLIENT_ADDRESS} dstport {CUSTOMER_VXLAN_PORT}
+c ip address add 10.5.0.1/24 dev to-customer
+client ip link add tunnel up type vxlan id 4 remote 10.0.1.2 dstport {CUSTOMER_VXLAN_PORT}
+client ip address add 10.5.0.2/24 dev tunnel
 scrubber ip route add default via 10.3.0.1"""
 
 
@@ -195,6 +210,20 @@ def test_no_counter_is_too_high_and_no_flow_is_missing_at_full_coverage(results,
         assert counters.keys() == sent_counters.keys()
     if CASES[name].is_exact and len(reports) == 1:
         assert counters == {key: sent_counters[key] for key in counters}
+
+
+@pytest.mark.parametrize("name", [name for name in CASES if name.startswith("vxlan_external")])
+def test_packets_that_enter_again_count_once_under_all_keys(results, name):
+    reports, flows, _ = results[name]
+    byte_count = sum(row["bytes"] for row in flows if row["dst_addr"] == DESTINATIONS[name])
+    sent_bytes = FLOW_COUNT * PACKETS_PER_FLOW * CASES[name].packet_bytes
+    assert byte_count == sent_bytes if len(reports) == 1 else 0 < byte_count <= sent_bytes
+
+
+def test_the_outer_packets_of_a_customer_are_searchable_but_unproven(results):
+    rows = [row for row in results["vxlan_customer"][1] if row["dst_port"] == CUSTOMER_VXLAN_PORT]
+    assert sum(row["bytes"] for row in rows) == 0
+    assert sum(row["unproven_bytes"] for row in rows) >= FLOW_COUNT * PACKETS_PER_FLOW * 150
 
 
 @pytest.mark.parametrize("name", [name for name in CASES if CASES[name].uses_known_links])

@@ -62,15 +62,24 @@ bool are_ingress_bytes_known(const RouterCounters& router) {
   return router.is_complete && router.preceding_byte_count && router.following_byte_count;
 }
 
-// A lower bound on the packets in the target's contexts that the source did not forward in this
-// epoch, such as its own BFD and BGP packets.
-uint64_t count_originated_packets(std::span<const RouterCounters> routers, RouterId source,
-                                  RouterId target) {
-  const std::optional<LinkCounts>& sender = routers[source].link_readings;
-  const std::optional<LinkCounts>& receiver = routers[target].link_readings;
-  if (!sender || !receiver || !sender->contains(target) || !receiver->contains(source)) return 0;
-  const uint64_t received_count = receiver->at(source).received_initial_ttl_count;
-  return received_count - std::min(received_count, sender->at(target).sent_initial_ttl_count);
+// A lower bound on the packets that the link has lost, which may include the source's own. Both
+// routers must have counted the whole epoch.
+double count_lost_packets(const RouterCounters& sender, const RouterCounters& receiver,
+                          RouterId source, RouterId target, double sent_interior_count) {
+  const auto find_count = [](const LinkCounts& counts, RouterId neighbor) {
+    const auto entry = counts.find(neighbor);
+    return entry == counts.end() ? LinkCount{} : entry->second;
+  };
+  if (sender.link_readings && receiver.link_readings) {
+    return static_cast<double>(find_count(*sender.link_readings, target).sent_compared_count) -
+           static_cast<double>(find_count(*receiver.link_readings, source).received_compared_count);
+  }
+  double lost_count = sent_interior_count;
+  for (auto entry = receiver.contexts.lower_bound({source, target, 0});
+       entry != receiver.contexts.end() && entry->first.previous == source; ++entry) {
+    lost_count -= static_cast<double>(entry->second.traffic.packets);
+  }
+  return lost_count;
 }
 
 }  // namespace
@@ -139,16 +148,16 @@ std::vector<LinkLoss> find_link_losses(const AuditSample& sample,
   for (const RouterCounters& router : routers) {
     if (!router.is_complete) continue;
     for (const auto& [context, count] : router.contexts) {
-      if (is_complete(context.next)) {
-        deficits[{context.router, context.next}] +=
-            static_cast<double>(count.traffic.packets - count.boundary_packet_count);
-      }
-      deficits[{context.previous, context.router}] -= static_cast<double>(count.traffic.packets);
+      if (!is_complete(context.next)) continue;
+      deficits[{context.router, context.next}] +=
+          static_cast<double>(count.traffic.packets - count.boundary_packet_count);
     }
   }
+  // Only the packets of those contexts can have a later owner.
   for (auto& [link, deficit] : deficits) {
-    if (is_complete(link.first) && is_complete(link.second))
-      deficit += static_cast<double>(count_originated_packets(routers, link.first, link.second));
+    const auto [source, target] = link;
+    deficit = std::min(
+        deficit, count_lost_packets(routers[source], routers[target], source, target, deficit));
   }
   for (const auto& [link, flow_count] : sample.get_lost_flow_counts()) {
     deficits[link] = std::max(deficits[link], flow_count);

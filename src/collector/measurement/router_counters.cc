@@ -30,8 +30,8 @@ LinkCounts read_link_counts(const pb::LinkReadings& readings) {
     counts[static_cast<RouterId>(link.neighbor())] = {
         {link.sent_packet_count(), link.sent_byte_count()},
         {link.received_packet_count(), link.received_byte_count()},
-        link.sent_initial_ttl_count(),
-        link.received_initial_ttl_count()};
+        link.sent_compared_count(),
+        link.received_compared_count()};
   }
   return counts;
 }

@@ -41,8 +41,8 @@ struct PortCount {
 struct LinkCount {
   TrafficCount sent;
   TrafficCount received;
-  uint64_t sent_initial_ttl_count = 0;
-  uint64_t received_initial_ttl_count = 0;
+  uint64_t sent_compared_count = 0;
+  uint64_t received_compared_count = 0;
 };
 
 using LinkCounts = std::map<RouterId, LinkCount>;  // By neighbor.

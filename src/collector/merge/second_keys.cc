@@ -57,6 +57,8 @@ SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t s
     }
   }
   for (const auto& [router, prefixes] : translators) {
+    if (prefixes.has_tunnel_peers()) tunnel_peers_.push_back(prefixes);
+    if (!prefixes.has_translations()) continue;
     const bool is_complete =
         std::ranges::any_of(manifests, [&, source = router](const StoredObject& object) {
           return object.id.source == source && has_all_translations(object, input, timing, shard);
@@ -76,29 +78,52 @@ bool SecondKeys::matches_part(const FlowKey& key, const Context& context, int64_
     return first_us >= translations.since_us && translations.prefixes.matches_key(key);
   };
   if (follows_router && std::ranges::any_of(unrecorded_translations_, matches_key)) return true;
-  if (!tunnel_endpoints_.contains(make_numeric_address(key.src_addr, key.ip_version))) return false;
+  if (!is_tunnel_protocol(key.protocol)) return false;
+  const auto is_endpoint = [&](const IpAddress& address) {
+    return tunnel_endpoints_.contains(make_numeric_address(address, key.ip_version));
+  };
+  if (!is_endpoint(key.src_addr))
+    return is_endpoint(key.dst_addr) && is_tunnel_peer(key.src_addr, key.ip_version);
   if (is_ip_in_ip(key.protocol) && key.ip_version == 6 && follows_router)
     return true;  // SRv6 sends to any address.
-  return tunnel_endpoints_.contains(make_numeric_address(key.dst_addr, key.ip_version)) &&
-         is_tunnel_protocol(key.protocol);
+  return is_endpoint(key.dst_addr) || is_tunnel_peer(key.dst_addr, key.ip_version);
+}
+
+bool SecondKeys::is_tunnel_peer(const IpAddress& address, uint8_t ip_version) const {
+  return std::ranges::any_of(tunnel_peers_, [&](const TranslatedPrefixes& peers) {
+    return peers.contains_tunnel_peer(address, ip_version);
+  });
+}
+
+// By index in `addresses`.
+std::vector<bool> SecondKeys::find_endpoints(const AddressDictionary& addresses) const {
+  std::vector<bool> is_endpoint(addresses.get_size());
+  auto endpoint = tunnel_endpoints_.begin();
+  for (uint32_t index = 0; index < addresses.get_size() && endpoint != tunnel_endpoints_.end();
+       ++index) {
+    const NumericAddress address = addresses.get_address(index);
+    while (endpoint != tunnel_endpoints_.end() && *endpoint < address) ++endpoint;
+    if (endpoint != tunnel_endpoints_.end() && *endpoint == address) is_endpoint[index] = true;
+  }
+  return is_endpoint;
 }
 
 void SecondKeys::mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const {
   if (unrecorded_translations_.empty() && tunnel_endpoints_.empty()) return;
-  const AddressDictionary& sources = batch.get_sources();
-  std::vector<bool> is_endpoint(sources.get_size());
-  auto endpoint = tunnel_endpoints_.begin();
-  for (uint32_t index = 0; index < sources.get_size() && endpoint != tunnel_endpoints_.end();
-       ++index) {
-    const NumericAddress source = sources.get_address(index);
-    while (endpoint != tunnel_endpoints_.end() && *endpoint < source) ++endpoint;
-    if (endpoint != tunnel_endpoints_.end() && *endpoint == source) is_endpoint[index] = true;
-  }
+  const std::vector<bool> is_source_endpoint = find_endpoints(batch.get_sources());
+  const std::vector<bool> is_destination_endpoint =
+      tunnel_peers_.empty() ? std::vector<bool>() : find_endpoints(batch.get_destinations());
+  const auto has_endpoint = [&](uint32_t row) {
+    return is_source_endpoint[batch.get_source_index(row)] ||
+           (!tunnel_peers_.empty() &&
+            is_destination_endpoint[batch.get_column(BatchColumn::kDestinationIndex)
+                                        .get_value(row)]);
+  };
   const Context transit_context{.previous = 0};
   for (uint32_t row = 0; row < classes.size(); ++row) {
     const auto first_us =
         static_cast<int64_t>(batch.get_column(BatchColumn::kFirstUs).get_value(row));
-    if (first_us < earliest_unrecorded_us_ && !is_endpoint[batch.get_source_index(row)]) continue;
+    if (first_us < earliest_unrecorded_us_ && !has_endpoint(row)) continue;
     if (matches_part(batch.read_key(row).get_flow_key(), transit_context, first_us))
       classes[row] = kSelfConflictingClass;
   }

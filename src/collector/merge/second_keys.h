@@ -12,7 +12,8 @@
 namespace flowstitch::collector {
 
 // Recognizes records whose packets may also count under another flow key: the outer headers of the
-// routers' own tunnels, and the output of a NAT router whose translation records are incomplete.
+// tunnels that end at routers, and the output of a NAT router whose translation records are
+// incomplete.
 class SecondKeys {
  public:
   // Reads the manifests of `input`, whose batches are those of `shard`.
@@ -28,7 +29,11 @@ class SecondKeys {
     int64_t since_us;
   };
 
+  bool is_tunnel_peer(const IpAddress& address, uint8_t ip_version) const;
+  std::vector<bool> find_endpoints(const AddressDictionary& addresses) const;
+
   std::set<NumericAddress> tunnel_endpoints_;
+  std::vector<TranslatedPrefixes> tunnel_peers_;  // Of each router that has any.
   std::vector<UnrecordedTranslations> unrecorded_translations_;
   int64_t earliest_unrecorded_us_ = INT64_MAX;
 };

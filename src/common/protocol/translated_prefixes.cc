@@ -22,11 +22,31 @@ __uint128_t read_address_bits(const void* address, size_t size) {
 
 }  // namespace
 
-TranslatedPrefixes::Prefix TranslatedPrefixes::make_host_prefix(const FlowKey& key,
+TranslatedPrefixes::Prefix TranslatedPrefixes::make_host_prefix(const IpAddress& address,
+                                                                uint8_t ip_version,
                                                                 bool is_source) {
-  const int length = key.ip_version == 6 ? kPrefixBitCount : 32;
-  return {is_source, key.ip_version == 6,
-          read_address_bits(is_source ? &key.src_addr : &key.dst_addr, length / 8), length};
+  const int length = ip_version == 6 ? kPrefixBitCount : 32;
+  return {is_source, ip_version == 6, read_address_bits(&address, length / 8), length};
+}
+
+TranslatedPrefixes::Prefix TranslatedPrefixes::decode_prefix(const pb::TranslatedPrefix& message) {
+  const size_t size = message.address().size();
+  if ((size != 4 && size != 16) || message.length() > 8 * size) {
+    throw InputError("a translated prefix has {} bytes and the length {}", size, message.length());
+  }
+  return {message.is_source(), size == 16, read_address_bits(message.address().data(), size),
+          static_cast<int>(message.length())};
+}
+
+pb::TranslatedPrefix TranslatedPrefixes::encode_prefix(const Prefix& prefix) {
+  pb::TranslatedPrefix message;
+  for (int shift = 8; shift <= (prefix.is_ipv6 ? kPrefixBitCount : 32); shift += 8) {
+    message.mutable_address()->push_back(
+        static_cast<char>(prefix.bits >> (kPrefixBitCount - shift)));
+  }
+  message.set_length(prefix.length);
+  message.set_is_source(prefix.is_source);
+  return message;
 }
 
 int TranslatedPrefixes::get_common_length(const Prefix& first, const Prefix& second) {
@@ -38,28 +58,28 @@ int TranslatedPrefixes::get_common_length(const Prefix& first, const Prefix& sec
   return std::min({equal_bit_count, first.length, second.length});
 }
 
-bool TranslatedPrefixes::contains_prefix(const Prefix& prefix) const {
-  const auto next = std::ranges::upper_bound(prefixes_, prefix);
-  return next != prefixes_.begin() && get_common_length(next[-1], prefix) == next[-1].length;
+bool TranslatedPrefixes::contains_prefix(const Prefixes& prefixes, const Prefix& prefix) {
+  const auto next = std::ranges::upper_bound(prefixes, prefix);
+  return next != prefixes.begin() && get_common_length(next[-1], prefix) == next[-1].length;
 }
 
-void TranslatedPrefixes::add_prefix(Prefix prefix) {
+void TranslatedPrefixes::add_prefix(Prefix prefix, Prefixes& prefixes) {
   while (true) {
     if (prefix.length < kPrefixBitCount) prefix.bits &= ~(~__uint128_t{0} >> prefix.length);
-    if (contains_prefix(prefix)) return;
-    std::erase_if(prefixes_, [&](const Prefix& other) {
+    if (contains_prefix(prefixes, prefix)) return;
+    std::erase_if(prefixes, [&](const Prefix& other) {
       return get_common_length(prefix, other) == prefix.length;
     });
-    prefixes_.insert(std::ranges::upper_bound(prefixes_, prefix), prefix);
-    if (prefixes_.size() <= kMaxPrefixCount) return;
+    prefixes.insert(std::ranges::upper_bound(prefixes, prefix), prefix);
+    if (prefixes.size() <= kMaxPrefixCount) return;
     // Host bits are compared, because the two IP versions share the limit.
     int min_host_bit_count = kPrefixBitCount + 1;
-    for (size_t index = 1; index < prefixes_.size(); ++index) {
-      const int length = get_common_length(prefixes_[index - 1], prefixes_[index]);
-      const int host_bit_count = (prefixes_[index].is_ipv6 ? kPrefixBitCount : 32) - length;
+    for (size_t index = 1; index < prefixes.size(); ++index) {
+      const int length = get_common_length(prefixes[index - 1], prefixes[index]);
+      const int host_bit_count = (prefixes[index].is_ipv6 ? kPrefixBitCount : 32) - length;
       if (length < 0 || host_bit_count >= min_host_bit_count) continue;
       min_host_bit_count = host_bit_count;
-      prefix = prefixes_[index];
+      prefix = prefixes[index];
       prefix.length = length;
     }
   }
@@ -68,37 +88,36 @@ void TranslatedPrefixes::add_prefix(Prefix prefix) {
 void TranslatedPrefixes::add_translation(const FlowKey& received, const FlowKey& sent) {
   const bool is_source = received.src_addr != sent.src_addr ||
                          (received.dst_addr == sent.dst_addr && received.src_port != sent.src_port);
-  add_prefix(make_host_prefix(sent, is_source));
+  add_prefix(
+      make_host_prefix(is_source ? sent.src_addr : sent.dst_addr, sent.ip_version, is_source),
+      prefixes_);
+}
+
+void TranslatedPrefixes::add_tunnel_peer(const IpAddress& address, uint8_t ip_version) {
+  add_prefix(make_host_prefix(address, ip_version, false), tunnel_peers_);
 }
 
 void TranslatedPrefixes::add_prefixes(const pb::Translator& translator) {
-  for (const pb::TranslatedPrefix& prefix : translator.prefixes()) {
-    const size_t size = prefix.address().size();
-    if ((size != 4 && size != 16) || prefix.length() > 8 * size) {
-      throw InputError("a translated prefix has {} bytes and the length {}", size, prefix.length());
-    }
-    add_prefix({prefix.is_source(), size == 16, read_address_bits(prefix.address().data(), size),
-                static_cast<int>(prefix.length())});
-  }
+  for (const pb::TranslatedPrefix& prefix : translator.prefixes())
+    add_prefix(decode_prefix(prefix), prefixes_);
+  for (const pb::TranslatedPrefix& prefix : translator.tunnel_peers())
+    add_prefix(decode_prefix(prefix), tunnel_peers_);
 }
 
 bool TranslatedPrefixes::matches_key(const FlowKey& key) const {
-  return contains_prefix(make_host_prefix(key, true)) ||
-         contains_prefix(make_host_prefix(key, false));
+  return contains_prefix(prefixes_, make_host_prefix(key.src_addr, key.ip_version, true)) ||
+         contains_prefix(prefixes_, make_host_prefix(key.dst_addr, key.ip_version, false));
+}
+
+bool TranslatedPrefixes::contains_tunnel_peer(const IpAddress& address, uint8_t ip_version) const {
+  return contains_prefix(tunnel_peers_, make_host_prefix(address, ip_version, false));
 }
 
 pb::Translator TranslatedPrefixes::encode_prefixes(RouterId router) const {
   pb::Translator translator;
   translator.set_router(router);
-  for (const Prefix& prefix : prefixes_) {
-    pb::TranslatedPrefix& message = *translator.add_prefixes();
-    for (int shift = 8; shift <= (prefix.is_ipv6 ? kPrefixBitCount : 32); shift += 8) {
-      message.mutable_address()->push_back(
-          static_cast<char>(prefix.bits >> (kPrefixBitCount - shift)));
-    }
-    message.set_length(prefix.length);
-    message.set_is_source(prefix.is_source);
-  }
+  for (const Prefix& prefix : prefixes_) *translator.add_prefixes() = encode_prefix(prefix);
+  for (const Prefix& prefix : tunnel_peers_) *translator.add_tunnel_peers() = encode_prefix(prefix);
   return translator;
 }
 

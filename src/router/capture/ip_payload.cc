@@ -76,6 +76,7 @@ IpPayload find_ip_payload(ByteView packet) {
   }
   const uint16_t fragment_field = read_big_endian_16(packet, 6);
   payload.is_fragment = (fragment_field & (kIpv4MoreFragmentsFlag | kIpv4FragmentOffsetMask)) != 0;
+  payload.has_more_fragments = (fragment_field & kIpv4MoreFragmentsFlag) != 0;
   payload.fragment_offset = 8 * (fragment_field & kIpv4FragmentOffsetMask);
   payload.identification = read_big_endian_16(packet, 4);
   return payload;

@@ -12,8 +12,9 @@ struct IpPayload {
   uint8_t protocol = 0;
   bool has_routing_header = false;
   bool is_fragment = false;
-  uint32_t fragment_offset = 0;  // In bytes.
-  uint32_t identification = 0;   // 0 for an IPv6 packet without a fragment header.
+  bool has_more_fragments = false;  // Only for IPv4.
+  uint32_t fragment_offset = 0;     // In bytes.
+  uint32_t identification = 0;      // 0 for an IPv6 packet without a fragment header.
 };
 
 // True if `packet` starts with the whole fixed part of a valid IPv4 or IPv6 header.

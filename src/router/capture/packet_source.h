@@ -48,7 +48,7 @@ struct CaptureDrop {
 struct LinkTraffic {
   uint64_t packet_count = 0;
   uint64_t byte_count = 0;
-  uint64_t initial_ttl_count = 0;
+  uint64_t compared_packet_count = 0;
 
   bool operator==(const LinkTraffic&) const = default;
 };
@@ -95,8 +95,8 @@ class PacketSource {
   virtual std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const { return {}; }
   // Takes those of all routers, so that the source can leave out their outer headers.
   virtual void set_tunnel_endpoints(const std::vector<std::string>& /*addresses*/) {}
-  // Of the packets that this router has translated in transit. Null if the source sees no such
-  // change.
+  // Of the packets that this router has translated in transit, and of its tunnels' remote ends.
+  // Null if the source sees neither.
   virtual const TranslatedPrefixes* get_translated_prefixes() const { return nullptr; }
 };
 

@@ -1,8 +1,9 @@
 // The ingress filter appends the headers of each IP packet to the ring of its CPU. If the packet
 // leaves unchanged, on that CPU, and before the process has read the record, the egress filter adds
 // the output interface to it. Otherwise it appends a departure record, which the process matches.
-// A tracepoint program marks dropped packets. No program changes a packet or its verdict, or
-// assumes an order among different packets. See docs/internals/capture.md.
+// The host's own packets have only a departure record. A tracepoint program marks dropped packets.
+// No program changes a packet or its verdict, or assumes an order among different packets. See
+// docs/internals/capture.md.
 
 #include "router/live/record_writer.bpf.h"
 #include "router/live/ring_writer.bpf.h"
@@ -10,6 +11,10 @@
 #define HASH_MULTIPLIER 0x9E3779B97F4A7C15ULL
 
 enum { kLabeledTtl = 256 };  // Above every IP TTL.
+
+// By interface index modulo the size: that index, and the last 4 bytes of the link address to which
+// the interface has recently forwarded a packet.
+__u64 next_hops[kInterfaceBucketCount];
 
 // The fields that plain forwarding keeps, and the one that it lowers.
 struct Signature {
@@ -156,6 +161,24 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
   publish_record(ring, write_next_general_record(packet, protocol, offset, flags, tag));
 }
 
+// Returns PendingArrival::signature of a packet that has left.
+static __always_inline __u64 sign_departure(__u64 hash, const struct __sk_buff* packet) {
+  return (hash ^ hash >> 32) << 32 | packet->len;
+}
+
+// The same for any packet. One without a Signature::hash may be a fragment, which its
+// identification tells from others.
+__noinline __u64 sign_general_departure(struct __sk_buff* packet, __u32 protocol, __u32 offset) {
+  enum { kIpv4IdentificationOffset = 4, kIpv6IdentificationOffset = 44 };
+  __u64 hash = read_signature(packet, protocol, offset & kMaxLinkHeaderBytes).hash;
+  if (hash == 0) {
+    offset +=
+        protocol == bpf_htons(ETH_P_IP) ? kIpv4IdentificationOffset : kIpv6IdentificationOffset;
+    bpf_skb_load_bytes(packet, offset, &hash, sizeof(__u32));
+  }
+  return sign_departure(hash, packet);
+}
+
 // Returns 0 if the departure needs a record. The buffer tag alone does not identify a packet,
 // because the kernel reuses an sk_buff.
 static __always_inline int complete_arrival(struct Ring ring, struct PendingArrival* arrival,
@@ -166,12 +189,11 @@ static __always_inline int complete_arrival(struct Ring ring, struct PendingArri
   const __u32 output_index = packet->ifindex;
   if (IS_UNLIKELY(signature.hash == 0 || signature.hash != arrival->signature ||
                   (signature.ttl >= arrival->ttl && signature.ttl != kLabeledTtl) ||
-                  (signature.ttl + 1 != arrival->ttl && is_initial_ttl(signature.ttl)) ||
                   (output_index > kMaxCompactInterfaceIndex && arrival->output_shift != 0) ||
                   !set_output(ring, arrival, output_index))) {
     return 0;
   }
-  arrival->signature = packet->len;
+  arrival->signature = sign_departure(signature.hash, packet);
   arrival->input_index = packet->ingress_ifindex;  // A VRF has changed it.
   arrival->state = kArrivalHasLeft;
   return 1;
@@ -181,7 +203,7 @@ static __always_inline int complete_arrival(struct Ring ring, struct PendingArri
 // interface. Neither have the IPv6 fragments that it makes of a reassembled packet.
 static __always_inline int may_be_forwarded(struct __sk_buff* packet, __be16 protocol,
                                             __u32 offset) {
-  if (!IS_UNLIKELY(packet->ingress_ifindex == 0)) return is_ip_or_mpls(protocol);
+  if (!IS_UNLIKELY(packet->ingress_ifindex == 0)) return 1;
   if (protocol != bpf_htons(ETH_P_IPV6)) return 0;
   __u8 next_protocol;
   bpf_skb_load_bytes(packet, offset + __builtin_offsetof(struct ipv6hdr, nexthdr), &next_protocol,
@@ -189,28 +211,80 @@ static __always_inline int may_be_forwarded(struct __sk_buff* packet, __be16 pro
   return is_extension_header(next_protocol);
 }
 
-static __always_inline void capture_departure(struct __sk_buff* packet, __u64 offset) {
-  const __be16 protocol = read_protocol(packet, &offset);
+// Returns 0 if this host sends its own packet to a group, or to another link address than the
+// packets that it forwards. The neighbor then does not receive it.
+static __always_inline int check_next_hop(struct Ring ring, struct __sk_buff* packet) {
+  const struct LinearBytes frame = get_linear_bytes(packet, 0);
+  if (IS_UNLIKELY(frame.begin + ETH_ALEN > frame.end || (*frame.begin & 1))) return 0;
+  const __u32 index = packet->ifindex;
+  const __u64 next_hop = (__u64)index << 32 | *(const __u32*)(frame.begin + 2);
+  __u64* known_hop = &next_hops[index % kInterfaceBucketCount];
+  if (!IS_UNLIKELY(*known_hop != next_hop)) return 1;
+  if (packet->ingress_ifindex == 0) return *known_hop >> 32 != index;
+  // An interface with many hosts would otherwise make all CPUs write for each packet.
+  if (ring.state->next_hop_tick != ring.state->tick) *known_hop = next_hop;
+  ring.state->next_hop_tick = ring.state->tick;
+  return 1;
+}
+
+// Appends a departure record, and puts it in the place of the buffer's arrival.
+__noinline int append_departure(struct __sk_buff* packet, __u32 protocol, __u32 offset, __u32 flags,
+                                __u32 tag) {
   struct Ring ring;
-  if (IS_UNLIKELY(!may_be_forwarded(packet, protocol, offset)) || !find_ring(&ring)) return;
-  const __u32 tag = compute_buffer_tag(packet);
-  struct PendingArrival* arrival = find_pending_arrival(ring, tag);
-  if (!IS_UNLIKELY(arrival->buffer_tag != tag)) {
-    if (complete_arrival(ring, arrival, packet, protocol, offset)) return;
-    const int is_lost = arrival->state == kArrivalIsLost;
-    arrival->state = kArrivalIsClosed;
-    if (is_lost) return;
+  if (!find_ring(&ring)) return 0;
+  struct PendingArrival* entry = find_pending_arrival(ring, tag);
+  const __u64 signature = sign_general_departure(packet, protocol, offset);
+  const __u32 input_index = packet->ingress_ifindex;
+  const __u32 output_index = packet->ifindex;
+  if (entry->buffer_tag == tag) {
+    // The packet has left on an interface above this one, such as a macvlan or a bridge.
+    if (entry->state == kArrivalHasLeft && entry->signature == signature &&
+        entry->input_index == input_index && entry->word >> entry->output_shift != output_index) {
+      return 0;
+    }
+    const int is_lost = entry->state == kArrivalIsLost && !(flags & kRecordIsOriginated);
+    entry->state = kArrivalIsClosed;
+    if (is_lost) return 0;
   } else {
     ring.state->remaining_time_uses = 0;  // Another CPU may have stamped the arrival.
   }
-  if (is_ring_full(ring, 1)) {
+  if (is_ring_full(ring, (flags & kRecordIsOriginated) ? 2 : 1)) {
     ++ring.state->lost_departure_count;
-    return;
+    return 0;
   }
   stamp_record(ring);
-  publish_record(ring,
-                 write_next_general_record(packet, protocol, offset, kRecordIsDeparture, tag));
-  ring.state->departure_position = ring.state->write_position;
+  *entry =
+      (struct PendingArrival){.signature = signature,
+                              .buffer_tag = tag,
+                              .input_index = input_index,
+                              .position = ring.state->write_position,
+                              .word_offset = ring.state->write_offset +
+                                             __builtin_offsetof(struct CaptureRecord, output_index),
+                              .word = output_index,
+                              .state = kArrivalHasLeft};
+  publish_record(ring, write_next_general_record(packet, protocol, offset, flags, tag));
+  if (!(flags & kRecordIsOriginated)) ring.state->departure_position = ring.state->write_position;
+  return 0;
+}
+
+static __always_inline void capture_departure(struct __sk_buff* packet, __u64 offset,
+                                              int is_ethernet) {
+  const __be16 protocol = read_protocol(packet, &offset);
+  struct Ring ring;
+  if (IS_UNLIKELY(!is_ip_or_mpls(protocol)) || !find_ring(&ring)) return;
+  const __u32 tag = compute_buffer_tag(packet);
+  __u32 flags = kRecordIsDeparture;
+  if (is_ethernet && !check_next_hop(ring, packet)) flags |= kRecordIsForOtherHost;
+  if (IS_UNLIKELY(!may_be_forwarded(packet, protocol, offset))) {
+    flags |= kRecordIsOriginated;
+  } else {
+    struct PendingArrival* arrival = find_pending_arrival(ring, tag);
+    if (!IS_UNLIKELY(arrival->buffer_tag != tag) &&
+        complete_arrival(ring, arrival, packet, protocol, offset)) {
+      return;
+    }
+  }
+  append_departure(packet, protocol, offset, flags, tag);
 }
 
 SEC("tc")
@@ -221,7 +295,7 @@ int capture_ethernet_ingress(struct __sk_buff* packet) {
 
 SEC("tc")
 int capture_ethernet_egress(struct __sk_buff* packet) {
-  capture_departure(packet, ETH_HLEN);
+  capture_departure(packet, ETH_HLEN, 1);
   return TC_ACT_UNSPEC;
 }
 
@@ -233,7 +307,7 @@ int capture_layer3_ingress(struct __sk_buff* packet) {
 
 SEC("tc")
 int capture_layer3_egress(struct __sk_buff* packet) {
-  capture_departure(packet, read_link_header_size(packet));
+  capture_departure(packet, read_link_header_size(packet), 0);
   return TC_ACT_UNSPEC;
 }
 
@@ -260,7 +334,7 @@ static __always_inline int is_arrival_dropped(struct Ring ring,
     return 0;
   }
   if (arrival->state == kArrivalHasLeft)
-    return arrival->signature == buffer->len && is_transmission_failure(device, reason);
+    return (__u32)arrival->signature == buffer->len && is_transmission_failure(device, reason);
   // A packet that has reached its output interface may have a departure record on another CPU.
   if (device->ifindex != buffer->skb_iif) return 0;
   // A packet that a departure record follows may have left as a copy.

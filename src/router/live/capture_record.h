@@ -67,6 +67,7 @@ enum {
   kRecordIsForOtherHost = 4,  // By its link address, which may also be the broadcast address.
   kRecordIsDeparture = 8,     // The egress filter could not complete the record of the arrival.
   kRecordIsMatched = 16,      // Set by the process in a departure that it has read ahead.
+  kRecordIsOriginated = 32,   // A departure that has no arrival, such as a tunnel's outer packet.
 };
 
 // Any packet. Followed by `captured_size` bytes of it after its link header, by a CaptureAggregate
@@ -95,9 +96,11 @@ enum {
   kArrivalHasLeft = 3,  // The output queue may still drop it.
 };
 
-// What a CPU remembers of a recent arrival, so that later hooks can complete its record.
+// What a CPU remembers of a recent arrival, so that later hooks can complete its record. If the
+// packet has a departure record, that takes the arrival's place.
 struct PendingArrival {
-  __u64 signature;  // Of the headers, or 0; the length of the sk_buff after the packet has left.
+  // Of the headers, or 0. After the packet has left, the low half is the length of the sk_buff.
+  __u64 signature;
   __u32 buffer_tag;
   __u32 input_index;
   __u32 position;     // The low bits of the record's.
@@ -113,9 +116,10 @@ struct PendingArrival {
 struct CaptureRingState {
   // Written by that CPU.
   __u64 write_position;
-  __u64 departure_position;  // The end of the last record with kRecordIsDeparture.
+  __u64 departure_position;  // The end of the last departure record that is not originated.
   __u64 boot_time_us;        // Of the last ClockRecord, and the timer tick at that time.
   __u64 tick;
+  __u64 next_hop_tick;  // When this CPU last changed a next hop's link address.
   __u32 remaining_time_uses;
   __u32 write_offset;
   __u64 drop_count;
@@ -139,10 +143,6 @@ static inline __u32 get_compact_record_size(__u32 kind) {
   return sizeof(struct CompactRecord) + (kind < kIpv4Record ? kIpv6KeySize : kIpv4KeySize) +
          ((kind & kExtendedKindBit) ? kExtensionSize : 0);
 }
-
-// Whether routers send their own packets with `ttl`. A packet that leaves with such a TTL has a
-// departure record, unless it arrived with `ttl` + 1.
-static inline int is_initial_ttl(__u32 ttl) { return ttl == 1 || ttl == 64 || ttl == 255; }
 
 static inline __u32 get_record_size(__u32 captured_size, __u32 flags) {
   const __u32 aggregate_size = (flags & kRecordIsAggregate) ? sizeof(struct CaptureAggregate) : 0;

@@ -20,15 +20,18 @@ struct CapturedPacket {
   int64_t time_us = 0;
   InterfaceRole input;
   int input_index = 0;
-  int output_index = 0;  // Only for a departure.
+  int output_index = 0;  // Only for a departure. It is kDroppedOutput if the queue refused it.
   uint32_t buffer_tag = 0;
   uint32_t cpu = 0;
   bool is_for_other_host = false;
+  bool is_reentering = false;  // It comes from another router through an `external` tunnel.
   std::optional<CaptureAggregate> aggregate;  // Its size and offset count from the IP header.
   uint16_t size = 0;
   // One MPLS label, which only conveys the outer TTL to the parser, and the IP packet.
   std::array<uint8_t, kLabelSize + kMaxCapturedBytes> bytes;
 
+  // True if no router has seen the packet before, as far as this one can tell.
+  bool is_entering() const { return !is_router(input.neighbor) && !is_reentering; }
   ByteView get_ip_bytes() const { return ByteView(bytes).first(size).subspan(kLabelSize); }
   std::span<uint8_t> get_ip_bytes() { return std::span(bytes).first(size).subspan(kLabelSize); }
   // 0 states that this router lowers the TTL of the IP packet itself, on which merge relies.
@@ -70,6 +73,11 @@ PacketSummary summarize_packet(ByteView ip_bytes);
 // The kernel gives an IPv6 packet a new identification when it fragments it again.
 inline uint32_t get_stable_identification(const PacketSummary& summary) {
   return summary.key.ip_version == 4 ? summary.identification : 0;
+}
+// For two packets in one buffer. Compares the fields that NAT keeps.
+inline bool may_be_translated_packet(const PacketSummary& received, const PacketSummary& sent) {
+  return received.key.protocol == sent.key.protocol && received.ip_size == sent.ip_size &&
+         received.identification == sent.identification;
 }
 bool are_fragments_of_one_datagram(const PacketSummary& first, const PacketSummary& second);
 

@@ -121,7 +121,11 @@ bool CompactReader::add_context(const CaptureRing::Cursor& cursor, int64_t earli
   const InterfaceRole output = record.output_index == kDroppedOutput
                                    ? InterfaceRole{InterfaceRole::Kind::kCaptured, kDiscardHop}
                                    : monitor_.find_role(record.output_index, earliest_us);
-  if (!input.is_captured() || !output.is_captured()) return false;
+  if (!input.is_captured() || !output.is_captured() ||
+      monitor_.find_tunnel_kind(record.input_index) != TunnelKind::kNone ||
+      monitor_.find_tunnel_kind(record.output_index) != TunnelKind::kNone) {
+    return false;
+  }
   context = {interfaces, {input.neighbor, output.neighbor, input.port, output.port}};
   return true;
 }

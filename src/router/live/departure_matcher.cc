@@ -29,6 +29,11 @@ uint64_t hash_addresses(const PacketSummary& summary) {
                               get_stable_identification(summary));
 }
 
+int count_equal_ends(const FlowKey& first, const FlowKey& second) {
+  return (first.src_addr == second.src_addr && first.src_port == second.src_port) +
+         (first.dst_addr == second.dst_addr && first.dst_port == second.dst_port);
+}
+
 bool may_precede(const auto& arrival, const auto& departure) {
   return arrival.packet.time_us <= departure.packet.time_us + kMaxTimerTickUs &&
          (arrival.packet.cpu != departure.packet.cpu || arrival.sequence < departure.sequence) &&
@@ -55,14 +60,11 @@ bool DepartureMatcher::is_forwarded_copy(const Entry& arrival, const Entry& depa
 }
 
 bool DepartureMatcher::may_be_translated(const Entry& arrival, const Entry& departure) {
-  const PacketSummary& received = arrival.summary;
-  const PacketSummary& sent = departure.summary;
-  return received.key.protocol == sent.key.protocol && received.ip_size == sent.ip_size &&
-         received.identification == sent.identification;
+  return may_be_translated_packet(arrival.summary, departure.summary);
 }
 
 // Reassembly and fragmentation change the buffer and the size. NAT keeps IPv4's identification,
-// and usually one end of the flow.
+// the transport value, and usually one end of the flow.
 bool DepartureMatcher::may_be_translated_datagram(const Entry& arrival, const Entry& departure) {
   const PacketSummary& received = arrival.summary;
   const PacketSummary& sent = departure.summary;
@@ -71,9 +73,10 @@ bool DepartureMatcher::may_be_translated_datagram(const Entry& arrival, const En
       sent.ttl + 1 != received.ttl) {
     return false;
   }
-  return (received.key.src_addr == sent.key.src_addr &&
-          received.key.src_port == sent.key.src_port) ||
-         (received.key.dst_addr == sent.key.dst_addr && received.key.dst_port == sent.key.dst_port);
+  return count_equal_ends(received.key, sent.key) > 0 ||
+         (received.key.ip_version == sent.key.ip_version &&
+          received.transport_value == sent.transport_value &&
+          (arrival.packet.input_index == departure.packet.input_index || sent.key.ip_version == 6));
 }
 
 // IPsec and SRv6 keep only the buffer.
@@ -106,11 +109,12 @@ void DepartureMatcher::add_departure(const CapturedPacket& packet) {
   departures_.pop_front();
 }
 
-bool DepartureMatcher::try_match_departure(const CapturedPacket& packet) {
+bool DepartureMatcher::try_match_departure(const CapturedPacket& packet, bool needs_certainty) {
   Entry departure(packet);
   departure.sequence = next_sequence_;
   Entry* arrival = find_certain_arrival(departure);
-  if (arrival == nullptr) arrival = find_by_buffer(departure, may_be_encapsulated);
+  if (arrival == nullptr && !needs_certainty)
+    arrival = find_by_buffer(departure, may_be_encapsulated);
   if (arrival != nullptr) report_forwarded(*arrival, departure);
   return arrival != nullptr;
 }
@@ -170,10 +174,10 @@ DepartureMatcher::Entry* DepartureMatcher::find_by_addresses(const Entry& depart
 
 // Searches the arrivals that were added just before the departure, and then those just after it.
 // Flows to one server can share an identification, so it prefers an arrival with the same transport
-// value, and then one with the same ports.
+// value, then one with an unchanged end, and then one with the same ports.
 DepartureMatcher::Entry* DepartureMatcher::find_translated_datagram(const Entry& departure,
                                                                     int64_t before_us) {
-  constexpr int kMaxScore = 3;
+  constexpr int kMaxScore = 7;
   const PacketSummary& sent = departure.summary;
   Entry* best = nullptr;
   int best_score = -1;
@@ -186,7 +190,8 @@ DepartureMatcher::Entry* DepartureMatcher::find_translated_datagram(const Entry&
         continue;
       }
       const PacketSummary& received = arrival.summary;
-      const int score = 2 * (received.transport_value == sent.transport_value) +
+      const int score = 4 * (received.transport_value == sent.transport_value) +
+                        2 * (count_equal_ends(received.key, sent.key) > 0) +
                         (received.key.src_port == sent.key.src_port &&
                          received.key.dst_port == sent.key.dst_port);
       if (score > best_score) best = &arrival;
@@ -264,7 +269,8 @@ void DepartureMatcher::report_later_fragments(const PacketSummary& first_fragmen
     const IpLayout& layout = kIpLayouts[header[0]];
     if (addresses.size() != get_ip_addresses(header).size()) continue;
     std::ranges::copy(addresses, &header[layout.source_offset]);
-    header[layout.ttl_offset] = get_ip_ttl(sent.get_ip_bytes());
+    // The fragment may belong to another pass of a loop.
+    header[layout.ttl_offset] += get_ip_ttl(sent.get_ip_bytes()) - first_fragment.ttl;
     handlers_.handle_forwarded(fragment->packet, sent_fragment);
     erase_arrival(*fragment);
   }

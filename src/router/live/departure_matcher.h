@@ -30,8 +30,9 @@ class DepartureMatcher {
 
   void add_arrival(const CapturedPacket& packet);
   void add_departure(const CapturedPacket& packet);
-  // For a departure that is read ahead of the arrivals. Returns false if none of them matches.
-  bool try_match_departure(const CapturedPacket& packet);
+  // For a departure that does not wait for its arrival. Returns false if none matches. With
+  // `needs_certainty`, an equal buffer alone is no match.
+  bool try_match_departure(const CapturedPacket& packet, bool needs_certainty);
 
   // Decides all packets from before `expiry_us`. The records up to that time must have been added.
   void expire_packets(int64_t expiry_us);

@@ -116,6 +116,7 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
       interfaces_[parent].carries_captured_vlan = true;
     }
   }
+  update_tunnel_kinds(kernel_interfaces);
   std::vector<int> unfiltered_indexes;
   for (const auto& [index, kernel_interface] : kernel_interfaces) {
     Interface& interface = interfaces_[index];
@@ -138,6 +139,23 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
   return std::ranges::all_of(unfiltered_indexes, [&](int index) {
     return current_interfaces.contains(index) && !current_interfaces.at(index).may_have_traffic();
   });
+}
+
+void InterfaceMonitor::update_tunnel_kinds(const KernelInterfaces& kernel_interfaces) {
+  // A removed interface keeps its kind for the packets that are still queued.
+  std::erase_if(tunnel_kinds_, [&](const auto& entry) {
+    return kernel_interfaces.contains(entry.first) || !interfaces_.contains(entry.first);
+  });
+  const auto set_kind = [&](int index, TunnelKind kind) {
+    const InterfaceRole role = look_up_role(index).role;
+    if (role.is_captured() && !is_router(role.neighbor)) tunnel_kinds_[index] = kind;
+  };
+  for (const auto& [index, interface] : kernel_interfaces) {
+    // The program behind a tun interface copies each packet into another buffer.
+    if (!interface.is_tunnel() || interface.kind == "tun") continue;
+    set_kind(index, TunnelKind::kTunnel);
+    set_kind(interface.master_index, TunnelKind::kTunnelMaster);
+  }
 }
 
 void InterfaceMonitor::schedule_checks() {

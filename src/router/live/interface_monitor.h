@@ -17,6 +17,13 @@
 
 namespace flowstitch::router {
 
+// Whether the kernel encapsulates the packets of an interface that is mapped to `external`.
+enum class TunnelKind : uint8_t {
+  kNone,
+  kTunnel,
+  kTunnelMaster,  // A bridge that has a tunnel among its ports.
+};
+
 // Keeps the capture filters on every interface of the network namespace that is not ignored, while
 // interfaces and filters come and go. Destruction detaches the filters.
 class InterfaceMonitor {
@@ -36,6 +43,11 @@ class InterfaceMonitor {
     if (time_us < cached.since_us) [[unlikely]]
       return {};
     return cached.role;
+  }
+
+  TunnelKind find_tunnel_kind(int interface_index) const {
+    const auto entry = tunnel_kinds_.find(interface_index);
+    return entry == tunnel_kinds_.end() ? TunnelKind::kNone : entry->second;
   }
 
   // Logs once for each interface.
@@ -88,6 +100,7 @@ class InterfaceMonitor {
   bool scan_interfaces(int64_t now_us);
   CachedRole look_up_role(int interface_index) const;
   void update_role(const KernelInterface& kernel_interface, int64_t now_us, Interface& interface);
+  void update_tunnel_kinds(const KernelInterfaces& kernel_interfaces);
   void schedule_checks();
   static size_t count_needed_filters(const Interface& interface);
   void attach_filters(int interface_index, bool is_ethernet, Interface& interface);
@@ -98,6 +111,7 @@ class InterfaceMonitor {
   FileDescriptor notification_socket_;
   std::map<int, Interface> interfaces_;  // By interface index.
   std::array<CachedRole, 1024> cached_roles_{};
+  std::map<int, TunnelKind> tunnel_kinds_;  // By interface index.
   std::vector<std::string> tunnel_endpoints_;
   int last_checked_index_ = 0;
   bool has_attach_error_ = false;

@@ -16,6 +16,8 @@ namespace {
 // Within this time the kernel reports the removal of a filter, and publishes or forwards a packet
 // that it has stamped.
 constexpr int64_t kKernelDelayUs = 10 * kMillisecondUs;
+// The other fragments of a datagram may wait for kDepartureTimeoutUs in the resolver.
+constexpr int64_t kFragmentTimeoutUs = 5 * kDepartureTimeoutUs;
 // A driver's batch of packets takes less of a ring than this.
 constexpr uint64_t kMaxBatchBytes = 32 << 10;
 // The rest of a ring is for a pause of the process.
@@ -29,6 +31,7 @@ class LiveSource : public PacketSource {
         monitor_(options.interfaces, program_, options.uses_classic_tc),
         ports_(options.ports),
         bypass_detector_(program_, monitor_, ports_.get()),
+        links_(options.timing),
         compact_reader_(monitor_, endpoints_),
         resolver_(monitor_, endpoints_, queue_, links_,
                   std::bind_front(&LiveSource::add_drop, this)) {}
@@ -47,11 +50,13 @@ class LiveSource : public PacketSource {
         match_departures_ahead(cpu, limit_us);
     }
     resolver_.expire_packets(is_caller_waiting ? limit_us : checked_us_ - kDepartureTimeoutUs);
+    queue_.expire_fragments(is_caller_waiting ? limit_us : checked_us_ - kFragmentTimeoutUs);
     if (queue_.has_packets()) return queue_.read_packets(packets);
     // The caller may close an epoch once the watermark reaches its limit.
     const int64_t max_watermark_us = limit_us - (bypass_detector_.get_compared_us() < limit_us);
     watermark_us_ = std::max(watermark_us_, std::min({max_watermark_us, get_settled_us(),
-                                                      resolver_.get_earliest_waiting_us()}));
+                                                      resolver_.get_earliest_waiting_us(),
+                                                      queue_.get_earliest_fragment_us()}));
     is_reading_ = false;
     return 0;
   }
@@ -164,9 +169,11 @@ class LiveSource : public PacketSource {
         reused_tags.insert(kind == kGeneralRecord ? record.buffer_tag
                                                   : cursor.get_record<CompactRecord>().buffer_tag);
       } else if (kind == kGeneralRecord &&
-                 (record.flags & (kRecordIsDeparture | kRecordIsMatched)) == kRecordIsDeparture &&
+                 (record.flags & (kRecordIsDeparture | kRecordIsMatched | kRecordIsOriginated)) ==
+                     kRecordIsDeparture &&
                  !reused_tags.contains(record.buffer_tag) &&
-                 resolver_.try_match_departure(record, cpu, boot_us_ + cursor.boot_time_us)) {
+                 resolver_.try_match_departure(record, cursor.load_output_index(), cpu,
+                                               boot_us_ + cursor.boot_time_us)) {
         record.flags |= kRecordIsMatched;
       }
       cursor.skip_bytes(cursor.get_record_size());

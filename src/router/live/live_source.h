@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "common/base/time.h"
 #include "router/capture/packet_source.h"
 #include "router/live/interface_map.h"
 
@@ -22,6 +23,7 @@ struct LiveCaptureOptions {
   bool uses_classic_tc = false;
   // Optional. Polled between reads. Returns a new map with the same port names, if there is one.
   std::function<std::optional<InterfaceMap>()> take_interface_update;
+  Timing timing;  // Decides which packets a link's two ends compare.
 };
 
 // Captures on all interfaces of the caller's network namespace, including those that appear later.

@@ -1,24 +1,27 @@
 #include "router/live/packet_queue.h"
 
-#include "router/capture/ip_layout.h"
 #include "router/capture/ip_payload.h"
 #include "router/capture/packet_parser.h"
 #include "router/live/segmentation.h"
 
 namespace flowstitch::router {
 
+PacketQueue::PacketQueue()
+    : joiner_([this](const CapturedPacket& datagram, const InterfaceRole& output) {
+        runs_.push_back({datagram, output});
+      }) {}
+
 bool PacketQueue::add_packet(const CapturedPacket& packet, InterfaceRole output) {
   const ByteView ip_bytes = packet.get_ip_bytes();
   const IpPayload payload = find_ip_payload(ip_bytes);
-  const bool is_ingress = !is_router(packet.input.neighbor);
-  const bool is_later_fragment = payload.fragment_offset != 0;
   // Only the ingress router knows that these entered the network and were not made inside it. Their
   // path therefore ends there.
-  if (is_multicast(ip_bytes) || (is_later_fragment && has_ports(payload.protocol))) {
-    if (!is_ingress) return true;
+  if (is_multicast(ip_bytes) || (payload.fragment_offset != 0 && has_ports(payload.protocol))) {
+    if (!packet.is_entering()) return true;
     if (is_router(output.neighbor)) output.neighbor = kNoRouter;
-  } else if (is_later_fragment && !is_ingress && ip_bytes[0] >> 4 == 4) {
-    extend_first_fragment(ip_bytes);
+  } else if (payload.is_fragment && !has_ports(payload.protocol) && !packet.is_entering() &&
+             ip_bytes[0] >> 4 == 4) {
+    joiner_.add_fragment(packet, output);
     return true;
   }
 
@@ -39,22 +42,6 @@ void PacketQueue::add_segments(const CapturedPacket& packet, const InterfaceRole
   const std::span<uint8_t> headers = runs_.back().packet.get_ip_bytes();
   set_ip_size(headers, ip_size);
   advance_segment_identity(headers, first_index, *packet.aggregate);
-}
-
-// All IPv4 fragments of a protocol without ports have one key. Whoever fragmented the datagram, its
-// payload and one header entered the network.
-void PacketQueue::extend_first_fragment(ByteView fragment) {
-  constexpr size_t kSearchedRunCount = 16;
-  const IpLayout& layout = kIpLayouts[fragment[0]];
-  const uint32_t fragment_size = get_ip_size(fragment);
-  if (fragment_size <= layout.header_size) return;
-  const PacketSummary summary = summarize_packet(fragment);
-  for (Run& run : std::span(runs_).last(std::min(runs_.size(), kSearchedRunCount))) {
-    const std::span<uint8_t> first = run.packet.get_ip_bytes();
-    if (!are_fragments_of_one_datagram(summarize_packet(first), summary)) continue;
-    const uint32_t size = get_ip_size(first) + fragment_size - layout.header_size;
-    return set_ip_size(first, std::min<uint32_t>(size, UINT16_MAX));
-  }
 }
 
 size_t PacketQueue::read_packets(std::span<Packet> packets) {

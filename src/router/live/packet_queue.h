@@ -7,6 +7,7 @@
 
 #include "router/capture/packet_source.h"
 #include "router/live/captured_packet.h"
+#include "router/live/fragment_joiner.h"
 
 namespace flowstitch::router {
 
@@ -14,12 +15,20 @@ namespace flowstitch::router {
 // sampler reads them. docs/live-capture.md has the rules for aggregates, fragments and multicast.
 class PacketQueue {
  public:
+  PacketQueue();
+  PacketQueue(const PacketQueue&) = delete;
+  PacketQueue& operator=(const PacketQueue&) = delete;
+
   // A full queue still accepts packets, because one record can resolve many waiting ones.
   bool is_full() const { return runs_.size() >= kMaxRunCount; }
   bool has_packets() const { return run_index_ < runs_.size(); }
 
   // Returns false for an aggregate whose segments are unknown.
   bool add_packet(const CapturedPacket& packet, InterfaceRole output);
+
+  // Queues the incomplete datagrams from before `expiry_us`.
+  void expire_fragments(int64_t expiry_us) { joiner_.expire_datagrams(expiry_us); }
+  int64_t get_earliest_fragment_us() const { return joiner_.get_earliest_time_us(); }
 
   // Fills a prefix of `packets` and returns its length. Their data stays valid until the next
   // call of any non-const function.
@@ -39,8 +48,8 @@ class PacketQueue {
 
   void add_segments(const CapturedPacket& packet, const InterfaceRole& output, uint32_t first_index,
                     uint32_t count, uint32_t ip_size);
-  void extend_first_fragment(ByteView fragment);
 
+  FragmentJoiner joiner_;
   std::vector<Run> runs_;
   size_t run_index_ = 0;
   std::array<decltype(CapturedPacket::bytes), kMaxSegmentsPerRead> segment_bytes_{};

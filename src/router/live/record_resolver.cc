@@ -43,48 +43,108 @@ RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints&
 void RecordResolver::add_record(const CaptureRecord& record, int output_index, uint32_t cpu,
                                 int64_t time_us) {
   CapturedPacket packet;
-  if (!read_packet(record, cpu, time_us, packet)) return;
-  if ((record.flags & kRecordIsDeparture) != 0) {
-    links_.add_departure(packet, monitor_.find_role(packet.output_index, time_us).neighbor);
-    if ((record.flags & kRecordIsMatched) == 0) matcher_.add_departure(packet);
-    return;
-  }
-  if (output_index == kClaimedOutput) return matcher_.add_arrival(packet);
-  if (output_index == kDroppedOutput) return queue_discarded(packet);
-  if (!check_interfaces(packet, output_index)) return;
-  const InterfaceRole output = monitor_.find_role(output_index, time_us);
-  links_.add_arrival(packet);
-  links_.add_plain_departure(packet, output.neighbor);
-  queue_packet(packet, output);
+  if (!read_packet(record, output_index, cpu, time_us, packet)) return;
+  if ((record.flags & kRecordIsDeparture) != 0) return add_departure(packet, record.flags);
+  add_arrival(packet, output_index);
 }
 
-bool RecordResolver::try_match_departure(const CaptureRecord& record, uint32_t cpu,
-                                         int64_t time_us) {
+void RecordResolver::add_arrival(CapturedPacket& received, int output_index) {
+  const TunnelKind input_kind = monitor_.find_tunnel_kind(received.input_index);
+  if (input_kind != TunnelKind::kNone) {
+    const bool is_from_router = tunnels_.add_inner_arrival(received);
+    received.is_reentering = is_from_router && input_kind == TunnelKind::kTunnel;
+  }
+  if (monitor_.find_tunnel_kind(output_index) != TunnelKind::kNone)
+    tunnels_.add_inner_departure(received);
+  const InterfaceRole output = monitor_.find_role(output_index, received.time_us);
+  // A host outside could forge an endpoint's address to hide a packet.
+  const bool is_from_outside = received.input.is_captured() && !is_router(received.input.neighbor);
+  const bool is_skipped = !is_from_outside && is_outer_packet(received);
+  if (output_index == kClaimedOutput) tunnels_.add_outer_arrival(received, is_skipped);
+  if (is_skipped) {
+    if (!received.is_for_other_host || output.is_captured()) links_.add_arrival(received);
+    return links_.add_departure(received, output.neighbor);
+  }
+  if (output_index == kClaimedOutput) return matcher_.add_arrival(received);
+  if (output_index == kDroppedOutput) return queue_discarded(received);
+  if (!check_interfaces(received, output_index)) return;
+  links_.add_arrival(received);
+  links_.add_departure(received, output.neighbor);
+  queue_packet(received, output);
+}
+
+void RecordResolver::add_departure(const CapturedPacket& sent, uint8_t flags) {
+  const bool is_outer = is_outer_packet(sent);
+  const RouterId next = monitor_.find_role(sent.output_index, sent.time_us).neighbor;
+  if (sent.input_index != 0) {
+    links_.add_departure(sent, next);
+  } else if (!is_link_local(sent.get_ip_bytes())) {
+    const bool is_tunneled = tunnels_.add_outer_departure(sent) || is_outer;
+    const RouterId receiver = sent.is_for_other_host ? kNoRouter : next;
+    if (is_tunneled || (flags & kRecordIsOriginated) == 0) {
+      links_.add_departure(sent, receiver);
+    } else {
+      links_.add_originated_packet(sent, receiver);
+    }
+  }
+  if (monitor_.find_tunnel_kind(sent.output_index) != TunnelKind::kNone)
+    tunnels_.add_inner_departure(sent);
+  if ((flags & (kRecordIsOriginated | kRecordIsMatched)) != 0) return;
+  if (is_outer) {
+    // It has a waiting arrival only if it comes from outside, or NAT has given it these addresses.
+    matcher_.try_match_departure(sent, true);
+  } else if (!tunnels_.follows_skipped_arrival(sent)) {
+    matcher_.add_departure(sent);
+  } else if (is_router(next)) {
+    queue_translation(sent, sent.time_us);  // The path has ended where it got a tunnel's addresses.
+  }
+}
+
+bool RecordResolver::try_match_departure(const CaptureRecord& record, int output_index,
+                                         uint32_t cpu, int64_t time_us) {
   CapturedPacket packet;
-  return read_packet(record, cpu, time_us, packet) && matcher_.try_match_departure(packet);
+  return read_packet(record, output_index, cpu, time_us, packet) &&
+         matcher_.try_match_departure(packet, is_outer_packet(packet));
 }
 
 void RecordResolver::queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent) {
-  if (!check_interfaces(received, sent.output_index)) return;
+  const bool is_dropped = sent.output_index == kDroppedOutput;
+  if (!check_interfaces(received, is_dropped ? received.input_index : sent.output_index)) return;
   links_.add_arrival(received);
-  const InterfaceRole output = monitor_.find_role(sent.output_index, received.time_us);
+  InterfaceRole output = is_dropped ? InterfaceRole{InterfaceRole::Kind::kCaptured, kDiscardHop}
+                                    : monitor_.find_role(sent.output_index, received.time_us);
   const PacketSummary before = summarize_packet(received.get_ip_bytes());
   const PacketSummary after = summarize_packet(sent.get_ip_bytes());
   const bool is_nat = before.key != after.key && before.key.ip_version == after.key.ip_version &&
                       before.key.protocol == after.key.protocol &&
                       (before.ip_size >= after.ip_size || before.is_fragment);
+  has_translated_ |= is_nat;
+  const bool is_outer = is_outer_packet(sent);  // No later router records it.
   // After NAT at the ingress, the whole path sees the translated key.
-  const bool uses_sent_key = is_nat && !is_router(received.input.neighbor);
+  const bool uses_sent_key = is_nat && received.is_entering() && !is_outer;
   CapturedPacket recorded = uses_sent_key ? apply_translation(received, sent) : received;
   if (received.get_outer_ttl() == 0 && after.ttl >= before.ttl) recorded.set_outer_ttl(before.ttl);
-  if (uses_sent_key || before.key == after.key || !is_router(output.neighbor))
-    return queue_packet(recorded, output);
-  // No later router sees the original key, so its path ends here.
-  translated_prefixes_.add_translation(before.key, after.key);
-  queue_packet(recorded, {InterfaceRole::Kind::kCaptured, kNoRouter});
-  // No later router records such a fragment.
-  if (after.fragment_offset != 0 && has_ports(after.key.protocol)) return;
-  queue_translation(sent, received.time_us);
+  const bool has_new_key = !uses_sent_key && before.key != after.key;
+  // Reassembly has moved bytes of later fragments, which the ingress has recorded, into the first.
+  const bool is_enlarged = before.is_fragment && has_ports(before.key.protocol) &&
+                           after.ip_size > before.ip_size && after.ttl < before.ttl;
+  if (!has_new_key && !is_enlarged) return queue_packet(recorded, output);
+
+  // The other segments or fragments of a dropped departure may have left, and have this key.
+  const bool has_other_parts =
+      after.is_fragment ? !has_ports(after.key.protocol) : after.ip_size < before.ip_size;
+  const bool may_be_seen_again = is_router(output.neighbor) || (is_dropped && has_other_parts) ||
+                                 monitor_.find_tunnel_kind(sent.output_index) != TunnelKind::kNone;
+  if (is_router(output.neighbor)) {
+    if (has_new_key && !is_outer) translated_prefixes_.add_translation(before.key, after.key);
+    output.neighbor =
+        kNoRouter;  // No later router sees the packet as it is, so its path ends here.
+  }
+  queue_packet(recorded, output);
+  // Only the ingress records a later fragment of a protocol with ports.
+  if (may_be_seen_again && !is_outer &&
+      (after.fragment_offset == 0 || !has_ports(after.key.protocol)))
+    queue_translation(sent, received.time_us);
 }
 
 void RecordResolver::queue_discarded(const CapturedPacket& received) {
@@ -99,6 +159,7 @@ void RecordResolver::queue_discarded(const CapturedPacket& received) {
 void RecordResolver::queue_unmatched(const CapturedPacket& sent, bool was_discarded) {
   const int64_t time_us = sent.time_us;
   if (sent.input_index == 0 && !was_discarded) return;  // This host has sent it.
+  if (sent.output_index == kDroppedOutput) return;
   // A VRF replaces the input interface of a packet. A flowtable takes tagged packets from the
   // parent of a VLAN interface, where they have no arrival.
   const bool had_arrival = was_discarded || sent.input.kind == InterfaceRole::Kind::kVrf ||
@@ -108,7 +169,7 @@ void RecordResolver::queue_unmatched(const CapturedPacket& sent, bool was_discar
   if (!is_router(monitor_.find_role(sent.output_index, time_us).neighbor)) return;
   // The translation record keeps the next routers' records from counting the packet again.
   if (was_discarded) return queue_translation(sent, time_us);
-  if (translated_prefixes_.is_empty() || !is_router(sent.input.neighbor)) return;
+  if (!has_translated_ && !translated_prefixes_.has_translations()) return;
   queue_translation(sent, time_us);
   handle_drop_(
       {.begin_us = time_us, .end_us = time_us + 1, .packet_count = 1, .is_address_rewrite = true});
@@ -121,26 +182,29 @@ void RecordResolver::queue_translation(CapturedPacket sent, int64_t time_us) {
   queue_packet(sent, {InterfaceRole::Kind::kCaptured, kNoRouter});
 }
 
-// Returns false if the packet belongs to no flow, or has been reported as a drop.
-bool RecordResolver::read_packet(const CaptureRecord& record, uint32_t cpu, int64_t time_us,
-                                 CapturedPacket& packet) {
-  // A host outside could forge an endpoint's address to hide a packet or to choose its key.
+// Returns false if the record has no IP packet, or has been reported as a drop.
+bool RecordResolver::read_packet(const CaptureRecord& record, int output_index, uint32_t cpu,
+                                 int64_t time_us, CapturedPacket& packet) {
+  // A host outside could forge an endpoint's address to choose a packet's key.
   static const TunnelEndpoints kNoEndpoints;
   packet.time_us = time_us;
   packet.input = monitor_.find_role(record.input_index, time_us);
   packet.input_index = record.input_index;
-  if ((record.flags & kRecordIsDeparture) != 0) packet.output_index = record.output_index;
+  if ((record.flags & kRecordIsDeparture) != 0) packet.output_index = output_index;
   packet.buffer_tag = record.buffer_tag;
   packet.cpu = cpu;
   packet.is_for_other_host = (record.flags & kRecordIsForOtherHost) != 0;
   const bool is_from_outside =
       !is_router(packet.input.neighbor) && (record.flags & kRecordIsDeparture) == 0;
+  const bool keeps_outer_header = is_from_outside || (record.flags & kRecordIsOriginated) != 0;
   const CopyStatus status =
-      copy_record(record, is_from_outside ? kNoEndpoints : endpoints_, packet);
+      copy_record(record, keeps_outer_header ? kNoEndpoints : endpoints_, packet);
   if (status == CopyStatus::kTruncated) drop_packet(packet);
-  if (status != CopyStatus::kCopied) return false;
-  return (is_from_outside && packet.input.is_captured()) ||
-         !endpoints_.is_tunnel_packet(packet.get_ip_bytes());
+  return status == CopyStatus::kCopied;
+}
+
+bool RecordResolver::is_outer_packet(const CapturedPacket& packet) const {
+  return endpoints_.is_tunnel_packet(packet.get_ip_bytes());
 }
 
 bool RecordResolver::check_interface(int interface_index, int64_t time_us) {

@@ -8,6 +8,7 @@
 #include "router/live/interface_monitor.h"
 #include "router/live/link_counters.h"
 #include "router/live/packet_queue.h"
+#include "router/live/tunnel_tracker.h"
 
 namespace flowstitch::router {
 
@@ -24,7 +25,8 @@ class RecordResolver {
   // `output_index` replaces the field of `record`, which the kernel may be changing.
   void add_record(const CaptureRecord& record, int output_index, uint32_t cpu, int64_t time_us);
   // For a departure that is read ahead. Returns false if it must be added in its turn.
-  bool try_match_departure(const CaptureRecord& record, uint32_t cpu, int64_t time_us);
+  bool try_match_departure(const CaptureRecord& record, int output_index, uint32_t cpu,
+                           int64_t time_us);
 
   // Queues the waiting packets from before `expiry_us`.
   void expire_packets(int64_t expiry_us) { matcher_.expire_packets(expiry_us); }
@@ -33,8 +35,11 @@ class RecordResolver {
   const TranslatedPrefixes& get_translated_prefixes() const { return translated_prefixes_; }
 
  private:
-  bool read_packet(const CaptureRecord& record, uint32_t cpu, int64_t time_us,
+  bool read_packet(const CaptureRecord& record, int output_index, uint32_t cpu, int64_t time_us,
                    CapturedPacket& packet);
+  void add_arrival(CapturedPacket& received, int output_index);
+  void add_departure(const CapturedPacket& sent, uint8_t flags);
+  bool is_outer_packet(const CapturedPacket& packet) const;
   bool check_interface(int interface_index, int64_t time_us);
   bool check_interfaces(const CapturedPacket& received, int output_index);
   void queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent);
@@ -51,6 +56,8 @@ class RecordResolver {
   const DropHandler handle_drop_;
   DepartureMatcher matcher_;
   TranslatedPrefixes translated_prefixes_;
+  TunnelTracker tunnels_{endpoints_, translated_prefixes_};
+  bool has_translated_ = false;  // Also at the ingress or the egress.
 };
 
 }  // namespace flowstitch::router

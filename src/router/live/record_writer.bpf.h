@@ -4,7 +4,8 @@
 #include "router/live/packet_headers.bpf.h"
 
 enum {
-  kShortCaptureBytes = 124,  // Enough unless there are IPv6 extension headers or a tunnel.
+  kShortCaptureBytes = 124,      // Enough unless there are IPv6 extension headers or a tunnel.
+  kOriginatedCaptureBytes = 56,  // Two labels, an IPv6 header and 8 bytes.
 
   kIpv4WithoutOptions = 0x45,
   kIpv4FragmentBits = 0x3FFF,
@@ -206,7 +207,8 @@ static __always_inline __u32 write_general_record(struct CaptureRecord* record,
                                                   __u32 offset, __u32 flags) {
   __u8* bytes = (__u8*)(record + 1);
   if (protocol == bpf_htons(ETH_P_MPLS_UC)) flags |= kRecordHasLabels;
-  const __u32 max_size = protocol == bpf_htons(ETH_P_IP) ? kShortCaptureBytes : kMaxCapturedBytes;
+  __u32 max_size = protocol == bpf_htons(ETH_P_IP) ? kShortCaptureBytes : kMaxCapturedBytes;
+  if (flags & kRecordIsOriginated) max_size = kOriginatedCaptureBytes;
   __u64 size = packet->len > offset ? packet->len - offset : 0;
   if (size > 0) {
     __u64 last_index = (size < max_size ? size : max_size) - 1;

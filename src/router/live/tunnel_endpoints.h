@@ -15,6 +15,8 @@ class TunnelEndpoints {
   // Each address has 4 or 16 bytes.
   void set_addresses(std::vector<std::string> addresses);
 
+  bool contains_address(ByteView address) const;
+
   // If false, the two following functions find no outer header.
   bool has_source(ByteView packet) const { return !addresses_.empty() && contains_source(packet); }
 
@@ -28,7 +30,6 @@ class TunnelEndpoints {
   ByteView skip_srv6_headers(ByteView packet) const;
 
  private:
-  bool contains_address(ByteView address) const;
   bool contains_source(ByteView packet) const;
 
   std::vector<std::string> addresses_;  // Sorted.

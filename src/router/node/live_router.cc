@@ -65,6 +65,7 @@ void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& 
     LiveCaptureOptions capture_options{
         read_interface_map(live_options.interfaces_path, deployment.get_router_names(), router),
         live_options.capture_buffer_kib, nullptr, live_options.uses_classic_tc};
+    capture_options.timing = deployment.timing;
     capture_options.ports = open_port_counters(options.name, live_options,
                                                capture_options.interfaces, deployment.timing);
     const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces_path, router,

@@ -33,10 +33,10 @@ void write_link_readings(std::span<const LinkReading> links, pb::LinkReadings& r
     message.set_neighbor(link.neighbor);
     message.set_sent_packet_count(link.sent.packet_count);
     message.set_sent_byte_count(link.sent.byte_count);
-    message.set_sent_initial_ttl_count(link.sent.initial_ttl_count);
+    message.set_sent_compared_count(link.sent.compared_packet_count);
     message.set_received_packet_count(link.received.packet_count);
     message.set_received_byte_count(link.received.byte_count);
-    message.set_received_initial_ttl_count(link.received.initial_ttl_count);
+    message.set_received_compared_count(link.received.compared_packet_count);
   }
 }
 

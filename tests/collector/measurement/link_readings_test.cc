@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <optional>
 #include <vector>
 
 #include "collector/measurement/measured_coverage.h"
@@ -27,23 +28,35 @@ TEST(LinkReadings, ReplaceTheSumsOfContexts) {
   EXPECT_EQ(get_link_counts(routers[1]).at(0).received, (TrafficCount{10, 1000}));
 }
 
-// Both routers count 100 packets, of which the receiver finds 30 with an initial TTL.
-TEST(LinkReadings, OriginatedPacketsDoNotOffsetALoss) {
-  const auto find_losses = [](bool has_sender_reading, uint64_t sent_initial_ttl_count) {
-    MeasuredNetwork network(2, 40);
-    network.add_flows(100, {.path = {0, 1}});
-    EpochInputs inputs = network.make_inputs();
-    if (has_sender_reading)
-      add_link_reading(inputs, 0, 1).set_sent_initial_ttl_count(sent_initial_ttl_count);
-    add_link_reading(inputs, 1, 0).set_received_initial_ttl_count(30);
-    const EpochSnapshot snapshot = inputs.make_snapshot();
-    const auto routers = read_router_counters(kMeasuredTiming, snapshot, 2);
-    return find_link_losses(AuditSample(kMeasuredTiming, snapshot, 2), routers);
-  };
-  EXPECT_EQ(find_losses(true, 5), (std::vector<LinkLoss>{{0, 1, 25}}));
-  EXPECT_TRUE(find_losses(true, 30).empty());
-  EXPECT_TRUE(find_losses(true, 31).empty());
-  EXPECT_TRUE(find_losses(false, 0).empty());
+// Router 0 forwards 100 packets, of which the contexts of router 1 have `context_count`.
+std::vector<LinkLoss> find_losses_by_readings(size_t context_count,
+                                              std::optional<uint64_t> sent_count,
+                                              uint64_t received_count) {
+  MeasuredNetwork network(2, 40);
+  network.add_flows(context_count, {.path = {0, 1}});
+  network.add_flows(100 - context_count, {.path = {0}, .exit = 1});
+  EpochInputs inputs = network.make_inputs();
+  if (sent_count) add_link_reading(inputs, 0, 1).set_sent_compared_count(*sent_count);
+  add_link_reading(inputs, 1, 0).set_received_compared_count(received_count);
+  const EpochSnapshot snapshot = inputs.make_snapshot();
+  const auto routers = read_router_counters(kMeasuredTiming, snapshot, 2);
+  return find_link_losses(AuditSample(kMeasuredTiming, snapshot, 2), routers);
+}
+
+TEST(LinkReadings, OriginatedAndTranslatedPacketsDoNotOffsetALoss) {
+  EXPECT_EQ(find_losses_by_readings(100, 125, 100), (std::vector<LinkLoss>{{0, 1, 25}}));
+  EXPECT_EQ(find_losses_by_readings(100, 500, 100), (std::vector<LinkLoss>{{0, 1, 100}}));
+  EXPECT_TRUE(find_losses_by_readings(100, 125, 125).empty());
+  EXPECT_TRUE(find_losses_by_readings(100, 125, 126).empty());
+}
+
+TEST(LinkReadings, FragmentsThatTheTargetJoinsAreNoLoss) {
+  EXPECT_TRUE(find_losses_by_readings(50, 100, 100).empty());
+}
+
+TEST(LinkReadings, ContextsAreComparedIfOneEndHasNone) {
+  EXPECT_EQ(find_losses_by_readings(70, {}, 100), (std::vector<LinkLoss>{{0, 1, 30}}));
+  EXPECT_TRUE(find_losses_by_readings(100, {}, 0).empty());
 }
 
 }  // namespace

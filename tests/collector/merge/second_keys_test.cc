@@ -95,6 +95,28 @@ TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenTwoTunnelEndpoints) {
   EXPECT_EQ(merge_record(session_key, 0, {{0, sender}, {3, receiver}}), counted_);
 }
 
+TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenAnEndpointAndItsTunnelPeer) {
+  TranslatedPrefixes peers;
+  peers.add_tunnel_peer(kPrivateKey.src_addr, 4);
+  pb::Manifest manifest;
+  manifest.mutable_key_changes()->add_tunnel_endpoints(std::string{'\xC0', 0, 2, 1});
+  *manifest.mutable_key_changes()->add_translators() = peers.encode_prefixes(3);
+  const auto merge_key = [&](const FlowKey& key) {
+    return merge_record(key, kNoRouter, {{0, manifest}});
+  };
+  FlowKey key = kPrivateKey;
+  EXPECT_EQ(merge_key(key), unproven_);
+  std::swap(key.src_addr, key.dst_addr);
+  EXPECT_EQ(merge_key(key), unproven_);
+  key.protocol = IPPROTO_TCP;
+  EXPECT_EQ(merge_key(key), counted_);
+  EXPECT_EQ(merge_key(kPublicKey), counted_);  // Another host sends to the endpoint.
+  key = kPrivateKey;
+  key.dst_addr = kPublicKey.src_addr;  // The peer sends to another host.
+  EXPECT_EQ(merge_key(key), counted_);
+  EXPECT_EQ(merge_record(key, 1, {{0, manifest}}), counted_);
+}
+
 TEST(TranslatedPrefixesTest, KeepsEveryAddressOfALargePoolAndNoOtherNetwork) {
   std::mt19937 random(1);
   TranslatedPrefixes prefixes;

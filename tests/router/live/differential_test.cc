@@ -17,47 +17,6 @@ constexpr int kRandomFlowCount = 24;
 constexpr uint16_t kSegmentSize = 500;
 constexpr uint16_t kFilteredPort = 2001;
 
-using Traffic = std::pair<uint64_t, uint64_t>;  // Packets and bytes.
-
-Frame finish_ip_header(Frame packet, uint16_t identification, uint16_t fragment_field = 0) {
-  if (packet[0] >> 4 == 6) {
-    store_big_endian_16(packet, 4, packet.size() - 40);
-    return packet;
-  }
-  store_big_endian_16(packet, 2, packet.size());
-  store_big_endian_16(packet, 4, identification);
-  store_big_endian_16(packet, 6, fragment_field);
-  store_big_endian_16(packet, 10, 0);
-  uint32_t sum = 0;
-  for (int offset = 0; offset < packet[0] % 16 * 4; offset += 2)
-    sum += read_big_endian_16(packet, offset);
-  store_big_endian_16(packet, 10, 0xFFFF - sum % 0xFFFF);
-  return packet;
-}
-
-// `packet` has neither options nor extension headers.
-std::vector<Frame> fragment_packet(const Frame& packet, uint16_t identification,
-                                   size_t payload_size) {
-  const bool is_ipv4 = packet[0] >> 4 == 4;
-  const ByteView payload = find_ip_payload(packet).bytes;
-  std::vector<Frame> fragments;
-  for (size_t offset = 0; offset < payload.size(); offset += payload_size) {
-    const bool has_more = offset + payload_size < payload.size();
-    Frame fragment(packet.begin(), packet.end() - std::ssize(payload));
-    if (!is_ipv4) {
-      fragment.resize(48);
-      fragment[40] = std::exchange(fragment[6], IPPROTO_FRAGMENT);
-      store_big_endian_16(fragment, 42, offset | has_more);
-      store_big_endian_16(fragment, 46, identification);
-    }
-    const ByteView part = payload.subspan(offset, std::min(payload_size, payload.size() - offset));
-    fragment.insert(fragment.end(), part.begin(), part.end());
-    fragments.push_back(
-        finish_ip_header(fragment, identification, offset / 8 | has_more * kMoreFragments));
-  }
-  return fragments;
-}
-
 class RandomForwarding : public LiveSource {
  protected:
   enum Shape { kPlain, kFragmented, kWithOptions, kAggregate, kShapeCount };

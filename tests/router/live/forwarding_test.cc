@@ -7,11 +7,6 @@
 namespace flowstitch::router {
 namespace {
 
-std::string get_address_bytes(const char* text) {
-  const auto [address, ip_version] = parse_ip_address(text).value();
-  return {address.begin(), address.begin() + (ip_version == 4 ? 4 : 16)};
-}
-
 TEST_P(LiveSource, ReportsEachDiscardedOrConsumedPacketOnce) {
   open_source();
   for (const std::string route :
@@ -184,6 +179,29 @@ TEST_P(LiveSource, RecordsAPacketFromOutsideThatHasTheAddressesOfATunnel) {
   open_source();
   source_->set_tunnel_endpoints({get_address_bytes("2001::2"), get_address_bytes("2001::1")});
   expect_working_capture();
+}
+
+TEST_P(LiveSource, APacketThatNatGivesTheAddressesOfATunnelIsForwardedUnderItsOwnKey) {
+  use_ipv4();
+  add_chain("forward", "type filter hook forward priority 0; ip saddr set 192.0.2.1");
+  open_source();
+  source_->set_tunnel_endpoints({get_address_bytes("192.0.2.1"), get_address_bytes("192.0.2.2")});
+  send_packet(100);
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kNoRouter)}, {1, 100}}}));
+  EXPECT_EQ(take_link(kNeighbor).sent.byte_count, 100);
+}
+
+TEST_P(LiveSource, APacketFromWhichNatRemovesTheAddressesOfATunnelIsNotCountedAgain) {
+  use_ipv4();
+  add_chain("forward", "type filter hook forward priority 0; ip saddr set 192.0.2.9");
+  previous_ = kUpstream;
+  open_source();
+  source_->set_tunnel_endpoints(
+      {get_address_bytes("198.51.100.1"), get_address_bytes("192.0.2.2")});
+  send_on_one_cpu({build_packet(key_, 100)});
+  EXPECT_EQ(read_records(),
+            (RecordTraffic{{{make_key("192.0.2.9", "192.0.2.2"), kTranslationHops}, {1, 100}}}));
+  EXPECT_TRUE(source_->take_drops().empty());
 }
 
 TEST_P(LiveSource, ATunnelInterfaceMakesTheHostAnEndpoint) {

@@ -8,6 +8,7 @@
 #include <sys/mount.h>
 
 #include <fstream>
+#include <map>
 #include <thread>
 
 #include "common/base/error.h"
@@ -15,6 +16,8 @@
 #include "common/base/log.h"
 #include "common/base/time.h"
 #include "common/flow/address.h"
+#include "common/flow/translation.h"
+#include "router/capture/ip_payload.h"
 #include "router/capture/packet_parser.h"
 #include "router/live/live_source.h"
 #include "router/live/port_counters.h"
@@ -27,6 +30,11 @@ inline constexpr RouterId kUpstream = 6;
 inline constexpr RouterId kNeighbor = 7;
 inline constexpr uint16_t kMoreFragments = 0x2000;
 inline constexpr const char* kPinDirectory = "/sys/fs/bpf/a";
+
+using Traffic = std::pair<uint64_t, uint64_t>;                          // Packets and bytes.
+using RecordTraffic = std::map<std::pair<FlowKey, uint32_t>, Traffic>;  // By key and hops.
+
+inline const uint32_t kTranslationHops = pack_hops(kTranslationHop, kNoRouter);
 
 struct Totals {
   uint64_t packet_count = 0;  // Forwarded.
@@ -72,6 +80,50 @@ inline Frame add_destination_options(Frame packet, size_t size) {
   packet.insert(packet.begin() + 40, options.begin(), options.end());
   store_big_endian_16(packet, 4, packet.size() - 40);
   return packet;
+}
+
+inline Frame finish_ip_header(Frame packet, uint16_t identification, uint16_t fragment_field = 0) {
+  if (packet[0] >> 4 == 6) {
+    store_big_endian_16(packet, 4, packet.size() - 40);
+    return packet;
+  }
+  store_big_endian_16(packet, 2, packet.size());
+  store_big_endian_16(packet, 4, identification);
+  store_big_endian_16(packet, 6, fragment_field);
+  store_big_endian_16(packet, 10, 0);
+  uint32_t sum = 0;
+  for (int offset = 0; offset < packet[0] % 16 * 4; offset += 2)
+    sum += read_big_endian_16(packet, offset);
+  store_big_endian_16(packet, 10, 0xFFFF - sum % 0xFFFF);
+  return packet;
+}
+
+// `packet` has neither options nor extension headers.
+inline std::vector<Frame> fragment_packet(const Frame& packet, uint16_t identification,
+                                          size_t payload_size) {
+  const bool is_ipv4 = packet[0] >> 4 == 4;
+  const ByteView payload = find_ip_payload(packet).bytes;
+  std::vector<Frame> fragments;
+  for (size_t offset = 0; offset < payload.size(); offset += payload_size) {
+    const bool has_more = offset + payload_size < payload.size();
+    Frame fragment(packet.begin(), packet.end() - std::ssize(payload));
+    if (!is_ipv4) {
+      fragment.resize(48);
+      fragment[40] = std::exchange(fragment[6], IPPROTO_FRAGMENT);
+      store_big_endian_16(fragment, 42, offset | has_more);
+      store_big_endian_16(fragment, 46, identification);
+    }
+    const ByteView part = payload.subspan(offset, std::min(payload_size, payload.size() - offset));
+    fragment.insert(fragment.end(), part.begin(), part.end());
+    fragments.push_back(
+        finish_ip_header(fragment, identification, offset / 8 | has_more * kMoreFragments));
+  }
+  return fragments;
+}
+
+inline std::string get_address_bytes(const char* text) {
+  const auto [address, ip_version] = parse_ip_address(text).value();
+  return {address.begin(), address.begin() + (ip_version == 4 ? 4 : 16)};
 }
 
 inline std::string name_delivery_mode(const testing::TestParamInfo<bool>& mode) {
@@ -150,7 +202,7 @@ class LiveSource : public testing::TestWithParam<bool> {
       ports_ = std::make_shared<PortCounters>(
           PortCounterOptions{kPinDirectory, map, timing_, uses_classic_tc_});
     }
-    source_ = open_live_source({map, buffer_kib, ports_, uses_classic_tc_});
+    source_ = open_live_source({map, buffer_kib, ports_, uses_classic_tc_, {}, link_timing_});
   }
 
   void close_source() {
@@ -211,6 +263,38 @@ class LiveSource : public testing::TestWithParam<bool> {
     return totals;
   }
 
+  // Starts to read after the kernel has published all records, so no timeout separates two packets.
+  RecordTraffic read_records() {
+    input_->wait_until_idle();
+    const int64_t limit_us = read_clock_us() + kMillisecondUs;
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    RecordTraffic records;
+    for (const ParsedPacket& packet : read_packets(limit_us)) {
+      Traffic& traffic = records[{packet.key, packet.hops}];
+      traffic = {traffic.first + 1, traffic.second + packet.ip_length};
+    }
+    return records;
+  }
+
+  LinkReading take_link(RouterId neighbor) {
+    const std::vector<LinkReading> links = source_->take_link_readings().value();
+    for (const LinkReading& link : links) {
+      if (link.neighbor == neighbor) return link;
+    }
+    return {};
+  }
+
+  // A network card gives all packets between two addresses to one CPU.
+  void send_on_one_cpu(const std::vector<Frame>& packets) {
+    std::jthread([&] {
+      cpu_set_t cpus{};
+      CPU_SET(sched_getcpu(), &cpus);
+      sched_setaffinity(0, sizeof(cpus), &cpus);
+      for (const Frame& packet : packets) send_ip_packet(packet);
+      input_->wait_until_idle();
+    }).join();
+  }
+
   // The bytes that the port "input" has received and "output" has transmitted, in all epochs.
   std::pair<uint64_t, uint64_t> read_port_bytes() {
     input_->wait_until_idle();
@@ -235,6 +319,7 @@ class LiveSource : public testing::TestWithParam<bool> {
   std::string input_pattern_ = "in*";
   bool has_ports_ = false;
   Timing timing_;
+  Timing link_timing_{.clock_error_us = 0, .path_delay_us = 0};  // No packet is near a boundary.
   bool uses_classic_tc_ = false;
   std::optional<TapInterface> input_;
   std::shared_ptr<PortCounters> ports_;

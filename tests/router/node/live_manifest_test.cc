@@ -101,8 +101,8 @@ TEST_F(LiveManifestTest, HasLinkReadingsExceptInAResumedEpoch) {
   const pb::LinkReading link = get_manifest(1).link_readings().links(0);
   EXPECT_EQ(
       (std::vector<uint64_t>{link.neighbor(), link.sent_packet_count(), link.sent_byte_count(),
-                             link.sent_initial_ttl_count(), link.received_packet_count(),
-                             link.received_byte_count(), link.received_initial_ttl_count()}),
+                             link.sent_compared_count(), link.received_packet_count(),
+                             link.received_byte_count(), link.received_compared_count()}),
       (std::vector<uint64_t>{7, 3, 300, 1, 4, 400, 2}));
 }
 

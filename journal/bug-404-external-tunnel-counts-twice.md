@@ -1,0 +1,16 @@
+# Bug 404: NAT and fragments counted twice behind a tunnel that is mapped to `external`
+
+**Found by:** the capture tester (a model). With source NAT at the tunnel's far end, 200,000 bytes were billed as 400,000. Packets of 9,000 bytes that were
+fragmented for the tunnel gave 1,667,600 instead of 900,000.
+
+**Cause:** The far router took itself for the ingress. It recorded the translated key and the later fragments, which merge cannot relate to the first router's record.
+
+**Fix:** A packet whose outer packet came from a router's endpoint is not entering, so the rules of a transit router apply to it. NAT before an `external`
+tunnel had the same fault, and now saves a translation record.
+
+**Test:** three cases of `LiveTunnel`, which failed before the fix, and the cases `vxlan_external_with_*` of `test_live_forwarding.py`, which assert exact totals.
+
+**Cost:** One translation record for each flow that a router other than the ingress translates into an `external` tunnel.
+
+**Still open:** A scrubber gives no such evidence. A packet counts twice if it is translated, and its later fragments do if it is fragmented, between its first
+record and its return from there.

@@ -1,0 +1,170 @@
+// What the live source reports for a VXLAN tunnel that is mapped to `external`.
+#include <vector>
+
+#include "common/protocol/translated_prefixes.h"
+#include "tests/router/live/live_fixture.h"
+
+namespace flowstitch::router {
+namespace {
+
+class LiveTunnel : public LiveSource {
+ protected:
+  static constexpr uint64_t kTunnelHeaderSize = 20 + 8 + 8 + ETH_HLEN;
+
+  // The tunnel from 198.51.100.1 ends at in1, and its packets arrive on in0.
+  void create_tunnel() {
+    use_ipv4();
+    std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;
+    run_ip(
+        "link add in1 address 02:00:00:00:00:01 up type vxlan id 1 remote 198.51.100.1 dstport "
+        "4789\nroute add 203.0.113.0/24 dev in1\n"
+        "neighbor add 203.0.113.1 lladdr 02:00:00:00:00:09 dev in1\n"
+        "neighbor add 198.51.100.1 lladdr 02:00:00:00:00:09 dev in0");
+    key_ = make_key("203.0.113.1", "192.0.2.2");
+    outer_key_.dst_port = 4789;
+  }
+
+  void declare_remote_end_a_router() {
+    source_->set_tunnel_endpoints(
+        {get_address_bytes("192.0.2.1"), get_address_bytes("198.51.100.1")});
+  }
+
+  Frame encapsulate_packet(const Frame& inner) const {
+    Frame outer = build_packet(outer_key_, kTunnelHeaderSize + inner.size());
+    outer.resize(20 + 8);
+    return concatenate_frames(
+        {outer, {8, 0, 0, 0, 0, 0, 1, 0}, build_ethernet_header(ETH_P_IP), inner});
+  }
+
+  void expect_tunnel_peer() const {
+    TranslatedPrefixes expected;
+    expected.add_tunnel_peer(outer_key_.src_addr, 4);
+    EXPECT_EQ(*source_->get_translated_prefixes(), expected);
+  }
+
+  void add_source_nat() {
+    add_chain("source",
+              "type nat hook postrouting priority 100; udp dport 2000 snat ip to 192.0.2.9");
+  }
+
+  FlowKey outer_key_ = make_key("198.51.100.1", "192.0.2.1");
+};
+
+INSTANTIATE_TEST_SUITE_P(, LiveTunnel, testing::Bool(), name_delivery_mode);
+
+TEST_P(LiveTunnel, ReportsTheRemoteEndOfADecapsulatedPacketAndNoOtherSender) {
+  create_tunnel();
+  open_source();
+  send_on_one_cpu({build_packet(make_key("198.51.100.7", "192.0.2.1"), 150),
+                   encapsulate_packet(build_packet(key_, 100)),
+                   build_packet(make_key("198.51.100.8", "192.0.2.1"), 150)});
+  EXPECT_EQ(read_records()[std::pair(key_, pack_hops(kNoRouter, kNeighbor))], Traffic(1, 100));
+  expect_tunnel_peer();
+}
+
+TEST_P(LiveTunnel, ReportsTheRemoteEndOfAFragmentedOuterPacket) {
+  create_tunnel();
+  open_source();
+  send_on_one_cpu(fragment_packet(encapsulate_packet(build_packet(key_, 1400)), 1, 800));
+  read_records();
+  expect_tunnel_peer();
+}
+
+TEST_P(LiveTunnel, ReportsTheRemoteEndOfAnEncapsulatedPacket) {
+  create_tunnel();
+  run_ip("route replace 198.51.100.1 via 192.0.2.2 mtu 1000");
+  for (const size_t size : {100, 1200}) {  // The second outer packet is fragmented.
+    open_source();
+    send_on_one_cpu({build_packet(make_key("198.51.100.7", "203.0.113.1"), size)});
+    read_records();
+    expect_tunnel_peer();
+    EXPECT_EQ(take_link(kNeighbor).sent.byte_count,
+              size + kTunnelHeaderSize + (size > 1000 ? 20 : 0));
+  }
+}
+
+TEST_P(LiveTunnel, ReportsTheRemoteEndOfATunnelOnlyIfItOrItsBridgeIsCaptured) {
+  create_tunnel();
+  run_ip("link set in1 down\nlink set in1 name peer1 up");
+  open_source();
+  send_on_one_cpu({encapsulate_packet(build_packet(key_, 100))});
+  read_records();
+  EXPECT_TRUE(source_->get_translated_prefixes()->is_empty());
+  run_ip("link add in2 address 02:00:00:00:00:01 up type bridge\nlink set peer1 master in2");
+  open_source();
+  send_on_one_cpu({encapsulate_packet(build_packet(key_, 100))});
+  read_records();
+  expect_tunnel_peer();
+}
+
+TEST_P(LiveTunnel, NatKeepsTheReceivedKeyOnlyIfThePacketComesFromAnotherRouter) {
+  create_tunnel();
+  add_source_nat();
+  next_ = kNoRouter;
+  open_source();
+  const uint32_t hops = pack_hops(kNoRouter, kNoRouter);
+  const std::pair outer_record(std::pair(outer_key_, pack_hops(kNoRouter, kDiscardHop)),
+                               Traffic(1, 100 + kTunnelHeaderSize));
+  send_on_one_cpu({encapsulate_packet(build_packet(key_, 100))});
+  EXPECT_EQ(read_records(),
+            (RecordTraffic{outer_record, {{make_key("192.0.2.9", "192.0.2.2"), hops}, {1, 100}}}));
+  declare_remote_end_a_router();
+  send_on_one_cpu({encapsulate_packet(build_packet(key_, 100))});
+  EXPECT_EQ(read_records(), (RecordTraffic{outer_record, {{key_, hops}, {1, 100}}}));
+}
+
+TEST_P(LiveTunnel, NatBeforeTheTunnelSavesATranslationRecord) {
+  create_tunnel();
+  add_source_nat();
+  input_pattern_ = "in1";
+  run_ip("link set in0 down\nlink set in0 name out1 up\nroute add 198.51.100.1 dev out1");
+  key_ = make_key("198.51.100.1", "203.0.113.1");
+  open_source();
+  send_on_one_cpu({build_packet(key_, 100)});
+  EXPECT_EQ(read_records(),
+            (RecordTraffic{{{key_, pack_hops(kNeighbor, kNoRouter)}, {1, 100}},
+                           {{make_key("192.0.2.9", "203.0.113.1"), kTranslationHops}, {1, 100}}}));
+}
+
+TEST_P(LiveTunnel, LaterFragmentsCountOnlyIfTheyDoNotComeFromAnotherRouter) {
+  create_tunnel();
+  open_source();
+  std::vector<Frame> packets;
+  for (const uint8_t protocol : {IPPROTO_UDP, IPPROTO_GRE}) {
+    key_.protocol = protocol;
+    for (const Frame& fragment : fragment_packet(build_packet(key_, 1500), 1, 800))
+      packets.push_back(encapsulate_packet(fragment));
+  }
+  const auto count_inner_bytes = [&] {
+    send_on_one_cpu(packets);
+    std::map<uint8_t, uint64_t> byte_counts;
+    for (const auto& [record, traffic] : read_records()) {
+      if (record.first != outer_key_) byte_counts[record.first.protocol] += traffic.second;
+    }
+    return std::pair(byte_counts[IPPROTO_UDP], byte_counts[IPPROTO_GRE]);
+  };
+  EXPECT_EQ(count_inner_bytes(), (std::pair<uint64_t, uint64_t>{1520, 1520}));
+  declare_remote_end_a_router();
+  EXPECT_EQ(count_inner_bytes(), (std::pair<uint64_t, uint64_t>{820, 1500}));
+}
+
+TEST_P(LiveTunnel, LinksCountTheOuterPacketsThatTheRouterSendsForwardsAndReceives) {
+  create_tunnel();
+  previous_ = kUpstream;
+  open_source();
+  source_->set_tunnel_endpoints({get_address_bytes("192.0.2.1"), get_address_bytes("192.0.2.2"),
+                                 get_address_bytes("198.51.100.1")});
+  send_on_one_cpu({build_packet(make_key("198.51.100.1", "192.0.2.2"), 300)});
+  EXPECT_TRUE(read_records().empty());
+  const std::vector<LinkReading> links = source_->take_link_readings().value();
+  ASSERT_EQ(links.size(), 2);
+  EXPECT_EQ(std::pair(links[0].received.byte_count, links[1].sent.byte_count), Traffic(300, 300));
+
+  run_ip("route replace 198.51.100.1 via 192.0.2.2");
+  send_on_one_cpu({build_packet(make_key("198.51.100.7", "203.0.113.1"), 100)});
+  read_records();
+  EXPECT_EQ(take_link(kNeighbor).sent.byte_count, 100 + kTunnelHeaderSize);
+}
+
+}  // namespace
+}  // namespace flowstitch::router
