@@ -13,3 +13,11 @@ Cost: 8 bytes per epoch and shard in a closing, and the request transfers every 
 closed has no list, so its intervals still follow the current totals.
 
 The original script passes with the fix.
+
+## Periods that 0.5.0 closed
+
+Such a closing has neither intervals nor hashes, and totals have no time of writing, so nothing stored says which version of each epoch's totals it used.
+The intervals are now compared with the closed bill. They are served if the bytes agree, and otherwise refused with the customer's name.
+Searching for a combination of versions with the right sums was not tried.
+
+Test: `ClosedIntervalsTest.IntervalsOfAnEarlierReleasesClosingMustAddUpToItsBills`.

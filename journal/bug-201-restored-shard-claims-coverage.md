@@ -17,3 +17,13 @@ quorum. A shard that runs 0.5.0 is not checked. Counts are compared, not ids, so
 many lost ones; such an epoch has another gap.
 
 The original scripts pass with the fix.
+
+## Second fix
+
+The result of the check was only in memory, so a restarted collector claimed the lost batches until its next check, and for as long as the
+other shard was down. It is now saved in the epoch's cache directory within about a second per 256 epochs. A replica that copies a peer's summary
+adopts that peer's result too.
+
+Test: `ShardBatchesTest.ARestartedCollectorKnowsOfTheLossWithoutAskingTheOtherShard`.
+
+A loss that no running replica has ever seen stays unknown to reports while that shard is down. Queries and totals then fail.

@@ -19,3 +19,14 @@ A first attempt dropped the interval too, but its upper limit still holds and th
 at 0.
 
 The original scripts pass with the fix.
+
+## Second fix
+
+Nothing in an epoch tells how many flows entered and left at a silent router. Its own sample of an earlier epoch does, so that many
+flows now count as missing. This is part of the epoch's report, and so applies to single epochs, fences and bills. Making the figure null
+was rejected, because one silent edge router would then erase it from a month's bills.
+
+Test: `CompletenessTest.TheEarlierLocalFlowsOfASilentRouterCountAsMissing`.
+
+Cost and limits: the figure is too low if the router also stopped forwarding. It remains an estimate: traffic that began during the
+silence is unknown, as is that of a router without any retained manifest.

@@ -17,3 +17,13 @@ a router stopped stays incomplete if the router misses the whole next epoch and 
 that a process uploads the spooled manifests of its predecessors first, which routers up to 0.5.0 do not.
 
 The original script passes with the fix.
+
+## Second fix
+
+The proof now comes from any later epoch: the router's next manifest shows a process that began afterwards, and `first_pending_epoch`
+shows that no upload is left. For a drained router, its fence or retirement suffices. The search reads the next 16 epochs and then about
+eight per doubling of the distance, because a linear one would read every manifest of a long outage after each start of a collector. The
+proof can therefore come an eighth of the downtime late.
+
+Tests: `CompletenessTest.AManifestAfterALongDowntimeCompletesTheEpochOfTheStop` and
+`ALaterManifestOfAProcessThatRecordedTheEpochCompletesNothing`.

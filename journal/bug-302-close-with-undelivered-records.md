@@ -26,3 +26,21 @@ await the records of the middle process once the last one has uploaded. Late rec
 the epoch before the period are not awaited, although they can remove boundary packets from its first epoch.
 
 The original script passes with the fix.
+
+## Second fix
+
+The rule for a downtime took the absence of manifests between two processes as proof that none ran. Routers upload their newest
+epochs first, so a process in between could still follow. Manifests now state `first_pending_epoch`, and a downtime counts only once a
+later manifest shows that nothing earlier is left to upload. A fenced router can deliver records too, so the same holds for it.
+Making the new process wait for all earlier uploads was rejected: one unreadable spool file would block every later manifest, and a
+fence can refuse the one manifest that carries the proof.
+
+Reading `drain` showed that the documented retirement could not be closed: the command returns within an epoch, and the former
+version stays in force until that epoch's end. A router now counts as drained if its last version has no range. The epochs before a
+router's first retained manifest are accepted too, as for an added router that starts late.
+
+Tests: four cases of `StoppedRouterClosingTest`, `WatermarkTest.TheFirstPendingEpochIncludesTheSpoolOfAnEarlierProcess` and
+`RouterTest.AManifestStatesTheFirstEpochThatAwaitsItsUpload`.
+
+Cost: a few bytes per manifest. A fenced router that never returns needs its retirement or `--allow-incomplete`. Routers of 0.5.0 state no
+watermark and keep the former rule. A process whose whole spool is lost leaves no trace, so its time passes as a downtime; the bill has the gap.

@@ -19,3 +19,15 @@ Tests: `RegistryLogTest.AppliesARequestIdOnce`, `RefusesADelayedRequestAfterACon
 Cost: one more request per command, and four small objects for a table without changes.
 
 The original script passes with the fix.
+
+## Requests without `expected_version`
+
+After it has read the log, the collector now sends a TLS 1.3 KeyUpdate message and waits for its TCP acknowledgement. A host whose client has
+given up answers with a reset, and one behind a partition does not answer. So the entry can only follow a state that was read while the client
+still waited. A collector of another shard does the same, and forwards the request with that version. A redirect or a 1xx response would
+have broken existing clients.
+
+Tests: `RegistryLogTest.DiscardsARequestWithoutAVersionWhoseClientGaveUpBehindAPartition` and
+`ServerTest.ConfirmsTheConnectionOfAWaitingClientWithoutAffectingTheResponse`.
+
+Cost and limits: one round trip and a delayed acknowledgement. TLS 1.2 has no such message, so its clients still need the parameter.

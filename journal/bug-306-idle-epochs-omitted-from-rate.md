@@ -15,3 +15,10 @@ before the fix.
 field, so an epoch of theirs without coverage and without any flow in the whole network is still left out of the rate.
 
 The original script passes with the fix.
+
+## Totals of 0.5.0
+
+They state `object_count`. An epoch with more than one object had more than a routing history, so it now counts in the rate's time. Fences
+can make that true for an outage, which only lowers the rate. The epoch still counts in `missing_epoch_count`.
+
+Test: `TotalsTest.RateIncludesIdleEpochsWhoseTotalsAnEarlierReleaseSaved`.

@@ -15,3 +15,13 @@ before the fix.
 replicas that hold the retained epochs of its period.
 
 The original scripts pass with the fix.
+
+## Regression
+
+The tester of the billing fixes (a model) found that no bill was served while one replica was down and another had deleted old epochs
+for size. A replica now knows the first epoch that a reachable peer retains. For earlier epochs it compares the totals, which still come from a
+quorum, with its own digests. A difference gives status 503, as does a closing.
+
+Tests: `TotalsTest.BillsButDoesNotCloseEpochsThatOnlyOneRunningReplicaHolds` and `WatermarkTest.TheFirstSharedEpochIsThatOfTheReachablePeers`.
+
+The status stays 503 for half an epoch after the replica goes down, while it still counts as reachable.

@@ -15,3 +15,13 @@ the epochs of the saved totals.
 stay behind until they reach a retained epoch, or one without totals, still overwrite the totals on their way.
 
 The original script passes with the fix.
+
+## Second fix
+
+The right recording enters the epochs of clocks that ran ahead from its own earlier epochs. Clocks that step back begin directly after an epoch that
+only has totals. Such a recording now never replaces totals, however long it lasts.
+
+Test: `TotalsTest.KeepsTotalsOfDeletedFlowsIfClocksStayBehindBeyondTheirEnd`.
+
+Clocks that step back to an epoch whose predecessor has no totals, and stay behind, leave the same objects as a corrected step forward, so
+they still replace the totals. Clocks that ran ahead for longer than the retention now keep theirs.

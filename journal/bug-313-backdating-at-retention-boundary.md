@@ -13,3 +13,11 @@ Retention still does not wait for a recomputation. If a shard has no quorum for 
 deletes more than the margin at once, the epochs count in `missing_epoch_count`.
 
 The original script passes with the fix.
+
+## If the flows are deleted first
+
+A customer that only gained addresses now keeps the bytes of its former ones, and the epoch still counts as missing. The rest cannot be
+recovered: totals hold one sum per customer, so the bytes of an added or removed prefix exist only in the deleted flows. Making retention
+wait was not tried, because a size limit must delete for the collector to keep saving.
+
+Test: `TotalsTest.KeepsTheBytesOfUnchangedAddressesIfFlowsExpireRightAfterBackdating`.

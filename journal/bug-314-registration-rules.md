@@ -12,7 +12,8 @@ Found by the billing tester (a model). The tests are in `RegistrationRulesTest`,
 | Registering the listing changed owners | "Now" had microseconds, which the listing omits | It is rounded up to a second | `RegisteringTheListingChangesNothing` |
 
 Times with fractions that an earlier release stored, or that a file states, are still listed without them. Printing fractions would
-break programs that parse the listing.
+break programs that parse the listing. A row whose `from` or `to` is the listed form of its customer's saved time now gets that time
+(`RegisteringTheListingKeepsFractionsOfASecond`).
 
 `BillingTest.KeepsTheBillsOfAClosedMonthInItsTimeZone` backdated a new customer into its closed month. That customer now begins at the month's end.
 

@@ -7,5 +7,6 @@ as an age, and ended an assignment a year ago. Both are now refused.
 
 Tests: `RegistrationRulesTest.RefusesARowAboveTheHeader` and `RefusesADurationAsAnEnd`. Both failed on the former code.
 
-A third case is unchanged: `--replace` ends the present holder at once if the prefix's only row begins in the future. The list omits that holder, and
-keeping it would bill a customer that may have left. The manual now says so.
+In a third case, `--replace` ended the present holder at once if the prefix's only row began in the future. That was first only documented, because
+the holder may have left. But the file does not omit that prefix, so the holder now stays until its first row
+(`ReplaceKeepsTheHolderOfAListedPrefixUntilItsFirstRow`). `billing withdraw` ends it earlier.

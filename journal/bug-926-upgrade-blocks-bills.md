@@ -11,3 +11,10 @@ former code.
 
 **Cost and limits.** A deployment with an added router and a registered port that no router lists still recomputes
 those epochs once.
+
+## Second fix
+
+Totals that only have outdated rules, or may lack a router, no longer block a bill. A request spends about a second per shard on them and uses the
+rest as they are, and closing waits for all. The background pass begins again with the newest epochs once per epoch, or after 20 s if that is longer.
+
+Test: `TotalsTest.BillsButDoesNotCloseTotalsThatAwaitRecomputationAfterAnUpgrade`.

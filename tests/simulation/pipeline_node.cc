@@ -122,7 +122,9 @@ class PipelineNode {
     const collector::Usage billed = billing_.compute_statements({{epoch, epoch}}, {}).at(0).usage;
 
     // The byte count and the bill may include objects that are newer than the snapshot.
-    if (read_input(epoch).compute_revision() != input.compute_revision()) return;
+    if (read_input(epoch).compute_revision(cluster_.timing) !=
+        input.compute_revision(cluster_.timing))
+      return;
     const uint64_t expected_bytes = sum_flow_bytes(expected_flows);
     if (byte_count) {
       record_check(Property::kCurrentCoverage, "byte_count", epoch, byte_count == expected_bytes);

@@ -43,7 +43,8 @@ void start_router(Cluster& cluster, Process& process) {
             uploader.add_objects(now_us, std::move(objects));
           },
       .read_clock_error_us =
-          [&] { return std::max(cluster.timing.clock_error_us, std::abs(host.clock_offset_us)); }};
+          [&] { return std::max(cluster.timing.clock_error_us, std::abs(host.clock_offset_us)); },
+      .get_first_pending_epoch = [&] { return uploader.get_first_pending_epoch(); }};
   const uint32_t budget =
       cluster.record_budget * (cluster.bug == InjectedBug::kOversizedTable ? 2 : 1);
   const int hop_count = cluster.get_router_count() + 1;

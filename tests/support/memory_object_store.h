@@ -3,6 +3,7 @@
 #include <map>
 #include <mutex>
 
+#include "common/base/error.h"
 #include "common/protocol/object_ids.h"
 #include "common/protocol/object_store.h"
 #include "tests/support/temporary_directory.h"
@@ -14,21 +15,32 @@ class MemoryObjectStore final : public ObjectStore {
  public:
   Epoch get_first_served_epoch() override { return first_served_epoch_; }
   void set_first_served_epoch(Epoch epoch) { first_served_epoch_ = epoch; }
+  // Quorum reads of the earlier timed epochs fail.
+  Epoch get_first_shared_epoch() override { return first_shared_epoch_; }
+  void set_first_shared_epoch(Epoch epoch) { first_shared_epoch_ = epoch; }
 
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
     std::vector<EpochDigest> digests;
-    for (const auto& snapshot : read_quorum(first, last)) {
+    for (const auto& snapshot : select_epochs(first, last)) {
+      if (is_expired(snapshot->epoch, first_served_epoch_)) continue;
       digests.push_back({snapshot->epoch, snapshot->digest});
     }
     return digests;
   }
 
   EpochSnapshotPointer read_local(Epoch epoch) override {
-    const auto snapshots = read_retained(epoch, epoch);
+    const auto snapshots = select_epochs(epoch, epoch);
     return snapshots.empty() ? std::make_shared<EpochSnapshot>(EpochSnapshot{epoch}) : snapshots[0];
   }
 
   std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override {
+    if (std::max(first, kFirstTimedEpoch) < std::min(last, first_shared_epoch_ - 1) + 1) {
+      throw UnavailableError("no quorum for the epochs before {}", first_shared_epoch_);
+    }
+    return select_epochs(first, last);
+  }
+
+  std::vector<EpochSnapshotPointer> select_epochs(Epoch first, Epoch last) {
     const std::scoped_lock lock(mutex_);
     std::vector<EpochSnapshotPointer> snapshots;
     std::shared_ptr<EpochSnapshot> snapshot;
@@ -72,6 +84,7 @@ class MemoryObjectStore final : public ObjectStore {
 
  private:
   Epoch first_served_epoch_ = kFirstTimedEpoch;
+  Epoch first_shared_epoch_ = kFirstTimedEpoch;
   std::mutex mutex_;
   std::map<ObjectId, SharedBytes> objects_;
   std::vector<ObjectId> corrupt_ids_;

@@ -15,7 +15,8 @@ pb::CoverageSummary make_summary(const EpochSelection& selection, uint32_t route
   summary.set_format_version(kCoverageSummaryFormatVersion);
   summary.set_epoch(selection.epoch);
   summary.set_snapshot_digest(selection.digest);
-  summary.set_active_router_count(router_count);
+  summary.set_config_digest(
+      CoverageConfig{.router_count = router_count}.compute_digest(selection.epoch));
   summary.set_record_count(1);
   summary.mutable_flow_coverage()->set_flow_count(1);
   summary.mutable_byte_counts()->set_ingress_byte_count(2);

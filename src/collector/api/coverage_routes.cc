@@ -207,11 +207,14 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) con
         "the coverage reports of the period are still being computed; retry later");
   }
   periods_.mark_deployment_start(range.first, period);
-  RouterDowntime downtime(context_.deployment, context_.store);
+  RouterDowntime downtime(context_.deployment, context_.store,
+                          periods_.get_evidence().get_activities());
   const auto lacks_records = [&](Epoch epoch) {
     const CoveragePeriod epoch_period = periods_.read_period({epoch, epoch}, {});
     return epoch_period.get_epochs().empty() ||
            std::ranges::any_of(epoch_period.rank_gaps(), [&](const PeriodGap& gap) {
+             if (gap.total.reason() == pb::Gap::FENCED)
+               return !downtime.is_fence_final(gap.total.router(), epoch);
              return gap.total.reason() == pb::Gap::NO_MANIFEST
                         ? !downtime.is_router_stopped(gap.total.router(), epoch)
                         : is_delivery_gap(gap.total.reason());
@@ -225,7 +228,7 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) con
   for (Epoch epoch = range.first + period.count_pre_deployment_epochs(range); epoch <= range.last;
        ++epoch) {
     const auto figures = period.find_epochs({epoch, epoch});
-    if (!figures.empty() && !figures[0].has_delivery_gap) continue;
+    if (!figures.empty() && figures[0].is_complete) continue;
     // One undelivered epoch decides, so the later ones are only counted.
     if (undelivered.epoch_count == 0 && (!lacks_records(epoch) || has_expired(epoch))) continue;
     if (undelivered.epoch_count++ == 0) undelivered.first_epoch = epoch;
@@ -234,7 +237,7 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) con
   // The gaps of `period` include those before the deployment began.
   for (const PeriodGap& gap :
        periods_.read_period({undelivered.first_epoch, range.last}, {}).rank_gaps()) {
-    if (!is_delivery_gap(gap.total.reason())) continue;
+    if (!is_delivery_gap(gap.total.reason()) && gap.total.reason() != pb::Gap::FENCED) continue;
     undelivered.causes.push_back(fmt::format(
         "{} ({})", describe_router(context_.deployment, gap.total.router()).get<std::string>(),
         get_reason_name(gap.total.reason())));

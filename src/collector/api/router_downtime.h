@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "collector/coverage/router_activity.h"
 #include "common/api/time_range.h"
 #include "common/config/deployment.h"
 #include "common/protocol/object_store.h"
@@ -13,19 +14,22 @@ namespace flowstitch::collector {
 // For one request. It reads every epoch of a downtime once.
 class RouterDowntime {
  public:
-  RouterDowntime(const Deployment& deployment, ObjectStore& store)
-      : deployment_(deployment), store_(store) {}
+  RouterDowntime(const Deployment& deployment, ObjectStore& store, RouterActivityReader& activities)
+      : deployment_(deployment), store_(store), activities_(activities) {}
 
-  // Whether a process of `router` stopped in or before `epoch` with its records saved, and either
-  // the next one began recording after `epoch`, or it owned no ranges and was then fenced or
-  // retired.
+  // Whether the last process of `router` before the end of `epoch`, if any, stopped with its
+  // records saved, and either the next one began recording after `epoch` and has finished its
+  // uploads, or it owned no ranges and was then fenced or retired.
   bool is_router_stopped(RouterId router, Epoch epoch);
+  // Whether `router`, which is fenced in `epoch`, can deliver nothing more for it.
+  bool is_fence_final(RouterId router, Epoch epoch);
 
  private:
   std::optional<EpochRange> find_downtime(RouterId router, Epoch epoch) const;
 
   const Deployment& deployment_;
   ObjectStore& store_;
+  RouterActivityReader& activities_;
   std::map<RouterId, EpochRange> last_downtimes_;
 };
 

@@ -84,15 +84,17 @@ Epoch find_latest_shard_epoch(const ApiContext& context,
 
 }  // namespace
 
-ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes) {
+ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes,
+                                     int64_t default_epoch_count) {
   if (get_first_shard_epoch(context, context.get_local_shard()) == 0) return routes;
   for (ApiRoute& route : routes) {
-    route.handle = [&context, handle = std::move(route.handle)](const ApiRequest& request) {
+    route.handle = [&context, default_epoch_count,
+                    handle = std::move(route.handle)](const ApiRequest& request) {
       const Timing& timing = context.deployment.timing;
       if (!request.get_flag("local_shard")) {
-        check_shard_existed(
-            context,
-            parse_epoch_range(request, timing, context.get_time_us(), timing.epoch_us).first);
+        check_shard_existed(context, parse_epoch_range(request, timing, context.get_time_us(),
+                                                       default_epoch_count * timing.epoch_us)
+                                         .first);
       }
       return handle(request);
     };

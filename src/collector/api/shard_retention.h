@@ -16,7 +16,9 @@ inline constexpr int kExpiringEpochPercent = 1;
 
 // On a shard that was added later, makes `routes` throw UnavailableError for earlier epochs, so
 // that clients ask an older shard. Requests with the flag `local_shard` are exempt.
-ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes);
+// `default_epoch_count` is the length of a period without `from`.
+ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes,
+                                     int64_t default_epoch_count = 1);
 
 // Implements CoverageProvider::find_first_retained_epoch. Throws as the routes above do.
 Epoch find_first_retained_epoch(const ApiContext& context, Epoch first);

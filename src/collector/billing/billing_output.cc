@@ -4,9 +4,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "collector/api/coverage_json.h"
+#include "common/base/error.h"
+#include "common/formats/text.h"
 #include "common/formats/text_table.h"
 
 namespace flowstitch::collector {
@@ -130,6 +134,26 @@ std::string encode_bills(std::span<const Statement> statements, bool is_closed) 
                     statement.sum_rates.compute_95th_percentile(), is_closed});
   }
   return writer.take_response().body;
+}
+
+void match_closed_bills(const std::string& bills, std::vector<Statement>& statements) {
+  using ByteCounts = std::pair<uint64_t, uint64_t>;
+  std::map<std::pair<std::string, std::string>, ByteCounts> billed_bytes;
+  for (const Json& bill : Json::parse(bills)) {
+    billed_bytes[{bill.at("customer").get<std::string>(), bill.at("basis").get<std::string>()}] = {
+        bill.at("inbound_bytes").get<uint64_t>(), bill.at("outbound_bytes").get<uint64_t>()};
+  }
+  std::erase_if(statements, [&](const Statement& statement) {
+    const auto& [customer, basis] = statement.account;
+    const auto entry = billed_bytes.find({customer, get_basis_name(basis)});
+    if (entry == billed_bytes.end()) return true;
+    if (entry->second == ByteCounts{statement.usage.bytes.inbound, statement.usage.bytes.outbound})
+      return false;
+    throw InputError(
+        "the totals of customer {} have changed since a release up to 0.5.0 closed this period, "
+        "which saved no intervals; a period with another from or to lists the current ones",
+        quote_text(customer));
+  });
 }
 
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format) {

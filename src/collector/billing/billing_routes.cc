@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 #include <set>
+#include <string_view>
+#include <utility>
 
 #include "collector/billing/billing_output.h"
 #include "collector/billing/billing_period.h"
@@ -65,7 +67,12 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
       check_clock(context, clocks);  // A slow clock may have truncated the period.
     }
     if (selection.lists_intervals) {
-      return format_intervals(service.compute_statements(selection, request.cancellation), format);
+      auto statements = service.compute_statements(selection, request.cancellation);
+      if (!service.find_billed_totals(selection.range)) {
+        if (const auto bills = service.find_closed_bills(selection.range))
+          match_closed_bills(*bills, statements);
+      }
+      return format_intervals(statements, format);
     }
     std::optional<std::string> bills = service.find_closed_bills(selection.range);
     if (!bills)
@@ -168,6 +175,38 @@ ApiRoute make_version_route(BillingService& service) {
           .response_description = "version, for the parameter expected_version"};
 }
 
+void check_client_connected(const ApiRequest& request) {
+  if (!request.confirm_connection()) {
+    throw UnavailableError("the client closed the connection or is unreachable; nothing was saved");
+  }
+}
+
+// The registry's shard can only check the connection of this collector, so a registration without
+// expected_version gets one that was read while its client still waited.
+std::string forward_registration(const ApiContext& context, BillingService& service,
+                                 const ApiRequest& request) {
+  if (request.get_text("expected_version") || request.get_flag("dry_run")) {
+    return context.fetch_from_shard(kRegistryShard, request);
+  }
+  for (size_t version = service.read_registry()->get_entry_count();;) {
+    check_client_connected(request);
+    ApiRequest conditional = request;
+    conditional.parameters.emplace("expected_version", std::to_string(version));
+    try {
+      return context.fetch_from_shard(kRegistryShard, conditional);
+    } catch (const InputError& error) {
+      // Releases up to 0.5.0 refuse the parameter.
+      if (std::string_view(error.what()).find("has no parameter 'expected_version'") !=
+          std::string_view::npos) {
+        return context.fetch_from_shard(kRegistryShard, request);
+      }
+      const size_t sent_version =
+          std::exchange(version, service.read_registry()->get_entry_count());
+      if (version == sent_version) throw;
+    }
+  }
+}
+
 RegistrationRequest parse_registration_request(const ApiRequest& request) {
   const std::optional<std::string> id = request.get_text("request_id");
   if (id && !is_valid_name(*id, kMaxRequestIdBytes)) {
@@ -181,13 +220,14 @@ RegistrationRequest parse_registration_request(const ApiRequest& request) {
   return {.id = id,
           .fingerprint = XXH3_64bits_withSeed(request.body.data(), request.body.size(), flags),
           .expected_version = request.get_integer("expected_version", 0, UINT32_MAX),
-          .cancellation = request.cancellation};
+          .cancellation = request.cancellation,
+          .check_client = [&request] { check_client_connected(request); }};
 }
 
 ApiResponse handle_registration(const ApiContext& context, BillingService& service,
                                 const PeerClocks& clocks, const ApiRequest& request) {
   if (context.get_local_shard() != kRegistryShard) {
-    return {context.fetch_from_shard(kRegistryShard, request)};
+    return {forward_registration(context, service, request)};
   }
   const RegistrationMode mode{request.get_flag("replace"), request.get_flag("reinstate"),
                               request.get_flag("dry_run")};

@@ -16,6 +16,8 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kRequestUpdateTimeoutUs = 20 * kSecondUs;
+constexpr int64_t kRequestRuleUpdateTimeoutUs =
+    kSecondUs;                                 // For totals that are billable as they are.
 constexpr Epoch kRecomputationEpochCount = 4;  // The least time for recomputing an epoch.
 constexpr Epoch kRecentBillingEpochCount = 8;
 
@@ -114,8 +116,16 @@ Step BillingService::make_totals_step() {
   const auto update_ended_epochs = [this](const StepTask& task) {
     if (context_.get_local_shard() == kRegistryShard) log_.recover_entry();
     const Epoch lag = 2 + context_.collector_index % kReplicaCount;
-    update_totals(timing_.get_epoch(context_.get_time_us()) - lag,
-                  [&] { return task.stop.stop_requested(); });
+    // A long recomputation begins again once per epoch, so that it delays no new totals.
+    for (bool is_interrupted = true; is_interrupted && !task.stop.stop_requested();) {
+      const int64_t deadline_us =
+          read_clock_us(CLOCK_MONOTONIC) + std::max(timing_.epoch_us, kRequestUpdateTimeoutUs);
+      is_interrupted = false;
+      update_totals(timing_.get_epoch(context_.get_time_us()) - lag, [&] {
+        is_interrupted = read_clock_us(CLOCK_MONOTONIC) >= deadline_us;
+        return is_interrupted || task.stop.stop_requested();
+      });
+    }
     return StepResult::kDone;
   };
   return {.name = "billing_totals",
@@ -188,6 +198,8 @@ RegistrationPlan BillingService::add_registration(const pb::Registration& table,
       applied.set_changed_count(plan.changed_count);
     }
     check_not_cancelled(request.cancellation);
+    // The entry can only follow `before`, which was read while the client still waited.
+    if (!request.expected_version) request.check_client();
     // A table without changes takes an entry too, so that no earlier, failed request follows it.
     if (log_.try_append_entry(*before, plan.registration)) return plan;
   }
@@ -209,7 +221,8 @@ bool BillingService::close_period(const EpochRange& range,
     }
     check_period();
     std::optional<pb::BilledTotals> billed_totals;
-    const TotalsSource source = make_recording_source(make_current_source(range), billed_totals);
+    const TotalsSource source = make_recording_source(
+        make_final_source(make_current_source(range), timing_), billed_totals);
     if (const auto statements = try_compute_statements(registry, {range}, source, cancellation)) {
       entry = log_.make_closing_entry(range, encode_bills(*statements, /*is_closed=*/true));
       if (billed_totals) {
@@ -275,6 +288,12 @@ pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, i
   if (range.get_epoch_count() == 0) return list;
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
   const auto should_stop = [&] { return read_clock_us(CLOCK_MONOTONIC) >= deadline_us; };
+  std::optional<int64_t> rule_deadline_us;
+  const auto should_defer = [&] {
+    const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
+    if (!rule_deadline_us) rule_deadline_us = now_us + kRequestRuleUpdateTimeoutUs;
+    return now_us >= *rule_deadline_us;
+  };
   const Epoch first_served = context_.store.get_first_served_epoch();
   std::shared_ptr<const Registry> registry;
   std::optional<AccountTable> table;
@@ -289,8 +308,9 @@ pb::EpochTotalsList BillingService::read_shard_totals(const EpochRange& range, i
     if (!table || day.last < first_served) return store_.read_totals(day);
     const uint64_t digest = store_.read_day_digest(day.first);
     pb::EpochTotalsList outdated;
-    run_tasks(1, {.nice_increment = options_.nice_increment},
-              [&](size_t, size_t) { outdated = updater_.update_totals(day, *table, should_stop); });
+    run_tasks(1, {.nice_increment = options_.nice_increment}, [&](size_t, size_t) {
+      outdated = updater_.update_totals(day, *table, should_stop, should_defer);
+    });
     SavedTotals saved = store_.read_totals(day);
     if (store_.read_day_digest(day.first) != digest) return std::nullopt;
     list.MergeFrom(outdated);

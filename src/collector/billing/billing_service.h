@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <stop_token>
@@ -32,6 +33,7 @@ struct RegistrationRequest {
   // The registration is refused unless Registry::get_entry_count has this value.
   std::optional<size_t> expected_version;
   std::stop_token cancellation;
+  std::function<void()> check_client = [] {};  // Throws unless the client still awaits the result.
 };
 
 // Billing inside one collector. Thread-safe; calls block and may throw UnavailableError.

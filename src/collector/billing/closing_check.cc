@@ -36,7 +36,7 @@ void check_period_complete(BillingService& service, const Timing& timing, const 
         undelivered.epoch_count, format_time(timing.get_start_us(undelivered.first_epoch)),
         format_delivery_causes(undelivered.causes), kIncompletePeriodRemedy);
   }
-  // A fenced router delivers no flows, but one that is still cut off may hold port counts.
+  // Port counts can be missing without a gap, as after a misspelled registration.
   for (const Statement& statement :
        service.compute_statements({{range.last, range.last}}, cancellation)) {
     if (statement.usage.missing_epoch_count == 0) continue;

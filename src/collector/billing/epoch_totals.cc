@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <set>
 #include <unordered_map>
+#include <utility>
 
 #include "common/base/error.h"
 
@@ -127,10 +129,30 @@ struct TotalsReader::EarlierTable {
     }
   }
 
+  // Whether `current` gives an address of the account `earlier_id` to another account, or to none.
+  bool has_lost_address(const AccountTable& current, AccountId earlier_id) {
+    const std::pair digests(table.get_digest(Basis::kPrefix), current.get_digest(Basis::kPrefix));
+    if (std::exchange(compared_digests, digests) != digests) {
+      reduced_ids.clear();
+      for (const auto boundaries :
+           {registry.get_boundaries(), current.get_registry().get_boundaries()}) {
+        for (const NumericAddress& address : boundaries) {
+          const AccountId owner = current.find_account(address);
+          const AccountId earlier_owner = table.find_account(address);
+          if (owner == kNoAccount || account_ids[owner] != earlier_owner)
+            reduced_ids.insert(earlier_owner);
+        }
+      }
+    }
+    return reduced_ids.contains(earlier_id);
+  }
+
   RegistryVersion version;
   Registry registry;
   AccountTable table{registry};
   std::vector<AccountId> account_ids;  // In `registry`, by those of the current registry.
+  std::pair<uint64_t, uint64_t> compared_digests;  // Of the tables that reduced_ids describes.
+  std::set<AccountId> reduced_ids;
 };
 
 TotalsReader::TotalsReader(AccountTable& table)
@@ -169,13 +191,29 @@ std::optional<AccountBytes> TotalsReader::find_prefix_bytes(AccountId account) c
     return AccountBytes{totals_->dense_inbound_bytes(entry->second),
                         totals_->dense_outbound_bytes(entry->second)};
   }
-  if (const auto entry = positions.find(table_.get_key(account)); entry != positions.end()) {
-    return AccountBytes{
-        totals_->inbound_bytes(entry->second), totals_->outbound_bytes(entry->second),
-        entry->second < totals_->unproven_bytes_size() ? totals_->unproven_bytes(entry->second)
-                                                       : 0};
-  }
+  if (const auto bytes = find_sparse_bytes(table_.get_key(account))) return bytes;
   return was_account_known(account) ? std::optional(AccountBytes{}) : std::nullopt;
+}
+
+std::optional<AccountBytes> TotalsReader::find_partial_prefix_bytes(AccountId account) const {
+  if (totals_ == nullptr || !totals_->dense_keys().empty() ||
+      totals_->prefix_digest() == table_.get_digest(Basis::kPrefix) ||
+      earlier_->table.get_digest(Basis::kPrefix) != totals_->prefix_digest()) {
+    return std::nullopt;
+  }
+  const AccountId earlier_id = earlier_->account_ids[account];
+  if (earlier_id == kNoAccount || earlier_->has_lost_address(table_, earlier_id))
+    return std::nullopt;
+  return find_sparse_bytes(earlier_->table.get_key(earlier_id));
+}
+
+std::optional<AccountBytes> TotalsReader::find_sparse_bytes(uint64_t key) const {
+  const auto entry = index_->prefix_positions.find(key);
+  if (entry == index_->prefix_positions.end()) return std::nullopt;
+  const int position = entry->second;
+  return AccountBytes{
+      totals_->inbound_bytes(position), totals_->outbound_bytes(position),
+      position < totals_->unproven_bytes_size() ? totals_->unproven_bytes(position) : 0};
 }
 
 const pb::PortTotals* TotalsReader::find_port_totals(AccountId account) const {

@@ -36,11 +36,15 @@ class TotalsReader {
   // Both results are empty unless the totals were computed for the account's present resources.
   std::optional<AccountBytes> find_prefix_bytes(AccountId account) const;
   const pb::PortTotals* find_port_totals(AccountId account) const;
+  // For an account whose addresses have changed since: its bytes with its former addresses, if it
+  // still has all of those. They are a lower bound.
+  std::optional<AccountBytes> find_partial_prefix_bytes(AccountId account) const;
 
  private:
   struct Index;
   struct EarlierTable;
 
+  std::optional<AccountBytes> find_sparse_bytes(uint64_t key) const;
   bool was_account_known(AccountId account) const;
 
   AccountTable& table_;

@@ -209,12 +209,31 @@ void plan_resource(PlannedResource& resource, const RegistrationMode& mode, int6
     ++plan.changed_count;
   }
   if (!mode.replaces_list) return;
-  auto endings = timeline.make_endings(now_us, [&](int64_t begin_us, const auto& /*segment*/) {
-    return !resource.has_row_at(begin_us);
-  });
+  // A list that begins a resource's rows in the future does not omit that resource until then.
+  const int64_t listed_from_us = resource.rows.empty() ? INT64_MIN : resource.rows.begin()->first;
+  auto endings = timeline.make_endings(
+      std::max(now_us, listed_from_us),
+      [&](int64_t begin_us, const auto& /*segment*/) { return !resource.has_row_at(begin_us); });
   for (pb::CustomerAssignment& ending : endings) ending.set_is_undated(ending.from_us() == now_us);
   add_endings(endings);
   plan.changed_count += endings.empty() ? 0 : 1;
+}
+
+// A listing omits fractions of a second. Gives `row` the saved times of the period that it lists.
+void restore_fractions(const Registry& registry, Basis basis, pb::CustomerAssignment& row) {
+  const auto is_listed_as = [](int64_t saved_us, int64_t time_us) {
+    return saved_us != kOpenEndUs && saved_us - saved_us % kSecondUs == time_us;
+  };
+  const auto transfers = registry.get_transfers(make_resource_id(basis, row));
+  for (size_t index = 0; index + 1 < transfers.size(); ++index) {
+    const AccountId owner = transfers[index].owner;
+    if (owner == kNoAccount || registry.get_accounts()[owner].customer != row.customer()) continue;
+    const int64_t from_us = transfers[index].time_us;
+    const int64_t to_us = transfers[index + 1].time_us;
+    if (is_listed_as(to_us, row.to_us())) row.set_to_us(to_us);
+    if (!row.is_undated() && is_listed_as(from_us, row.from_us()) && from_us < row.to_us())
+      row.set_from_us(from_us);
+  }
 }
 
 }  // namespace
@@ -229,7 +248,8 @@ RegistrationPlan plan_registration(const Registry& registry, pb::Registration ta
   plan.basis = table.port_assignments().empty() ? Basis::kPrefix : Basis::kPort;
   plan.registration.set_format_version(kBillingFormatVersion);
   std::map<ResourceId, PlannedResource> resources;
-  for (const pb::CustomerAssignment& row : get_assignments(table, plan.basis)) {
+  for (pb::CustomerAssignment& row : get_assignments(table, plan.basis)) {
+    restore_fractions(registry, plan.basis, row);
     PlannedResource& resource = resources[make_resource_id(plan.basis, row)];
     if (row.from_us() == row.to_us()) {
       resource.ending_rows.push_back(&row);

@@ -116,9 +116,10 @@ void StatementBuilder::close_interval() {
   for (auto& [account_id, statement, open_usage] : statements_) {
     const Usage usage = std::exchange(open_usage, {});
     if (usage.epoch_count == 0) continue;
-    const BillingInterval interval{interval_start_us_, usage,
-                                   usage.recorded_epoch_count * timing_.epoch_us,
-                                   usage.recorded_epoch_count < epoch_count};
+    const BillingInterval interval{
+        interval_start_us_, usage,
+        usage.recorded_epoch_count * timing_.epoch_us + usage.repeated_us,
+        usage.recorded_epoch_count < epoch_count};
     statement.usage.add_usage(usage);
     statement.inbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.inbound));
     statement.outbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.outbound));

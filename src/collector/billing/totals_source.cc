@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "common/base/error.h"
+
 namespace flowstitch::collector {
 
 TotalsSource make_recording_source(const TotalsSource& source,
@@ -16,6 +18,19 @@ TotalsSource make_recording_source(const TotalsSource& source,
     while (billed_totals->shards_size() <= shard) billed_totals->add_shards();
     billed_totals->mutable_shards(shard)->mutable_totals_hashes()->MergeFrom(list.totals_hashes());
     return list;
+  };
+  return {read_list, source.has_earlier_epochs};
+}
+
+TotalsSource make_final_source(const TotalsSource& source, const Timing& timing) {
+  const auto read_list = [source, timing](uint16_t shard, const EpochRange& range) {
+    pb::EpochTotalsList list = source.read_list(shard, range);
+    if (list.provisional_epochs().empty()) return list;
+    throw UnavailableError(
+        "the billing totals of shard {} from {} on are still being recomputed, as after an "
+        "upgrade, "
+        "or only one running replica holds their flows; start all collectors and retry later",
+        shard, format_time(timing.get_start_us(list.provisional_epochs(0))));
   };
   return {read_list, source.has_earlier_epochs};
 }

@@ -24,6 +24,9 @@ struct TotalsSource {
 TotalsSource make_recording_source(const TotalsSource& source,
                                    std::optional<pb::BilledTotals>& billed_totals);
 
+// `source`, which throws UnavailableError for a list with provisional_epochs.
+TotalsSource make_final_source(const TotalsSource& source, const Timing& timing);
+
 // Selects `billed_totals` from lists that have the replaced totals too.
 TotalsSource make_closed_source(const ShardTotalsReader& read_history,
                                 const pb::BilledTotals& billed_totals);

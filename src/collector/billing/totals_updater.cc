@@ -1,6 +1,7 @@
 #include "collector/billing/totals_updater.h"
 
 #include <algorithm>
+#include <iterator>
 #include <ranges>
 #include <string>
 
@@ -35,8 +36,10 @@ std::string select_witness_id(const EpochSnapshot& snapshot) {
 }  // namespace
 
 pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
-                                                 const std::function<bool()>& should_stop) {
-  const auto epochs = context_.store.read_quorum_digests(range.first - 1, range.last);
+                                                 const std::function<bool()>& should_stop,
+                                                 const std::function<bool()>& should_defer) {
+  const Epoch first_shared_epoch = context_.store.get_first_shared_epoch();
+  const auto epochs = read_digests({range.first - 1, range.last}, first_shared_epoch);
   pb::EpochTotalsList outdated;
   if (epochs.empty()) return outdated;
   std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(range.first);
@@ -52,15 +55,19 @@ pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, Accoun
         has_previous ? epochs[index - 1].digest : context_.store.read_local(epoch - 1)->digest;
     const auto entry = saved->by_epoch.find(epoch);
     const TotalsHeader* header = entry == saved->by_epoch.end() ? nullptr : &entry->second;
-    if (header != nullptr && !header->awaits_byte_coverage &&
-        has_same_inputs(*header, digest, previous_digest, table)) {
-      continue;
-    }
-    if (should_stop()) {
+    const bool is_billable =
+        header != nullptr && has_same_inputs(*header, digest, previous_digest, table);
+    const bool has_outdated_rules = is_billable && !has_current_rules(*header);
+    // Merge needs a quorum for the previous epoch too.
+    const bool is_shared = epoch > first_shared_epoch;
+    if (is_billable && is_shared && !has_outdated_rules && !header->awaits_byte_coverage) continue;
+    if (!is_shared || should_stop() || (has_outdated_rules && should_defer())) {
       if (header != nullptr && !has_same_records(*header, digest, previous_digest)) {
         outdated.add_stale_epochs(epoch);
-      } else if (header == nullptr || !has_same_inputs(*header, digest, previous_digest, table)) {
+      } else if (!is_billable) {
         outdated.add_reassigned_epochs(epoch);
+      } else if (!is_shared || has_outdated_rules) {
+        outdated.add_provisional_epochs(epoch);
       }
       continue;
     }
@@ -68,30 +75,52 @@ pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, Accoun
     try {
       totals = compute_totals(epoch, table, header);
     } catch (const UnavailableError&) {
-      if (header != nullptr) throw;
+      if (header != nullptr && !has_outdated_rules) throw;
       store_.read_totals({epoch, epoch});  // Throws if the whole shard is unavailable.
-      outdated.add_reassigned_epochs(epoch);
+      if (has_outdated_rules) {
+        outdated.add_provisional_epochs(epoch);
+      } else {
+        outdated.add_reassigned_epochs(epoch);
+      }
     }
     if (totals) store_.write_totals(*totals, saved->next_sequence);
   }
   return outdated;
 }
 
+// A size limit may have deleted the epochs before `first_shared_epoch` on the only reachable peer.
+// This replica's digests then stand in, because the totals themselves still come from a quorum.
+std::vector<EpochDigest> TotalsUpdater::read_digests(const EpochRange& range,
+                                                     Epoch first_shared_epoch) {
+  ObjectStore& store = context_.store;
+  if (range.first >= first_shared_epoch) return store.read_quorum_digests(range.first, range.last);
+  std::vector<EpochDigest> epochs =
+      store.list_local_epochs(range.first, std::min(range.last, first_shared_epoch - 1));
+  if (range.last >= first_shared_epoch) {
+    std::ranges::copy(store.read_quorum_digests(first_shared_epoch, range.last),
+                      std::back_inserter(epochs));
+  }
+  return epochs;
+}
+
 bool TotalsUpdater::has_port_accounts(const AccountTable& table) const {
   return context_.get_local_shard() == kRegistryShard && table.has_accounts(Basis::kPort);
 }
 
-// Totals from later merge rules stay, so that replicas do not alternate during an upgrade.
 bool TotalsUpdater::has_same_inputs(const TotalsHeader& saved, uint64_t digest,
                                     uint64_t previous_digest, AccountTable& table) const {
-  const uint32_t min_rules_version = saved.is_dense ? kDenseMergeRulesVersion : kMergeRulesVersion;
   const uint64_t prefix_digest =
       saved.is_dense ? table.get_dense_digest() : table.get_digest(Basis::kPrefix);
   const uint64_t port_digest = has_port_accounts(table) ? table.get_digest(Basis::kPort) : 0;
-  return has_same_records(saved, digest, previous_digest) && !lacks_router(saved) &&
-         saved.merge_rules_version >= min_rules_version && saved.prefix_digest == prefix_digest &&
+  return has_same_records(saved, digest, previous_digest) && saved.prefix_digest == prefix_digest &&
          (saved.is_dense ||
           saved.port_digest == port_digest);  // Dense totals predate port counters.
+}
+
+// Totals from later merge rules stay, so that replicas do not alternate during an upgrade.
+bool TotalsUpdater::has_current_rules(const TotalsHeader& saved) const {
+  const uint32_t min_rules_version = saved.is_dense ? kDenseMergeRulesVersion : kMergeRulesVersion;
+  return saved.merge_rules_version >= min_rules_version && !lacks_router(saved);
 }
 
 // Whether the writer of `saved` may not have known a router of that epoch. Without a router_count,
@@ -113,7 +142,24 @@ bool TotalsUpdater::may_replace_totals(const TotalsHeader& saved, const EpochSna
   if (saved.witness_id.empty()) return true;
   const ObjectId witness = decode_object_id(saved.witness_id);
   return std::ranges::count(snapshot.objects, witness, &StoredObject::id) > 0 ||
-         read_misdated_ids(snapshot).contains(witness) || outlasts_saved_totals(saved.epoch);
+         read_misdated_ids(snapshot).contains(witness) ||
+         (!begins_within_saved_totals(saved.epoch) && outlasts_saved_totals(saved.epoch));
+}
+
+// Whether the stored recording that includes `epoch` begins directly after an epoch that only has
+// totals. Clocks that step back begin such a recording, whereas the right recording enters the
+// epochs of clocks that ran ahead from its own earlier ones.
+bool TotalsUpdater::begins_within_saved_totals(Epoch epoch) {
+  std::shared_ptr<const DayHeaders> saved;
+  while (true) {
+    --epoch;
+    if (!saved || !saved->by_epoch.contains(epoch)) saved = store_.read_day_headers(epoch);
+    const auto entry = saved->by_epoch.find(epoch);
+    if (entry == saved->by_epoch.end()) return false;
+    const std::vector<EpochDigest> stored = context_.store.list_local_epochs(epoch, epoch);
+    if (stored.empty()) return true;
+    if (stored[0].digest == entry->second.digest) return false;
+  }
 }
 
 // Whether the stored epochs continue without a hole from `first` to one that has no totals of other
@@ -152,7 +198,8 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
   totals.set_witness_id(select_witness_id(snapshot));
   if (saved != nullptr && !may_replace_totals(*saved, snapshot)) return std::nullopt;
   const bool is_unchanged =
-      saved != nullptr && has_same_inputs(*saved, totals.digest(), totals.previous_digest(), table);
+      saved != nullptr && has_current_rules(*saved) &&
+      has_same_inputs(*saved, totals.digest(), totals.previous_digest(), table);
   if (is_unchanged && !saved->awaits_byte_coverage) return std::nullopt;
 
   const bool has_saved_coverage = saved != nullptr && saved->digest == totals.digest();
@@ -167,6 +214,9 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
   totals.set_router_count(deployment.routers.size());
   totals.set_has_running_router(std::ranges::any_of(
       routers, [](const RouterCounters& router) { return router.counted_us > 0; }));
+  for (const RouterCounters& router : routers) {
+    totals.set_repeated_us(std::max(totals.repeated_us(), router.repeated_us));
+  }
   if (has_port_accounts(table)) add_port_totals(routers, table, deployment.timing, totals);
   return totals;
 }

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <vector>
 
 #include "collector/api/api_context.h"
 #include "collector/api/coverage_provider.h"
@@ -25,16 +26,21 @@ class TotalsUpdater {
   // The result has no totals, but names the epochs that remain outdated.
   // Throws UnavailableError if this replica cannot read all of `range` from a quorum.
   // `range` must have ended and lie within one day.
-  // Changes the time of `table`.
-  pb::EpochTotalsList update_totals(const EpochRange& range, AccountTable& table,
-                                    const std::function<bool()>& should_stop);
+  // Changes the time of `table`. Totals that only have outdated rules are also left as they are
+  // once `should_defer` returns true.
+  pb::EpochTotalsList update_totals(
+      const EpochRange& range, AccountTable& table, const std::function<bool()>& should_stop,
+      const std::function<bool()>& should_defer = [] { return false; });
 
  private:
+  std::vector<EpochDigest> read_digests(const EpochRange& range, Epoch first_shared_epoch);
   bool has_port_accounts(const AccountTable& table) const;
   bool has_same_inputs(const TotalsHeader& saved, uint64_t digest, uint64_t previous_digest,
                        AccountTable& table) const;
+  bool has_current_rules(const TotalsHeader& saved) const;
   bool lacks_router(const TotalsHeader& saved) const;
   bool may_replace_totals(const TotalsHeader& saved, const EpochSnapshot& snapshot);
+  bool begins_within_saved_totals(Epoch epoch);
   bool outlasts_saved_totals(Epoch first);
   // Empty if `saved`, which may be null, should stay.
   std::optional<pb::EpochTotals> compute_totals(Epoch epoch, AccountTable& table,

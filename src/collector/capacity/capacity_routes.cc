@@ -19,7 +19,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int64_t kDefaultEpochCount = 15;
 constexpr size_t kMaxCapacityThreadCount = 4;
 constexpr int kCapacityNiceIncrement = 10;
 
@@ -44,7 +43,7 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
                               const TrafficEntryHandler& add_entry) {
   const Timing& timing = context.deployment.timing;
   const EpochRange range = parse_epoch_range(request, timing, context.get_time_us(),
-                                             kDefaultEpochCount * timing.epoch_us);
+                                             kDefaultCapacityEpochCount * timing.epoch_us);
   const auto make_range = [](TrafficTable first_table, TrafficTable last_table) {
     return SortKeyRange{make_traffic_key(first_table, 0),
                         make_traffic_key(last_table, UINT64_MAX >> 8)};
@@ -72,8 +71,9 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
   const SnapshotScope scope(context.pin_period(range));
   const std::vector<EpochIdentity> stored_epochs =
       read_epoch_identities(context.store, range.first, range.last);
-  const std::vector<EpochIdentity> remaining_epochs = read_index_files(
-      context.store, kTrafficRollup, stored_epochs, threads, request.cancellation, read_rollup);
+  const std::vector<EpochIdentity> remaining_epochs =
+      read_index_files(context.store, kTrafficRollup, timing, stored_epochs, threads,
+                       request.cancellation, read_rollup);
   run_tasks(remaining_epochs.size(), threads, [&](size_t index, size_t /*thread_index*/) {
     check_not_cancelled(request.cancellation);
     const Epoch epoch = remaining_epochs[index].epoch;
@@ -146,16 +146,18 @@ class LoadTable {
 
 ApiResponse handle_matrix(const ApiContext& context, const ApiRequest& request) {
   const Deployment& deployment = context.deployment;
-  TableWriter writer({"source", "target", "flows", "sample_count"}, parse_table_format(request));
+  TableWriter writer({"source", "target", "flows", "sample_count", "incomplete_epoch_count"},
+                     parse_table_format(request));
   const size_t row_limit = parse_row_limit(request);
   TrafficMatrix matrix(deployment);
   read_traffic_entries(context, request, TrafficTable::kSampledEpochs, TrafficTable::kPairs,
                        std::bind_front(&TrafficMatrix::add_entry, &matrix));
   std::vector<MatrixEntry> entries = matrix.list_entries();
   entries.resize(std::min(entries.size(), row_limit));
-  for (const auto& [demand, sample_count] : entries) {
+  for (const auto& [demand, sample_count, incomplete_epoch_count] : entries) {
     writer.add_row({deployment.routers[demand.source].name, deployment.routers[demand.target].name,
-                    std::round(demand.flow_count * 1000) / 1000, sample_count});
+                    std::round(demand.flow_count * 1000) / 1000, sample_count,
+                    incomplete_epoch_count});
   }
   return writer.take_response();
 }
@@ -206,7 +208,8 @@ ApiRoutes make_capacity_routes(const ApiContext& context) {
          .is_bulk = true});
   };
   return {make_route("/v1/matrix", "The measured traffic matrix", handle_matrix,
-                     "Rows of source, target, flows per epoch and sample_count, largest first"),
+                     "Rows of source, target, flows per epoch, sample_count and "
+                     "incomplete_epoch_count, largest first"),
           make_route("/v1/links", "The exact load of each link", handle_links,
                      "Rows of source, target, counters and rates, largest first"),
           make_route("/v1/ports", "The exact load of each named port", handle_ports,

@@ -22,16 +22,19 @@ double read_flow_estimate(ByteCursor& cursor) {
 void append_pair_sum(const PairSum& sum, std::string& output) {
   append_flow_estimate(sum.flow_count, output);
   append_varint(sum.sample_count, output);
+  if (sum.silent_us > 0) append_varint(sum.silent_us, output);
 }
 
 PairSum decode_pair_sum(std::string_view value) {
   ByteCursor cursor(value);
-  return {read_flow_estimate(cursor), read_varint(cursor)};
+  return {read_flow_estimate(cursor), read_varint(cursor),
+          cursor.get_remaining_size() > 0 ? static_cast<int64_t>(read_varint(cursor)) : 0};
 }
 
 void add_pair_sum(const PairSum& other, PairSum& sum) {
   sum.flow_count += other.flow_count;
   sum.sample_count += other.sample_count;
+  sum.silent_us += other.silent_us;
 }
 
 }  // namespace
@@ -43,6 +46,7 @@ void list_matrix_entries(Epoch epoch, std::span<const AuditFlow> flows,
   const int64_t counted_us =
       std::ranges::max_element(routers, {}, &RouterCounters::counted_us)->counted_us;
   if (counted_us == 0) return;
+  const auto is_silent = [&](size_t router) { return 2 * routers[router].counted_us < counted_us; };
   double flow_count = 0;
   std::map<uint32_t, PairSum> sums;
   for (const AuditFlow& flow : flows) {
@@ -50,11 +54,16 @@ void list_matrix_entries(Epoch epoch, std::span<const AuditFlow> flows,
     flow_count += flow.weight;
     // Part of the path of any other flow may lie in the next epoch, so its egress is unknown.
     if (!flow.is_interior || flow.pair_weight == 0) continue;
-    add_pair_sum({flow.pair_weight, 1}, sums[pack_hops(flow.ingress, flow.egress)]);
+    PairSum& sum = sums[pack_hops(flow.ingress, flow.egress)];
+    add_pair_sum({flow.pair_weight, 1}, sum);
+    if (is_silent(flow.ingress) && is_silent(flow.egress)) sum.silent_us = counted_us;
   }
   std::string value;
   append_varint(counted_us, value);
   append_flow_estimate(flow_count, value);
+  for (size_t router = 0; router < routers.size(); ++router) {
+    if (is_silent(router)) append_varint(router, value);
+  }
   handle_entry(make_traffic_key(TrafficTable::kSampledEpochs, epoch), value);
   for (const auto& [pair, sum] : sums) {
     value.clear();
@@ -73,8 +82,19 @@ void TrafficMatrix::add_entry(const SortKey& key, std::string_view value) {
   const uint64_t id = get_traffic_id(key);
   if (get_traffic_table(key) == TrafficTable::kSampledEpochs) {
     ByteCursor cursor(value);
-    counted_us_ += static_cast<int64_t>(read_varint(cursor));
+    const auto counted_us = static_cast<int64_t>(read_varint(cursor));
+    counted_us_ += counted_us;
     flow_count_ += read_flow_estimate(cursor);
+    std::vector<RouterId> silent_routers;
+    while (cursor.get_remaining_size() > 0) {
+      const uint64_t router = read_varint(cursor);
+      if (router < deployment_.routers.size() && deployment_.routers[router].is_active(id)) {
+        silent_routers.push_back(static_cast<RouterId>(router));
+      }
+    }
+    SilentEpochs& silent = silent_epochs_[silent_routers];
+    silent.counted_us += counted_us;
+    ++silent.epoch_count;
     last_epoch_ = std::max(last_epoch_, id);
   } else if (get_traffic_table(key) == TrafficTable::kPairs) {
     const PairSum sum = decode_pair_sum(value);
@@ -87,25 +107,48 @@ void TrafficMatrix::add_entry(const SortKey& key, std::string_view value) {
   }
 }
 
+std::vector<TrafficMatrix::SilentEpochs> TrafficMatrix::sum_silent_epochs() const {
+  std::vector<SilentEpochs> sums(sums_.size());
+  for (const auto& [routers, silent] : silent_epochs_) {
+    for (const RouterId ingress : routers) {
+      for (const RouterId egress : routers) {
+        SilentEpochs& sum = sums[ingress * deployment_.routers.size() + egress];
+        sum.counted_us += silent.counted_us;
+        sum.epoch_count += silent.epoch_count;
+      }
+    }
+  }
+  return sums;
+}
+
+// No router may have seen a pair's flows while both of its ends were silent, so its mean omits such
+// an epoch unless that has samples of it.
 std::vector<MatrixEntry> TrafficMatrix::list_entries() const {
   std::vector<MatrixEntry> entries;
   if (counted_us_ == 0) return entries;
-  const double epoch_count =
-      convert_to_seconds(counted_us_) / convert_to_seconds(deployment_.timing.epoch_us);
   std::vector<bool> is_listed(deployment_.routers.size());
+  const std::vector<SilentEpochs> silent = sum_silent_epochs();
+  const auto count_silent_epochs = [&](RouterId router) {
+    return silent[router * is_listed.size() + router].epoch_count;
+  };
   for (size_t index = 0; index < sums_.size(); ++index) {
     const PairSum& sum = sums_[index];
     if (sum.sample_count == 0) continue;
     const std::pair<RouterId, RouterId> pair(index / is_listed.size(), index % is_listed.size());
+    const int64_t unseen_us = std::max<int64_t>(silent[index].counted_us - sum.silent_us, 0);
+    const double epoch_count = convert_to_seconds(counted_us_ - unseen_us) /
+                               convert_to_seconds(deployment_.timing.epoch_us);
     const double share = sum.flow_count / interior_flow_count_;
-    entries.push_back(
-        {{pair.first, pair.second, share * flow_count_ / epoch_count}, sum.sample_count});
+    entries.push_back({{pair.first, pair.second, share * flow_count_ / epoch_count},
+                       sum.sample_count,
+                       count_silent_epochs(pair.first) + count_silent_epochs(pair.second) -
+                           silent[index].epoch_count});
     is_listed[pair.first] = is_listed[pair.second] = true;
   }
   for (RouterId router = 0; router < is_listed.size(); ++router) {
     const RouterConfig& config = deployment_.routers[router];
     if (!is_listed[router] && config.is_edge && config.is_active(last_epoch_)) {
-      entries.push_back({{router, router, 0}});
+      entries.push_back({{router, router, 0}, 0, count_silent_epochs(router)});
     }
   }
   std::ranges::stable_sort(entries, std::greater(),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -13,14 +14,17 @@
 namespace flowstitch::collector {
 
 struct MatrixEntry {
-  Demand demand;              // The mean over the epochs.
-  uint64_t sample_count = 0;  // Sampled flows, added up over the epochs.
+  Demand demand;                        // The mean over the epochs.
+  uint64_t sample_count = 0;            // Sampled flows, added up over the epochs.
+  uint64_t incomplete_epoch_count = 0;  // The sampled epochs in which an end was silent.
 };
 
 // The sampled flows between two routers.
 struct PairSum {
   double flow_count = 0;
   uint64_t sample_count = 0;
+  int64_t silent_us =
+      0;  // The counted time of the epochs that have samples although both were silent.
 };
 
 // Lists the tables from kSampledEpochs on, in key order.
@@ -43,7 +47,17 @@ class TrafficMatrix {
   std::vector<MatrixEntry> list_entries() const;
 
  private:
+  struct SilentEpochs {
+    int64_t counted_us = 0;
+    uint64_t epoch_count = 0;
+  };
+
+  // Indexed like sums_: the counted time in which both ends were silent, and the number of such
+  // epochs.
+  std::vector<SilentEpochs> sum_silent_epochs() const;
+
   const Deployment& deployment_;
+  std::map<std::vector<RouterId>, SilentEpochs> silent_epochs_;  // By their silent routers.
   std::vector<PairSum> sums_;  // By ingress times the router count, plus egress.
   double flow_count_ = 0;
   double interior_flow_count_ = 0;  // Those whose pair is known.

@@ -22,7 +22,7 @@ void combine_traffic_values(const SortKey& key, std::span<const std::string_view
 }  // namespace
 
 const IndexKind kTrafficRollup{
-    .name = "traffic.rollup", .version = 1, .combine_values = combine_traffic_values};
+    .name = "traffic.rollup", .version = 2, .combine_values = combine_traffic_values};
 
 void list_traffic_entries(const Deployment& deployment, const EpochSnapshot& snapshot,
                           TrafficTable last_table, const TrafficEntryHandler& handle_entry) {
@@ -46,7 +46,8 @@ IndexBuilder make_traffic_rollup_builder(
                          std::bind_front(&SortedFileWriter::add_entry, &writer));
     writer.finish_file(encode_index_metadata(kTrafficRollup, metadata));
   };
-  return {store, kTrafficRollup, deployment.timing.epoch_us, write_rollup};
+  return {store, kTrafficRollup, deployment.timing.epoch_us, write_rollup,
+          pack_timing_bounds(deployment.timing)};
 }
 
 }  // namespace flowstitch::collector

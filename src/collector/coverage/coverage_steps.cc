@@ -12,6 +12,7 @@ std::vector<Step> CoverageSteps::make_steps() {
     return periods_.prepare_block(task.first, task.stop) ? StepResult::kDone : StepResult::kRetry;
   };
   const auto save_summaries = [this](const StepTask& /*task*/) {
+    periods_.get_evidence().save_incomplete_shards();
     summaries_.get_cache().save_summaries();
     periods_.evict_expired_epochs();
     return StepResult::kDone;

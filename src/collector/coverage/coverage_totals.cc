@@ -1,6 +1,7 @@
 #include "collector/coverage/coverage_totals.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "collector/coverage/epoch_recordings.h"
 
@@ -98,6 +99,8 @@ EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
       min_listed_coverage(summary.min_listed_coverage()),
       unlisted_path_coverage(summary.unlisted_path_coverage()),
       expected_coverage(summary.expected_coverage()) {
+  std::ranges::set_difference(summary.unfinished_routers(), summary.stopped_routers(),
+                              std::back_inserter(awaited_routers));
   if (summary.has_flow_coverage()) {
     const pb::FlowCoverage& flows = summary.flow_coverage();
     flow_coverage = {flows.sampled_flow_count(), flows.flow_count(), flows.coverage(),

@@ -30,6 +30,7 @@ struct EpochFigures {
   bool has_unobserved_link;
   std::vector<uint32_t> batch_counts;
   std::vector<uint32_t> incomplete_shards;
+  std::vector<uint32_t> awaited_routers;  // Unfinished, and not proven to have stopped.
   uint32_t local_batch_count;
   uint64_t record_count;
   double peak_utilization;

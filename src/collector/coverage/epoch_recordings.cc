@@ -1,5 +1,7 @@
 #include "collector/coverage/epoch_recordings.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <iterator>
 #include <map>
@@ -365,11 +367,13 @@ const ContextRecording* EpochRecordings::find_context(const Context& context) co
   return keys[index] == key ? &distinct_recordings[router.recording_indexes[index]] : nullptr;
 }
 
-uint32_t CoverageConfig::count_active_routers(Epoch epoch) const {
-  uint32_t count = 0;
-  for (RouterId router = 0; router < router_count; ++router)
-    count += is_router_active(router, epoch);
-  return count;
+uint64_t CoverageConfig::compute_digest(Epoch epoch) const {
+  std::vector<int64_t> fields = {timing.clock_error_us, timing.path_delay_us};
+  for (RouterId router = 0; router < router_count; ++router) {
+    if (is_router_active(router, epoch))
+      fields.push_back(2 * int64_t{router} + (is_edge_router(router, epoch) ? 1 : 0));
+  }
+  return XXH3_64bits(fields.data(), fields.size() * sizeof(int64_t));
 }
 
 pb::Gap make_gap(RouterId router, pb::Gap::Reason reason) {

@@ -51,8 +51,11 @@ struct CoverageConfig {
   // False before a router was added to the deployment and after it was retired.
   std::function<bool(RouterId, Epoch)> is_router_active = [](RouterId, Epoch) { return true; };
   size_t max_exact_class_count = 32'768;  // See PathClassifier.
+  // The edge routers are those of the HistoryBuilder for which this is true.
+  std::function<bool(RouterId, Epoch)> is_edge_router = [](RouterId, Epoch) { return true; };
 
-  uint32_t count_active_routers(Epoch epoch) const;
+  // Of everything here on which the report of `epoch` depends.
+  uint64_t compute_digest(Epoch epoch) const;
 };
 
 pb::Gap make_gap(RouterId router, pb::Gap::Reason reason);

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "collector/coverage/path_classes.h"
+#include "collector/measurement/measured_manifest.h"
 #include "common/base/error.h"
 #include "common/base/invariant.h"
 #include "common/base/parallel.h"
@@ -28,6 +29,13 @@ std::vector<bool> list_active_flags(const EpochRecordings& recordings) {
   std::vector<bool> is_active;
   for (const RouterRecording& router : recordings.routers) is_active.push_back(router.is_active);
   return is_active;
+}
+
+std::vector<bool> list_edge_flags(const CoverageConfig& config, Epoch epoch) {
+  std::vector<bool> is_edge(config.router_count);
+  for (RouterId router = 0; router < config.router_count; ++router)
+    is_edge[router] = config.is_edge_router(router, epoch);
+  return is_edge;
 }
 
 std::set<RouterId> find_routers_without_batches(const EpochRecordings& recordings) {
@@ -82,7 +90,8 @@ uint64_t compute_report_revision(const pb::CoverageSummary& summary,
                                  const EpochSnapshot& snapshot) {
   const bool lacks_batch =
       std::ranges::count(summary.gaps(), pb::Gap::MISSING_BATCH, &pb::Gap::reason) > 0;
-  uint64_t revision = snapshot.epoch << 8 | kCoverageSummaryFormatVersion;
+  uint64_t revision =
+      summary.config_digest() + (snapshot.epoch << 8 | kCoverageSummaryFormatVersion);
   for (const auto& [id, content] : snapshot.objects) {
     if (id.kind == ObjectKind::kManifest || id.kind == ObjectKind::kRoutingHistory ||
         id.kind == ObjectKind::kFence || id.kind == ObjectKind::kMisdatedList) {
@@ -90,7 +99,8 @@ uint64_t compute_report_revision(const pb::CoverageSummary& summary,
     }
   }
   if (lacks_batch) revision += 1 + summary.local_batch_digest();
-  for (const auto* list : {&summary.stopped_routers(), &summary.incomplete_shards()}) {
+  for (const auto* list :
+       {&summary.stopped_routers(), &summary.incomplete_shards(), &summary.local_flow_counts()}) {
     revision = XXH3_64bits_withSeed(list->data(), list->size() * sizeof(uint32_t), revision);
   }
   return revision;
@@ -149,12 +159,13 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
       thread_count_(config.thread_count),
       max_exact_class_count_(config.max_exact_class_count),
       recordings_(read_recordings(config, snapshot, evidence)),
-      paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_)),
+      paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_),
+             list_edge_flags(config, snapshot.epoch)),
       pair_coverages_(config.router_count) {
   summary_.set_format_version(kCoverageSummaryFormatVersion);
   summary_.set_epoch(snapshot.epoch);
   summary_.set_snapshot_digest(snapshot.digest);
-  summary_.set_active_router_count(config.count_active_routers(snapshot.epoch));
+  summary_.set_config_digest(config.compute_digest(snapshot.epoch));
   add_completeness_inputs(recordings_, snapshot, summary_);
   const bool has_earlier_release =
       std::ranges::any_of(recordings_.routers, &RouterRecording::omits_discards);
@@ -176,7 +187,7 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
 
   const AuditSample sample(timing_, snapshot, config.router_count,
                            find_routers_without_batches(recordings_));
-  add_measurements(snapshot, sample, *history);
+  add_measurements(snapshot, sample, *history, evidence);
   const NetworkBound bound = compute_network_bound(get_walk_inputs());
   summary_.set_unlisted_path_coverage(bound.coverage);
   evaluate_paths(sample);
@@ -219,7 +230,7 @@ void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const 
 }
 
 void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample,
-                                   const EpochHistory& history) {
+                                   const EpochHistory& history, const ExternalEvidence* evidence) {
   const std::vector<RouterCounters> counters =
       read_router_counters(timing_, snapshot, recordings_.routers.size());
   link_losses_ = find_link_losses(sample, counters);
@@ -230,7 +241,11 @@ void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSam
                               compute_observed_link_share(counters, is_active, state->get_links()));
   }
   summary_.set_has_unobserved_link(observed_share < kMinObservedLinkShare);
-  if (const auto estimate = estimate_flow_coverage(timing_, sample, counters)) {
+  std::map<RouterId, double> local_flow_counts;
+  if (evidence != nullptr && !sample.get_flows().empty()) {
+    local_flow_counts = add_silent_routers(counters, *evidence);
+  }
+  if (const auto estimate = estimate_flow_coverage(timing_, sample, counters, local_flow_counts)) {
     pb::FlowCoverage& message = *summary_.mutable_flow_coverage();
     message.set_sampled_flow_count(estimate->sampled_flow_count);
     message.set_flow_count(estimate->flow_count);
@@ -238,12 +253,33 @@ void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSam
     message.set_lower_limit(estimate->lower_limit * observed_share);
     message.set_upper_limit(estimate->upper_limit);
   }
-  if (const auto bytes = sum_ingress_bytes(counters, get_edge_routers())) {
+  if (const auto bytes = sum_ingress_bytes(counters, get_edge_routers(), is_active)) {
     pb::ByteCounts& message = *summary_.mutable_byte_counts();
     message.set_ingress_byte_count(bytes->byte_count);
     message.set_preceding_byte_count(bytes->preceding_byte_count);
     message.set_following_byte_count(bytes->following_byte_count);
   }
+}
+
+// Returns their earlier local flow counts.
+std::map<RouterId, double> EpochReport::add_silent_routers(std::span<const RouterCounters> counters,
+                                                           const ExternalEvidence& evidence) {
+  std::vector<uint32_t> routers;
+  for (RouterId router = 0; router < counters.size(); ++router) {
+    if (recordings_.routers[router].is_active &&
+        is_mostly_uncounted(timing_, counters[router].counted_us)) {
+      routers.push_back(router);
+    }
+  }
+  const std::vector<uint32_t> flow_counts =
+      evidence.find_local_flow_counts(summary_.epoch(), routers);
+  summary_.mutable_silent_routers()->Assign(routers.begin(), routers.end());
+  summary_.mutable_local_flow_counts()->Assign(flow_counts.begin(), flow_counts.end());
+  std::map<RouterId, double> local_flow_counts;
+  for (size_t index = 0; index < routers.size(); ++index) {
+    local_flow_counts[routers[index]] = flow_counts[index];
+  }
+  return local_flow_counts;
 }
 
 void EpochReport::evaluate_paths(const AuditSample& sample) {

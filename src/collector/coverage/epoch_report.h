@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -61,7 +62,9 @@ class EpochReport {
   struct EgressTotals;
 
   void add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample,
-                        const EpochHistory& history);
+                        const EpochHistory& history, const ExternalEvidence* evidence);
+  std::map<RouterId, double> add_silent_routers(std::span<const RouterCounters> counters,
+                                                const ExternalEvidence& evidence);
   void evaluate_paths(const AuditSample& sample);
   WalkInputs get_walk_inputs() const {
     return {timing_, summary_.epoch(), recordings_, link_losses_, thread_count_};

@@ -4,100 +4,143 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 
-#include "common/protocol/format_versions.h"
-#include "common/protocol/manifest.pb.h"
+#include "collector/coverage/summary_cache.h"
 
 namespace flowstitch::collector {
 namespace {
 
-// Also true for a manifest that cannot be read.
-bool may_record_from_start(const Timing& timing, const StoredObject& object) {
-  pb::Manifest manifest;
-  return !manifest.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) ||
-         manifest.format_version() != kManifestFormatVersion ||
-         std::ranges::any_of(manifest.periods(), [&](const pb::RecordingPeriod& period) {
-           return period.begin_us() <= timing.get_start_us(object.id.epoch);
-         });
+constexpr const char* kIncompleteShardsFileName = "incomplete-shards";
+constexpr uint32_t kIncompleteShardsFormatVersion = 1;
+constexpr size_t kMaxSavedEvidenceCountPerCall = 256;  // Each file costs two calls of fsync.
+
+std::span<const uint32_t> view_list(const google::protobuf::RepeatedField<uint32_t>& list) {
+  return {list.data(), static_cast<size_t>(list.size())};
 }
 
 }  // namespace
 
-// A manifest is evidence even before it is saved on a quorum, so a local read suffices.
 std::vector<uint32_t> ExternalEvidence::find_stopped_routers(
-    Epoch epoch, const std::vector<uint32_t>& routers) const {
-  if (routers.empty()) return {};
-  StoppedRouters stopped{get_next_digest(epoch), routers};
-  {
-    const std::lock_guard lock(mutex_);
-    const StoppedRouters& known = stopped_routers_[epoch];
-    if (known.next_epoch_digest == stopped.next_epoch_digest &&
-        known.requested_routers == routers) {
-      return known.routers;
+    Epoch epoch, std::span<const uint32_t> routers) const {
+  std::vector<uint32_t> stopped_routers;
+  std::ranges::copy_if(routers, std::back_inserter(stopped_routers),
+                       [&](uint32_t router) { return is_router_stopped(router, epoch); });
+  return stopped_routers;
+}
+
+// A manifest of the next epoch is uploaded after those of earlier processes for `epoch`. A later
+// one is not, so the router must also have finished its uploads. A drained router has no records
+// to deliver once it is fenced or retired.
+bool ExternalEvidence::is_router_stopped(RouterId router, Epoch epoch) const {
+  const std::vector<EpochDigest> stored = store_.list_local_epochs(epoch, epoch);
+  const bool is_drained =
+      !stored.empty() && activities_.read_activity(router, stored[0]).is_drained;
+  bool is_stopped = false;
+  activities_.probe_later_epochs(router, epoch, [&](Epoch probe, const RouterActivity& activity) {
+    if (!activity.has_manifest || activity.has_lost_records) {
+      return is_stopped = is_drained && (activity.is_fenced || !is_router_active_(router, probe));
     }
+    is_stopped = probe == epoch + 1 ? !activity.may_record_from_start
+                                    : activity.recording_since_us >= timing_.get_end_us(epoch) &&
+                                          activities_.has_finished_uploads(router, epoch);
+    return true;
+  });
+  return is_stopped;
+}
+
+std::vector<uint32_t> ExternalEvidence::find_local_flow_counts(
+    Epoch epoch, std::span<const uint32_t> routers) const {
+  std::vector<uint32_t> flow_counts;
+  for (const uint32_t router : routers) {
+    uint32_t& flow_count = flow_counts.emplace_back();
+    activities_.probe_earlier_epochs(router, epoch,
+                                     [&](Epoch /*probe*/, const RouterActivity& activity) {
+                                       flow_count = activity.local_flow_count.value_or(0);
+                                       return activity.local_flow_count.has_value();
+                                     });
   }
-  std::map<uint32_t, bool> was_recording;
-  const EpochSnapshotPointer next = store_.read_local(epoch + 1);
-  for (const StoredObject& object : next->objects) {
-    if (object.id.kind == ObjectKind::kManifest &&
-        std::ranges::binary_search(routers, object.id.source)) {
-      was_recording[object.id.source] |= may_record_from_start(timing_, object);
-    }
-  }
-  for (const auto& [router, is_recording] : was_recording) {
-    if (!is_recording) stopped.routers.push_back(router);
-  }
-  const std::lock_guard lock(mutex_);
-  return (stopped_routers_[epoch] = std::move(stopped)).routers;
+  return flow_counts;
 }
 
 void ExternalEvidence::set_shard_incomplete(Epoch epoch, uint16_t shard, bool is_incomplete) {
   const std::lock_guard lock(mutex_);
-  if (is_incomplete) {
-    incomplete_shards_.emplace(epoch, shard);
-  } else {
-    incomplete_shards_.erase({epoch, shard});
+  std::set<uint32_t>& shards = load_incomplete_shards(epoch);
+  if (is_incomplete ? shards.insert(shard).second : shards.erase(shard) > 0) {
+    unsaved_epochs_.insert(epoch);
   }
 }
 
 std::vector<uint32_t> ExternalEvidence::list_incomplete_shards(Epoch epoch) const {
-  std::vector<uint32_t> shards;
   const std::lock_guard lock(mutex_);
-  for (auto entry = incomplete_shards_.lower_bound({epoch, 0});
-       entry != incomplete_shards_.end() && entry->first == epoch; ++entry) {
-    shards.push_back(entry->second);
-  }
-  return shards;
+  const std::set<uint32_t>& shards = load_incomplete_shards(epoch);
+  return {shards.begin(), shards.end()};
 }
 
+void ExternalEvidence::save_incomplete_shards() {
+  std::vector<pb::IncompleteShards> messages;
+  std::unique_lock lock(mutex_);
+  while (!unsaved_epochs_.empty() && messages.size() < kMaxSavedEvidenceCountPerCall) {
+    pb::IncompleteShards& message = messages.emplace_back();
+    message.set_format_version(kIncompleteShardsFormatVersion);
+    message.set_epoch(unsaved_epochs_.extract(unsaved_epochs_.begin()).value());
+    const std::set<uint32_t>& shards = load_incomplete_shards(message.epoch());
+    message.mutable_shards()->Assign(shards.begin(), shards.end());
+  }
+  lock.unlock();
+  for (const pb::IncompleteShards& message : messages) {
+    const Epoch epoch = message.epoch();
+    if (store_.list_local_epochs(epoch, epoch).empty()) continue;
+    if (store_.write_cache_file(epoch, kIncompleteShardsFileName, encode_coverage_file(message)))
+      continue;
+    const std::lock_guard retry_lock(mutex_);
+    for (const pb::IncompleteShards& unsaved : messages) unsaved_epochs_.insert(unsaved.epoch());
+    return;
+  }
+}
+
+// A summary keeps a local flow count whose epoch has expired since.
 bool ExternalEvidence::matches_summary(const pb::CoverageSummary& summary) const {
-  const std::vector<uint32_t> routers(summary.unfinished_routers().begin(),
-                                      summary.unfinished_routers().end());
-  return std::ranges::equal(summary.incomplete_shards(), list_incomplete_shards(summary.epoch())) &&
+  const Epoch epoch = summary.epoch();
+  const auto is_same_count = [](uint32_t saved_count, uint32_t flow_count) {
+    return flow_count == saved_count || flow_count == 0;
+  };
+  return std::ranges::equal(summary.incomplete_shards(), list_incomplete_shards(epoch)) &&
          std::ranges::equal(summary.stopped_routers(),
-                            find_stopped_routers(summary.epoch(), routers));
+                            find_stopped_routers(epoch, view_list(summary.unfinished_routers()))) &&
+         std::ranges::equal(summary.local_flow_counts(),
+                            find_local_flow_counts(epoch, view_list(summary.silent_routers())),
+                            is_same_count);
 }
 
 uint64_t ExternalEvidence::compute_digest(const EpochRange& range) const {
-  uint64_t digest = get_next_digest(range.last);
+  const std::vector<EpochDigest> next = store_.list_local_epochs(range.last + 1, range.last + 1);
+  uint64_t digest = next.empty() ? 0 : next[0].digest;
   const std::lock_guard lock(mutex_);
-  for (auto entry = incomplete_shards_.lower_bound({range.first, 0});
-       entry != incomplete_shards_.end() && entry->first <= range.last; ++entry) {
-    const std::array<uint64_t, 2> fields = {entry->first, entry->second};
-    digest = XXH3_64bits_withSeed(fields.data(), sizeof(fields), digest);
+  for (Epoch epoch = range.first; epoch <= range.last; ++epoch) {
+    for (const uint32_t shard : load_incomplete_shards(epoch)) {
+      const std::array<uint64_t, 2> fields = {epoch, shard};
+      digest = XXH3_64bits_withSeed(fields.data(), sizeof(fields), digest);
+    }
   }
   return digest;
 }
 
 void ExternalEvidence::evict_epochs_before(Epoch epoch) {
+  activities_.evict_epochs_before(epoch);
   const std::lock_guard lock(mutex_);
-  stopped_routers_.erase(stopped_routers_.begin(), stopped_routers_.lower_bound(epoch));
-  incomplete_shards_.erase(incomplete_shards_.begin(), incomplete_shards_.lower_bound({epoch, 0}));
+  incomplete_shards_.erase(incomplete_shards_.begin(), incomplete_shards_.lower_bound(epoch));
 }
 
-uint64_t ExternalEvidence::get_next_digest(Epoch epoch) const {
-  const std::vector<EpochDigest> next = store_.list_local_epochs(epoch + 1, epoch + 1);
-  return next.empty() ? 0 : next[0].digest;
+std::set<uint32_t>& ExternalEvidence::load_incomplete_shards(Epoch epoch) const {
+  const auto [entry, is_new] = incomplete_shards_.try_emplace(epoch);
+  pb::IncompleteShards message;
+  if (is_new &&
+      decode_coverage_file(store_.read_cache_file(epoch, kIncompleteShardsFileName), message) &&
+      message.format_version() == kIncompleteShardsFormatVersion && message.epoch() == epoch) {
+    entry->second.insert(message.shards().begin(), message.shards().end());
+  }
+  return entry->second;
 }
 
 }  // namespace flowstitch::collector

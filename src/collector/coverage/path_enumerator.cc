@@ -95,11 +95,13 @@ const StateGroup& EgressRoutes::find_group(const StateSet& states) {
 }
 
 PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history,
-                               const std::vector<bool>& is_active)
+                               const std::vector<bool>& is_active,
+                               const std::vector<bool>& may_be_edge)
     : history_(std::move(history)), state_intervals_(history_->states.size()) {
   const RoutingState& state = *history_->states.front();
   for (RouterId router = 0; router < state.get_router_count(); ++router) {
-    if (state.is_edge(router) && is_active[router]) edge_routers_.push_back(router);
+    is_edge_.push_back(state.is_edge(router) && (may_be_edge.empty() || may_be_edge[router]));
+    if (is_edge_[router] && is_active[router]) edge_routers_.push_back(router);
   }
   const auto is_before = [](const Link& left, const Link& right) {
     return std::tie(left.target, left) < std::tie(right.target, right);

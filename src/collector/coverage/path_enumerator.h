@@ -45,9 +45,10 @@ struct StateGroup {
 // Lists the distinct paths of all routing states of an epoch. Thread-safe.
 class PathEnumerator {
  public:
-  // Omits the paths with a router that is not active. `is_active` is indexed by RouterId.
+  // Omits the paths with a router that is not active. Both lists are indexed by RouterId. Unless
+  // `may_be_edge` is empty, it restricts the edge routers of `history`.
   PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history,
-                 const std::vector<bool>& is_active);
+                 const std::vector<bool>& is_active, const std::vector<bool>& may_be_edge = {});
 
   const std::vector<RouterId>& get_edge_routers() const { return edge_routers_; }
 
@@ -63,7 +64,8 @@ class PathEnumerator {
   };
 
   EpochHistoryPointer history_;
-  std::vector<RouterId> edge_routers_;
+  std::vector<bool> is_edge_;
+  std::vector<RouterId> edge_routers_;  // The active ones.
   StateSet all_states_;
   std::vector<HistoryLink> links_;  // Sorted by (target, source).
   std::vector<std::vector<TimeInterval>> state_intervals_;
@@ -75,7 +77,7 @@ class EgressRoutes {
   EgressRoutes(const PathEnumerator& enumerator, RouterId egress);
 
   RouterId get_egress() const { return egress_; }
-  bool is_edge(RouterId router) const { return enumerator_.history_->states[0]->is_edge(router); }
+  bool is_edge(RouterId router) const { return enumerator_.is_edge_[router]; }
   // Equal groups have equal addresses, which last as long as this object.
   const StateGroup& get_all_states() { return find_group(enumerator_.all_states_); }
 

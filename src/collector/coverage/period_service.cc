@@ -182,6 +182,10 @@ class PeriodService::Reader {
           summary.format_version() > kCoverageSummaryFormatVersion) {
         continue;
       }
+      // The incomplete shard may not answer this replica's own check.
+      for (const uint32_t shard : summary.incomplete_shards()) {
+        service_.get_evidence().set_shard_incomplete(summary.epoch(), shard, true);
+      }
       summaries[index] = std::make_shared<pb::CoverageSummary>(std::move(summary));
       service_.summaries_.get_cache().add_summary(summaries[index]);
     }
@@ -336,10 +340,17 @@ uint64_t PeriodService::compute_block_digest(Digests epochs) const {
 
 PeriodService::BlockPointer PeriodService::find_block(Digests epochs) {
   const uint64_t digest = compute_block_digest(epochs);
-  {
-    const std::lock_guard lock(mutex_);
-    const auto entry = blocks_.find(get_aligned_range(epochs[0].epoch).first);
-    if (entry != blocks_.end() && entry->second->digest == digest) return entry->second;
+  std::unique_lock lock(mutex_);
+  const auto entry = blocks_.find(get_aligned_range(epochs[0].epoch).first);
+  BlockPointer block = entry == blocks_.end() ? nullptr : entry->second;
+  lock.unlock();
+  // Any later epoch can prove that a router had stopped, so the digest does not cover that.
+  const auto has_new_proof = [&](const EpochFigures& figures) {
+    return !get_evidence().find_stopped_routers(figures.epoch, figures.awaited_routers).empty();
+  };
+  if (block && block->digest == digest &&
+      std::ranges::none_of(block->period.get_epochs(), has_new_proof)) {
+    return block;
   }
   return adopt_block(epochs, summaries_.get_cache().read_block(epochs.back().epoch),
                      /*is_prepared=*/true);

@@ -43,7 +43,7 @@ EpochReportPointer ReportService::get_report(Epoch epoch) {
 
 bool ReportService::has_current_rules(const pb::CoverageSummary& summary) const {
   return summary.format_version() == kCoverageSummaryFormatVersion &&
-         summary.active_router_count() == config_.count_active_routers(summary.epoch()) &&
+         summary.config_digest() == config_.compute_digest(summary.epoch()) &&
          evidence_.matches_summary(summary);
 }
 

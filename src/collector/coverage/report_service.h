@@ -30,8 +30,8 @@ class ReportService {
 
   // A quorum read, which gives an empty snapshot for an epoch without objects.
   EpochSnapshotPointer read_epoch(Epoch epoch);
-  // Whether `summary` was computed by this release, for this deployment's routers, with the present
-  // external evidence.
+  // Whether `summary` was computed by this release, for this deployment's configuration, with the
+  // present external evidence.
   bool has_current_rules(const pb::CoverageSummary& summary) const;
   // Whether it also reflects the objects of `snapshot`.
   bool is_current(const pb::CoverageSummary& summary, const EpochSnapshotPointer& snapshot);
@@ -62,7 +62,7 @@ class ReportService {
   ObjectStore& store_;
   HistoryBuilder& history_builder_;
   const std::function<int64_t()> get_time_us_;
-  ExternalEvidence evidence_{config_.timing, store_};
+  ExternalEvidence evidence_{config_.timing, store_, config_.is_router_active};
 
   mutable std::mutex mutex_;
   std::list<std::shared_ptr<CachedReport>> reports_;  // Most recently used first.

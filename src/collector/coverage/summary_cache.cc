@@ -22,14 +22,13 @@ size_t estimate_memory_bytes(const pb::CoverageSummary& summary) {
   return 2 * sizeof(summary) + static_cast<size_t>(summary.gaps_size()) * sizeof(pb::Gap);
 }
 
-// Returns false if the file is missing or corrupt. The caller then recomputes it.
-bool decode_message_file(const SharedBytes& file, google::protobuf::MessageLite& message) {
+}  // namespace
+
+bool decode_coverage_file(const SharedBytes& file, google::protobuf::MessageLite& message) {
   const std::string_view payload = file.view().substr(std::min(kChecksumBytes, file.size()));
   return file.view().starts_with(compute_checksum(payload)) &&
          message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
 }
-
-}  // namespace
 
 std::string encode_coverage_file(const google::protobuf::MessageLite& message) {
   const std::string payload = message.SerializeAsString();
@@ -38,7 +37,7 @@ std::string encode_coverage_file(const google::protobuf::MessageLite& message) {
 
 pb::CoverageBlock SummaryCache::read_block(Epoch last_epoch) const {
   pb::CoverageBlock block;
-  if (!decode_message_file(store_.read_cache_file(last_epoch, kBlockFileName), block))
+  if (!decode_coverage_file(store_.read_cache_file(last_epoch, kBlockFileName), block))
     block.Clear();
   return block;
 }
@@ -54,7 +53,7 @@ CoverageSummaryPointer SummaryCache::find_summary(Epoch epoch) {
   }
   lock.unlock();
   const auto summary = std::make_shared<pb::CoverageSummary>();
-  if (!decode_message_file(store_.read_cache_file(epoch, kCoverageSummaryFileName), *summary) ||
+  if (!decode_coverage_file(store_.read_cache_file(epoch, kCoverageSummaryFileName), *summary) ||
       summary->format_version() > kCoverageSummaryFormatVersion || summary->epoch() != epoch) {
     return nullptr;
   }

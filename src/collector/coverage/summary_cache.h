@@ -15,6 +15,8 @@ inline constexpr const char* kCoverageSummaryFileName = "coverage-summary";
 
 // The content of the file of a summary or of a block.
 std::string encode_coverage_file(const google::protobuf::MessageLite& message);
+// Returns false if the file is missing or corrupt.
+bool decode_coverage_file(const SharedBytes& file, google::protobuf::MessageLite& message);
 
 // The last computed summary of each epoch, in memory and in the store's cache directories.
 // Thread-safe.

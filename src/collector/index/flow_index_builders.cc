@@ -17,8 +17,8 @@ std::vector<IndexBuilder> make_flow_index_builders(ObjectStore& store, const Tim
                                const std::stop_token& stop) {
     write_address_index(*open_epoch(metadata.epochs[0]), metadata, options, path, stop);
   };
-  return {{store, kFlowRollup, timing.epoch_us, write_rollup},
-          {store, kAddressIndex, timing.epoch_us, write_index}};
+  return {{store, kFlowRollup, timing.epoch_us, write_rollup, pack_timing_bounds(timing)},
+          {store, kAddressIndex, timing.epoch_us, write_index, pack_timing_bounds(timing)}};
 }
 
 }  // namespace flowstitch::collector

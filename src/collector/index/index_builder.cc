@@ -10,7 +10,7 @@ bool is_index_current(const IndexBuilder& builder, const IndexLocation& location
   try {
     const std::optional<IndexFile> file =
         open_index_file(builder.kind, location.get_path(builder.store));
-    return file && file->select_described(epochs).size() == epochs.size();
+    return file && file->select_described(epochs, builder.timing_bounds).size() == epochs.size();
   } catch (const CorruptDataError&) {
     return false;
   }
@@ -26,8 +26,8 @@ void ensure_epoch_file(const IndexBuilder& builder, const EpochIdentity& identit
                        const std::stop_token& stop) {
   const IndexLocation location = locate_epoch_file(builder.kind, identity.epoch);
   if (is_index_current(builder, location, {&identity, 1})) return;
-  builder.write_epoch_file({builder.epoch_us, {identity}}, prepare_index_path(builder, location),
-                           stop);
+  builder.write_epoch_file({builder.epoch_us, {identity}, builder.timing_bounds},
+                           prepare_index_path(builder, location), stop);
   prepare_index_path(builder, location);
 }
 
@@ -57,7 +57,7 @@ void IndexBuilder::update_hour(std::span<const EpochIdentity> epochs,
           open_written_index_file(kind, locate_epoch_file(kind, identity.epoch).get_path(store)));
     }
     try {
-      merge_index_files(kind, inputs, {epoch_us, {epochs.begin(), epochs.end()}},
+      merge_index_files(kind, inputs, {epoch_us, {epochs.begin(), epochs.end()}, timing_bounds},
                         prepare_index_path(*this, location), stop);
     } catch (const CorruptDataError&) {
       remove_epoch_files();  // So the next call writes them again.

@@ -20,6 +20,7 @@ struct IndexBuilder {
   const IndexKind& kind;
   int64_t epoch_us;
   EpochWriter write_epoch_file;
+  uint64_t timing_bounds;  // A result of pack_timing_bounds.
 
   void update_epoch(const EpochIdentity& identity, const std::stop_token& stop) const;
   // `epochs` are all non-empty epochs of one hour, ascending.

@@ -10,14 +10,15 @@ namespace {
 
 // Returns the epochs for which the file was used.
 std::vector<EpochIdentity> offer_index_file(ObjectStore& store, const IndexKind& kind,
-                                            const IndexLocation& location,
+                                            const Timing& timing, const IndexLocation& location,
                                             std::span<const EpochIdentity> epochs,
                                             size_t thread_index, const IndexFileReader& read_file) {
   const std::string path = location.get_path(store);
   try {
     const std::optional<IndexFile> file = open_index_file(kind, path);
     if (!file) return {};
-    std::vector<EpochIdentity> described = file->select_described(epochs);
+    std::vector<EpochIdentity> described =
+        file->select_described(epochs, pack_timing_bounds(timing));
     if (!described.empty() && read_file(*file, described, thread_index)) return described;
   } catch (const CorruptDataError& error) {
     log_warning("deleting {}: {}", path, error.what());
@@ -29,7 +30,7 @@ std::vector<EpochIdentity> offer_index_file(ObjectStore& store, const IndexKind&
 }  // namespace
 
 std::vector<EpochIdentity> read_index_files(ObjectStore& store, const IndexKind& kind,
-                                            std::vector<EpochIdentity> epochs,
+                                            const Timing& timing, std::vector<EpochIdentity> epochs,
                                             const ThreadOptions& threads,
                                             const std::stop_token& cancellation,
                                             const IndexFileReader& read_file) {
@@ -46,7 +47,7 @@ std::vector<EpochIdentity> read_index_files(ObjectStore& store, const IndexKind&
       check_not_cancelled(cancellation);
       auto& [location, file_epochs] = files[index];
       for (const EpochIdentity& used :
-           offer_index_file(store, kind, location, file_epochs, thread_index, read_file)) {
+           offer_index_file(store, kind, timing, location, file_epochs, thread_index, read_file)) {
         std::erase(file_epochs, used);
       }
     });

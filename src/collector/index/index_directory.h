@@ -39,7 +39,7 @@ using IndexFileReader = std::function<bool(
 // and then the files of the remaining epochs. Deletes damaged files. Returns the epochs that still
 // remain, which the caller must scan. Throws UnavailableError after a cancellation.
 std::vector<EpochIdentity> read_index_files(ObjectStore& store, const IndexKind& kind,
-                                            std::vector<EpochIdentity> epochs,
+                                            const Timing& timing, std::vector<EpochIdentity> epochs,
                                             const ThreadOptions& threads,
                                             const std::stop_token& cancellation,
                                             const IndexFileReader& read_file);

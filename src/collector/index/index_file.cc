@@ -25,6 +25,7 @@ std::string encode_index_metadata(const IndexKind& kind, const IndexMetadata& me
   append_value(kind.version, bytes);
   append_value(kMergeRulesVersion, bytes);
   append_value(metadata.epoch_us, bytes);
+  append_value(metadata.timing_bounds, bytes);
   append_values(metadata.epochs, bytes);
   return bytes;
 }
@@ -37,13 +38,15 @@ IndexFile::IndexFile(const IndexKind& kind, FileDescriptor file) : entries_(std:
                            kMergeRulesVersion);
   }
   metadata_.epoch_us = cursor.read_value<int64_t>();
+  metadata_.timing_bounds = cursor.read_value<uint64_t>();
   while (cursor.get_remaining_size() > 0)
     metadata_.epochs.push_back(cursor.read_value<EpochIdentity>());
 }
 
-std::vector<EpochIdentity> IndexFile::select_described(
-    std::span<const EpochIdentity> epochs) const {
+std::vector<EpochIdentity> IndexFile::select_described(std::span<const EpochIdentity> epochs,
+                                                       uint64_t timing_bounds) const {
   std::vector<EpochIdentity> described;
+  if (timing_bounds != metadata_.timing_bounds) return described;
   std::ranges::copy_if(epochs, std::back_inserter(described), [&](const EpochIdentity& identity) {
     return std::ranges::count(metadata_.epochs, identity) > 0;
   });

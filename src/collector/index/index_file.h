@@ -32,6 +32,7 @@ struct IndexKind {
 struct IndexMetadata {
   int64_t epoch_us = 0;
   std::vector<EpochIdentity> epochs;  // Ascending, and within one hour.
+  uint64_t timing_bounds = 0;         // A result of pack_timing_bounds.
 };
 
 std::string encode_index_metadata(const IndexKind& kind, const IndexMetadata& metadata);
@@ -44,8 +45,9 @@ class IndexFile {
   const SortedFile& get_entries() const { return entries_; }
   int64_t get_epoch_us() const { return metadata_.epoch_us; }
   const std::vector<EpochIdentity>& get_epochs() const { return metadata_.epochs; }
-  // Those of `epochs` that the file describes with exactly their objects.
-  std::vector<EpochIdentity> select_described(std::span<const EpochIdentity> epochs) const;
+  // Those of `epochs` that the file describes with exactly their objects and these bounds.
+  std::vector<EpochIdentity> select_described(std::span<const EpochIdentity> epochs,
+                                              uint64_t timing_bounds) const;
 
  private:
   SortedFile entries_;

@@ -50,6 +50,27 @@ double estimate_sampled_time_share(const Timing& timing, std::span<const RouterC
   return static_cast<double>(counted_us) / static_cast<double>(timing.epoch_us);
 }
 
+double count_unsampled_local_flows(const AuditSample& sample,
+                                   std::map<RouterId, double> local_flow_counts) {
+  for (const AuditFlow& flow : sample.get_flows()) {
+    const auto entry = local_flow_counts.find(flow.ingress);
+    if (entry != local_flow_counts.end() && flow.is_interior && flow.ingress == flow.egress) {
+      entry->second -= flow.weight;
+    }
+  }
+  double flow_count = 0;
+  for (const auto& [router, count] : local_flow_counts) flow_count += std::max(count, 0.0);
+  return flow_count;
+}
+
+// A router that is retired, or not yet added, may still forward traffic that no ingress counts.
+bool has_inactive_source(const RouterCounters& router, const std::vector<bool>& is_active) {
+  return std::ranges::any_of(router.contexts, [&](const auto& entry) {
+    const RouterId source = entry.first.previous;
+    return source < is_active.size() && !is_active[source] && entry.second.traffic.bytes > 0;
+  });
+}
+
 uint64_t count_ingress_bytes(const RouterCounters& router) {
   uint64_t byte_count = 0;
   for (const auto& [context, count] : router.contexts) {
@@ -85,13 +106,15 @@ double count_lost_packets(const RouterCounters& sender, const RouterCounters& re
 }  // namespace
 
 std::optional<FlowCoverageEstimate> estimate_flow_coverage(
-    const Timing& timing, const AuditSample& sample, std::span<const RouterCounters> routers) {
+    const Timing& timing, const AuditSample& sample, std::span<const RouterCounters> routers,
+    const std::map<RouterId, double>& local_flow_counts) {
   const FlowTally tally = tally_flows(timing, sample, routers);
   if (tally.sampled_count == 0) return std::nullopt;
   const double time_share = estimate_sampled_time_share(timing, routers);
   if (time_share == 0) return std::nullopt;
   const double judged_count = tally.recorded_count + tally.missing_count;
-  const double flow_count = (judged_count + tally.uncertain_count) / time_share;
+  const double sampled_count = (judged_count + tally.uncertain_count) / time_share;
+  const double flow_count = sampled_count + count_unsampled_local_flows(sample, local_flow_counts);
   const double coverage = tally.recorded_count / judged_count;
   // The variance is greatest if the missing flows are those with the greatest weight.
   const double sample_size = judged_count / tally.max_weight;
@@ -101,7 +124,7 @@ std::optional<FlowCoverageEstimate> estimate_flow_coverage(
   return FlowCoverageEstimate{
       .sampled_flow_count = tally.sampled_count,
       .flow_count = flow_count,
-      .coverage = coverage * time_share,
+      .coverage = coverage * time_share * (sampled_count / flow_count),
       .lower_limit = min_recorded_count / (flow_count + tally.hidden_count),
       .upper_limit = 1 - min_missing_count / (flow_count + tally.hidden_count)};
 }
@@ -125,13 +148,15 @@ double compute_observed_link_share(std::span<const RouterCounters> routers,
 }
 
 std::optional<IngressBytes> sum_ingress_bytes(std::span<const RouterCounters> routers,
-                                              std::span<const RouterId> edge_routers) {
+                                              std::span<const RouterId> edge_routers,
+                                              const std::vector<bool>& is_active) {
   const auto is_known = [&](RouterId router) { return are_ingress_bytes_known(routers[router]); };
   if (!std::ranges::all_of(edge_routers, is_known)) return std::nullopt;
   IngressBytes total;
   for (const RouterCounters& router : routers) {
     const uint64_t byte_count = count_ingress_bytes(router);
     if (byte_count > 0 && !are_ingress_bytes_known(router)) return std::nullopt;
+    if (has_inactive_source(router, is_active)) return std::nullopt;
     total.byte_count += byte_count;
     total.preceding_byte_count += router.preceding_byte_count.value_or(0);
     total.following_byte_count += router.following_byte_count.value_or(0);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -22,9 +23,11 @@ struct FlowCoverageEstimate {
 };
 
 // Empty if the sample has no forwarded interior flow of which it knows whether it is recorded.
-std::optional<FlowCoverageEstimate> estimate_flow_coverage(const Timing& timing,
-                                                           const AuditSample& sample,
-                                                           std::span<const RouterCounters> routers);
+// `local_flow_counts` has, for silent routers, estimate_local_flow_count of an earlier epoch. Those
+// flows count as missing unless `sample` has them.
+std::optional<FlowCoverageEstimate> estimate_flow_coverage(
+    const Timing& timing, const AuditSample& sample, std::span<const RouterCounters> routers,
+    const std::map<RouterId, double>& local_flow_counts = {});
 
 // No router samples the flows between two adjacent routers while neither counts. Returns the least
 // time in which an end of a link counted, as a share of the longest time of any router. `is_active`
@@ -40,9 +43,11 @@ struct IngressBytes {
 };
 
 // Empty if they are unknown for one of `edge_routers`, or for another router that saw traffic from
-// outside.
+// outside, or if traffic came from a router that is not active. `is_active` is indexed like
+// `routers`, and is empty if all are.
 std::optional<IngressBytes> sum_ingress_bytes(std::span<const RouterCounters> routers,
-                                              std::span<const RouterId> edge_routers);
+                                              std::span<const RouterId> edge_routers,
+                                              const std::vector<bool>& is_active = {});
 
 // Proof that `target` did not receive some packets that `source` forwarded to it.
 struct LinkLoss {

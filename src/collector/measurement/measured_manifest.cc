@@ -1,6 +1,8 @@
 #include "collector/measurement/measured_manifest.h"
 
 #include <algorithm>
+#include <cmath>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -64,6 +66,22 @@ int64_t compute_counted_us(const pb::MeasuredManifest& manifest) {
 bool is_measurement_complete(const Timing& timing, const pb::MeasuredManifest& manifest) {
   return compute_counted_us(manifest) == timing.epoch_us &&
          manifest.clock_error_us() <= timing.clock_error_us;
+}
+
+uint32_t estimate_local_flow_count(RouterId router, const pb::MeasuredManifest& manifest) {
+  const pb::Measurement& measurement = manifest.measurement();
+  const pb::AuditList& list = measurement.audit_list();
+  std::set<uint64_t> fingerprints;
+  for (int index = 0; index < list.fingerprints_size(); ++index) {
+    const Context context = unpack_hops(
+        router, measurement.contexts(static_cast<int>(list.context_indexes(index))).hops());
+    if (context.previous == kNoRouter && !is_router(context.next) && list.is_interior(index) &&
+        list.levels(index) >= list.min_level()) {
+      fingerprints.insert(list.fingerprints(index));
+    }
+  }
+  const double flow_count = static_cast<double>(fingerprints.size()) * std::exp2(list.min_level());
+  return static_cast<uint32_t>(std::min<double>(flow_count, UINT32_MAX));
 }
 
 }  // namespace flowstitch::collector

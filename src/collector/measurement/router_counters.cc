@@ -115,6 +115,7 @@ std::vector<RouterCounters> read_router_counters(const Timing& timing,
                                                  size_t router_count) {
   std::vector<RouterCounters> routers(router_count);
   std::vector<IntervalsByPort> port_intervals(router_count);
+  std::vector<int64_t> traffic_durations_us(router_count);
   for (const StoredObject& object : snapshot.objects) {
     const auto manifest = parse_measured_manifest(timing, object, router_count);
     if (!manifest) continue;
@@ -122,6 +123,10 @@ std::vector<RouterCounters> read_router_counters(const Timing& timing,
     add_measurement(object.id.source, manifest->measurement(), counters);
     counters.counted_us =
         std::min(counters.counted_us + compute_counted_us(*manifest), timing.epoch_us);
+    if (std::ranges::any_of(manifest->measurement().contexts(),
+                            &pb::ContextMeasurement::packet_count)) {
+      traffic_durations_us[object.id.source] += compute_counted_us(*manifest);
+    }
     if (is_measurement_complete(timing, *manifest)) {
       counters.is_complete = true;
       if (manifest->has_link_readings())
@@ -130,6 +135,8 @@ std::vector<RouterCounters> read_router_counters(const Timing& timing,
     add_port_intervals(timing, object.id.epoch, *manifest, port_intervals[object.id.source]);
   }
   for (size_t router = 0; router < router_count; ++router) {
+    routers[router].repeated_us =
+        std::max<int64_t>(traffic_durations_us[router] - timing.epoch_us, 0);
     for (auto& [name, intervals] : port_intervals[router]) {
       PortCount& count = routers[router].ports[name] = sum_disjoint_intervals(intervals);
       count.is_complete = count.is_complete && count.counted_us == timing.epoch_us;

@@ -60,6 +60,9 @@ struct RouterCounters {
   std::optional<uint64_t> preceding_byte_count;
   std::optional<uint64_t> following_byte_count;
   std::optional<LinkCounts> link_readings;  // Empty unless a complete manifest has them.
+  // By how much the counted time of its processes with traffic exceeds the epoch. It is positive
+  // if the router recorded this epoch twice.
+  int64_t repeated_us = 0;
 };
 
 // Returns counters.link_readings or, without them, the sums of counters.contexts.

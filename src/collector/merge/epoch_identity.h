@@ -7,6 +7,12 @@
 
 namespace flowstitch::collector {
 
+// Merge depends on these two settings, so its results name them.
+inline uint64_t pack_timing_bounds(const Timing& timing) {
+  return static_cast<uint64_t>(timing.clock_error_us) << 32 |
+         static_cast<uint64_t>(timing.path_delay_us);
+}
+
 // Identifies the objects that determine the merged flows of an epoch.
 struct EpochIdentity {
   Epoch epoch = 0;

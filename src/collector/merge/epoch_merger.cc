@@ -101,7 +101,7 @@ class EpochMerger {
           states, [](uint32_t state) { return !unpack_record_state(state).is_secondary; });
       overlays[index] = encode_batch_overlay(states, std::move(changes_[index].overrides));
     });
-    OverlayHeader header{.revision = input_.compute_revision()};
+    OverlayHeader header{.revision = input_.compute_revision(timing_)};
     for (size_t index = 0; index < changes_.size(); ++index) {
       header.record_count += batches_[index].get_record_count();
       header.flow_count += flow_counts[index];

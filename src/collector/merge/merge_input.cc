@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "collector/merge/epoch_identity.h"
 #include "common/protocol/format_versions.h"
 #include "common/protocol/object_ids.h"
 
@@ -45,8 +46,8 @@ bool MergeInput::is_legacy() const {
   return !has_batch_with_ttls(get_batches()) && !has_batch_with_ttls(get_previous_batches());
 }
 
-uint64_t MergeInput::compute_revision() const {
-  std::vector<std::array<uint64_t, 3>> ids;
+uint64_t MergeInput::compute_revision(const Timing& timing) const {
+  std::vector<std::array<uint64_t, 3>> ids = {{pack_timing_bounds(timing), 0, 0}};
   const auto histories = is_legacy() ? get_objects(snapshot, ObjectKind::kRoutingHistory)
                                      : std::span<const StoredObject>();
   for (const auto objects : {get_previous_batches(), get_batches(),

@@ -30,9 +30,9 @@ struct MergeInput {
   bool is_legacy() const;
 
   // A hash of the ids of the epoch's batches and manifests, of the previous epoch's batches, and if
-  // is_legacy() of the routing histories. Equal revisions have equal flows, on any replica. Throws
-  // CorruptDataError.
-  uint64_t compute_revision() const;
+  // is_legacy() of the routing histories, and of the bounds in `timing`. Equal revisions have equal
+  // flows, on any replica. Throws CorruptDataError.
+  uint64_t compute_revision(const Timing& timing) const;
 };
 
 }  // namespace flowstitch::collector

@@ -89,7 +89,7 @@ std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last) {
       continue;
     }
     try {
-      statuses.push_back({input.get_epoch(), input.compute_revision()});
+      statuses.push_back({input.get_epoch(), input.compute_revision(timing_)});
       for (const StoredObject& batch : input.get_batches()) {
         statuses.back().record_count += open_stored_batch(batch).get_record_count();
       }
@@ -123,7 +123,7 @@ MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const Sha
       store_.remove_cache_file(input.get_epoch(), kOverlayFileName);
       report_corrupt_batches(input);
     });
-    if (!revision) revision = input.compute_revision();
+    if (!revision) revision = input.compute_revision(timing_);
     return merged->get_revision() == revision ? merged : nullptr;
   } catch (const CorruptDataError& error) {
     log_warning("ignoring the overlay of epoch {}: {}", input.get_epoch(), error.what());

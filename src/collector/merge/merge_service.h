@@ -42,6 +42,8 @@ class MergeService {
   // Merges this replica's own objects, so that a later read_epochs finds the overlay.
   void prepare_epoch(Epoch epoch);
 
+  const Timing& get_timing() const { return timing_; }
+
  private:
   std::vector<MergeInput> read_inputs(Epoch first, Epoch last);
   // Null if `overlay` is corrupt or of another revision. The default `revision` is that of `input`.

@@ -35,8 +35,15 @@ CoverageConfig make_coverage_config(const Deployment& deployment, uint16_t shard
   const auto is_router_active = [&deployment](RouterId router, Epoch epoch) {
     return deployment.routers[router].is_active(epoch);
   };
-  return {deployment.timing, deployment.routers.size(), shard,
-          get_usable_core_count(kMaxReportThreadCount), is_router_active};
+  const auto is_edge_router = [&deployment](RouterId router, Epoch epoch) {
+    return deployment.routers[router].is_edge_in(epoch);
+  };
+  return {.timing = deployment.timing,
+          .router_count = deployment.routers.size(),
+          .shard = shard,
+          .thread_count = get_usable_core_count(kMaxReportThreadCount),
+          .is_router_active = is_router_active,
+          .is_edge_router = is_edge_router};
 }
 
 // Periods end with the last ended epoch, so a clock that is behind both peers' would hide epochs.
@@ -147,7 +154,8 @@ class CollectorApi final : public ApiServices {
         misdated_queries_.take_flagged_requests(
             make_query_routes(context_, coverage_, merge_service_)),
         make_billing_routes(context_, billing_, peer_clocks),
-        refuse_epochs_before_shard(context_, make_capacity_routes(context_)),
+        refuse_epochs_before_shard(context_, make_capacity_routes(context_),
+                                   kDefaultCapacityEpochCount),
     };
     ApiRoutes routes;
     for (const auto& group : route_groups) routes.insert(routes.end(), group.begin(), group.end());

@@ -17,6 +17,8 @@ void PeerStates::add_message(ReplicaIndex peer, const pb::Replication& message) 
   known.position = position;
   known.state_us = store_.get_elapsed_us();
   known.state = message.state();
+  if (message.has_sync_request())
+    known.first_retained_epoch = message.sync_request().first_retained_epoch();
 }
 
 bool PeerStates::has_contact_within(ReplicaIndex peer, int64_t interval_us) const {
@@ -27,6 +29,16 @@ uint32_t PeerStates::count_reachable_peers() const {
   return std::ranges::count_if(peers_, [&](const auto& entry) {
     return has_contact_within(entry.first, get_contact_timeout_us(timing_));
   });
+}
+
+Epoch PeerStates::find_first_shared_epoch() const {
+  Epoch first = UINT64_MAX;
+  for (const auto& [index, peer] : peers_) {
+    if (has_contact_within(index, get_contact_timeout_us(timing_))) {
+      first = std::min(first, peer.first_retained_epoch);
+    }
+  }
+  return first == UINT64_MAX ? kFirstTimedEpoch : first;
 }
 
 std::vector<int64_t> PeerStates::list_peer_times_us() const {

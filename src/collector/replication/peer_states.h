@@ -15,6 +15,8 @@ class PeerStates {
 
   bool has_contact_within(ReplicaIndex peer, int64_t interval_us) const;
   uint32_t count_reachable_peers() const;
+  // The first epoch that any reachable peer retains, or kFirstTimedEpoch if none is reachable.
+  Epoch find_first_shared_epoch() const;
   // The latest reading among `now_us` and the clocks of the reachable peers.
   int64_t get_latest_time_us(int64_t now_us) const;
   // This replica's clock, unless those of all reachable peers are ahead of it.
@@ -33,7 +35,8 @@ class PeerStates {
   struct Peer {
     std::pair<uint64_t, uint64_t> position;  // The incarnation and sequence of `state`.
     pb::ReplicaState state;
-    int64_t state_us = 0;  // When `state` arrived.
+    int64_t state_us = 0;                           // When `state` arrived.
+    Epoch first_retained_epoch = kFirstTimedEpoch;  // By its last SyncRequest.
   };
 
   // For each reachable peer, the least time that an accurate clock could show if the peer's clock

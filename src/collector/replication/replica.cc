@@ -75,7 +75,8 @@ void Replica::handle_tick(int64_t now_us) {
              .first_continuous_epoch = store_.find_first_continuous_epoch(clock.open_epoch),
              .open_epoch_start_us = timing_.get_start_us(clock.open_epoch),
              .hides_present = hides_present(store_.get_first_retained_epoch(), clock.open_epoch),
-             .read_error = store_.find_read_error(0, kLastEpoch)};
+             .read_error = store_.find_read_error(0, kLastEpoch),
+             .first_shared_epoch = peer_states_.find_first_shared_epoch()};
 }
 
 void Replica::collect_metrics(Metrics& metrics) const {

@@ -4,6 +4,7 @@
 
 #include "common/base/node_id.h"
 #include "common/base/time.h"
+#include "common/protocol/retention.h"
 
 namespace flowstitch::collector {
 
@@ -12,11 +13,12 @@ struct ReplicaHealth {
   bool is_caught_up = false;
   uint64_t used_bytes = 0;
   uint64_t max_bytes = UINT64_MAX;
-  std::string write_error;           // Empty unless the last write failed.
-  Epoch first_continuous_epoch = 0;  // See LocalStore::find_first_continuous_epoch.
-  int64_t open_epoch_start_us = 0;   // By PeerStates::get_shard_clock.
-  bool hides_present = false;        // Retention is ahead of the clock, so uploads wait.
-  std::string read_error;            // Empty unless an epoch has unreadable data.
+  std::string write_error;                      // Empty unless the last write failed.
+  Epoch first_continuous_epoch = 0;             // See LocalStore::find_first_continuous_epoch.
+  int64_t open_epoch_start_us = 0;              // By PeerStates::get_shard_clock.
+  bool hides_present = false;                   // Retention is ahead of the clock, so uploads wait.
+  std::string read_error;                       // Empty unless an epoch has unreadable data.
+  Epoch first_shared_epoch = kFirstTimedEpoch;  // See ObjectStore.
 };
 
 }  // namespace flowstitch::collector

@@ -45,6 +45,8 @@ struct ApiRequest {
   bool is_resumable = false;
   // The server requests a stop when the client disconnects, and ApiClient then ends the request.
   std::stop_token cancellation;
+  // Server only, while the handler runs. See HttpExchange::confirm_connection.
+  std::function<bool()> confirm_connection = [] { return true; };
 
   std::optional<std::string> get_text(const std::string& name) const;
   std::optional<int64_t> get_integer(const std::string& name, int64_t min, int64_t max) const;

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "common/base/context.h"
@@ -38,10 +39,16 @@ struct RouterConfig {
   bool is_edge = true;    // Traffic may enter and leave here. Paths run between edge routers.
   Epoch first_epoch = 0;  // Not 0 for a router that was added to an existing deployment.
   std::optional<Epoch> retired_epoch;  // The first epoch in which the network lacks this router.
+  std::vector<std::pair<Epoch, Epoch>> former_retirements;  // Half-open ranges that were undone.
+  Epoch first_edge_epoch = 0;  // Not 0 for a core router that became an edge router.
 
   bool is_active(Epoch epoch) const {
+    for (const auto& [begin, end] : former_retirements) {
+      if (begin <= epoch && epoch < end) return false;
+    }
     return epoch >= first_epoch && (!retired_epoch || epoch < *retired_epoch);
   }
+  bool is_edge_in(Epoch epoch) const { return is_edge && epoch >= first_edge_epoch; }
 };
 
 struct CollectorConfig {

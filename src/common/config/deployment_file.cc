@@ -31,12 +31,29 @@ std::optional<Epoch> get_optional_epoch(const toml::table& table, std::string_vi
   return get_number<int64_t>(table[key], key, 0, INT64_MAX);
 }
 
+std::vector<std::pair<Epoch, Epoch>> parse_former_retirements(const toml::table& table,
+                                                              const std::string& name) {
+  std::vector<std::pair<Epoch, Epoch>> ranges;
+  const Node list = table["former_retirements"];
+  if (!list) return ranges;
+  const std::string key = "former_retirements of " + name;
+  if (!list.is_array()) throw InputError("{} must be an array of pairs of epochs", key);
+  for (const toml::node& node : *list.as_array()) {
+    const Node range(node);
+    const auto begin = get_number<int64_t>(range[0], "the first epoch in " + key, 0, INT64_MAX);
+    ranges.emplace_back(begin,
+                        get_number<int64_t>(range[1], "the end in " + key, begin, INT64_MAX));
+  }
+  return ranges;
+}
+
 std::vector<RouterConfig> parse_routers(const toml::table& root) {
   std::vector<RouterConfig> routers;
   std::set<std::string> names;
   for (const auto* table :
        get_tables(root, "router",
-                  {"id", "name", "record_budget", "edge", "first_epoch", "retired_epoch"})) {
+                  {"id", "name", "record_budget", "edge", "first_epoch", "retired_epoch",
+                   "former_retirements", "first_edge_epoch"})) {
     const std::string name = get_string(*table, "name");
     if (!names.insert(name).second) throw InputError("router '{}' is listed twice", name);
     if ((*table)["id"] != static_cast<int64_t>(routers.size())) {
@@ -46,12 +63,13 @@ std::vector<RouterConfig> parse_routers(const toml::table& root) {
           name, routers.size());
     }
     if (!(*table)["edge"].is_boolean()) throw InputError("edge of '{}' must be a boolean", name);
-    routers.push_back({name,
-                       get_number<uint32_t>((*table)["record_budget"], "record_budget of " + name,
-                                            1, kMaxRecordBudget),
-                       (*table)["edge"].value_or(true),
-                       get_optional_epoch(*table, "first_epoch").value_or(0),
-                       get_optional_epoch(*table, "retired_epoch")});
+    routers.push_back(
+        {name,
+         get_number<uint32_t>((*table)["record_budget"], "record_budget of " + name, 1,
+                              kMaxRecordBudget),
+         (*table)["edge"].value_or(true), get_optional_epoch(*table, "first_epoch").value_or(0),
+         get_optional_epoch(*table, "retired_epoch"), parse_former_retirements(*table, name),
+         get_optional_epoch(*table, "first_edge_epoch").value_or(0)});
   }
   if (routers.empty() || routers.size() >= kNoRouter) {
     throw InputError("there must be 1 to {} routers, not {}", kNoRouter - 1, routers.size());
@@ -173,6 +191,13 @@ void save_deployment(const Deployment& deployment) {
                         quote_string(router.name), router.record_budget, router.is_edge);
     if (router.first_epoch != 0) text += fmt::format("first_epoch = {}\n", router.first_epoch);
     if (router.retired_epoch) text += fmt::format("retired_epoch = {}\n", *router.retired_epoch);
+    if (router.first_edge_epoch != 0)
+      text += fmt::format("first_edge_epoch = {}\n", router.first_edge_epoch);
+    if (router.former_retirements.empty()) continue;
+    text += "former_retirements = [\n";
+    for (const auto& [begin, end] : router.former_retirements)
+      text += fmt::format("  [{}, {}],\n", begin, end);
+    text += "]\n";
   }
   parse_document(deployment.get_config_path(), text, parse_deployment);  // Validates the values.
   write_file(deployment.get_config_path(), text);

@@ -22,6 +22,10 @@ class HttpExchange {
   virtual std::optional<uint64_t> get_content_length() const = 0;
   // A stop is requested when the client disconnects.
   virtual std::stop_token get_cancellation() const = 0;
+  // Returns false unless the client's host acknowledges new data for a connection that the client
+  // has not closed. That reveals a client which gave up behind a partition. Without TLS 1.3, no
+  // data can be sent before the response, so only a disconnection that has arrived counts.
+  virtual bool confirm_connection() = 0;
 
   // Only an authenticated request may take unlimited time and leave its connection open.
   virtual void mark_authenticated() = 0;

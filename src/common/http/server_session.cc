@@ -1,8 +1,13 @@
 #include "common/http/server_session.h"
 
+#include <linux/sockios.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
+#include <type_traits>
 
 #include "common/base/error.h"
 #include "common/base/log.h"
@@ -23,6 +28,21 @@ class DisconnectionError : public Error {
  public:
   using Error::Error;
 };
+
+// Returns whether the peer acknowledges all sent bytes in time, without closing or resetting
+// `socket`.
+bool wait_for_acknowledgement(int socket) {
+  constexpr int kPollIntervalMs = 2;
+  const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRequestReadTimeoutUs;
+  while (true) {
+    int unacknowledged_bytes = 0;
+    if (ioctl(socket, SIOCOUTQ, &unacknowledged_bytes) != 0) return false;
+    pollfd events{socket, POLLRDHUP, 0};
+    if (poll(&events, 1, unacknowledged_bytes == 0 ? 0 : kPollIntervalMs) > 0) return false;
+    if (unacknowledged_bytes == 0) return true;
+    if (read_clock_us(CLOCK_MONOTONIC) >= deadline_us) return false;
+  }
+}
 
 template <typename Stream>
 class StreamExchange final : public HttpExchange {
@@ -46,6 +66,19 @@ class StreamExchange final : public HttpExchange {
   std::optional<uint64_t> get_content_length() const override {
     if (const auto length = parser_.content_length()) return *length;
     return std::nullopt;
+  }
+
+  // A KeyUpdate message is invisible to the client's application.
+  bool confirm_connection() override {
+    if constexpr (!std::is_same_v<Stream, asio::ip::tcp::socket>) {
+      if (SSL_version(stream_.native_handle()) >= TLS1_3_VERSION &&
+          SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+        transfer_bytes(kRequestReadTimeoutUs, [&](ErrorCode& error) {
+          stream_.handshake(asio::ssl::stream_base::server, error);
+        });
+      }
+    }
+    return wait_for_acknowledgement(session_.socket.native_handle());
   }
 
   void mark_authenticated() override {

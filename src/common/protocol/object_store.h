@@ -50,6 +50,10 @@ class ObjectStore {
   // without which merge could count a packet in two epochs.
   virtual Epoch get_first_served_epoch() = 0;
 
+  // Every other replica that is reachable has deleted the earlier timed epochs, so a quorum read of
+  // those fails unless they have expired.
+  virtual Epoch get_first_shared_epoch() { return kFirstTimedEpoch; }
+
   // The non-empty, served epochs in [first, last] on this replica, ascending. Cheap enough to poll.
   virtual std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) = 0;
 

@@ -70,7 +70,11 @@ void replace_topology(DeploymentFiles& files, const Topology& imported,
   for (const std::string& name : imported.router_names) {
     const auto [entry, is_new] = known_ids.emplace(name, known_ids.size());
     if (is_new) routers.emplace_back(new_router).name = name;
-    routers[entry->second].retired_epoch.reset();
+    RouterConfig& router = routers[entry->second];
+    if (router.retired_epoch && *router.retired_epoch < new_router.first_epoch) {
+      router.former_retirements.emplace_back(*router.retired_epoch, new_router.first_epoch);
+    }
+    router.retired_epoch.reset();
     ids.push_back(entry->second);
   }
   files.topology = {files.deployment.get_router_names(), {}};
@@ -98,7 +102,12 @@ void apply_inputs(DeploymentFiles& files, const NetworkInputs& inputs, Epoch fir
   if (!inputs.demands_path.empty()) {
     files.demands = read_demands(inputs.demands_path, files.topology);
     for (const Demand& demand : files.demands) {
-      routers[demand.source].is_edge = routers[demand.target].is_edge = true;
+      for (const RouterId id : {demand.source, demand.target}) {
+        RouterConfig& router = routers[id];
+        if (!router.is_edge && router.first_epoch < first_epoch)
+          router.first_edge_epoch = first_epoch;
+        router.is_edge = true;
+      }
     }
   }
   std::erase_if(files.demands, [&](const Demand& demand) {

@@ -136,6 +136,15 @@ size_t Uploader::get_pending_count() const {
   return pending_count;
 }
 
+// A group with a failure may still add a manifest in place of its own.
+Epoch Uploader::get_first_pending_epoch() const {
+  if (spool_.has_unread_objects()) return 0;
+  const auto first = std::ranges::find_if(uploads_, [this](const auto& entry) {
+    return !entry.second.has_result || groups_.at(entry.second.group_id).has_failure;
+  });
+  return first == uploads_.end() ? UINT64_MAX : first->first.epoch;
+}
+
 bool Uploader::has_unspooled_objects() const {
   return std::ranges::any_of(groups_, [this](const auto& entry) {
     return entry.second.pending_count > 0 && spool_.has_write_error(entry.first);

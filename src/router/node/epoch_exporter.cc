@@ -65,7 +65,7 @@ void EpochExporter::upload_all_epochs() {
 }
 
 void EpochExporter::upload_oldest_epoch() {
-  auto& [encoder, following_byte_count, memory_bytes, encoding] = epochs_.front();
+  auto& [epoch, encoder, following_byte_count, memory_bytes, encoding] = epochs_.front();
   encoding.get();
   if (following_byte_count) encoder.set_following_byte_count(*following_byte_count);
   handle_upload_(encoder.list_objects(),

@@ -43,6 +43,8 @@ class EpochExporter {
   void limit_memory(size_t max_bytes, const PacketSource& source) const;
 
   bool has_closed_epoch() const { return !epochs_.empty(); }
+  // The oldest epoch that it holds, or UINT64_MAX.
+  Epoch get_first_epoch() const { return epochs_.empty() ? UINT64_MAX : epochs_.front().epoch; }
 
   // Uploads the epochs that are encoded, measured, and end no later than `time_us`.
   void upload_ended_epochs(int64_t time_us);
@@ -51,8 +53,11 @@ class EpochExporter {
  private:
   struct ClosedEpoch {
     ClosedEpoch(const ExportOptions& options, EpochState state)
-        : encoder(options, std::move(state)), memory_bytes(encoder.get_memory_bytes()) {}
+        : epoch(state.checkpoint.epoch()),
+          encoder(options, std::move(state)),
+          memory_bytes(encoder.get_memory_bytes()) {}
 
+    Epoch epoch;
     EpochEncoder encoder;  // Belongs to the thread of `encoding` until that is ready.
     std::optional<uint64_t> following_byte_count;
     std::atomic<size_t> memory_bytes;  // Of the encoder; 0 once it is complete.

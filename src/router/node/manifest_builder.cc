@@ -138,6 +138,7 @@ pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler
   manifest.set_record_budget(record_budget_);
   manifest.set_hash_key_id(hash_key_id);
   manifest.set_recording_since_us(recording_since_us_);
+  manifest.set_first_pending_epoch(0);
   write_periods(epoch, manifest);
   write_drops(epoch, manifest);
   write_overflow(sampler.get_table().get_status(), manifest);

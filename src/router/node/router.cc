@@ -236,6 +236,8 @@ void Router::save_key_changes() {
 void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest) {
   endpoints_.finish_epoch(environment_.source, latest_us_, options_.timing.get_end_us(epoch),
                           manifest);
+  manifest.set_first_pending_epoch(
+      std::min({epoch, exporter_.get_first_epoch(), environment_.get_first_pending_epoch()}));
   totals_.add_epoch(sampler);
   previous_peak_queue_share_ = std::exchange(peak_queue_share_, 0);
   if (sampler.get_retained_share() < 1) {

@@ -47,6 +47,8 @@ struct RouterEnvironment {
   std::function<void(std::function<void()> task)> run_after_spooling;
   // Optional. Adds to the manifest of each epoch that this process closes.
   EpochExporter::ManifestHandler complete_manifest;
+  // See Uploader::get_first_pending_epoch.
+  std::function<Epoch()> get_first_pending_epoch = [] { return Epoch{0}; };
 };
 
 // The router's side of control.proto around a Recorder. Each tick also processes queued packets.

@@ -124,7 +124,8 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
             if (event_log) event_log->log_recording_start(now_us, version);
           },
       .save_stop_record = std::bind_front(save_stop_record, options.node.data_directory),
-      .run_after_spooling = std::bind_front(&Uploader::run_after_spooling, &*uploader)};
+      .run_after_spooling = std::bind_front(&Uploader::run_after_spooling, &*uploader),
+      .get_first_pending_epoch = std::bind_front(&Uploader::get_first_pending_epoch, &*uploader)};
   RouterOptions router_options = get_router_options(options, deployment, self.index, start_us);
   router_options.recovery_directory = recovery_directory.get_path();
   router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;

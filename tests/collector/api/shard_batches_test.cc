@@ -3,11 +3,13 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <string>
 
 #include "collector/api/coverage_peers.h"
 #include "collector/api/coverage_routes.h"
 #include "collector/api/shard_batches.h"
 #include "collector/api/shard_retention.h"
+#include "collector/coverage/coverage_steps.h"
 #include "common/base/error.h"
 #include "tests/collector/coverage/line_network.h"
 
@@ -79,6 +81,23 @@ TEST_F(ShardBatchesTest, ThePeriodicCheckRevisesReportsAndSavedBlocks) {
             pb::Gap::MISSING_BATCH);
 }
 
+TEST_F(ShardBatchesTest, ARestartedCollectorKnowsOfTheLossWithoutAskingTheOtherShard) {
+  const auto read_after_restart = [&] {
+    CoverageSteps steps(reports, summaries, periods);
+    for (const Step& step : steps.make_steps()) {
+      if (step.name == std::string("summary_file")) step.run_task({});
+    }
+    ReportService restarted({kTiming, 3}, store, history_builder, get_time_us);
+    return get_min_coverage(restarted.get_report(kEpoch)->get_summary());
+  };
+  remote_.store.remove_epoch(kEpoch);
+  ASSERT_EQ(read_min_coverage(), 0.5);
+  EXPECT_EQ(read_after_restart(), 0.5);
+  save_remote_batch();
+  ASSERT_EQ(read_min_coverage(), 1);
+  EXPECT_EQ(read_after_restart(), 1);
+}
+
 TEST_F(ShardBatchesTest, TrustsTheManifestsWhileAShardRunsAnEarlierRelease) {
   is_earlier_release_ = true;
   now_us = kTiming.get_end_us(kEpoch + 100);
@@ -99,6 +118,19 @@ TEST_F(ShardBatchesTest, TheEmptyFirstEpochsOfAnAddedShardHaveNotExpired) {
                               return ApiResponse{R"({"epochs":[]})"};
                             }});
   EXPECT_EQ(find_first_retained_epoch(context_, kEpoch), kEpoch);
+}
+
+TEST_F(ShardBatchesTest, AnAddedShardRefusesADefaultPeriodThatBeginsBeforeIt) {
+  deployment_.collectors[kReplicaCount].first_epoch = kEpoch + 5;
+  const ApiContext added{deployment_,     kReplicaCount, remote_.store,
+                         history_builder, get_time_us,   context_.call_shard};
+  const ApiRoutes routes = refuse_epochs_before_shard(
+      added, {{.path = "/v1/links", .handle = [](const ApiRequest&) { return ApiResponse{}; }}},
+      /*default_epoch_count=*/15);
+  now_us = kTiming.get_start_us(kEpoch + 7);
+  EXPECT_THROW(routes[0].handle({}), UnavailableError);
+  now_us = kTiming.get_start_us(kEpoch + 20);
+  EXPECT_NO_THROW(routes[0].handle({}));
 }
 
 }  // namespace

@@ -33,5 +33,22 @@ TEST_F(ClosedIntervalsTest, LateRecordsChangeOnlyTheIntervalsOfOtherPeriods) {
   EXPECT_EQ(read_columns({"outbound_bytes"}, period), "1001\n0\n");
 }
 
+TEST_F(ClosedIntervalsTest, IntervalsOfAnEarlierReleasesClosingMustAddUpToItsBills) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2026-01-01\nidle,11.0.0.0/8,2026-01-01\n");
+  add_flows(0, 100);
+  now_us_ += kDayUs;
+  Parameters period{{"epoch", std::to_string(kFirstEpoch)}};
+  RegistryLog log(shards_[0].store, 0, shards_[0].context.get_time_us);
+  const std::string bills = send_request({"GET", "/v1/billing", period});
+  ASSERT_TRUE(log.try_append_entry(*log.read_registry(),
+                                   log.make_closing_entry({kFirstEpoch, kFirstEpoch}, bills)));
+  period.emplace("intervals", "true");
+  EXPECT_EQ(read_columns({"outbound_bytes"}, period), "200\n0\n");
+  add_flows(0, 1);
+  expect_input_error([&] { read_columns({"outbound_bytes"}, period); }, "have changed since");
+  period.emplace("customer", "idle");
+  EXPECT_EQ(read_columns({"outbound_bytes"}, period), "0\n");
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -79,13 +80,15 @@ class StoppedRouterClosingTest : public ClosingCheckTest {
   }
 
   // The times are relative to the start of `epoch`.
-  void save_process(Epoch epoch, int64_t since_us, int64_t end_us, bool has_ranges = true) {
+  void save_process(Epoch epoch, int64_t since_us, int64_t end_us, bool has_ranges = true,
+                    std::optional<Epoch> first_pending_epoch = std::nullopt) {
     EpochInputs epoch_inputs(kTiming, epoch, topology);
     pb::Manifest& manifest = epoch_inputs.add_manifest(1);
     std::vector<ContextRanges> ranges;
     if (has_ranges) ranges.push_back({{.router = 1}, {{0, 100}}});
     epoch_inputs.add_period(manifest, 1, std::max<int64_t>(since_us, 0), end_us, ranges);
     manifest.set_recording_since_us(kTiming.get_start_us(epoch) + since_us);
+    if (first_pending_epoch) manifest.set_first_pending_epoch(*first_pending_epoch);
     epoch_inputs.save_objects(store);
   }
 
@@ -122,6 +125,41 @@ TEST_F(StoppedRouterClosingTest, RefusesARouterWithRangesThatNeverReturns) {
   save_process(kStopEpoch, 0, kSecondUs);
   store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
   EXPECT_THROW(close_downtime(), InputError);
+}
+
+TEST_F(StoppedRouterClosingTest, AwaitsTheUploadsOfAProcessBetweenTwoRestarts) {
+  save_process(kStopEpoch, 0, kSecondUs);
+  save_process(kReturnEpoch, kSecondUs, kTiming.epoch_us, true, kStopEpoch + 1);
+  expect_input_error([&] { close_downtime(); }, "b (no_manifest)");
+  save_process(kReturnEpoch + 1, -kSecondUs, kTiming.epoch_us, true, kReturnEpoch);
+  EXPECT_NO_THROW(close_downtime());
+}
+
+// `flowstitch drain` returns within an epoch, until whose end the former version stays in force.
+TEST_F(StoppedRouterClosingTest, AcceptsARouterThatStopsInTheEpochOfItsDrainAndIsRetired) {
+  EpochInputs drain_inputs(kTiming, kStopEpoch, topology);
+  pb::Manifest& manifest = drain_inputs.add_manifest(1);
+  drain_inputs.add_period(manifest, 1, 0, 3 * kSecondUs, {{{.router = 1}, {{0, 100}}}});
+  drain_inputs.add_period(manifest, 2, kSecondUs, 3 * kSecondUs, {});
+  drain_inputs.save_objects(store);
+  EXPECT_THROW(close_downtime(), InputError);
+  deployment_.routers[1].retired_epoch = kReturnEpoch;
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, AcceptsTheEpochsBeforeARoutersFirstRetainedManifest) {
+  store.set_first_served_epoch(kStopEpoch);
+  EXPECT_THROW(close_downtime(), InputError);
+  save_process(kReturnEpoch, kSecondUs, kTiming.epoch_us, true, kReturnEpoch);
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, AwaitsAFencedRouterUntilItHasFinishedItsUploads) {
+  store.write_quorum({{.epoch = kStopEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  save_process(kStopEpoch + 1, -kSecondUs, kTiming.epoch_us, true, kStopEpoch);
+  expect_input_error([&] { close_period(kStopEpoch, kStopEpoch); }, "b (fenced)");
+  save_process(kStopEpoch + 2, -kSecondUs, kTiming.epoch_us, true, kStopEpoch + 1);
+  EXPECT_NO_THROW(close_period(kStopEpoch, kStopEpoch));
 }
 
 TEST_F(ClosingCheckTest, AcceptsExpiredEpochs) {

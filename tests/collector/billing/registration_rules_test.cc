@@ -150,6 +150,26 @@ TEST_F(RegistrationRulesTest, RegisteringTheListingChangesNothing) {
   EXPECT_EQ(post_table(listing, {})["changed_count"], 0);
 }
 
+TEST_F(RegistrationRulesTest, RegisteringTheListingKeepsFractionsOfASecond) {
+  register_rows(
+      "a,10.0.0.0/8,2028-01-01T00:00:00.25Z,2028-02-01T00:00:00.5Z\n"
+      "b,10.0.0.0/8,2028-02-01T00:00:00.5Z,");
+  ASSERT_EQ(shards_[0].billing.read_registry()->get_transfers_by_time()[0].time_us % kSecondUs,
+            kSecondUs / 4);
+  const std::string listing = send_request({"GET", "/v1/customers", {{"format", "csv"}}});
+  EXPECT_EQ(post_table(listing, {})["changed_count"], 0);
+  EXPECT_EQ(post_table(listing, {{"replace", "true"}})["changed_count"], 0);
+}
+
+TEST_F(RegistrationRulesTest, ReplaceKeepsTheHolderOfAListedPrefixUntilItsFirstRow) {
+  register_rows("a,10.0.0.0/8,2020-01-01,");
+  post_table("customer,prefix,from,to\nb,10.0.0.0/8,2098-01-01,2099-01-01\n",
+             {{"replace", "true"}});
+  EXPECT_EQ(read_rows("/v1/customers"),
+            "a,10.0.0.0/8,2020-01-01T00:00:00Z,2098-01-01T00:00:00Z\n"
+            "b,10.0.0.0/8,2098-01-01T00:00:00Z,2099-01-01T00:00:00Z\n");
+}
+
 TEST_F(RegistrationRulesTest, RefusesATableWithPrefixesAndPorts) {
   expect_refusal("customer,router,port,subnet\nb,ams,1,192.0.2.0/31\n", "both prefixes and ports");
 }

@@ -64,6 +64,17 @@ TEST_F(RegistrationTest, StoresOnlyTheRowsThatChangeAnything) {
   };
   EXPECT_EQ(count_changes(table), 2);
   EXPECT_EQ(count_changes(table), 0);
+  // The second entry only orders its request. It holds no row, and names the first one.
+  const auto entries =
+      shards_[0].store.read_quorum_objects(kPermanentEpoch, {ObjectKind::kCustomer});
+  ASSERT_EQ(entries.size(), 2);
+  const auto second =
+      std::ranges::find(entries, 1U, [](const auto& entry) { return entry.id.sequence; });
+  ASSERT_NE(second, entries.end());
+  auto entry = parse_proto<pb::Registration>(second->content.view());
+  entry.clear_format_version();
+  entry.clear_predecessor_ids();
+  EXPECT_EQ(entry.ByteSizeLong(), 0);
   EXPECT_EQ(shards_[0].billing.read_registry()->get_version().prefix_assignment_count, 2);
   EXPECT_EQ(count_changes(table + "c,12.0.0.0/8,\n"), 1);
   EXPECT_EQ(count_changes("prefix,from\n10.0.0.0/8,2030-01-01\n13.0.0.0/8,\n", "true"), 1);

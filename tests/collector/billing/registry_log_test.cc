@@ -144,6 +144,21 @@ TEST_F(RegistryLogTest, DiscardsARequestWhoseClientDisconnectedDuringAPause) {
   EXPECT_EQ(read_holder(), "confirmed");
 }
 
+// The client's host acknowledges one probe. Then it is cut off, and the client gives up unnoticed.
+TEST_F(RegistryLogTest, DiscardsARequestWithoutAVersionWhoseClientGaveUpBehindAPartition) {
+  for (const uint16_t shard : {0, 1}) {
+    const std::string customer = fmt::format("confirmed{}", shard);
+    ApiRequest request = make_transfer("abandoned");
+    request.confirm_connection = [&, is_reachable = true]() mutable {
+      if (!std::exchange(is_reachable, false)) return false;
+      send_request(make_transfer(customer));
+      return true;
+    };
+    EXPECT_THROW(send_request(request, shard), UnavailableError);
+    EXPECT_EQ(read_holder(), customer);
+  }
+}
+
 TEST_F(RegistryLogTest, ClosesWithATransferThatWasConfirmedAfterTheBillsWereComputed) {
   bool has_transferred = false;
   peer_store_.write_object = [&](const StoredObject& object) {

@@ -1,4 +1,5 @@
 // Which epochs a bill has, and when saved totals are replaced.
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -39,19 +40,40 @@ class TotalsTest : public BillingTest {
   TotalsTest() { register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n"); }
 
   // A manifest of a whole epoch, in which the port `transit` received `byte_count` bytes.
-  void add_manifest(int epoch_index, RouterId router, uint64_t byte_count) {
+  void add_manifest(int epoch_index, RouterId router, uint64_t byte_count,
+                    uint64_t incarnation = 0) {
     const Epoch epoch = kFirstEpoch + epoch_index;
     pb::Manifest manifest;
     manifest.set_format_version(kManifestFormatVersion);
     manifest.mutable_measurement()->set_begin_us(kTiming.get_start_us(epoch));
     manifest.mutable_measurement()->set_end_us(kTiming.get_end_us(epoch));
     pb::PortMeasurement& port = *manifest.mutable_measurement()->add_ports();
+    manifest.mutable_measurement()->add_contexts()->set_packet_count(byte_count);
     port.set_name("transit");
     port.set_ingress_byte_count(byte_count);
     for (Shard& shard : shards_) {
-      shard.store.write_quorum(
-          {{epoch, ObjectKind::kManifest, router}, SharedBytes(manifest.SerializeAsString())});
+      shard.store.write_quorum({{epoch, ObjectKind::kManifest, router, incarnation},
+                                SharedBytes(manifest.SerializeAsString())});
     }
+  }
+
+  // Replaces the totals of the first `epoch_count` epochs on both shards by edited ones.
+  void edit_totals(int epoch_count, const std::function<void(pb::EpochTotals&)>& edit) {
+    for (Shard& shard : shards_) {
+      BillingStore store(shard.store, kTiming);
+      const SavedTotals saved = store.read_totals({kFirstEpoch, kFirstEpoch + epoch_count - 1});
+      for (const auto& [epoch, stored] : saved.by_epoch) {
+        auto totals = parse_proto<pb::EpochTotals>(stored.content.view());
+        edit(totals);
+        store.write_totals(totals, saved.next_sequence);
+      }
+    }
+  }
+
+  void close_first_epoch() {
+    send_request({"POST",
+                  "/v1/billing/close",
+                  {{"epoch", std::to_string(kFirstEpoch)}, {"allow_incomplete", "true"}}});
   }
 
   // Bills three epochs of 200 bytes each, and deletes their flows. The store accepts them again.
@@ -187,6 +209,96 @@ TEST_F(TotalsTest, ReplacesTotalsOfDeletedFlowsOnceARecordingOutlastsThem) {
   save_totals_without_flows();
   for (const int minute : {0, 1, 2, 3}) add_flows(minute, 5000);
   EXPECT_EQ(read_columns({"outbound_bytes"}), "40000\n");
+}
+
+TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfClocksStayBehindBeyondTheirEnd) {
+  save_totals_without_flows();
+  for (const int minute : {1, 2, 3}) add_flows(minute, 5000);
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "10600\n");
+}
+
+TEST_F(TotalsTest, RateCountsTheTimeOfBothRecordingsOfAnEpoch) {
+  add_flows(0, 1500);
+  add_manifest(0, 0, 1);
+  add_manifest(0, 1, 1);
+  add_manifest(0, 0, 0, /*incarnation=*/1);  // A process without traffic adds no bytes.
+  EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "3000,400\n");
+  add_flows(0, 1500);
+  add_manifest(0, 0, 1, /*incarnation=*/2);
+  EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,400\n");
+}
+
+TEST_F(TotalsTest, RateIncludesIdleEpochsWhoseTotalsAnEarlierReleaseSaved) {
+  coverage_ = {0, 0};
+  add_flows(0, 1500);
+  for (int minute = 0; minute < 5; ++minute) {
+    for (const RouterId router : {0, 1}) add_manifest(minute, router, 0);
+  }
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 4);
+  read_statements();
+  edit_totals(5, [](pb::EpochTotals& totals) {
+    totals.clear_router_count();
+    totals.clear_has_running_router();
+  });
+  delete_epochs(5);
+  EXPECT_EQ(read_columns({"billable_bps", "missing_epoch_count"}), "80,4\n");
+}
+
+TEST_F(TotalsTest, APortThatExpiredTotalsLackIsAMissingEpoch) {
+  register_table("customer,router,port,from\nb,fra,transit,2027-01-01\n");
+  add_manifest(0, 1, 300);
+  read_statements();
+  edit_totals(1, &pb::EpochTotals::clear_ports);
+  delete_epochs(1);
+  EXPECT_EQ(
+      read_columns({"missing_epoch_count", "min_coverage", "byte_coverage"}, {{"customer", "b"}}),
+      "1,0.0,null\n");
+}
+
+TEST_F(TotalsTest, BillsButDoesNotCloseEpochsThatOnlyOneRunningReplicaHolds) {
+  for (const int minute : {0, 1, 2, 3}) add_flows(minute, 100);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 20);
+  ASSERT_EQ(read_columns({"outbound_bytes"}), "800\n");
+  shards_[0].store.set_first_shared_epoch(kFirstEpoch + 2);
+  add_flows(3, 50);
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "900\n");
+  EXPECT_THROW(close_first_epoch(), UnavailableError);
+  add_flows(0, 50);
+  EXPECT_THROW(read_statements(), UnavailableError);
+}
+
+TEST_F(TotalsTest, BillsButDoesNotCloseTotalsThatAwaitRecomputationAfterAnUpgrade) {
+  register_table("customer,router,port,from\nb,fra,unknown,2027-01-01\n");
+  deployment_.routers[1].first_epoch = kFirstEpoch;
+  add_flows(0, 300);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 20);
+  const std::string bills = read_statements();
+  edit_totals(1, &pb::EpochTotals::clear_router_count);
+  is_update_timeout_over_ = true;
+  EXPECT_EQ(read_statements(), bills);
+  concurrent_action_ = [] { throw UnavailableError("no quorum"); };
+  EXPECT_THROW(close_first_epoch(), UnavailableError);
+  EXPECT_NO_THROW(close_first_epoch());
+}
+
+TEST_F(TotalsTest, RecomputesTotalsOfTheMergeRulesThatReleasesUpTo050State) {
+  add_flows(0, 300);
+  read_statements();
+  edit_totals(1, [](pb::EpochTotals& totals) {
+    totals.set_merge_rules_version(1);
+    totals.set_outbound_bytes(0, 1);
+  });
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "600\n");
+}
+
+TEST_F(TotalsTest, KeepsTheBytesOfUnchangedAddressesIfFlowsExpireRightAfterBackdating) {
+  register_table("customer,prefix,from\nb,1.0.0.0/8,2027-01-01\n");
+  add_flows(0, 300);
+  read_statements();
+  register_table("customer,prefix,from\na,11.0.0.0/8,2027-01-01\nc,1.1.0.0/16,2027-01-01\n");
+  delete_epochs(1);
+  EXPECT_EQ(read_columns({"customer", "inbound_bytes", "outbound_bytes", "missing_epoch_count"}),
+            "a,0,600,1\nb,0,0,1\nc,0,0,1\n");
 }
 
 // Another shard has deleted every epoch.

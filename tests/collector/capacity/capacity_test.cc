@@ -68,5 +68,33 @@ TEST(TrafficMatrixTest, AveragesWeightsOverCountedTimeAndListsIdleEdgeRouters) {
   EXPECT_EQ(entries[1].demand.flow_count, 0);
 }
 
+TEST(TrafficMatrixTest, OmitsTheEpochsInWhichNoRouterCouldSampleAPair) {
+  const Deployment deployment{.routers = {{"a"}, {"b"}, {"c"}, {"d"}}};
+  const auto make_flow = [](RouterId ingress, RouterId egress, double weight) {
+    return AuditFlow{.weight = weight,
+                     .ingress = ingress,
+                     .egress = egress,
+                     .pair_weight = weight,
+                     .is_interior = true};
+  };
+  TrafficMatrix matrix(deployment);
+  const auto add_entry = std::bind_front(&TrafficMatrix::add_entry, &matrix);
+  std::vector routers(4, RouterCounters{kEpochUs});
+  list_matrix_entries(1, std::vector{make_flow(0, 1, 8), make_flow(1, 3, 4), make_flow(2, 2, 2)},
+                      routers, add_entry);
+  // Only c counts, which lies between b and d.
+  routers[0] = routers[1] = routers[3] = {};
+  for (const Epoch epoch : {2, 3, 4}) {
+    list_matrix_entries(epoch, std::vector{make_flow(1, 3, 4), make_flow(2, 2, 2)}, routers,
+                        add_entry);
+  }
+  const std::vector<MatrixEntry> entries = matrix.list_entries();
+  ASSERT_EQ(entries.size(), 3);
+  for (size_t index = 0; index < entries.size(); ++index) {
+    EXPECT_DOUBLE_EQ(entries[index].demand.flow_count, 8 >> index);
+    EXPECT_EQ(entries[index].incomplete_epoch_count, index < 2 ? 3 : 0);
+  }
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

@@ -63,7 +63,7 @@ class TrafficRollupTest : public testing::Test {
     return tables;
   }
 
-  const Deployment deployment_{.timing = kMeasuredTiming, .routers = {{"a"}, {"b"}, {"c"}}};
+  Deployment deployment_{.timing = kMeasuredTiming, .routers = {{"a"}, {"b"}, {"c"}}};
   MemoryObjectStore store_;
   HistoryBuilder history_builder_{kMeasuredTiming, {}, {}};
   const ApiContext context_{deployment_, 0, store_, history_builder_,
@@ -99,6 +99,14 @@ TEST_F(TrafficRollupTest, LateManifestCountsBeforeAndAfterTheNextUpdate) {
   EXPECT_NE(expected[1].find("\nb,c,100,10000,"), std::string::npos);
   update_rollups();
   EXPECT_EQ(fetch_tables(), expected);
+}
+
+TEST_F(TrafficRollupTest, RollupsOfOtherTimingBoundsAreNotUsed) {
+  update_rollups();
+  for (const ObjectId& id : saved_ids_) store_.write_quorum({id});  // Erases the content.
+  EXPECT_NO_THROW(fetch_tables());
+  ++deployment_.timing.path_delay_us;
+  EXPECT_THROW(fetch_tables(), InputError);
 }
 
 }  // namespace

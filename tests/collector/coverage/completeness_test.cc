@@ -126,5 +126,109 @@ TEST_F(CompletenessTest, AnEpochThatLacksAManifestWeighsAsMuchAsItsNeighbor) {
   }
 }
 
+TEST_F(CompletenessTest, AManifestAfterALongDowntimeCompletesTheEpochOfTheStop) {
+  stop_transit_router();
+  now_us = kTiming.get_end_us(kEpoch + 1000);
+  ASSERT_TRUE(periods.prepare_block(kEpoch));
+  const auto save_manifests = [&](Epoch first, Epoch first_pending_epoch) {
+    for (Epoch epoch = first; epoch < first + 50; ++epoch) {
+      EpochInputs later(kTiming, epoch, topology);
+      pb::Manifest& manifest = later.add_steady_manifest(1, {});
+      manifest.set_recording_since_us(kTiming.get_start_us(kEpoch + 200));
+      manifest.set_first_pending_epoch(first_pending_epoch);
+      later.save_objects(store);
+    }
+  };
+  save_manifests(kEpoch + 200, kEpoch);
+  EXPECT_FALSE(read_totals().is_complete);
+  save_manifests(kEpoch + 250, kEpoch + 250);
+  EXPECT_TRUE(read_totals().is_complete);
+}
+
+TEST_F(CompletenessTest, ALaterManifestOfAProcessThatRecordedTheEpochCompletesNothing) {
+  stop_transit_router();
+  EpochInputs later(kTiming, kEpoch + 3, topology);
+  later.add_steady_manifest(1, {}).set_recording_since_us(inputs.start_us + 2 * kSecondUs);
+  later.save_objects(store);
+  EXPECT_FALSE(read_totals().is_complete);
+}
+
+TEST_F(CompletenessTest, TheEarlierLocalFlowsOfASilentRouterCountAsMissing) {
+  add_sampled_flow();
+  add_counters({0, 1, 2}, 0);
+  inputs.manifests.erase(2);
+  inputs.save_objects(store);
+  ASSERT_EQ(read_totals().flow_coverage.value().coverage, 1);
+  for (Epoch epoch = kEpoch - 150; epoch < kEpoch - 100; ++epoch) {
+    EpochInputs earlier(kTiming, epoch, topology);
+    pb::Measurement& measurement = *earlier.add_steady_manifest(2, {}).mutable_measurement();
+    measurement.set_begin_us(kTiming.get_start_us(epoch));
+    measurement.set_end_us(kTiming.get_end_us(epoch));
+    for (const RouterId next : {kNoRouter, RouterId{1}}) {
+      measurement.add_contexts()->set_hops(pack_hops(kNoRouter, next));
+    }
+    pb::AuditList& list = *measurement.mutable_audit_list();
+    for (int flow = 0; flow < 5; ++flow) {
+      list.add_fingerprints(flow);
+      list.add_context_indexes(flow < 3 ? 0 : 1);
+      list.add_input_ports(0);
+      list.add_ttls(64);
+      list.add_levels(0);
+      list.add_is_interior(true);
+    }
+    earlier.save_objects(store);
+  }
+  EXPECT_DOUBLE_EQ(read_totals().flow_coverage.value().coverage, 0.25);
+  EXPECT_DOUBLE_EQ(summaries.get_summary(kEpoch)->flow_coverage().flow_count(), 4);
+}
+
+TEST_F(CompletenessTest, IngressBytesAreUnknownWhileAnInactiveRouterForwards) {
+  for (const Context& context : {Context{kNoRouter, 0, 1}, Context{2, 1, 0}}) {
+    pb::Measurement& measurement = add_counters(context, 100);
+    measurement.set_preceding_byte_count(0);
+    measurement.set_following_byte_count(0);
+  }
+  inputs.manifests.erase(2);
+  const auto has_byte_counts = [&] {
+    const EpochSnapshot snapshot = inputs.make_snapshot();
+    const CoverageConfig config{
+        .timing = kTiming, .router_count = 3, .is_router_active = [](RouterId router, Epoch) {
+          return router != 2;
+        }};
+    return EpochReport(config, snapshot, history_builder.build_history(snapshot))
+        .get_summary()
+        .has_byte_counts();
+  };
+  EXPECT_FALSE(has_byte_counts());
+  transit_manifest.mutable_measurement()->clear_contexts();
+  EXPECT_TRUE(has_byte_counts());
+}
+
+TEST_F(CompletenessTest, ReplacingARouterOrChangingAnEdgeOrABoundOutdatesASummary) {
+  inputs.manifests.erase(2);
+  inputs.save_objects(store);
+  const auto compute_summary = [&](const CoverageConfig& config) {
+    return ReportService(config, store, history_builder, get_time_us)
+        .get_report(kEpoch)
+        ->get_summary();
+  };
+  const CoverageConfig config{
+      .timing = kTiming, .router_count = 3, .is_router_active = [](RouterId router, Epoch) {
+        return router != 1;
+      }};
+  const pb::CoverageSummary summary = compute_summary(config);
+  std::vector<CoverageConfig> changed(3, config);
+  changed[0].is_router_active = [](RouterId router, Epoch) { return router != 2; };
+  changed[1].is_edge_router = [](RouterId router, Epoch) { return router != 2; };
+  changed[2].timing.clock_error_us /= 2;
+  for (const CoverageConfig& other : changed) {
+    EXPECT_FALSE(
+        ReportService(other, store, history_builder, get_time_us).has_current_rules(summary));
+    EXPECT_NE(compute_summary(other).revision(), summary.revision());
+  }
+  EXPECT_EQ(summary.path_count(), 4);
+  EXPECT_EQ(compute_summary(changed[1]).path_count(), 1);
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

@@ -66,6 +66,14 @@ TEST_F(ServerTest, PassesParametersAndBodyUnchanged) {
   EXPECT_EQ(fetch_from({start_echo_server()}), "a+b,c &d=%41/é;body");
 }
 
+TEST_F(ServerTest, ConfirmsTheConnectionOfAWaitingClientWithoutAffectingTheResponse) {
+  const Address address = start_server([](const ApiRequest& request) {
+    return ApiResponse{
+        fmt::format("{} {}", request.confirm_connection(), request.confirm_connection())};
+  });
+  EXPECT_EQ(fetch_from({address}), "true true");
+}
+
 TEST_F(ServerTest, ClientRejectsACertificateWhoseIpv6AddressStartsWithTheHost) {
   issue_certificate({"collector:0",
                      {"7f00:1::"},

@@ -92,7 +92,9 @@ class RouterTest : public testing::Test, public Transport {
         [this] { return clock_error_us_; },
         {},
         [this](const StopRecord& record) { stop_record_ = record; },
-        [](const auto& task) { task(); }};
+        [](const auto& task) { task(); },
+        {},
+        [this] { return first_pending_epoch_; }};
     router_.emplace(options, environment, time_ms * kMillisecondUs);
   }
 
@@ -202,6 +204,7 @@ class RouterTest : public testing::Test, public Transport {
   std::vector<pb::RouterReport> reports_;
   size_t version_request_count_ = 0;
   std::vector<std::vector<UploadObject>> epochs_;
+  Epoch first_pending_epoch_ = 0;
   StopRecord stop_record_;
   std::optional<Router> router_;
 };

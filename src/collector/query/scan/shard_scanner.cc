@@ -59,8 +59,8 @@ class ShardScan {
       }
       return true;
     };
-    epochs = read_index_files(scanner_.store, kAddressIndex, std::move(epochs), scanner_.threads,
-                              cancellation_, search_file);
+    epochs = read_index_files(scanner_.store, kAddressIndex, scanner_.merge_service.get_timing(),
+                              std::move(epochs), scanner_.threads, cancellation_, search_file);
     run_tasks(deferred_copies.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
       if (!is_finished_) scan_copies(deferred_copies[index], thread_index);
     });
@@ -208,8 +208,8 @@ uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token&
     revision = mix_hash(mix_hash(revision, identity.digest), identity.previous_digest);
   }
   if (rollups.kind != nullptr) {
-    epochs = read_index_files(store, *rollups.kind, std::move(epochs), threads, cancellation,
-                              rollups.read_file);
+    epochs = read_index_files(store, *rollups.kind, merge_service.get_timing(), std::move(epochs),
+                              threads, cancellation, rollups.read_file);
   }
   ShardScan scan(*this, source, cancellation, handle_rows);
   if (const auto addresses = list_required_addresses(source.filter)) {
