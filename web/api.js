@@ -50,6 +50,17 @@ function throwConnectionError() {
 }
 
 /**
+ * A browser refuses to read a chosen file that has changed on disk since.
+ * @param {Blob} [body]
+ */
+async function throwRequestError(body) {
+  await body?.arrayBuffer().catch(() => {
+    throw new ApiError('A chosen file has changed on disk. Choose it again.', HTTP_BAD_REQUEST);
+  });
+  return throwConnectionError();
+}
+
+/**
  * Omits empty parameters.
  * @param {keyof Responses} route
  * @param {TextRecord} parameters
@@ -59,7 +70,8 @@ async function sendRequest(route, parameters, {signal, body, token}) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value));
   const headers = {Authorization: `Bearer ${token ?? sessionStorage.getItem(TOKEN_KEY)}`};
   const request = {method: body ? 'POST' : 'GET', headers, body, signal};
-  const response = await fetch(`v1/${route}?${query}`, request).catch(throwConnectionError);
+  const response =
+      await fetch(`v1/${route}?${query}`, request).catch(() => throwRequestError(body));
   if (response.ok) return response;
   const {error} = await response.json().catch(() => ({error: `HTTP status ${response.status}`}));
   throw new ApiError(error, response.status);
@@ -74,6 +86,25 @@ async function sendRequest(route, parameters, {signal, body, token}) {
  */
 export async function fetchJson(route, parameters, options) {
   return (await sendRequest(route, parameters, options)).json().catch(throwConnectionError);
+}
+
+/**
+ * The bills, and the epochs that the collector selected for them.
+ * @param {TextRecord} parameters
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Statement>}
+ */
+export async function fetchBills(parameters, signal) {
+  const response = await sendRequest('billing', parameters, {signal});
+  const [firstEpoch, epochCount, epochUs] = ['First-Epoch', 'Epoch-Count', 'Epoch-Us'].map(
+      (name) => Number(response.headers.get(`Flowstitch-${name}`)));
+  const period = {
+    first_epoch: firstEpoch,
+    epoch_count: epochCount,
+    start_us: firstEpoch * epochUs,
+    end_us: (firstEpoch + epochCount) * epochUs
+  };
+  return {period, bills: await response.json().catch(throwConnectionError)};
 }
 
 /**

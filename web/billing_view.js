@@ -1,15 +1,13 @@
-import {fetchCsv, fetchJson} from './api.js';
+import {fetchBills, fetchCsv, fetchJson} from './api.js';
 import {createDownloadButton} from './controls.js';
 import {createElement, createMarker, createNote, createScrollArea, createTable, fillControls, getControl, getElement} from './dom.js';
 import {makeSelectable} from './focus.js';
 import * as format from './format.js';
 import {createPager, PAGE_SIZE, slicePage} from './pager.js';
-import {Panel} from './panel.js';
-import {formatMonthStart, getEpochParameters, resolvePeriod} from './period.js';
+import {invalidatePanels, Panel} from './panel.js';
+import {getEpochParameters, getPeriodParameters, keepPeriod} from './period.js';
 import {createRateChart} from './rate_chart.js';
-import {amendState, getState, getStates, updateState} from './state.js';
-
-/** @typedef {{period: Period, bills: Bill[]}} Statement */
+import {amendState, BILL_EPOCH_IDS, getState, getStates, updateState} from './state.js';
 
 const INTERVAL_US = 300e6;
 const PAGE_STATE = 'bill_page';
@@ -33,26 +31,51 @@ export function initializeBillingView() {
   });
 }
 
+function getSelection() {
+  return getStates('from', 'to', ...BILL_EPOCH_IDS);
+}
+
 export async function refreshBillingView() {
   fillControls(getStates('customer_filter'));
-  billPanel.setSelection(getStates('from', 'to'));
+  billPanel.setSelection(getSelection());
   await billPanel.loadData(fetchStatement);
   if (billPanel.data !== null) loadBillChart(billPanel.data);
 }
 
 /** @param {AbortSignal} signal */
 async function fetchStatement(signal) {
-  const period = await resolvePeriod(signal, formatMonthStart(0));
+  const {period, bills} = await fetchBills(getPeriodParameters(BILL_EPOCH_IDS), signal);
   if (period.epoch_count === 0) throw new Error(format.NO_DATA_TEXT);
-  const bills =
-      /** @type {Bill[]} */ (await fetchJson('billing', getEpochParameters(period), {signal}));
-  const [firstBill] = slicePage(filterBills(bills), PAGE_STATE);
-  if (firstBill && !getState('customer')) amendState(getBillState(firstBill));
+  if (!billPanel.hasSelection(getSelection())) return {period, bills};
+  keepPeriod(BILL_EPOCH_IDS, period);
+  billPanel.amendSelection(getSelection());
+  const matchingBills = filterBills(bills);
+  const [firstBill] = slicePage(matchingBills, PAGE_STATE);
+  const keepsCustomer =
+      getState('customer_filter') ? matchingBills.some(isSelected) : getState('customer');
+  if (firstBill && !keepsCustomer) amendState(getBillState(firstBill));
   return {period, bills};
 }
 
+/**
+ * Late records and registrations change an open bill. Call this after a further request, which then
+ * agrees with the table. Otherwise it reloads the table and rejects.
+ * @param {Statement} statement
+ * @param {string} customer Empty for all.
+ * @param {AbortSignal} [signal]
+ */
+async function checkBillsCurrent({period, bills}, customer, signal) {
+  const current = await fetchBills({...getEpochParameters(period), customer}, signal);
+  const shownBills = bills.filter((bill) => !customer || bill.customer === customer);
+  if (JSON.stringify(current.bills) === JSON.stringify(shownBills)) return;
+  invalidatePanels();
+  refreshBillingView();
+  throw new Error('The bills have changed, and the table now shows the new figures.');
+}
+
 /** @param {Statement} statement */
-function loadBillChart({period, bills}) {
+function loadBillChart(statement) {
+  const {period, bills} = statement;
   getElement('bill').hidden = filterBills(bills).length === 0;
   const bill = bills.find(isSelected);
   const query = {...getEpochParameters(period), ...getStates('customer'), intervals: 'true'};
@@ -61,7 +84,8 @@ function loadBillChart({period, bills}) {
     return chartPanel.showError(`${getState('customer')} has no such bill in this period.`);
   chartPanel.loadData(async (signal) => {
     const rows = /** @type {BillingInterval[]} */ (await fetchJson('billing', query, {signal}));
-    return {bill, query, intervals: rows.filter(({basis}) => basis === bill.basis)};
+    await checkBillsCurrent(statement, bill.customer, signal);
+    return {statement, bill, query, intervals: rows.filter(({basis}) => basis === bill.basis)};
   });
 }
 
@@ -87,7 +111,8 @@ function isSelected(bill) {
 }
 
 /** @param {Statement} statement */
-function createBillTable({period, bills: allBills}) {
+function createBillTable(statement) {
+  const {period, bills: allBills} = statement;
   if (allBills.length === 0) {
     return [createNote(
         'No customer is registered in this period. See "flowstitch billing register".')];
@@ -100,7 +125,11 @@ function createBillTable({period, bills: allBills}) {
     updateState(getBillState(bills[index]));
   });
   const pager = createPager(PAGE_STATE, matchingBills.length);
-  const fetchFile = () => fetchCsv('billing', getEpochParameters(period));
+  const fetchFile = async () => {
+    const file = await fetchCsv('billing', getEpochParameters(period));
+    await checkBillsCurrent(statement, '');
+    return file;
+  };
   pager.append(createDownloadButton('Download all bills as CSV', 'bills.csv', fetchFile));
   const suffix = allBills[0].is_closed ? ', closed' : '';
   return [createNote(format.formatTimeRange(period) + suffix), pager, createScrollArea(table)];
@@ -132,12 +161,30 @@ function listBillCells(bill) {
   ];
 }
 
-/** @param {{bill: Bill, query: TextRecord, intervals: BillingInterval[]}} data */
-function createBillChart({bill, query, intervals}) {
+/**
+ * Only the first column, the customer, can contain a comma, so columns are counted from the end.
+ * @param {Blob} file
+ * @param {string} basis
+ */
+async function selectCsvRows(file, basis) {
+  const [header, ...rows] = (await file.text()).split(/(?<=\n)/);
+  const columns = header.split(',');
+  const index = columns.indexOf('basis') - columns.length;
+  return new Blob([header, ...rows.filter((row) => row.split(',').at(index) === basis)]);
+}
+
+/**
+ * @param {{statement: Statement, bill: Bill, query: TextRecord, intervals: BillingInterval[]}} data
+ */
+function createBillChart({statement, bill, query, intervals}) {
   if (intervals.length === 0) return [createNote(format.NO_DATA_TEXT)];
   const points = intervals.map(convertToRatePoint);
   const range = {start_us: points[0].start_us, end_us: points[points.length - 1].end_us};
-  const fetchFile = () => fetchCsv('billing', query);
+  const fetchFile = async () => {
+    const file = await fetchCsv('billing', query);
+    await checkBillsCurrent(statement, bill.customer);
+    return selectCsvRows(file, bill.basis);
+  };
   return [
     createElement('h3', '', `${bill.customer}, by ${bill.basis}`),
     ...createRateChart(range, ['inbound', 'outbound'], points, bill.billable_bps),

@@ -1,7 +1,7 @@
 import {createNote, createScrollArea, createTable} from './dom.js';
 import {formatCount, formatIdentifier, formatLoss, NO_DATA_TEXT} from './format.js';
 
-const HEADINGS = ['Router', 'Reason', 'Loss of bound', 'Paths', 'Refused flows'];
+const HEADINGS = ['Router', 'Reason', 'Loss of bound', 'Paths', 'Refused flows', 'Packets'];
 
 /** @param {EpochReport} report */
 export function createEpochGaps(report) {
@@ -16,7 +16,7 @@ export function createPeriodGaps(period) {
 /** @param {Gap[]} gaps */
 function createGapTable(gaps) {
   if (gaps.length === 0) return createNote('No gaps reported.');
-  return createScrollArea(createTable(HEADINGS, gaps.map(listGapCells), [2, 3, 4]));
+  return createScrollArea(createTable(HEADINGS, gaps.map(listGapCells), [2, 3, 4, 5]));
 }
 
 /** @param {Gap} gap */
@@ -27,5 +27,6 @@ function listGapCells(gap) {
     formatLoss(gap.expected_loss),
     formatCount(gap.path_count),
     formatCount(gap.refused_flow_count),
+    formatCount(gap.packet_count),
   ];
 }

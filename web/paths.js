@@ -18,9 +18,13 @@ function isSelected(path) {
   return formatPathKey(path) === getState('path');
 }
 
-/** @returns {string[]} */
+/** @returns {string[]} Empty if the link was cut off. */
 function getSelectedRouters() {
-  return JSON.parse(getState('path'));
+  try {
+    return [...JSON.parse(getState('path'))];
+  } catch {
+    return [];
+  }
 }
 
 /**

@@ -2,12 +2,13 @@
 
 import {fetchJson} from './api.js';
 import {addSubmitListener, fillControls, getControl, readControls} from './dom.js';
+import {formatTime} from './format.js';
 import {invalidatePanels} from './panel.js';
 import {readFileControls} from './search_files.js';
-import {getState, getStates, hasLinkedEpochs, TEXT_IDS, updateState} from './state.js';
+import {amendState, BILL_EPOCH_IDS, getState, getStates, hasLinkedEpochs, pinEpochs, SEARCH_EPOCH_IDS, TEXT_IDS, updateState} from './state.js';
 
 /** @param {number} monthOffset From the current UTC month. */
-export function formatMonthStart(monthOffset) {
+function formatMonthStart(monthOffset) {
   const now = new Date();
   const start = new Date(Date.UTC(now.getUTCFullYear(), now.getUTCMonth() + monthOffset));
   return start.toISOString().split('T')[0];
@@ -25,41 +26,66 @@ function listPresets() {
 }
 
 /**
- * Applies every control with `changes`, and reloads the view even if nothing has changed.
- * @param {TextRecord} changes
- */
-function submitControls(changes = {}) {
-  invalidatePanels();
-  const values = {...readControls(['from', 'to', ...TEXT_IDS]), ...readFileControls()};
-  updateState({...values, first_epoch: '', epoch_count: '', page: '', bill_page: '', ...changes});
-}
-
-/**
- * Like submitControls, but stays in the epochs of the link that opened the page.
+ * Applies every control with `changes`, and reloads the view even if nothing has changed. It stays
+ * in the epochs of a link unless the period was edited.
  * @param {TextRecord} changes
  */
 export function refineSearch(changes = {}) {
-  const {from, to} = readControls(['from', 'to']);
-  const keepsEpochs = hasLinkedEpochs() && from === getState('from') && to === getState('to');
-  submitControls({...(keepsEpochs ? getStates('first_epoch', 'epoch_count') : {}), ...changes});
+  invalidatePanels();
+  /** @type {TextRecord} */
+  const values = {
+    ...readControls(['from', 'to', ...TEXT_IDS]),
+    ...readFileControls(),
+    page: '',
+    bill_page: '',
+    ...changes
+  };
+  const hasSamePeriod = values.from === getState('from') && values.to === getState('to');
+  for (const ids of [SEARCH_EPOCH_IDS, BILL_EPOCH_IDS]) {
+    if (hasSamePeriod && hasLinkedEpochs(ids)) continue;
+    for (const id of ids) values[id] = '';
+  }
+  updateState(values);
+}
+
+/**
+ * The API parameters for a view's pinned epochs or, without any, for the state's period.
+ * @param {string[]} ids
+ * @returns {TextRecord}
+ */
+export function getPeriodParameters([firstId, countId]) {
+  const epoch = getState(firstId);
+  return epoch ? {epoch, epoch_count: getState(countId)} : getStates('from', 'to');
+}
+
+/**
+ * Pins a view to `period`. If it came from a link, the form then shows its absolute times.
+ * @param {string[]} ids
+ * @param {EpochRange} period
+ */
+export function keepPeriod(ids, period) {
+  if (hasLinkedEpochs(ids)) {
+    amendState({from: formatTime(period.start_us), to: formatTime(period.end_us)});
+    fillPeriodForm();
+  }
+  pinEpochs(ids, period);
 }
 
 /**
  * Fixes the epochs of the state's period, so that several requests agree on "now".
  * @param {AbortSignal} signal
  */
-export function resolvePeriod(signal, defaultFrom = '') {
-  const {from, to} = getStates('from', 'to');
-  return fetchJson('coverage', {from: from || to ? from : defaultFrom, to, points: '1'}, {signal});
+export function resolvePeriod(signal) {
+  return fetchJson('coverage', {...getStates('from', 'to'), points: '1'}, {signal});
 }
 
 export function initializePeriodForm() {
-  addSubmitListener('period', submitControls);
+  addSubmitListener('period', refineSearch);
   const select = getControl('period-preset');
   select.append(...listPresets().map(({label}) => new Option(label)));
   select.addEventListener('change', () => {
     const {from = '', to = ''} = listPresets().find(({label}) => label === select.value) ?? {};
-    submitControls({from, to});
+    refineSearch({from, to});
   });
 }
 

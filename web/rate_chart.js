@@ -1,7 +1,7 @@
 import {createPlot, createTimeAxis} from './axes.js';
 import {createElement, createLegend, createNote, createSegment} from './dom.js';
 import {addArrowKeyListener, clampIndex} from './focus.js';
-import {formatRate, formatTime} from './format.js';
+import {formatCount, formatRate, formatTime} from './format.js';
 
 const SVG_NAMESPACE = 'http://www.w3.org/2000/svg';
 const VIEW_BOX_SIZE = 1000;
@@ -19,7 +19,9 @@ export function createTimeSeriesChart({rows, summary}) {
     const rate = 8e6 * Number(row.bytes) / durationUs;
     return {start_us: startUs, end_us: startUs + durationUs, rates: [rate]};
   });
-  return createRateChart(summary.coverage, ['recorded traffic'], points);
+  const intervalUs = rows.reduce((max, row) => Math.max(max, Number(row.duration_us)), 0);
+  const note = createNote(`Each step is the mean of up to ${formatCount(intervalUs / 1e6)} s.`);
+  return [...createRateChart(summary.coverage, ['recorded traffic'], points), note];
 }
 
 /**

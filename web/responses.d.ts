@@ -8,6 +8,11 @@ interface TimeRange {
   end_us: number;
 }
 
+interface EpochRange extends TimeRange {
+  first_epoch: number;
+  epoch_count: number;
+}
+
 interface Coverage {
   measured_flow_coverage: number|null;
   measured_flow_coverage_interval?: Interval|null;
@@ -23,6 +28,7 @@ interface Gap {
   expected_loss: number;
   path_count: number;
   refused_flow_count: number;
+  packet_count: number;
 }
 
 interface Totals extends TimeRange, Coverage {
@@ -107,6 +113,8 @@ interface Controller {
   leader_index: number;
   is_current: boolean;
   received_us: number;
+  last_feed_update_us: number|null;
+  routers_without_requested_key: string[];
   versions: {version: number, cause: string, commit_us: number}[];
   routers: RouterStatus[];
 }
@@ -119,6 +127,12 @@ interface Replica {
   error: string|null;
   stored_bytes?: number;
   oldest_us: number|null;
+}
+
+interface RevisionStatus {
+  next_certificate_expiry: {node: string, time_us: number}|null;
+  nodes_behind: {node: string}[];
+  nodes_ahead: {node: string}[];
 }
 
 interface SearchResult {
@@ -160,6 +174,11 @@ interface Bill extends Usage {
   is_closed: boolean;
 }
 
+interface Statement {
+  period: EpochRange;
+  bills: Bill[];
+}
+
 interface BillingInterval extends Usage {
   start: string;
   is_partial: boolean;
@@ -173,7 +192,9 @@ interface Responses {
   'report/pairs': PairMatrix;
   'report/routers': {routers: RouterTable[]};
   'status': {
+    time_us: number,
     collector: number,
+    deployment: RevisionStatus,
     controller: Controller|null,
     replicas: Replica[],
     clock_errors: {node: string}[]

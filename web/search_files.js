@@ -1,10 +1,10 @@
-// The address list and the AS table. The state holds only their names.
+// The address list and the AS table. The state holds only their names and random keys.
 
 import {ApiError, HTTP_BAD_REQUEST} from './api.js';
 import {getElement} from './dom.js';
 import {FILE_IDS, getState} from './state.js';
 
-/** @type {Map<string, File>} Every file of this tab's history, by control id and name. */
+/** @type {Map<string, File>} Every file of this tab's history, by its key. */
 const submittedFiles = new Map();
 
 /** @param {string} id */
@@ -14,17 +14,21 @@ function getFileControl(id) {
 
 /** @param {string} id */
 function findStateFile(id) {
-  return submittedFiles.get(`${id}/${getState(id)}`);
+  return submittedFiles.get(getState(`${id}_key`));
 }
 
 /** A file that a link names stays in the state until it is chosen or the search is cleared. */
 export function readFileControls() {
-  return Object.fromEntries(FILE_IDS.map((id) => {
+  /** @type {TextRecord} */
+  const values = {};
+  for (const id of FILE_IDS) {
     const file = getFileControl(id).files?.[0];
-    if (!file) return [id, findStateFile(id) ? '' : getState(id)];
-    submittedFiles.set(`${id}/${file.name}`, file);
-    return [id, file.name];
-  }));
+    if (file === findStateFile(id)) continue;
+    const key = file ? crypto.randomUUID() : '';
+    if (file) submittedFiles.set(key, file);
+    Object.assign(values, {[id]: file?.name ?? '', [`${id}_key`]: key});
+  }
+  return values;
 }
 
 export function fillFileControls() {

@@ -1,7 +1,7 @@
 import {addSubmitListener, fillControls, getControl, getElement} from './dom.js';
 import {refineSearch} from './period.js';
 import {fillFileControls, getRequiredFile} from './search_files.js';
-import {FILE_IDS, getState, getStates, PARAMETER_IDS, TEXT_IDS} from './state.js';
+import {FILE_IDS, FILE_KEY_IDS, getState, getStates, PARAMETER_IDS, TEXT_IDS} from './state.js';
 
 const EMPTY_GROUPING = {
   group_by: '',
@@ -26,7 +26,8 @@ const PRESETS = new Map(Object.entries({
 
 /** The state of a search without any filter or grouping. */
 export function getEmptySearchState() {
-  return Object.fromEntries([...TEXT_IDS, ...FILE_IDS, 'page'].map((id) => [id, '']));
+  return Object.fromEntries(
+      [...TEXT_IDS, ...FILE_IDS, ...FILE_KEY_IDS, 'page'].map((id) => [id, '']));
 }
 
 export function initializeSearchForm() {
@@ -35,8 +36,9 @@ export function initializeSearchForm() {
   const select = getControl('search-preset');
   select.append(...[...PRESETS.keys()].map((label) => new Option(label)));
   select.addEventListener('change', () => {
-    const dependentValues = {min_distinct: '', top: '', order_by: '', order: ''};
-    fillControls(Object.assign(dependentValues, EMPTY_GROUPING, PRESETS.get(select.value)));
+    const grouping = {...EMPTY_GROUPING, ...PRESETS.get(select.value)};
+    fillControls({...grouping, top: '', order_by: '', order: ''});
+    if (!grouping.distinct) fillControls({min_distinct: ''});
     refineSearch();
   });
 }

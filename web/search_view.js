@@ -1,14 +1,14 @@
 import {fetchCsv, fetchJson} from './api.js';
 import {createDownloadButton} from './controls.js';
 import {createElement, createNote, createScrollArea} from './dom.js';
-import {formatCause, formatPeriodCoverage, formatTime, formatTimeRange} from './format.js';
+import {formatCause, formatPeriodCoverage, formatTimeRange} from './format.js';
 import {createPager, getPageOffset, PAGE_SIZE, slicePage} from './pager.js';
 import {Panel} from './panel.js';
-import {fillPeriodForm, getEpochParameters} from './period.js';
+import {getEpochParameters, getPeriodParameters, keepPeriod} from './period.js';
 import {createTimeSeriesChart} from './rate_chart.js';
 import {createResultTable} from './result_table.js';
 import {buildSearchRequest, getEmptySearchState} from './search_form.js';
-import {amendState, getState, getStates, hasLinkedEpochs, pinEpochs} from './state.js';
+import {getStates, SEARCH_EPOCH_IDS} from './state.js';
 
 const LISTED_GAP_COUNT = 3;
 const MAX_ORDERED_ROW_COUNT = 100000;  // The API's limit.
@@ -16,8 +16,7 @@ const MAX_ORDERED_ROW_COUNT = 100000;  // The API's limit.
 const resultPanel = new Panel({'search-results': createSearchResult});
 
 function getSelection() {
-  return getStates(
-      'from', 'to', 'first_epoch', 'epoch_count', ...Object.keys(getEmptySearchState()));
+  return getStates('from', 'to', ...SEARCH_EPOCH_IDS, ...Object.keys(getEmptySearchState()));
 }
 
 export function refreshSearchView() {
@@ -29,11 +28,11 @@ export function refreshSearchView() {
 async function fetchPage(signal) {
   const request = buildSearchRequest();
   const {route, parameters, body} = request;
-  const epochs = {epoch: getState('first_epoch'), epoch_count: getState('epoch_count')};
+  const period = getPeriodParameters(SEARCH_EPOCH_IDS);
   const query = {
     ...parameters,
-    ...(epochs.epoch ? epochs : getStates('from', 'to')),
-    skip_unmerged: epochs.epoch || getState('to') ? '' : 'true',
+    ...period,
+    skip_unmerged: period.epoch || period.to ? '' : 'true',
     format: 'json'
   };
   // The API has no pages for time series and ingress shares.
@@ -42,18 +41,11 @@ async function fetchPage(signal) {
         query, {count: 'true', limit: `${PAGE_SIZE}`, offset: `${getPageOffset('page')}`});
   }
   const result = await fetchJson(route, query, {signal, body});
-  if (resultPanel.hasSelection(getSelection())) keepPeriod(result.summary.coverage);
-  return {request, result};
-}
-
-/** @param {Period} period */
-function keepPeriod(period) {
-  if (hasLinkedEpochs()) {
-    amendState({from: formatTime(period.start_us), to: formatTime(period.end_us)});
-    fillPeriodForm();
+  if (resultPanel.hasSelection(getSelection())) {
+    keepPeriod(SEARCH_EPOCH_IDS, result.summary.coverage);
+    resultPanel.amendSelection(getSelection());
   }
-  pinEpochs(period);
-  resultPanel.amendSelection(getSelection());
+  return {request, result};
 }
 
 /** @param {{request: SearchRequest, result: SearchResult}} data */

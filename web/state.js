@@ -11,6 +11,12 @@ export const PARAMETER_IDS = [
 ];
 export const TEXT_IDS = [...PARAMETER_IDS, 'source', 'summarize'];
 export const FILE_IDS = ['prefix_file', 'as_table'];
+// These tell files of one name apart.
+export const FILE_KEY_IDS = FILE_IDS.map((id) => `${id}_key`);
+
+// The state parameters that pin the epochs of a view.
+export const SEARCH_EPOCH_IDS = ['first_epoch', 'epoch_count'];
+export const BILL_EPOCH_IDS = ['bill_first_epoch', 'bill_epoch_count'];
 
 function parseFragment() {
   return new URLSearchParams(location.hash.slice(1));
@@ -37,7 +43,8 @@ export function formatFragment(changes) {
  * @param {TextRecord} changes
  */
 export function updateState(changes) {
-  history.pushState('epoch' in changes ? null : history.state, '', formatFragment(changes));
+  const entry = 'epoch' in changes ? {...history.state, isLive: false} : history.state;
+  history.pushState(entry, '', formatFragment(changes));
   window.dispatchEvent(new Event(STATE_EVENT));
 }
 
@@ -55,28 +62,26 @@ export function amendState(changes) {
  */
 export function setLiveEpoch(epoch) {
   if (epoch !== getState('epoch'))
-    history.replaceState({isLive: true}, '', formatFragment({epoch}));
-}
-
-/** @type {Set<string>} The epoch ranges that this tab has derived from its period. */
-const ownEpochRanges = new Set();
-
-function formatEpochRange() {
-  return `${getState('first_epoch')}+${getState('epoch_count')}`;
+    history.replaceState({...history.state, isLive: true}, '', formatFragment({epoch}));
 }
 
 /**
- * Makes further pages and links search the same epochs, even if the period is relative to now.
- * @param {Period} period
+ * Makes further pages and links show the same epochs, even if the period is relative to now. The
+ * history entry records that this tab chose them, which a pasted link's entry does not.
+ * @param {string[]} ids SEARCH_EPOCH_IDS or BILL_EPOCH_IDS.
+ * @param {EpochRange} period
  */
-export function pinEpochs(period) {
-  amendState({first_epoch: String(period.first_epoch), epoch_count: String(period.epoch_count)});
-  ownEpochRanges.add(formatEpochRange());
+export function pinEpochs([firstId, countId], period) {
+  const changes = {[firstId]: String(period.first_epoch), [countId]: String(period.epoch_count)};
+  history.replaceState({...history.state, ...changes}, '', formatFragment(changes));
 }
 
-/** True if the searched epochs come from a link, so that `from` and `to` may now mean others. */
-export function hasLinkedEpochs() {
-  return getState('first_epoch') !== '' && !ownEpochRanges.has(formatEpochRange());
+/**
+ * True if a view's epochs come from a link, so that `from` and `to` may now mean others.
+ * @param {string[]} ids
+ */
+export function hasLinkedEpochs(ids) {
+  return ids.some((id) => getState(id) !== '' && getState(id) !== history.state?.[id]);
 }
 
 /** Empty while the page follows the latest epoch. */

@@ -8,8 +8,6 @@ import {getEpochParameters, resolvePeriod} from './period.js';
 import {createTimeSeriesChart} from './rate_chart.js';
 import {getStates} from './state.js';
 
-/** @typedef {TimeRange & {first_epoch: number, epoch_count: number}} EpochRange */
-
 const MAX_POINT_COUNT = 288;
 const ROW_LIMIT = 50;
 const VOLUME_CLASS_COUNT = 4;
@@ -42,8 +40,12 @@ function getEpochUs(range) {
 async function fetchSeries(signal) {
   const period = await resolvePeriod(signal);
   if (period.reported_epoch_count === 0) throw new Error(format.NO_DATA_TEXT);
-  const intervalUs = Math.ceil(period.epoch_count / MAX_POINT_COUNT) * getEpochUs(period);
-  const query = {...getEpochParameters(period), interval: `${intervalUs / 1e6}s`, format: 'json'};
+  const range = {
+    first_epoch: period.first_epoch + period.pre_deployment_epoch_count,
+    epoch_count: period.epoch_count - period.pre_deployment_epoch_count
+  };
+  const intervalUs = Math.ceil(range.epoch_count / MAX_POINT_COUNT) * getEpochUs(period);
+  const query = {...getEpochParameters(range), interval: `${intervalUs / 1e6}s`, format: 'json'};
   return fetchJson('flows', query, {signal});
 }
 

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 from collections import Counter
+from urllib.parse import parse_qsl, urlencode
 
 import pytest
 from browser import PAGE_TIMEOUT_SECONDS, start_browser
@@ -319,15 +320,14 @@ def test_billing_keeps_its_customer_and_one_period_for_all_requests(page, open_v
     page.wait_until_loaded()
     assert len(page.read_table("#bills")) == 2 and "Café" in page.get_text("#bill-chart h3")
     page.download_file("#bills", "bills.csv")
-    requests = page.list_requests("billing")
-    assert len(requests) >= 3 and not any("from" in request for request in requests)
-    # The live view reloads its table periodically. No other request may choose a period.
-    periods = [(request["epoch"], request["epoch_count"]) for request in requests]
-    is_table = [
-        "intervals" not in request and request.get("format") != "csv" for request in requests
-    ]
-    assert set(periods) == {period for period, matches in zip(periods, is_table) if matches}
-    assert is_table.count(False) >= 2
+    # Only the first request may choose a period.
+    _, *requests = page.list_requests("billing")
+    state = dict(parse_qsl(page.browser.current_url.partition("#")[2]))
+    assert not any("from" in request for request in requests)
+    assert {(request["epoch"], request["epoch_count"]) for request in requests} == {
+        (state["bill_first_epoch"], state["bill_epoch_count"])
+    }
+    assert sum("intervals" in request or "format" in request for request in requests) >= 2
 
 
 def test_failed_download_is_announced_after_its_button_was_replaced(page, open_view):
@@ -376,21 +376,157 @@ def test_each_bill_has_its_chart_and_percentile(cluster, page, open_view, flows,
     assert sum(int(row["inbound_bytes"]) for row in intervals) == ipv4_bytes
 
 
-def test_bill_shows_the_byte_coverage_of_its_whole_period(page, open_view):
-    open_view()
+def modify_responses(page, route, function):
+    """Passes each JSON body of `route` through a JavaScript `function`, until the next reload."""
     page.browser.execute_script(
-        """const sendRequest = fetch;
-        const figures = {byte_coverage: 0.25, partial_byte_coverage: 1, unmeasured_epoch_count: 7};
-        fetch = async (url, options) => {
+        f"""const sendRequest = fetch;
+        fetch = async (url, options) => {{
             const response = await sendRequest(url, options);
-            if (!url.includes('billing?') || !response.ok) return response;
-            return Response.json((await response.json()).map(row => ({...row, ...figures})));
-        };
-        location.hash += '&view=billing';"""
+            if (!url.includes('{route}?') || url.includes('csv') || !response.ok) return response;
+            return Response.json(({function})(await response.json()), response);
+        }};"""
     )
+
+
+def paste_link(page, **state):
+    """Opens a link in the same tab without a reload."""
+    page.browser.get(f"{page.browser.current_url.partition('#')[0]}#{urlencode(state)}")
+    page.wait_for_text("[aria-current=true]", state["view"].title())
+    page.wait_until_loaded()
+
+
+def test_bill_shows_the_byte_coverage_of_its_whole_period(page, open_view, period):
+    open_view()
+    figures = "byte_coverage: 0.25, partial_byte_coverage: 1, unmeasured_epoch_count: 7"
+    modify_responses(page, "billing", f"rows => rows.map(row => ({{...row, {figures}}}))")
+    paste_link(page, view="billing", **period)
     page.wait_for_text("#bills", "7 epochs")
     cells = [row["Byte coverage"] for row in page.read_table("#bills")]
     assert cells == ["25% (7 epochs not measured)"] * 2
+
+
+@pytest.mark.parametrize("selector", ["#bills", "#bill-chart"])
+def test_download_of_a_changed_bill_updates_the_table_instead(page, open_view, selector):
+    open_view(view="billing")
+    modify_responses(page, "billing", "rows => rows.map(row => ({...row, billable_bps: 777e9}))")
+    page.click_element(f"{selector} .download")
+    page.wait_for_text("#download-error", "The bills have changed")
+    page.wait_for_text("#bills", "777 Gbit/s")
+    page.wait_for_text("#bill-chart", "95th percentile: 777 Gbit/s")
+
+
+def test_chart_of_a_changed_bill_updates_the_table(page, open_view):
+    open_view(view="billing")
+    modify_responses(page, "billing", "rows => rows.map(row => ({...row, billable_bps: 777e9}))")
+    page.click_element("#bills tbody tr", "Café")
+    page.wait_for_text("#bills", "777 Gbit/s")
+    page.wait_for_text("#bill-chart h3", "Café")
+
+
+def test_chart_belongs_to_a_customer_that_matches_the_search(page, open_view):
+    open_view(view="billing", customer=CUSTOMER, basis="prefix", customer_filter="cafe")
+    page.wait_for_text("#bill-chart h3", "Café")
+
+
+def test_billing_has_the_period_of_the_command_line(cluster, page, open_view, period):
+    start_seconds = cluster.description["start_us"] / 10**6
+    open_view(view="billing", **{"from": start_seconds + 0.5})
+    assert page.get_text("#bills").startswith(format_epoch_start(cluster, 1))
+    open_view(view="billing", **{"from": ""})
+    epoch_count = 30 * 86400 * 10**6 // cluster.description["epoch_us"]
+    assert page.get_text("#bills").startswith(format_epoch_start(cluster, 2 - epoch_count))
+
+
+def test_link_to_a_relative_period_has_the_same_bills(cluster, page, open_view, period):
+    epochs = {"bill_first_epoch": cluster.first_epoch, "bill_epoch_count": 2}
+    open_view(view="billing", to="", **epochs, **{"from": "5m"})
+    assert page.get_text("#bills").startswith(f"{period['from']} to {period['to']}")
+
+
+def test_intervals_file_has_only_the_basis_of_the_chart(cluster, page, open_view, tmp_path):
+    table_path = tmp_path / "ports.csv"
+    start = cluster.description["start_us"] // 10**6
+    table_path.write_text(f"customer,router,port,from\nCafé,ams,uplink,{start}\n")
+    cluster.run_client("billing", "register", table_path)
+    try:
+        open_view(view="billing", customer="Café", basis="port")
+        intervals = parse_csv(page.download_file("#bill-chart", "intervals.csv"))
+        assert {row["basis"] for row in intervals} == {"port"}
+    finally:
+        cluster.run_client("billing", "withdraw", table_path)
+
+
+def test_second_link_and_update_keep_the_linked_epochs(cluster, page, open_view, period):
+    link = {"view": "search", "first_epoch": cluster.first_epoch, "epoch_count": 2, "from": "5m"}
+    open_view(to="", **link)
+    paste_link(page, protocol="tcp", **link)
+    page.enter_text("#protocol", "udp\n")
+    page.wait_until_loaded()
+    assert page.get_text(RESULTS).startswith(f"{period['from']} to {period['to']}")
+    open_view(to="", prefix_file="bots.txt", **link)
+    page.click_element("#period button")
+    assert f"first_epoch={cluster.first_epoch}" in page.browser.current_url
+
+
+def search_list(page, path, address):
+    path.parent.mkdir(exist_ok=True)
+    path.write_text(address + "\n")
+    page.find_element("#prefix_file").send_keys(str(path))
+    page.click_element("#search .primary")
+    page.wait_for_text(f"{RESULTS} td", address)
+
+
+def test_back_tells_lists_of_one_name_apart(page, open_view, flows, tmp_path):
+    first, second = sorted({flow["src_addr"] for flow in flows})[:2]
+    open_view(view="search", prefix_list="src_addr", group_by="src_addr")
+    search_list(page, tmp_path / "a/bots.txt", first)
+    search_list(page, tmp_path / "b/bots.txt", second)
+    page.browser.back()
+    page.wait_for_text(f"{RESULTS} td", first)
+    assert [row["Source"] for row in page.read_table(RESULTS)] == [first]
+
+
+def test_edited_list_is_requested_again(page, open_view, flows, tmp_path):
+    open_view(view="search")
+    search_list(page, tmp_path / "bots.txt", flows[0]["src_addr"])
+    (tmp_path / "bots.txt").write_text("# Nothing is blocked at present.\n")
+    os.utime(tmp_path / "bots.txt", (1, 1))
+    page.click_element("#search .primary")
+    page.wait_for_text(RESULTS, "has changed on disk")
+
+
+def test_preset_keeps_the_minimum_distinct_count(page, open_view):
+    open_view(view="search", group_by="dst_addr", distinct="src_port", min_distinct=7)
+    page.select_option("#search-preset", "Sources by peer count")
+    assert "min_distinct=7" in page.browser.current_url
+
+
+def test_truncated_path_in_a_link_is_not_listed(cluster, page, open_view):
+    open_view(epoch=cluster.first_epoch, path='["fra","co')
+    assert "is not listed" in page.get_text("#paths")
+
+
+def test_action_list_has_everything_that_status_reports(page, open_view):
+    open_view()
+    modify_responses(
+        page,
+        "status",
+        """status => {
+            status.controller.last_feed_update_us -= 100e6;
+            status.controller.routers_without_requested_key = ['ams'];
+            status.deployment.nodes_behind = [{node: 'fra'}];
+            status.deployment.next_certificate_expiry = {node: 'feed', time_us: status.time_us};
+            return status;
+        }""",
+    )
+    for text in ("feed has not reported", "hash key: ams", "behind: fra", "Certificate expiry"):
+        page.wait_for_text("#actions", text)
+
+
+def test_traffic_chart_starts_with_the_deployment_and_names_its_interval(cluster, page, open_view):
+    open_view(view="traffic", **{"from": format_epoch_start(cluster, -1000)})
+    seconds = cluster.description["epoch_us"] // 10**6
+    assert f"mean of up to {seconds} s" in page.get_text("#traffic-chart")
 
 
 def test_period_without_data_says_so(page, open_view):

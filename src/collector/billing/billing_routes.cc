@@ -54,6 +54,22 @@ EpochRange resolve_period(const ApiRequest& request, BillingService& service, co
   return range;
 }
 
+ApiResponse format_statements(BillingService& service, const StatementRequest& selection,
+                              TableFormat format, const std::stop_token& cancellation) {
+  if (selection.lists_intervals) {
+    auto statements = service.compute_statements(selection, cancellation);
+    if (!service.find_billed_totals(selection.range)) {
+      if (const auto bills = service.find_closed_bills(selection.range))
+        match_closed_bills(*bills, statements);
+    }
+    return format_intervals(statements, format);
+  }
+  std::optional<std::string> bills = service.find_closed_bills(selection.range);
+  if (!bills)
+    bills = encode_bills(service.compute_statements(selection, cancellation), /*is_closed=*/false);
+  return format_bills(*bills, selection.customer, format);
+}
+
 ApiRoute make_statement_route(const ApiContext& context, BillingService& service,
                               const PeerClocks& clocks) {
   const auto handle = [&, clocks](const ApiRequest& request) {
@@ -66,19 +82,12 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
         now_us < clocks.get_passed_time_us()) {
       check_clock(context, clocks);  // A slow clock may have truncated the period.
     }
-    if (selection.lists_intervals) {
-      auto statements = service.compute_statements(selection, request.cancellation);
-      if (!service.find_billed_totals(selection.range)) {
-        if (const auto bills = service.find_closed_bills(selection.range))
-          match_closed_bills(*bills, statements);
-      }
-      return format_intervals(statements, format);
-    }
-    std::optional<std::string> bills = service.find_closed_bills(selection.range);
-    if (!bills)
-      bills = encode_bills(service.compute_statements(selection, request.cancellation),
-                           /*is_closed=*/false);
-    return format_bills(*bills, selection.customer, format);
+    ApiResponse response = format_statements(service, selection, format, request.cancellation);
+    const EpochRange& range = selection.range;
+    response.headers = {{"Flowstitch-First-Epoch", std::to_string(range.first)},
+                        {"Flowstitch-Epoch-Count", std::to_string(range.get_epoch_count())},
+                        {"Flowstitch-Epoch-Us", std::to_string(timing.epoch_us)}};
+    return response;
   };
   return add_table_formats(
       {.method = "GET",
