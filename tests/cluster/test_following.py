@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+import tomllib
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -206,3 +207,50 @@ def test_export_repeats_its_templates_while_its_clock_stands_still(config_path):
             finally:
                 process.kill()
     assert set_ids.count(TEMPLATE_SET_ID) >= 2
+
+
+def start_shard(stack, collectors, shard, *options, first_clock_offset_us=0):
+    for index in range(3 * shard, 3 * shard + 3):
+        offset_us = first_clock_offset_us if index == 0 else 0
+        stack.enter_context(collectors.run_replica(index, *options, clock_offset_us=offset_us))
+
+
+def test_expiry_on_one_shard_removes_no_row(tmp_path):
+    collectors = Collectors(tmp_path, 3)
+    collectors.initialize_deployment("--shards=2")
+    config_path, old_epoch = collectors.get_config_path(), get_past_epoch(100)
+    query = ["query", FILTER, "--format=jsonl", "--from=3h", f"--state-directory={tmp_path}/state"]
+
+    def follow_until(epoch):
+        upload_routers(config_path, epoch, 1)
+        with run_follower(config_path, tmp_path, *query, "--revision-window=600"):
+            output_path = tmp_path / "output"
+            wait_until(lambda: f'"epoch":{epoch}' in output_path.read_text(), TIMEOUT_SECONDS)
+
+    with ExitStack() as stack:
+        start_shard(stack, collectors, 0)
+        with ExitStack() as first_run:
+            start_shard(first_run, collectors, 1)
+            collectors.wait_until_ready()
+            follow_until(old_epoch)
+            upload_routers(config_path, get_past_epoch(5), 1)
+        start_shard(stack, collectors, 1, "--retention-days=0.03")
+        expired_paths = [tmp_path / f"collector-{index}/epochs/{old_epoch}" for index in (3, 4, 5)]
+        wait_until(lambda: not any(map(Path.exists, expired_paths)), TIMEOUT_SECONDS)
+        follow_until(get_past_epoch(2))
+    lines = (tmp_path / "output").read_text().splitlines()
+    assert {json.loads(line)["change"] for line in lines} == {"new"}
+
+
+def test_follower_outvotes_a_fast_collector_clock(tmp_path):
+    collectors = Collectors(tmp_path, 3)
+    collectors.initialize_deployment()
+    config_path = collectors.get_config_path()
+    address = tomllib.loads(config_path.read_text())["collector"][0]["api_address"]
+    with ExitStack() as stack:
+        start_shard(stack, collectors, 0, first_clock_offset_us=7200 * 10**6)
+        collectors.wait_until_ready()
+        upload_routers(config_path, get_past_epoch(15), 1)
+        options = [FILTER, "--format=jsonl", "--from=30m", f"--url=https://{address}"]
+        with run_follower(config_path, tmp_path, "query", *options):
+            wait_for_lines(tmp_path, 1)

@@ -41,17 +41,74 @@ int64_t EpochFollower::resolve_period_start_us() const {
   return std::max<int64_t>(to_us - kDefaultPeriodUs, 0);
 }
 
+ApiRequest EpochFollower::make_period_from(int64_t from_us) const {
+  ApiRequest period = options_.period;
+  period.parameters.erase("from");
+  period.parameters.emplace("from", format_exact_time(from_us));
+  return period;
+}
+
+// After a crash beside a down replica, a shard serves only its later epochs. The earlier ones stay
+// open, and are output when they return.
+EpochListing EpochFollower::list_open_epochs() {
+  try {
+    EpochListing listing = source_.list_epochs(make_period_from(*state_.get_open_start_us()));
+    served_start_us_.reset();
+    return listing;
+  } catch (const UnavailableError& error) {
+    if (!options_.is_continuous) throw;
+    if (!served_start_us_) {
+      served_start_us_ = find_served_start_us();
+      if (!served_start_us_) throw;
+      log_warning("{}; continuing from {}, and retrying the earlier epochs", error.what(),
+                  format_time(*served_start_us_));
+    }
+  }
+  return source_.list_epochs(make_period_from(*served_start_us_));
+}
+
+// Bisects the open epochs. Throws UnavailableError if not even the last ended one is served.
+std::optional<int64_t> EpochFollower::find_served_start_us() {
+  const EpochListing clock = source_.list_epochs({.parameters = {{"from", "now"}}});
+  if (clock.epoch_us == 0) return std::nullopt;
+  const auto last = static_cast<Epoch>(clock.time_us / clock.epoch_us) - 1;
+  auto refused = static_cast<Epoch>(*state_.get_open_start_us() / clock.epoch_us);
+  if (refused >= last) return std::nullopt;
+  Epoch served = last;
+  source_.list_epochs(make_period_request({served, last}));
+  while (served - refused > 1) {
+    const Epoch middle = refused + (served - refused) / 2;
+    try {
+      source_.list_epochs(make_period_request({middle, last}));
+      served = middle;
+    } catch (const UnavailableError&) {
+      refused = middle;
+    }
+  }
+  return clock.get_start_us(served + 1);  // Exporting an epoch also lists its predecessor.
+}
+
+void EpochFollower::report_expiry(const EpochListing& listing) {
+  if (listing.last_expired_epoch.value_or(0) <= reported_expired_epoch_) return;
+  const std::optional<int64_t> output_us = state_.find_last_output_start_us();
+  if (output_us >= listing.get_start_us(*listing.last_expired_epoch)) return;
+  report_expired_epochs(listing, format_time(output_us ? *output_us + listing.epoch_us
+                                                       : *state_.get_open_start_us()));
+  reported_expired_epoch_ = *listing.last_expired_epoch;
+}
+
 void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch) {
   state_.reopen_skipped_period(now_us);
   if (poll_count_ == 0 && !state_.has_marked_epoch()) {
     state_.extend_period(resolve_period_start_us());
   }
-  ApiRequest period = options_.period;
-  period.parameters.erase("from");
-  period.parameters.emplace("from", format_exact_time(*state_.get_open_start_us()));
-  const std::vector<EpochRevision> epochs = source_.list_epochs(period);
+  const EpochListing listing = list_open_epochs();
+  report_expiry(listing);
+  const std::vector<EpochRevision>& epochs = listing.epochs;
   const std::vector<EpochRevision> previous_epochs = std::exchange(previous_epochs_, epochs);
-  const int64_t window_start_us = now_us - options_.revision_window_minutes * 60 * kSecondUs;
+  // One fast clock must not end the window.
+  const int64_t window_start_us =
+      std::min(now_us, listing.time_us) - options_.revision_window_minutes * 60 * kSecondUs;
   for (const EpochRevision& epoch : epochs) {
     check_stop_signal();
     if (!state_.is_final(epoch.start_us) && state_.is_unprocessed(epoch.start_us, epoch.revision)) {
@@ -62,13 +119,20 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
       state_.set_record_count(epoch.start_us, epoch.record_count);
       state_.mark_processed(epoch.start_us, epoch.revision);
     }
-    if (epoch.get_end_us() < window_start_us) state_.finalize_through(epoch.start_us);
+    if (!served_start_us_ && epoch.get_end_us() < window_start_us)
+      state_.finalize_through(epoch.start_us);
   }
   if (poll_count_++ % kPollsPerCompletenessCheck != 0 || epochs.empty()) return;
-  finalize_complete_epochs(epochs);
-  Epoch first = epochs.front().epoch;
-  first -= std::min<Epoch>(first - kFirstTimedEpoch, kMaxCountedEpochCount);
-  report_late_records(source_.list_epochs(make_period_request({first, epochs.back().epoch})));
+  // These requests include epochs that are not being output, so their failure stops nothing.
+  try {
+    finalize_complete_epochs(epochs);
+    Epoch first = epochs.front().epoch;
+    first -= std::min<Epoch>(first - kFirstTimedEpoch, kMaxCountedEpochCount);
+    report_late_records(
+        source_.list_epochs(make_period_request({first, epochs.back().epoch})).epochs);
+  } catch (const UnavailableError& error) {
+    log_warning("cannot check earlier epochs for late records: {}", error.what());
+  }
 }
 
 // A late object revises its own epoch and the next one, and can move packets between the two. An
@@ -82,7 +146,7 @@ void EpochFollower::finalize_complete_epochs(const std::vector<EpochRevision>& e
     if (!is_processed(epoch)) return;
     const EpochRange range{epoch.epoch - 1, epoch.epoch + 1};
     if (!state_.is_final(epoch.start_us) && source_.is_complete(range) &&
-        std::ranges::all_of(source_.list_epochs(make_period_request(range)), is_processed)) {
+        std::ranges::all_of(source_.list_epochs(make_period_request(range)).epochs, is_processed)) {
       state_.finalize_epoch(epoch.start_us);
     }
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "client/follow/epoch_source.h"
@@ -32,6 +33,10 @@ class EpochFollower {
 
  private:
   int64_t resolve_period_start_us() const;
+  ApiRequest make_period_from(int64_t from_us) const;
+  EpochListing list_open_epochs();
+  std::optional<int64_t> find_served_start_us();
+  void report_expiry(const EpochListing& listing);
   void finalize_complete_epochs(const std::vector<EpochRevision>& epochs);
   void report_late_records(const std::vector<EpochRevision>& epochs);
 
@@ -39,6 +44,9 @@ class EpochFollower {
   FollowState& state_;
   const FollowOptions& options_;
   std::vector<EpochRevision> previous_epochs_;  // As the previous poll listed them.
+  // Set while the collectors serve only the epochs from this time on.
+  std::optional<int64_t> served_start_us_;
+  Epoch reported_expired_epoch_ = 0;
   uint64_t poll_count_ = 0;
 };
 

@@ -1,10 +1,18 @@
 #include "client/follow/epoch_source.h"
 
+#include <algorithm>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "client/api/query_client.h"
+#include "common/base/log.h"
 
 namespace flowstitch::client {
+namespace {
+
+constexpr int64_t kMaxTrustedClockOffsetUs = 10 * kSecondUs;
+
+}  // namespace
 
 ApiRequest make_period_request(const EpochRange& range) {
   ApiRequest request;
@@ -12,19 +20,46 @@ ApiRequest make_period_request(const EpochRange& range) {
   return request;
 }
 
-int64_t ApiEpochSource::fetch_time_us() {
-  return nlohmann::json::parse(client_.fetch({.path = "/v1/replica"})).at("time_us");
+bool has_expired(EpochSource& source, Epoch epoch) {
+  return source.list_epochs(make_period_request({epoch, epoch})).last_expired_epoch.has_value();
 }
 
-std::vector<EpochRevision> ApiEpochSource::list_epochs(const ApiRequest& period) {
+void report_expired_epochs(const EpochListing& listing, std::string_view period_start) {
+  log_warning(
+      "the epochs from {} to {} expired before they were output, so some or all of their flows "
+      "are omitted",
+      period_start, format_time(listing.get_start_us(listing.last_expired_epoch.value() + 1)));
+}
+
+// If this host and one collector disagree, the median of all their clocks decides. Of two equally
+// supported times, the earlier one omits no flow.
+int64_t ApiEpochSource::fetch_time_us() {
+  const int64_t time_us =
+      nlohmann::json::parse(client_.fetch({.path = "/v1/replica"})).at("time_us");
+  if (std::abs(time_us - read_clock_us()) <= kMaxTrustedClockOffsetUs) return time_us;
+  std::vector times_us = {read_clock_us()};
+  const auto status = nlohmann::json::parse(
+      client_.fetch({.path = "/v1/status", .parameters = {{"replicas", "true"}}}));
+  for (const auto& replica : status.at("replicas")) {
+    if (replica.contains("time_us")) times_us.push_back(replica.at("time_us"));
+  }
+  std::ranges::sort(times_us);
+  return times_us[(times_us.size() - 1) / 2];
+}
+
+EpochListing ApiEpochSource::list_epochs(const ApiRequest& period) {
   const auto response =
       nlohmann::json::parse(client_.fetch({.path = "/v1/epochs", .parameters = period.parameters}));
-  std::vector<EpochRevision> epochs;
+  EpochListing listing;
   for (const auto& epoch : response.at("epochs")) {
-    epochs.push_back(
+    listing.epochs.push_back(
         {epoch.at("epoch"), epoch.at("start_us"), epoch.at("revision"), epoch.at("record_count")});
   }
-  return epochs;
+  const auto expired = response.value("last_expired_epoch", nlohmann::json());
+  if (!expired.is_null()) listing.last_expired_epoch = expired.get<Epoch>();
+  listing.epoch_us = response.value("epoch_us", listing.epoch_us);
+  listing.time_us = response.value("time_us", listing.time_us);
+  return listing;
 }
 
 bool ApiEpochSource::is_complete(const EpochRange& range) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/api/time_range.h"
@@ -20,21 +22,38 @@ struct EpochRevision {
   bool operator==(const EpochRevision&) const = default;
 };
 
+// Collectors up to release 0.5.0 state only `epochs`.
+struct EpochListing {
+  std::vector<EpochRevision> epochs;  // Those that have data, ascending.
+  // The last epoch of the period that a shard has deleted. Up to it, `epochs` lack flows.
+  std::optional<Epoch> last_expired_epoch;
+  int64_t epoch_us = 0;
+  int64_t time_us = INT64_MAX;  // On the collector's clock.
+
+  int64_t get_start_us(Epoch epoch) const { return static_cast<int64_t>(epoch) * epoch_us; }
+};
+
 // The epochs of all shards. Every call may throw UnavailableError.
 class EpochSource {
  public:
   virtual ~EpochSource() = default;
 
-  // The time on a collector's clock.
+  // The time on the collectors' clocks.
   virtual int64_t fetch_time_us() = 0;
-  // The ascending epochs that have data. Only the time range parameters of `period` are used.
-  virtual std::vector<EpochRevision> list_epochs(const ApiRequest& period) = 0;
+  // Only the time range parameters of `period` are used.
+  virtual EpochListing list_epochs(const ApiRequest& period) = 0;
   // True if all manifests, batches and the routing history of each epoch are saved.
   virtual bool is_complete(const EpochRange& range) = 0;
   virtual void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) = 0;
 };
 
 ApiRequest make_period_request(const EpochRange& range);
+
+// Call it after reading the epoch: if it returns true, absent flows were deleted and not revised.
+bool has_expired(EpochSource& source, Epoch epoch);
+
+// Logs that the epochs up to the listing's last expired one lack flows in the output.
+void report_expired_epochs(const EpochListing& listing, std::string_view period_start);
 
 class ApiEpochSource final : public EpochSource {
  public:
@@ -43,7 +62,7 @@ class ApiEpochSource final : public EpochSource {
       : client_(client), is_resumable_(is_resumable) {}
 
   int64_t fetch_time_us() override;
-  std::vector<EpochRevision> list_epochs(const ApiRequest& period) override;
+  EpochListing list_epochs(const ApiRequest& period) override;
   bool is_complete(const EpochRange& range) override;
   void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override;
 

@@ -59,6 +59,17 @@ std::optional<int64_t> FollowState::get_open_start_us() const {
   return revisions_.begin()->first;
 }
 
+bool FollowState::has_log_before(int64_t start_us) const {
+  const auto next = revisions_.lower_bound(start_us);
+  return next != revisions_.begin() && has_log(std::prev(next)->first);
+}
+
+std::optional<int64_t> FollowState::find_last_output_start_us() const {
+  const auto entry = std::find_if(revisions_.rbegin(), revisions_.rend(),
+                                  [](const auto& candidate) { return !candidate.second.empty(); });
+  return entry == revisions_.rend() ? std::nullopt : std::optional(entry->first);
+}
+
 bool FollowState::is_unprocessed(int64_t start_us, const std::string& revision) const {
   const auto entry = revisions_.find(start_us);
   return entry == revisions_.end() || entry->second != revision;

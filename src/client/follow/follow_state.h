@@ -24,6 +24,9 @@ class FollowState {
 
   const std::string& get_directory() const { return directory_; }
   bool has_marked_epoch() const { return !revisions_.empty(); }
+  bool has_log_before(int64_t start_us) const;
+  // The start of the last epoch that was output, or at least finalized.
+  std::optional<int64_t> find_last_output_start_us() const;
   // Saves that the period starts no later than `from_us`. Call it before any epoch is marked.
   void extend_period(int64_t from_us);
   // Epochs that end by this time are final. Empty in a new state.

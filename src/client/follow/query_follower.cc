@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "client/follow/output_file.h"
 #include "client/follow/row_changes.h"
 #include "client/follow/stop_signal.h"
+#include "common/base/log.h"
 #include "common/formats/text.h"
 #include "common/protocol/object.h"
 
@@ -52,16 +54,23 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
   request.parameters.emplace("limit", std::to_string(kMaxFollowedRowCount + 1));
   request.is_resumable = true;
 
-  const auto fetch_result = [&](Epoch epoch) {
-    set_epoch_range(request, {epoch, epoch});
-    return client.fetch(request);
-  };
+  ApiEpochSource source(client, /*is_resumable=*/true);
   OutputFile output("-");
+  bool has_header = false;
+  const auto fetch_rows = [&](Epoch epoch) {
+    set_epoch_range(request, {epoch, epoch});
+    std::string result = client.fetch(request);
+    std::string_view rows = result;
+    const std::string_view line = format == "jsonl" ? "" : take_line(rows);
+    if (!line.empty() && !std::exchange(has_header, true)) {
+      output.append_bytes(prepend_change(format, "change", line));
+    }
+    return result.erase(0, result.size() - rows.size());
+  };
   std::optional<FollowState> state;
   const auto print_changes = [&](const EpochRevision& epoch) {
-    const std::string result = fetch_result(epoch.epoch);
-    std::string_view rows = result;
-    if (format != "jsonl") take_line(rows);
+    const std::string rows = fetch_rows(epoch.epoch);
+    if (state->has_log(epoch.start_us) && has_expired(source, epoch.epoch)) return;
     if (std::ranges::count(rows, '\n') > kMaxFollowedRowCount) {
       throw InputError("more than {} flows of epoch {} match; narrow the filter, or use export",
                        kMaxFollowedRowCount, epoch.epoch);
@@ -72,15 +81,18 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
     output.sync_file();  // Before the log, so that a crash repeats rows and omits none.
     state->replace_log(epoch.start_us, rows);
   };
-  ApiEpochSource source(client, /*is_resumable=*/true);
   run_sessions(options.is_continuous, [&] {
     if (!state) {
-      // An epoch without data yields the header, and any error in the request, at once.
-      const std::string result = fetch_result(kFirstTimedEpoch + 1);
-      std::string_view header = result;
+      // An epoch without data yields the header, and any error in the request, before a state
+      // directory belongs to that request. A shard may serve only later epochs.
+      source.fetch_time_us();  // Retries the session while no collector answers.
+      try {
+        fetch_rows(kFirstTimedEpoch + 1);
+      } catch (const UnavailableError& error) {
+        log_warning("cannot check the request before its first epoch: {}", error.what());
+      }
       state.emplace(options.state_directory,
                     fmt::format("query --format {} --fields {}", format, fields));
-      if (!header.empty()) output.append_bytes(prepend_change(format, "change", take_line(header)));
     }
     EpochFollower(source, *state, options).follow_epochs(print_changes);
   });

@@ -3,84 +3,16 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <cstring>
 #include <filesystem>
-#include <thread>
-#include <utility>
-
-#include <boost/asio/connect.hpp>
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ip/udp.hpp>
 
 #include "client/follow/output_file.h"
+#include "client/ipfix/socket_destination.h"
 #include "common/base/error.h"
 #include "common/base/file_descriptor.h"
-#include "common/config/deployment.h"
 
 namespace flowstitch::client {
 namespace {
-
-namespace asio = boost::asio;
-
-using Clock = std::chrono::steady_clock;
-
-// Datagrams go out in bursts of this duration, which a default receive buffer holds.
-constexpr std::chrono::microseconds kBurstDuration(500);
-// Sends to a stopped collector succeed until its ICMP error or TCP reset arrives. The first message
-// after an idle period holds only templates, and the records wait this long for that error.
-constexpr std::chrono::milliseconds kRefusalTimeout(300);
-constexpr std::chrono::seconds kMinIdleDuration(1);
-
-template <typename Protocol>
-class SocketDestination : public Destination {
- public:
-  explicit SocketDestination(const std::string& target) : target_(target) {
-    const Address address = parse_address(target.substr(target.find("//") + 2));
-    boost::system::error_code error;
-    const auto endpoints = typename Protocol::resolver(io_context_)
-                               .resolve(address.host, std::to_string(address.port), error);
-    if (!error) asio::connect(socket_, endpoints, error);
-    check_error(error);
-  }
-
-  void send_message(std::string_view message) override {
-    const bool was_idle = Clock::now() - last_send_time_ >= kMinIdleDuration;
-    boost::system::error_code error;
-    while (!message.empty() && !error) {
-      message.remove_prefix(socket_.send(asio::buffer(message), 0, error));
-    }
-    check_error(error);
-    if (was_idle) std::this_thread::sleep_for(kRefusalTimeout);
-    last_send_time_ = Clock::now();
-  }
-
- private:
-  void check_error(boost::system::error_code error) const {
-    if (error) throw UnavailableError("cannot send to {}: {}", target_, error.message());
-  }
-
-  std::string target_;
-  asio::io_context io_context_;
-  typename Protocol::socket socket_{io_context_};
-  Clock::time_point last_send_time_;
-};
-
-class UdpDestination final : public SocketDestination<asio::ip::udp> {
- public:
-  UdpDestination(const std::string& target, double datagrams_per_second)
-      : SocketDestination(target), interval_(std::llround(1e9 / datagrams_per_second)) {}
-
-  void send_message(std::string_view message) override {
-    const Clock::time_point now = Clock::now();
-    if (next_send_time_ > now + kBurstDuration) std::this_thread::sleep_until(next_send_time_);
-    SocketDestination::send_message(message);
-    next_send_time_ = std::max(next_send_time_, now - kBurstDuration) + interval_;
-  }
-
- private:
-  std::chrono::nanoseconds interval_;
-  Clock::time_point next_send_time_;
-};
 
 class FileDestination final : public Destination {
  public:
@@ -142,12 +74,8 @@ class FileDestination final : public Destination {
 
 std::unique_ptr<Destination> open_destination(const std::string& target,
                                               double datagrams_per_second) {
-  if (target.starts_with("udp://")) {
-    return std::make_unique<UdpDestination>(target, datagrams_per_second);
-  }
-  if (target.starts_with("tcp://")) {
-    return std::make_unique<SocketDestination<asio::ip::tcp>>(target);
-  }
+  if (target.starts_with("udp://")) return open_udp_destination(target, datagrams_per_second);
+  if (target.starts_with("tcp://")) return open_tcp_destination(target);
   if (target.find("://") != std::string::npos) {
     throw InputError("destination '{}' must start with udp:// or tcp://, or be a file", target);
   }

@@ -21,9 +21,9 @@ void run_export_job(const ApiClient& client, const ExportJob& job) {
         exporter.export_growth(*state, epoch);
       });
     }
-    for (const EpochRevision& epoch : source.list_epochs(options.period)) {
-      exporter.export_epoch(epoch.epoch);
-    }
+    const EpochListing listing = source.list_epochs(options.period);
+    if (listing.last_expired_epoch) report_expired_epochs(listing, "the start of the period");
+    for (const EpochRevision& epoch : listing.epochs) exporter.export_epoch(epoch.epoch);
   });
 }
 

@@ -59,8 +59,9 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
   size_t queue_capacity = kReservedRowCount;
   const auto send_queued_rows = [&] {
     // Listed after the rows were read, so that these revisions reflect every object that they do.
-    for (const EpochRevision& neighbor :
-         source_.list_epochs(make_period_request({epoch.epoch - 1, epoch.epoch + 1}))) {
+    const Epoch first = epoch.epoch - (state.has_log_before(epoch.start_us) ? 1 : 0);
+    const EpochListing listing = source_.list_epochs(make_period_request({first, epoch.epoch + 1}));
+    for (const EpochRevision& neighbor : listing.epochs) {
       if (neighbor.epoch != epoch.epoch) withhold_excess(state, neighbor, log, queued_rows);
     }
     send_reserved_rows(state, epoch.start_us, log, queued_rows);
@@ -76,6 +77,7 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
     }
   });
   if (!queued_rows.empty()) send_queued_rows();
+  if (!exported.empty() && has_expired(source_, epoch.epoch)) exported.clear();
   exported.rehash(0);
   excesses_[epoch.start_us] = {epoch.revision, std::move(exported)};
   log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch.epoch);
@@ -93,6 +95,7 @@ void Exporter::withhold_excess(const FollowState& state, const EpochRevision& ne
     source_.read_flows(neighbor.epoch, [&](std::span<const FlowRow> neighbor_rows) {
       for (FlowRow row : neighbor_rows) subtract_common_volume(row, excess.volumes);
     });
+    if (!excess.volumes.empty() && has_expired(source_, neighbor.epoch)) excess.volumes.clear();
     excess.volumes.rehash(0);
   }
   std::vector<LogEntry> entries;

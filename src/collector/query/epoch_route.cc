@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
 
@@ -36,8 +37,18 @@ void add_local_statuses(MergeService& merge_service, const EpochRange& range, bo
   }
 }
 
-void add_remote_statuses(const ApiContext& context, ApiRequest request, const EpochRange& range,
-                         EpochStatuses& statuses) {
+// Returns 0 if no epoch of `range` has expired on this shard.
+Epoch find_last_expired_epoch(const ApiContext& context, const EpochRange& range) {
+  const Epoch first_needed =
+      std::max(range.first, context.deployment.collectors.at(context.collector_index).first_epoch);
+  const Epoch end = std::min(context.store.get_first_served_epoch(), range.last + 1);
+  return end > first_needed ? end - 1 : 0;
+}
+
+// Returns the last epoch of `range` that has expired on another shard, or 0.
+Epoch add_remote_statuses(const ApiContext& context, ApiRequest request, const EpochRange& range,
+                          EpochStatuses& statuses) {
+  Epoch last_expired = 0;
   set_epoch_range(request, range);
   request.parameters.erase("local_shard");
   request.parameters.emplace("local_shard", "true");
@@ -51,7 +62,10 @@ void add_remote_statuses(const ApiContext& context, ApiRequest request, const Ep
       if (row.at("is_merged")) status.flow_count = row.at("flow_count").get<uint64_t>();
       add_status(status, statuses);
     }
+    const nlohmann::json expired = response.value("last_expired_epoch", nlohmann::json());
+    if (!expired.is_null()) last_expired = std::max(last_expired, expired.get<Epoch>());
   }
+  return last_expired;
 }
 
 ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
@@ -62,8 +76,10 @@ ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
       parse_epoch_range(request, timing, context.get_time_us(), kDefaultListedDurationUs);
   EpochStatuses statuses;
   add_local_statuses(merge_service, range, request.get_flag("wait"), statuses);
+  // After the statuses, so that it covers an expiry while they were read.
+  Epoch last_expired = find_last_expired_epoch(context, range);
   if (!is_local && range.get_epoch_count() > 0)
-    add_remote_statuses(context, request, range, statuses);
+    last_expired = std::max(last_expired, add_remote_statuses(context, request, range, statuses));
   auto rows = nlohmann::json::array();
   for (const auto& [epoch, status] : statuses) {
     rows.push_back({{"epoch", epoch},
@@ -74,7 +90,12 @@ ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
                     {"flow_count",
                      status.flow_count ? nlohmann::json(*status.flow_count) : nlohmann::json()}});
   }
-  return {nlohmann::json{{"epochs", std::move(rows)}}.dump()};
+  return {nlohmann::json{
+      {"epochs", std::move(rows)},
+      {"last_expired_epoch", last_expired == 0 ? nlohmann::json() : nlohmann::json(last_expired)},
+      {"epoch_us", timing.epoch_us},
+      {"time_us", context.get_time_us()}}
+              .dump()};
 }
 
 }  // namespace
@@ -89,7 +110,9 @@ ApiRoute make_epoch_route(const ApiContext& context, MergeService& merge_service
           .handle = std::bind_front(list_epochs, std::cref(context), std::ref(merge_service)),
           .response_description =
               "`epochs`: epoch, start_us, revision, record_count, is_merged and flow_count (null "
-              "until merged). The revision changes whenever the flows may have."};
+              "until merged). The revision changes whenever the flows may have. "
+              "`last_expired_epoch`: the last one of the period that a shard has deleted, or null. "
+              "`epoch_us`, `time_us`: the duration of an epoch, and this collector's time."};
 }
 
 }  // namespace flowstitch::collector

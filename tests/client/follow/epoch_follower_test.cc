@@ -22,15 +22,17 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
   bool is_complete(const EpochRange&) override { return false; }
   void read_flows(Epoch, const FlowRowHandler&) override {}
 
-  std::vector<EpochRevision> list_epochs(const ApiRequest& period) override {
+  EpochListing list_epochs(const ApiRequest& period) override {
     const EpochRange range = parse_epoch_range(period, timing_, now_us_, 3600 * kSecondUs);
-    std::vector<EpochRevision> epochs;
+    if (range.first < first_served_epoch_) throw UnavailableError("no quorum");
+    EpochListing listing{.epoch_us = timing_.epoch_us, .time_us = now_us_};
+    if (last_expired_epoch_ >= range.first) listing.last_expired_epoch = last_expired_epoch_;
     for (const auto& [epoch, record_count] : record_counts_) {
-      if (epoch < range.first || epoch > range.last) continue;
-      epochs.push_back(
+      if (epoch < range.first || epoch > range.last || epoch <= last_expired_epoch_) continue;
+      listing.epochs.push_back(
           {epoch, timing_.get_start_us(epoch), std::to_string(record_count), record_count});
     }
-    return epochs;
+    return listing;
   }
 
   // Starts from the state on disk in the middle of `current_epoch`, and returns what is output.
@@ -38,9 +40,12 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
     now_us_ = timing_.get_start_us(current_epoch) + timing_.epoch_us / 2;
     FollowState state(directory_.get_path());
     Epochs epochs;
-    EpochFollower(*this, state, options_).poll_epochs(now_us_, [&](const EpochRevision& epoch) {
-      epochs.push_back(epoch.epoch);
-    });
+    EpochFollower follower(*this, state, options_);
+    // A continuous follower outputs an epoch once two polls agree on it.
+    for (int index = 0; index <= options_.is_continuous; ++index) {
+      follower.poll_epochs(now_us_ + local_clock_offset_us_,
+                           [&](const EpochRevision& epoch) { epochs.push_back(epoch.epoch); });
+    }
     return epochs;
   }
 
@@ -49,6 +54,9 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
   FollowOptions options_;
   std::map<Epoch, uint64_t> record_counts_;
   int64_t now_us_ = 0;
+  int64_t local_clock_offset_us_ = 0;
+  Epoch first_served_epoch_ = 0;
+  Epoch last_expired_epoch_ = 0;
 };
 
 TEST_F(EpochFollowerTest, FromNowStartsWithTheEpochOfTheLaunch) {
@@ -79,6 +87,40 @@ TEST_F(EpochFollowerTest, TheRevisionWindowBeginsAtTheEndOfAnEpoch) {
   for (const uint64_t record_count : {1, 2}) {
     record_counts_[kLaunchEpoch] = record_count;
     EXPECT_EQ(poll_during(kLaunchEpoch + 1), Epochs{kLaunchEpoch});
+  }
+}
+
+TEST_F(EpochFollowerTest, AFastLocalClockDoesNotEndTheRevisionWindow) {
+  local_clock_offset_us_ = 7200 * kSecondUs;
+  for (const uint64_t record_count : {1, 2}) {
+    record_counts_[kLaunchEpoch] = record_count;
+    EXPECT_EQ(poll_during(kLaunchEpoch + 1), Epochs{kLaunchEpoch});
+  }
+}
+
+TEST_F(EpochFollowerTest, OutputsServedEpochsAtOnceAndTheOthersWhenTheyReturn) {
+  options_.is_continuous = true;
+  record_counts_[kLaunchEpoch] = 1;
+  EXPECT_EQ(poll_during(kLaunchEpoch + 1), Epochs{kLaunchEpoch});
+  first_served_epoch_ = kLaunchEpoch + 4;
+  record_counts_.insert({{kLaunchEpoch + 1, 1}, {kLaunchEpoch + 5, 1}, {kLaunchEpoch + 6, 1}});
+  EXPECT_THROW(poll_during(kLaunchEpoch + 3), UnavailableError);
+  EXPECT_EQ(poll_during(kLaunchEpoch + 200), (Epochs{kLaunchEpoch + 5, kLaunchEpoch + 6}));
+  first_served_epoch_ = 0;
+  EXPECT_EQ(poll_during(kLaunchEpoch + 201), Epochs{kLaunchEpoch + 1});
+}
+
+TEST_F(EpochFollowerTest, ReportsOnlyTheExpiredEpochsThatItHasNotOutput) {
+  record_counts_ = {{kLaunchEpoch, 1}, {kLaunchEpoch + 1, 1}};
+  poll_during(kLaunchEpoch + 1);
+  for (const Epoch offset : {0, 1}) {
+    last_expired_epoch_ = kLaunchEpoch + offset;
+    testing::internal::CaptureStderr();
+    poll_during(kLaunchEpoch + 1 + offset);
+    const std::string period = format_time(timing_.get_start_us(kLaunchEpoch + 1)) + " to " +
+                               format_time(timing_.get_start_us(kLaunchEpoch + 2)) + " expired";
+    const std::string log = testing::internal::GetCapturedStderr();
+    EXPECT_TRUE(offset == 0 ? log.empty() : log.find(period) != std::string::npos) << log;
   }
 }
 

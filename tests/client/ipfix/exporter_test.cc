@@ -41,8 +41,8 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   int64_t fetch_time_us() override { return 0; }
   bool is_complete(const EpochRange&) override { return is_complete_; }
 
-  std::vector<EpochRevision> list_epochs(const ApiRequest&) override {
-    return {{kEpoch, 300, revision_}, {kEpoch + 1, 360, revision_}};
+  EpochListing list_epochs(const ApiRequest&) override {
+    return {{{kEpoch, 300, revision_}, {kEpoch + 1, 360, revision_}}, last_expired_epoch_};
   }
 
   void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override {
@@ -168,6 +168,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   BytesByPort flows_;
   BytesByPort next_flows_;  // Of the next epoch.
   std::string revision_;
+  std::optional<Epoch> last_expired_epoch_;
   std::unique_ptr<Destination> file_;  // If set, it receives the messages.
   std::function<void()> before_message_;
   BytesByPort received_;
@@ -266,6 +267,16 @@ TEST_F(ExporterTest, BytesThatMoveBetweenEpochsAreExportedOnce) {
   flows_[1] += 5;  // The 50 bytes that moved are not withheld again.
   export_revision("c");
   EXPECT_EQ(received_[1], 625);
+}
+
+TEST_F(ExporterTest, BytesThatExpiredAreNotWithheldFromTheNextEpoch) {
+  flows_ = {{1, 100}, {2, 100}};
+  export_revision("a");
+  flows_.erase(1);
+  last_expired_epoch_ = kEpoch;
+  next_flows_ = {{1, 500}};
+  export_revision("b");
+  EXPECT_EQ(received_, (BytesByPort{{1, 600}, {2, 100}}));
 }
 
 TEST_F(ExporterTest, ResumesFromStateFormat1) {

@@ -1,0 +1,160 @@
+#include "client/ipfix/socket_destination.h"
+
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <thread>
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
+
+#include "client/follow/stop_signal.h"
+#include "common/base/error.h"
+#include "common/config/deployment.h"
+
+namespace flowstitch::client {
+namespace {
+
+namespace asio = boost::asio;
+
+using Clock = std::chrono::steady_clock;
+
+// Datagrams go out in bursts of this duration, which a default receive buffer holds.
+constexpr std::chrono::microseconds kBurstDuration(500);
+constexpr std::chrono::milliseconds kQueuePollInterval(1);
+// Sends to a stopped collector succeed until its ICMP error or TCP reset arrives. After an idle
+// period, the records wait this long for the probe's error.
+constexpr std::chrono::milliseconds kRefusalTimeout(300);
+constexpr std::chrono::seconds kMinIdleDuration(1);
+// A router reports a host as unreachable after three neighbor solicitations in 3 s.
+constexpr std::chrono::milliseconds kUnreachableHostTimeout(3500);
+constexpr std::chrono::seconds kMinLongIdleDuration(5);
+
+template <typename Protocol>
+class SocketDestination : public Destination {
+ protected:
+  explicit SocketDestination(const std::string& target) : target_(target) {
+    const Address address = parse_address(target.substr(target.find("//") + 2));
+    boost::system::error_code error;
+    const auto endpoints = typename Protocol::resolver(io_context_)
+                               .resolve(address.host, std::to_string(address.port), error);
+    if (!error) endpoint_ = asio::connect(socket_, endpoints, error);
+    check_error(error);
+  }
+
+  Clock::duration get_idle_duration() const { return Clock::now() - last_send_time_; }
+
+  void send_bytes(std::string_view bytes) {
+    while (!bytes.empty()) {
+      boost::system::error_code error;
+      bytes.remove_prefix(socket_.send(asio::buffer(bytes), 0, error));
+      if (error == asio::error::no_buffer_space) {
+        std::this_thread::sleep_for(kQueuePollInterval);  // The interface's queue dropped them.
+      } else {
+        check_error(error);
+      }
+    }
+    last_send_time_ = Clock::now();
+  }
+
+  // Waits until TCP has an acknowledgement for every byte, or UDP has resolved its next hop, and
+  // then for `error_timeout`. The next send reports an error that arrives in that time.
+  void confirm_delivery(Clock::duration error_timeout) {
+    const Clock::time_point start = Clock::now();
+    for (int queued_bytes = 0;
+         ioctl(socket_.native_handle(), SIOCOUTQ, &queued_bytes) == 0 && queued_bytes > 0;) {
+      int error_number = 0;
+      socklen_t size = sizeof(error_number);
+      getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+      check_error({error_number, boost::system::system_category()});
+      if (Clock::now() - start > kRefusalTimeout) check_stop_signal();
+      std::this_thread::sleep_for(kQueuePollInterval);
+    }
+    std::this_thread::sleep_for(error_timeout);
+    last_send_time_ = Clock::now();
+  }
+
+  void check_error(boost::system::error_code error) const {
+    if (error) throw UnavailableError("cannot send to {}: {}", target_, error.message());
+  }
+
+  int get_descriptor() { return socket_.native_handle(); }
+  asio::ip::address get_address() const { return endpoint_.address(); }
+
+ private:
+  std::string target_;
+  asio::io_context io_context_;
+  typename Protocol::socket socket_{io_context_};
+  typename Protocol::endpoint endpoint_;
+  Clock::time_point last_send_time_;
+};
+
+class UdpDestination final : public SocketDestination<asio::ip::udp> {
+ public:
+  UdpDestination(const std::string& target, double datagrams_per_second)
+      : SocketDestination(target), interval_(std::llround(1e9 / datagrams_per_second)) {
+    // Otherwise Linux reports an unreachable port, but no unreachable host or network.
+    const int is_enabled = 1;
+    const bool is_ipv4 = get_address().is_v4();
+    if (setsockopt(get_descriptor(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
+                   is_ipv4 ? IP_RECVERR : IPV6_RECVERR, &is_enabled, sizeof(is_enabled)) != 0) {
+      check_error({errno, boost::system::system_category()});
+    }
+  }
+
+  void send_message(std::string_view message) override {
+    const Clock::time_point now = Clock::now();
+    if (next_send_time_ > now + kBurstDuration) std::this_thread::sleep_until(next_send_time_);
+    const Clock::duration idle_duration = get_idle_duration();
+    send_bytes(message);
+    if (idle_duration >= kMinLongIdleDuration && !get_address().is_loopback()) {
+      confirm_delivery(kUnreachableHostTimeout);
+    } else if (idle_duration >= kMinIdleDuration) {
+      confirm_delivery(kRefusalTimeout);
+    }
+    next_send_time_ = std::max(next_send_time_, now - kBurstDuration) + interval_;
+  }
+
+ private:
+  std::chrono::nanoseconds interval_;
+  Clock::time_point next_send_time_;
+};
+
+class TcpDestination final : public SocketDestination<asio::ip::tcp> {
+ public:
+  explicit TcpDestination(const std::string& target) : SocketDestination(target) {}
+
+  // A FIN comes from a receiver that has closed, or that only sends nothing. The first resets the
+  // connection for the next message, and the second acknowledges it.
+  void send_message(std::string_view message) override {
+    const bool was_idle = get_idle_duration() >= kMinIdleDuration;
+    pollfd events{get_descriptor(), POLLRDHUP, 0};
+    const bool has_new_fin = !has_fin_ && poll(&events, 1, 0) > 0;
+    has_fin_ |= has_new_fin;
+    send_bytes(message);
+    if (was_idle || has_new_fin) confirm_delivery(kRefusalTimeout);
+  }
+
+ private:
+  bool has_fin_ = false;
+};
+
+}  // namespace
+
+std::unique_ptr<Destination> open_udp_destination(const std::string& target,
+                                                  double datagrams_per_second) {
+  return std::make_unique<UdpDestination>(target, datagrams_per_second);
+}
+
+std::unique_ptr<Destination> open_tcp_destination(const std::string& target) {
+  return std::make_unique<TcpDestination>(target);
+}
+
+}  // namespace flowstitch::client
