@@ -217,7 +217,7 @@ def start_shard(stack, collectors, shard, *options, first_clock_offset_us=0):
 
 def test_expiry_on_one_shard_removes_no_row(tmp_path):
     collectors = Collectors(tmp_path, 3)
-    collectors.initialize_deployment("--shards=2")
+    collectors.initialize_deployment("--collectors=" + ",".join(["127.0.0.1"] * 6))
     config_path, old_epoch = collectors.get_config_path(), get_past_epoch(100)
     query = ["query", FILTER, "--format=jsonl", "--from=3h", f"--state-directory={tmp_path}/state"]
 

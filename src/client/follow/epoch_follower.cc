@@ -69,10 +69,10 @@ EpochListing EpochFollower::list_open_epochs() {
 
 // Bisects the open epochs. Throws UnavailableError if not even the last ended one is served.
 std::optional<int64_t> EpochFollower::find_served_start_us() {
-  const EpochListing clock = source_.list_epochs({.parameters = {{"from", "now"}}});
-  if (clock.epoch_us == 0) return std::nullopt;
-  const auto last = static_cast<Epoch>(clock.time_us / clock.epoch_us) - 1;
-  auto refused = static_cast<Epoch>(*state_.get_open_start_us() / clock.epoch_us);
+  const EpochListing timing = source_.list_epochs({.parameters = {{"from", "now"}}});
+  if (timing.epoch_us == 0) return std::nullopt;
+  const auto last = static_cast<Epoch>(source_.fetch_time_us() / timing.epoch_us) - 1;
+  auto refused = static_cast<Epoch>(*state_.get_open_start_us() / timing.epoch_us);
   if (refused >= last) return std::nullopt;
   Epoch served = last;
   source_.list_epochs(make_period_request({served, last}));
@@ -85,7 +85,7 @@ std::optional<int64_t> EpochFollower::find_served_start_us() {
       refused = middle;
     }
   }
-  return clock.get_start_us(served + 1);  // Exporting an epoch also lists its predecessor.
+  return timing.get_start_us(served + 1);  // Exporting an epoch also lists its predecessor.
 }
 
 void EpochFollower::report_expiry(const EpochListing& listing) {
@@ -106,9 +106,10 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
   report_expiry(listing);
   const std::vector<EpochRevision>& epochs = listing.epochs;
   const std::vector<EpochRevision> previous_epochs = std::exchange(previous_epochs_, epochs);
-  // One fast clock must not end the window.
+  // A fast local clock must not end the window.
+  if (poll_count_ % kPollsPerCompletenessCheck == 0) collector_time_us_ = source_.fetch_time_us();
   const int64_t window_start_us =
-      std::min(now_us, listing.time_us) - options_.revision_window_minutes * 60 * kSecondUs;
+      std::min(now_us, collector_time_us_) - options_.revision_window_minutes * 60 * kSecondUs;
   for (const EpochRevision& epoch : epochs) {
     check_stop_signal();
     if (!state_.is_final(epoch.start_us) && state_.is_unprocessed(epoch.start_us, epoch.revision)) {

@@ -47,6 +47,7 @@ class EpochFollower {
   // Set while the collectors serve only the epochs from this time on.
   std::optional<int64_t> served_start_us_;
   Epoch reported_expired_epoch_ = 0;
+  int64_t collector_time_us_ = 0;  // At a recent poll.
   uint64_t poll_count_ = 0;
 };
 

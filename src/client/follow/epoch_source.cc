@@ -58,7 +58,6 @@ EpochListing ApiEpochSource::list_epochs(const ApiRequest& period) {
   const auto expired = response.value("last_expired_epoch", nlohmann::json());
   if (!expired.is_null()) listing.last_expired_epoch = expired.get<Epoch>();
   listing.epoch_us = response.value("epoch_us", listing.epoch_us);
-  listing.time_us = response.value("time_us", listing.time_us);
   return listing;
 }
 

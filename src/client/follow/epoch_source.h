@@ -28,7 +28,6 @@ struct EpochListing {
   // The last epoch of the period that a shard has deleted. Up to it, `epochs` lack flows.
   std::optional<Epoch> last_expired_epoch;
   int64_t epoch_us = 0;
-  int64_t time_us = INT64_MAX;  // On the collector's clock.
 
   int64_t get_start_us(Epoch epoch) const { return static_cast<int64_t>(epoch) * epoch_us; }
 };

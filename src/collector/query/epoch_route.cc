@@ -93,8 +93,7 @@ ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
   return {nlohmann::json{
       {"epochs", std::move(rows)},
       {"last_expired_epoch", last_expired == 0 ? nlohmann::json() : nlohmann::json(last_expired)},
-      {"epoch_us", timing.epoch_us},
-      {"time_us", context.get_time_us()}}
+      {"epoch_us", timing.epoch_us}}
               .dump()};
 }
 
@@ -112,7 +111,7 @@ ApiRoute make_epoch_route(const ApiContext& context, MergeService& merge_service
               "`epochs`: epoch, start_us, revision, record_count, is_merged and flow_count (null "
               "until merged). The revision changes whenever the flows may have. "
               "`last_expired_epoch`: the last one of the period that a shard has deleted, or null. "
-              "`epoch_us`, `time_us`: the duration of an epoch, and this collector's time."};
+              "`epoch_us`: the duration of an epoch."};
 }
 
 }  // namespace flowstitch::collector

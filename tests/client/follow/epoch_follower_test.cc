@@ -25,7 +25,7 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
   EpochListing list_epochs(const ApiRequest& period) override {
     const EpochRange range = parse_epoch_range(period, timing_, now_us_, 3600 * kSecondUs);
     if (range.first < first_served_epoch_) throw UnavailableError("no quorum");
-    EpochListing listing{.epoch_us = timing_.epoch_us, .time_us = now_us_};
+    EpochListing listing{.epoch_us = timing_.epoch_us};
     if (last_expired_epoch_ >= range.first) listing.last_expired_epoch = last_expired_epoch_;
     for (const auto& [epoch, record_count] : record_counts_) {
       if (epoch < range.first || epoch > range.last || epoch <= last_expired_epoch_) continue;

@@ -38,7 +38,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
     for (uint64_t port = 0; port < 500; ++port) flows_[port] = 100 + port;
   }
 
-  int64_t fetch_time_us() override { return 0; }
+  int64_t fetch_time_us() override { return kSecondUs; }
   bool is_complete(const EpochRange&) override { return is_complete_; }
 
   EpochListing list_epochs(const ApiRequest&) override {
