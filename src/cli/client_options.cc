@@ -51,7 +51,12 @@ void add_time_range_options(CLI::App& command, TimeRangeOptions& options) {
   auto* from = command.add_option("--from", options.from,
                                   "Start of the period: 2027-01-08T14:30Z, or an age such as 15m");
   auto* to = command.add_option("--to", options.to, "End of the period, exclusive");
-  command.add_option("--epoch", options.epoch, "One epoch number")->excludes(from)->excludes(to);
+  auto* epoch = command.add_option("--epoch", options.epoch, "One epoch number");
+  epoch->excludes(from)->excludes(to);
+  // An unset variable in a script must not select the default period.
+  for (CLI::Option* option : {from, to, epoch}) {
+    option->check([](const std::string& text) { return text.empty() ? "the value is empty" : ""; });
+  }
 }
 
 ApiClient make_api_client(const ClientOptions& options) {

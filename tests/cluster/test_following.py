@@ -254,3 +254,9 @@ def test_follower_outvotes_a_fast_collector_clock(tmp_path):
         options = [FILTER, "--format=jsonl", "--from=30m", f"--url=https://{address}"]
         with run_follower(config_path, tmp_path, "query", *options):
             wait_for_lines(tmp_path, 1)
+
+
+@pytest.mark.parametrize("option", ["--from", "--to", "--epoch"])
+def test_empty_time_option_is_refused(config_path, option):
+    result = run_flowstitch("query", option, "", "--config", config_path, expected_status=2)
+    assert f"{option}: the value is empty" in result.stderr

@@ -18,7 +18,7 @@ void append_csv_field(std::string& output, std::string_view text) {
   const size_t offset = output.size();
   if (is_formula(text)) output += '\'';
   output += text;
-  if (text.find_first_of(",;|\t\"\r\n#") == std::string_view::npos) return;
+  if (text.find_first_of(",;|\t\"\r\n#`") == std::string_view::npos) return;
   const std::string field = output.substr(offset);
   const size_t quoted_size = csv_write(nullptr, 0, field.data(), field.size());
   output.resize(offset + quoted_size);

@@ -94,7 +94,7 @@ TEST(Number, RefusesAmbiguousAndInvalidForms) {
 TEST(CsvField, KeepsFormulasAsTextAndRoundTrips) {
   EXPECT_EQ(format_csv_field("core-1"), "core-1");
   EXPECT_EQ(format_csv_field("=SUM(1,\"2\")"), "\"'=SUM(1,\"\"2\"\")\"");
-  for (const std::string text : {"=1", "+1", "-a", "@a", "'=1", "'a", "#a", "a,\"b\"\nc"}) {
+  for (const std::string text : {"=1", "+1", "-a", "@a", "'=1", "'a", "#a", "```a", "a,\"b\"\nc"}) {
     EXPECT_EQ(parse_rows("router,flow_count\n" + format_csv_field(text) + ",1\n"),
               (Rows{{text, 1}}));
   }
