@@ -233,8 +233,8 @@ def test_expiry_on_one_shard_removes_no_row(tmp_path):
             start_shard(first_run, collectors, 1)
             collectors.wait_until_ready()
             follow_until(old_epoch)
-            upload_routers(config_path, get_past_epoch(5), 1)
-        start_shard(stack, collectors, 1, "--retention-days=0.03")
+            upload_routers(config_path, get_past_epoch(1), 1)
+        start_shard(stack, collectors, 1, "--retention-bytes=1")
         expired_paths = [tmp_path / f"collector-{index}/epochs/{old_epoch}" for index in (3, 4, 5)]
         wait_until(lambda: not any(map(Path.exists, expired_paths)), TIMEOUT_SECONDS)
         follow_until(get_past_epoch(2))
