@@ -193,20 +193,35 @@ def test_rotation_after_restoring_the_directory_and_etcd_keeps_the_routers_keys(
 
 @pytest.mark.parametrize("content", ["[[token", None])
 def test_outgoing_connections_keep_the_revocations_of_a_broken_access_list(cluster, content):
+    cluster.wait_for_hash_key(1)  # A new replica needs both peers to catch up.
     address = cluster.read_deployment()["collector"][0]["api_address"]
     cluster.run_client("revoke", "collector-2")
     path = cluster.get_host_directory("collector-0") / "access.toml"
     shutil.copy(cluster.directory / "deployment/access.toml", path)
 
     def is_only_collector_2_refused():
-        with suppress(subprocess.CalledProcessError):
-            status = json.loads(cluster.run_client("status", "--format=json", f"--url={address}"))
-            states = [replica["state"] for replica in status["replicas"]]
-            return [state == "unreachable" for state in states] == [False, False, True]
+        try:
+            output = cluster.run_client("status", "--format=json", f"--url={address}")
+        except subprocess.CalledProcessError as error:
+            output = error.stdout  # It lists the replicas even if the coverage is unavailable.
+        states = [replica["state"] for replica in json.loads(output or "{}").get("replicas", [])]
+        return [state == "unreachable" for state in states] == [False, False, True]
 
     poll_until(is_only_collector_2_refused)
     path.write_text(content) if content else path.unlink()
     poll_until(is_only_collector_2_refused)
+
+
+def test_router_that_missed_a_change_of_all_collector_addresses_catches_up(cluster, tmp_path):
+    cluster.kill_nodes(["router-a"])
+    path = tmp_path / "deployment/deployment.toml"
+    for index, collector in enumerate(cluster.read_deployment()["collector"]):
+        address = f"{MANAGEMENT_ADDRESS}:{7500 + index}"
+        path.write_text(path.read_text().replace(collector["address"], address))
+    cluster.run_client("publish")
+    cluster.restart_nodes(["router-a"])
+    host_path = cluster.get_host_directory("router-a") / "deployment.toml"
+    poll_until(lambda: host_path.read_text() == path.read_text())
 
 
 def revoke_operator_without_controller(cluster):

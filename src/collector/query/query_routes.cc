@@ -100,11 +100,12 @@ struct QueryEndpoint {
                   const std::shared_ptr<const ComputedResult>& result, const ByteSink& sink) const {
     const SnapshotScope scope(scanner->get_snapshot());
     IngressResolver resolver(context.store, context.history_builder);
+    const ByteSink monitored_sink = limits.monitor_sink(sink, scanner->get_query().has_groups());
     ResultWriter writer(scanner->get_query(),
                         {.router_names = context.deployment.get_router_names(),
                          .find_ingress_routers =
                              std::bind_front(&IngressResolver::find_ingress_routers, &resolver)},
-                        scanner->get_thread_count(), sink);
+                        scanner->get_thread_count(), monitored_sink);
     writer.write_start(format_result_summary(coverage, result->ordered.row_count));
     write_result(*scanner, *result, writer);
     if (is_streamed(scanner->get_query())) check_coverage_current(coverage);
@@ -158,7 +159,11 @@ struct QueryEndpoint {
     const auto scanner = std::make_shared<const ClusterScanner>(
         context, merge_service, shard_limits, request, std::move(query), std::vector<uint16_t>());
     return {.content_type = kContentTypes[static_cast<size_t>(ResultFormat::kBinary)],
-            .write_body = make_shard_body_writer(request, scanner)};
+            .write_body = [limits = shard_limits, has_groups = scanner->get_query().has_groups(),
+                           write_body =
+                               make_shard_body_writer(request, scanner)](const ByteSink& sink) {
+              write_body(limits.monitor_sink(sink, has_groups));
+            }};
   }
 };
 

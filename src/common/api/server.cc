@@ -33,6 +33,12 @@ ApiResponse make_error_response(int status, std::string_view message) {
   return response;
 }
 
+int get_error_status(const std::exception& error) {
+  if (dynamic_cast<const InputError*>(&error) != nullptr) return kHttpBadRequest;
+  if (dynamic_cast<const UnavailableError*>(&error) != nullptr) return kHttpUnavailable;
+  return kHttpInternalError;
+}
+
 // Runs before the body is read. Returns the error response if the request is refused.
 std::optional<ApiResponse> find_refusal(const ApiRoute& route, Permission permission,
                                         const HttpExchange& exchange) {
@@ -132,36 +138,45 @@ class ApiServer::Implementation {
                                  fmt::format("no route {} {}; see /v1/openapi.json", method, path));
     }
     if (auto refusal = find_refusal(*route, permission, exchange)) return *std::move(refusal);
-    try {
-      const ApiRequest request = read_request(*route, exchange);
-      // Public routes do not wait, so that a busy collector still answers its clients' probes.
-      if (route->is_public) return route->handle(request);
-      if (route->is_bulk) bulk_slot = acquire_bulk_slot();
-      const std::lock_guard handler_slot(handler_limiter_);
-      return route->handle(request);
-    } catch (const InputError& error) {
-      return make_error_response(kHttpBadRequest, error.what());
-    } catch (const UnavailableError& error) {
-      return make_error_response(kHttpUnavailable, error.what());
-    } catch (const std::exception& error) {
-      if (exchange.get_cancellation().stop_requested()) throw;
-      log_error("{} {} failed: {}", method, path, error.what());
-      return make_error_response(kHttpInternalError, error.what());
+    const ApiRequest request = read_request(*route, exchange);
+    // Public routes do not wait, so that a busy collector still answers its clients' probes.
+    if (route->is_public) return route->handle(request);
+    if (route->is_bulk) bulk_slot = acquire_bulk_slot();
+    const std::lock_guard handler_slot(handler_limiter_);
+    return route->handle(request);
+  }
+
+  void count_response(int status) {
+    const std::lock_guard lock(mutex_);
+    ++response_counts_[status];
+  }
+
+  void send_result(HttpExchange& exchange, ApiResponse result) {
+    HttpResponse response{result.status, kDefaultHeaders, std::move(result.body)};
+    response.headers.emplace_back("Content-Type", result.content_type);
+    response.headers.insert(response.headers.end(), result.headers.begin(), result.headers.end());
+    if (result.write_body) {
+      exchange.stream_response(response, result.write_body);
+      return count_response(result.status);
     }
+    count_response(result.status);
+    exchange.send_response(response);
   }
 
   void serve_request(HttpExchange& exchange) {
     std::shared_ptr<void> bulk_slot;
-    ApiResponse result = dispatch_request(exchange, bulk_slot);
-    {
-      const std::lock_guard lock(mutex_);
-      ++response_counts_[result.status];
+    try {
+      send_result(exchange, dispatch_request(exchange, bulk_slot));
+    } catch (const std::exception& error) {
+      if (exchange.has_started_response()) throw;
+      const int status = get_error_status(error);
+      if (status == kHttpInternalError) {
+        if (exchange.get_cancellation().stop_requested()) throw;
+        log_error("{} {} failed: {}", exchange.get_method(), get_target_path(exchange.get_target()),
+                  error.what());
+      }
+      send_result(exchange, make_error_response(status, error.what()));
     }
-    HttpResponse response{result.status, kDefaultHeaders, std::move(result.body)};
-    response.headers.emplace_back("Content-Type", result.content_type);
-    response.headers.insert(response.headers.end(), result.headers.begin(), result.headers.end());
-    if (result.write_body) return exchange.stream_response(response, result.write_body);
-    exchange.send_response(response);
   }
 
   const std::string operator_token_digest_;

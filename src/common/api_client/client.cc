@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -24,39 +25,93 @@ constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent
 constexpr int64_t kFirstAttemptMarginUs = 250 * kMillisecondUs;
 constexpr std::chrono::milliseconds kProbeInterval{150};
 
-// Tells a slow answer from a paused collector, by probing it on a second connection until `stop` is
-// requested. The more work an abort would discard, the longer the timeout.
+constexpr std::string_view kStalledDiskState = "\"disk_stalled\"";  // In the body of kProbePath.
+
+// One collector's answer, which another collector may not share.
+class TokenRefusedError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
+class ServerFailureError : public Error {
+ public:
+  using Error::Error;
+};
+
+// What the thread that probes a collector knows of the request.
+struct RequestProgress {
+  const ProbeOptions probe;
+  const bool is_resumable;
+  std::atomic<bool> has_received_bytes = false;
+  std::atomic<int64_t> wait_start_us = INT64_MAX;  // INT64_MAX while the sink runs; monotonic.
+};
+
+// Probes until `stop` is requested. The more work an abort would discard, the longer the timeout.
+// Throws Error if a probe fails.
+void probe_until_stopped(const std::stop_token& stop, HttpClient& prober, int64_t start_us,
+                         const RequestProgress& progress) {
+  do {
+    const int64_t min_timeout_us =
+        progress.has_received_bytes ? kLongProbeTimeoutUs : progress.probe.timeout_us;
+    const int64_t elapsed_us = read_clock_us(CLOCK_MONOTONIC) - start_us;
+    const std::string health = prober.probe_connection(
+        kProbePath, std::clamp(elapsed_us / 2, min_timeout_us, kLongProbeTimeoutUs));
+    if (progress.probe.avoids_stalled_disk && !progress.has_received_bytes &&
+        health.find(kStalledDiskState) != std::string::npos) {
+      throw UnavailableError("the collector's disk has stalled");
+    }
+  } while (sleep_unless_stopped(stop, kProbeInterval));
+}
+
+// An abort is final for a response that has begun and cannot resume, so it also needs a reader that
+// has waited in vain. The second probe rules out that this process was the one that was stopped.
+bool is_abort_justified(HttpClient& prober, const RequestProgress& progress) {
+  if (progress.is_resumable || !progress.has_received_bytes) return true;
+  try {
+    prober.probe_connection(kProbePath, kShortProbeTimeoutUs);
+    return false;
+  } catch (const Error&) {
+    return read_clock_us(CLOCK_MONOTONIC) - progress.wait_start_us >= kLongProbeTimeoutUs;
+  }
+}
+
+// Tells a slow answer from a paused collector, by probing it on a second connection.
 void abort_if_unresponsive(const std::stop_token& stop, const HttpClientOptions& options,
-                           const std::atomic<int64_t>& min_timeout_us, HttpClient& client) {
+                           const RequestProgress& progress, HttpClient& client) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   if (!sleep_unless_stopped(stop, kProbeInterval)) return;
+  std::optional<HttpClient> prober;
   try {
-    HttpClient prober(options);
-    const std::stop_callback abort_probe(stop, [&] { prober.abort_requests(); });
-    do {
-      const int64_t elapsed_us = read_clock_us(CLOCK_MONOTONIC) - start_us;
-      prober.probe_connection(
-          kProbePath, std::clamp(elapsed_us / 2, min_timeout_us.load(), kLongProbeTimeoutUs));
-    } while (sleep_unless_stopped(stop, kProbeInterval));
+    prober.emplace(options);
   } catch (const Error&) {
-    if (!stop.stop_requested()) client.abort_requests();
+    return;  // The TLS files are being replaced, which says nothing about the collector.
   }
+  const std::stop_callback abort_probe(stop, [&] { prober->abort_requests(); });
+  do {
+    try {
+      probe_until_stopped(stop, *prober, start_us, progress);
+    } catch (const Error&) {
+      if (is_abort_justified(*prober, progress) && !stop.stop_requested()) {
+        return client.abort_requests();
+      }
+    }
+  } while (sleep_unless_stopped(stop, kProbeInterval));
 }
 
 // Aborts `client` if the request is cancelled or the collector stops answering.
 HttpResponse send_monitored_request(HttpClient& client, const HttpClientOptions& options,
-                                    int64_t probe_timeout_us, const ApiRequest& request,
+                                    const ProbeOptions& probe, const ApiRequest& request,
                                     const ByteSink& sink) {
   const std::stop_callback abort_on_cancellation(request.cancellation,
                                                  [&] { client.abort_requests(); });
-  std::atomic<int64_t> min_timeout_us = probe_timeout_us;
-  std::jthread prober(abort_if_unresponsive, std::cref(options), std::cref(min_timeout_us),
-                      std::ref(client));
+  RequestProgress progress{probe, request.is_resumable};
+  const std::jthread prober(abort_if_unresponsive, std::cref(options), std::cref(progress),
+                            std::ref(client));
   const auto receive_bytes = [&](std::string_view bytes) {
-    // No failover is possible any more, so a caller that cannot resume must wait.
-    if (!request.is_resumable) prober.request_stop();
-    min_timeout_us = kLongProbeTimeoutUs;
+    progress.has_received_bytes = true;
+    progress.wait_start_us = INT64_MAX;
     sink(bytes);
+    progress.wait_start_us = read_clock_us(CLOCK_MONOTONIC);
   };
   return client.send_request({.method = request.method,
                               .path = request.path,
@@ -94,24 +149,40 @@ void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
     has_received_bytes = true;
     sink(bytes);
   };
+  const size_t collector_count = pool_.get_collector_count();
   ConnectionPool::Failures failures;
-  bool fails_over_early = request.method == "GET" && pool_.get_collector_count() > 1;
+  ConnectionPool::Failures final_failures;  // The second round would only repeat these.
+  std::vector<std::string> token_refusals;
+  bool fails_over_early = request.method == "GET" && collector_count > 1;
   for (const int64_t timeout_us : {kShortProbeTimeoutUs, kLongProbeTimeoutUs}) {
-    failures.clear();
+    failures = final_failures;
     while (const auto connection =
                pool_.take_connection(failures, timeout_us, request.cancellation)) {
-      const int64_t probe_timeout_us =
+      const size_t index = connection->collector_index;
+      const ProbeOptions probe{
           std::exchange(fails_over_early, false)
               ? std::min(kFirstAttemptMarginUs + connection->handshake_us, timeout_us)
-              : timeout_us;
+              : timeout_us,
+          /*avoids_stalled_disk=*/collector_count > 1 && timeout_us == kShortProbeTimeoutUs};
       try {
-        return send_request(*connection, probe_timeout_us, request, tracking_sink);
+        return send_request(*connection, probe, request, tracking_sink);
       } catch (const UnavailableError& error) {
         if (has_received_bytes) throw InterruptedResponseError("{}", error.what());
-        failures[connection->collector_index] = error.what();
+        failures[index] = error.what();
+      } catch (const TokenRefusedError& error) {
+        token_refusals.emplace_back(error.what());
+        if (has_received_bytes || 2 * token_refusals.size() > collector_count) throw;
+        failures[index] = final_failures[index] =
+            fmt::format("{}: {}", format_address(pool_.get_options(index).address), error.what());
+      } catch (const ServerFailureError& error) {
+        failures[index] = final_failures[index] = error.what();
+        if (has_received_bytes || final_failures.size() == collector_count) throw;
       }
     }
     check_not_cancelled(request.cancellation);
+  }
+  if (!token_refusals.empty() && 2 * token_refusals.size() >= collector_count) {
+    throw InputError("{}", token_refusals.front());
   }
   std::string causes;
   for (const auto& [collector_index, message] : failures) causes += "\n  " + message;
@@ -124,18 +195,22 @@ std::string ApiClient::fetch(const ApiRequest& request) const {
   return body;
 }
 
-void ApiClient::send_request(ConnectionPool::Connection connection, int64_t probe_timeout_us,
+void ApiClient::send_request(ConnectionPool::Connection connection, const ProbeOptions& probe,
                              const ApiRequest& request, const ByteSink& sink) const {
   const HttpClientOptions& options = pool_.get_options(connection.collector_index);
   const Address& address = options.address;
   const HttpResponse response =
-      send_monitored_request(*connection.client, options, probe_timeout_us, request, sink);
+      send_monitored_request(*connection.client, options, probe, request, sink);
   pool_.keep_connection(std::move(connection), response.status == kHttpOk);
   if (response.status == kHttpOk) return;
   const std::string message = parse_error_body(response.body);
   switch (response.status) {
-    case kHttpBadRequest:
     case kHttpUnauthorized:
+      throw TokenRefusedError("{}", message);
+    case kHttpInternalError:
+      throw ServerFailureError("{} (status {} from {})", message, response.status,
+                               format_address(address));
+    case kHttpBadRequest:
     case kHttpForbidden:
     case kHttpContentTooLarge:
       throw InputError("{}", message);

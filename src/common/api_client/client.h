@@ -9,6 +9,12 @@
 
 namespace flowstitch {
 
+// When ApiClient abandons a collector whose response has not begun.
+struct ProbeOptions {
+  int64_t timeout_us = 0;
+  bool avoids_stalled_disk = false;
+};
+
 // A client of the collectors' HTTP API that fails over between them, and reuses its connections.
 // Thread-safe.
 class ApiClient {
@@ -16,17 +22,17 @@ class ApiClient {
   ApiClient(const std::vector<Address>& addresses, const std::string& authority_path,
             const std::string& token);
 
-  // Passes the response body to `sink`. Tries the next collector if one is down, paused or has no
-  // quorum, unless `sink` has received bytes already, which throws InterruptedResponseError. Throws
-  // InputError if the request or the token is refused, UnavailableError if no collector answers,
-  // and Error otherwise.
+  // Passes the response body to `sink`. Tries the next collector if one is down, is paused, fails,
+  // lacks the token or has no quorum, unless `sink` has received bytes already, which throws
+  // InterruptedResponseError. Throws InputError if the request is refused or half of the collectors
+  // refuse the token, UnavailableError if no collector answers, and Error otherwise.
   void stream(const ApiRequest& request, const ByteSink& sink) const;
 
   // Returns the response body. Throws as stream() does.
   std::string fetch(const ApiRequest& request) const;
 
  private:
-  void send_request(ConnectionPool::Connection connection, int64_t probe_timeout_us,
+  void send_request(ConnectionPool::Connection connection, const ProbeOptions& probe,
                     const ApiRequest& request, const ByteSink& sink) const;
 
   mutable ConnectionPool pool_;

@@ -14,6 +14,7 @@
 #include "common/base/time.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
+#include "common/http/host_lookup.h"
 #include "common/http/tls_context.h"
 
 namespace flowstitch {
@@ -39,17 +40,17 @@ class HttpClient::Implementation {
 
   bool has_open_connection() { return is_reusable_ && !is_aborted_ && !has_server_closed(); }
 
-  void probe_connection(const std::string& path, int64_t timeout_us) {
+  std::string probe_connection(const std::string& path, int64_t timeout_us) {
     describe_request({.path = path});
     if (has_open_connection()) {
       check_key_not_revoked();
-      if (read_clock_us(CLOCK_MONOTONIC) - response_us_ < kResponseValidityUs) return;
-      exchange_messages({.path = path}, {}, timeout_us);
-    } else {
-      is_reusable_ = false;
-      open_connection(timeout_us);
-      is_reusable_ = is_unused_ = true;
+      if (read_clock_us(CLOCK_MONOTONIC) - response_us_ < kResponseValidityUs) return "";
+      return exchange_messages({.path = path}, {}, timeout_us).body;
     }
+    is_reusable_ = false;
+    open_connection(timeout_us);
+    is_reusable_ = is_unused_ = true;
+    return "";
   }
 
   void check_key_not_revoked() {
@@ -70,6 +71,7 @@ class HttpClient::Implementation {
 
  private:
   static constexpr size_t kReadBytes = size_t{64} << 10;
+  static constexpr int64_t kAbortCheckIntervalUs = 10 * kMillisecondUs;
   // For this long, a response replaces a probe, which would cost the next request a round trip.
   static constexpr int64_t kResponseValidityUs = 100 * kMillisecondUs;
 
@@ -117,17 +119,31 @@ class HttpClient::Implementation {
     return poll(&entry, 1, 0) != 0;
   }
 
+  // Each endpoint has its own timeout, so that one that discards packets does not hide the others.
+  void connect_socket(int64_t timeout_us) {
+    const HostLookup lookup(options_.address);
+    std::optional<Endpoints> endpoints;
+    while (!(endpoints = lookup.wait_for_endpoints(kAbortCheckIntervalUs))) {
+      if (is_aborted_) throw UnavailableError("{} was aborted during the lookup", description_);
+    }
+    for (const auto& endpoint : *endpoints) {
+      stream_.emplace(io_context_, tls_context_);
+      try {
+        run_operation(timeout_us, [&](auto handler) {
+          stream_->next_layer().async_connect(endpoint, handler);
+        });
+        return lookup.prefer_endpoint(endpoint);
+      } catch (const UnavailableError&) {
+        if (&endpoint == &endpoints->back()) throw;
+      }
+    }
+  }
+
   void open_connection(int64_t timeout_us) {
-    stream_.emplace(io_context_, tls_context_);
     buffer_.clear();
     buffer_.reserve(kReadBytes);
+    connect_socket(timeout_us);
     ErrorCode error;
-    const auto endpoints =
-        asio::ip::tcp::resolver(io_context_)
-            .resolve(options_.address.host, std::to_string(options_.address.port), error);
-    check_success(error);
-    run_operation(timeout_us,
-                  [&](auto handler) { stream_->next_layer().async_connect(endpoints, handler); });
     stream_->next_layer().socket().set_option(asio::ip::tcp::no_delay(true), error);
     run_operation(timeout_us, [&](auto handler) {
       stream_->async_handshake(asio::ssl::stream_base::client, handler);
@@ -195,8 +211,8 @@ HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBody
 
 bool HttpClient::has_open_connection() { return implementation_->has_open_connection(); }
 
-void HttpClient::probe_connection(const std::string& path, int64_t timeout_us) {
-  implementation_->probe_connection(path, timeout_us);
+std::string HttpClient::probe_connection(const std::string& path, int64_t timeout_us) {
+  return implementation_->probe_connection(path, timeout_us);
 }
 
 void HttpClient::abort_requests() { implementation_->abort_requests(); }

@@ -13,7 +13,7 @@ struct HttpClientOptions {
   Address address;
   TlsFiles tls;              // An empty certificate_path sends no client certificate.
   std::string bearer_token;  // Empty for none.
-  int64_t connect_timeout_us = 3 * kSecondUs;  // Also limits the TLS handshake.
+  int64_t connect_timeout_us = 3 * kSecondUs;  // Per address, and for the TLS handshake.
   int64_t read_timeout_us = 60 * kSecondUs;    // Limits each wait for data, not the whole response.
 };
 
@@ -40,7 +40,8 @@ class HttpClient {
   bool has_open_connection();
   // Checks that the server runs and is trusted: by a handshake, or on an open connection by a GET
   // of `path`, with any status. Each step must end within `timeout_us`. Throws UnavailableError.
-  void probe_connection(const std::string& path, int64_t timeout_us);
+  // Returns the body of the response, which is empty without a GET.
+  std::string probe_connection(const std::string& path, int64_t timeout_us);
 
   // Makes the running send_request and all later ones fail. Thread-safe.
   void abort_requests();

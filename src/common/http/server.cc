@@ -2,6 +2,7 @@
 
 #include <poll.h>
 
+#include <atomic>
 #include <future>
 #include <list>
 #include <thread>
@@ -10,6 +11,7 @@
 #include "common/base/file.h"
 #include "common/base/log.h"
 #include "common/base/sleep.h"
+#include "common/http/host_lookup.h"
 #include "common/http/server_session.h"
 
 namespace flowstitch {
@@ -17,6 +19,7 @@ namespace {
 
 // Limits the time without an authenticated request while another client waits for a slot.
 constexpr int64_t kEvictionTimeoutUs = kSecondUs;
+constexpr int64_t kShutdownTimeoutUs = 3 * kSecondUs;  // For the running requests.
 constexpr std::chrono::milliseconds kSessionCheckInterval{20};
 constexpr std::chrono::seconds kAcceptRetryInterval{1};
 
@@ -28,23 +31,21 @@ class HttpServer::Implementation {
       : options_(options), handler_(std::move(handler)) {
     load_certificate();
     try {
-      const auto endpoints =
-          asio::ip::tcp::resolver(io_context_)
-              .resolve(options.address.host, std::to_string(options.address.port));
-      acceptor_ = asio::ip::tcp::acceptor(io_context_, endpoints.begin()->endpoint());
-    } catch (const boost::system::system_error& error) {
+      acceptors_ = open_acceptors(io_context_, options.address);
+    } catch (const Error& error) {
       throw Error("cannot listen on {} address {}: {}", options.name,
-                  format_address(options.address), error.code().message());
+                  format_address(options.address), error.what());
     }
     listener_ = std::jthread(std::bind_front(&Implementation::run_listener, this));
   }
 
   ~Implementation() {
+    shutdown_deadline_us_ = read_clock_us(CLOCK_MONOTONIC) + kShutdownTimeoutUs;
     listener_.request_stop();
-    shutdown(acceptor_.native_handle(), SHUT_RDWR);
+    for (const auto& acceptor : acceptors_) shutdown(acceptor->native_handle(), SHUT_RDWR);
   }
 
-  uint16_t get_port() const { return acceptor_.local_endpoint().port(); }
+  uint16_t get_port() const { return acceptors_.front()->local_endpoint().port(); }
 
  private:
   struct RunningSession {
@@ -59,16 +60,16 @@ class HttpServer::Implementation {
 
   void run_listener(const std::stop_token& stop) {
     while (!stop.stop_requested() || !sessions_.empty()) {
-      const bool has_client = poll_sockets();
+      asio::ip::tcp::acceptor* acceptor = poll_sockets();
       expire_sessions(ServerSession::kNever);
-      if (!has_client) continue;
+      if (acceptor == nullptr) continue;
       if (stop.stop_requested() || sessions_.size() >= options_.max_connection_count) {
         expire_sessions(stop.stop_requested() ? 0 : kEvictionTimeoutUs);
         std::this_thread::sleep_for(kSessionCheckInterval);
         continue;
       }
       try {
-        accept_session();
+        accept_session(*acceptor);
       } catch (const std::runtime_error& error) {
         log_error("cannot accept a connection on the {} address: {}", options_.name, error.what());
         sleep_unless_stopped(stop, kAcceptRetryInterval);
@@ -76,26 +77,32 @@ class HttpServer::Implementation {
     }
   }
 
-  // Cancels the requests of disconnected clients. Returns true if a new client is waiting.
-  bool poll_sockets() {
-    std::vector<pollfd> entries = {{acceptor_.native_handle(), POLLIN}};
+  // Cancels the requests of disconnected clients. Returns an acceptor with a new client, or null.
+  asio::ip::tcp::acceptor* poll_sockets() {
+    std::vector<pollfd> entries;
+    for (const auto& acceptor : acceptors_) entries.push_back({acceptor->native_handle(), POLLIN});
     for (auto& [session, task] : sessions_) {
       const bool is_connected = !session.disconnection.stop_requested();
       entries.push_back({is_connected ? session.socket.native_handle() : -1, POLLRDHUP});
     }
     poll(entries.data(), entries.size(),
          sessions_.empty() ? -1 : int{kSessionCheckInterval.count()});
-    auto entry = entries.begin();
+    size_t index = acceptors_.size();
     for (auto& [session, task] : sessions_) {
-      if ((++entry)->revents != 0) session.disconnection.request_stop();
+      if (entries[index++].revents != 0) session.disconnection.request_stop();
     }
-    return entries.front().revents != 0;
+    for (index = 0; index < acceptors_.size(); ++index) {
+      if (entries[index].revents != 0) return acceptors_[index].get();
+    }
+    return nullptr;
   }
 
+  // The next poll reports a socket that was shut down, which cancels its request.
   void expire_sessions(int64_t idle_timeout_us) {
     const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
     for (auto& [session, task] : sessions_) {
-      if (now_us >= session.deadline_us || now_us - session.idle_since_us >= idle_timeout_us) {
+      if (now_us >= session.deadline_us || now_us >= shutdown_deadline_us_ ||
+          now_us - session.idle_since_us >= idle_timeout_us) {
         shutdown(session.socket.native_handle(), SHUT_RDWR);
       }
     }
@@ -111,14 +118,14 @@ class HttpServer::Implementation {
         load_tls_context({"", options_.tls->certificate_path, options_.tls->key_path}));
   }
 
-  void accept_session() {
+  void accept_session(asio::ip::tcp::acceptor& acceptor) {
     try {
       load_certificate();
     } catch (const InputError& error) {
       log_warning("the {} keeps its former certificate: {}", options_.name, error.what());
     }
     std::list<RunningSession> new_sessions;  // Joins `sessions_` once its thread has started.
-    RunningSession& running = new_sessions.emplace_back(acceptor_.accept());
+    RunningSession& running = new_sessions.emplace_back(acceptor.accept());
     running.task = std::async(std::launch::async, [this, &running, context = tls_context_] {
       running.session.serve_requests(context.get(), handler_);
     });
@@ -130,7 +137,8 @@ class HttpServer::Implementation {
   std::string certificate_;  // The last content of its file.
   std::shared_ptr<asio::ssl::context> tls_context_;
   asio::io_context io_context_;  // Never runs, because all operations block.
-  asio::ip::tcp::acceptor acceptor_{io_context_};
+  Acceptors acceptors_;
+  std::atomic<int64_t> shutdown_deadline_us_ = ServerSession::kNever;
   std::list<RunningSession> sessions_;
   std::jthread listener_;  // Last, because it uses the other members.
 };

@@ -33,10 +33,12 @@ class HttpExchange {
   virtual std::string read_body() = 0;
 
   virtual void send_response(const HttpResponse& response) = 0;
-  // Sends the status and headers of `response`, and then a chunked body. If `write_body` throws,
-  // the connection closes without the final chunk.
+  // Sends the status and headers of `response` with the first bytes of a chunked body. If
+  // `write_body` throws before those, another response may be sent. Afterwards the connection must
+  // close without the final chunk. For HTTP/1.0, it buffers the body, or throws InputError.
   virtual void stream_response(const HttpResponse& response,
                                const std::function<void(const HttpBodySink&)>& write_body) = 0;
+  virtual bool has_started_response() const = 0;
 };
 
 // Runs on the connection's own thread and may block. An exception closes the connection.
@@ -54,7 +56,7 @@ class HttpServer {
  public:
   // Throws InputError if the TLS files cannot be loaded, and Error if the address is unusable.
   HttpServer(const HttpServerOptions& options, HttpHandler handler);
-  // Stops listening, and then waits for the running handlers.
+  // Stops listening, cancels the requests that still run after 3 s, and waits for their handlers.
   ~HttpServer();
 
   uint16_t get_port() const;

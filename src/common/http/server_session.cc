@@ -9,6 +9,8 @@
 #include <boost/beast/ssl/ssl_stream.hpp>
 #include <type_traits>
 
+#include <utility>
+
 #include "common/base/error.h"
 #include "common/base/log.h"
 
@@ -19,6 +21,8 @@ namespace http = boost::beast::http;
 namespace {
 
 constexpr uint32_t kMaxHeaderBytes = 64 << 10;
+constexpr unsigned kHttp10Version = 10;
+constexpr size_t kMaxBufferedBodyBytes = size_t{4} << 20;
 constexpr int64_t kRequestReadTimeoutUs = 10 * kSecondUs;
 // After an authenticated request. Collectors call each other more often, and so keep a connection.
 constexpr int64_t kKeepAliveTimeoutUs = 90 * kSecondUs;
@@ -96,6 +100,7 @@ class StreamExchange final : public HttpExchange {
   }
 
   void send_response(const HttpResponse& response) override {
+    has_started_response_ = true;
     Message message = make_message(response);
     message.content_length(response.body.size());
     if (get_method() != "HEAD") message.body() = {response.body.data(), response.body.size()};
@@ -105,18 +110,18 @@ class StreamExchange final : public HttpExchange {
 
   void stream_response(const HttpResponse& response,
                        const std::function<void(const HttpBodySink&)>& write_body) override {
-    Message message = make_message(response);
-    message.chunked(true);
-    http::response_serializer<typename Message::body_type> serializer(message);
-    transfer_bytes(kResponseWriteTimeoutUs,
-                   [&](ErrorCode& error) { http::write_header(stream_, serializer, error); });
-    if (get_method() == "HEAD") return;
-    write_body([this](std::string_view bytes) {
-      // An empty chunk would end the body.
-      if (!bytes.empty()) write_buffers(http::make_chunk(asio::buffer(bytes)));
+    if (get_method() == "HEAD") return start_chunked_response(response);
+    if (parser_.get().version() == kHttp10Version) return send_buffered(response, write_body);
+    write_body([&](std::string_view bytes) {
+      if (bytes.empty()) return;  // An empty chunk would end the body.
+      start_chunked_response(response);
+      write_buffers(http::make_chunk(asio::buffer(bytes)));
     });
+    start_chunked_response(response);
     write_buffers(http::make_chunk_last());
   }
+
+  bool has_started_response() const override { return has_started_response_; }
 
   // An unread body would be parsed as the next request.
   bool is_connection_reusable() const {
@@ -132,6 +137,28 @@ class StreamExchange final : public HttpExchange {
     for (const auto& [name, value] : response.headers) message.set(name, value);
     message.keep_alive(is_connection_reusable());
     return message;
+  }
+
+  // Does nothing at a second call.
+  void start_chunked_response(const HttpResponse& response) {
+    if (std::exchange(has_started_response_, true)) return;
+    Message message = make_message(response);
+    message.chunked(parser_.get().version() != kHttp10Version);  // Only a HEAD has that version.
+    http::response_serializer<typename Message::body_type> serializer(message);
+    transfer_bytes(kResponseWriteTimeoutUs,
+                   [&](ErrorCode& error) { http::write_header(stream_, serializer, error); });
+  }
+
+  // HTTP/1.0 has no chunks, and without a Content-Length a truncated body would look complete.
+  void send_buffered(HttpResponse response,
+                     const std::function<void(const HttpBodySink&)>& write_body) {
+    write_body([&](std::string_view bytes) {
+      if (response.body.size() + bytes.size() > kMaxBufferedBodyBytes) {
+        throw InputError("a response of more than {} bytes needs HTTP/1.1", kMaxBufferedBodyBytes);
+      }
+      response.body += bytes;
+    });
+    send_response(response);
   }
 
   // An unauthenticated request keeps the deadline that its start has set.
@@ -163,6 +190,7 @@ class StreamExchange final : public HttpExchange {
   boost::beast::flat_buffer& buffer_;
   http::request_parser<http::string_body> parser_;
   bool is_authenticated_ = false;
+  bool has_started_response_ = false;
 };
 
 void start_idle_timeout(ServerSession& session, int64_t timeout_us = kRequestReadTimeoutUs) {

@@ -40,7 +40,6 @@ void configure_socket(int descriptor) {
 Connection::Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_context,
                        std::shared_ptr<const Deployment> deployment, ConnectionObserver& observer)
     : stream_(std::move(socket), tls_context),
-      resolver_(stream_.get_executor()),
       timer_(stream_.get_executor()),
       deployment_(std::move(deployment)),
       observer_(observer) {}
@@ -107,20 +106,16 @@ void Connection::close_socket(const std::string& reason) {
 }
 
 void Connection::resolve_address() {
-  // Asio resolves on one thread, where a literal address would wait for every slow DNS query.
-  ErrorCode error;
-  const asio::ip::address literal = asio::ip::make_address(remote_address_.host, error);
-  if (!error) {
-    endpoints_ = {{literal, remote_address_.port}};
-    connect_socket();
-    return;
+  constexpr std::chrono::milliseconds kLookupPollInterval(5);
+  try {
+    if (!lookup_) lookup_.emplace(remote_address_);
+    endpoints_ = lookup_->wait_for_endpoints(/*timeout_us=*/0).value_or(Endpoints());
+  } catch (const std::runtime_error& error) {
+    return close_socket(error.what());
   }
-  resolver_.async_resolve(
-      remote_address_.host, std::to_string(remote_address_.port),
-      make_handler([this](const asio::ip::tcp::resolver::results_type& endpoints) {
-        endpoints_.assign(endpoints.begin(), endpoints.end());
-        connect_socket();
-      }));
+  if (!endpoints_.empty()) return connect_socket();
+  timer_.expires_after(kLookupPollInterval);
+  timer_.async_wait(make_handler([this] { resolve_address(); }));
 }
 
 // Each endpoint has its own timeout, so that one that discards packets does not hide the others.
@@ -136,6 +131,7 @@ void Connection::connect_socket() {
 void Connection::finish_connect(ErrorCode error) {
   if (is_closed_) return;
   if (!error) {
+    lookup_->prefer_endpoint(endpoints_.front());
     endpoints_.clear();
     start_handshake(asio::ssl::stream_base::client);
   } else if (endpoints_.size() > 1) {

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "common/config/deployment.h"
+#include "common/http/host_lookup.h"
 #include "common/http/tls_context.h"
 #include "common/protocol/message.h"
 
@@ -79,7 +80,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void write_next_message();
 
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
-  asio::ip::tcp::resolver resolver_;
+  std::optional<HostLookup> lookup_;
   asio::steady_timer timer_;
   std::shared_ptr<const Deployment> deployment_;  // Empty after the handshake.
   ConnectionObserver& observer_;

@@ -32,23 +32,21 @@ TlsTransport::TlsTransport(asio::io_context& io_context, ConnectionThreads& thre
       self_(self),
       receiver_(std::move(receiver)),
       tls_context_(create_tls_context(deployment.get_tls_files(self))),
-      access_(get_access_list_path(deployment.get_authority_path())),
-      acceptor_(io_context),
-      accept_retry_timer_(io_context) {
+      access_(get_access_list_path(deployment.get_authority_path())) {
   if (const auto address = deployment.get_listen_address(self)) start_listening(*address);
 }
 
 void TlsTransport::start_listening(const Address& address) {
+  Acceptors acceptors;
   try {
-    asio::ip::tcp::resolver resolver(io_context_);
-    const auto endpoint =
-        resolver.resolve(address.host, std::to_string(address.port)).begin()->endpoint();
-    if (acceptor_.is_open() && acceptor_.local_endpoint() == endpoint) return;
-    acceptor_ = asio::ip::tcp::acceptor(io_context_, endpoint);
-  } catch (const boost::system::system_error& error) {
-    throw Error("cannot listen on {}: {}", format_address(address), error.code().message());
+    acceptors = open_acceptors(io_context_, address, acceptors_);
+  } catch (const Error& error) {
+    throw Error("cannot listen on {}: {}", format_address(address), error.what());
   }
-  accept_connection();
+  for (const auto& acceptor : acceptors) {
+    if (std::ranges::count(acceptors_, acceptor) == 0) accept_connection(acceptor);
+  }
+  acceptors_ = std::move(acceptors);
 }
 
 void TlsTransport::apply_deployment(const Deployment& deployment) {
@@ -190,19 +188,24 @@ std::shared_ptr<Connection> TlsTransport::create_connection(asio::ip::tcp::socke
   return connection;
 }
 
-void TlsTransport::accept_connection() {
+void TlsTransport::accept_connection(const std::weak_ptr<asio::ip::tcp::acceptor>& weak_acceptor) {
+  const auto acceptor = weak_acceptor.lock();
+  if (!acceptor) return;  // It has been replaced.
   const asio::any_io_executor executor = threads_.select_executor().value_or(get_executor());
-  acceptor_.async_accept(executor, [this](ErrorCode error, asio::ip::tcp::socket socket) {
-    if (error == asio::error::operation_aborted) return;  // The acceptor has been replaced.
-    if (error) {
-      log_error("cannot accept a connection: {}", error.message());
-      accept_retry_timer_.expires_after(std::chrono::microseconds(kMaxBackoffUs));
-      accept_retry_timer_.async_wait([this](ErrorCode) { accept_connection(); });
-      return;
-    }
-    create_connection(std::move(socket))->start_server();
-    accept_connection();
-  });
+  acceptor->async_accept(
+      executor, [this, weak_acceptor](ErrorCode error, asio::ip::tcp::socket socket) {
+        if (error == asio::error::operation_aborted) return;
+        if (error) {
+          log_error("cannot accept a connection: {}", error.message());
+          const auto timer = std::make_shared<asio::steady_timer>(
+              io_context_, std::chrono::microseconds(kMaxBackoffUs));
+          timer->async_wait(
+              [this, timer, weak_acceptor](ErrorCode) { accept_connection(weak_acceptor); });
+          return;
+        }
+        create_connection(std::move(socket))->start_server();
+        accept_connection(weak_acceptor);
+      });
 }
 
 }  // namespace flowstitch

@@ -50,7 +50,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   std::shared_ptr<Connection> create_connection(asio::ip::tcp::socket socket);
   void start_listening(const Address& address);
   Connection& select_copy_connection(NodeId destination, Peer& peer);
-  void accept_connection();
+  void accept_connection(const std::weak_ptr<asio::ip::tcp::acceptor>& weak_acceptor);
 
   asio::io_context& io_context_;
   ConnectionThreads& threads_;
@@ -60,8 +60,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   asio::ssl::context tls_context_;
   AccessListWatcher access_;
   size_t revoked_key_count_ = 0;
-  asio::ip::tcp::acceptor acceptor_;
-  asio::steady_timer accept_retry_timer_;
+  Acceptors acceptors_;
   std::map<NodeId, Peer> peers_;
   std::map<const Connection*, std::shared_ptr<Connection>> open_connections_;
   int64_t last_rejection_log_us_ = 0;

@@ -23,6 +23,10 @@ RevisionFollower::RevisionFollower(LoadedDeployment loaded, NodeId self, NodeRun
       runtime_(runtime),
       handle_deployment_(std::move(handle_deployment)),
       server_(server),
+      relay_(self.role == Role::kController
+                 ? std::make_shared<RevisionServer>(loaded.deployment, self, "",
+                                                    runtime.get_transport())
+                 : nullptr),
       timing_(loaded.deployment.timing),
       start_name_(loaded.deployment.get_node_name(self)),
       applied_(std::move(loaded)),
@@ -36,12 +40,27 @@ uint64_t RevisionFollower::get_received_number() const {
   return (pending_ ? *pending_ : applied_).revision_number;
 }
 
-void RevisionFollower::handle_message(int64_t now_us, NodeId source, const Message& message) {
-  if (message.channel != Channel::kRevision || source.role != Role::kCollector) return;
-  const auto header = parse_proto<pb::RevisionMessage>(message.header.view());
-  if (header.offered_number() > get_received_number() &&
-      has_elapsed(now_us, request_us_, get_node_report_interval_us(timing_))) {
+// A controller's offer counts only once the collectors have had two report intervals for theirs.
+bool RevisionFollower::accept_offer(int64_t now_us, NodeId source) {
+  const int64_t interval_us = get_node_report_interval_us(timing_);
+  if (source.role == Role::kCollector) {
+    relay_offer_us_ = 0;
+    if (!has_elapsed(now_us, request_us_, interval_us)) return false;
     request_us_ = now_us;
+    return true;
+  }
+  if (relay_offer_us_ == 0) relay_offer_us_ = now_us;
+  if (!has_elapsed(now_us, relay_offer_us_, 2 * interval_us)) return false;
+  relay_offer_us_ = 0;
+  return true;
+}
+
+void RevisionFollower::handle_message(int64_t now_us, NodeId source, const Message& message) {
+  if (message.channel != Channel::kRevision) return;
+  if (relay_) relay_->handle_message(now_us, source, message);
+  if (source.role != Role::kCollector && source.role != Role::kController) return;
+  const auto header = parse_proto<pb::RevisionMessage>(message.header.view());
+  if (header.offered_number() > get_received_number() && accept_offer(now_us, source)) {
     pb::RevisionMessage request;
     request.set_is_request(true);
     runtime_.get_transport().send_message(source, make_message(Channel::kRevision, request));
@@ -50,6 +69,7 @@ void RevisionFollower::handle_message(int64_t now_us, NodeId source, const Messa
 }
 
 void RevisionFollower::handle_tick(int64_t now_us) {
+  if (relay_) relay_->handle_tick(now_us);
   if (is_task_running_) return;
   const int64_t interval_us = get_node_report_interval_us(timing_);
   const bool may_retry = has_elapsed(now_us, failure_us_, interval_us);
@@ -95,6 +115,7 @@ void RevisionFollower::start_installation() {
                               : server_->get_revision();
         if (server_ != nullptr) server_->store_revision(revision);
         *problem = install_revision(*revision, running, self_, fixed_collector_count_);
+        if (relay_) relay_->store_revision(revision);
         *loaded = load_node_deployment(running.get_config_path());
         loaded->revision_number = revision->get_number();
         check_transition(running, loaded->deployment, fixed_collector_count_);
@@ -107,7 +128,7 @@ void RevisionFollower::start_installation() {
         pending_ = std::move(*loaded);
         pending_->deployment.timing = timing_;
         is_transport_updated_ = false;
-        request_us_ = failure_us_ = 0;
+        request_us_ = relay_offer_us_ = failure_us_ = 0;
         apply_pending_deployment();
       });
 }
@@ -169,6 +190,15 @@ void RevisionFollower::send_report(const Message& message) {
       server_->handle_message(runtime_.get_time_us(), self_, message);
     } else if (transport.get_queued_bytes(node) <= kMaxQueuedBytes) {
       transport.send_message(node, message);
+    }
+  }
+  // A node that has missed a change of all collectors' addresses reaches only the controllers.
+  pb::RevisionMessage header;
+  header.mutable_report()->set_received_number(get_received_number());
+  for (NodeId node{Role::kController, 0}; node.index < applied_.deployment.controllers.size();
+       ++node.index) {
+    if (self_.role != Role::kController && transport.get_queued_bytes(node) == 0) {
+      transport.send_message(node, make_message(Channel::kRevision, header));
     }
   }
 }

@@ -31,6 +31,8 @@ class RevisionFollower final : public StateMachine {
 
  private:
   uint64_t get_received_number() const;
+  // Whether to request the revision that `source` has offered.
+  bool accept_offer(int64_t now_us, NodeId source);
   // Runs `task` on the worker, and then `handle_result` with the text of its exception, if any.
   void start_task(std::function<void()> task,
                   std::function<void(const std::string& error)> handle_result);
@@ -47,8 +49,9 @@ class RevisionFollower final : public StateMachine {
   NodeRuntime& runtime_;
   const DeploymentHandler handle_deployment_;
   RevisionServer* const server_;
-  const Timing timing_;           // As at the start of the process.
-  const std::string start_name_;  // The same.
+  const std::shared_ptr<RevisionServer> relay_;  // Only on a controller.
+  const Timing timing_;                          // As at the start of the process.
+  const std::string start_name_;                 // The same.
 
   LoadedDeployment applied_;
   // An added collector starts before its shard is published, and its first_epoch can change until a
@@ -65,7 +68,8 @@ class RevisionFollower final : public StateMachine {
   int64_t report_us_ = 0;
   int64_t request_us_ = 0;
   int64_t failure_us_ = 0;
-  WorkerExecutor executor_;  // Last, because its tasks use the other members.
+  int64_t relay_offer_us_ = 0;  // Of the first offer of a controller that is unanswered, or 0.
+  WorkerExecutor executor_;     // Last, because its tasks use the other members.
 };
 
 }  // namespace flowstitch

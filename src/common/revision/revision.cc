@@ -174,6 +174,7 @@ std::string Revision::serialize_for_node(NodeId node) const {
     for (const auto& [path, digest] : index_.digests()) find_content(path);
     return message_.SerializeAsString();
   }
+  if (node.role == Role::kController) return message_.SerializeAsString();  // It relays them too.
   if (!deployment_.parse_node_id(format_node_id(node))) {
     throw InputError("revision {} has no {}", get_number(), format_node_id(node));
   }

@@ -13,7 +13,7 @@ namespace flowstitch {
 RevisionServer::RevisionServer(const Deployment& deployment, NodeId self,
                                const std::string& data_directory, Transport& transport)
     : self_(self),
-      path_(data_directory + "/revision"),
+      path_(data_directory.empty() ? "" : data_directory + "/revision"),
       report_interval_us_(get_node_report_interval_us(deployment.timing)),
       transport_(transport) {
   if (!std::filesystem::exists(path_)) return;
@@ -67,7 +67,7 @@ void RevisionServer::send_offer(NodeId node, const pb::NodeReport& report) {
 bool RevisionServer::store_revision(const std::shared_ptr<const Revision>& revision) {
   const std::lock_guard write_lock(write_mutex_);
   if (revision->get_number() <= get_number()) return false;
-  write_file(path_, revision->serialize_for_node(self_));
+  if (!path_.empty()) write_file(path_, revision->serialize_for_node(self_));
   const std::lock_guard lock(mutex_);
   revision_ = revision;
   return true;

@@ -20,7 +20,8 @@ struct ReceivedReport {
 // last report of each node.
 class RevisionServer final : public StateMachine {
  public:
-  // Loads the revision that an earlier process stored in `data_directory`.
+  // Loads the revision that an earlier process stored in `data_directory`. If that is empty, as
+  // for a controller, the revision is kept in memory only.
   RevisionServer(const Deployment& deployment, NodeId self, const std::string& data_directory,
                  Transport& transport);
 

@@ -174,13 +174,13 @@ TEST(QueryCancellationTest, ReachesTheOtherShards) {
 }
 
 TEST(QueryAdmissionTest, SmallAggregationDoesNotWaitForLargeOnes) {
-  ShardedApi api(1, {.aggregation_limiter = std::make_shared<ConcurrencyLimiter>(0)});
+  ShardedApi api(1, {.aggregation_limiter = std::make_shared<QueryLimiter>(0)});
   EXPECT_NE(api.fetch("/v1/flows", {{"total", "true"}}).find(R"("bytes":0)"), std::string::npos);
 }
 
 TEST(QueryCancellationTest, EndsTheWaitForOtherAggregations) {
-  ShardedApi api(1, {.group_memory_bytes = 32,
-                     .aggregation_limiter = std::make_shared<ConcurrencyLimiter>(0)});
+  ShardedApi api(
+      1, {.group_memory_bytes = 32, .aggregation_limiter = std::make_shared<QueryLimiter>(0)});
   const int64_t time_us = Timing().get_start_us(ShardedApi::kFirstEpoch + 1) + kSecondUs;
   api.save_records(ShardedApi::kFirstEpoch + 1,
                    {make_single_part_record({}, {.router = 0}, {1, 40, time_us, time_us})});

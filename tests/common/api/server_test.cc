@@ -31,7 +31,8 @@ class ServerTest : public testing::Test {
   }
 
   // Serves POST /v1/test on a free port. The deployment only supplies certificates.
-  Address start_server(std::function<ApiResponse(const ApiRequest&)> handle) {
+  Address start_server(std::function<ApiResponse(const ApiRequest&)> handle,
+                       const std::string& token = kToken, ApiRoutes routes = {}) {
     // A server reloads its files, so only one with copies keeps a replaced key, as a thief would.
     TlsFiles tls = deployment_.get_tls_files({Role::kCollector, 0});
     for (std::string* path : {&tls.certificate_path, &tls.key_path}) {
@@ -39,9 +40,8 @@ class ServerTest : public testing::Test {
       std::filesystem::copy_file(*path, copy_path);
       *path = copy_path;
     }
-    servers_.push_back(std::make_unique<ApiServer>(
-        Address{kHost, 0}, tls, kToken,
-        ApiRoutes{{"POST", "/v1/test", "", {{"name"}}, std::move(handle)}}));
+    routes.push_back({"POST", "/v1/test", "", {{"name"}}, std::move(handle)});
+    servers_.push_back(std::make_unique<ApiServer>(Address{kHost, 0}, tls, token, routes));
     return {kHost, servers_.back()->get_port()};
   }
 
@@ -240,6 +240,67 @@ TEST_F(ServerTest, ReportsAnAbortedStreamInsteadOfAShortOrRepeatedResult) {
   EXPECT_EQ(fetch_from({address}), "firstsecond");
   request_.body = "abort";
   EXPECT_THROW(fetch_from({address, start_echo_server()}), UnavailableError);
+}
+
+TEST_F(ServerTest, FailsOverPastACollectorThatLacksTheToken) {
+  const auto handle = [](const ApiRequest&) { return ApiResponse{"outdated"}; };
+  const Address outdated = start_server(handle, "former-token");
+  const Address healthy = start_echo_server();
+  EXPECT_EQ(fetch_from({outdated, healthy}), "body");
+  EXPECT_THROW(fetch_from({outdated, healthy}, "wrong"), InputError);
+  const Address stopped = start_echo_server();
+  servers_.pop_back();
+  EXPECT_THROW(fetch_from({stopped, outdated, healthy}, "wrong"), InputError);
+  EXPECT_THROW(fetch_from({stopped, stopped, outdated}), UnavailableError);
+}
+
+TEST_F(ServerTest, FailsOverAfterAnInternalError) {
+  const Address failing =
+      start_server([](const ApiRequest&) -> ApiResponse { throw Error("Input/output error"); });
+  EXPECT_EQ(fetch_from({failing, start_echo_server()}), "body");
+  EXPECT_THROW(fetch_from({failing, failing}), Error);
+}
+
+TEST_F(ServerTest, FailsOverFromACollectorWhoseDiskHasStalled) {
+  const auto wait_for_cancellation = [](const ApiRequest& request) {
+    sleep_unless_stopped(request.cancellation, std::chrono::seconds(30));
+    return ApiResponse{"late"};
+  };
+  const auto report_health = [](const ApiRequest&) {
+    return ApiResponse{.body = R"({"state":"disk_stalled"})", .status = kHttpUnavailable};
+  };
+  const Address stalled =
+      start_server(wait_for_cancellation, kToken, {{"GET", "/healthz", "", {}, report_health}});
+  EXPECT_EQ(fetch_from({stalled, start_echo_server()}), "body");
+}
+
+TEST_F(ServerTest, ErrorBeforeTheFirstStreamedByteKeepsItsStatusAndMessage) {
+  const Address address = start_server([](const ApiRequest&) {
+    return ApiResponse{.write_body = [](const ByteSink& sink) {
+      sink("");
+      throw InputError("the groups exceed the memory limit");
+    }};
+  });
+  HttpClient client({address, {deployment_.get_authority_path()}, kToken});
+  const HttpResponse response = client.send_request({"POST", "/v1/test"});
+  EXPECT_EQ(response.status, kHttpBadRequest);
+  EXPECT_NE(response.body.find("memory limit"), std::string::npos);
+}
+
+TEST_F(ServerTest, ShutdownCancelsARunningStream) {
+  std::promise<bool> was_cancelled;
+  const Address address = start_server([&](const ApiRequest& request) {
+    return ApiResponse{.write_body = [&, request](const ByteSink& sink) {
+      sink("first");
+      was_cancelled.set_value(
+          !sleep_unless_stopped(request.cancellation, std::chrono::seconds(30)));
+    }};
+  });
+  HttpClient client({address, {deployment_.get_authority_path()}, kToken});
+  EXPECT_THROW(
+      client.send_request({"POST", "/v1/test"}, [&](std::string_view) { servers_.clear(); }),
+      UnavailableError);
+  EXPECT_TRUE(was_cancelled.get_future().get());
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "common/revision/revision.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -361,6 +362,17 @@ TEST_F(RestoreTest, RevocationCoversASerialNumberThatOnlyTheStoredRevisionHas) {
   EXPECT_FALSE(is_etcd_certificate_revoked(renewed));
   replace_node_key(source_, "etcd-1");
   EXPECT_TRUE(is_etcd_certificate_revoked(renewed));
+}
+
+// An open bug: release 0.4.0 kept no former certificate, and 0.5.0 published none of the operator.
+TEST_F(RestoreTest, UnrecordedSerialNumberIsNotRevoked) {
+  TlsFiles files = source_.get_etcd_tls_files(source_.get_operator_directory());
+  files.certificate_path = root_ / "unrecorded.crt";
+  issue_certificate({"operator", {}, files, get_authority_directory(source_) / "etcd-ca.key"});
+  replace_node_key(source_, "operator");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(is_etcd_certificate_revoked(read_file(files.certificate_path))),
+      "is_etcd_certificate_revoked");
 }
 
 TEST_F(RestoreTest, RenewalInARestoredDirectoryDoesNotValidateARevokedKey) {

@@ -1,0 +1,11 @@
+# Bug 703: clients stayed with a collector whose disk had failed
+
+**Found.** The clients tester (a model) made one collector's file system return EIO. Commands exited with 1 although two collectors could answer.
+
+**Cause.** The client moved on only after status 503, and a search sent status 200 before it read any file.
+
+**Fix.** A streamed response sends its status with its first bytes, so an earlier error has its own status. The client tries the other collectors after status 500, and in the first round leaves one whose `/healthz` states `disk_stalled` (bug 702).
+
+**Test.** `FailsOverAfterAnInternalError` and `FailsOverFromACollectorWhoseDiskHasStalled` in `tests/common/api/server_test.cc`.
+
+**Cost and limits.** A request that fails everywhere runs once on each collector. A failure after the first row still ends the command with status 1, as documented.
