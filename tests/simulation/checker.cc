@@ -121,6 +121,11 @@ void Checker::add_version(const StoredObject& object) {
   const pb::VersionInfo info = parse_stored_version(object.content.view()).info();
   const auto [entry, is_new] = versions_.try_emplace(info.version(), info);
   if (is_new) increment_counter("version_" + info.cause());
+  if (is_new && info.next_key_version() != 0 &&
+      !versions_.try_emplace(info.next_key_version(), make_next_key_info(info)).second) {
+    add_violation(Property::kSingleLeader,
+                  fmt::format("version {} was published twice", info.next_key_version()));
+  }
   if (entry->second.commit_us() != info.commit_us()) {
     add_violation(Property::kSingleLeader,
                   fmt::format("version {} was published twice", info.version()));

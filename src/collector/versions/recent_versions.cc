@@ -120,9 +120,12 @@ std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first,
 
   std::vector<pb::VersionInfo> infos;
   for (const auto& [number, stored] : versions) {
-    if (!infos.empty() && infos.back().version() + 1 == number) {
+    const uint32_t next_key_version = stored.info().next_key_version();
+    if (!infos.empty() &&
+        infos.back().version() + 1 == (next_key_version != 0 ? next_key_version : number)) {
       infos.back().set_send_us(stored.previous_send_us());
     }
+    if (next_key_version != 0) infos.push_back(make_next_key_info(stored.info()));
     infos.push_back(stored.info());
   }
   return infos;

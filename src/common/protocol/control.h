@@ -20,4 +20,13 @@ inline uint32_t get_hash_key_id(const pb::HashKeySchedule& schedule, Epoch epoch
   return is_rotated ? schedule.next_key_id() : schedule.key_id();
 }
 
+// The same keys for `epoch` and later ones, without a rotation that has passed.
+inline pb::HashKeySchedule omit_former_key(const pb::HashKeySchedule& schedule, Epoch epoch) {
+  if (schedule.next_key_id() == 0 || epoch < schedule.next_key_epoch()) return schedule;
+  pb::HashKeySchedule result;
+  result.set_key_id(schedule.next_key_id());
+  result.set_key_check(schedule.next_key_check());
+  return result;
+}
+
 }  // namespace flowstitch

@@ -66,6 +66,13 @@ VersionPointer decode_version(std::string_view content) {
       Version{stored, std::move(tables), SharedBytes(std::string(content))});
 }
 
+pb::VersionInfo make_next_key_info(pb::VersionInfo info) {
+  info.set_version(info.next_key_version());
+  info.clear_next_key_version();
+  info.set_cause("next_key");
+  return info;
+}
+
 pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,
                                uint64_t router_incarnation) {
   pb::Assignment assignment;
@@ -74,6 +81,7 @@ pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterI
     pb::VersionRanges& ranges = *assignment.add_versions();
     ranges.set_version(version->get_number());
     ranges.set_cutover_us(version->get_info().cutover_us());
+    ranges.set_next_key_version(version->get_info().next_key_version());
     *ranges.mutable_ranges() = version->get_table(router);
   }
   *assignment.mutable_hash_keys() = versions.back()->get_info().hash_keys();

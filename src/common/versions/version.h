@@ -34,6 +34,9 @@ VersionPointer encode_version(pb::StoredVersion stored, pb::RangeTables tables);
 pb::StoredVersion parse_stored_version(std::string_view content);
 VersionPointer decode_version(std::string_view content);
 
+// Describes the version `info.next_key_version()`, which is stored as a part of that of `info`.
+pb::VersionInfo make_next_key_info(pb::VersionInfo info);
+
 // `versions` are the active ones, ascending and not empty.
 pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,
                                uint64_t router_incarnation);

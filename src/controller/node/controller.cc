@@ -59,7 +59,8 @@ void Controller::handle_message(int64_t now_us, NodeId source, const Message& me
     handle_feed_update(now_us, parse_proto<pb::TopologyUpdate>(message.header.view()));
   } else if (message.channel == Channel::kStatus && leader_) {
     require_role(source, Role::kCollector, "a store summary");
-    leader_->handle_summary(now_us, parse_proto<pb::StoreSummary>(message.header.view()));
+    leader_->handle_summary(now_us, source.index / kReplicaCount,
+                            parse_proto<pb::StoreSummary>(message.header.view()));
   }
 }
 

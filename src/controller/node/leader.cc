@@ -1,6 +1,7 @@
 #include "controller/node/leader.h"
 
 #include <cmath>
+#include <set>
 
 #include "common/base/log.h"
 
@@ -86,8 +87,8 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
   if (!term.versions.empty()) fencing_.adopt_fences(*term.versions.back());
 }
 
-void Leader::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
-  publisher_.handle_summary(now_us, summary);
+void Leader::handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary) {
+  publisher_.handle_summary(now_us, shard, summary);
   fencing_.handle_summary(now_us, summary);
 }
 
@@ -150,19 +151,52 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
   }
 }
 
-bool Leader::can_rotate_key(int64_t now_us, uint32_t key_id) const {
-  // A rotation must supersede all ranges in force. Otherwise a router could record under an earlier
-  // version with the new key, while one that missed the rotation uses the former key.
-  if (rollout_.get_versions().size() != 1) return false;
-  // Ranges are disjoint only under one key, so every router that may record must switch.
+std::vector<RouterId> Leader::list_recording_routers() const {
+  std::vector<RouterId> routers;
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
-    if (fencing_.is_fenced(now_us, router) || config_.retired_routers.contains(router)) continue;
-    if (!rollout_.is_reachable(now_us, router) ||
-        std::ranges::count(routers_.get_state(router).hash_key_ids, key_id) == 0) {
-      return false;
+    if (!contains_router(get_newest_info().fenced_routers(), router) &&
+        !config_.retired_routers.contains(router)) {
+      routers.push_back(router);
     }
   }
-  return true;
+  return routers;
+}
+
+// The check value of the routers' key `key_id`, or nothing if they cannot rotate to it now. It is 0
+// if a router reports none.
+std::optional<uint32_t> Leader::find_rotation_check(int64_t now_us, uint32_t key_id) const {
+  // A rotation must supersede all ranges in force. Otherwise a router could record under an earlier
+  // version with the new key, while one that missed the rotation uses the former key.
+  if (rollout_.get_versions().size() != 1) return std::nullopt;
+  // Ranges are disjoint only under one key, so every router that may record must switch.
+  std::set<uint32_t> checks;
+  for (const RouterId router : list_recording_routers()) {
+    const RouterState& state = routers_.get_state(router);
+    // A router that lacks the key in force accepts no version until the rotation.
+    const bool is_waiting = state.newest_version == 0 && routers_.is_reporting(now_us, router);
+    if (!(is_waiting || rollout_.is_reachable(now_us, router)) ||
+        !state.key_checks.contains(key_id)) {
+      return std::nullopt;
+    }
+    checks.insert(state.key_checks.at(key_id));
+  }
+  const bool has_unknown_check = checks.erase(0) > 0;
+  if (checks.size() > 1) return std::nullopt;
+  return has_unknown_check || checks.empty() ? 0 : *checks.begin();
+}
+
+// Whether the version or a router uses a key with the id of `schedule`, but not with `key_check`.
+// A directory that was restored from a backup can issue an id a second time.
+bool Leader::is_other_key_in_use(const pb::HashKeySchedule& schedule, uint32_t key_check) const {
+  const auto is_other_key = [&](const pb::HashKeySchedule& keys) {
+    const pb::HashKeySchedule last = omit_former_key(keys, UINT64_MAX);
+    return last.key_id() == schedule.key_id() && last.key_check() != 0 && key_check != 0 &&
+           last.key_check() != key_check;
+  };
+  return is_other_key(schedule) ||
+         std::ranges::any_of(list_recording_routers(), [&](RouterId router) {
+           return is_other_key(routers_.get_state(router).hash_keys);
+         });
 }
 
 // Key ids only rise, so a router with a greater one knows a rotation that a restore has lost.
@@ -182,8 +216,17 @@ const pb::HashKeySchedule& Leader::find_latest_hash_keys() const {
 
 // Only a version above theirs then puts all routers under one plan and one key.
 bool Leader::is_behind_routers() const {
-  return choose_version_number() > get_newest_info().version() + 1 ||
-         get_last_key_id(find_latest_hash_keys()) > get_last_key_id(get_newest_info().hash_keys());
+  const pb::VersionInfo& newest = get_newest_info();
+  for (RouterId router = 0; router < config_.get_router_count(); ++router) {
+    const RouterState& state = routers_.get_state(router);
+    const bool has_other_content =
+        state.newest_cutover_us != 0 && state.newest_cutover_us != newest.cutover_us();
+    if (state.newest_version > newest.version() ||
+        (state.newest_version == newest.version() && has_other_content)) {
+      return true;
+    }
+  }
+  return get_last_key_id(find_latest_hash_keys()) > get_last_key_id(newest.hash_keys());
 }
 
 pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
@@ -193,18 +236,22 @@ pb::HashKeySchedule Leader::choose_hash_keys(int64_t now_us) const {
   if (current.next_key_id() != 0 && epoch <= current.next_key_epoch()) {
     // Only a leader whose clock was ahead can have scheduled a rotation this far in the future.
     if (current.next_key_epoch() > epoch + 2 * kKeyRotationEpochCount &&
-        routers_.confirms_clock(now_us) && can_rotate_key(now_us, current.next_key_id())) {
+        routers_.confirms_clock(now_us) && find_rotation_check(now_us, current.next_key_id())) {
       current.set_next_key_epoch(epoch + kKeyRotationEpochCount);
     }
     return current;
   }
 
-  pb::HashKeySchedule schedule;
-  schedule.set_key_id(std::max(get_hash_key_id(current, epoch), kFirstHashKeyId));
-  const uint32_t requested_id = election_.get_requests().hash_key_id;
+  pb::HashKeySchedule schedule = omit_former_key(current, epoch);
+  schedule.set_key_id(std::max(schedule.key_id(), kFirstHashKeyId));
   // An older copy of etcd may request a key that has been replaced.
-  if (requested_id <= schedule.key_id() || !can_rotate_key(now_us, requested_id)) return schedule;
-  schedule.set_next_key_id(requested_id);
+  const uint32_t key_id = std::max(election_.get_requests().hash_key_id, schedule.key_id());
+  const std::optional<uint32_t> key_check = find_rotation_check(now_us, key_id);
+  if (!key_check || (key_id == schedule.key_id() && !is_other_key_in_use(schedule, *key_check))) {
+    return schedule;
+  }
+  schedule.set_next_key_id(key_id);
+  schedule.set_next_key_check(*key_check);
   schedule.set_next_key_epoch(epoch + kKeyRotationEpochCount);
   return schedule;
 }
@@ -240,7 +287,7 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   pb::StoredVersion stored;
   pb::VersionInfo& info = *stored.mutable_info() = proposal.info;
   if (last_result_.move_cause && schedules_rotation(get_newest_info(), info)) {
-    // The rotation waits for a version that moves no range; see can_rotate_key.
+    // The rotation waits for a version that moves no range; see find_rotation_check.
     *info.mutable_hash_keys() = find_latest_hash_keys();
   }
   const VersionCause other_cause =
@@ -250,6 +297,11 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   const VersionCause cause = find_cause(get_newest_info(), info).value_or(other_cause);
   info.set_cause(get_cause_name(cause));
   info.set_version(choose_version_number());
+  if (info.hash_keys().next_key_epoch() > config_.timing.get_epoch(now_us)) {
+    // Each key gives a flow another owner, so the same ranges need a number for each.
+    info.set_next_key_version(info.version());
+    info.set_version(info.version() + 1);
+  }
   info.set_commit_us(now_us);
   const int64_t earliest_cutover_us =
       std::max(now_us, config_.get_credible_cutover_us(now_us, get_newest_info().cutover_us()));

@@ -31,7 +31,7 @@ class Leader {
   Leader(int64_t now_us, const Term& term, const LeaderEnvironment& environment);
 
   void handle_report(int64_t now_us, RouterId router) { rollout_.handle_report(now_us, router); }
-  void handle_summary(int64_t now_us, const pb::StoreSummary& summary);
+  void handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary);
   void handle_tick(int64_t now_us);
 
   // Returns nothing while no further version may be published.
@@ -49,7 +49,9 @@ class Leader {
   const pb::HashKeySchedule& find_latest_hash_keys() const;
   bool is_behind_routers() const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
-  bool can_rotate_key(int64_t now_us, uint32_t key_id) const;
+  std::vector<RouterId> list_recording_routers() const;
+  std::optional<uint32_t> find_rotation_check(int64_t now_us, uint32_t key_id) const;
+  bool is_other_key_in_use(const pb::HashKeySchedule& schedule, uint32_t key_check) const;
   int64_t choose_cutover_us(int64_t now_us) const;
   uint32_t choose_version_number() const;
   const pb::VersionInfo& get_newest_info() const;

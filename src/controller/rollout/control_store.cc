@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "common/base/error.h"
+#include "common/base/log.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -83,7 +84,13 @@ std::optional<Term> ControlStore::run_campaign() {
        .reads = {make_prefix_range(kRequestPrefix), make_prefix_range(kVersionPrefix)}});
   if (!result.has_succeeded) return {};
   term_ = result.revision;
-  return Term{static_cast<uint64_t>(term_), parse_versions(result), parse_requests(result)};
+  Term term{.number = static_cast<uint64_t>(term_), .requests = parse_requests(result)};
+  try {
+    term.versions = parse_versions(result);
+  } catch (const InputError& error) {
+    log_error("a version in etcd is damaged, so the collectors' copies are used: {}", error.what());
+  }
+  return term;
 }
 
 void ControlStore::end_term() {

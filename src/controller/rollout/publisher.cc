@@ -20,8 +20,8 @@ Publisher::~Publisher() { forget_saves(); }
 
 bool Publisher::is_idle() const {
   const std::vector<VersionPointer>& sent = rollout_.get_versions();
-  // Without a version in etcd, the deployment is new only if the collectors have none either.
-  return newest_version_ ? !sent.empty() && sent.back() == newest_version_ : has_summary_;
+  // The collectors have later versions if etcd was restored or has lost its data.
+  return has_summary_ && (!newest_version_ || (!sent.empty() && sent.back() == newest_version_));
 }
 
 void Publisher::publish_version(const VersionPointer& version) {
@@ -35,14 +35,15 @@ void Publisher::publish_version(const VersionPointer& version) {
   });
 }
 
-void Publisher::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
-  has_summary_ = true;
+void Publisher::handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary) {
   for (const std::string& content : summary.newer_versions()) {
     const uint32_t number = parse_stored_version(content).info().version();
     if (newest_version_ && number <= newest_version_->get_number()) continue;
     log_warning("etcd lacks version {}; committing the collectors' copy", number);
     publish_version(decode_version(content));
   }
+  // An added shard lacks the versions from before its first epoch.
+  has_summary_ = has_summary_ || shard == 0;
   // A shard that was stopped for longer than its retention has lost the versions.
   if (newest_version_ && is_idle() && unsaved_versions_.empty() &&
       summary.epoch() > save_epoch_ + 2 &&

@@ -19,12 +19,12 @@ class Publisher {
   ~Publisher();
 
   void publish_version(const VersionPointer& version);
-  void handle_summary(int64_t now_us, const pb::StoreSummary& summary);
+  void handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary);
   void advance_versions(int64_t now_us);
 
   // The newest version at any step; null if there is none.
   const VersionPointer& get_newest_version() const { return newest_version_; }
-  // False while a version has not been sent yet.
+  // False while a version has not been sent yet, and until the first shard has sent a summary.
   bool is_idle() const;
 
  private:

@@ -30,7 +30,12 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
   state.sequence = report.sequence();
   state.oldest_version = report.oldest_version();
   state.newest_version = report.newest_version();
-  state.hash_key_ids.assign(report.hash_key_ids().begin(), report.hash_key_ids().end());
+  state.newest_cutover_us = report.newest_cutover_us();
+  state.key_checks.clear();
+  for (int index = 0; index < report.hash_key_ids_size(); ++index) {
+    state.key_checks[report.hash_key_ids(index)] =
+        index < report.hash_key_checks_size() ? report.hash_key_checks(index) : 0;
+  }
   state.hash_keys = report.hash_keys();
   if (report.has_load()) {
     state.clock_offset_us = report.load().time_us() - now_us;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "common/protocol/control.h"
@@ -18,7 +19,8 @@ struct RouterState {
   uint64_t first_seen_check = 0;
   uint32_t oldest_version = 0;
   uint32_t newest_version = 0;
-  std::vector<uint32_t> hash_key_ids;
+  int64_t newest_cutover_us = 0;
+  std::map<uint32_t, uint32_t> key_checks;  // By the ids in its hash.keys; 0 if unknown.
   pb::HashKeySchedule hash_keys;
   uint32_t record_count = 0;
   uint32_t record_budget = 0;

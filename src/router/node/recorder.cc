@@ -42,9 +42,8 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
                                std::optional<EpochState> recovered) {
   epoch_ = timing_.get_epoch(start_us);
   limit_us_ = processed_us_ = start_us;
-  const NumberedHashKey initial_key = assignment.get_key(epoch_);
-  hash_key_id_ = initial_key.id;
-  sampler_.set_hash_key(initial_key.bytes);
+  hash_key_ = assignment.get_key(epoch_);
+  sampler_.set_hash_key(hash_key_.bytes);
   if (recovered) {
     resume_epoch(std::move(*recovered));
   } else {
@@ -53,6 +52,7 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
   }
   // The first checkpoint replaces the recovered one, so it must have the assignment already.
   apply_assignment(std::move(assignment));
+  select_hash_keys();
 }
 
 void Recorder::resume_epoch(EpochState state) {
@@ -214,9 +214,20 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
         std::move(scheduled_cutovers_.extract(scheduled_cutovers_.begin()).mapped());
     sampler_.split_at_cutover(std::move(lost), std::move(gained));
   }
-  if (const NumberedHashKey& key = assignment_.get_key(epoch_); key.id != hash_key_id_) {
+  select_hash_keys();
+}
+
+void Recorder::select_hash_keys() {
+  if (const NumberedHashKey& key = assignment_.get_key(epoch_); key != hash_key_) {
     sampler_.set_hash_key(key.bytes);
-    hash_key_id_ = key.id;
+    hash_key_ = key;
+  }
+  if (const NumberedHashKey& key = assignment_.get_key(epoch_ + 1); key != hash_key_) {
+    sampler_.set_next_hash_key(key.bytes, timing_.get_end_us(epoch_) - timing_.get_guard_us());
+    // Under the next key, every range has flows that other routers have recorded so far.
+    for (const RouterVersionPointer& version : assignment_.versions) {
+      add_context_ranges(version->ranges, gained_in_previous_epoch_);
+    }
   }
 }
 
@@ -254,14 +265,14 @@ void Recorder::update_checkpoint() {
   const std::pair state(manifest_.get_revision(), observed_count);
   if (std::exchange(checkpoint_state_, state) == state) return;
   pb::EpochCheckpoint checkpoint =
-      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, hash_key_id_));
+      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, hash_key_.id));
   *checkpoint.mutable_assignment() = encode_assignment(assignment_);
   if (key_changes_) *checkpoint.mutable_manifest()->mutable_key_changes() = *key_changes_;
   files_.save_checkpoint(checkpoint);
 }
 
 EpochState Recorder::finish_epoch() {
-  EpochState state{make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_id_)), files_};
+  EpochState state{make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_.id)), files_};
   handle_epoch_end_(epoch_, sampler_, *state.checkpoint.mutable_manifest());
   write_measurement(sampler_.get_meter(), sampler_.get_table(), state.checkpoint);
   const auto links = source_.take_link_readings();

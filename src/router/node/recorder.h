@@ -88,6 +88,7 @@ class Recorder {
   void limit_exporter_memory();
   void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);
+  void select_hash_keys();
   // Returns the records of the preceding epoch.
   RecordStore open_new_epoch();
   pb::EpochCheckpoint make_checkpoint(pb::Manifest manifest) const;
@@ -121,7 +122,7 @@ class Recorder {
   bool is_resumed_epoch_ = false;
   int64_t limit_us_ = 0;
   int64_t processed_us_ = 0;
-  uint32_t hash_key_id_ = 0;
+  NumberedHashKey hash_key_;
   RouterAssignment assignment_;
   // Deactivated versions are recorded for the rest of the epoch while the table has room. A moved
   // range then still has one owner for the whole epoch, whatever happens to its new owner.

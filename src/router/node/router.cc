@@ -122,7 +122,7 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
       (message.channel == Channel::kControl ? Role::kController : Role::kCollector)) {
     throw InputError("the sender's role may not send an assignment on this channel");
   }
-  const auto received = parse_proto<pb::Assignment>(message.header.view());
+  auto received = parse_proto<pb::Assignment>(message.header.view());
   if (received.router_incarnation() != options_.incarnation) return;
   if (received.has_tunnel_endpoints()) {
     endpoints_.apply_list(received.tunnel_endpoints(), environment_.source);
@@ -132,11 +132,15 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   check_clock(now_us);
   if (options_.timing.get_epoch(latest_us_) < first_epoch_) return;
   adopt_deferred_assignment();
+  const Epoch epoch = options_.timing.get_epoch(latest_us_);
+  // A process that has recorded nothing does not need a key that has been replaced.
+  if (assignment_.versions.empty()) {
+    *received.mutable_hash_keys() = omit_former_key(received.hash_keys(), epoch);
+  }
   RouterAssignment joined =
       join_assignment(deferred_ ? deferred_->assignment : assignment_, received, hash_keys_);
-  const Epoch epoch = options_.timing.get_epoch(latest_us_);
   is_confirmed_ = true;
-  if (!assignment_.versions.empty() && joined.get_key(epoch).id != assignment_.get_key(epoch).id) {
+  if (!assignment_.versions.empty() && joined.get_key(epoch) != assignment_.get_key(epoch)) {
     deferred_ = {options_.timing.get_end_us(epoch), std::move(joined)};
   } else {
     adopt_assignment(latest_us_, std::move(joined));
@@ -263,10 +267,14 @@ void Router::send_report(bool includes_load) {
   report.set_sequence(++report_sequence_);
   report.set_oldest_version(assignment_.get_oldest_version());
   report.set_newest_version(assignment_.get_newest_version());
-  for (const auto& entry : hash_keys_) report.add_hash_key_ids(entry.first);
-  report.mutable_hash_keys()->set_key_id(assignment_.key.id);
-  report.mutable_hash_keys()->set_next_key_id(assignment_.next_key.id);
-  report.mutable_hash_keys()->set_next_key_epoch(assignment_.next_key_epoch);
+  if (!assignment_.versions.empty()) {
+    report.set_newest_cutover_us(assignment_.versions.back()->cutover_us);
+  }
+  for (const auto& [id, key] : hash_keys_) {
+    report.add_hash_key_ids(id);
+    report.add_hash_key_checks(compute_key_check(key));
+  }
+  *report.mutable_hash_keys() = encode_hash_keys(assignment_);
   if (includes_load) *report.mutable_load() = measure_load(recorder_);
   endpoints_.add_to_report(environment_.source, report);
   const Message message = make_message(Channel::kControl, report);

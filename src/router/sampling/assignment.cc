@@ -9,18 +9,32 @@ namespace flowstitch::router {
 namespace {
 
 RouterVersionPointer decode_version(const pb::VersionRanges& message) {
-  RouterVersion version{message.version(), message.cutover_us()};
+  RouterVersion version{message.version(), message.cutover_us(), {}, message.next_key_version()};
   for (auto& [context, ranges] : decode_range_table(kNoRouter, message.ranges())) {
     version.ranges[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
   }
   return std::make_shared<const RouterVersion>(std::move(version));
 }
 
-NumberedHashKey find_hash_key(const std::map<uint32_t, HashKey>& hash_keys, uint32_t id) {
+// The keys in use come first, because the file may since have got another key with the same id.
+NumberedHashKey find_hash_key(const RouterAssignment& current,
+                              const std::map<uint32_t, HashKey>& hash_keys, uint32_t id,
+                              uint32_t check) {
+  const auto is_match = [&](const NumberedHashKey& key) {
+    return key.id != 0 && key.id == id && (check == 0 || compute_key_check(key.bytes) == check);
+  };
+  if (is_match(current.key)) return current.key;
+  if (is_match(current.next_key)) return current.next_key;
   const auto entry = hash_keys.find(id);
   if (entry == hash_keys.end()) {
     throw InputError("the assignment needs hash key {}, which is not in this router's hash.keys",
                      id);
+  }
+  if (!is_match({id, entry->second})) {
+    throw InputError(
+        "hash key {} in this router's hash.keys differs from the one in force; give all routers "
+        "the same file",
+        id);
   }
   return {id, entry->second};
 }
@@ -39,6 +53,11 @@ void validate_version_order(const pb::Assignment& message) {
 
 }  // namespace
 
+// No flow has the IP version 0.
+uint32_t compute_key_check(const HashKey& key) {
+  return FlowHasher(key).hash_key(FlowKey{.ip_version = 0}).position | 1;
+}
+
 RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment& message,
                                  const std::map<uint32_t, HashKey>& hash_keys) {
   validate_version_order(message);
@@ -55,10 +74,13 @@ RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment&
   }
   if (current.get_newest_version() > previous_newest) {
     const pb::HashKeySchedule& schedule = message.hash_keys();
-    current.key = find_hash_key(hash_keys, schedule.key_id());
-    current.next_key = schedule.next_key_id() == 0
-                           ? NumberedHashKey{}
-                           : find_hash_key(hash_keys, schedule.next_key_id());
+    const NumberedHashKey key =
+        find_hash_key(current, hash_keys, schedule.key_id(), schedule.key_check());
+    current.next_key =
+        schedule.next_key_id() == 0
+            ? NumberedHashKey{}
+            : find_hash_key(current, hash_keys, schedule.next_key_id(), schedule.next_key_check());
+    current.key = key;
     current.next_key_epoch = schedule.next_key_epoch();
   }
   return current;
@@ -79,13 +101,24 @@ pb::Assignment encode_assignment(const RouterAssignment& assignment) {
     pb::VersionRanges& ranges = *message.add_versions();
     ranges.set_version(version->number);
     ranges.set_cutover_us(version->cutover_us);
+    ranges.set_next_key_version(version->next_key_version);
     *ranges.mutable_ranges() = encode_ranges(version->ranges);
   }
-  pb::HashKeySchedule& schedule = *message.mutable_hash_keys();
-  schedule.set_key_id(assignment.key.id);
-  schedule.set_next_key_id(assignment.next_key.id);
-  schedule.set_next_key_epoch(assignment.next_key_epoch);
+  *message.mutable_hash_keys() = encode_hash_keys(assignment);
   return message;
+}
+
+pb::HashKeySchedule encode_hash_keys(const RouterAssignment& assignment) {
+  const auto compute_check = [](const NumberedHashKey& key) {
+    return key.id == 0 ? 0 : compute_key_check(key.bytes);
+  };
+  pb::HashKeySchedule schedule;
+  schedule.set_key_id(assignment.key.id);
+  schedule.set_key_check(compute_check(assignment.key));
+  schedule.set_next_key_id(assignment.next_key.id);
+  schedule.set_next_key_check(compute_check(assignment.next_key));
+  schedule.set_next_key_epoch(assignment.next_key_epoch);
+  return schedule;
 }
 
 pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {

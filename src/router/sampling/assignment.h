@@ -11,6 +11,7 @@
 
 namespace flowstitch::pb {
 class Assignment;
+class HashKeySchedule;
 class RangeTable;
 }  // namespace flowstitch::pb
 
@@ -23,6 +24,7 @@ struct RouterVersion {
   uint32_t number = 0;
   int64_t cutover_us = 0;
   RangesByHops ranges;
+  uint32_t next_key_version = 0;  // The number of these ranges under the next hash key, if any.
 };
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;
@@ -33,7 +35,12 @@ using DeactivationTimes = std::map<uint32_t, int64_t>;
 struct NumberedHashKey {
   uint32_t id = 0;
   HashKey bytes{};
+
+  bool operator==(const NumberedHashKey&) const = default;
 };
+
+// A value other than 0 that identifies `key` without revealing it.
+uint32_t compute_key_check(const HashKey& key);
 
 struct RouterAssignment {
   std::vector<RouterVersionPointer> versions;  // The active ones, ascending.
@@ -51,7 +58,8 @@ struct RouterAssignment {
 };
 
 // Returns `current` with the newer versions of `message` and without those that it deactivates.
-// Throws InputError if the message is malformed or names a key that is not in `hash_keys`.
+// Throws InputError if the message is malformed or names a key that is neither in `current` nor in
+// `hash_keys`.
 RouterAssignment join_assignment(RouterAssignment current, const pb::Assignment& message,
                                  const std::map<uint32_t, HashKey>& hash_keys);
 
@@ -62,6 +70,7 @@ RouterAssignment omit_boundary_versions(RouterAssignment assignment, int64_t bou
 
 // The message from which join_assignment restores the versions and keys of `assignment`.
 pb::Assignment encode_assignment(const RouterAssignment& assignment);
+pb::HashKeySchedule encode_hash_keys(const RouterAssignment& assignment);
 pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops);
 
 // For each context, the ranges that it has in `left` and not in `right`. Omits empty results.

@@ -42,6 +42,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
 
 RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_start_us_ = earliest_us_ = start_us;
+  next_hasher_.reset();
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
   previous_record_count_ = previous_records.get_record_count();
   if (const uint32_t budget = table_.get_capacity(); budget != previous_records.get_capacity()) {
@@ -61,6 +62,10 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
 void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
                            DeactivationTimes deactivation_times_us) {
   selection_ = Selection(versions, contexts_);
+  next_key_versions_.clear();
+  for (const RouterVersionPointer& version : versions) {
+    next_key_versions_[version->number] = version->next_key_version;
+  }
   deactivation_times_us_ = std::move(deactivation_times_us);
   optional_record_count_ = 0;
   if (deactivation_times_us_.empty()) return;
@@ -153,6 +158,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     count_new_flows();
     record_selected_packets(get_upcoming_quarter(3));
     record_deferred_packets();
+    if (next_hasher_) record_next_key_packets();
   }
   table_.get_status().refusals = shedder_.get_refusals();
 }
@@ -330,6 +336,26 @@ void Sampler::record_deferred_packets() {
       splitter_.count_packet(table_, slot, packet);
     } else {
       admit_flow(packet, context, hash, selection_.find_owning_version(context, hash.position));
+    }
+  }
+}
+
+// Such a record is stored and shed by its hash under the present key, like any other.
+void Sampler::record_next_key_packets() {
+  for (size_t index = 0; index < batch_.size; ++index) {
+    const CountedPacket packet = get_counted_packet(index);
+    if (packet.parsed.time_us < next_key_start_us_) continue;
+    const ContextIndex context = packet_contexts_[index];
+    const FlowHash hash = batch_.hashes[index];
+    const uint32_t present_version = selection_.find_version(context, hash.position);
+    const uint32_t version =
+        selection_.find_version(context, next_hasher_->hash_key(packet.parsed.key).position);
+    if (present_version > last_revoked_version_ || version == 0) continue;
+    const SlotIndex slot = table_.find_slot(packet.parsed.key, context, hash, kNoSlot);
+    if (slot == kNoSlot) {
+      admit_flow(packet, context, hash, next_key_versions_.at(version));
+    } else if (present_version == 0) {  // A revoked version has counted the packet already.
+      splitter_.count_packet(table_, slot, packet);
     }
   }
 }

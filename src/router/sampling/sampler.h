@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <optional>
 #include <span>
 
 #include "router/measurement/traffic_meter.h"
@@ -63,6 +65,12 @@ class Sampler {
   void set_hash_key(const HashKey& hash_key) {
     hasher_ = FlowHasher(hash_key);
     meter_.clear_sample();
+  }
+  // From `start_us` to the end of the open epoch, also records the flows that are owned under
+  // `hash_key`. Other routers may see those packets in the next epoch, which has that key.
+  void set_next_hash_key(const HashKey& hash_key, int64_t start_us) {
+    next_hasher_.emplace(hash_key);
+    next_key_start_us_ = start_us;
   }
   // Records the union of the ascending `versions` from now on. A record is optional if only
   // deactivated versions own it, and its first packet is not earlier than their deactivation.
@@ -148,12 +156,14 @@ class Sampler {
   // Counts the packets that continue the newest part of a record, and defers the others.
   void record_selected_packets(std::span<const Packet> upcoming_packets);
   void record_deferred_packets();
+  void record_next_key_packets();
   CountedPacket get_counted_packet(size_t index) const;
   // For a packet whose flow has no record.
   void admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
                   uint32_t version);
 
   FlowHasher hasher_;
+  std::optional<FlowHasher> next_hasher_;
   PacketBatch batch_;
   TrafficMeter meter_;
   RouterId router_;
@@ -172,6 +182,7 @@ class Sampler {
   Selection recently_gained_;
   Selection evicted_selection_;
   DeactivationTimes deactivation_times_us_;
+  std::map<uint32_t, uint32_t> next_key_versions_;  // By version.
   uint32_t last_revoked_version_ = 0;
   uint32_t optional_record_count_ = 0;
   FlowTable table_;
@@ -182,6 +193,7 @@ class Sampler {
   uint32_t previous_record_count_ = 0;
   int64_t epoch_start_us_ = 0;
   int64_t earliest_us_ = 0;
+  int64_t next_key_start_us_ = 0;
   uint64_t late_packet_count_ = 0;
   uint64_t untracked_packet_count_ = 0;
 };

@@ -20,6 +20,10 @@ ModelRouter::ModelRouter(const Timing& timing, RouterId id, uint32_t record_budg
   add_hash_key(1);
 }
 
+void ModelRouter::add_hash_key(uint32_t key_id, uint32_t key_check) {
+  key_checks_[key_id] = key_check;
+}
+
 bool ModelRouter::accept_assignment(const pb::Assignment& assignment) {
   if (assignment.router_incarnation() != get_incarnation()) return false;
   const std::pair before(get_oldest_version(), get_newest_version());
@@ -27,6 +31,7 @@ bool ModelRouter::accept_assignment(const pb::Assignment& assignment) {
     if (version.version() <= before.second) continue;
     versions_[version.version()] = decode_range_table(id_, version.ranges());
     hash_keys_ = assignment.hash_keys();
+    report_.set_newest_cutover_us(version.cutover_us());
   }
   versions_.erase(versions_.begin(), versions_.lower_bound(assignment.versions(0).version()));
   report_.set_oldest_version(versions_.begin()->first);
@@ -100,6 +105,10 @@ pb::RouterReport ModelRouter::make_report(bool has_load) {
   report_.set_sequence(report_.sequence() + 1);
   pb::RouterReport report = report_;
   *report.mutable_hash_keys() = hash_keys_;
+  for (const auto& [key_id, key_check] : key_checks_) {
+    report.add_hash_key_ids(key_id);
+    report.add_hash_key_checks(key_check);
+  }
   if (!has_load) return report;
   pb::RouterLoad& load = *report.mutable_load();
   load.set_time_us(time_us_);

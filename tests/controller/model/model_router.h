@@ -31,7 +31,8 @@ class ModelRouter {
   uint32_t get_newest_version() const { return report_.newest_version(); }
   const pb::HashKeySchedule& get_hash_keys() const { return hash_keys_; }
   double get_shed_count() const { return shed_count_; }
-  void add_hash_key(uint32_t key_id) { report_.add_hash_key_ids(key_id); }
+  // Replaces a key with the same id.
+  void add_hash_key(uint32_t key_id, uint32_t key_check = 0);
 
  private:
   struct Counts {
@@ -46,6 +47,7 @@ class ModelRouter {
   uint32_t record_budget_;
   pb::RouterReport report_;
   pb::HashKeySchedule hash_keys_;
+  std::map<uint32_t, uint32_t> key_checks_;  // By key id.
   std::map<uint32_t, std::vector<ContextRanges>> versions_;
   std::map<Context, HashRanges> ranges_;  // The union of versions_.
   std::map<Context, Counts> counts_;

@@ -77,6 +77,62 @@ TEST_F(ControllerRestoreTest, OlderEtcdDoesNotReturnToAReplacedKey) {
   expect_one_version_with_key_3();
 }
 
+TEST_F(ControllerRestoreTest, OlderEtcdPlansFromTheCollectorsVersion) {
+  request_drain(cluster_.get_etcd(), 0, /*is_drained=*/true);
+  cluster_.run_epochs(1);
+  cluster_.set_topology(config_.topology);
+  cluster_.run_epochs(1);
+  const size_t version_count = cluster_.list_versions().size();
+  restore_etcd();
+  request_drain(cluster_.get_etcd(), 0, /*is_drained=*/true);
+  cluster_.run_epochs(1);
+  EXPECT_EQ(cluster_.list_versions().size(), version_count);
+}
+
+TEST_F(ControllerRestoreTest, DamagedVersionInEtcdIsReplacedByTheCollectorsCopy) {
+  EtcdClient& etcd = cluster_.get_etcd();
+  for (auto [key, value] : etcd.run_transaction({.reads = {make_prefix_range("/")}}).values) {
+    if (key.ends_with("/leader")) etcd.run_transaction({.deletions = {make_prefix_range(key)}});
+    if (!key.ends_with("/last")) continue;
+    value.back() ^= 1;
+    etcd.run_transaction({.puts = {{key, value}}});
+  }
+  expect_one_version_with_key_3();
+  EXPECT_EQ(read_active_versions(etcd).size(), 1);
+}
+
+TEST_F(ControllerRestoreTest, RouterWithAnotherVersionOfTheSameNumberGetsANewOne) {
+  const pb::VersionInfo newest = cluster_.get_status().versions(0);
+  cluster_.restart_router(0);
+  pb::Assignment lost;
+  lost.set_router_incarnation(cluster_.get_router(0).get_incarnation());
+  *lost.mutable_hash_keys() = newest.hash_keys();
+  lost.add_versions()->set_version(newest.version());
+  lost.mutable_versions(0)->set_cutover_us(newest.cutover_us() - 1);
+  cluster_.get_router(0).accept_assignment(lost);
+  expect_one_version_with_key_3();
+  EXPECT_EQ(cluster_.compute_coverage({0, 1}), 1);
+}
+
+TEST_F(ControllerRestoreTest, RotatesOnlyToAKeyOnWhichAllRoutersAgreeEvenIfItsIdIsInUse) {
+  const auto get_key_check = [&] {
+    return cluster_.get_router(0).get_hash_keys().next_key_check();
+  };
+  request_hash_key(cluster_.get_etcd(), 4);
+  cluster_.get_router(0).add_hash_key(4, 41);
+  cluster_.get_router(1).add_hash_key(4, 42);
+  cluster_.run_epochs(1);
+  EXPECT_EQ(cluster_.get_status().requested_hash_key_id(), 4);
+  for (const uint32_t key_check : {42, 43}) {
+    for (const RouterId router : {0, 1}) cluster_.get_router(router).add_hash_key(4, key_check);
+    cluster_.run_epochs(4);
+    EXPECT_EQ(get_key_check(), key_check);
+  }
+  const size_t version_count = cluster_.list_versions().size();
+  cluster_.run_epochs(2);
+  EXPECT_EQ(cluster_.list_versions().size(), version_count);
+}
+
 TEST_F(ControllerRestoreTest, OlderShardAndOlderEtcdFollowTheRouters) {
   restore_store();
   restore_etcd();

@@ -67,6 +67,7 @@ class RouterTest : public testing::Test, public Transport {
     uint32_t number;
     HashRanges ranges;
     int64_t cutover_ms = 0;
+    uint32_t next_key_version = 0;
   };
 
   RouterTest() {
@@ -92,7 +93,9 @@ class RouterTest : public testing::Test, public Transport {
         [this] { return clock_error_us_; },
         {},
         [this](const StopRecord& record) { stop_record_ = record; },
-        [](const auto& task) { task(); },
+        [this](const auto& task) {
+          if (is_spool_writable_) task();
+        },
         {},
         [this] { return first_pending_epoch_; }};
     router_.emplace(options, environment, time_ms * kMillisecondUs);
@@ -118,8 +121,10 @@ class RouterTest : public testing::Test, public Transport {
       pb::VersionRanges& message = *assignment.add_versions();
       message.set_version(version.number);
       message.set_cutover_us(version.cutover_ms * kMillisecondUs);
-      *message.mutable_ranges() =
-          encode_range_table(std::array{ContextRanges{unpack_hops(0, kTestHops), version.ranges}});
+      message.set_next_key_version(version.next_key_version);
+      std::vector<ContextRanges> contexts = {{unpack_hops(0, kTestHops), version.ranges}};
+      if (owns_local_flows_) contexts.push_back({{.router = 0}, get_all_hashes()});
+      *message.mutable_ranges() = encode_range_table(contexts);
     }
     router_->handle_message(time_ms * kMillisecondUs, {role, 0},
                             make_message(Channel::kControl, assignment));
@@ -196,6 +201,8 @@ class RouterTest : public testing::Test, public Transport {
   TemporaryDirectory recovery_directory_{"/dev/shm"};
   uint32_t record_budget_ = 100;
   bool uses_encoder_thread_ = false;
+  bool owns_local_flows_ = false;
+  bool is_spool_writable_ = true;
   QueueSource source_;
   std::map<uint32_t, HashKey> keys_ = {{1, kTestHashKey}, {2, {2}}};
   pb::HashKeySchedule key_schedule_;
