@@ -169,12 +169,14 @@ uint64_t Spool::get_total_bytes() const {
 }
 
 std::optional<Spool::GroupId> Spool::find_group_over_memory_limit(uint64_t max_bytes) const {
+  // A router also keeps each such object in a file in memory, whose size is rounded up to pages.
+  constexpr uint64_t kObjectOverheadBytes = 4096;
   std::optional<GroupId> oldest_id;
   uint64_t memory_bytes = 0;
   for (const auto& [id, group] : groups_) {
     if (group.contents.empty() || group.is_being_written || id == groups_.rbegin()->first) continue;
     oldest_id = oldest_id.value_or(id);
-    memory_bytes += group.size;
+    memory_bytes += group.size + group.objects.size() * kObjectOverheadBytes;
   }
   return memory_bytes > max_bytes ? oldest_id : std::nullopt;
 }

@@ -114,7 +114,7 @@ void EpochEncoder::release_encoded_slots() {
   state_.files.save_checkpoint(state_.checkpoint);
   if (first_planned_slot_ > 0) return state_.records->release_slots_from(first_planned_slot_);
   state_.records.reset();
-  state_.files.remove_table();
+  state_.files.remove_working_files();
 }
 
 void EpochEncoder::set_following_byte_count(uint64_t byte_count) {

@@ -67,8 +67,10 @@ SharedBytes EpochFiles::load_batch(uint32_t sequence) const {
   return map_file(get_batch_path(sequence));
 }
 
-void EpochFiles::remove_table() const {
-  if (has_directory()) unlink(get_table_path().c_str());
+void EpochFiles::remove_working_files() const {
+  if (!has_directory()) return;
+  unlink(get_table_path().c_str());
+  unlink(get_meter_path().c_str());
 }
 
 // The other files are never read without the checkpoint, so that goes first.

@@ -33,7 +33,8 @@ class EpochFiles {
   pb::EpochCheckpoint load_checkpoint() const;
   SharedBytes load_batch(uint32_t sequence) const;
 
-  void remove_table() const;
+  // The table and the meter, which an encoded epoch does not need.
+  void remove_working_files() const;
   void remove_all();
 
  private:
