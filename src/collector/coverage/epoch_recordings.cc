@@ -195,7 +195,7 @@ class RecordingsReader {
         find_or_add_gap(id.source, pb::Gap::INVALID_MANIFEST);
         continue;
       }
-      if (has_only_port_readings(manifests_[id.source].back().manifest)) {
+      if (id.sequence != 0 || has_only_port_readings(manifests_[id.source].back().manifest)) {
         manifests_[id.source].pop_back();
         // With another sequence, it replaces a manifest whose batches could not be saved.
         (id.sequence == 0 ? has_port_manifest_ : has_lost_manifest_)[id.source] = true;

@@ -114,17 +114,20 @@ bool Replica::is_refused(int64_t now_us, const ObjectId& id) {
     return id.epoch <= open_epoch || id.epoch > open_epoch + kMaxFenceLeadEpochCount;
   }
   // A manifest is sent only after its batches are saved, so it duplicates no neighbor's record.
-  return id.kind == ObjectKind::kBatch && is_fenced(now_us, id);
+  return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0 &&
+         is_fenced(now_us, id);
 }
 
-// A fence that arrived long before its epoch began was written while the clocks ran ahead. No
-// version relies on it.
+// A fence that arrived too early for its epoch was written by a clock that ran ahead. No version
+// relies on it.
 bool Replica::is_fenced(int64_t now_us, const ObjectId& id) {
   constexpr int64_t kDriftDivisor = 100;  // The store's clock may run up to 1% fast.
-  const int64_t max_age_us = now_us - timing_.get_start_us(id.epoch - kMaxFenceLeadEpochCount - 1);
   return std::ranges::any_of(
       store_.list_ids(id.epoch, ObjectKind::kFence), [&](const ObjectId& fence) {
-        return is_fence_for_router(fence, id.source) &&
+        const Epoch lead_count = is_leader_fence(fence) ? kMaxFenceLeadEpochCount + 1 : 0;
+        const int64_t max_age_us =
+            now_us - timing_.get_start_us(id.epoch - lead_count) + 2 * timing_.clock_error_us;
+        return is_fence_for_router(fence, id.source) && is_complete_fence(fence) &&
                store_.get_min_age_us(fence) <= max_age_us + max_age_us / kDriftDivisor;
       });
 }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "common/base/error.h"
+#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -39,11 +40,15 @@ VersionObjects find_older_version_objects(ObjectStore& store, Epoch last) {
   return {};
 }
 
-void find_last_manifests(const std::vector<EpochSnapshotPointer>& snapshots,
-                         pb::StoreSummary& summary) {
+void summarize_routers(const std::vector<EpochSnapshotPointer>& snapshots,
+                       pb::StoreSummary& summary) {
   auto& epochs = *summary.mutable_last_manifest_epochs();
   for (const EpochSnapshotPointer& snapshot : snapshots) {
     for (const StoredObject& object : snapshot->objects) {
+      if (object.id.kind == ObjectKind::kFence && is_leader_fence(object.id) &&
+          snapshot->epoch > summary.epoch()) {
+        summary.add_next_fenced_routers(object.id.sequence);
+      }
       if (object.id.kind != ObjectKind::kManifest) continue;
       if (object.id.source >= epochs.size()) epochs.Resize(object.id.source + 1, 0);
       epochs[object.id.source] = snapshot->epoch;
@@ -68,7 +73,7 @@ RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32
   const std::vector<EpochSnapshotPointer> snapshots = store.read_retained(first, open_epoch + 1);
   RecentVersions recent;
   recent.summary.set_epoch(open_epoch);
-  find_last_manifests(snapshots, recent.summary);
+  summarize_routers(snapshots, recent.summary);
 
   VersionObjects objects = find_version_objects(snapshots);
   if (objects.empty()) objects = find_older_version_objects(store, first - 1);

@@ -7,6 +7,7 @@
 #include "common/base/elapsed.h"
 #include "common/base/log.h"
 #include "common/protocol/control.h"
+#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -50,6 +51,10 @@ void VersionService::handle_status(int64_t now_us, NodeId leader, pb::Controller
     }
     transport_.send_message(leader, make_message(Channel::kStatus, summary));
   }
+  if (!status.versions().empty()) {
+    const int64_t time_us = status.deactivation_us() != 0 ? status.deactivation_us() : now_us;
+    has_outdated_fences_ |= fences_.set_oldest_version(status.versions(0), time_us);
+  }
   leader_status_ = LeaderStatus{std::move(status), now_us, true};
 }
 
@@ -66,7 +71,9 @@ void VersionService::handle_tick(int64_t now_us) {
   // The periodic read waits for the middle of the epoch, when the uploads of the last one are over.
   const Epoch due_epoch = timing_.get_epoch(now_us - timing_.epoch_us / 2);
   if (copied_epoch_ > due_epoch + 1) copied_epoch_ = 0;  // The clock was set back.
-  const bool is_copy_due = copied_epoch_ < due_epoch && idle_us >= retry_interval_us;
+  const bool is_repeat_due = has_outdated_fences_ && copied_epoch_ == timing_.get_epoch(now_us);
+  const bool is_copy_due =
+      (copied_epoch_ < due_epoch || is_repeat_due) && idle_us >= retry_interval_us;
   const bool is_answer_due = (!recent_ || !requests_.empty()) && idle_us >= retry_interval_us / 4;
   if (is_copy_due || is_answer_due) start_read(now_us, is_copy_due);
 }
@@ -81,12 +88,17 @@ void VersionService::start_read(int64_t now_us, bool should_copy) {
   const bool has_versions = leader_status_ && !leader_status_->status.versions().empty();
   const uint32_t oldest_version = has_versions ? leader_status_->status.versions(0).version() : 0;
   is_reading_ = true;
+  if (should_copy) has_outdated_fences_ = false;
   executor_.submit_task(
-      [&store = store_, result, epoch, oldest_version, should_copy] {
+      [&store = store_, result, epoch, oldest_version, should_copy, fences = fences_] {
         try {
           result->recent =
               std::make_shared<RecentVersions>(read_recent_versions(store, epoch, oldest_version));
-          if (should_copy) copy_versions(store, result->recent->active, epoch);
+          if (!should_copy) return;
+          for (const ObjectId& id : fences.list_fences(result->recent->active, epoch)) {
+            store.write_quorum({id, SharedBytes(std::string(kFenceContent))});
+          }
+          copy_versions(store, result->recent->active, epoch);
         } catch (const Error& error) {
           result->error = error.what();
         }
@@ -99,8 +111,12 @@ void VersionService::start_read(int64_t now_us, bool should_copy) {
           log_warning("cannot read or copy the current version: {}", result->error);
         }
         if (should_copy && !has_failed) copied_epoch_ = epoch;
+        has_outdated_fences_ |= should_copy && has_failed;
         if (!result->recent) return;
         recent_ = result->recent;
+        if (!recent_->active.empty()) {
+          fences_.set_oldest_version(recent_->active.front()->get_info(), end_us);
+        }
         answer_requests(requests);
       });
 }

@@ -8,6 +8,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "collector/versions/fence_tracker.h"
 #include "common/base/context.h"
 #include "common/base/task_executor.h"
 #include "common/protocol/object_store.h"
@@ -25,7 +26,7 @@ struct LeaderStatus {
 struct RecentVersions;
 
 // Confirms the current version to restarted routers, copies it into each new epoch so that it
-// outlives retention, and keeps the leader's status. It needs no leader.
+// outlives retention, saves that epoch's fences, and keeps the leader's status. It needs no leader.
 class VersionService : public StateMachine {
  public:
   // Calls the blocking methods of `store` through `executor`, which must stop before this is
@@ -62,6 +63,8 @@ class VersionService : public StateMachine {
   bool has_failed_ = false;
   int64_t last_read_us_ = 0;
   Epoch copied_epoch_ = 0;
+  FenceTracker fences_{timing_};
+  bool has_outdated_fences_ = false;              // In copied_epoch_.
   std::shared_ptr<const RecentVersions> recent_;  // The result of the last successful read.
   uint64_t confirmation_count_ = 0;
 

@@ -5,6 +5,7 @@
 
 #include "common/batch/batch_reader.h"
 #include "common/batch/shard.h"
+#include "common/protocol/fence.h"
 #include "common/protocol/manifest.pb.h"
 
 namespace flowstitch {
@@ -25,7 +26,9 @@ void split_batch(const StoredObject& batch, uint32_t first_sequence, const Uploa
     const std::vector<uint32_t>& rows = shard_rows[info.shard];
     if (rows.empty()) continue;
     ObjectId id = batch.id;
-    id.sequence = info.sequence = first_sequence + batch.id.sequence * shard_count + info.shard;
+    const uint32_t index = batch.id.sequence & ~kExemptBatchFlag;
+    id.sequence = info.sequence = (first_sequence + index * shard_count + info.shard) |
+                                  (batch.id.sequence & kExemptBatchFlag);
     const auto record_count = static_cast<uint32_t>(rows.size());
     const auto read_record = [&](uint32_t index, FlowRecord& record) {
       record = reader.read_record(rows[index]);

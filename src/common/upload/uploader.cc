@@ -5,9 +5,10 @@
 #include "common/base/elapsed.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
-#include "common/protocol/manifest.pb.h"
+#include "common/protocol/fence.h"
 #include "common/protocol/object_ids.h"
 #include "common/protocol/upload.pb.h"
+#include "common/upload/counter_manifest.h"
 
 namespace flowstitch {
 namespace {
@@ -24,26 +25,6 @@ int64_t get_probe_interval_us(const Timing& timing) {
 int64_t get_third_copy_timeout_us(const Timing& timing) { return timing.epoch_us / 4; }
 
 int64_t get_spool_load_interval_us(const Timing& timing) { return timing.epoch_us / 4; }
-
-// A manifest with the port readings of `object`, which no other router has, and no claim of
-// records.
-std::optional<StoredObject> extract_port_manifest(const StoredObject& object) {
-  pb::Manifest original;
-  if (!original.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) ||
-      original.port_readings().empty() || original.record_budget() == 0) {
-    return std::nullopt;
-  }
-  pb::Manifest manifest;
-  manifest.set_format_version(original.format_version());
-  manifest.set_retained_share(1);
-  manifest.set_clock_error_us(original.clock_error_us());
-  manifest.mutable_measurement()->set_begin_us(original.measurement().begin_us());
-  manifest.mutable_measurement()->set_end_us(original.measurement().begin_us());
-  *manifest.mutable_port_readings() = original.port_readings();
-  ObjectId id = object.id;
-  ++id.sequence;
-  return StoredObject{id, SharedBytes(manifest.SerializeAsString())};
-}
 
 bool is_destination(const ShardLayout& layout, const ObjectInfo& info, uint16_t shard) {
   const Epoch first_epoch = layout.first_epochs[shard];
@@ -172,6 +153,9 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
       reply.status() == pb::UploadReply::DURABLE ? reply.incarnations(replica) : 0,
       reply.status() == pb::UploadReply::REFUSED,
       reply.expected_shard_count() > upload.info.shard_count, reply.is_future_epoch()};
+  if (reply.status() == pb::UploadReply::MISSING || reply.status() == pb::UploadReply::DURABLE) {
+    add_acceptance(upload, source.index);
+  }
   may_have_split_ |= needs_split(upload.info);
   if (reply.status() == pb::UploadReply::MISSING &&
       !upload.postponed_collectors.contains(source.index)) {
@@ -294,7 +278,7 @@ void Uploader::finish_group(int64_t now_us, Spool::GroupId group_id) {
     if (id.kind != ObjectKind::kManifest) continue;
     try {
       const SharedBytes content = spool_.read_content(group_id, index).value_or(SharedBytes());
-      if (const auto manifest = extract_port_manifest({id, content})) {
+      if (const auto manifest = make_counter_manifest({id, content}, !progress.has_refused_batch)) {
         add_group(now_us, {UploadObject{*manifest}});
       }
     } catch (const Error& error) {
@@ -332,6 +316,30 @@ void Uploader::enqueue_upload(const Upload& upload) {
   }
 }
 
+// A replica that missed a fence would store the batch, and its peers would copy it. Any quorum
+// includes a replica that holds the fence.
+bool Uploader::needs_probe(const Upload& upload, uint16_t collector_index) {
+  const ObjectId& id = upload.info.id;
+  const auto is_in_shard = [&](uint16_t index) {
+    return index / kReplicaCount == collector_index / kReplicaCount;
+  };
+  return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0 &&
+         std::ranges::count_if(upload.accepting_collectors, is_in_shard) < kQuorumSize;
+}
+
+void Uploader::add_acceptance(Upload& upload, uint16_t collector_index) {
+  const bool was_probing = needs_probe(upload, collector_index);
+  upload.accepting_collectors.insert(collector_index);
+  if (!was_probing || needs_probe(upload, collector_index)) return;
+  for (const uint16_t index : upload.accepting_collectors) {
+    if (index / kReplicaCount == collector_index / kReplicaCount &&
+        upload.replies.at(index).acknowledged_incarnation == 0 &&
+        !upload.postponed_collectors.contains(index)) {
+      collectors_[index].queued.insert(upload.info.id);
+    }
+  }
+}
+
 void Uploader::cancel_transfer(Collector& collector, const Upload& upload) {
   collector.queued.erase(upload.info.id);
   collector.deferred.erase(upload.info.id);
@@ -363,6 +371,8 @@ void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
   if (std::ranges::all_of(acknowledgement_counts, is_quorum)) {
     finish_upload(now_us, upload, "");
   } else if (std::ranges::any_of(refusal_counts, is_quorum)) {
+    if (upload.info.id.kind == ObjectKind::kBatch)
+      groups_.at(upload.group_id).has_refused_batch = true;
     finish_upload(now_us, upload,
                   "the collectors refuse it (a fence, retention or malformed content)");
   }
@@ -446,6 +456,10 @@ void Uploader::send_queued(int64_t now_us) {
       cancel_transfer(collector, upload);
       if (needs_split(upload.info)) {
         collector.deferred[upload.info.id] = now_us;
+      } else if (needs_probe(upload, index)) {
+        collector.deferred[upload.info.id] = now_us;
+        if (!upload.accepting_collectors.contains(index))
+          send_upload(index, upload.info, std::nullopt);
       } else {
         send_content(now_us, index, upload);
       }

@@ -47,7 +47,7 @@ class Uploader final : public StateMachine {
 
   // Adds objects with new ids. A manifest is sent only after the others of its call are saved, and
   // after the manifests that earlier incarnations wrote for its epoch and the preceding one. If it
-  // fails, its port readings are uploaded in a manifest of their own.
+  // fails, its counters are uploaded in a manifest of their own.
   void add_objects(int64_t now_us, std::vector<UploadObject> objects);
 
   // `shards` has the former shards, and possibly more. Pending objects go to those too.
@@ -83,12 +83,14 @@ class Uploader final : public StateMachine {
     std::map<uint16_t, Reply> replies;  // By collector index.
     // Indexes of the collectors that receive the object only after every other shard has saved it.
     std::set<uint16_t> postponed_collectors;
+    std::set<uint16_t> accepting_collectors;  // They have answered MISSING or DURABLE.
     bool has_result = false;
   };
 
   struct GroupProgress {
     size_t pending_count = 0;
     bool has_failure = false;
+    bool has_refused_batch = false;  // Then no process has sent the group's manifest.
     bool has_logged_read_error = false;
     std::vector<ObjectId> waiting_manifests;
     int64_t finished_us = 0;
@@ -114,6 +116,8 @@ class Uploader final : public StateMachine {
   void remove_group(Spool::GroupId group_id);
   void forget_group(Spool::GroupId group_id);  // It stays in the spool.
   void enqueue_upload(const Upload& upload);
+  static bool needs_probe(const Upload& upload, uint16_t collector_index);
+  void add_acceptance(Upload& upload, uint16_t collector_index);
   void cancel_transfer(Collector& collector, const Upload& upload);
   void evaluate_replies(int64_t now_us, Upload& upload);
   // `failure_reason` is empty if the object is saved.

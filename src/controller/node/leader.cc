@@ -83,9 +83,7 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
       election_(environment.election),
       rollout_(config_, routers_, environment.transport),
       publisher_(config_, environment.election, environment.saver, rollout_, term.versions),
-      fencing_(now_us, config_, routers_, rollout_, environment.saver) {
-  if (!term.versions.empty()) fencing_.adopt_fences(*term.versions.back());
-}
+      fencing_(now_us, config_, routers_, rollout_) {}
 
 void Leader::handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary) {
   publisher_.handle_summary(now_us, shard, summary);
@@ -130,7 +128,11 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   proposal.request.may_keep_ranges =
       !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
   const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
-  proposal.request.needs_boundary = choose_cutover_us(now_us) == boundary_us;
+  // A fence covers whole epochs.
+  proposal.request.needs_boundary =
+      choose_cutover_us(now_us) == boundary_us ||
+      (!is_blocked &&
+       !std::ranges::equal(get_newest_info().fenced_routers(), info.fenced_routers()));
   return proposal;
 }
 
@@ -143,7 +145,7 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
         config_.retired_routers.contains(router) ||
         (can_change ? election_.get_requests().drained_routers.contains(router)
                     : contains_router(current->get_info().drained_routers(), router));
-    const bool is_fenced = fencing_.is_fenced(now_us, router);
+    const bool is_fenced = fencing_.should_fence(now_us, router);
     if (is_drained) proposal.info.add_drained_routers(router);
     if (is_fenced) proposal.info.add_fenced_routers(router);
     const RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
@@ -330,13 +332,18 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
       info.version(), info.cause(), convert_to_seconds(now_us - proposal.request.now_us),
       info.min_coverage(), info.total_coverage(), info.peak_utilization(), 100 * info.moved_share(),
       stored.compressed_tables().size());
+  for (const uint32_t router : info.fenced_routers()) {
+    if (contains_router(get_newest_info().fenced_routers(), router)) continue;
+    log_warning("fencing router {}: no report and no manifest for {} epochs",
+                config_.topology.router_names[router], config_.fence_after_epochs);
+  }
   publisher_.publish_version(encode_version(std::move(stored), std::move(*last_result_.tables)));
   return cause;
 }
 
 std::string_view Leader::get_router_state(int64_t now_us, RouterId router) const {
   if (config_.retired_routers.contains(router)) return "drained";
-  if (fencing_.is_fenced(now_us, router)) return "fenced";
+  if (contains_router(get_newest_info().fenced_routers(), router)) return "fenced";
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   if (election_.get_requests().drained_routers.contains(router)) {
     const bool is_drained =
@@ -353,6 +360,7 @@ pb::ControllerStatus Leader::make_status(int64_t now_us) const {
   status.set_leader_term(term_);
   status.set_leader_index(config_.index);
   status.set_time_us(now_us);
+  status.set_deactivation_us(rollout_.get_deactivation_us());
   for (const VersionPointer& version : rollout_.get_versions()) {
     pb::VersionInfo& info = *status.add_versions() = version->get_info();
     info.set_send_us(rollout_.get_send_us(version->get_number()));

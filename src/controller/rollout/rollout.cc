@@ -128,6 +128,24 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
   });
 }
 
+// Collectors may fence a router in any epoch that began before its return was saved. The others
+// must keep its ranges until that epoch ends.
+int64_t Rollout::get_effective_cutover_us(size_t index) const {
+  const pb::VersionInfo& info = versions_[index]->get_info();
+  int64_t cutover_us = info.cutover_us();
+  for (size_t later = 1; later <= index; ++later) {
+    const pb::VersionInfo& next = versions_[later]->get_info();
+    if (std::ranges::includes(next.fenced_routers(),
+                              versions_[later - 1]->get_info().fenced_routers())) {
+      continue;
+    }
+    const Timing& timing = config_.timing;
+    const Epoch epoch = timing.get_epoch(get_send_us(next.version()) + 2 * timing.clock_error_us);
+    cutover_us = std::max(cutover_us, timing.get_end_us(epoch));
+  }
+  return cutover_us;
+}
+
 std::optional<Rollout::Deactivation> Rollout::find_deactivation(int64_t now_us) {
   const int64_t guard_us = config_.timing.get_guard_us();
   std::optional<Deactivation> deactivation;
@@ -142,7 +160,7 @@ std::optional<Rollout::Deactivation> Rollout::find_deactivation(int64_t now_us) 
     }
     held_us = std::min(held_us.value_or(now_us), now_us);
     const int64_t cutover_us =
-        config_.get_credible_cutover_us(now_us, version.get_info().cutover_us());
+        config_.get_credible_cutover_us(now_us, get_effective_cutover_us(index));
     // One guard interval allows for the difference between two clocks, and reports deduct another.
     if (now_us < std::max(*held_us, cutover_us) + 2 * guard_us) continue;
     // At a boundary, the new owners record the guard interval before it, and no report's window

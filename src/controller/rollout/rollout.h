@@ -46,6 +46,7 @@ class Rollout {
   int64_t get_delivery_us() const;
 
   const std::vector<VersionPointer>& get_versions() const { return versions_; }
+  int64_t get_deactivation_us() const { return deactivation_us_; }
   // When this leader first sent the active `version`.
   int64_t get_send_us(uint32_t version) const { return progress_.at(version).send_us; }
 
@@ -64,6 +65,7 @@ class Rollout {
   };
 
   bool holds_version(RouterId router, const Version& version) const;
+  int64_t get_effective_cutover_us(size_t index) const;
   void restart_deliveries();
 
   const ControllerConfig& config_;

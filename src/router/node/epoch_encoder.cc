@@ -1,11 +1,13 @@
 #include "router/node/epoch_encoder.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "common/base/invariant.h"
 #include "common/batch/batch_encoder.h"
 #include "common/batch/shard.h"
+#include "common/protocol/fence.h"
 
 namespace flowstitch::router {
 namespace {
@@ -63,32 +65,41 @@ void EpochEncoder::encode_next_batch() {
   if (planned_batches_.empty()) release_encoded_slots();
 }
 
+Context EpochEncoder::get_context(SlotIndex slot) const {
+  return unpack_hops(options_.router,
+                     state_.checkpoint.context_hops(state_.records->get_context(slot)));
+}
+
 void EpochEncoder::plan_next_slots() {
   const RecordStore& records = *state_.records;
   const uint16_t shard_count = options_.shards.get_shard_count(get_epoch());
   const SlotIndex end_slot = first_planned_slot_;
   first_planned_slot_ = choose_first_slot(records, end_slot, shard_count);
-  std::vector<std::vector<SlotIndex>> shard_slots(shard_count);
+  std::vector<std::array<std::vector<SlotIndex>, 2>> shard_slots(shard_count);
   for (SlotIndex slot = first_planned_slot_; slot < end_slot; ++slot) {
     if (!records.has_record(slot)) continue;
     const uint16_t shard = shard_count == 1
                                ? 0
                                : get_flow_shard(records.get_key(slot), options_.shard_seed,
                                                 options_.shards, get_epoch());
-    shard_slots[shard].push_back(slot);
+    shard_slots[shard][is_exempt_from_fences(get_context(slot)) ? 1 : 0].push_back(slot);
   }
   for (uint16_t shard = 0; shard < shard_count; ++shard) {
-    for (std::span<const SlotIndex> slots = shard_slots[shard]; !slots.empty();) {
-      const auto group = slots.first(compute_group_size(slots.size(), kMaxBatchRecordCount));
-      planned_batches_.push_back({shard, {group.begin(), group.end()}});
-      slots = slots.subspan(group.size());
+    for (const bool is_exempt : {false, true}) {
+      for (std::span<const SlotIndex> slots = shard_slots[shard][is_exempt ? 1 : 0];
+           !slots.empty();) {
+        const auto group = slots.first(compute_group_size(slots.size(), kMaxBatchRecordCount));
+        planned_batches_.push_back({shard, is_exempt, {group.begin(), group.end()}});
+        slots = slots.subspan(group.size());
+      }
     }
   }
 }
 
 void EpochEncoder::encode_planned_batch(const PlannedBatch& batch) {
   pb::EpochCheckpoint& checkpoint = state_.checkpoint;
-  const auto sequence = static_cast<uint32_t>(state_.batches.size());
+  const uint32_t sequence =
+      static_cast<uint32_t>(state_.batches.size()) | (batch.is_exempt ? kExemptBatchFlag : 0);
   const auto record_count = static_cast<uint32_t>(batch.slots.size());
   const BatchInfo info{
       get_epoch(), checkpoint.incarnation(), checkpoint.manifest().clock_error_us(),
@@ -97,8 +108,7 @@ void EpochEncoder::encode_planned_batch(const PlannedBatch& batch) {
   const auto read_record = [&](uint32_t index, FlowRecord& record) {
     const SlotIndex slot = batch.slots[index];
     state_.records->read_record(slot, start_us, record);
-    const uint32_t hops = checkpoint.context_hops(state_.records->get_context(slot));
-    record.context = unpack_hops(options_.router, hops);
+    record.context = get_context(slot);
   };
   state_.batches.push_back(
       state_.files.save_batch(sequence, encode_batch(info, record_count, read_record)));

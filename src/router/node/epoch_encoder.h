@@ -41,9 +41,11 @@ class EpochEncoder {
  private:
   struct PlannedBatch {
     uint16_t shard;
+    bool is_exempt;  // From fences.
     std::vector<SlotIndex> slots;
   };
 
+  Context get_context(SlotIndex slot) const;
   void plan_next_slots();
   void encode_planned_batch(const PlannedBatch& batch);
   void release_encoded_slots();

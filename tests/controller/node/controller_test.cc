@@ -83,6 +83,19 @@ class ControllerTest : public testing::Test {
         [](const StoredObject& object) { return is_fence_for_router(object.id, kCore); });
   }
 
+  bool are_batches_refused(Epoch epoch, RouterId router = kCore) const {
+    return std::ranges::any_of(
+        cluster_->get_store().read_local(epoch)->objects, [&](const StoredObject& object) {
+          return is_fence_for_router(object.id, router) && is_complete_fence(object.id);
+        });
+  }
+
+  void fence_core() {
+    cluster_->set_partitioned(kCoreNode, true);
+    cluster_->run_epochs(6);
+    ASSERT_TRUE(are_batches_refused(cluster_->get_epoch() - 1));
+  }
+
   void partition_role(Role role, bool is_partitioned) {
     for (uint16_t index = 0; index < 3; ++index) {
       cluster_->set_partitioned({role, index}, is_partitioned);
@@ -183,6 +196,15 @@ TEST_F(ControllerTest, RolloutsDoNotWaitForRetiredRouter) {
   EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
 }
 
+TEST_F(ControllerTest, RetirementEndsADrainRequest) {
+  ControllerConfig config = make_config();
+  config.retired_routers = {kCore};
+  start_cluster(config);
+  for (const RouterId router : {kCore, kSource}) request_drain(cluster_->get_etcd(), router, true);
+  cluster_->run_epochs(0.1);
+  EXPECT_EQ(read_requests(cluster_->get_etcd()).drained_routers, std::set{kSource});
+}
+
 TEST_F(ControllerTest, FollowsFeedWhoseIncarnationFalls) {
   cluster_->restart_feed(1000);
   cluster_->run_epochs(0.1);
@@ -238,18 +260,92 @@ TEST_F(ControllerTest, MovesRangesOfSilentRouterOnlyInFencedEpochs) {
   run_without_gaps(6);
   const pb::VersionInfo fence = find_version("fence").value();
   EXPECT_EQ(fence.version(), 2);
-  const Epoch first_epoch = Timing().get_epoch(fence.commit_us());
+  const Epoch first_epoch = Timing().get_epoch(fence.cutover_us());
+  EXPECT_EQ(fence.cutover_us(), Timing().get_start_us(first_epoch));
   EXPECT_FALSE(is_core_fenced(first_epoch - 1));
-  for (Epoch epoch = first_epoch; epoch <= cluster_->get_epoch() + 1; ++epoch) {
-    EXPECT_TRUE(is_core_fenced(epoch));
+  ASSERT_LT(first_epoch, cluster_->get_epoch());
+  for (Epoch epoch = first_epoch; epoch < cluster_->get_epoch(); ++epoch) {
+    EXPECT_TRUE(are_batches_refused(epoch));
   }
   cluster_->restart_router(kCore);
   EXPECT_EQ(compute_min_coverage(), 1);
 
   cluster_->set_partitioned(kCoreNode, false);
   run_without_gaps(4);
-  EXPECT_FALSE(is_core_fenced(Timing().get_epoch(find_version("return").value().commit_us())));
+  EXPECT_FALSE(is_core_fenced(Timing().get_epoch(find_version("return").value().cutover_us())));
   EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "active");
+}
+
+TEST_F(ControllerTest, FenceLastsWithoutLeader) {
+  fence_core();
+  partition_role(Role::kController, true);
+  for (int index = 0; index < 5; ++index) {
+    cluster_->run_epochs(1);
+    EXPECT_TRUE(are_batches_refused(cluster_->get_epoch() - 1));
+  }
+}
+
+TEST_F(ControllerTest, FenceEndsAlthoughTheLeaderChangesInEveryEpoch) {
+  fence_core();
+  cluster_->set_partitioned(kCoreNode, false);
+  for (int index = 0; index < 3; ++index) {
+    const NodeId leader = cluster_->get_leader();
+    cluster_->set_partitioned(leader, true);
+    run_without_gaps(0.5);
+    cluster_->set_partitioned(leader, false);
+    run_without_gaps(0.5);
+  }
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "active");
+  EXPECT_FALSE(is_core_fenced(cluster_->get_epoch() - 1));
+}
+
+TEST_F(ControllerTest, RefusesNoBatchesWhileAShardPreventsTheRangesFromMoving) {
+  ControllerConfig config = make_config();
+  config.shards = ShardLayout(2);
+  start_cluster(config);
+  for (const uint16_t index : {4, 5}) cluster_->set_partitioned({Role::kCollector, index}, true);
+  cluster_->set_partitioned(kCoreNode, true);
+  for (int index = 0; index < 7; ++index) {
+    cluster_->run_epochs(1);
+    EXPECT_FALSE(are_batches_refused(cluster_->get_epoch() - 1));
+  }
+}
+
+TEST_F(ControllerTest, RefusesNoBatchesIfAPathHasOnlyFencedRouters) {
+  for (const RouterId router : {kCore, kSource, kTarget}) {
+    cluster_->set_partitioned({Role::kRouter, router}, true);
+  }
+  cluster_->run_epochs(7);
+  const Epoch epoch = cluster_->get_epoch() - 1;
+  EXPECT_TRUE(is_core_fenced(epoch));
+  for (const RouterId router : {kCore, kSource}) EXPECT_FALSE(are_batches_refused(epoch, router));
+}
+
+TEST_F(ControllerTest, RangesStayWithTheOtherRoutersIfAReturnIsSavedInAFencedEpoch) {
+  fence_core();
+  cluster_->set_partitioned(kCoreNode, false);
+  cluster_->run_epochs(0.6);
+  for (const uint16_t index : {1, 2}) cluster_->set_partitioned({Role::kCollector, index}, true);
+  const auto has_fenced_version = [&] {
+    return cluster_->get_status().versions(0).fenced_routers_size() == 1;
+  };
+  cluster_->run_epochs(0.5);
+  partition_role(Role::kCollector, false);
+  cluster_->run_epochs(0.85);
+  EXPECT_TRUE(has_fenced_version());
+  cluster_->run_epochs(0.5);
+  EXPECT_FALSE(has_fenced_version());
+}
+
+TEST_F(ControllerTest, RouterReturnsOnlyAfterTheFencesOfAnEarlierRelease) {
+  fence_core();
+  const Epoch last_epoch = cluster_->get_epoch() + 2;
+  for (const Epoch epoch : {last_epoch - 1, last_epoch}) {
+    cluster_->get_store().write_quorum({{epoch, ObjectKind::kFence, 0, 1, kCore}});
+  }
+  cluster_->set_partitioned(kCoreNode, false);
+  run_without_gaps(4.5);
+  EXPECT_GE(find_version("return").value().cutover_us(), Timing().get_end_us(last_epoch));
 }
 
 TEST_F(ControllerTest, DoesNotFenceRouterWhoseManifestsArrive) {
@@ -257,7 +353,8 @@ TEST_F(ControllerTest, DoesNotFenceRouterWhoseManifestsArrive) {
   for (int index = 0; index < 8; ++index) {
     cluster_->get_store().write_quorum({{cluster_->get_epoch() - 1, ObjectKind::kManifest, kCore}});
     cluster_->run_epochs(1);
-    EXPECT_FALSE(is_core_fenced(cluster_->get_epoch() + 1));
+    EXPECT_FALSE(is_core_fenced(cluster_->get_epoch() - 1));
+    EXPECT_FALSE(find_version("fence"));
   }
 }
 
@@ -268,6 +365,7 @@ TEST_F(ControllerTest, FencesNoRouterWhileMostAreUnreachableOrReconnecting) {
     for (Epoch epoch = first_epoch; epoch <= cluster_->get_epoch() + 2; ++epoch) {
       EXPECT_FALSE(is_core_fenced(epoch));
     }
+    EXPECT_FALSE(find_version("fence"));
   };
   const auto partition_routers = [&](RouterId count) {
     for (RouterId router = 0; router < kRouterCount; ++router) {
@@ -281,7 +379,9 @@ TEST_F(ControllerTest, FencesNoRouterWhileMostAreUnreachableOrReconnecting) {
   partition_routers(1);
   run_without_fences(2);
   cluster_->run_epochs(2);
-  EXPECT_TRUE(is_core_fenced(cluster_->get_epoch() + 1));
+  EXPECT_TRUE(find_version("fence"));
+  cluster_->run_epochs(1);
+  EXPECT_TRUE(is_core_fenced(cluster_->get_epoch() - 1));
 }
 
 TEST_F(ControllerTest, NewLeaderFinishesRollout) {
@@ -403,6 +503,8 @@ TEST_F(ControllerTest, RotatesKeyOnlyOnceEveryRouterHoldsIt) {
     EXPECT_EQ(get_hash_key_id(schedule, cluster_->get_epoch() + 1), 1);
     EXPECT_EQ(get_hash_key_id(schedule, cluster_->get_epoch() + 2), 2);
   }
+  EXPECT_EQ(find_version("key_rotation").value().next_key_version(),
+            find_version("next_key").value().version());
 }
 
 TEST_F(ControllerTest, RecoversVersionsFromCollectorsAfterEtcdLostThem) {
@@ -416,7 +518,8 @@ TEST_F(ControllerTest, RecoversVersionsFromCollectorsAfterEtcdLostThem) {
   request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
   run_without_gaps(1);
   EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
-  EXPECT_EQ(find_version("drain").value().version(), 3);
+  EXPECT_EQ(find_version("drain").value().version(),
+            find_version("key_rotation").value().version() + 1);
   EXPECT_EQ(get_hash_key_id(cluster_->get_router(kCore).get_hash_keys(), cluster_->get_epoch()), 2);
 }
 

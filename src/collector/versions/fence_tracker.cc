@@ -1,0 +1,54 @@
+#include "collector/versions/fence_tracker.h"
+
+#include <algorithm>
+
+#include "common/protocol/fence.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr double kMinCompleteCoverage = 1 - 1e-6;  // Allows for rounding.
+
+bool is_router_fenced(const pb::VersionInfo& info, uint32_t router) {
+  return std::ranges::binary_search(info.fenced_routers(), router);
+}
+
+}  // namespace
+
+bool FenceTracker::set_oldest_version(const pb::VersionInfo& info, int64_t time_us) {
+  if (info.version() < oldest_version_) return false;
+  oldest_version_ = info.version();
+  std::erase_if(takeover_times_us_,
+                [&](const auto& entry) { return !is_router_fenced(info, entry.first); });
+  bool has_earlier_takeover = false;
+  for (const uint32_t router : info.fenced_routers()) {
+    int64_t& takeover_us = takeover_times_us_.try_emplace(router, INT64_MAX).first->second;
+    has_earlier_takeover |= time_us < takeover_us;
+    takeover_us = std::min(takeover_us, time_us);
+  }
+  return has_earlier_takeover;
+}
+
+std::vector<ObjectId> FenceTracker::list_fences(std::span<const VersionPointer> active,
+                                                Epoch epoch) const {
+  while (active.size() > 1 && active.back()->get_info().cutover_us() == timing_.get_end_us(epoch)) {
+    active = active.first(active.size() - 1);
+  }
+  std::vector<ObjectId> ids;
+  if (active.empty()) return ids;
+  for (const uint32_t router : active.back()->get_info().fenced_routers()) {
+    // A plan with a gap may leave flows of which the fenced router has the only record.
+    const auto replaces_router = [&](const VersionPointer& version) {
+      return is_router_fenced(version->get_info(), router) &&
+             version->get_info().min_coverage() >= kMinCompleteCoverage;
+    };
+    const auto takeover = takeover_times_us_.find(router);
+    const bool is_complete = takeover != takeover_times_us_.end() &&
+                             takeover->second <= timing_.get_start_us(epoch) &&
+                             std::ranges::all_of(active, replaces_router);
+    ids.push_back(make_fence_id(epoch, static_cast<RouterId>(router), is_complete));
+  }
+  return ids;
+}
+
+}  // namespace flowstitch::collector
