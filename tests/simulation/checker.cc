@@ -216,10 +216,7 @@ void Checker::check_single_owner(Epoch epoch, FlowId flow) {
           owners[record.version].insert((*path)[hop]);
       }
     }
-    for (auto& [version, routers] : owners) {
-      // A version may keep an overlap with a router that it names as unreachable.
-      for (const RouterId router : versions_.at(version).unreachable_routers())
-        routers.erase(router);
+    for (const auto& [version, routers] : owners) {
       if (routers.size() <= 1 || !is_planned_path(version, *path)) continue;
       add_violation(Property::kRecordedOnce,
                     fmt::format("routers {} record flow {} under version {} in epoch {}", routers,

@@ -134,10 +134,7 @@ def check_pruned_groups(history: History) -> Results:
 
 
 def check_single_owner(history: History) -> Results:
-    """No two routers record a flow under one version that was planned for the epoch's routes.
-
-    A version may keep an overlap with a router that it names as unreachable.
-    """
+    """No two routers record a flow under one version that was planned for the epoch's routes."""
     setup = history.setup
     if setup.has_unplanned_paths and not history.true_flows:
         return
@@ -164,8 +161,6 @@ def check_single_owner(history: History) -> Results:
         for row in answer.body["rows"]:
             is_planned = (answer.epoch, get_flow_key(row)) not in unplanned_flows
             version = versions.get(row["version"], {})
-            if row["router"] in version.get("unreachable_routers", []):
-                continue
             if is_planned and version.get("link_event_count") == event_count:
                 owner = owners.setdefault((get_flow_key(row), row["version"]), row["router"])
                 yield None if owner == row["router"] else f"{answer}: {owner} also recorded {row}"

@@ -52,12 +52,6 @@ std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
   return std::nullopt;
 }
 
-void add_unreachable_routers(std::span<const RouterMode> modes, pb::VersionInfo& info) {
-  for (RouterId router = 0; router < modes.size(); ++router) {
-    if (modes[router] == RouterMode::kFrozen) info.add_unreachable_routers(router);
-  }
-}
-
 // A router's weight is its share of the records that full coverage would add.
 void add_budget_advice(std::span<const double> needed_budgets, pb::ControllerStatus& status) {
   double total_increase = 0;
@@ -148,6 +142,7 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
     const bool is_fenced = fencing_.should_fence(now_us, router);
     if (is_drained) proposal.info.add_drained_routers(router);
     if (is_fenced) proposal.info.add_fenced_routers(router);
+    if (!can_change && !is_drained && !is_fenced) proposal.info.add_frozen_routers(router);
     const RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
     proposal.request.modes.push_back(is_drained || is_fenced ? RouterMode::kExcluded : mode);
   }
@@ -316,9 +311,6 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);
   info.set_moved_share(last_result_.moved_share);
-  if (evaluation.has_overlap && !config_.planner.allow_overlap) {
-    add_unreachable_routers(proposal.request.modes, info);
-  }
 
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   stored.set_oldest_version(versions.empty() ? info.version() : versions.front()->get_number());

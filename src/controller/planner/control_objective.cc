@@ -125,8 +125,7 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
       .evaluation = {.has_overlap = is_overlapping, .router_loads = sum_steady_loads(ranges)}};
   assessment.evaluation.peak_utilization =
       compute_peak_utilization(problem_.input, assessment.evaluation.router_loads);
-  assessment.needs_repair =
-      is_overlapping && !problem_.options.allow_overlap && has_removable_overlap(problem_, ranges);
+  assessment.needs_repair = is_overlapping && !problem_.options.allow_overlap;
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
 
   std::vector<TableLoad> loads(problem_.graph.get_router_count());

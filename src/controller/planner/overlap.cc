@@ -118,13 +118,6 @@ bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges) {
   return false;
 }
 
-bool has_removable_overlap(const PlanningProblem& problem, RangesByContext ranges) {
-  for (ContextId id = 0; id < ranges.size(); ++id) {
-    if (problem.get_mode(id) == RouterMode::kFrozen) ranges[id].clear();
-  }
-  return has_overlap(problem.graph, ranges);
-}
-
 void restore_frozen_ranges(const PlanningProblem& problem, RangesByContext& ranges) {
   if (std::ranges::count(problem.input.routers, RouterMode::kFrozen, &RouterCapacity::mode) == 0) {
     return;
@@ -142,12 +135,12 @@ void restore_frozen_ranges(const PlanningProblem& problem, RangesByContext& rang
     const std::vector<uint64_t> upstream = unite_path_masks(graph, masks, Direction::kUpstream);
     const std::vector<uint64_t> downstream = unite_path_masks(graph, masks, Direction::kDownstream);
     for (ContextId id = 0; id < masks.size(); ++id) {
-      const uint64_t conflict_mask = upstream[id] | downstream[id];
+      const bool is_frozen = problem.get_mode(id) == RouterMode::kFrozen;
+      const uint64_t conflict_mask = upstream[id] | (is_frozen ? 0 : downstream[id]);
       if (conflict_mask == 0 || ranges[id].empty()) continue;
       HashRanges conflicts;
       group.append_ranges(conflict_mask, conflicts);
-      ranges[id] =
-          subtract_ranges(ranges[id], subtract_ranges(conflicts, problem.current_ranges[id]));
+      ranges[id] = subtract_ranges(ranges[id], conflicts);
     }
   }
 }

@@ -43,12 +43,8 @@ std::vector<uint64_t> unite_path_masks(const ContextGraph& graph, std::span<cons
 
 bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges);
 
-// The same without the frozen routers. Such a router may be down, so a context that a route change
-// has put on its path must keep their shared hashes.
-bool has_removable_overlap(const PlanningProblem& problem, RangesByContext ranges);
-
-// Gives frozen routers their current ranges. The other contexts on their paths lose those hashes,
-// unless they own them already.
+// Gives frozen routers their current ranges. The other contexts on their paths lose those hashes.
+// If a route change has put two frozen owners on one path, the downstream one loses them.
 void restore_frozen_ranges(const PlanningProblem& problem, RangesByContext& ranges);
 
 }  // namespace flowstitch::controller

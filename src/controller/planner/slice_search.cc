@@ -342,6 +342,7 @@ RangesByContext search_slices(const ControlObjective& objective, const ConflictG
   const ContextGraph& graph = problem.graph;
   RangesByContext ranges = start;
   clear_excluded_ranges(problem, ranges);
+  restore_frozen_ranges(problem, ranges);
   SliceSearch search(objective, conflicts, ranges, seed);
   search.run_sweeps(is_expired, /*has_new_gaps=*/ranges != start);
   ranges = search.build_ranges();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
 #include "common/protocol/range_table.h"
 
@@ -26,6 +27,14 @@ int64_t get_acknowledgement_timeout_us(const Timing& timing) {
 int64_t compute_retry_interval_us(const Timing& timing, int64_t pending_us) {
   const int64_t interval_us = get_report_interval_us(timing);
   return std::clamp(pending_us, interval_us, kMaxRetryIntervalCount * interval_us);
+}
+
+bool includes_ranges(RouterId router, const pb::RangeTable& table, const pb::RangeTable& subset) {
+  const std::vector<ContextRanges> contexts = decode_range_table(router, table);
+  return std::ranges::all_of(decode_range_table(router, subset), [&](const ContextRanges& entry) {
+    const auto other = std::ranges::find(contexts, entry.context, &ContextRanges::context);
+    return other != contexts.end() && subtract_ranges(entry.ranges, other->ranges).empty();
+  });
 }
 
 // The router ignores the ranges of the versions that it holds, so a deactivation is a few bytes.
@@ -122,9 +131,12 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
   // After a restore, a router may have removed the leader's oldest version.
   const bool holds_oldest =
       routers_.get_state(router).oldest_version <= versions_.front()->get_number();
+  const bool is_frozen = std::ranges::binary_search(version.get_info().frozen_routers(), router);
+  const pb::RangeTable& table = version.get_table(router);
   return std::ranges::any_of(versions_, [&](const VersionPointer& other) {
     return ((holds_oldest && other == versions_.front()) || other->get_number() == acknowledged) &&
-           are_range_tables_equal(other->get_table(router), version.get_table(router));
+           (are_range_tables_equal(other->get_table(router), table) ||
+            (is_frozen && includes_ranges(router, other->get_table(router), table)));
   });
 }
 

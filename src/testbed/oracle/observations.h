@@ -69,7 +69,6 @@ struct ObservedVersion {
   size_t link_event_count = 0;
   std::string cause;
   int64_t send_us = 0;
-  std::vector<std::string> unreachable_routers;  // Whose overlaps the version keeps.
 };
 
 struct SavedBatchId {

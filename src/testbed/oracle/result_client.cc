@@ -101,9 +101,8 @@ std::map<uint32_t, ObservedVersion> ResultClient::read_versions(int64_t from_us,
     // The time of sending is stored with the next version, so the newest one may lack it.
     const Json send_us = version.value("send_us", Json());
     const int64_t time_us = send_us.is_number() && send_us > 0 ? send_us : version.at("commit_us");
-    versions[version.at("version")] = {
-        version.at("link_event_count"), version.at("cause"), time_us - start_us,
-        version.value("unreachable_routers", std::vector<std::string>())};
+    versions[version.at("version")] = {version.at("link_event_count"), version.at("cause"),
+                                       time_us - start_us};
   }
   return versions;
 }

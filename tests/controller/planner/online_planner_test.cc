@@ -87,20 +87,13 @@ TEST(OnlinePlanner, StaysValidThroughRandomEventsAndRouterModes) {
         if (random() % 12 == 0) capacity.mode = static_cast<RouterMode>(1 + random() % 2);
       }
       const AssessedPlan plan = replan.improve_plan(assignment).plan;
-      // The only overlaps are those that the former ranges have with a frozen router.
-      RangeAssignment active = plan.assignment;
-      std::erase_if(active, [&](const ContextRanges& entry) {
-        return replan.input.routers[entry.context.router].mode == RouterMode::kFrozen;
-      });
-      EXPECT_FALSE(evaluate_by_enumeration(network, active).has_overlap);
+      EXPECT_FALSE(evaluate_by_enumeration(network, plan.assignment).has_overlap);
       EXPECT_FALSE(gains_frozen_hash(replan, assignment, plan.assignment));
       assignment = plan.assignment;
       const PlanEvaluation expected = evaluate_by_enumeration(network, assignment);
       const PlanEvaluation& actual = plan.assessment.evaluation;
       EXPECT_LE(actual.min_coverage, expected.min_coverage + 1e-9);
-      // With an overlap, the total is an estimate from sampled paths.
-      EXPECT_LE(actual.total_coverage,
-                expected.total_coverage + (expected.has_overlap ? 0.02 : 1e-3));
+      EXPECT_LE(actual.total_coverage, expected.total_coverage + 1e-3);
       for (size_t router = 0; router < expected.router_loads.size(); ++router) {
         EXPECT_NEAR(actual.router_loads[router], expected.router_loads[router], 0.01);
       }
@@ -240,7 +233,7 @@ TEST(OnlinePlanner, RepairWithOverlapClosesTheGapsThatDisjointRangesMustLeave) {
   EXPECT_FALSE(improvement.plan.assessment.has_overflow);
 }
 
-TEST(OnlinePlanner, RemovesAnOverlapOnlyIfBothOwnersAreReachable) {
+TEST(OnlinePlanner, RemovesAnOverlapEvenIfItsOwnersAreUnreachable) {
   ReplanCase replan(make_line({{0, 2, 15'000}}), 100'000);
   const RangeAssignment current = {{{kNoRouter, 0, 1}, get_all_hashes()},
                                    {{0, 1, 2}, get_all_hashes()}};
@@ -253,12 +246,15 @@ TEST(OnlinePlanner, RemovesAnOverlapOnlyIfBothOwnersAreReachable) {
   EXPECT_FALSE(repaired.has_overlap);
   EXPECT_EQ(repaired.min_coverage, 1);
 
-  replan.input.routers[1].mode = RouterMode::kFrozen;
-  const ControlInput frozen{replan.input, replan.forecast, current, current};
-  EXPECT_FALSE(planner.assess_current_plan(frozen).needs_repair);
-  RangeAssignment kept = replan.improve_plan(current).plan.assignment;
-  std::erase_if(kept, [](const ContextRanges& entry) { return entry.context.router == 1; });
-  EXPECT_EQ(evaluate_by_enumeration(replan.network, kept).min_coverage, 1);
+  for (const RouterId router : {1, 0}) {
+    replan.input.routers[router].mode = RouterMode::kFrozen;
+    const ControlInput frozen{replan.input, replan.forecast, current, current};
+    EXPECT_TRUE(planner.assess_current_plan(frozen).needs_repair);
+    const RangeAssignment plan = planner.remove_overlaps(frozen).plan.assignment;
+    EXPECT_FALSE(evaluate_by_enumeration(replan.network, plan).has_overlap);
+    EXPECT_EQ(evaluate_by_enumeration(replan.network, plan).min_coverage, 1);
+    EXPECT_EQ(select_router_ranges(plan, router), select_router_ranges(current, router));
+  }
 }
 
 TEST(TrafficMatrix, LearnsLocalTrafficThatAGravityModelMisses) {

@@ -198,15 +198,6 @@ TEST_F(OracleTest, CatchesRecordDoubledUnderOneVersion) {
   expect_violation("recorded twice under version 1");
 }
 
-TEST_F(OracleTest, AllowsADoubledRecordOnlyAtARouterThatTheVersionNamesAsUnreachable) {
-  add_removed_duplicate(/*version=*/1);
-  observations_.versions[1].unreachable_routers = {"another-router"};
-  expect_violation("recorded twice under version 1");
-  observations_.versions[1].unreachable_routers = {
-      truth_.get_scenario().topology.router_names[kEgress]};
-  EXPECT_EQ(join_violations(), "");
-}
-
 TEST_F(OracleTest, CatchesRemovalOfEveryRecordUnlessAnAdjacentEpochHasTheFlow) {
   remove_only_record(/*is_in_adjacent_epoch=*/true);
   EXPECT_EQ(join_violations(), "");
