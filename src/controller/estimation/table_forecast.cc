@@ -63,8 +63,11 @@ class TableForecaster {
 
   Forecast build_forecast() {
     for (const TableState& table : input_.tables) {
-      forecast_.committed_counts.push_back(
-          {is_open(table) ? table.record_count / table.retained_share : 0, 0});
+      // A router retains nothing if an earlier process has used the epoch's whole budget.
+      const double offered_count = table.retained_share > 0
+                                       ? table.record_count / table.retained_share
+                                       : table.record_budget;
+      forecast_.committed_counts.push_back({is_open(table) ? offered_count : 0, 0});
     }
     for (const VersionMove& move : input_.moves) add_committed_move(move);
     const EpochInterval rest{deactivation_, 2};

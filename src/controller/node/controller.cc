@@ -24,7 +24,7 @@ void validate_load(const pb::RouterLoad& load) {
                      load.hops_size(), load.flow_counts_size(), load.new_flow_counts_size());
   }
   if (load.record_budget() == 0 || load.time_us() < 0 || !std::isfinite(load.new_flow_weight()) ||
-      !(load.retained_share() > 0)) {
+      !(load.retained_share() >= 0)) {
     throw InputError(
         "a load report has record_budget {}, time_us {}, new_flow_weight {} and retained_share {}",
         load.record_budget(), load.time_us(), load.new_flow_weight(), load.retained_share());

@@ -21,6 +21,8 @@ std::string get_version_prefix(uint32_t version) {
   return fmt::format("{}{:010}/", kVersionPrefix, version);
 }
 
+std::string get_drain_key(RouterId router) { return fmt::format("{}{:05}", kDrainPrefix, router); }
+
 uint32_t parse_number(const std::string& text) {
   return static_cast<uint32_t>(std::strtoul(text.c_str(), nullptr, /*base=*/10));
 }
@@ -54,7 +56,7 @@ std::vector<VersionPointer> parse_versions(const EtcdResult& result) {
 }  // namespace
 
 void request_drain(EtcdClient& etcd, RouterId router, bool is_drained) {
-  const std::string key = fmt::format("{}{:05}", kDrainPrefix, router);
+  const std::string key = get_drain_key(router);
   etcd.run_transaction(is_drained ? EtcdTransaction{.puts = {{key, ""}}}
                                   : EtcdTransaction{.deletions = {make_prefix_range(key)}});
 }
@@ -123,6 +125,10 @@ bool ControlStore::commit_version(const Version& version) {
 
 bool ControlStore::deactivate_versions_before(uint32_t version) {
   return write_as_leader({.deletions = {{kVersionPrefix, get_version_prefix(version)}}});
+}
+
+bool ControlStore::remove_drain_request(RouterId router) {
+  return write_as_leader({.deletions = {make_prefix_range(get_drain_key(router))}});
 }
 
 bool ControlStore::write_as_leader(EtcdTransaction transaction) {

@@ -44,9 +44,10 @@ class ControlStore {
   // Extends the term. Returns nothing if it has ended.
   std::optional<OperatorRequests> confirm_term();
 
-  // Both return false if the term has ended.
+  // These return false if the term has ended.
   bool commit_version(const Version& version);
   bool deactivate_versions_before(uint32_t version);
+  bool remove_drain_request(RouterId router);
 
  private:
   bool write_as_leader(EtcdTransaction transaction);

@@ -13,6 +13,7 @@ constexpr int64_t kChecksPerLease = 8;
 Election::Election(const ControllerConfig& config, EtcdClient& etcd, TaskExecutor& executor,
                    TermHandler handle_term)
     : lease_us_(config.get_lease_seconds() * kSecondUs),
+      retired_routers_(config.retired_routers),
       store_(etcd, config.index, config.get_lease_seconds()),
       executor_(executor),
       handle_term_(std::move(handle_term)) {}
@@ -61,10 +62,21 @@ void Election::start_confirmation() {
                        requests_ = **requests;
                        passed_check_ = started_check_;
                        lease_start_us_ = check_start_us_;
+                       remove_obsolete_requests();
                      } else if (has_answer) {
                        end_term(now_us, "its lease expired");
                      }
                    });
+}
+
+// The drain that precedes a retirement must not apply again if the retirement is undone.
+void Election::remove_obsolete_requests() {
+  if (term_ == 0) return;
+  for (const RouterId router : requests_.drained_routers) {
+    if (!retired_routers_.contains(router)) continue;
+    submit_write([this, router] { return store_.remove_drain_request(router); },
+                 [](int64_t /*now_us*/) {});
+  }
 }
 
 void Election::commit_version(const VersionPointer& version, CommitHandler handle_commit) {

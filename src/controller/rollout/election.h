@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string_view>
 
 #include "common/base/task_executor.h"
@@ -46,9 +47,11 @@ class Election {
   void submit_write(std::function<bool()> write, CommitHandler handle_commit);
   void start_campaign();
   void start_confirmation();
+  void remove_obsolete_requests();
   void end_term(int64_t now_us, std::string_view reason);
 
   int64_t lease_us_;
+  const std::set<RouterId>& retired_routers_;
   ControlStore store_;  // For the executor's tasks only.
   TaskExecutor& executor_;
   TermHandler handle_term_;

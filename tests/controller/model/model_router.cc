@@ -115,6 +115,7 @@ pb::RouterReport ModelRouter::make_report(bool has_load) {
   load.set_record_count(std::min(static_cast<uint32_t>(offered_count_), record_budget_));
   load.set_record_budget(record_budget_);
   load.set_retained_share(record_budget_ / std::max<double>(offered_count_, record_budget_));
+  if (is_budget_exhausted_) load.set_retained_share(0);
   load.set_new_flow_weight(kCountWeight);
   for (const auto& [context, counts] : counts_) {
     load.add_hops(pack_hops(context.previous, context.next));

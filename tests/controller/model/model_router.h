@@ -31,6 +31,8 @@ class ModelRouter {
   uint32_t get_newest_version() const { return report_.newest_version(); }
   const pb::HashKeySchedule& get_hash_keys() const { return hash_keys_; }
   double get_shed_count() const { return shed_count_; }
+  // As after a restart in an epoch whose budget the previous process has used.
+  void exhaust_budget() { is_budget_exhausted_ = true; }
   // Replaces a key with the same id.
   void add_hash_key(uint32_t key_id, uint32_t key_check = 0);
 
@@ -51,6 +53,7 @@ class ModelRouter {
   std::map<uint32_t, std::vector<ContextRanges>> versions_;
   std::map<Context, HashRanges> ranges_;  // The union of versions_.
   std::map<Context, Counts> counts_;
+  bool is_budget_exhausted_ = false;
   Epoch first_epoch_ = 0;
   int64_t time_us_ = 0;
   double offered_count_ = 0;

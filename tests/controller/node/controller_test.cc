@@ -205,6 +205,12 @@ TEST_F(ControllerTest, RetirementEndsADrainRequest) {
   EXPECT_EQ(read_requests(cluster_->get_etcd()).drained_routers, std::set{kSource});
 }
 
+TEST_F(ControllerTest, RouterWithoutRemainingBudgetStaysActive) {
+  cluster_->get_router(kCore).exhaust_budget();
+  run_without_gaps(0.5);
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "active");
+}
+
 TEST_F(ControllerTest, FollowsFeedWhoseIncarnationFalls) {
   cluster_->restart_feed(1000);
   cluster_->run_epochs(0.1);
