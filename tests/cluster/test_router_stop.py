@@ -31,16 +31,35 @@ def read_stop_epoch(directory, name):
     return int((directory / f"router-{name}/data/stop-record").read_text().split()[1])
 
 
+def break_spool(directory):
+    spool_path = directory / "router-a/data/spool"
+    if spool_path.exists():
+        spool_path.rename(directory / "former-spool")
+    spool_path.write_text("")
+    return spool_path
+
+
 @requires_namespaces
 def test_unwritable_spool_keeps_the_open_epoch_for_the_next_process(tmp_path):
     with start_live_cluster(tmp_path, ["a", "b", "c"], LONG_EPOCH_SECONDS) as cluster:
         cluster.wait_for_recording(["a"])
-        spool_path = tmp_path / "router-a/data/spool"
-        if spool_path.exists():
-            spool_path.rename(tmp_path / "former-spool")
-        spool_path.write_text("")
+        spool_path = break_spool(tmp_path)
+        for index in (0, 1):
+            cluster.processes[f"collector-{index}"].kill()
         assert stop_router(cluster, "a") != 0
         spool_path.unlink()
         expected_text = f"records of epoch {read_stop_epoch(tmp_path, 'a')}"
         cluster.start_router("a")
         poll_until(lambda: expected_text in (tmp_path / "router-a/log").read_text())
+
+
+@requires_namespaces
+def test_router_with_unwritable_data_uploads_before_it_exits_and_restarts(tmp_path):
+    with start_live_cluster(tmp_path, ["a", "b", "c"], LONG_EPOCH_SECONDS) as cluster:
+        cluster.wait_for_recording(["a"])
+        (tmp_path / "router-a/data/stop-record").mkdir()
+        spool_path = break_spool(tmp_path)
+        assert stop_router(cluster, "a") == 0
+        spool_path.unlink()
+        cluster.start_router("a")
+        poll_until(lambda: (tmp_path / "router-a/log").read_text().count("recording under") == 2)

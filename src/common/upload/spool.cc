@@ -13,14 +13,15 @@ std::string get_group_path(Spool::GroupId id) { return fmt::format("spool/{}.obj
 
 }  // namespace
 
-Spool::Spool(Disk* disk, TaskExecutor* executor) : disk_(disk), executor_(executor) {
+Spool::Spool(Disk* disk, TaskExecutor* executor, std::optional<uint16_t> source)
+    : disk_(disk), executor_(executor), source_(source) {
   if (disk_ == nullptr) return;
   for (const std::string& name : disk_->list_directory("spool")) {
     const GroupId id = std::strtoull(name.c_str(), nullptr, 10);
     if (get_group_path(id) != "spool/" + name) continue;
     next_id_ = std::max(next_id_, id + 1);
     try {
-      groups_.emplace(id, read_group(id));
+      add_loaded_group(id, read_group(id));
     } catch (const Error& error) {
       log_error("{}; {} is uploaded once it is readable", error.what(), get_group_path(id));
       unread_ids_.insert(id);
@@ -45,6 +46,15 @@ Spool::Group Spool::read_group(GroupId id) const {
   return group;
 }
 
+// Collectors accept an object only from its writer, so those of another would block the uploads.
+void Spool::add_loaded_group(GroupId id, Group group) {
+  if (source_ && !group.objects.empty() && group.objects[0].info.id.source != *source_) {
+    return log_warning("{} is not uploaded, because router {} wrote it and this is router {}",
+                       get_group_path(id), group.objects[0].info.id.source, *source_);
+  }
+  groups_.emplace(id, std::move(group));
+}
+
 void Spool::unload_group(GroupId id) {
   groups_.erase(id);
   unread_ids_.insert(id);
@@ -56,8 +66,8 @@ std::vector<Spool::GroupId> Spool::load_unread_groups() {
     try {
       Group group = read_group(id);
       if (group.is_partial) return false;
-      groups_.emplace(id, std::move(group));
-      loaded_ids.push_back(id);
+      add_loaded_group(id, std::move(group));
+      if (groups_.contains(id)) loaded_ids.push_back(id);
       return true;
     } catch (const Error&) {
       return false;  // The first failure is in the log.

@@ -30,7 +30,8 @@ class Spool {
   };
 
   // Loads the groups of earlier processes. Without `disk` and `executor` all stay in memory.
-  Spool(Disk* disk, TaskExecutor* executor);
+  // Ignores the files of a writer other than `source`, if that is set.
+  Spool(Disk* disk, TaskExecutor* executor, std::optional<uint16_t> source = {});
 
   GroupId add_group(std::vector<ObjectRecord> records);
   void remove_group(GroupId id);
@@ -59,8 +60,11 @@ class Spool {
   // Throws Error.
   Group read_group(GroupId id) const;
 
+  void add_loaded_group(GroupId id, Group group);
+
   Disk* disk_;
   TaskExecutor* executor_;
+  std::optional<uint16_t> source_;
   std::map<GroupId, Group> groups_;
   std::set<GroupId> unread_ids_;
   GroupId next_id_ = 0;

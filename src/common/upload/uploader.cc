@@ -47,7 +47,7 @@ Uploader::Uploader(const UploaderOptions& options, Transport& transport,
       transport_(transport),
       handle_result_(std::move(handle_result)),
       executor_(executor),
-      spool_(disk, executor),
+      spool_(disk, executor, options.source),
       collectors_(size_t{options.shards.get_shard_count()} * kReplicaCount) {
   for (const auto& [group_id, group] : spool_.get_groups()) start_loaded_group(0, group_id);
 }

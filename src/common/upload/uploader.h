@@ -2,6 +2,7 @@
 
 #include <array>
 #include <functional>
+#include <optional>
 #include <set>
 
 #include "common/base/shard_layout.h"
@@ -18,6 +19,8 @@ struct UploaderOptions {
   uint64_t max_spool_bytes = uint64_t{256} << 20;
   uint64_t max_memory_bytes = uint64_t{4} << 20;
   uint64_t shard_seed = 0;  // Needed for batches only.
+  // If set, spooled objects with another ObjectId::source stay on the disk and are not uploaded.
+  std::optional<uint16_t> source;
 };
 
 struct UploadObject {

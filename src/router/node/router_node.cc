@@ -37,8 +37,7 @@ RouterOptions get_router_options(const RouterNodeOptions& options, const Deploym
           .incarnation = static_cast<uint64_t>(now_us),
           .shard_seed = deployment.shard_seed,
           .shards = deployment.get_shard_layout(),
-          .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
-          .previous_stop = load_stop_record(options.node.data_directory)};
+          .controller_count = static_cast<uint16_t>(deployment.controllers.size())};
 }
 
 // A table is valid only under these settings.
@@ -92,6 +91,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   RecoveryDirectory recovery_directory(options.memory_directory, options.node.data_directory,
                                        describe_identity(deployment, self.index));
+  StopRecordFile stop_record_file(options.node.data_directory, recovery_directory.get_path());
   std::optional<EventLog> event_log;
   if (!options.event_log_path.empty()) event_log.emplace(options.event_log_path, options.name);
   NodeRuntime runtime(deployment, self, options.node.runtime);
@@ -109,7 +109,8 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   uploader.emplace(UploaderOptions{.timing = deployment.timing,
                                    .shards = deployment.get_shard_layout(),
                                    .max_spool_bytes = uint64_t{options.spool_mib} << 20,
-                                   .shard_seed = deployment.shard_seed},
+                                   .shard_seed = deployment.shard_seed,
+                                   .source = self.index},
                    runtime.get_transport(), log_result, disk.get(), &executor);
 
   std::string node_directory = deployment.get_node_directory(self);
@@ -123,10 +124,11 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
           [&](int64_t now_us, uint32_t version) {
             if (event_log) event_log->log_recording_start(now_us, version);
           },
-      .save_stop_record = std::bind_front(save_stop_record, options.node.data_directory),
+      .save_stop_record = std::bind_front(&StopRecordFile::save_record, &stop_record_file),
       .run_after_spooling = std::bind_front(&Uploader::run_after_spooling, &*uploader),
       .get_first_pending_epoch = std::bind_front(&Uploader::get_first_pending_epoch, &*uploader)};
   RouterOptions router_options = get_router_options(options, deployment, self.index, start_us);
+  router_options.previous_stop = stop_record_file.load_record();
   router_options.recovery_directory = recovery_directory.get_path();
   router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;
   if (capture.ports) report_port_counters(capture.ports, router_options, environment, start_us);
@@ -142,8 +144,10 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   runtime.run({&router, &*uploader, &follower}, capture.tick_interval_us);
 
   router.stop_recording(runtime.get_time_us());
-  // A drained router may never start again. Any other would only lengthen the gap of its restart.
-  if (router.is_drained()) finish_uploads(runtime, *uploader);
+  wait_for_tasks(executor);
+  // A drained router may never start again, and a reboot loses what is not in the spool. In other
+  // cases, uploading would only lengthen the gap of a restart.
+  if (router.is_drained() || uploader->has_unspooled_objects()) finish_uploads(runtime, *uploader);
   wait_for_tasks(executor);
   if (uploader->has_unspooled_objects()) {
     throw Error(
@@ -151,7 +155,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
         "to recover the unsaved epochs from {}",
         options.node.data_directory, options.memory_directory);
   }
-  recovery_directory.remove_directory();
+  if (!stop_record_file.is_only_in_memory()) recovery_directory.remove_directory();
 }
 
 }  // namespace flowstitch::router

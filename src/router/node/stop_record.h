@@ -16,9 +16,22 @@ struct StopRecord {
   }
 };
 
-// Returns an empty record if there is none or it is unreadable.
-StopRecord load_stop_record(const std::string& data_directory);
-// Throws Error.
-void save_stop_record(const std::string& data_directory, const StopRecord& record);
+// The record in the data directory or, while that cannot be written, in the recovery directory.
+class StopRecordFile {
+ public:
+  // `recovery_directory` may be empty.
+  StopRecordFile(const std::string& data_directory, const std::string& recovery_directory);
+
+  // Returns an empty record if there is none or it is unreadable.
+  StopRecord load_record() const;
+  // Only logs a failure, so that the caller still exports the records.
+  void save_record(const StopRecord& record);
+  bool is_only_in_memory() const { return is_only_in_memory_; }
+
+ private:
+  std::string path_;
+  std::string memory_path_;
+  bool is_only_in_memory_ = false;
+};
 
 }  // namespace flowstitch::router

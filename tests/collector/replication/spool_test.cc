@@ -53,6 +53,17 @@ TEST_F(SpoolTest, PortReadingsOfFencedEpochsAreSavedWithoutRecords) {
   EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
 }
 
+TEST_F(SpoolTest, ObjectsOfAnotherRouterStayOnTheDiskAndAreNotSent) {
+  spool_epoch();
+  blocked_links_.clear();
+  start_writer(kRouter, {.timing = kTiming, .source = kRouter.index + 1});
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(processes_.at(kRouter).uploader->get_pending_count(), 0);
+  EXPECT_EQ(read_quorum(0), Contents());
+  start_writer(kRouter, {.timing = kTiming, .source = kRouter.index});
+  expect_saved_epoch();
+}
+
 TEST_F(SpoolTest, FailedReadIsRetried) {
   spool_epoch();
   disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent);
