@@ -1,15 +1,25 @@
-# Bug 102: All routers were fenced when the servers were cut off
+# Bug 102: Fences discarded flows that no other router had
 
 **Found by:** the history tester (a model). After a partition of 12 epochs between routers and servers, 11,978 of
 22,004 flows were left.
 
-**Cause:** The leader fenced each silent router without asking whether another one could take its ranges.
+**Cause:** The leader fenced each silent router, and collectors refused all of its records, whether or not another router
+had taken its ranges.
 
-**Fix:** No fence starts while more than half of the started, undrained and unfenced routers are unreachable, or none
-is reachable. The timeout restarts when that outage ends, because routers do not reconnect at the same moment.
+**Fix:**
 
-**Test:** `ControllerTest.FencesNoRouterWhileMostAreUnreachableOrReconnecting`, which failed before the fix.
+- No fence starts while more than half of the routers that own ranges are unreachable. The timeout restarts afterwards.
+- A router encodes the records that no other router can replace in batches of their own, which no fence refuses.
+- A fence refuses the other batches only if the takeover is proven for the whole epoch and the plan has no gap. See
+  [921](bug-921-fence-on-one-shard.md).
 
-**Cost and limits:** If most routers fail within one timeout, their ranges stay gaps until enough return or are
-retired. A fenced router's records are still refused as a whole, including flows that pass no other router. A rule
-that required reachable neighbors was rejected: it would never fence a failed router behind another.
+**Tests:** `ControllerTest.FencesNoRouterWhileMostAreUnreachableOrReconnecting`,
+`ControllerTest.RefusesNoBatchesIfAPathHasOnlyFencedRouters`, `FenceTest.IncompleteFenceRefusesNothing` and
+`RouterTest.FlowsThatPassNoOtherRouterHaveBatchesThatNoFenceRefuses`. All failed before their fixes.
+
+**Cost and limits:** A router with local or discarded flows uploads more batches. Routers of 0.5.0 do not separate them. Under
+a plan with a gap, a cut-off router's raw records duplicate its neighbors'; merge flags them. A router cannot tell which
+records those are, because it does not know a flow's path.
+
+**Rejected:** Not fencing in that case would leave a dead router's share unrecorded for good. Filtering a refused batch into a
+new one could count flows twice if one replica had stored the original.

@@ -5,8 +5,10 @@
 **Cause:** The recovery files were deleted after the attempt to write the spool, whatever its result.
 
 **Fix:** They are deleted only after a successful write, or once the objects have their results. A router that stops
-before then keeps them and exits with an error.
+before then uploads them first. If that fails too, it keeps the files and exits with an error.
 
-**Test:** `test_unwritable_spool_keeps_the_open_epoch_for_the_next_process`, which failed before the fix.
+**Tests:** `test_unwritable_spool_keeps_the_open_epoch_for_the_next_process`, which failed before the first part, and
+`test_router_with_unwritable_data_uploads_before_it_exits_and_restarts`.
 
-**Cost and limits:** The files are in memory, so a reboot before the next start still loses the epoch.
+**Cost and limits:** Such a stop takes up to 5 s. With neither a disk nor a collector, only memory can hold the epoch, so
+nothing can save it from a reboot.

@@ -13,4 +13,5 @@ do.
 
 **Cost and limits:** `UploadReply` has a new field. Without such replies, a future epoch is uploaded when it arrives,
 and then has two recordings and a `clock_error` gap. If the router and two collectors wrongly step back together, the
-spooled epochs are still dropped.
+spooled epochs are still dropped. Every clock then reads as it would after the correction of clocks that ran ahead, where
+saving those epochs would add their traffic to the wrong period. No node can tell the two cases apart.

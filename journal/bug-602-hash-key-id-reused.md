@@ -8,4 +8,6 @@
 
 **Test.** `SecondHashKeyWithTheSameIdIsRefused` and `RotationInARestoredDirectoryKeepsTheRoutersKeysAndChoosesAnUnusedId` in `tests/common/revision/revision_test.cc`, and `tests/cluster/test_restores.py`.
 
-**Cost and limits.** Versions and manifests still name keys by id. `rotate-key` asks the collectors first, which takes up to 6 s if most are cut off.
+**Check values.** Reports and versions also have a check value of each key, in case two keys get one id all the same. A running router keeps the key in force, a restarted one refuses another, and the leader rotates once all routers hold the same key. The tests are two `HashKeyTest` cases and `ControllerRestoreTest.RotatesOnlyToAKeyOnWhichAllRoutersAgreeEvenIfItsIdIsInUse`, which failed before the fix.
+
+**Cost and limits.** `rotate-key` asks the collectors first, which takes up to 6 s if most are cut off. Three more protocol fields. A router that restarts with the other key has a gap until the rotation. Manifests name keys by id, so a router that misses a rotation between two keys with one id gets no `hash_key` gap.

@@ -8,4 +8,6 @@
 
 **Test.** The `OlderShard` cases in `tests/controller/node/restore_test.cc`.
 
-**Cost and limits.** One more field in `RouterReport`. Routers of release 0.5.0 do not send it, so their key is not recovered. If the restored leader reuses a version number while every router that holds it is cut off, and the key is the same, the difference is not detected until the next version.
+**Cost and limits.** One more field in `RouterReport`. Routers of release 0.5.0 do not send it, so their key is not recovered.
+
+**Reused numbers.** A restored leader cannot know a version that only cut-off routers hold, and may reuse its number. Routers now report their newest version's cutover time, and a difference causes a new version as soon as one returns. `ControllerRestoreTest.RouterWithAnotherVersionOfTheSameNumberGetsANewOne` failed before that. Coverage is right meanwhile, because manifests list the ranges themselves.

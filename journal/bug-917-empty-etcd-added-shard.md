@@ -3,4 +3,5 @@
 - **Found by** the core tester (a model).
 - **How it showed:** With etcd wiped and shard 0 paused, the added shard listed no version, so the leader published a second `initial` version with hash key 1.
 - **Cause:** the leader trusted its stores over what the routers held.
-- **Fix and test:** those of [603](bug-603-restored-plan.md). The tester's script showed the bug before that fix and passed after it. It has no test of its own.
+- **Fix:** that of [603](bug-603-restored-plan.md) kept the key. Now only the first shard's summary lets a leader plan, because an added shard lacks the earlier versions.
+- **Test:** `ControllerRestoreTest.AddedShardDoesNotRestartThePlan`.

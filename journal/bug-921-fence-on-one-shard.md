@@ -1,0 +1,16 @@
+# Bug 921: A fence that one shard had saved refused records although no range moved
+
+**Found by:** a tester of the sampling core (a model). With one shard cut off, 150 to 210 of 1,000 flows were missing per epoch.
+
+**Cause:** The leader wrote fences first and moved the ranges afterwards. Fences and versions were two states that could
+disagree, which also caused [108](bug-108-fence-lapses-without-leader.md) and [28](bug-28-short-terms-extend-fence.md).
+
+**Fix:** The versions are the only state. A version moves the ranges at an epoch boundary, and collectors derive each epoch's
+fences from the versions in force. A fence refuses batches only once the preceding version is deactivated, which proves the
+takeover.
+
+**Tests:** `ControllerTest.RefusesNoBatchesWhileAShardPreventsTheRangesFromMoving` and
+`ControllerTest.RangesStayWithTheOtherRoutersIfAReturnIsSavedInAFencedEpoch`, which failed before the fix.
+
+**Cost and limits:** A version that starts or ends a fence defers other versions for about one delivery time. If a shard has
+no quorum for the second half of an epoch, it has no fence for it, and merge removes the duplicates.
