@@ -4,9 +4,9 @@
 
 **Cause:** A replica stored a batch by its own knowledge, and its peers copied it.
 
-**Fix:** A router sends a batch only after two replicas have answered a probe without a refusal. One of any two holds a saved
+**Fix:** A router whose uploads were recently delayed or refused sends a batch only after two replicas have answered a probe without a refusal. One of any two holds a saved
 fence.
 
 **Test:** `FenceTest.ReplicaThatMissedTheFenceReceivesNoBatch`, which failed before the fix.
 
-**Cost:** One more round trip per upload. A replica without peers no longer receives batches. Routers of 0.5.0 do not probe.
+**Cost:** One more round trip for such uploads. Routers of 0.5.0 do not probe.

@@ -56,6 +56,7 @@ Uploader::Uploader(const UploaderOptions& options, Transport& transport,
 // groups with a common object replaces the other.
 void Uploader::start_loaded_group(int64_t now_us, Spool::GroupId group_id) {
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
+    last_delayed_epoch_ = std::max(last_delayed_epoch_, object.info.id.epoch);
     if (!uploads_.contains(object.info.id)) continue;
     const Spool::GroupId other_id = uploads_.at(object.info.id).group_id;
     if (other_id > group_id) return spool_.remove_group(group_id);
@@ -85,6 +86,10 @@ void Uploader::add_group(int64_t now_us, std::vector<UploadObject> objects) {
 void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
   for (const UploadObject& upload : objects) {
     const ObjectId& id = upload.object.id;
+    if (std::any_of(uploads_.begin(), uploads_.lower_bound({id.epoch}),
+                    [](const auto& entry) { return !entry.second.has_result; })) {
+      last_delayed_epoch_ = std::max(last_delayed_epoch_, id.epoch);
+    }
     if (id.kind == ObjectKind::kManifest)
       first_manifest_epochs_.try_emplace(id.incarnation, id.epoch);
   }
@@ -317,13 +322,15 @@ void Uploader::enqueue_upload(const Upload& upload) {
 }
 
 // A replica that missed a fence would store the batch, and its peers would copy it. Any quorum
-// includes a replica that holds the fence.
-bool Uploader::needs_probe(const Upload& upload, uint16_t collector_index) {
+// includes a replica that holds the fence. A router whose uploads are on time has no fence.
+bool Uploader::needs_probe(const Upload& upload, uint16_t collector_index) const {
+  constexpr Epoch kReturnEpochCount = 2;  // How long a fence can outlast the delay.
   const ObjectId& id = upload.info.id;
   const auto is_in_shard = [&](uint16_t index) {
     return index / kReplicaCount == collector_index / kReplicaCount;
   };
   return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0 &&
+         id.epoch <= last_delayed_epoch_ + kReturnEpochCount &&
          std::ranges::count_if(upload.accepting_collectors, is_in_shard) < kQuorumSize;
 }
 
@@ -371,8 +378,10 @@ void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
   if (std::ranges::all_of(acknowledgement_counts, is_quorum)) {
     finish_upload(now_us, upload, "");
   } else if (std::ranges::any_of(refusal_counts, is_quorum)) {
-    if (upload.info.id.kind == ObjectKind::kBatch)
+    if (upload.info.id.kind == ObjectKind::kBatch) {
       groups_.at(upload.group_id).has_refused_batch = true;
+      last_delayed_epoch_ = std::max(last_delayed_epoch_, upload.info.id.epoch);
+    }
     finish_upload(now_us, upload,
                   "the collectors refuse it (a fence, retention or malformed content)");
   }

@@ -119,7 +119,7 @@ class Uploader final : public StateMachine {
   void remove_group(Spool::GroupId group_id);
   void forget_group(Spool::GroupId group_id);  // It stays in the spool.
   void enqueue_upload(const Upload& upload);
-  static bool needs_probe(const Upload& upload, uint16_t collector_index);
+  bool needs_probe(const Upload& upload, uint16_t collector_index) const;
   void add_acceptance(Upload& upload, uint16_t collector_index);
   void cancel_transfer(Collector& collector, const Upload& upload);
   void evaluate_replies(int64_t now_us, Upload& upload);
@@ -152,6 +152,8 @@ class Uploader final : public StateMachine {
   uint64_t saved_count_ = 0;
   uint64_t failed_count_ = 0;
   int64_t last_spool_load_us_ = 0;
+  // The latest epoch that was loaded from the spool, refused, or added behind an unsaved one.
+  Epoch last_delayed_epoch_ = 0;
   std::map<uint64_t, Epoch> first_manifest_epochs_;  // Of add_objects, by incarnation.
   bool may_have_split_ = false;                      // A reply may have made can_split_group true.
   bool is_splitting_ = false;

@@ -68,9 +68,12 @@ TEST_F(FenceTest, ReplicaThatMissedTheFenceReceivesNoBatch) {
   run_for(kTiming.epoch_us / 2);
   isolate_node(get_collector(2));
   save_fence(kEpoch, /*is_complete=*/true);
-  std::erase_if(blocked_links_,
-                [](const auto& link) { return link.first == kRouter || link.second == kRouter; });
+  isolate_node(kRouter);
+  upload_objects({make_manifest(kEpoch - 1)});
   upload_objects({batch_});
+  blocked_links_.erase({kRouter, get_collector(2)});
+  blocked_links_.erase({get_collector(2), kRouter});
+  run_for(kSecondUs);
   blocked_links_.clear();
   run_for(2 * kTiming.epoch_us);
   EXPECT_FALSE(read_quorum(2).contains(batch_.id));

@@ -53,6 +53,7 @@ class ModelCluster {
   void set_surge(std::vector<Demand> added_demands);
   void set_partitioned(NodeId node, bool is_partitioned);
   void restart_router(RouterId router);
+  void deliver_message(NodeId source, NodeId destination, const Message& message);
 
   ModelRouter& get_router(RouterId router) { return routers_[router]; }
   EtcdClient& get_etcd() { return etcd_; }
@@ -70,7 +71,6 @@ class ModelCluster {
  private:
   class Node;
 
-  void deliver_message(NodeId source, NodeId destination, const Message& message);
   void store_upload(NodeId source, NodeId collector, const Message& message);
   void send_report(RouterId router, bool has_load);
   void send_feed_update();

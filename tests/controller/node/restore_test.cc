@@ -89,6 +89,22 @@ TEST_F(ControllerRestoreTest, OlderEtcdPlansFromTheCollectorsVersion) {
   EXPECT_EQ(cluster_.list_versions().size(), version_count);
 }
 
+TEST_F(ControllerRestoreTest, AddedShardDoesNotRestartThePlan) {
+  const size_t version_count = cluster_.list_versions().size();
+  etcd_backup_.clear();
+  restore_etcd();
+  cluster_.set_partitioned({Role::kCollector, 0}, true);
+  cluster_.run_epochs(0.5, [&] {
+    for (uint16_t index = 0; index < 3; ++index) {
+      cluster_.deliver_message({Role::kCollector, kReplicaCount}, {Role::kController, index},
+                               make_message(Channel::kStatus, pb::StoreSummary()));
+    }
+  });
+  cluster_.set_partitioned({Role::kCollector, 0}, false);
+  expect_one_version_with_key_3();
+  EXPECT_EQ(cluster_.list_versions().size(), version_count);
+}
+
 TEST_F(ControllerRestoreTest, DamagedVersionInEtcdIsReplacedByTheCollectorsCopy) {
   EtcdClient& etcd = cluster_.get_etcd();
   for (auto [key, value] : etcd.run_transaction({.reads = {make_prefix_range("/")}}).values) {
