@@ -91,9 +91,17 @@ std::string get_prefix(const TableRow& row) {
   return std::string(prefix);
 }
 
-// The table reader ignores the lines above the header, where sorting a file can move rows.
-void check_lines_above_header(std::string_view text, Basis basis, const TableSchema& schema,
-                              const RegistrationOptions& options) {
+// Such as 255.255.255.0 or /24.
+bool resembles_prefix_length(std::string_view value) {
+  return (value.starts_with("255.") && parse_ip_address(value)) ||
+         (value.size() > 1 && value[0] == '/' &&
+          value.find_first_not_of("0123456789", 1) == value.npos);
+}
+
+// The table reader ignores comments, which a customer number such as #10234 resembles, and the
+// lines above the header, where sorting a file can move rows.
+void check_ignored_lines(std::string_view text, Basis basis, const TableSchema& schema,
+                         const RegistrationOptions& options) {
   const auto min_cell_count = std::ranges::count(schema.columns, true, &TableColumn::is_required);
   const auto names_resource = [&](const std::string& cell) {
     return basis == Basis::kPrefix
@@ -101,16 +109,24 @@ void check_lines_above_header(std::string_view text, Basis basis, const TableSch
                : std::ranges::count(options.router_names, trim_spaces(cell)) > 0;
   };
   text = remove_byte_order_mark(text);
+  bool is_above_header = true;
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string line(take_line(text));
-    if (has_table_header(line, schema)) return;
-    if (is_ignored_line(line)) continue;
+    is_above_header = is_above_header && !has_table_header(line, schema);
+    const size_t number_end = line.find_first_not_of("0123456789", 1);
+    const bool has_customer_number = line.starts_with('#') && number_end > 1 &&
+                                     number_end < line.size() && line[number_end] != ' ' &&
+                                     std::ranges::count(kFieldSeparators, line[number_end]) > 0;
+    if (!has_customer_number && (!is_above_header || is_ignored_line(line))) continue;
     const std::vector<std::string> cells = absl::StrSplit(
         line, absl::ByAnyChar(std::string(kFieldSeparators) + '"'), absl::SkipWhitespace());
-    if (std::ssize(cells) >= min_cell_count && std::ranges::any_of(cells, names_resource)) {
-      throw InputError("{}:{}: this row is above the header; move it, or start it with #",
-                       options.file_name, line_number);
+    if (std::ssize(cells) < min_cell_count || std::ranges::none_of(cells, names_resource)) continue;
+    if (has_customer_number) {
+      throw InputError("{}:{}: {} may be a customer or a comment; quote it, or add a space after #",
+                       options.file_name, line_number, cells[0]);
     }
+    throw InputError("{}:{}: this row is above the header; move it, or start it with # and a space",
+                     options.file_name, line_number);
   }
 }
 
@@ -123,7 +139,8 @@ class RegistrationParser {
   void check_ignored_cell(std::string_view column_name, std::string_view value) {
     const bool is_length = has_word(column_name, {"mask", "netmask", "prefixlen"}) ||
                            std::ranges::count(kLengthNames, normalize_name(column_name)) > 0;
-    if (basis_ == Basis::kPrefix && (is_length || resembles_prefix(value))) {
+    if (basis_ == Basis::kPrefix &&
+        (is_length || resembles_prefix(value) || resembles_prefix_length(value))) {
       throw InputError(
           "column {} is unknown; write each prefix as ADDRESS/LENGTH in the column prefix, and "
           "remove this one",
@@ -160,6 +177,16 @@ class RegistrationParser {
     assignment.set_is_undated(!row.has_value(kFromColumn));
     uses_present_time_ |= assignment.is_undated();
     assignment.set_to_us(get_time_us(row, kToColumn).value_or(kOpenEndUs));
+    if (assignment.to_us() <= 0) {
+      throw InputError("to ({}) is not after 1970-01-01; leave it empty for no end",
+                       row.get_text(kToColumn));
+    }
+    if (options_.is_withdrawal && assignment.is_undated() && row.has_value(kToColumn)) {
+      throw InputError(
+          "a withdrawal with to but no from would suspend the assignment until to; name that "
+          "column "
+          "from to end it at that date, or add a from of now");
+    }
     if (!options_.is_withdrawal && !row.has_value(kFromColumn) &&
         assignment.to_us() <= options_.now_us) {
       assignment.set_from_us(assignment.to_us());  // The row only ends an earlier assignment.
@@ -235,7 +262,7 @@ RegistrationTable parse_registration_table(std::string_view text,
   schema.check_ignored_cell = std::bind_front(&RegistrationParser::check_ignored_cell, &parser);
   std::vector<std::string> ignored_columns = parse_table(
       text, options.file_name, schema, std::bind_front(&RegistrationParser::add_row, &parser));
-  check_lines_above_header(text, basis, schema, options);
+  check_ignored_lines(text, basis, schema, options);
   return {parser.take_registration(), std::move(ignored_columns), parser.uses_present_time()};
 }
 

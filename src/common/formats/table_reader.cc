@@ -20,13 +20,21 @@ namespace {
 constexpr size_t kMaxHeaderLineNumber = 100;
 constexpr size_t kMaxColumnCount = 1000;
 
-// What Excel, LibreOffice and Google Sheets write for a failed formula, with common translations.
-constexpr std::string_view kSpreadsheetErrors[] = {
-    "#N/A",   "#REF!",   "#VALUE!", "#NAME?", "#DIV/0!", "#NULL!",  "#NUM!", "#SPILL!",
-    "#CALC!", "#ERROR!", "#NV",     "#N/B",   "#N/D",    "#BEZUG!", "#WERT!"};
+// What Excel and Google Sheets write for #N/A in common languages. Their other errors have one
+// form.
+constexpr std::string_view kUnavailableValueErrors[] = {"#N/A", "#NV", "#N/B", "#N/D", "#Н/Д"};
 
+// Such as #REF!, #¡REF!, #NAAM? or LibreOffice's Err:502.
 bool is_spreadsheet_error(std::string_view cell) {
-  return cell.starts_with('#') && std::ranges::count(kSpreadsheetErrors, cell) > 0;
+  constexpr std::string_view kCodePrefix = "Err:";
+  if (cell.starts_with(kCodePrefix) && cell.size() == kCodePrefix.size() + 3) {
+    return cell.find_first_not_of("0123456789", kCodePrefix.size()) == cell.npos;
+  }
+  const auto is_prose = [](char byte) { return byte == ' ' || (byte >= 'a' && byte <= 'z'); };
+  return cell.starts_with('#') &&
+         (std::ranges::count(kUnavailableValueErrors, cell) > 0 ||
+          (cell.size() > 2 && (cell.ends_with('!') || cell.ends_with('?')) &&
+           std::ranges::none_of(cell, is_prose)));
 }
 
 // A row whose first formula failed only resembles a comment.

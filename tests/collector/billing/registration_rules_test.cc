@@ -229,5 +229,26 @@ TEST_F(RegistrationRulesTest, RefusesBackdatingIntoFlowsThatAreAboutToExpire) {
   EXPECT_EQ(read_columns({"outbound_bytes", "missing_epoch_count"}), "12000,0\n");
 }
 
+TEST_F(RegistrationRulesTest, RefusesTablesThatWouldEndAnAssignmentByAccident) {
+  register_rows("a,10.0.0.0/24,2020-01-01,");
+  expect_refusal("Customer,Prefix,End date\na,10.0.0.0/24,2099-02-01\n", "to but no from",
+                 {{"withdraw", "true"}});
+  const Parameters replace{{"replace", "true"}};
+  for (const std::string error : {"#VERW!", "#¡REF!", "#NAAM?", "#Н/Д", "Err:502"}) {
+    expect_refusal("customer;prefix\n" + error + ";10.0.0.0/24\nb;11.0.0.0/8\n", error, replace);
+    expect_refusal("prefix;customer\n10.0.0.0/24;" + error + "\n", error, replace);
+  }
+  expect_refusal("customer,prefix\n#10234,10.0.0.0/24\nb,11.0.0.0/8\n", "a customer or a comment",
+                 replace);
+  expect_refusal("customer,prefix,to\na,10.0.0.0/24,0\n", "1970", replace);
+  for (const std::string length : {"255.255.255.0", "/24"}) {
+    expect_refusal("Customer,Network,Subnet\na,10.0.0.0," + length + "\n", "ADDRESS/LENGTH",
+                   replace);
+  }
+  EXPECT_EQ(post_table("customer,prefix\n#b,11.0.0.0/8\n# 7,12.0.0.0/8\n#Why?\n\"#7\",13.0.0.0/8\n",
+                       {})["changed_count"],
+            1);
+}
+
 }  // namespace
 }  // namespace flowstitch::collector
