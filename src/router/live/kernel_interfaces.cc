@@ -82,6 +82,10 @@ KernelInterface parse_link(const ifinfomsg& link, std::string_view attributes) {
     interface.vlan_id = read_netlink_value<uint16_t>(
         find_attribute(find_attribute(details, IFLA_INFO_DATA), IFLA_VLAN_ID));
   }
+  if ((interface.kind == "macvlan" || interface.kind == "macvtap") &&
+      find_attribute(attributes, IFLA_LINK_NETNSID).empty()) {
+    interface.macvlan_parent_index = read_netlink_value<int>(find_attribute(attributes, IFLA_LINK));
+  }
   return interface;
 }
 

@@ -14,6 +14,7 @@ struct KernelInterface {
   std::string link_address;
   int vlan_parent_index = 0;  // 0 unless it is a VLAN interface whose parent is in this namespace.
   uint16_t vlan_id = 0;
+  int macvlan_parent_index = 0;  // The same for a macvlan or macvtap interface.
   int master_index = 0;
   bool is_ethernet = false;
   bool is_loopback = false;

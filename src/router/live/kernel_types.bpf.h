@@ -33,6 +33,7 @@ typedef struct {
 } __attribute__((preserve_access_index)) possible_net_t;
 
 struct net_device {
+  char name[16];
   unsigned long state;
   int ifindex;
   unsigned short type;

@@ -5,7 +5,7 @@
 #include <linux/types.h>
 
 enum {
-  kPortFormatVersion = 1,  // Must change with the programs, too.
+  kPortFormatVersion = 2,  // Must change with the programs, too.
   kPortEpochCount = 16,
   kMaxPortMapSize = 16384,
 };
@@ -20,6 +20,10 @@ struct PortCounterState {
   __s64 boot_us;     // The wall time at which CLOCK_BOOTTIME was 0.
   __s64 checked_us;  // Of the last comparison of the maps with the interfaces.
   __u64 first_unsaved_epoch;
+  // Version 1 lacks the following fields.
+  __u64 router_key;           // Identifies the router, whatever its name is.
+  __u64 resume_us;            // Nothing is counted before this time, which the clock repeats.
+  __s64 max_interface_index;  // At checked_us.
 };
 
 // The key of `bindings`, and with `vlan_ids` 0, of `devices` and `device_checks`.
@@ -29,10 +33,44 @@ struct PortKey {
   __u32 vlan_ids;  // As in NetworkHeader.
 };
 
+enum {
+  kPortAcceptsOtherHosts = 1,  // The port's link address is not that of the interface in the key.
+  kPortHasMacvlans = 2,        // `macvlan_addresses` has entries for the key.
+};
+
 // The value of `bindings`.
 struct PortBinding {
-  __u64 port_id;              // The key of `counters` and `histories`.
-  __u64 accepts_other_hosts;  // The port's link address is not that of the interface in the key.
+  __u64 port_id;  // The key of `counters`, `histories` and `port_names`.
+  __u64 flags;
+};
+
+// The key of `macvlan_addresses`. Its __u32 value is 1 if the frames to and from `link_address`
+// count for the port of `binding_key`, and otherwise 0.
+struct PortMacvlanKey {
+  struct PortKey binding_key;
+  __u8 link_address[8];  // Padded with zeros.
+};
+
+// The key of `local_addresses`.
+struct PortIpv6Address {
+  __u8 bytes[16];
+};
+
+// The key of `new_interfaces`.
+struct PortInterfaceName {
+  char text[16];  // Padded with zeros.
+};
+
+// The value of `bound_interfaces`.
+struct PortInterface {
+  __s32 index;
+  struct PortInterfaceName name;
+};
+
+// The value of `port_names`.
+struct PortName {
+  __s64 removed_us;  // 0 while the interface map has the port.
+  char text[256];    // Padded with zeros.
 };
 
 struct PortTraffic {

@@ -35,7 +35,39 @@ struct {
   __type(value, struct PortEpochCounters);
 } counters SEC(".maps");
 
-// Only processes use these two maps. The loader sets the sizes of their values.
+struct {
+  PORT_MAP(BPF_MAP_TYPE_HASH);
+  __type(key, struct PortMacvlanKey);
+  __type(value, __u32);
+} macvlan_addresses SEC(".maps");
+
+// This map and the next are sets, whose values are unused.
+struct {
+  PORT_MAP(BPF_MAP_TYPE_HASH);
+  __type(key, struct PortIpv6Address);
+  __type(value, __u32);
+} local_addresses SEC(".maps");
+
+struct {
+  PORT_MAP(BPF_MAP_TYPE_HASH);
+  __type(key, struct PortInterfaceName);
+  __type(value, __u32);
+} new_interfaces SEC(".maps");
+
+// Only processes use the remaining maps.
+struct {
+  PORT_MAP(BPF_MAP_TYPE_HASH);
+  __type(key, struct PortKey);
+  __type(value, struct PortInterface);
+} bound_interfaces SEC(".maps");
+
+struct {
+  PORT_MAP(BPF_MAP_TYPE_HASH);
+  __type(key, __u64);
+  __type(value, struct PortName);
+} port_names SEC(".maps");
+
+// The loader sets the value sizes of these two maps.
 struct {
   PORT_MAP(BPF_MAP_TYPE_HASH);
   __uint(key_size, sizeof(__u64));
@@ -73,13 +105,16 @@ static __always_inline __u32 skip_labels(struct Frame frame, __u32 offset) {
   return offset;
 }
 
+// The kernel forwards an arriving packet of these types if its destination is another host.
 static __always_inline int is_neighbor_discovery(struct Frame frame, __u32 offset,
                                                  const struct ipv6hdr* header) {
   enum { kRouterSolicitation = 133, kRedirect = 137 };
   __u8 type = 0;
   return header->nexthdr == IPPROTO_ICMPV6 && header->hop_limit == 255 &&
          load_bytes(frame, offset + sizeof(*header), &type, 1) && type >= kRouterSolicitation &&
-         type <= kRedirect;
+         type <= kRedirect &&
+         (frame.direction == kPortTransmits ||
+          bpf_map_lookup_elem(&local_addresses, &header->daddr));
 }
 
 struct IpSize {
@@ -126,8 +161,9 @@ static __always_inline struct PortTraffic measure_frame(struct Frame frame,
                               payload_size + count * (aggregate.header_size - size.jumbo_header)};
 }
 
-// Sets the binding and the epoch of `device`, or returns 0 if `key` has no port. Both take longer
-// than the rest, so they also serve further packets of the timer tick, except near an epoch's end.
+// Sets the binding and the epoch of `device`, or returns 0 if `key` has no port or counting is
+// suspended. Both take longer than the rest, so they also serve further packets of the timer tick,
+// except near an epoch's end.
 static __always_inline int update_device(struct PortDevice* device, struct PortKey key) {
   enum { kReuseCount = 63, kEpochEndUs = 50000 };
   const int is_current = device->remaining_uses != 0 && device->tick == bpf_jiffies64();
@@ -145,6 +181,7 @@ static __always_inline int update_device(struct PortDevice* device, struct PortK
   const struct PortCounterState* settings = bpf_map_lookup_elem(&state, &index);
   if (!settings) return 0;
   const __u64 time_us = settings->boot_us + bpf_ktime_get_boot_ns() / 1000;
+  if (IS_UNLIKELY(time_us < settings->resume_us)) return 0;
   device->epoch = time_us / settings->epoch_us;
   device->tick = bpf_jiffies64();
   const int is_near_end = time_us + kEpochEndUs >= (device->epoch + 1) * settings->epoch_us;
@@ -176,6 +213,17 @@ static __always_inline void count_frame(struct PortDevice* device, struct Frame 
   device->last_traffic = traffic;
 }
 
+// Returns `default_result` unless the local link address of `frame` is that of a macvlan.
+static __always_inline int is_port_frame(const struct PortDevice* device, struct PortKey key,
+                                         struct Frame frame, int default_result) {
+  if (!IS_UNLIKELY(device->binding.flags & kPortHasMacvlans)) return default_result;
+  struct PortMacvlanKey macvlan_key = {key};
+  load_bytes(frame, frame.direction == kPortReceives ? 0 : ETH_ALEN, macvlan_key.link_address,
+             ETH_ALEN);
+  const __u32* belongs_to_port = bpf_map_lookup_elem(&macvlan_addresses, &macvlan_key);
+  return belongs_to_port ? *belongs_to_port : default_result;
+}
+
 // IPsec passes a packet to the same ingress filter again after it has decrypted it.
 static __always_inline int is_decrypted(const struct sk_buff* buffer) {
   return bpf_core_enum_value_exists(enum skb_ext_id, SKB_EXT_SEC_PATH) &&
@@ -192,11 +240,10 @@ static __always_inline void count_arrival(struct __sk_buff* packet, __u32 link_h
   device->frame_count += frame.is_aggregate && packet->gso_segs > 1 ? packet->gso_segs : 1;
   const union NetworkHeader header = find_network_header(packet, link_header_size);
   key.vlan_ids = header.vlan_ids;
-  if (!update_device(device, key) || packet->pkt_type == PACKET_BROADCAST ||
-      (packet->pkt_type == PACKET_OTHERHOST && !device->binding.accepts_other_hosts)) {
-    return;
-  }
-  count_frame(device, frame, header);
+  if (!update_device(device, key) || packet->pkt_type == PACKET_BROADCAST) return;
+  const int is_accepted =
+      packet->pkt_type != PACKET_OTHERHOST || (device->binding.flags & kPortAcceptsOtherHosts);
+  if (is_port_frame(device, key, frame, is_accepted)) count_frame(device, frame, header);
 }
 
 SEC("tc")
@@ -230,13 +277,25 @@ static __always_inline union NetworkHeader find_sent_header(struct Frame frame,
   return header;
 }
 
+// The interface may be deleted before a process lists it.
+static __always_inline void record_new_interface(const struct net_device* interface) {
+  struct PortInterfaceName name = {};
+  const __u32 unused_value = 0;
+  bpf_probe_read_kernel_str(name.text, sizeof(name.text), interface->name);
+  if (!bpf_map_lookup_elem(&new_interfaces, &name))
+    bpf_map_update_elem(&new_interfaces, &name, &unused_value, BPF_NOEXIST);
+}
+
 // The tracepoints run for the interfaces of all namespaces.
 static __always_inline struct PortDevice* find_transmitter(const struct net_device* interface) {
   const __u32 index = 0;
   const struct PortCounterState* settings = bpf_map_lookup_elem(&state, &index);
   if (!settings || interface->nd_net.net->net_cookie != settings->namespace_cookie) return 0;
   const struct PortKey key = {interface->ifindex, kPortTransmits};
-  return bpf_map_lookup_elem(&devices, &key);
+  struct PortDevice* device = bpf_map_lookup_elem(&devices, &key);
+  if (!device && IS_UNLIKELY(interface->ifindex > settings->max_interface_index))
+    record_new_interface(interface);
+  return device;
 }
 
 SEC("tp_btf/net_dev_start_xmit")
@@ -252,7 +311,8 @@ int count_transmission(const __u64* arguments) {
   device->last_traffic = (struct PortTraffic){};
   const union NetworkHeader header = find_sent_header(frame, interface);
   const struct PortKey key = {interface->ifindex, kPortTransmits, header.vlan_ids};
-  if (update_device(device, key)) count_frame(device, frame, header);
+  if (update_device(device, key) && is_port_frame(device, key, frame, 1))
+    count_frame(device, frame, header);
   return 0;
 }
 
@@ -266,6 +326,7 @@ int subtract_refusal(const __u64* arguments) {
   struct PortDevice* device = find_transmitter((const struct net_device*)arguments[2]);
   if (!device) return 0;
   device->frame_count -= device->last_frame_count;
+  if (device->last_traffic.packet_count == 0) return 0;  // device->epoch may be outdated.
   struct PortEpochCounter* counter = find_counter(device->binding.port_id, device->epoch);
   if (!counter) return 0;
   counter->traffic[kPortTransmits].packet_count -= device->last_traffic.packet_count;

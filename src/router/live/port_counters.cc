@@ -1,10 +1,11 @@
 #include "router/live/port_counters.h"
 
-#include <xxhash.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <cstring>
 #include <thread>
 #include <utility>
 
@@ -16,6 +17,9 @@
 namespace flowstitch::router {
 namespace {
 
+// Checks are a second apart unless the process is down or paused.
+constexpr int64_t kMaxCheckIntervalUs = 5 * kSecondUs;
+
 PortCounterState make_initial_state(const Timing& timing) {
   const int64_t now_us = read_clock_us();
   return {kPortFormatVersion,
@@ -23,35 +27,10 @@ PortCounterState make_initial_state(const Timing& timing) {
           static_cast<uint64_t>(timing.epoch_us),
           read_clock_origin_us(CLOCK_BOOTTIME),
           now_us,
-          timing.get_epoch(now_us)};
-}
-
-// A port is counted beneath its VLAN interfaces, which a flowtable bypasses. It is also counted
-// beneath a bond for transmission, because the members have the queues.
-std::vector<PortKey> list_port_keys(const KernelInterfaces& interfaces, int interface_index) {
-  constexpr int kVlanIdBitCount = 12;
-  uint32_t vlan_ids = 0;
-  for (int shift = 0; shift < 2 * kVlanIdBitCount; shift += kVlanIdBitCount) {
-    const KernelInterface& interface = interfaces.at(interface_index);
-    if (interface.vlan_id == 0 || !interfaces.contains(interface.vlan_parent_index)) break;
-    vlan_ids |= uint32_t{interface.vlan_id} << shift;
-    interface_index = interface.vlan_parent_index;
-  }
-  std::vector<PortKey> keys = {{static_cast<uint32_t>(interface_index), kPortReceives, vlan_ids}};
-  if (interfaces.at(interface_index).kind != "bond") {
-    keys.push_back({static_cast<uint32_t>(interface_index), kPortTransmits, vlan_ids});
-    return keys;
-  }
-  for (const auto& [index, interface] : interfaces) {
-    if (interface.master_index == interface_index)
-      keys.push_back({static_cast<uint32_t>(index), kPortTransmits, vlan_ids});
-  }
-  return keys;
-}
-
-void add_traffic(const PortTraffic& part, PortTraffic& total) {
-  total.packet_count += part.packet_count;
-  total.byte_count += part.byte_count;
+          timing.get_epoch(now_us),
+          0,
+          0,
+          INT32_MAX};
 }
 
 }  // namespace
@@ -59,44 +38,51 @@ void add_traffic(const PortTraffic& part, PortTraffic& total) {
 PortCounters::PortCounters(PortCounterOptions options)
     : options_(std::move(options)),
       program_(options_.directory, make_initial_state(options_.timing),
-               {sizeof(History), sizeof(CounterComparison)}),
+               {sizeof(PortHistories::History), sizeof(CounterComparison)}),
       state_(program_.get_state()),
       device_map_(program_.get_descriptor("devices"), true),
       check_map_(program_.get_descriptor("device_checks"), false),
       binding_map_(program_.get_descriptor("bindings"), false),
-      counter_map_(program_.get_descriptor("counters"), true),
-      history_map_(program_.get_descriptor("histories"), false) {
-  for (const PortKey& key : binding_map_.list_keys())
-    bindings_[key] = *binding_map_.find_value(key);
+      bound_interface_map_(program_.get_descriptor("bound_interfaces"), false),
+      macvlan_map_(program_.get_descriptor("macvlan_addresses"), false),
+      local_address_map_(program_.get_descriptor("local_addresses"), false),
+      new_interface_map_(program_.get_descriptor("new_interfaces"), false),
+      histories_(program_, options_.timing) {
+  state_.router_key = options_.router_key;
+  for (const PortKey& key : binding_map_.list_keys()) {
+    bindings_[key] = {*binding_map_.find_value(key),
+                      bound_interface_map_.find_value(key).value_or(PortInterface{})};
+  }
+  for (const PortMacvlanKey& key : macvlan_map_.list_keys())
+    macvlans_[key] = *macvlan_map_.find_value(key) != 0;
+  for (const PortIpv6Address& address : local_address_map_.list_keys())
+    local_addresses_.insert(address);
   for (const PortKey& key : device_map_.list_keys())
     devices_[key].comparison = check_map_.find_value(key).value_or(CounterComparison{});
   const int64_t now_us = read_clock_us();
-  update_ports(now_us);
+  histories_.update_ports(options_.interfaces.port_names, get_first_unsaved_epoch(), now_us);
   start_check(list_kernel_interfaces(), now_us, true);
   if (has_unseen_frames()) std::this_thread::sleep_for(std::chrono::microseconds(kMaxHookDelayUs));
   finish_check();
 }
 
-void PortCounters::update_ports(int64_t now_us) {
-  const std::vector<std::string>& names = options_.interfaces.port_names;
-  for (size_t index = 1; index < names.size(); ++index) {
-    const uint64_t port_id = XXH3_64bits(names[index].data(), names[index].size());
-    port_ids_.push_back(port_id);
-    if (history_map_.find_value(port_id)) continue;
-    counter_map_.write_value(port_id, {});
-    history_map_.write_value(port_id, {now_us});
-  }
-  for (const uint64_t port_id : counter_map_.list_keys()) {
-    if (std::ranges::count(port_ids_, port_id) > 0) continue;
-    history_map_.erase_key(port_id);
-    counter_map_.erase_key(port_id);
-  }
-}
-
 void PortCounters::start_check(const KernelInterfaces& interfaces, int64_t listed_us,
                                bool has_change) {
   update_clock();
-  update_bindings(interfaces);
+  const bool is_after_outage = std::exchange(is_first_check_, false) ||
+                               std::abs(listed_us - state_.checked_us) > kMaxCheckIntervalUs;
+  const PortLayout layout = compute_port_layout(options_.interfaces, interfaces);
+  std::set<uint64_t> miscounted_port_ids;
+  update_devices(layout);
+  release_bindings(layout, interfaces, is_after_outage, miscounted_port_ids);
+  update_macvlans(layout, miscounted_port_ids);
+  update_bindings(layout);
+  if (is_after_outage && !miscounted_port_ids.empty()) {
+    const int64_t begin_us = std::min<int64_t>(state_.checked_us, listed_us);
+    histories_.discard_counts(miscounted_port_ids, options_.timing.get_epoch(begin_us));
+  }
+  report_missed_interfaces(layout, interfaces, is_after_outage);
+  update_local_addresses();
   for (auto& [key, device] : devices_) {
     const KernelInterface& interface = interfaces.at(static_cast<int>(key.interface_index));
     DriverCounts driver;
@@ -112,26 +98,38 @@ void PortCounters::start_check(const KernelInterfaces& interfaces, int64_t liste
 
 // After a step of the wall clock, the programs may have counted packets in another epoch.
 void PortCounters::update_clock() {
+  const Timing& timing = options_.timing;
   const int64_t boot_us = read_clock_origin_us(CLOCK_BOOTTIME);
-  const int64_t step_us = std::abs(boot_us - state_.boot_us);
-  if (step_us < kMillisecondUs) return;
+  const int64_t step_us = boot_us - state_.boot_us;
+  if (std::abs(step_us) < kMillisecondUs) return;
+  if (std::abs(step_us) <= timing.clock_error_us)
+    return std::atomic_ref(state_.boot_us).store(boot_us);
+  // After a step back, the epochs from now on must not add two passes through the same time.
+  const int64_t now_us = read_clock_us();
+  const Epoch epoch = timing.get_epoch(now_us);
+  const int64_t resume_us = step_us < 0 && histories_.has_counts(epoch)
+                                ? std::min(now_us - step_us, timing.get_end_us(epoch))
+                                : now_us;
   std::atomic_ref(state_.boot_us).store(boot_us);
-  if (step_us <= options_.timing.clock_error_us) return;
-  for (const uint64_t port_id : port_ids_) add_gap_since_check(port_id);
+  std::atomic_ref(state_.resume_us).store(resume_us);
+  if (step_us < 0) {
+    histories_.discard_future(now_us);
+    if (get_first_unsaved_epoch() > epoch) mark_epoch_saved(epoch - 1);
+  }
+  for (const uint64_t port_id : histories_.list_port_ids()) {
+    histories_.add_gap(port_id, std::min<int64_t>(state_.checked_us, now_us),
+                       std::max(resume_us, read_clock_us() + 1));
+  }
+  state_.checked_us = std::min<int64_t>(state_.checked_us, now_us);
 }
 
-void PortCounters::update_bindings(const KernelInterfaces& interfaces) {
+void PortCounters::update_devices(const PortLayout& layout) {
   for (auto& entry : devices_) entry.second.port_ids.clear();
-  std::set<PortKey> keys;
-  for (const auto& [index, interface] : interfaces) {
-    const PortIndex port = options_.interfaces.find_kernel_role(interface).port;
-    if (port != kNoPort) bind_port(interfaces, index, port_ids_[port - 1], keys);
+  for (const auto& [key, binding] : layout.bindings) {
+    const PortKey device_key{key.interface_index, key.direction};
+    if (!devices_.contains(device_key)) device_map_.write_value(device_key, {});
+    devices_[device_key].port_ids.insert(binding.value.port_id);
   }
-  std::erase_if(bindings_, [&](const auto& entry) {
-    if (keys.contains(entry.first)) return false;
-    binding_map_.erase_key(entry.first);
-    return true;
-  });
   for (auto& [key, device] : devices_) {
     if (!device.port_ids.empty()) continue;
     const int index = static_cast<int>(key.interface_index);
@@ -145,28 +143,101 @@ void PortCounters::update_bindings(const KernelInterfaces& interfaces) {
   std::erase_if(devices_, [](const auto& entry) { return entry.second.port_ids.empty(); });
 }
 
-// Adds the keys of the interface to `keys`.
-void PortCounters::bind_port(const KernelInterfaces& interfaces, int interface_index,
-                             uint64_t port_id, std::set<PortKey>& keys) {
-  const KernelInterface& interface = interfaces.at(interface_index);
-  const auto master = interfaces.find(interface.master_index);
-  const bool is_bridged = master != interfaces.end() && master->second.kind == "bridge";
-  for (const PortKey& key : list_port_keys(interfaces, interface_index)) {
-    const PortKey device_key{key.interface_index, key.direction};
-    if (!devices_.contains(device_key)) device_map_.write_value(device_key, {});
-    devices_[device_key].port_ids.insert(port_id);
-    const KernelInterface& device = interfaces.at(static_cast<int>(key.interface_index));
-    const PortBinding binding{port_id, is_bridged || interface.link_address != device.link_address};
-    // An 802.1Q and an 802.1ad interface of one parent can have the same key.
-    if (keys.insert(key).second) {
-      const PortBinding previous = std::exchange(bindings_[key], binding);
-      if (previous.port_id == port_id &&
-          previous.accepts_other_hosts == binding.accepts_other_hosts)
-        continue;
-      binding_map_.write_value(key, binding);
-    }
-    if (interface.may_have_traffic()) add_gap_since_check(port_id);
+// Handles the keys that leave their port. If only the interface map has changed, the counts are
+// right, because a new map applies from this check on.
+void PortCounters::release_bindings(const PortLayout& layout, const KernelInterfaces& interfaces,
+                                    bool is_after_outage, std::set<uint64_t>& miscounted_port_ids) {
+  std::erase_if(bindings_, [&](const auto& entry) {
+    const auto& [key, binding] = entry;
+    const uint64_t port_id = binding.value.port_id;
+    const auto successor = layout.bindings.find(key);
+    const bool has_successor = successor != layout.bindings.end();
+    if (has_successor && successor->second.value.port_id == port_id) return false;
+    // A fault that this check finds on the device has affected the former port too.
+    const auto device = devices_.find({key.interface_index, key.direction});
+    if (device != devices_.end()) device->second.port_ids.insert(port_id);
+    const auto interface = interfaces.find(binding.interface.index);
+    const bool is_renamed =
+        interface != interfaces.end() && interface->second.name != binding.interface.name.text;
+    // The index is 0 after an upgrade from format version 1.
+    const bool is_replaced = has_successor && binding.interface.index != 0 &&
+                             successor->second.interface.index != binding.interface.index;
+    if (is_renamed || is_replaced) miscounted_port_ids.insert(port_id);
+    if (is_after_outage && (interface == interfaces.end() || device == devices_.end()))
+      add_gap_since_check(port_id);
+    if (has_successor) return true;
+    binding_map_.erase_key(key);
+    bound_interface_map_.erase_key(key);
+    return true;
+  });
+}
+
+void PortCounters::update_macvlans(const PortLayout& layout,
+                                   std::set<uint64_t>& miscounted_port_ids) {
+  std::erase_if(macvlans_, [&](const auto& entry) {
+    if (layout.macvlans.contains(entry.first)) return false;
+    macvlan_map_.erase_key(entry.first);
+    return true;
+  });
+  for (const auto& [key, macvlan] : layout.macvlans) {
+    const auto previous = macvlans_.find(key);
+    if (previous != macvlans_.end() && previous->second == macvlan.belongs_to_port) continue;
+    macvlans_[key] = macvlan.belongs_to_port;
+    macvlan_map_.write_value(key, macvlan.belongs_to_port ? 1 : 0);
+    // update_bindings adds the gap of a new binding, which has counted nothing.
+    const auto binding = bindings_.find(key.binding_key);
+    if (!macvlan.may_have_traffic || binding == bindings_.end()) continue;
+    add_gap_since_check(binding->second.value.port_id);
+    if (!macvlan.belongs_to_port) miscounted_port_ids.insert(binding->second.value.port_id);
   }
+}
+
+void PortCounters::update_bindings(const PortLayout& layout) {
+  for (const auto& [key, binding] : layout.bindings) {
+    const PortLayout::Binding previous = std::exchange(bindings_[key], binding);
+    if (std::memcmp(&previous.interface, &binding.interface, sizeof(PortInterface)) != 0)
+      bound_interface_map_.write_value(key, binding.interface);
+    const bool is_new = previous.value.port_id != binding.value.port_id;
+    const uint64_t changed_flags = previous.value.flags ^ binding.value.flags;
+    if (is_new || changed_flags != 0) binding_map_.write_value(key, binding.value);
+    if (binding.may_have_traffic && (is_new || (changed_flags & kPortAcceptsOtherHosts) != 0))
+      add_gap_since_check(binding.value.port_id);
+  }
+}
+
+// Adds a gap to each port that may have had an interface without a binding.
+void PortCounters::report_missed_interfaces(const PortLayout& layout,
+                                            const KernelInterfaces& interfaces,
+                                            bool is_after_outage) {
+  const InterfaceMap& map = options_.interfaces;
+  std::set<uint64_t> port_ids = layout.uncounted_port_ids;
+  if (is_after_outage) {
+    std::set<uint64_t> unbound_port_ids;
+    for (size_t port = 1; port < map.port_names.size(); ++port)
+      unbound_port_ids.insert(compute_port_id(map.port_names[port]));
+    for (const auto& entry : bindings_) unbound_port_ids.erase(entry.second.value.port_id);
+    port_ids.merge(unbound_port_ids);
+  }
+  std::atomic_ref(state_.max_interface_index).store(interfaces.rbegin()->first);
+  for (const PortInterfaceName& name : new_interface_map_.list_keys()) {
+    new_interface_map_.erase_key(name);
+    const PortIndex port = map.find_role(name.text).port;
+    if (port != kNoPort) port_ids.insert(compute_port_id(map.port_names[port]));
+  }
+  for (const uint64_t port_id : port_ids) add_gap_since_check(port_id);
+}
+
+void PortCounters::update_local_addresses() {
+  std::set<PortIpv6Address> addresses;
+  for (const std::string& bytes : list_routable_addresses()) {
+    PortIpv6Address address{};
+    if (bytes.size() != sizeof(address.bytes)) continue;
+    std::memcpy(address.bytes, bytes.data(), bytes.size());
+    addresses.insert(address);
+    if (local_addresses_.erase(address) == 0) local_address_map_.write_value(address, 0);
+  }
+  for (const PortIpv6Address& address : local_addresses_) local_address_map_.erase_key(address);
+  local_addresses_ = std::move(addresses);
 }
 
 void PortCounters::maintain_filter(const PortKey& key, const KernelInterface& interface,
@@ -208,7 +279,8 @@ void PortCounters::finish_check() {
     const uint64_t seen_count = count_seen_frames(key);
     if (device.comparison.count_unseen_frames(seen_count) > 0) {
       const int64_t begin_us = device.comparison.accept_loss(seen_count);
-      for (const uint64_t port_id : device.port_ids) add_gap(port_id, begin_us, state_.checked_us);
+      for (const uint64_t port_id : device.port_ids)
+        histories_.add_gap(port_id, begin_us, state_.checked_us);
     }
     check_map_.write_value(key, device.comparison);
   }
@@ -217,54 +289,12 @@ void PortCounters::finish_check() {
 void PortCounters::add_gap_since_check(uint64_t port_id) {
   const int64_t now_us = read_clock_us();
   const int64_t checked_us = state_.checked_us;
-  add_gap(port_id, std::min(checked_us, now_us), std::max(checked_us, now_us) + 1);
-}
-
-void PortCounters::add_gap(uint64_t port_id, int64_t begin_us, int64_t end_us) {
-  const Timing& timing = options_.timing;
-  History history = history_map_.find_value(port_id).value();
-  const Epoch oldest_epoch = get_oldest_epoch();
-  for (Epoch epoch = std::max(timing.get_epoch(begin_us), oldest_epoch);
-       epoch < oldest_epoch + kPortEpochCount && timing.get_start_us(epoch) < end_us; ++epoch) {
-    Gap& gap = history.gaps[epoch % kPortEpochCount];
-    if (gap.epoch != epoch) gap = {epoch, begin_us, end_us};
-    gap = {epoch, std::min(gap.begin_us, begin_us), std::max(gap.end_us, end_us)};
-  }
-  history_map_.write_value(port_id, history);
-}
-
-std::vector<PortReading> PortCounters::read_epoch(Epoch epoch) const {
-  const int64_t start_us = options_.timing.get_start_us(epoch);
-  const int64_t end_us = std::clamp(read_clock_us(), start_us, options_.timing.get_end_us(epoch));
-  std::vector<PortReading> readings;
-  for (const uint64_t port_id : port_ids_) {
-    const History history = history_map_.find_value(port_id).value();
-    PortReading reading{.name = options_.interfaces.port_names[readings.size() + 1],
-                        .begin_us = std::clamp(history.created_us, start_us, end_us),
-                        .end_us = end_us};
-    bool is_exact = epoch >= get_oldest_epoch();
-    for (const PortEpochCounters& cpu : counter_map_.read_values(port_id)) {
-      const PortEpochCounter& counter = cpu.epochs[epoch % kPortEpochCount];
-      if (counter.epoch != epoch) continue;
-      add_traffic(counter.traffic[kPortReceives], reading.received);
-      add_traffic(counter.traffic[kPortTransmits], reading.transmitted);
-      is_exact = is_exact && counter.unsized_packet_count == 0;
-    }
-    const Gap& gap = history.gaps[epoch % kPortEpochCount];
-    const int64_t gap_us = std::min(gap.end_us, end_us) - std::max(gap.begin_us, reading.begin_us);
-    if (is_exact) reading.counted_us = end_us - reading.begin_us - std::max<int64_t>(gap_us, 0);
-    readings.push_back(std::move(reading));
-  }
-  return readings;
-}
-
-// The programs may be about to overwrite the epoch before it.
-Epoch PortCounters::get_oldest_epoch() const {
-  return options_.timing.get_epoch(read_clock_us()) + 2 - kPortEpochCount;
+  histories_.add_gap(port_id, std::min(checked_us, now_us), std::max(checked_us, now_us) + 1);
 }
 
 Epoch PortCounters::get_first_unsaved_epoch() const {
-  return std::max<Epoch>(std::atomic_ref(state_.first_unsaved_epoch).load(), get_oldest_epoch());
+  return std::max<Epoch>(std::atomic_ref(state_.first_unsaved_epoch).load(),
+                         histories_.get_oldest_epoch());
 }
 
 void PortCounters::mark_epoch_saved(Epoch epoch) {

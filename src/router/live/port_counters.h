@@ -1,25 +1,19 @@
 #pragma once
 
-#include <array>
-#include <compare>
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <tuple>
 #include <vector>
 
 #include "common/base/time.h"
 #include "router/live/counter_comparison.h"
 #include "router/live/filter_attachment.h"
 #include "router/live/interface_map.h"
+#include "router/live/port_histories.h"
+#include "router/live/port_layout.h"
 #include "router/live/port_program.h"
-
-inline auto operator<=>(const PortKey& left, const PortKey& right) {
-  return std::tie(left.interface_index, left.direction, left.vlan_ids) <=>
-         std::tie(right.interface_index, right.direction, right.vlan_ids);
-}
 
 namespace flowstitch::router {
 
@@ -28,16 +22,7 @@ struct PortCounterOptions {
   InterfaceMap interfaces;
   Timing timing;
   bool uses_classic_tc = false;
-};
-
-// What a port's counter counted in [begin_us, end_us).
-struct PortReading {
-  std::string name;
-  PortTraffic received{};
-  PortTraffic transmitted{};
-  int64_t begin_us = 0;
-  int64_t end_us = 0;
-  int64_t counted_us = 0;  // The part of the interval in which no traffic bypassed the counter.
+  uint64_t router_key = 0;  // For adopt_renamed_port_counters.
 };
 
 // The kernel's counters of the named ports, which keep counting after this object is destroyed. The
@@ -57,8 +42,10 @@ class PortCounters {
   bool has_unseen_frames() const;
   void finish_check();
 
+  // These two include the ports that the map no longer has, until their epochs are saved.
+  bool has_ports() const { return !histories_.list_port_ids().empty(); }
   // Returns a reading of each port, up to now if `epoch` has not ended.
-  std::vector<PortReading> read_epoch(Epoch epoch) const;
+  std::vector<PortReading> read_epoch(Epoch epoch) const { return histories_.read_epoch(epoch); }
 
   // The first epoch that the kernel still holds, and that no process has marked as saved.
   Epoch get_first_unsaved_epoch() const;
@@ -66,18 +53,6 @@ class PortCounters {
   void mark_epoch_saved(Epoch epoch);
 
  private:
-  struct Gap {
-    Epoch epoch = 0;
-    int64_t begin_us = 0;
-    int64_t end_us = 0;
-  };
-
-  struct History {
-    int64_t created_us = 0;
-    std::array<Gap, kPortEpochCount>
-        gaps;  // By epoch modulo the size. Each spans all of its epoch.
-  };
-
   // One direction of an interface on which ports are counted.
   struct Device {
     std::set<uint64_t> port_ids;
@@ -86,16 +61,20 @@ class PortCounters {
     std::string attach_error;
   };
 
-  void update_ports(int64_t now_us);
   void update_clock();
-  void update_bindings(const KernelInterfaces& interfaces);
-  void bind_port(const KernelInterfaces& interfaces, int interface_index, uint64_t port_id,
-                 std::set<PortKey>& keys);
+  void update_devices(const PortLayout& layout);
+  // If `is_after_outage`, the interfaces may have changed long before this check. These two add
+  // the ports that may have counted another port's traffic to `miscounted_port_ids`.
+  void release_bindings(const PortLayout& layout, const KernelInterfaces& interfaces,
+                        bool is_after_outage, std::set<uint64_t>& miscounted_port_ids);
+  void update_macvlans(const PortLayout& layout, std::set<uint64_t>& miscounted_port_ids);
+  void update_bindings(const PortLayout& layout);
+  void report_missed_interfaces(const PortLayout& layout, const KernelInterfaces& interfaces,
+                                bool is_after_outage);
+  void update_local_addresses();
   void maintain_filter(const PortKey& key, const KernelInterface& interface, Device& device);
   uint64_t count_seen_frames(const PortKey& key) const;
-  void add_gap(uint64_t port_id, int64_t begin_us, int64_t end_us);
   void add_gap_since_check(uint64_t port_id);
-  Epoch get_oldest_epoch() const;
 
   PortCounterOptions options_;
   PortProgram program_;
@@ -103,11 +82,16 @@ class PortCounters {
   BpfMap<PortKey, PortDevice> device_map_;
   BpfMap<PortKey, CounterComparison> check_map_;
   BpfMap<PortKey, PortBinding> binding_map_;
-  BpfMap<uint64_t, PortEpochCounters> counter_map_;
-  BpfMap<uint64_t, History> history_map_;
-  std::vector<uint64_t> port_ids_;           // By PortIndex - 1.
-  std::map<PortKey, PortBinding> bindings_;  // A copy of binding_map_.
-  std::map<PortKey, Device> devices_;        // Has the keys of device_map_.
+  BpfMap<PortKey, PortInterface> bound_interface_map_;
+  BpfMap<PortMacvlanKey, uint32_t> macvlan_map_;
+  BpfMap<PortIpv6Address, uint32_t> local_address_map_;
+  BpfMap<PortInterfaceName, uint32_t> new_interface_map_;
+  PortHistories histories_;
+  std::map<PortKey, PortLayout::Binding> bindings_;  // binding_map_ and bound_interface_map_.
+  std::map<PortMacvlanKey, bool> macvlans_;          // A copy of macvlan_map_.
+  std::set<PortIpv6Address> local_addresses_;        // The keys of local_address_map_.
+  std::map<PortKey, Device> devices_;                // Has the keys of device_map_.
+  bool is_first_check_ = true;
 };
 
 }  // namespace flowstitch::router

@@ -6,8 +6,11 @@
 #include <linux/magic.h>
 #include <sys/mount.h>
 #include <sys/vfs.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 #include <filesystem>
@@ -22,9 +25,21 @@ namespace flowstitch::router {
 namespace {
 
 // In the order of pinning. The presence of the last one shows that the directory is complete.
-constexpr std::array kPinnedNames = {
-    "devices",        "bindings",     "counters",         "histories",          "device_checks",
-    "count_ethernet", "count_layer3", "subtract_refusal", "count_transmission", "state"};
+constexpr std::array kPinnedNames = {"devices",          "bindings",           "counters",
+                                     "histories",        "device_checks",      "macvlan_addresses",
+                                     "local_addresses",  "new_interfaces",     "bound_interfaces",
+                                     "port_names",       "count_ethernet",     "count_layer3",
+                                     "subtract_refusal", "count_transmission", "state"};
+// The maps that format version 1 has too.
+constexpr auto kVersion1MapNames = std::span(kPinnedNames).first<5>();
+
+// Returns nullptr if `directory` has no state. Fields that its version lacks are 0.
+std::shared_ptr<PortCounterState> map_pinned_state(const std::string& directory) {
+  const FileDescriptor descriptor(bpf_obj_get((directory + "/state").c_str()));
+  if (descriptor.get() < 0) return nullptr;
+  return std::reinterpret_pointer_cast<PortCounterState>(
+      map_bpf_array(descriptor.get(), 0, sizeof(PortCounterState)));
+}
 
 bool is_on_bpf_file_system(const std::filesystem::path& path) {
   struct statfs status {};
@@ -78,12 +93,26 @@ bool UntypedBpfMap::read_next_key(const void* key, void* next_key) const {
 PortProgram::PortProgram(const std::string& directory, const PortCounterState& initial_state,
                          ValueSizes sizes)
     : directory_(directory) {
-  if (adopt_objects(initial_state)) {
+  const std::shared_ptr<PortCounterState> pinned = map_pinned_state(directory);
+  const bool is_compatible = pinned && pinned->namespace_cookie == initial_state.namespace_cookie &&
+                             pinned->epoch_us == initial_state.epoch_us;
+  if (is_compatible && pinned->format_version == kPortFormatVersion &&
+      open_pinned_objects(kPinnedNames)) {
+    state_ = std::reinterpret_pointer_cast<uint8_t>(pinned);
     log_info("continuing the port counters in {}", directory);
     return;
   }
+  if (is_compatible && pinned->format_version == 1 && open_pinned_objects(kVersion1MapNames)) {
+    upgrade_objects(*pinned, sizes);
+    log_info("continuing the port counters in {} with new programs", directory);
+    return;
+  }
+  descriptors_.clear();
   create_objects(initial_state, sizes);
   try {
+    mount_bpf_file_system(std::filesystem::path(directory_).parent_path());
+    remove_port_counters(directory_);
+    std::filesystem::create_directory(directory_);
     pin_objects();
   } catch (const std::exception& error) {
     directory_.clear();
@@ -93,15 +122,11 @@ PortProgram::PortProgram(const std::string& directory, const PortCounterState& i
   }
 }
 
-bool PortProgram::adopt_objects(const PortCounterState& expected_state) {
-  for (const char* name : kPinnedNames) {
+bool PortProgram::open_pinned_objects(std::span<const char* const> names) {
+  return std::ranges::all_of(names, [this](const char* name) {
     descriptors_[name] = FileDescriptor(bpf_obj_get(get_pin_path(name).c_str()));
-    if (get_descriptor(name) < 0) return false;
-  }
-  state_ = map_bpf_array(get_descriptor("state"), 0, sizeof(PortCounterState));
-  return get_state().format_version == expected_state.format_version &&
-         get_state().namespace_cookie == expected_state.namespace_cookie &&
-         get_state().epoch_us == expected_state.epoch_us;
+    return get_descriptor(name) >= 0;
+  });
 }
 
 void PortProgram::create_objects(const PortCounterState& initial_state, ValueSizes sizes) {
@@ -109,19 +134,64 @@ void PortProgram::create_objects(const PortCounterState& initial_state, ValueSiz
   bpf_map__set_value_size(bpf_object__find_map_by_name(object.get(), "histories"), sizes.history);
   bpf_map__set_value_size(bpf_object__find_map_by_name(object.get(), "device_checks"),
                           sizes.device_check);
+  for (const auto& [name, descriptor] : descriptors_) {
+    bpf_map* map = bpf_object__find_map_by_name(object.get(), name.c_str());
+    if (bpf_map__reuse_fd(map, descriptor.get()) != 0)
+      throw Error("cannot reuse the eBPF map {}: {}", name, strerror(errno));
+  }
   load_bpf_object(*object);
   for (const char* name : kPinnedNames) descriptors_[name] = open_port_object(*object, name);
   state_ = map_bpf_array(get_descriptor("state"), 0, sizeof(PortCounterState));
   get_state() = initial_state;
 }
 
+// Both versions count in the same maps, and each hook changes its program at once.
+void PortProgram::upgrade_objects(PortCounterState& old_state, ValueSizes sizes) {
+  PortCounterState new_state = old_state;
+  new_state.format_version = kPortFormatVersion;
+  new_state.namespace_cookie = 0;  // No interface has it, so the tracepoint programs do nothing.
+  new_state.max_interface_index = INT32_MAX;
+  create_objects(new_state, sizes);
+  for (const auto& [index, interface] : list_kernel_interfaces()) {
+    const char* name = interface.is_ethernet ? "count_ethernet" : "count_layer3";
+    const FilterLocation location{index, false, kPortFilterHandle};
+    const std::string link_path = get_pin_path(fmt::format("filter-{}", index));
+    const FileDescriptor old_program(bpf_obj_get(get_pin_path(name).c_str()));
+    if (!FilterAttachment(location, old_program.get(), link_path).is_attached()) continue;
+    const FileDescriptor link(bpf_obj_get(link_path.c_str()));
+    if (link.get() < 0) {
+      FilterAttachment(location, get_descriptor(name), link_path).attach_filter(true);
+    } else if (bpf_link_update(link.get(), get_descriptor(name), nullptr) != 0) {
+      throw Error("cannot replace the filter {}: {}", link_path, strerror(errno));
+    }
+  }
+  std::atomic_ref(get_state().namespace_cookie)
+      .store(std::atomic_ref(old_state.namespace_cookie).exchange(0));
+  pin_objects();
+}
+
 void PortProgram::pin_objects() {
-  mount_bpf_file_system(std::filesystem::path(directory_).parent_path());
-  remove_port_counters(directory_);
-  std::filesystem::create_directory(directory_);
   for (const char* name : kPinnedNames) {
+    unlink(get_pin_path(name).c_str());
     if (bpf_obj_pin(get_descriptor(name), get_pin_path(name).c_str()) != 0)
       throw Error("cannot pin {}: {}", get_pin_path(name), strerror(errno));
+  }
+}
+
+void adopt_renamed_port_counters(const std::string& directory, uint64_t router_key) {
+  std::error_code error;
+  if (std::filesystem::exists(directory, error)) return;
+  const std::filesystem::path parent = std::filesystem::path(directory).parent_path();
+  if (!is_on_bpf_file_system(parent)) return;
+  for (const auto& entry : std::filesystem::directory_iterator(parent, error)) {
+    if (!entry.path().filename().string().starts_with(kPinDirectoryPrefix)) continue;
+    const std::shared_ptr<PortCounterState> state = map_pinned_state(entry.path());
+    if (!state || state->router_key != router_key ||
+        state->namespace_cookie != read_namespace_cookie())
+      continue;
+    std::filesystem::rename(entry.path(), directory, error);
+    if (!error) return;
+    throw Error("cannot rename {} to {}: {}", entry.path().string(), directory, error.message());
   }
 }
 

@@ -1,16 +1,22 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/base/file_descriptor.h"
 #include "router/live/port_counter_maps.h"
 
 namespace flowstitch::router {
+
+// The name of a router's directory in --pin-directory starts with this.
+inline constexpr std::string_view kPinDirectoryPrefix = "flowstitch-router-";
 
 // An eBPF hash map. Its descriptor must outlive it. The functions throw Error.
 class UntypedBpfMap {
@@ -43,7 +49,11 @@ class BpfMap : UntypedBpfMap {
     return values.empty() ? std::nullopt : std::optional(values.front());
   }
   void write_value(const Key& key, const Value& value) const {
-    write_element(&key, std::vector(value_count_, value).data());
+    write_values(key, std::vector(value_count_, value));
+  }
+  // `values` must have the size of a result of read_values.
+  void write_values(const Key& key, const std::vector<Value>& values) const {
+    write_element(&key, values.data());
   }
   void erase_key(const Key& key) const { erase_element(&key); }
   std::vector<Key> list_keys() const {
@@ -62,9 +72,9 @@ class PortProgram {
     size_t device_check;
   };
 
-  // Adopts the objects in `directory` if their format, namespace and epoch length are those of
-  // `initial_state`, and otherwise replaces them. If it cannot pin, it logs a warning. Throws
-  // Error.
+  // Adopts the objects in `directory` if their namespace and epoch length are those of
+  // `initial_state`, and otherwise replaces them. Of format version 1, it keeps the counts and
+  // replaces the programs. If it cannot pin, it logs a warning. Throws Error.
   PortProgram(const std::string& directory, const PortCounterState& initial_state,
               ValueSizes sizes);
 
@@ -76,14 +86,20 @@ class PortProgram {
   }
 
  private:
-  bool adopt_objects(const PortCounterState& expected_state);
+  bool open_pinned_objects(std::span<const char* const> names);
+  // Reuses the maps that descriptors_ has.
   void create_objects(const PortCounterState& initial_state, ValueSizes sizes);
+  void upgrade_objects(PortCounterState& old_state, ValueSizes sizes);
   void pin_objects();
 
   std::string directory_;
   std::map<std::string, FileDescriptor> descriptors_;
   std::shared_ptr<uint8_t> state_;
 };
+
+// If `directory` is absent, and a sibling has the counters of `router_key` in this network
+// namespace, renames that sibling to `directory`. Throws Error.
+void adopt_renamed_port_counters(const std::string& directory, uint64_t router_key);
 
 // Stops and deletes the port counters that are pinned in `directory`, if there are any. Throws
 // Error.

@@ -19,7 +19,6 @@ namespace {
 // Keeping the encoder's buffers would take 3 MiB, which the capture queue needs.
 constexpr size_t kRetainedHeapBytes = size_t{128} << 10;
 constexpr int64_t kLiveTickUs = 5 * kMillisecondUs;
-constexpr std::string_view kPinDirectoryPrefix = "flowstitch-router-";
 
 // An abstract socket address belongs to the network namespace, and is free once its process ends.
 FileDescriptor lock_router_name(const std::string& name) {
@@ -32,17 +31,23 @@ FileDescriptor lock_router_name(const std::string& name) {
   throw Error("another process of router \"{}\" is running in this network namespace", name);
 }
 
-// Returns nullptr if no port has a name.
+// Returns nullptr if no port has a name or unsaved counts.
 std::shared_ptr<PortCounters> open_port_counters(std::string name, const LiveRouterOptions& options,
-                                                 const InterfaceMap& map, const Timing& timing) {
+                                                 const InterfaceMap& map,
+                                                 const Deployment& deployment, RouterId router) {
   // A bpf file system allows no dot in a name.
   std::ranges::replace_if(
       name, [](char letter) { return letter == '.' || letter == '/'; }, ':');
   const std::string directory =
       fmt::format("{}/{}{}", options.pin_directory, kPinDirectoryPrefix, name);
-  if (map.port_names.size() > 1)
-    return std::make_shared<PortCounters>(
-        PortCounterOptions{directory, map, timing, options.uses_classic_tc});
+  const uint64_t router_key = deployment.shard_seed + router;
+  adopt_renamed_port_counters(directory, router_key);
+  std::error_code error;
+  if (map.port_names.size() > 1 || std::filesystem::exists(directory, error)) {
+    auto ports = std::make_shared<PortCounters>(
+        PortCounterOptions{directory, map, deployment.timing, options.uses_classic_tc, router_key});
+    if (ports->has_ports()) return ports;
+  }
   remove_port_counters(directory);
   return nullptr;
 }
@@ -67,7 +72,7 @@ void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& 
         live_options.capture_buffer_kib, nullptr, live_options.uses_classic_tc};
     capture_options.timing = deployment.timing;
     capture_options.ports = open_port_counters(options.name, live_options,
-                                               capture_options.interfaces, deployment.timing);
+                                               capture_options.interfaces, deployment, router);
     const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces_path, router,
                                                             capture_options.interfaces.port_names);
     capture_options.take_interface_update =

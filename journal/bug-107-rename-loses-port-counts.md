@@ -1,0 +1,15 @@
+# Bug 107: Renaming a router or a port lost the port counts of the restart
+
+**Found by:** the operations tester and the capture tester (models). The bytes that the kernel had counted while the process was down
+were billed as 0.
+
+**Cause:** A process found the pinned counters by the router's name, and erased those of ports that its map lacked before uploading them.
+
+**Fix:** The pinned state has a key from the router's id and the deployment's `shard_seed`. A process without a directory renames the one
+that has its key and network namespace. Port names are pinned too. A port that has left the map is reported up to that restart, and is
+erased by a later process once its last epoch is saved.
+
+**Test:** `PortAttribution.ARenamedPortKeepsItsCountsUntilTheyAreSaved` and `ARenamedRouterContinuesItsCounters`. They were not run
+without the fix. Both original scripts pass.
+
+**Limits:** Counters of 0.5.0 have neither the key nor the names, so a rename in the restart that upgrades the router still loses them.
