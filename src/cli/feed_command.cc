@@ -15,7 +15,11 @@ void add_role_options(CLI::App& command, feed::FeedNodeOptions& options) {
         command
             .add_option("--convergence-seconds", options.convergence_seconds,
                         "Longest time between a change in the database and in forwarding")
-            ->check(CLI::Range(0.0, 60.0))}) {
+            ->check(CLI::Range(0.0, 60.0)),
+        command
+            .add_option("--dead-interval-seconds", options.dead_interval_seconds,
+                        "Longest OSPF dead interval in the area")
+            ->check(CLI::Range(0.0, 1800.0))}) {
     option->needs(ospf_routers)->capture_default_str();
   }
   command

@@ -64,6 +64,11 @@ void Feed::invalidate_state() {
   recorder_.end_observation();
 }
 
+void Feed::invalidate_state_since(int64_t time_us) {
+  invalidate_state();
+  recorder_.retract_histories(time_us);
+}
+
 void Feed::restart_observation(int64_t begin_us) {
   invalidate_state();
   recorder_.begin_observation(std::max(begin_us, recorder_.get_confirmed_us()), topology_.links);

@@ -50,6 +50,8 @@ class Feed : public StateMachine {
 
   // Declares that an event may have been missed. No history is recorded until the next state.
   void invalidate_state();
+  // The same, for an event as early as `time_us`, although that time has been confirmed.
+  void invalidate_state_since(int64_t time_us);
 
   void handle_message(int64_t now_us, NodeId source, const Message& message) override;
   void handle_tick(int64_t now_us) override;

@@ -33,7 +33,8 @@ void run_feed(const FeedNodeOptions& options) {
   };
   const bool is_ospf = !options.ospf_routers_path.empty();
   const OspfTiming ospf_timing{convert_to_us(options.poll_seconds),
-                               convert_to_us(options.convergence_seconds)};
+                               convert_to_us(options.convergence_seconds),
+                               convert_to_us(options.dead_interval_seconds)};
   Feed feed({.timing = deployment.timing,
              .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
              .incarnation = incarnation,

@@ -12,6 +12,7 @@ struct FeedNodeOptions {
   std::string ospf_socket_path = "/run/frr/ospfd.vty";
   double poll_seconds = convert_to_seconds(OspfTiming{}.poll_interval_us);
   double convergence_seconds = convert_to_seconds(OspfTiming{}.convergence_us);
+  double dead_interval_seconds = convert_to_seconds(OspfTiming{}.dead_interval_us);
   double time_error_seconds = 0;  // Of the events on standard input.
 };
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/protocol/format_versions.h"
+#include "common/protocol/history_retraction.h"
 #include "common/protocol/link_states.h"
 
 namespace flowstitch::feed {
@@ -11,6 +12,7 @@ namespace {
 
 // A source that confirms more epochs at once has had a clock step. They get no history.
 constexpr Epoch kMaxConfirmedEpochCount = 120;
+constexpr int64_t kMaxRetractionAgeUs = 3600 * kSecondUs;
 
 }  // namespace
 
@@ -41,6 +43,17 @@ void HistoryRecorder::discard_observation() {
   events_.clear();
   is_observing_ = false;
   confirmed_us_ = 0;
+  complete_epochs_.clear();
+}
+
+void HistoryRecorder::retract_histories(int64_t time_us) {
+  pb::RoutingHistory retraction;
+  retraction.set_format_version(kHistoryRetractionFormatVersion);
+  std::erase_if(complete_epochs_, [&](Epoch epoch) {
+    if (timing_.get_end_us(epoch) + margin_us_ <= time_us) return false;
+    handle_history_(epoch, retraction.SerializeAsString());
+    return true;
+  });
 }
 
 void HistoryRecorder::add_event(FeedEvent event) {
@@ -81,6 +94,11 @@ void HistoryRecorder::emit_next_history() {
     encode_links(event.links, *encoded_event.mutable_links());
   }
   handle_history_(epoch, history.SerializeAsString());
+  if (history.end_us() - history.begin_us() < timing_.epoch_us + 2 * margin_us_) return;
+  complete_epochs_.insert(epoch);
+  while (timing_.get_start_us(*complete_epochs_.begin()) + kMaxRetractionAgeUs <
+         timing_.get_start_us(epoch))
+    complete_epochs_.erase(complete_epochs_.begin());
 }
 
 }  // namespace flowstitch::feed

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -40,6 +41,9 @@ class HistoryRecorder {
   // Ends the observation without a history, and forgets the confirmed time.
   void discard_observation();
 
+  // Emits a retraction for each complete history of the last hour that extends beyond `time_us`.
+  void retract_histories(int64_t time_us);
+
   // These two do nothing outside an observation. `event.time_us` must exceed get_confirmed_us().
   void add_event(FeedEvent event);
   void confirm_until(int64_t time_us);
@@ -58,6 +62,7 @@ class HistoryRecorder {
   Epoch next_epoch_ = 0;
   Topology base_state_;  // Before events_.
   std::deque<FeedEvent> events_;
+  std::set<Epoch> complete_epochs_;  // Emitted and not retracted.
 };
 
 }  // namespace flowstitch::feed

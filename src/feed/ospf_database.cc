@@ -59,7 +59,9 @@ Lsa parse_lsa(const json& object, bool is_network) {
       std::errc()) {
     throw InputError("lsaSeqNumber {} is not hexadecimal", quote_text(sequence));
   }
-  if ((get_json_integer(object, "lsaAge", 0, UINT16_MAX) & ~kDoNotAgeBit) < kMaxAgeSeconds) {
+  const int64_t age_seconds = get_json_integer(object, "lsaAge", 0, UINT16_MAX) & ~kDoNotAgeBit;
+  if (age_seconds < kMaxAgeSeconds) {
+    lsa.age_seconds = age_seconds;
     lsa.links = is_network ? parse_attached_routers(object) : parse_router_links(object);
   }
   return lsa;

@@ -40,6 +40,8 @@ struct LsaLink {
 struct Lsa {
   uint32_t sequence_number = 0;
   std::set<LsaLink> links;  // Empty at MaxAge.
+  int64_t age_seconds =
+      0;  // Since its origination, plus a transmit delay for each hop. 0 at MaxAge.
 };
 
 struct OspfDatabase {

@@ -77,7 +77,8 @@ class FrrSource : public FeedSource {
   }
 
   void set_initial_topology(const Topology& topology) override {
-    tracker_.set_routers(read_ospf_router_map(routers_path_, topology.router_names));
+    tracker_.set_routers(read_ospf_router_map(routers_path_, topology.router_names),
+                         topology.links);
   }
 
   void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "common/base/log.h"
+#include "common/protocol/history_retraction.h"
 #include "feed/feed.h"
 
 namespace flowstitch::feed {
@@ -31,6 +32,9 @@ class FeedFixture : public testing::Test, private Transport {
           history.end_us() >= kTiming.get_end_us(epoch) + margin_us) {
         epochs.push_back(epoch);
       }
+    }
+    for (const auto& [epoch, history] : histories_) {
+      if (history.format_version() == kHistoryRetractionFormatVersion) std::erase(epochs, epoch);
     }
     return epochs;
   }

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "feed/ospf_tracker.h"
 #include "tests/feed/feed_fixture.h"
 
@@ -124,6 +126,55 @@ TEST_F(OspfTracking, APartitionIsSentToControllersButIsNotHistory) {
   set_adjacency(0, 2, false);
   expect_complete_epochs({});
   EXPECT_EQ(updates_[0].back().event_count(), 1);
+}
+
+// At 100 s, epochs 1 to 8 are saved. The dead interval and the margins reach back into epoch 5.
+TEST_F(OspfTracking, IsolationRetractsTheHistoriesOfTheDeadInterval) {
+  poll_until(100);
+  set_adjacency(0, 1, false);
+  set_adjacency(0, 2, false);
+  poll_until(120);
+  EXPECT_EQ(list_complete_epochs(), (std::vector<Epoch>{1, 2, 3, 4}));
+  EXPECT_EQ(histories_.count(5), 2);
+}
+
+TEST_F(OspfTracking, APartitionRetractsTheHistoriesOfTheDeadInterval) {
+  poll_until(100);
+  set_adjacency(0, 7, true);
+  set_adjacency(0, 1, false);
+  set_adjacency(0, 2, false);
+  poll_until(120);
+  EXPECT_EQ(list_complete_epochs(), (std::vector<Epoch>{1, 2, 3, 4}));
+}
+
+TEST_F(OspfTracking, AChangeThatArrivesLateRetractsTheHistoriesOfTheDeadInterval) {
+  for (const auto& [seconds, age_seconds] : {std::pair(50, 5), std::pair(100, 20)}) {
+    poll_until(seconds);
+    set_adjacency(1, 2, seconds == 100);
+    database_.lsas[{false, 1, 1}].age_seconds = age_seconds;
+  }
+  poll_until(125);
+  EXPECT_EQ(list_complete_epochs(), (std::vector<Epoch>{1, 2, 3, 4, 11}));
+}
+
+TEST_F(OspfTracking, ALeafRouterWithAnotherIdLeavesAGap) {
+  set_adjacency(0, 2, false);
+  set_adjacency(1, 2, false);
+  poll_until(25);
+  set_adjacency(1, 7, true);
+  expect_complete_epochs({1});
+  tracker_.set_routers({{0, 0}, {1, 1}, {7, 2}}, feed_.get_topology().links);
+  poll_until(65);
+  EXPECT_EQ(list_complete_epochs(), (std::vector<Epoch>{1, 5}));
+}
+
+// A known issue: FRR may originate as many instances for the other changes alone.
+TEST_F(OspfTracking, AFlapAmongOtherChangesOfBothEndsLeavesNoGap) {
+  set_adjacency(1, 2, false);
+  set_adjacency(1, 2, true);
+  set_adjacency(1, 7, true);
+  set_adjacency(2, 8, true);
+  EXPECT_NONFATAL_FAILURE(expect_complete_epochs({2, 3}), "list_complete_epochs");
 }
 
 TEST_F(OspfTracking, UnnamedRoutersMatterOnlyIfTheyJoinNamedOnes) {

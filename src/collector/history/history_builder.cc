@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/protocol/format_versions.h"
+#include "common/protocol/history_retraction.h"
 #include "common/protocol/link_states.h"
 #include "common/protocol/message.h"
 #include "common/protocol/routing.pb.h"
@@ -21,6 +22,11 @@ pb::RoutingHistory parse_feed_history(const StoredObject& object) {
                      feed_history.format_version(), kRoutingHistoryFormatVersion);
   }
   return feed_history;
+}
+
+bool is_retraction(const StoredObject& object) {
+  return parse_proto<pb::RoutingHistory>(object.content.view()).format_version() ==
+         kHistoryRetractionFormatVersion;
 }
 
 Topology read_last_topology(const StoredObject& object, size_t router_count) {
@@ -44,8 +50,13 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
   try {
     bool is_observed = false;
     bool is_spanned = false;
+    bool is_retracted = false;
     for (const StoredObject& object : snapshot.objects) {
       if (object.id.kind != ObjectKind::kRoutingHistory) continue;
+      if (is_retraction(object)) {
+        is_retracted = is_retracted || object.id.epoch == snapshot.epoch;
+        continue;
+      }
       if (object.id.epoch < snapshot.epoch) {
         add_period(read_last_topology(object, is_edge_.size()), 0, 0, *history);
         continue;
@@ -53,6 +64,8 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
       is_observed = true;
       is_spanned = add_feed_history(object, *history) || is_spanned;
     }
+    if (is_retracted)
+      throw InputError("the topology feed found later that it may have missed a change");
     if (!is_observed) throw InputError("the topology feed has saved no history");
     if (!is_spanned) throw InputError("the topology feed observed only part of the epoch");
     return history;

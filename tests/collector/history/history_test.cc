@@ -4,6 +4,8 @@
 
 #include "collector/history/history_builder.h"
 #include "collector/history/route_proof.h"
+#include "common/protocol/history_retraction.h"
+#include "common/protocol/routing.pb.h"
 #include "tests/collector/history/reference_paths.h"
 #include "tests/support/epoch_inputs.h"
 
@@ -67,6 +69,22 @@ TEST(RandomHistoryTest, MatchesPathEnumerationForAllPairsOfContexts) {
           std::ranges::includes(history->find_ingress_routers(first), ingress_routers[first]));
     }
   }
+}
+
+TEST(HistoryBuilderTest, ARetractionMakesASpannedEpochIncompleteAndKeepsItsStates) {
+  EpochInputs inputs(kTiming, kFirstTimedEpoch, {{"a", "b"}, {{0, 1, 1}, {1, 0, 1}}});
+  inputs.add_link_event(kSecondUs, {0, 1, 5});
+  EpochSnapshot snapshot = inputs.make_snapshot();
+  HistoryBuilder builder(kTiming, {}, {true, true});
+  ASSERT_TRUE(builder.build_history(snapshot)->is_complete());
+  pb::RoutingHistory retraction;
+  retraction.set_format_version(kHistoryRetractionFormatVersion);
+  snapshot.objects.insert(snapshot.objects.begin(), {{snapshot.epoch, ObjectKind::kRoutingHistory},
+                                                     SharedBytes(retraction.SerializeAsString())});
+  const EpochHistoryPointer history = builder.build_history(snapshot);
+  EXPECT_EQ(history->incomplete_reason,
+            "the topology feed found later that it may have missed a change");
+  EXPECT_EQ(history->states.size(), 2);
 }
 
 // Adds the ordered pairs of contexts of all walks that continue `walk` toward `egress`.
