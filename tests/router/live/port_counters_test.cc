@@ -103,6 +103,43 @@ TEST_P(LivePorts, APacketThatTheDriverRefusesIsNotTransmitted) {
   EXPECT_EQ(read_port_bytes(), ByteCounts(2000, 500));
 }
 
+// Some kernels skip the tracepoint program for a few of these frames (journal/batched-capture.md).
+TEST_P(LivePorts, FramesThatAShapersTimerSendsAreCountedOrAGap) {
+  constexpr uint64_t kPacketCount = 300;
+  constexpr uint64_t kToleratedPacketCount = 4;  // By CounterComparison.
+  std::ofstream("/proc/sys/net/ipv6/conf/all/disable_ipv6") << 1;
+  use_ipv4();
+  run_shell("tc qdisc add dev out0 root tbf rate 1mbit burst 2000 limit 1000000");
+  open_source();
+  source_.reset();
+  const Epoch first_epoch = timing_.get_epoch(read_clock_us());
+  const auto check_and_measure_gap_us = [&] {
+    std::this_thread::sleep_for(std::chrono::microseconds(2 * kMaxSoftwareCounterDelayUs));
+    const int64_t listed_us = read_clock_us();
+    ports_->start_check(list_kernel_interfaces(), listed_us, false);
+    ports_->finish_check();
+    int64_t gap_us = 0;
+    for (Epoch epoch = first_epoch; epoch <= timing_.get_epoch(read_clock_us()); ++epoch) {
+      const PortReading reading = ports_->read_epoch(epoch).at(1);
+      gap_us += reading.end_us - reading.begin_us - reading.counted_us;
+    }
+    return gap_us;
+  };
+  const auto read_sent_count = [] {
+    return list_kernel_interfaces().at(static_cast<int>(if_nametoindex("out0"))).transmitted_count;
+  };
+  const int64_t initial_gap_us = check_and_measure_gap_us();
+  const uint64_t expected_count = read_sent_count() + kPacketCount;
+  for (uint64_t index = 0; index < kPacketCount; ++index) send_packet(500);
+  for (int attempt = 0; attempt < 3000 && read_sent_count() < expected_count; ++attempt)
+    std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  ASSERT_EQ(read_sent_count(), expected_count);
+  const bool has_gap = check_and_measure_gap_us() > initial_gap_us;
+  const uint64_t counted_count = read_port_bytes().second / 500;
+  EXPECT_LE(counted_count, kPacketCount);
+  EXPECT_TRUE(has_gap || counted_count + kToleratedPacketCount >= kPacketCount) << counted_count;
+}
+
 TEST_P(LivePorts, FramesThatXdpTakesAreAGap) {
   run_ip("link add in1 up type veth peer name peer1\nlink set peer1 up");
   run_ip("route add 2001::5 dev peer1\nneighbor add 2001::5 lladdr 02:00:00:00:00:09 dev peer1");
