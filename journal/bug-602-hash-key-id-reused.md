@@ -6,7 +6,7 @@
 
 **Fix.** `rotate-key` chooses an id above those of the newest version and the request in etcd, and those that the routers report to the collectors. It takes the routers' keys into the directory, so copying the files is safe. If some router's keys are unknown, the id is the Unix time. A router refuses a revision with other bytes for an id that it holds. `publish` compares the directory's keys with the reported ones, takes the routers' key, and asks for another rotation.
 
-**Test.** `SecondHashKeyWithTheSameIdIsRefused` and `RotationInARestoredDirectoryKeepsTheRoutersKeysAndChoosesAnUnusedId` in `tests/common/revision/revision_test.cc`, and `tests/cluster/test_restores.py`.
+**Test.** `SecondHashKeyWithTheSameIdIsRefused` and `RotationInARestoredDirectoryKeepsTheRoutersKeysAndChoosesAnUnusedId` in `tests/common/revision/revision_test.cc`, and `tests/cluster/test_restores.py`. `test_restored_directory_does_not_reuse_a_hash_key_id` there fails with release 0.5.0, and `test_rotation_after_restoring_the_directory_and_etcd_keeps_the_routers_keys` with the first fix alone.
 
 **Check values.** Reports and versions also have a check value of each key, in case two keys get one id all the same. A running router keeps the key in force, a restarted one refuses another, and the leader rotates once all routers hold the same key. The tests are two `HashKeyTest` cases and `ControllerRestoreTest.RotatesOnlyToAKeyOnWhichAllRoutersAgreeEvenIfItsIdIsInUse`, which failed before the fix.
 

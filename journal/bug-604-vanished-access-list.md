@@ -6,6 +6,6 @@
 
 **Fix.** All `AccessListWatcher` objects of one path share one state for the life of the process, and `HttpClient` uses one. A node that restarts without the file also gets the revocations of the current revision back.
 
-**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`.
+**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`. `test_outgoing_connections_keep_the_revocations_of_a_broken_access_list` in `tests/cluster/test_restores.py` fails with release 0.5.0.
 
 **Cost and limits.** None. A node that starts without the file knows no revocation until a collector has sent the revision.

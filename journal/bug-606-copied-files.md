@@ -8,6 +8,6 @@
 
 Trusting the node directory's marker alone was rejected: it does not cover a copy of only the changed files.
 
-**Test.** `MissedRevisionReplacesOnlyTheFilesThatWereNotCopiedLater`, `MissedRevisionKeepsATableThatWasCopiedAlone` and the two after it in `tests/common/revision/revision_test.cc`.
+**Test.** `MissedRevisionReplacesOnlyTheFilesThatWereNotCopiedLater`, `MissedRevisionKeepsATableThatWasCopiedAlone` and the two after it in `tests/common/revision/revision_test.cc`. `test_missed_revision_does_not_undo_a_copied_revocation` in `tests/cluster/test_restores.py` fails with release 0.5.0.
 
 **Cost and limits.** An outdated file that is copied after the signing stays until the next revision, and `status` lists the node. A table stays alone, unless the revision renames a router (see bug 922). On a host without a marker, a copy counts as later only if the node's key was there before the signing.

@@ -6,6 +6,6 @@
 
 **Fix.** That of bug 604: outgoing connections use the process's one view of the list.
 
-**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`.
+**Test.** `WatchersShareRevocationsWhileTheFileIsInvalidOrAbsent` in `tests/common/revision/revision_test.cc`. `test_outgoing_connections_keep_the_revocations_of_a_broken_access_list` in `tests/cluster/test_restores.py` fails with release 0.5.0.
 
 **Cost and limits.** None. A node still does not start with an invalid file, as documented.
