@@ -17,4 +17,5 @@ Counting the outer packets instead of the inner ones would erase the bill of the
 **Cost:** A new optional field, which controllers and collectors of 0.5.0 ignore. Packets of `external` tunnels take the slow path of the process. Other UDP
 between a peer and a router's address is unproven too. `byte_coverage` has both kinds of packets in its divisor, so it falls.
 
-**Still open:** A tunnel that a program handles, such as OpenVPN, copies each packet, and IPsec without an interface has no tunnel interface. Both still count twice.
+**Still open:** A tunnel that a program handles, such as OpenVPN, copies each packet, and IPsec without an interface has no tunnel interface. Both still count twice
+(`LiveTunnel.MissesTheRemoteEndOfATunnelThatAProgramHandles`; IPsec by reading).

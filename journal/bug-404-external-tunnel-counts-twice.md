@@ -6,11 +6,12 @@ fragmented for the tunnel gave 1,667,600 instead of 900,000.
 **Cause:** The far router took itself for the ingress. It recorded the translated key and the later fragments, which merge cannot relate to the first router's record.
 
 **Fix:** A packet whose outer packet came from a router's endpoint is not entering, so the rules of a transit router apply to it. NAT before an `external`
-tunnel had the same fault, and now saves a translation record.
+tunnel had the same fault, and now saves a translation record. So does a router that fragments a TCP or UDP packet, for the later fragments, which may also return from a scrubber.
 
 **Test:** three cases of `LiveTunnel`, which failed before the fix, and the cases `vxlan_external_with_*` of `test_live_forwarding.py`, which assert exact totals.
+`LiveSource.APacketThatThisRouterFragmentsCountsAsItArrived` now expects the fragments' translation record; no cluster with a scrubber was run for that.
 
-**Cost:** One translation record for each flow that a router other than the ingress translates into an `external` tunnel.
+**Cost:** One translation record for each flow that a router other than the ingress translates into an `external` tunnel, and one for each pair of addresses whose packets it fragments.
 
-**Still open:** A scrubber gives no such evidence. A packet counts twice if it is translated, and its later fragments do if it is fragmented, between its first
-record and its return from there.
+**Still open:** A packet from a scrubber looks like any that enters. It counts twice if a router translates it on its way to or from the scrubber
+(`SampledMergeTest.CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrubber`). Later fragments count twice if the scrubber makes them, or if they are ICMP.

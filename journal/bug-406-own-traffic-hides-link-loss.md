@@ -18,4 +18,4 @@ They replace the two tests of the first fix.
 for each forwarded packet. Neither time was measured.
 
 **Still open (bug 10):** A loss below the share of an epoch's boundary, about 0.4%. A sender cannot know in which epoch the receiver counts those packets, so
-per-epoch counters cannot tell them from lost ones.
+per-epoch counters cannot tell them from lost ones (`LinkReadings.APacketNearTheBoundaryHidesALoss`).

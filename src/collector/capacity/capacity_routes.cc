@@ -116,10 +116,11 @@ class LoadTable {
     for (auto& [values, load] : rows_) {
       const Json peak_start =
           load.peak_bytes == 0 ? Json() : Json(format_time(timing_.get_start_us(load.peak_epoch)));
-      values.insert(values.end(), {load.traffic.packets, load.traffic.bytes,
-                                   compute_rate(load.complete_bytes, load.complete_epoch_count),
-                                   compute_rate(load.peak_bytes, 1), peak_start, epoch_count,
-                                   epoch_count - load.complete_epoch_count});
+      values.insert(values.end(),
+                    {load.traffic.packets, load.traffic.bytes,
+                     compute_rate(load.complete_bytes, load.complete_epoch_count),
+                     compute_rate(load.peak_bytes, 1), peak_start, epoch_count,
+                     epoch_count - load.complete_epoch_count + load.inexact_epoch_count});
       writer.add_row(values);
     }
     return writer.take_response();

@@ -134,14 +134,20 @@ void TrafficLoads::add_entry(const SortKey& key, std::string_view value) {
 TrafficLoads::LoadsByLink TrafficLoads::list_links() const {
   LoadsByLink loads = links_;
   for (auto& [link, load] : loads) {
-    load.complete_epoch_count = 0;
+    uint64_t source_count = 0;
+    uint64_t target_count = 0;
     for (const auto& entry : epoch_counts_) {
       const auto is_complete = [&](RouterId router) {
         return router < entry.first.size() && entry.first[router] != 0;
       };
-      if (is_complete(link.first) || is_complete(link.second))
-        load.complete_epoch_count += entry.second;
+      if (is_complete(link.first)) {
+        source_count += entry.second;
+      } else if (is_complete(link.second)) {
+        target_count += entry.second;
+      }
     }
+    load.complete_epoch_count = source_count + target_count;
+    load.inexact_epoch_count = source_count > 0 ? target_count : 0;
   }
   return loads;
 }

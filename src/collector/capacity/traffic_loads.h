@@ -19,6 +19,10 @@ struct TrafficLoad {
   uint64_t complete_epoch_count = 0;
   uint64_t peak_bytes = 0;  // In one epoch.
   Epoch peak_epoch = 0;     // The first with that many bytes, unless they are 0.
+  // Those of the complete epochs that a link's target counted, if its source counted others.
+  // Packets in transit count twice or not at all where the counting end changes. Only list_links
+  // sets it.
+  uint64_t inexact_epoch_count = 0;
 
   void add_load(const TrafficLoad& other);
 };

@@ -21,6 +21,22 @@ int get_min_ttl_decrease(const Context& first, const Context& second) {
   return is_router(first.previous) || is_router(first.next) ? 2 : 1;
 }
 
+// Whether one process has forwarded the packets of `forwarded` and discarded those of `discarded`
+// with one TTL. A packet that returns to it from another router, or by way of one, has a lower TTL.
+bool are_outcomes_of_one_pass(const MergePart& forwarded, const MergePart& discarded) {
+  return forwarded.context.next != kDiscardHop && discarded.context.next == kDiscardHop &&
+         forwarded.context.router == discarded.context.router &&
+         forwarded.incarnation == discarded.incarnation && forwarded.ttl.is_exact() &&
+         forwarded.ttl.label == 0 && forwarded.ttl == discarded.ttl &&
+         (is_router(forwarded.context.next) || is_router(discarded.context.previous));
+}
+
+RecordPart extend_by_delay(const MergePart& part) {
+  RecordPart extended = part;
+  extended.last_us = std::max(part.last_us, part.held_until_us);
+  return extended;
+}
+
 // Two contexts name every router of a walk of up to three hops between them. If those differ, the
 // walk has no loop, and all its hops together take at most `path_delay_us`.
 int64_t get_max_hop_delay_us(const MergePart& first, const MergePart& second,
@@ -70,19 +86,26 @@ bool PartProver::may_follow_translation(const MergePart& translation, const Merg
                       .min_ttl_decrease = 0});
 }
 
+bool PartProver::may_precede_delay(const MergePart& part, const MergePart& delay) const {
+  return part.first_us <= delay.last_us + sum_clock_errors_us(part, delay) &&
+         compute_max_hop_count(part.ttl, delay.ttl, 1) > 0;
+}
+
 int64_t PartProver::sum_clock_errors_us(const MergePart& first, const MergePart& second) const {
   return std::max(first.clock_error_us, timing_.clock_error_us) +
          std::max(second.clock_error_us, timing_.clock_error_us);
 }
 
 bool PartProver::are_disjoint_by_ttls(const MergePart& first, const MergePart& second) const {
+  if (are_outcomes_of_one_pass(first, second) || are_outcomes_of_one_pass(second, first))
+    return true;
   const int64_t error_sum_us = sum_clock_errors_us(first, second);
   // A router reports more than the deployment's bound if its clock has stepped.
   const bool has_one_steady_clock = first.context.router == second.context.router &&
                                     first.incarnation == second.incarnation &&
                                     error_sum_us == 2 * timing_.clock_error_us;
   return !may_share_packet(
-      first, second,
+      extend_by_delay(first), extend_by_delay(second),
       {.max_clock_difference_us = has_one_steady_clock ? 0 : error_sum_us,
        .max_hop_delay_us = get_max_hop_delay_us(first, second, timing_.path_delay_us),
        .min_ttl_decrease = get_min_ttl_decrease(first.context, second.context),

@@ -16,6 +16,7 @@ struct MergePart : RecordPart {
   uint64_t incarnation = 0;
   int64_t clock_error_us = 0;  // As its router reported it.
   // The results of PartSelector::select_parts.
+  int64_t held_until_us = 0;  // A router may have held its packets for so long, by a delay record.
   bool is_counted = false;
   bool is_translated = false;  // Its packets may have entered the network with another key.
 };
@@ -38,6 +39,8 @@ class PartProver {
   bool are_disjoint(const MergePart& first, const MergePart& second) const;
   // Whether `part` may hold a packet of the translation record that has the part `translation`.
   bool may_follow_translation(const MergePart& translation, const MergePart& part) const;
+  // Whether `part` may have counted a packet of the delay record's part `delay` before it left.
+  bool may_precede_delay(const MergePart& part, const MergePart& delay) const;
 
  private:
   int64_t sum_clock_errors_us(const MergePart& first, const MergePart& second) const;

@@ -28,16 +28,24 @@ PartSelector::PartSelector(const Timing& timing, Epoch epoch, PathPredicate lega
       prover_(timing, epoch, std::move(legacy_paths)) {}
 
 void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts) {
+  mark_delayed_parts(previous_parts);
+  mark_delayed_parts(parts);
   find_eligible_parts(previous_parts, epoch_ - 1, previous_eligible_);
   find_eligible_parts(parts, epoch_, candidates_);
   mark_translated_parts(parts, parts);
   mark_translated_parts(parts, previous_parts);
-  std::erase_if(candidates_, [&](const MergePart* part) {
+  translated_.clear();
+  std::erase_if(candidates_, [&](MergePart* part) {
+    if (part->is_translated) translated_.push_back(part);
     return part->is_translated ||
            !std::ranges::all_of(previous_eligible_, [&](const MergePart* previous) {
              return prover_.are_disjoint(*part, *previous);
            });
   });
+  // Such parts also hold a flow of their own, which needs a row. They stay uncounted.
+  if (!translated_.empty() && has_untranslated_packets(translated_, parts, previous_parts)) {
+    for (MergePart* part : translated_) part->is_translated = false;
+  }
   for (MergePart& part : parts) part.is_counted = false;
   mark_best_set(candidates_);
 }
@@ -45,11 +53,51 @@ void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart>
 void PartSelector::mark_translated_parts(std::span<MergePart> parts,
                                          std::span<const MergePart> possible_translations) const {
   for (const MergePart& translation : possible_translations) {
-    if (!is_translation(translation.context)) continue;
+    if (!is_translation(translation.context) || is_delay_record(translation.context)) continue;
     for (MergePart& part : parts) {
       part.is_translated = part.is_translated || prover_.may_follow_translation(translation, part);
     }
   }
+}
+
+void PartSelector::mark_delayed_parts(std::span<MergePart> parts) const {
+  for (MergePart& delay : parts) {
+    if (!is_delay_record(delay.context)) continue;
+    delay.is_translated = true;  // It is no flow's row.
+    for (MergePart& part : parts) {
+      if (prover_.may_precede_delay(part, delay))
+        part.held_until_us =
+            std::max(part.held_until_us, delay.last_us + 2 * timing_.clock_error_us);
+    }
+  }
+}
+
+// Delay and clock skew move up to one guard interval of a record's packets to an adjacent epoch.
+bool PartSelector::has_untranslated_packets(PartPointers& removed, std::span<const MergePart> parts,
+                                            std::span<const MergePart> previous_parts) {
+  const int64_t guard_us = std::max<int64_t>(timing_.get_guard_us(), 1);
+  const auto estimate_moved_count = [&](const MergePart& part) {
+    const auto duration_us = static_cast<double>(std::max(part.last_us - part.first_us, guard_us));
+    return std::ceil(static_cast<double>(part.packets) * static_cast<double>(guard_us) /
+                     duration_us);
+  };
+  const auto has_removed_part = [&](const MergePart& translation) {
+    return is_translation(translation.context) && !is_delay_record(translation.context) &&
+           std::ranges::any_of(removed, [&](const MergePart* part) {
+             return prover_.may_follow_translation(translation, *part);
+           });
+  };
+  double translated_count = 0;
+  for (const MergePart& part : previous_parts) {
+    if (has_removed_part(part)) translated_count += estimate_moved_count(part);
+  }
+  for (const MergePart& part : parts) {
+    if (!has_removed_part(part)) continue;
+    translated_count += static_cast<double>(part.packets);
+    if (part.last_us >= timing_.get_end_us(epoch_) - guard_us)
+      translated_count += estimate_moved_count(part);
+  }
+  return static_cast<double>(mark_best_set(removed).packets) > translated_count;
 }
 
 void PartSelector::find_eligible_parts(std::span<MergePart> parts, Epoch epoch,

@@ -35,6 +35,11 @@ class PartSelector {
 
   void mark_translated_parts(std::span<MergePart> parts,
                              std::span<const MergePart> possible_translations) const;
+  void mark_delayed_parts(std::span<MergePart> parts) const;
+  // Whether `removed` has more packets than the translation records among the other arguments
+  // explain. Sets is_counted in each of `removed`.
+  bool has_untranslated_packets(PartPointers& removed, std::span<const MergePart> parts,
+                                std::span<const MergePart> previous_parts);
   // The parts that `epoch` may count, whatever the epoch before it holds.
   void find_eligible_parts(std::span<MergePart> parts, Epoch epoch, PartPointers& eligible);
   void prefer_first_pass(Epoch epoch, PartPointers& eligible);
@@ -52,6 +57,7 @@ class PartSelector {
   PartPointers candidates_;
   PartPointers previous_eligible_;
   PartPointers first_pass_;
+  PartPointers translated_;
 };
 
 }  // namespace flowstitch::collector

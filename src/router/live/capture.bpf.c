@@ -126,6 +126,7 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
   const __u32 frame_count = count_frames(ring, packet);
   const __u32 tag = compute_buffer_tag(packet);
   struct PendingArrival* arrival = find_pending_arrival(ring, tag);
+  const int was_waiting = arrival->buffer_tag == tag && arrival->state == kArrivalIsWaiting;
   arrival->buffer_tag = tag;
   arrival->state = kArrivalIsClosed;
   const __be16 protocol = read_protocol(packet, &offset);
@@ -138,6 +139,10 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
   }
   stamp_record(ring);
   const struct Signature signature = read_signature(packet, protocol, offset);
+  if (IS_UNLIKELY(was_waiting) && signature.hash != 0 && signature.hash == arrival->signature &&
+      signature.ttl == arrival->ttl && packet->ifindex != arrival->input_index) {
+    set_output(ring, arrival, kRepeatedOutput);
+  }
   arrival->signature = signature.hash;
   arrival->ttl = signature.ttl;
   arrival->input_index = packet->ifindex;

@@ -26,8 +26,9 @@ enum {
 // Values of `output_index` that are no interface. Both sides change it by compare-and-swap.
 enum {
   kNoOutput = 0,
-  kClaimedOutput = -1,  // The process has read kNoOutput, so a departure needs its own record.
-  kDroppedOutput = -2,  // The kernel has dropped the packet. Other discards keep kNoOutput.
+  kClaimedOutput = -1,   // The process has read kNoOutput, so a departure needs its own record.
+  kDroppedOutput = -2,   // The kernel has dropped the packet. Other discards keep kNoOutput.
+  kRepeatedOutput = -3,  // The packet has another arrival, on an interface above this one.
 };
 
 // The time of the following records. At a high packet rate it may be one timer tick too early.

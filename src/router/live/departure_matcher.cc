@@ -231,13 +231,11 @@ void DepartureMatcher::decide_departure(const Entry& departure) {
   if (arrival == nullptr) arrival = find_translated_datagram(departure);
   if (arrival != nullptr) return report_forwarded(*arrival, departure);
   const PacketHistory::Discard discard = history_.find_discard(sent, departure.summary);
-  if (discard == PacketHistory::Discard::kLateOrTranslated)
-    return handlers_.handle_unmatched(sent, true);
-  if (discard != PacketHistory::Discard::kNone || history_.is_segment(sent, departure.summary))
-    return;
+  if (discard.is_known) return handlers_.handle_unmatched(sent, discard);
+  if (history_.is_segment(sent, departure.summary)) return;
   arrival = find_by_buffer(departure, may_be_encapsulated);
   if (arrival != nullptr) return report_forwarded(*arrival, departure);
-  handlers_.handle_unmatched(sent, false);
+  handlers_.handle_unmatched(sent, {});
 }
 
 void DepartureMatcher::report_forwarded(Entry& arrival, const Entry& departure) {

@@ -21,9 +21,9 @@ class DepartureMatcher {
         handle_forwarded;
     std::function<void(const CapturedPacket& received)> handle_discarded;
     // Receives a departure without a waiting arrival, except for later fragments, segments and
-    // multicast copies. If `was_discarded`, the arrival has been reported so long ago or with such
-    // a different key that merge cannot recognize the packet at the next router.
-    std::function<void(const CapturedPacket& sent, bool was_discarded)> handle_unmatched;
+    // multicast copies. `discard` describes an arrival that has been reported as discarded.
+    std::function<void(const CapturedPacket& sent, const PacketHistory::Discard& discard)>
+        handle_unmatched;
   };
 
   explicit DepartureMatcher(Handlers handlers) : handlers_(std::move(handlers)) {}

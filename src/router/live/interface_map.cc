@@ -37,8 +37,8 @@ InterfaceRole InterfaceMap::find_role(const std::string& interface_name) const {
 
 InterfaceRole InterfaceMap::find_kernel_role(const KernelInterface& interface) const {
   if (interface.kind == "vrf") return {InterfaceRole::Kind::kVrf};
-  if (interface.is_loopback || interface.is_bond_member || interface.kind == "ifb")
-    return {InterfaceRole::Kind::kIgnored};
+  if (interface.kind == "ifb") return {InterfaceRole::Kind::kIfb};
+  if (interface.is_loopback || interface.is_bond_member) return {InterfaceRole::Kind::kIgnored};
   return find_role(interface.name);
 }
 

@@ -15,6 +15,7 @@ struct InterfaceRole {
     kCaptured,
     kIgnored,  // It only carries packets that pass another interface too.
     kVrf,      // Ignored too, but the kernel names it as the input of its members' packets.
+    kIfb,  // Ignored too. A packet that names it as its input has passed the egress filter before.
   };
 
   Kind kind = Kind::kUnlisted;

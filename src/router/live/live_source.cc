@@ -33,7 +33,7 @@ class LiveSource : public PacketSource {
         bypass_detector_(program_, monitor_, ports_.get()),
         links_(options.timing),
         compact_reader_(monitor_, endpoints_),
-        resolver_(monitor_, endpoints_, queue_, links_,
+        resolver_(options.timing, monitor_, endpoints_, queue_, links_,
                   std::bind_front(&LiveSource::add_drop, this)) {}
 
   size_t read_packets(std::span<Packet> packets, int64_t limit_us) override {

@@ -23,7 +23,7 @@ struct LiveCaptureOptions {
   bool uses_classic_tc = false;
   // Optional. Polled between reads. Returns a new map with the same port names, if there is one.
   std::function<std::optional<InterfaceMap>()> take_interface_update;
-  Timing timing;  // Decides which packets a link's two ends compare.
+  Timing timing;  // Decides which packets a link's ends compare, and which ones have left late.
 };
 
 // Captures on all interfaces of the caller's network namespace, including those that appear later.

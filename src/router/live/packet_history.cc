@@ -2,8 +2,6 @@
 
 #include <xxhash.h>
 
-#include <algorithm>
-
 namespace flowstitch::router {
 namespace {
 
@@ -27,6 +25,11 @@ std::array<uint64_t, 3> hash_discard(const PacketSummary& summary) {
                     seed)};
 }
 
+uint64_t hash_buffer(const CapturedPacket& packet, const PacketSummary& summary) {
+  return hash_flow_key(summary.key,
+                       ~(uint64_t{packet.buffer_tag} << 32 | get_stable_identification(summary)));
+}
+
 uint64_t hash_segment(const PacketSummary& summary) {
   return hash_flow_key(summary.key, UINT64_MAX);
 }
@@ -39,16 +42,22 @@ void PacketHistory::add_discard(const CapturedPacket& received, const PacketSumm
     if (!find_age_us(hash, received.time_us, kMaxDiscardAgeUs))
       slots_[hash % slots_.size()] = {hash, received.time_us};
   }
+  const uint64_t hash = hash_buffer(received, summary);
+  slots_[hash % slots_.size()] = {hash, received.time_us};
 }
 
 PacketHistory::Discard PacketHistory::find_discard(const CapturedPacket& sent,
                                                    const PacketSummary& summary) const {
+  const auto find_age = [&](uint64_t hash) {
+    return find_age_us(hash, sent.time_us, 2 * kMaxDiscardAgeUs);
+  };
   const std::array hashes = hash_discard(summary);
-  if (find_age_us(hashes[0], sent.time_us, kDepartureTimeoutUs)) return Discard::kRecentWithSameKey;
-  const bool is_known = std::ranges::any_of(hashes, [&](uint64_t hash) {
-    return find_age_us(hash, sent.time_us, 2 * kMaxDiscardAgeUs).has_value();
-  });
-  return is_known ? Discard::kLateOrTranslated : Discard::kNone;
+  // A queue keeps the buffer. Reassembly and fragmentation may use one that another packet had.
+  std::optional<int64_t> age_us;
+  if (!summary.is_fragment) age_us = find_age(hash_buffer(sent, summary));
+  if (!age_us) age_us = find_age(hashes[0]);
+  if (age_us) return {true, sent.time_us - *age_us};
+  return {find_age(hashes[1]) || find_age(hashes[2])};
 }
 
 void PacketHistory::add_first_segment(const CapturedPacket& sent, const PacketSummary& summary) {

@@ -15,7 +15,11 @@ inline constexpr int64_t kDepartureTimeoutUs = 100 * kMillisecondUs;
 // Remembers reported arrivals that may still cause a departure, as hashes in a table of fixed size.
 class PacketHistory {
  public:
-  enum class Discard { kNone, kRecentWithSameKey, kLateOrTranslated };
+  // What is known of the arrival of a departure.
+  struct Discard {
+    bool is_known = false;
+    std::optional<int64_t> same_key_time_us;  // If the key is unchanged. It may be too early.
+  };
 
   void add_discard(const CapturedPacket& received, const PacketSummary& summary);
   Discard find_discard(const CapturedPacket& sent, const PacketSummary& summary) const;

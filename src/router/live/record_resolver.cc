@@ -29,9 +29,11 @@ CapturedPacket apply_translation(const CapturedPacket& received, const CapturedP
 
 }  // namespace
 
-RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints& endpoints,
-                               PacketQueue& queue, LinkCounters& links, DropHandler handle_drop)
-    : monitor_(monitor),
+RecordResolver::RecordResolver(const Timing& timing, InterfaceMonitor& monitor,
+                               const TunnelEndpoints& endpoints, PacketQueue& queue,
+                               LinkCounters& links, DropHandler handle_drop)
+    : timing_(timing),
+      monitor_(monitor),
       endpoints_(endpoints),
       queue_(queue),
       links_(links),
@@ -43,7 +45,8 @@ RecordResolver::RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints&
 void RecordResolver::add_record(const CaptureRecord& record, int output_index, uint32_t cpu,
                                 int64_t time_us) {
   CapturedPacket packet;
-  if (!read_packet(record, output_index, cpu, time_us, packet)) return;
+  if (output_index == kRepeatedOutput || !read_packet(record, output_index, cpu, time_us, packet))
+    return;
   if ((record.flags & kRecordIsDeparture) != 0) return add_departure(packet, record.flags);
   add_arrival(packet, output_index);
 }
@@ -74,6 +77,7 @@ void RecordResolver::add_arrival(CapturedPacket& received, int output_index) {
 }
 
 void RecordResolver::add_departure(const CapturedPacket& sent, uint8_t flags) {
+  if (sent.input.kind == InterfaceRole::Kind::kIfb) return;
   const bool is_outer = is_outer_packet(sent);
   const RouterId next = monitor_.find_role(sent.output_index, sent.time_us).neighbor;
   if (sent.input_index != 0) {
@@ -128,6 +132,10 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
   // Reassembly has moved bytes of later fragments, which the ingress has recorded, into the first.
   const bool is_enlarged = before.is_fragment && has_ports(before.key.protocol) &&
                            after.ip_size > before.ip_size && after.ttl < before.ttl;
+  // The router or an earlier one has counted the whole packet. Later fragments of ICMP have the key
+  // of an echo reply, so they get no record.
+  if (after.is_fragment && after.ip_size < before.ip_size && after.key.src_port != 0 && !is_dropped)
+    queue_later_fragments(sent, received.time_us);
   if (!has_new_key && !is_enlarged) return queue_packet(recorded, output);
 
   // The other segments or fragments of a dropped departure may have left, and have this key.
@@ -141,10 +149,13 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
         kNoRouter;  // No later router sees the packet as it is, so its path ends here.
   }
   queue_packet(recorded, output);
+  // With the offload rx-gro-list, the kernel lowers the TTL of only the first segment.
+  CapturedPacket translated = sent;
+  if (received.aggregate) set_ip_ttl(translated, std::max(before.ttl, after.ttl));
   // Only the ingress records a later fragment of a protocol with ports.
   if (may_be_seen_again && !is_outer &&
       (after.fragment_offset == 0 || !has_ports(after.key.protocol)))
-    queue_translation(sent, received.time_us);
+    queue_translation(translated, received.time_us);
 }
 
 void RecordResolver::queue_discarded(const CapturedPacket& received) {
@@ -156,8 +167,10 @@ void RecordResolver::queue_discarded(const CapturedPacket& received) {
   }
 }
 
-void RecordResolver::queue_unmatched(const CapturedPacket& sent, bool was_discarded) {
+void RecordResolver::queue_unmatched(const CapturedPacket& sent,
+                                     const PacketHistory::Discard& discard) {
   const int64_t time_us = sent.time_us;
+  const bool was_discarded = discard.is_known;
   if (sent.input_index == 0 && !was_discarded) return;  // This host has sent it.
   if (sent.output_index == kDroppedOutput) return;
   // A VRF replaces the input interface of a packet. A flowtable takes tagged packets from the
@@ -167,19 +180,36 @@ void RecordResolver::queue_unmatched(const CapturedPacket& sent, bool was_discar
                             check_interface(sent.input_index, time_us));
   if (!had_arrival || !check_interface(sent.output_index, time_us)) return drop_packet(sent);
   if (!is_router(monitor_.find_role(sent.output_index, time_us).neighbor)) return;
-  // The translation record keeps the next routers' records from counting the packet again.
-  if (was_discarded) return queue_translation(sent, time_us);
+  if (was_discarded) return queue_late_departure(sent, discard.same_key_time_us);
   if (!has_translated_ && !translated_prefixes_.has_translations()) return;
   queue_translation(sent, time_us);
   handle_drop_(
       {.begin_us = time_us, .end_us = time_us + 1, .packet_count = 1, .is_address_rewrite = true});
 }
 
-void RecordResolver::queue_translation(CapturedPacket sent, int64_t time_us) {
+// Keeps merge from counting a discarded packet again at the next routers. `arrival_us` is empty if
+// its key has changed.
+void RecordResolver::queue_late_departure(const CapturedPacket& sent,
+                                          std::optional<int64_t> arrival_us) {
+  // Merge allows one more hop delay for a discarded packet.
+  if (arrival_us && sent.time_us - *arrival_us <= timing_.path_delay_us) return;
+  const bool has_one_epoch =
+      arrival_us && timing_.get_epoch(*arrival_us) == timing_.get_epoch(sent.time_us);
+  queue_translation(sent, sent.time_us, has_one_epoch ? kDiscardHop : kNoRouter);
+}
+
+// The later fragments have the ports 0, and count as new if they return from outside.
+void RecordResolver::queue_later_fragments(const CapturedPacket& first_fragment, int64_t time_us) {
+  CapturedPacket fragment = first_fragment;
+  fragment.size -= find_ip_payload(fragment.get_ip_bytes()).bytes.size();
+  queue_translation(fragment, time_us);
+}
+
+void RecordResolver::queue_translation(CapturedPacket sent, int64_t time_us, RouterId next) {
   sent.time_us = time_us;
   sent.input = {InterfaceRole::Kind::kCaptured, kTranslationHop};
   sent.set_outer_ttl(0);
-  queue_packet(sent, {InterfaceRole::Kind::kCaptured, kNoRouter});
+  queue_packet(sent, {InterfaceRole::Kind::kCaptured, next});
 }
 
 // Returns false if the record has no IP packet, or has been reported as a drop.

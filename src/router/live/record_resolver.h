@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "common/protocol/translated_prefixes.h"
 #include "router/live/departure_matcher.h"
@@ -19,8 +20,8 @@ class RecordResolver {
   using DropHandler = std::function<void(const CaptureDrop&)>;
 
   // The referenced objects must outlive the resolver.
-  RecordResolver(InterfaceMonitor& monitor, const TunnelEndpoints& endpoints, PacketQueue& queue,
-                 LinkCounters& links, DropHandler handle_drop);
+  RecordResolver(const Timing& timing, InterfaceMonitor& monitor, const TunnelEndpoints& endpoints,
+                 PacketQueue& queue, LinkCounters& links, DropHandler handle_drop);
 
   // `output_index` replaces the field of `record`, which the kernel may be changing.
   void add_record(const CaptureRecord& record, int output_index, uint32_t cpu, int64_t time_us);
@@ -44,11 +45,14 @@ class RecordResolver {
   bool check_interfaces(const CapturedPacket& received, int output_index);
   void queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent);
   void queue_discarded(const CapturedPacket& received);
-  void queue_unmatched(const CapturedPacket& sent, bool was_discarded);
+  void queue_unmatched(const CapturedPacket& sent, const PacketHistory::Discard& discard);
+  void queue_late_departure(const CapturedPacket& sent, std::optional<int64_t> arrival_us);
   void queue_packet(const CapturedPacket& packet, const InterfaceRole& output);
-  void queue_translation(CapturedPacket sent, int64_t time_us);
+  void queue_translation(CapturedPacket sent, int64_t time_us, RouterId next = kNoRouter);
+  void queue_later_fragments(const CapturedPacket& first_fragment, int64_t time_us);
   void drop_packet(const CapturedPacket& packet);
 
+  const Timing timing_;
   InterfaceMonitor& monitor_;
   const TunnelEndpoints& endpoints_;
   PacketQueue& queue_;

@@ -147,7 +147,8 @@ void Sampler::process_packets(std::span<const Packet> packets) {
   while (!packets.empty()) {
     packets = batch_.load_frames(packets, hasher_);
     find_contexts(get_upcoming_quarter(2));
-    record_translations();
+    record_translations(kNoRouter);
+    record_translations(kDiscardHop);
     meter_.set_context_count(contexts_.get_context_count());
     meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
                        packet_contexts_.data());
@@ -199,8 +200,8 @@ inline size_t Sampler::find_known_contexts(size_t index, size_t end) {
   return index;
 }
 
-void Sampler::record_translations() {
-  const ContextIndex context = contexts_.find_context(pack_hops(kTranslationHop, kNoRouter));
+void Sampler::record_translations(RouterId next) {
+  const ContextIndex context = contexts_.find_context(pack_hops(kTranslationHop, next));
   if (context == kNoContext) return;
   traffic_[context].is_observed = false;
   for (size_t index = batch_.size; index-- > 0;) {

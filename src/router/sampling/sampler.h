@@ -145,7 +145,7 @@ class Sampler {
   // Returns the first index from `index` on whose packet is late or has an unknown context.
   size_t find_known_contexts(size_t index, size_t end);
   // Records the packets of translation records, and removes them from `batch_`.
-  void record_translations();
+  void record_translations(RouterId next);
   void record_translation(const CountedPacket& packet, ContextIndex context, FlowHash hash);
   void classify_packets();
   void remove_unowned_packets();

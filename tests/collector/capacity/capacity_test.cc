@@ -20,6 +20,7 @@ TEST(LinkLoadsTest, CountsEachLinkOnceAtTheRouterThatCountedLonger) {
     list_load_entries(epoch, routers, std::bind_front(&TrafficLoads::add_entry, &loads));
   };
   add_epoch(1, std::vector{restarted, target});
+  EXPECT_EQ(loads.list_links().at({0, 1}).inexact_epoch_count, 0);
   add_epoch(2, std::vector{source, target});
   add_epoch(3, std::vector{idle, idle});
   add_epoch(4, std::vector{restarted, RouterCounters{}});
@@ -29,6 +30,7 @@ TEST(LinkLoadsTest, CountsEachLinkOnceAtTheRouterThatCountedLonger) {
   EXPECT_EQ(load.traffic, (TrafficCount{24, 2400}));
   EXPECT_EQ(load.complete_bytes, 1900);
   EXPECT_EQ(load.complete_epoch_count, 3);
+  EXPECT_EQ(load.inexact_epoch_count, 1);
   EXPECT_EQ(load.peak_bytes, 1000);
   EXPECT_EQ(load.peak_epoch, 2);
 }

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <optional>
@@ -52,6 +53,12 @@ TEST(LinkReadings, OriginatedAndTranslatedPacketsDoNotOffsetALoss) {
 
 TEST(LinkReadings, FragmentsThatTheTargetJoinsAreNoLoss) {
   EXPECT_TRUE(find_losses_by_readings(50, 100, 100).empty());
+}
+
+// Expected to fail: one packet is lost, and one that was sent near the epoch's end takes its place.
+TEST(LinkReadings, APacketNearTheBoundaryHidesALoss) {
+  const std::vector<LinkLoss> losses = find_losses_by_readings(99, 99, 99);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(losses.empty()), "losses");
 }
 
 TEST(LinkReadings, ContextsAreComparedIfOneEndHasNone) {

@@ -1,4 +1,5 @@
 // Merges the records that real samplers make of flows with varying TTLs or translated addresses.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -157,6 +158,75 @@ TEST(SampledMergeTest, CountsTranslatedPacketsUnderTheirOriginalKeyOnly) {
     }
     EXPECT_EQ(merge_passes(passes), (std::map<FlowKey, uint64_t>{{kUdpKey, 1000}}));
   }
+}
+
+TEST(SampledMergeTest, KeepsTheRowOfAFlowWhoseKeyATranslatedOneGets) {
+  for (const int direct_count : {0, 1, 3}) {
+    std::vector<Pass> passes;
+    for (int index = 0; index < 3 + direct_count; ++index) {
+      const int64_t time_us = index % 3 * kSecondUs;
+      if (index < 3) passes.push_back({time_us, 62, 0, {kTranslationHop, 1, kNoRouter}});
+      // Two routers record the key, as during a change of versions.
+      passes.push_back({time_us, 62, 0, {1, 2, 3}});
+      passes.push_back({time_us, 61, 0, {2, 3, kNoRouter}});
+    }
+    std::map<FlowKey, uint64_t> expected;
+    if (direct_count > 0) expected[kUdpKey] = 0;
+    EXPECT_EQ(merge_passes(passes), expected) << direct_count;
+  }
+}
+
+TEST(SampledMergeTest, AddsThePacketsThatOneRouterForwardsAndDiscards) {
+  for (const Context& context : {Context{0, 1, kNoRouter}, Context{kNoRouter, 1, 2}}) {
+    std::vector<Pass> passes = generate_passes([](int) { return 62; });
+    for (Pass& pass : passes) {
+      pass.context = context;
+      if (pass.identification % 3 == 0) pass.context.next = kDiscardHop;
+    }
+    EXPECT_EQ(merge_passes(passes)[kUdpKey], 1000) << context.previous;
+  }
+}
+
+// Router 1 holds every tenth packet for 2 s. It counts those as discarded, and they leave after
+// all.
+TEST(SampledMergeTest, CountsAFlowWithDelayedPacketsExactly) {
+  for (const int packet_count : {1, 100}) {
+    std::vector<Pass> passes;
+    for (int index = 0; index < packet_count; ++index) {
+      int64_t time_us = index * 50 * kMillisecondUs;
+      if (index % 10 == 0) {
+        passes.push_back({time_us, 64, 0, {kNoRouter, 1, kDiscardHop}});
+        time_us += 2 * kSecondUs;
+        passes.push_back({time_us, 63, 0, {kTranslationHop, 1, kDiscardHop}});
+      }
+      passes.push_back({time_us, 63, 0, {1, 2, kNoRouter}});
+    }
+    EXPECT_EQ(merge_passes(passes)[kUdpKey], packet_count);
+  }
+}
+
+// Expected to fail: a discard record does not state that its packets can no longer leave.
+TEST(SampledMergeTest, OmitsThePacketsThatAQueueDropsBeforeTheFlowsOwner) {
+  std::vector<Pass> passes = generate_passes([](int) { return 62; });
+  for (Pass& pass : passes) {
+    if (pass.identification % 3 != 0) continue;
+    pass.context = {kNoRouter, 0, kDiscardHop};
+    ++pass.ttl;
+  }
+  const uint64_t packet_count = merge_passes(passes)[kUdpKey];
+  EXPECT_LE(packet_count, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 1000), "packet_count");
+}
+
+// Expected to fail: router 1 takes a packet from a scrubber for a new one, and records the key that
+// its NAT gives it.
+TEST(SampledMergeTest, CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrubber) {
+  FlowKey translated_key = kUdpKey;
+  translated_key.src_port = 5000;
+  const size_t row_count =
+      merge_passes({{0, 64, 0, {0, 1, kNoRouter}}, {0, 62, 0, {kNoRouter, 1, 2}, translated_key}})
+          .size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
 }
 
 TEST(SampledMergeTest, KeepsAFlowWhoseTranslationALaterRouterReverts) {

@@ -1,5 +1,6 @@
 #include "collector/merge/second_keys.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
@@ -64,6 +65,15 @@ TEST_F(SecondKeysTest, CountsNoTranslatedAddressWhileItsRouterIsAbsent) {
   EXPECT_EQ(merge_record(kPublicKey, kNatRouter, {{2, neighbor_manifest_}}), unproven_);
   EXPECT_EQ(merge_record(kPrivateKey, kNatRouter, {{2, neighbor_manifest_}}), counted_);
   EXPECT_EQ(merge_record(kPublicKey, kNoRouter, {{2, neighbor_manifest_}}), counted_);
+}
+
+// Expected to fail: no saved object names an address that the absent router uses for the first
+// time.
+TEST_F(SecondKeysTest, CountsAnAddressThatIsFirstUsedWhileItsRouterIsAbsent) {
+  FlowKey key = kPublicKey;
+  ++key.src_addr[3];
+  const RowBytes rows = merge_record(key, kNatRouter, {{2, neighbor_manifest_}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rows, unproven_), "unproven_");
 }
 
 TEST_F(SecondKeysTest, TrustsOnlyANatRouterThatRecordedTheWholeEpoch) {

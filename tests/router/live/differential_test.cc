@@ -57,8 +57,10 @@ class RandomForwarding : public LiveSource {
     if (waits_for_neighbor) std::this_thread::sleep_for(std::chrono::milliseconds(20));
     SCOPED_TRACE(features_);
     const auto port_bytes = read_port_bytes();  // Waits until all packets have been forwarded.
-    EXPECT_EQ(port_bytes, std::pair(sent_byte_count_, count_delivered_bytes(receiver)));
+    const uint64_t delivered_byte_count = count_delivered_bytes(receiver);
+    EXPECT_EQ(port_bytes, std::pair(sent_byte_count_, delivered_byte_count));
     check_packets();
+    check_links(delivered_byte_count);
   }
 
  private:
@@ -87,7 +89,8 @@ class RandomForwarding : public LiveSource {
     }
     std::ofstream("/proc/sys/net/netfilter/nf_conntrack_checksum") << 0;
     std::ofstream("/proc/sys/net/netfilter/nf_conntrack_tcp_be_liberal") << 1;
-    if (draw_feature("small_mtu", 3)) run_ip("route add 192.0.2.2 dev out0 mtu 700");
+    has_small_mtu_ = draw_feature("small_mtu", 3);
+    if (has_small_mtu_) run_ip("route add 192.0.2.2 dev out0 mtu 700");
     if (draw_feature("software_segmentation")) run_ip("link set out0 gso_max_segs 1");
     has_shaper_ = draw_feature("shaper", 3);
     drops_at_head_ = has_shaper_ && draw_feature("head_drop");
@@ -189,6 +192,10 @@ class RandomForwarding : public LiveSource {
     std::map<FlowKey, uint64_t> expected_translation_counts;
     for (const ParsedPacket& packet : read_packets()) {
       const Context context = unpack_hops(0, packet.hops);
+      if (is_translation(context) && packet.key.src_port == 0) {
+        EXPECT_TRUE(has_small_mtu_) << describe_key(packet.key);  // Of fragments made here.
+        continue;
+      }
       if (is_translation(context)) {
         ++translation_counts[packet.key];
         continue;
@@ -218,6 +225,21 @@ class RandomForwarding : public LiveSource {
     EXPECT_TRUE(source_->take_drops().empty());
   }
 
+  void check_links(uint64_t delivered_byte_count) {
+    std::map<RouterId, LinkReading> links;
+    const std::vector<LinkReading> readings = source_->take_link_readings().value();
+    for (const LinkReading& link : readings) links[link.neighbor] = link;
+    EXPECT_EQ(links[kUpstream].received.byte_count, previous_ == kUpstream ? sent_byte_count_ : 0);
+    const LinkTraffic sent = links[kNeighbor].sent;
+    if (next_ != kNeighbor) {
+      EXPECT_EQ(sent, LinkTraffic{});
+    } else if (has_shaper_) {
+      EXPECT_GE(sent.byte_count, delivered_byte_count);
+    } else {
+      EXPECT_EQ(sent.byte_count, delivered_byte_count);
+    }
+  }
+
   static std::string describe_key(const FlowKey& key) {
     return fmt::format("IPv{}, protocol {}, source port {}", key.ip_version, key.protocol,
                        key.src_port);
@@ -245,6 +267,7 @@ class RandomForwarding : public LiveSource {
   std::mt19937 random_;
   std::string features_;
   bool has_nat_ = false;
+  bool has_small_mtu_ = false;
   bool has_shaper_ = false;
   bool drops_at_head_ = false;
   std::map<FlowKey, Traffic> expected_;

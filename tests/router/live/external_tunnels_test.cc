@@ -1,4 +1,6 @@
 // What the live source reports for a VXLAN tunnel that is mapped to `external`.
+#include <gtest/gtest-spi.h>
+
 #include <vector>
 
 #include "common/protocol/translated_prefixes.h"
@@ -95,6 +97,18 @@ TEST_P(LiveTunnel, ReportsTheRemoteEndOfATunnelOnlyIfItOrItsBridgeIsCaptured) {
   send_on_one_cpu({encapsulate_packet(build_packet(key_, 100))});
   read_records();
   expect_tunnel_peer();
+}
+
+// Expected to fail: the inner packet comes from a program, on a TAP interface and in a new buffer.
+TEST_P(LiveTunnel, MissesTheRemoteEndOfATunnelThatAProgramHandles) {
+  create_tunnel();
+  outer_key_.dst_port = 1194;
+  open_source();
+  const Frame inner = build_packet(key_, 100);
+  send_on_one_cpu({encapsulate_packet(inner), inner});
+  read_records();
+  const bool has_peer = source_->get_translated_prefixes()->has_tunnel_peers();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_peer), "has_peer");
 }
 
 TEST_P(LiveTunnel, NatKeepsTheReceivedKeyOnlyIfThePacketComesFromAnotherRouter) {

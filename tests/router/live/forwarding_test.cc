@@ -41,6 +41,60 @@ TEST_P(LiveSource, ADiscardedPacketThatLeavesAfterAllHasATranslationRecord) {
   EXPECT_TRUE(source_->take_drops().empty());
 }
 
+TEST_P(LiveSource, ADiscardedPacketThatLeavesInItsEpochAfterTheHopDelayHasADelayRecord) {
+  use_ipv4();
+  capture_timing_.epoch_us = 2 * read_clock_us();
+  const RecordTraffic delay_record{{{key_, pack_hops(kTranslationHop, kDiscardHop)}, {1, 100}}};
+  for (const int64_t path_delay_us : {kMillisecondUs, 600 * kSecondUs}) {
+    capture_timing_.path_delay_us = path_delay_us;
+    open_source();
+    run_ip("neighbor del 192.0.2.2 dev out0");
+    send_packet(100);
+    EXPECT_EQ(read_totals(), (Totals{.discarded_packet_count = 1}));
+    std::this_thread::sleep_for(std::chrono::milliseconds(110));
+    run_ip("neighbor replace 192.0.2.2 lladdr 02:00:00:00:00:09 dev out0");
+    EXPECT_EQ(read_records(), path_delay_us == kMillisecondUs ? delay_record : RecordTraffic{});
+    EXPECT_TRUE(source_->take_drops().empty());
+  }
+}
+
+TEST_P(LiveSource, APacketThatArrivesOnABridgeAndItsPortCountsOnce) {
+  use_ipv4();
+  run_ip(
+      "link add in1 address 02:00:00:00:00:01 up type bridge\nlink set in0 master in1\n"
+      "route replace 198.51.100.1 dev in1");
+  open_source();
+  send_packet(100);
+  EXPECT_EQ(read_totals(), (Totals{1, 100}));
+}
+
+TEST_P(LiveSource, APacketThatLeavesThroughAnIfbCountsOnce) {
+  use_ipv4();
+  if (!try_shell("ip link add shaper up type ifb && tc qdisc add dev out0 clsact && tc filter add "
+                 "dev out0 egress prio 5 protocol ip u32 match u32 0 0 action mirred egress "
+                 "redirect dev shaper")) {
+    GTEST_SKIP() << "needs ifb and mirred";
+  }
+  open_source();
+  send_packet(100);
+  EXPECT_EQ(read_totals(), (Totals{1, 100}));
+  EXPECT_EQ(take_link(kNeighbor).sent.byte_count, 100);
+}
+
+// With rx-gro-list, the kernel lowers the TTL of only the first segment.
+TEST_P(LiveSource, TheTranslationRecordOfAnAggregateHasTheReceivedTtl) {
+  use_ipv4(IPPROTO_TCP);
+  add_chain("forward", "type filter hook forward priority 0; ip saddr set 192.0.2.9");
+  previous_ = kUpstream;
+  open_source();
+  send_ip_packet(build_packet(key_, 40 + 3000), {1, Offload::kTcpOverIpv4, 0, 1000, 34, 16});
+  std::vector<uint16_t> ttls;
+  for (const ParsedPacket& packet : read_packets()) {
+    if (packet.hops == kTranslationHops) ttls.push_back(packet.ttl);
+  }
+  EXPECT_EQ(ttls, (std::vector<uint16_t>{64, 64, 64}));
+}
+
 TEST_P(LiveSource, ALateFragmentAffectsOnlyItsFlow) {
   use_ipv4();
   add_chain("forward", "type filter hook forward priority 0; ct state new accept");
@@ -106,7 +160,12 @@ TEST_P(LiveSource, APacketThatThisRouterFragmentsCountsAsItArrived) {
   run_ip("link set out0 mtu 1280");
   open_source();
   send_packet(1500);
-  EXPECT_EQ(read_totals(), (Totals{1, 1500}));
+  // The translation record removes the later fragment if that returns from a scrubber.
+  FlowKey fragment_key = key_;
+  fragment_key.src_port = fragment_key.dst_port = 0;
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kNeighbor)}, {1, 1500}},
+                                           {{fragment_key, kTranslationHops}, {1, 1276}}}));
+  EXPECT_TRUE(source_->take_drops().empty());
 }
 
 TEST_P(LiveSource, FlowsKeepTheirSizesAfterPortTranslationAndFragmentation) {
@@ -122,7 +181,9 @@ TEST_P(LiveSource, FlowsKeepTheirSizesAfterPortTranslationAndFragmentation) {
     send_packet(size);
   }
   std::map<uint16_t, uint64_t> sizes;
-  for (const ParsedPacket& packet : read_packets()) sizes[packet.key.src_port] += packet.ip_length;
+  for (const ParsedPacket& packet : read_packets()) {
+    if (packet.hops != kTranslationHops) sizes[packet.key.src_port] += packet.ip_length;
+  }
   EXPECT_EQ(sizes, expected_sizes);
 }
 

@@ -59,7 +59,7 @@ TEST_P(LiveSource, LinksCompareTheOwnPacketsThatReachTheNeighbor) {
 TEST_P(LiveSource, LinksDoNotCompareMulticastOrWhatIsSentNearTheEndOfAnEpoch) {
   use_ipv4();
   previous_ = kUpstream;
-  link_timing_.path_delay_us = link_timing_.epoch_us;
+  capture_timing_.path_delay_us = capture_timing_.epoch_us;
   open_source();
   send_packet(100);
   send_ip_packet(build_packet(key_, 100, kMoreFragments));

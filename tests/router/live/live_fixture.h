@@ -202,7 +202,7 @@ class LiveSource : public testing::TestWithParam<bool> {
       ports_ = std::make_shared<PortCounters>(
           PortCounterOptions{kPinDirectory, map, timing_, uses_classic_tc_});
     }
-    source_ = open_live_source({map, buffer_kib, ports_, uses_classic_tc_, {}, link_timing_});
+    source_ = open_live_source({map, buffer_kib, ports_, uses_classic_tc_, {}, capture_timing_});
   }
 
   void close_source() {
@@ -319,7 +319,8 @@ class LiveSource : public testing::TestWithParam<bool> {
   std::string input_pattern_ = "in*";
   bool has_ports_ = false;
   Timing timing_;
-  Timing link_timing_{.clock_error_us = 0, .path_delay_us = 0};  // No packet is near a boundary.
+  // No packet is near the end of an epoch, and each that waits for a read leaves in a later one.
+  Timing capture_timing_{.epoch_us = kMillisecondUs, .clock_error_us = 0, .path_delay_us = 0};
   bool uses_classic_tc_ = false;
   std::optional<TapInterface> input_;
   std::shared_ptr<PortCounters> ports_;
