@@ -216,20 +216,22 @@ static __always_inline int may_be_forwarded(struct __sk_buff* packet, __be16 pro
   return is_extension_header(next_protocol);
 }
 
-// Returns 0 if this host sends its own packet to a group, or to another link address than the
-// packets that it forwards. The neighbor then does not receive it.
-static __always_inline int check_next_hop(struct Ring ring, struct __sk_buff* packet) {
+// Returns the record flags of an Ethernet departure. It is for another host than the neighbor if it
+// goes to a group, or if it is the host's own and has another link address than forwarded packets.
+static __always_inline __u32 classify_next_hop(struct Ring ring, struct __sk_buff* packet) {
   const struct LinearBytes frame = get_linear_bytes(packet, 0);
-  if (IS_UNLIKELY(frame.begin + ETH_ALEN > frame.end || (*frame.begin & 1))) return 0;
+  if (IS_UNLIKELY(frame.begin + ETH_ALEN > frame.end || (*frame.begin & 1)))
+    return kRecordIsForOtherHost;
   const __u32 index = packet->ifindex;
   const __u64 next_hop = (__u64)index << 32 | *(const __u32*)(frame.begin + 2);
   __u64* known_hop = &next_hops[index % kInterfaceBucketCount];
-  if (!IS_UNLIKELY(*known_hop != next_hop)) return 1;
-  if (packet->ingress_ifindex == 0) return *known_hop >> 32 != index;
+  if (!IS_UNLIKELY(*known_hop != next_hop)) return kRecordIsUnicastFrame;
+  if (packet->ingress_ifindex == 0)
+    return kRecordIsUnicastFrame | (*known_hop >> 32 == index ? kRecordIsForOtherHost : 0);
   // An interface with many hosts would otherwise make all CPUs write for each packet.
   if (ring.state->next_hop_tick != ring.state->tick) *known_hop = next_hop;
   ring.state->next_hop_tick = ring.state->tick;
-  return 1;
+  return kRecordIsUnicastFrame;
 }
 
 // Appends a departure record, and puts it in the place of the buffer's arrival.
@@ -242,9 +244,11 @@ __noinline int append_departure(struct __sk_buff* packet, __u32 protocol, __u32 
   const __u32 input_index = packet->ingress_ifindex;
   const __u32 output_index = packet->ifindex;
   if (entry->buffer_tag == tag) {
-    // The packet has left on an interface above this one, such as a macvlan or a bridge.
-    if (entry->state == kArrivalHasLeft && entry->signature == signature &&
-        entry->input_index == input_index && entry->word >> entry->output_shift != output_index) {
+    // The packet has left on an interface above this one, such as a macvlan or a bridge. The copies
+    // of a multicast packet would look the same if they reuse the buffers of an earlier one's.
+    if ((flags & kRecordIsUnicastFrame) && entry->state == kArrivalHasLeft &&
+        entry->signature == signature && entry->input_index == input_index &&
+        entry->word >> entry->output_shift != output_index) {
       return 0;
     }
     const int is_lost = entry->state == kArrivalIsLost && !(flags & kRecordIsOriginated);
@@ -279,7 +283,7 @@ static __always_inline void capture_departure(struct __sk_buff* packet, __u64 of
   if (IS_UNLIKELY(!is_ip_or_mpls(protocol)) || !find_ring(&ring)) return;
   const __u32 tag = compute_buffer_tag(packet);
   __u32 flags = kRecordIsDeparture;
-  if (is_ethernet && !check_next_hop(ring, packet)) flags |= kRecordIsForOtherHost;
+  if (is_ethernet) flags |= classify_next_hop(ring, packet);
   if (IS_UNLIKELY(!may_be_forwarded(packet, protocol, offset))) {
     flags |= kRecordIsOriginated;
   } else {

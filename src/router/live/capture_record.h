@@ -65,10 +65,11 @@ enum {
 enum {
   kRecordHasLabels = 1,  // The captured bytes start with an MPLS label stack.
   kRecordIsAggregate = 2,
-  kRecordIsForOtherHost = 4,  // By its link address, which may also be the broadcast address.
-  kRecordIsDeparture = 8,     // The egress filter could not complete the record of the arrival.
-  kRecordIsMatched = 16,      // Set by the process in a departure that it has read ahead.
-  kRecordIsOriginated = 32,   // A departure that has no arrival, such as a tunnel's outer packet.
+  kRecordIsForOtherHost = 4,   // By its link address, which may also be the broadcast address.
+  kRecordIsDeparture = 8,      // The egress filter could not complete the record of the arrival.
+  kRecordIsMatched = 16,       // Set by the process in a departure that it has read ahead.
+  kRecordIsOriginated = 32,    // A departure that has no arrival, such as a tunnel's outer packet.
+  kRecordIsUnicastFrame = 64,  // A departure on Ethernet, to one host.
 };
 
 // Any packet. Followed by `captured_size` bytes of it after its link header, by a CaptureAggregate

@@ -91,6 +91,23 @@ TEST_P(LiveSource, AChangedPacketThatTheOutputQueueRefusesIsDiscardedAndNotOnThe
   }
 }
 
+// The kernel reuses the buffers of one packet's copies for the next one's, on other interfaces.
+TEST_P(LiveSource, LinksCountEachCopyOfAMulticastPacket) {
+  std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;
+  run_ip("link add peer1 up type bridge mcast_snooping 0\nlink set in0 master peer1");
+  for (const int index : {2, 3, 4}) {
+    run_ip(fmt::format(
+        "link add out{0} up master peer1 type veth peer name peer{0}\nlink set peer{0} up", index));
+  }
+  open_source();
+  Frame frame = concatenate_frames(
+      {build_ethernet_header(ETH_P_IPV6), build_packet(make_key("2001::1", "ff0e::1"), 100)});
+  frame[0] = frame[1] = 0x33;
+  for (int index = 0; index < 100; ++index) send_frame(frame);
+  read_records();
+  EXPECT_EQ(take_link(kNeighbor).sent.packet_count, 300);
+}
+
 TEST_P(LiveSource, APacketThatPassesAMacvlanAndItsParentIsOnTheLinkOnce) {
   run_ip("link add out1 link out0 up type macvlan\nlink set out1 mtu 1300");
   run_ip(
