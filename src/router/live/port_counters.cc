@@ -163,7 +163,8 @@ void PortCounters::release_bindings(const PortLayout& layout, const KernelInterf
     const bool is_replaced = has_successor && binding.interface.index != 0 &&
                              successor->second.interface.index != binding.interface.index;
     if (is_renamed || is_replaced) miscounted_port_ids.insert(port_id);
-    if (is_after_outage && (interface == interfaces.end() || device == devices_.end()))
+    const bool is_unverifiable = interface == interfaces.end() || device == devices_.end();
+    if (is_renamed || is_replaced || (is_after_outage && is_unverifiable))
       add_gap_since_check(port_id);
     if (has_successor) return true;
     binding_map_.erase_key(key);
@@ -231,12 +232,16 @@ void PortCounters::update_local_addresses() {
   std::set<PortIpv6Address> addresses;
   for (const std::string& bytes : list_routable_addresses()) {
     PortIpv6Address address{};
-    if (bytes.size() != sizeof(address.bytes)) continue;
+    if (bytes.size() != sizeof(address.bytes) || addresses.size() == kMaxPortMapSize) continue;
     std::memcpy(address.bytes, bytes.data(), bytes.size());
     addresses.insert(address);
-    if (local_addresses_.erase(address) == 0) local_address_map_.write_value(address, 0);
   }
-  for (const PortIpv6Address& address : local_addresses_) local_address_map_.erase_key(address);
+  for (const PortIpv6Address& address : local_addresses_) {
+    if (!addresses.contains(address)) local_address_map_.erase_key(address);
+  }
+  for (const PortIpv6Address& address : addresses) {
+    if (!local_addresses_.contains(address)) local_address_map_.write_value(address, 0);
+  }
   local_addresses_ = std::move(addresses);
 }
 

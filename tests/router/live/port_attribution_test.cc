@@ -175,6 +175,15 @@ TEST_P(PortAttribution, APortLosesTheCountsOfAnInterfaceThatIsRenamedDuringAnOut
   EXPECT_EQ(read_ports().at("next").transmitted_bytes, 200);
 }
 
+TEST_P(PortAttribution, AnInterfaceThatIsRenamedBetweenTwoChecksIsAGapForItsFormerPort) {
+  open_ports({{"out0", "former"}, {"out1", "next"}});
+  const int64_t initial_gap_us = read_ports().at("former").gap_us;
+  run_ip("link set out0 down\nlink set out0 name out1 up");
+  const int64_t listed_us = read_clock_us();
+  ports_->start_check(list_kernel_interfaces(), listed_us, true);
+  EXPECT_GT(read_ports().at("former").gap_us, initial_gap_us);
+}
+
 TEST_P(PortAttribution, ARenamedPortKeepsItsCountsUntilTheyAreSaved) {
   open_ports({{"in0", "former"}});
   const int64_t initial_gap_us = read_ports().at("former").gap_us;
