@@ -9,7 +9,9 @@ were billed as 0.
 that has its key and network namespace. Port names are pinned too. A port that has left the map is reported up to that restart, and is
 erased by a later process once its last epoch is saved.
 
-**Test:** `PortAttribution.ARenamedPortKeepsItsCountsUntilTheyAreSaved` and `ARenamedRouterContinuesItsCounters`. They were not run
-without the fix. Both original scripts pass.
+**Test:** `PortAttribution.ARenamedPortKeepsItsCountsUntilTheyAreSaved` and `ARenamedRouterContinuesItsCounters`. They fail with the fix disabled. Both original scripts pass.
+
+The first of these tests failed on a fast host: the programs used the former binding until their timer tick ended, after the new
+port's gap. A check that replaces a binding now waits for the next tick.
 
 **Limits:** Counters of 0.5.0 have neither the key nor the names, so a rename in the restart that upgrades the router still loses them.

@@ -10,8 +10,7 @@ interval. It does the same if the age of a changed LSA shows that it was held up
 Collectors then revise those reports. Confirming only up to the last hello was rejected: it misses a silent link further away. Waiting
 for the dead interval would make every history later than its report.
 
-**Test:** three `OspfTracking.*RetractsTheHistoriesOfTheDeadInterval` cases and `HistoryBuilderTest.ARetraction*`. They were not run
-without the fix. The original script passes.
+**Test:** three `OspfTracking.*RetractsTheHistoriesOfTheDeadInterval` cases and `HistoryBuilderTest.ARetraction*`. They fail with the fix disabled. The original script passes.
 
 **Cost and limits:** The report is wrong until the dead interval ends, because no router knows of the fault before. A partition by a
 carrier loss, or a restart of ospfd, retracts about a minute of right histories too. A feed retracts only what its own process has saved.

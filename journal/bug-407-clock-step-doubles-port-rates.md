@@ -7,7 +7,6 @@
 **Fix:** After a step back, the counts and gaps of all later epochs are deleted, and those epochs count as unsaved again. If the
 current epoch has counts, the programs do not count the time that the clock repeats in it. That time is a gap.
 
-**Test:** `PortAttribution.ACorrectedClockLeavesNoCountsInLaterEpochs` and `TimeThatTheClockRepeatsCountsOnce`. They were not
-run without the fix. The original script passes.
+**Test:** `PortAttribution.ACorrectedClockLeavesNoCountsInLaterEpochs` and `TimeThatTheClockRepeatsCountsOnce`. They fail with the fix disabled. The original script passes.
 
 **Cost:** The bytes of the repeated time, and misdated bytes that were not yet uploaded, are not billed. The bill states the gap.

@@ -10,7 +10,7 @@ restart or a pause of over 5 s, so does each port that has no interface, or has 
 and name. If that interface was renamed or replaced, the former port's counts from the epoch of the last check on are discarded.
 
 **Test:** `PortAttribution.AnInterfaceThatExistsOnlyDuringAnOutageIsAGap` and
-`APortLosesTheCountsOfAnInterfaceThatIsRenamedDuringAnOutage`. They were not run without the fix. The original script passes.
+`APortLosesTheCountsOfAnInterfaceThatIsRenamedDuringAnOutage`. They fail with the fix disabled. The original script passes.
 
 **Cost and limits:** A port without an interface is uncounted during each restart. The time of a rename is unknown, so the former port
 also loses its own bytes of the outage. Two changes leave no trace: a rename that is undone within the outage, and, on a port that has

@@ -8,8 +8,7 @@
 parent's counts of that time are discarded, and stated as uncounted. Counting only frames with the parent's own source address was
 rejected, because a bond that balances by link address, or a redirecting filter, would then lose bytes silently.
 
-**Test:** `PortAttribution.AMacvlanWithAnotherPortOrANeighborDoesNotCountForItsParent` and two more. They were not run without
-the fix. The original script passes.
+**Test:** `PortAttribution.AMacvlanWithAnotherPortOrANeighborDoesNotCountForItsParent` and two more. They fail with the fix disabled. The original script passes.
 
 **Limits:** An ipvlan has its parent's link address, and a macvlan in another network namespace is not listed. What they send
 still counts for the parent's port, whose wire it uses.

@@ -7,6 +7,6 @@
 **Fix:** An arriving packet is exempt only if its destination is link-local or one of the router's addresses, which each check copies
 into a map. A routed packet cannot leave with the hop limit 255, so transmission keeps its rule.
 
-**Test:** `PortAttribution.OnlyNeighborDiscoveryForTheRouterIsExempt`. It was not run without the fix. The original script passes.
+**Test:** `PortAttribution.OnlyNeighborDiscoveryForTheRouterIsExempt`. It fails with the fix disabled. The original script passes.
 
 **Cost:** Each check lists the addresses. Unicast neighbor discovery for a new address counts until the next check.

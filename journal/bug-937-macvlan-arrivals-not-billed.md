@@ -10,7 +10,7 @@ as seen, so the comparison with the driver found nothing.
 frame's local link address among its macvlans. A macvlan with another port or a neighboring router is excluded. Any other
 counts for the parent's port, at the parent only. A macvlan that appears or changes gives a gap since the last check.
 
-**Test:** `PortAttribution.AMacvlan*`. They were not run without the fix. The original script passes.
+**Test:** `PortAttribution.AMacvlan*`. They fail with the fix disabled. The original script passes.
 
 **Cost and limits:** A frame on a port with macvlans takes one more map lookup, which was not measured. The programs changed, so
 the pinned counters have format version 2. A process takes over the counts of version 1 and replaces the programs without a

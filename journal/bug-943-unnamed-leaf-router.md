@@ -6,6 +6,6 @@
 
 **Fix:** It also does if it is attached to a router whose neighbor in the deployment's topology has no adjacency. The log names both.
 
-**Test:** `OspfTracking.ALeafRouterWithAnotherIdLeavesAGap`. It was not run without the fix. The original script passes.
+**Test:** `OspfTracking.ALeafRouterWithAnotherIdLeavesAGap`. It fails with the fix disabled. The original script passes.
 
 **Cost:** If a router has an OSPF neighbor outside the deployment, histories are incomplete while one of its other neighbors is down.

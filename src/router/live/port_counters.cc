@@ -194,16 +194,22 @@ void PortCounters::update_macvlans(const PortLayout& layout,
 }
 
 void PortCounters::update_bindings(const PortLayout& layout) {
+  std::set<uint64_t> uncounted_port_ids;
+  bool has_replaced_binding = false;
   for (const auto& [key, binding] : layout.bindings) {
     const PortLayout::Binding previous = std::exchange(bindings_[key], binding);
     if (std::memcmp(&previous.interface, &binding.interface, sizeof(PortInterface)) != 0)
       bound_interface_map_.write_value(key, binding.interface);
     const bool is_new = previous.value.port_id != binding.value.port_id;
     const uint64_t changed_flags = previous.value.flags ^ binding.value.flags;
-    if (is_new || changed_flags != 0) binding_map_.write_value(key, binding.value);
+    if (!is_new && changed_flags == 0) continue;
+    has_replaced_binding = has_replaced_binding || binding_map_.find_value(key).has_value();
+    binding_map_.write_value(key, binding.value);
     if (binding.may_have_traffic && (is_new || (changed_flags & kPortAcceptsOtherHosts) != 0))
-      add_gap_since_check(binding.value.port_id);
+      uncounted_port_ids.insert(binding.value.port_id);
   }
+  if (has_replaced_binding) wait_for_port_cache_expiry();
+  for (const uint64_t port_id : uncounted_port_ids) add_gap_since_check(port_id);
 }
 
 // Adds a gap to each port that may have had an interface without a binding.

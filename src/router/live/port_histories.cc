@@ -1,18 +1,13 @@
 #include "router/live/port_histories.h"
 
 #include <algorithm>
-#include <chrono>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include "router/live/port_layout.h"
 
 namespace flowstitch::router {
 namespace {
-
-// The programs reuse a binding and an epoch for one timer tick, which takes at most 10 ms.
-void wait_for_cache_expiry() { std::this_thread::sleep_for(std::chrono::milliseconds(20)); }
 
 void add_traffic(const PortTraffic& part, PortTraffic& total) {
   total.packet_count += part.packet_count;
@@ -77,7 +72,7 @@ void PortHistories::add_gap(uint64_t port_id, int64_t begin_us, int64_t end_us) 
 }
 
 void PortHistories::discard_counts(const std::set<uint64_t>& port_ids, Epoch first_epoch) {
-  wait_for_cache_expiry();
+  wait_for_port_cache_expiry();
   for (const uint64_t port_id : port_ids) {
     clear_counters(port_id, first_epoch);
     add_gap(port_id, timing_.get_start_us(first_epoch), read_clock_us() + 1);
@@ -85,7 +80,7 @@ void PortHistories::discard_counts(const std::set<uint64_t>& port_ids, Epoch fir
 }
 
 void PortHistories::discard_future(int64_t now_us) {
-  wait_for_cache_expiry();
+  wait_for_port_cache_expiry();
   const Epoch first_epoch = timing_.get_epoch(now_us) + 1;
   for (Port& port : ports_) {
     clear_counters(port.id, first_epoch);

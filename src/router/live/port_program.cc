@@ -12,11 +12,14 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <chrono>
 #include <cstring>
 #include <filesystem>
+#include <thread>
 
 #include "common/base/error.h"
 #include "common/base/log.h"
+#include "common/base/time.h"
 #include "router/live/bpf_objects.h"
 #include "router/live/filter_attachment.h"
 #include "router/live/kernel_interfaces.h"
@@ -175,6 +178,14 @@ void PortProgram::pin_objects() {
     unlink(get_pin_path(name).c_str());
     if (bpf_obj_pin(get_descriptor(name), get_pin_path(name).c_str()) != 0)
       throw Error("cannot pin {}: {}", get_pin_path(name), strerror(errno));
+  }
+}
+
+void wait_for_port_cache_expiry() {
+  // The coarse clock advances with the timer tick.
+  for (const int64_t tick_us = read_clock_us(CLOCK_MONOTONIC_COARSE);
+       read_clock_us(CLOCK_MONOTONIC_COARSE) == tick_us;) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
 }
 

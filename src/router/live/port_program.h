@@ -97,6 +97,9 @@ class PortProgram {
   std::shared_ptr<uint8_t> state_;
 };
 
+// The programs reuse a binding and an epoch for one timer tick. Returns once it has ended.
+void wait_for_port_cache_expiry();
+
 // If `directory` is absent, and a sibling has the counters of `router_key` in this network
 // namespace, renames that sibling to `directory`. Throws Error.
 void adopt_renamed_port_counters(const std::string& directory, uint64_t router_key);
