@@ -44,3 +44,6 @@ Tests: four cases of `StoppedRouterClosingTest`, `WatermarkTest.TheFirstPendingE
 
 Cost: a few bytes per manifest. A fenced router that never returns needs its retirement or `--allow-incomplete`. Routers of 0.5.0 state no
 watermark and keep the former rule. A process whose whole spool is lost leaves no trace, so its time passes as a downtime; the bill has the gap.
+
+A tester (a model) read that a drained router could restart, get ranges back and be cut off before its first upload; its fence then excused it.
+The stored versions must now keep it drained throughout (`RefusesADrainedRouterThatGotRangesAgainBeforeItsFence`).

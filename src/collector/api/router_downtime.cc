@@ -36,6 +36,9 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
                                              last.end_us >= timing.get_end_us(stop->epoch)))) {
     return std::nullopt;
   }
+  bool is_drained = last.is_drained && std::none_of(stop, next, [&](const EpochDigest& stored) {
+                      return activities_.read_activity(router, stored).ends_drain(last);
+                    });
   for (; next != epochs.end(); ++next) {
     const RouterActivity activity = activities_.read_activity(router, *next);
     if (activity.has_manifest && !activity.has_lost_records) {
@@ -46,7 +49,8 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
         return std::nullopt;
       return EpochRange{stop->epoch, timing.get_epoch(restart_us) - 1};
     }
-    if (last.is_drained &&
+    is_drained = is_drained && !activity.ends_drain(last);
+    if (is_drained &&
         (activity.is_fenced || !deployment_.routers.at(router).is_active(next->epoch))) {
       return EpochRange{stop->epoch, next->epoch - 1};
     }

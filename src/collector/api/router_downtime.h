@@ -19,7 +19,7 @@ class RouterDowntime {
 
   // Whether the last process of `router` before the end of `epoch`, if any, stopped with its
   // records saved, and either the next one began recording after `epoch` and has finished its
-  // uploads, or it owned no ranges and was then fenced or retired.
+  // uploads, or it stayed drained until it was fenced or retired.
   bool is_router_stopped(RouterId router, Epoch epoch);
   // Whether `router`, which is fenced in `epoch`, can deliver nothing more for it.
   bool is_fence_final(RouterId router, Epoch epoch);

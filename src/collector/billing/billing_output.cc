@@ -9,8 +9,6 @@
 #include <utility>
 
 #include "collector/api/coverage_json.h"
-#include "common/base/error.h"
-#include "common/formats/text.h"
 #include "common/formats/text_table.h"
 
 namespace flowstitch::collector {
@@ -136,24 +134,24 @@ std::string encode_bills(std::span<const Statement> statements, bool is_closed) 
   return writer.take_response().body;
 }
 
-void match_closed_bills(const std::string& bills, std::vector<Statement>& statements) {
+std::optional<std::string> match_closed_bills(const std::string& bills,
+                                              std::vector<Statement>& statements) {
   using ByteCounts = std::pair<uint64_t, uint64_t>;
   std::map<std::pair<std::string, std::string>, ByteCounts> billed_bytes;
   for (const Json& bill : Json::parse(bills)) {
     billed_bytes[{bill.at("customer").get<std::string>(), bill.at("basis").get<std::string>()}] = {
         bill.at("inbound_bytes").get<uint64_t>(), bill.at("outbound_bytes").get<uint64_t>()};
   }
+  std::optional<std::string> changed_customer;
   std::erase_if(statements, [&](const Statement& statement) {
     const auto& [customer, basis] = statement.account;
     const auto entry = billed_bytes.find({customer, get_basis_name(basis)});
     if (entry == billed_bytes.end()) return true;
-    if (entry->second == ByteCounts{statement.usage.bytes.inbound, statement.usage.bytes.outbound})
-      return false;
-    throw InputError(
-        "the totals of customer {} have changed since a release up to 0.5.0 closed this period, "
-        "which saved no intervals; a period with another from or to lists the current ones",
-        quote_text(customer));
+    const AccountBytes& bytes = statement.usage.bytes;
+    if (entry->second != ByteCounts{bytes.inbound, bytes.outbound}) changed_customer = customer;
+    return false;
   });
+  return changed_customer;
 }
 
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format) {

@@ -13,9 +13,10 @@ std::string encode_bills(std::span<const Statement> statements, bool is_closed);
 // `bills` is a result of encode_bills.
 ApiResponse format_bills(const std::string& bills, const std::optional<std::string>& customer,
                          TableFormat format);
-// For a closing that does not list its totals. Omits the statements that its `bills` lack, and
-// throws InputError if the bytes of another one have changed since.
-void match_closed_bills(const std::string& bills, std::vector<Statement>& statements);
+// Omits the statements that the closed `bills` lack. Returns a customer whose bytes differ from
+// them.
+std::optional<std::string> match_closed_bills(const std::string& bills,
+                                              std::vector<Statement>& statements);
 
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format);
 

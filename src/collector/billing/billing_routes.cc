@@ -57,12 +57,7 @@ EpochRange resolve_period(const ApiRequest& request, BillingService& service, co
 ApiResponse format_statements(BillingService& service, const StatementRequest& selection,
                               TableFormat format, const std::stop_token& cancellation) {
   if (selection.lists_intervals) {
-    auto statements = service.compute_statements(selection, cancellation);
-    if (!service.find_billed_totals(selection.range)) {
-      if (const auto bills = service.find_closed_bills(selection.range))
-        match_closed_bills(*bills, statements);
-    }
-    return format_intervals(statements, format);
+    return format_intervals(service.compute_statements(selection, cancellation), format);
   }
   std::optional<std::string> bills = service.find_closed_bills(selection.range);
   if (!bills)

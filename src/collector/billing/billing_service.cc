@@ -363,18 +363,31 @@ TotalsSource BillingService::make_current_source(const EpochRange& range) {
 
 std::vector<Statement> BillingService::compute_statements(const StatementRequest& request,
                                                           const std::stop_token& cancellation) {
-  const auto billed_totals =
-      request.lists_intervals ? find_billed_totals(request.range) : std::nullopt;
-  const TotalsSource source =
-      billed_totals
-          ? make_closed_source(std::bind_front(&BillingService::fetch_totals_history, this),
-                               parse_proto<pb::BilledTotals>(*billed_totals))
-          : make_current_source(request.range);
-  while (true) {
-    if (auto statements = try_compute_statements(read_registry(), request, source, cancellation)) {
-      return *std::move(statements);
+  const auto compute_from = [&](const TotalsSource& source) {
+    while (true) {
+      if (auto statements =
+              try_compute_statements(read_registry(), request, source, cancellation)) {
+        return *std::move(statements);
+      }
     }
+  };
+  const auto bills = request.lists_intervals ? find_closed_bills(request.range) : std::nullopt;
+  if (!bills) return compute_from(make_current_source(request.range));
+  if (const auto billed_totals = find_billed_totals(request.range)) {
+    auto statements = compute_from(
+        make_closed_source(std::bind_front(&BillingService::fetch_totals_history, this),
+                           parse_proto<pb::BilledTotals>(*billed_totals)));
+    if (!match_closed_bills(*bills, statements)) return statements;
   }
+  // Releases up to 0.5.0 list no totals, and a restored shard may have computed its totals again.
+  auto statements = compute_from(make_current_source(request.range));
+  if (const auto customer = match_closed_bills(*bills, statements)) {
+    throw InputError(
+        "the totals of customer {} have changed since this period was closed, and the billed ones "
+        "are unknown or lost; a period with another from or to lists the current intervals",
+        quote_text(*customer));
+  }
+  return statements;
 }
 
 // Totals omit accounts without traffic, so only a registry that is at least as new can tell those

@@ -2,14 +2,17 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <span>
 
 #include "collector/api/table_writer.h"
 #include "collector/capacity/traffic_loads.h"
 #include "collector/capacity/traffic_matrix.h"
 #include "collector/capacity/traffic_rollup.h"
+#include "collector/coverage/router_activity.h"
 #include "collector/index/index_directory.h"
 #include "common/base/cancellation.h"
 #include "common/base/parallel.h"
@@ -35,6 +38,12 @@ uint64_t count_deployed_epochs(const ApiContext& context, EpochRange range,
   return range.get_epoch_count();
 }
 
+EpochRange parse_capacity_period(const ApiContext& context, const ApiRequest& request) {
+  const Timing& timing = context.deployment.timing;
+  return parse_epoch_range(request, timing, context.get_time_us(),
+                           kDefaultCapacityEpochCount * timing.epoch_us);
+}
+
 // Passes the entries of the request's period to `add_entry`, one at a time: at least those of
 // kCountedEpochs and of the tables from `first` to `last`. Returns the result of
 // count_deployed_epochs. Every shard has all manifests, so the local one suffices.
@@ -42,8 +51,7 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
                               TrafficTable first, TrafficTable last,
                               const TrafficEntryHandler& add_entry) {
   const Timing& timing = context.deployment.timing;
-  const EpochRange range = parse_epoch_range(request, timing, context.get_time_us(),
-                                             kDefaultCapacityEpochCount * timing.epoch_us);
+  const EpochRange range = parse_capacity_period(context, request);
   const auto make_range = [](TrafficTable first_table, TrafficTable last_table) {
     return SortKeyRange{make_traffic_key(first_table, 0),
                         make_traffic_key(last_table, UINT64_MAX >> 8)};
@@ -89,6 +97,48 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
   }
   return count_deployed_epochs(context, range, stored_epochs);
 }
+
+// The loads of a period. A router that counted none of its epochs may lack rows, whose ports and
+// links only its earlier counters name.
+struct PeriodLoads {
+  PeriodLoads(const ApiContext& context, const ApiRequest& request, TrafficTable table) {
+    const auto add_entry = [&](const SortKey& key, std::string_view value) {
+      loads.add_entry(key, value);
+      if (get_traffic_table(key) != TrafficTable::kCountedEpochs) return;
+      for (size_t router = 0; router < value.size(); ++router) {
+        if (value[router] != 0) complete_routers.insert(static_cast<RouterId>(router));
+      }
+    };
+    epoch_count = read_traffic_entries(context, request, table, table, add_entry);
+    read_earlier_counters(context, parse_capacity_period(context, request).first);
+  }
+
+  void read_earlier_counters(const ApiContext& context, Epoch first) {
+    const Deployment& deployment = context.deployment;
+    RouterActivityReader activities(deployment.timing, context.store);
+    std::map<Epoch, std::vector<RouterId>> routers_by_epoch;
+    for (RouterId router = 0; router < deployment.routers.size(); ++router) {
+      if (complete_routers.contains(router) || !deployment.routers[router].is_active(first))
+        continue;
+      activities.probe_earlier_epochs(router, first,
+                                      [&](Epoch epoch, const RouterActivity& activity) {
+                                        if (activity.local_flow_count)
+                                          routers_by_epoch[epoch].push_back(router);
+                                        return activity.local_flow_count.has_value();
+                                      });
+    }
+    for (const auto& [epoch, routers] : routers_by_epoch) {
+      auto counters = read_router_counters(deployment.timing, *context.store.read_local(epoch),
+                                           deployment.routers.size());
+      for (const RouterId router : routers) earlier_counters[router] = std::move(counters[router]);
+    }
+  }
+
+  TrafficLoads loads;
+  uint64_t epoch_count = 0;
+  std::set<RouterId> complete_routers;                  // In any epoch.
+  std::map<RouterId, RouterCounters> earlier_counters;  // Of the other active routers.
+};
 
 size_t parse_row_limit(const ApiRequest& request) {
   return request.get_integer("limit", 1, INT32_MAX).value_or(INT32_MAX);
@@ -166,32 +216,38 @@ ApiResponse handle_matrix(const ApiContext& context, const ApiRequest& request) 
 ApiResponse handle_links(const ApiContext& context, const ApiRequest& request) {
   const std::vector<RouterConfig>& routers = context.deployment.routers;
   LoadTable table(request, context.deployment.timing);
-  TrafficLoads loads;
-  const uint64_t epoch_count =
-      read_traffic_entries(context, request, TrafficTable::kLinks, TrafficTable::kLinks,
-                           std::bind_front(&TrafficLoads::add_entry, &loads));
-  for (const auto& [link, load] : loads.list_links()) {
+  const PeriodLoads period(context, request, TrafficTable::kLinks);
+  TrafficLoads::LoadsByLink links = period.loads.list_links();
+  for (const auto& [router, counters] : period.earlier_counters) {
+    for (const auto& [neighbor, count] : get_link_counts(counters)) {
+      if (count.sent.packets > 0 && !period.complete_routers.contains(neighbor))
+        links.try_emplace({router, neighbor});
+    }
+  }
+  for (const auto& [link, load] : links) {
     if (std::max(link.first, link.second) >= routers.size()) continue;
     table.add_row({routers[link.first].name, routers[link.second].name}, load);
   }
-  return table.take_response({"source", "target"}, epoch_count);
+  return table.take_response({"source", "target"}, period.epoch_count);
 }
 
 ApiResponse handle_ports(const ApiContext& context, const ApiRequest& request) {
   const std::vector<RouterConfig>& routers = context.deployment.routers;
   LoadTable table(request, context.deployment.timing);
-  TrafficLoads loads;
-  const uint64_t epoch_count =
-      read_traffic_entries(context, request, TrafficTable::kPorts, TrafficTable::kPorts,
-                           std::bind_front(&TrafficLoads::add_entry, &loads));
-  for (const auto& [router, ports] : loads.get_ports()) {
+  const PeriodLoads period(context, request, TrafficTable::kPorts);
+  auto ports_by_router = period.loads.get_ports();
+  for (const auto& [router, counters] : period.earlier_counters) {
+    if (ports_by_router.contains(router)) continue;
+    for (const auto& [name, count] : counters.ports) ports_by_router[router].try_emplace(name);
+  }
+  for (const auto& [router, ports] : ports_by_router) {
     if (router >= routers.size()) continue;
     for (const auto& [name, load] : ports) {
       table.add_row({routers[router].name, name, "ingress"}, load.ingress);
       table.add_row({routers[router].name, name, "egress"}, load.egress);
     }
   }
-  return table.take_response({"router", "port", "direction"}, epoch_count);
+  return table.take_response({"router", "port", "direction"}, period.epoch_count);
 }
 
 }  // namespace

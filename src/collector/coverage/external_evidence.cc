@@ -34,11 +34,13 @@ std::vector<uint32_t> ExternalEvidence::find_stopped_routers(
 // to deliver once it is fenced or retired.
 bool ExternalEvidence::is_router_stopped(RouterId router, Epoch epoch) const {
   const std::vector<EpochDigest> stored = store_.list_local_epochs(epoch, epoch);
-  const bool is_drained =
-      !stored.empty() && activities_.read_activity(router, stored[0]).is_drained;
+  const RouterActivity last =
+      stored.empty() ? RouterActivity() : activities_.read_activity(router, stored[0]);
+  bool is_drained = last.is_drained && !last.ends_drain(last);
   bool is_stopped = false;
   activities_.probe_later_epochs(router, epoch, [&](Epoch probe, const RouterActivity& activity) {
     if (!activity.has_manifest || activity.has_lost_records) {
+      is_drained = is_drained && !activity.ends_drain(last);
       return is_stopped = is_drained && (activity.is_fenced || !is_router_active_(router, probe));
     }
     is_stopped = probe == epoch + 1 ? !activity.may_record_from_start

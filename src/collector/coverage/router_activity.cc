@@ -10,6 +10,7 @@
 #include "common/protocol/manifest.pb.h"
 #include "common/protocol/message.h"
 #include "common/protocol/range_table.h"
+#include "common/versions/version.pb.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -52,9 +53,16 @@ void add_manifest_activity(const Timing& timing, const StoredObject& object,
   if (last_period == nullptr) return;
   activity.recording_since_us =
       std::min(activity.recording_since_us, manifest.recording_since_us());
+  activity.last_version = last_period->version();
   activity.is_drained =
       std::ranges::all_of(decode_range_table(router, last_period->ranges()),
                           [](const ContextRanges& entry) { return entry.ranges.empty(); });
+}
+
+bool is_drained_by_version(const StoredObject& object, RouterId router) {
+  pb::StoredVersion version;
+  return version.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) &&
+         std::ranges::count(version.info().drained_routers(), router) > 0;
 }
 
 // The manifests of a router are sorted by incarnation, so the last process decides is_drained.
@@ -63,6 +71,10 @@ RouterActivity parse_router_activity(const Timing& timing, const EpochSnapshot& 
   RouterActivity activity;
   for (const StoredObject& object : snapshot.objects) {
     activity.is_fenced |= object.id.kind == ObjectKind::kFence && object.id.sequence == router;
+    if (object.id.kind == ObjectKind::kVersion && object.id.sequence > activity.undrained_version &&
+        !is_drained_by_version(object, router)) {
+      activity.undrained_version = object.id.sequence;
+    }
     if (object.id.kind != ObjectKind::kManifest || object.id.source != router) continue;
     activity.has_manifest = true;
     try {

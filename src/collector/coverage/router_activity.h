@@ -25,6 +25,13 @@ struct RouterActivity {
   // The greatest Manifest.first_pending_epoch. UINT64_MAX for a release that states none.
   Epoch first_pending_epoch = 0;
   std::optional<uint32_t> local_flow_count;  // Empty unless a process counted most of the epoch.
+  uint32_t last_version = 0;                 // The greatest that it recorded under.
+  uint32_t undrained_version = 0;            // The greatest stored one that may give it ranges.
+
+  // Whether a router that stopped after `last` may have been given ranges by this epoch.
+  bool ends_drain(const RouterActivity& last) const {
+    return undrained_version > last.last_version;
+  }
 };
 
 // Reads this replica's objects, because a manifest is evidence even before it is saved on a quorum.

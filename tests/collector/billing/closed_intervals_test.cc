@@ -50,5 +50,15 @@ TEST_F(ClosedIntervalsTest, IntervalsOfAnEarlierReleasesClosingMustAddUpToItsBil
   EXPECT_EQ(read_columns({"outbound_bytes"}, period), "0\n");
 }
 
+TEST_F(ClosedIntervalsTest, AShardThatLostTheBilledTotalsUsesEqualOnes) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2026-01-01\n");
+  add_flows(0, 100);
+  now_us_ += kDayUs;
+  const std::string epoch = std::to_string(kFirstEpoch);
+  send_request({"POST", "/v1/billing/close", {{"epoch", epoch}, {"allow_incomplete", "true"}}});
+  shards_[1].store.remove_epoch(kJanuaryUs / kDayUs);
+  EXPECT_EQ(read_columns({"outbound_bytes"}, {{"epoch", epoch}, {"intervals", "true"}}), "200\n");
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

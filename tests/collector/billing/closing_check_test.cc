@@ -8,6 +8,7 @@
 
 #include "collector/api/coverage_routes.h"
 #include "collector/billing/billing_routes.h"
+#include "common/versions/version.pb.h"
 #include "tests/collector/coverage/line_network.h"
 #include "tests/common/formats/input_error.h"
 
@@ -119,6 +120,21 @@ TEST_F(StoppedRouterClosingTest, AcceptsADrainedRouterThatNeverReturns) {
   save_process(kStopEpoch, 0, kSecondUs, /*has_ranges=*/false);
   store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
   EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, RefusesADrainedRouterThatGotRangesAgainBeforeItsFence) {
+  save_process(kStopEpoch, 0, kSecondUs, /*has_ranges=*/false);
+  store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  const auto save_version = [&](uint32_t number, RouterId drained_router) {
+    pb::StoredVersion version;
+    version.mutable_info()->add_drained_routers(drained_router);
+    store.write_quorum({{.epoch = kStopEpoch + 1, .kind = ObjectKind::kVersion, .sequence = number},
+                        SharedBytes(version.SerializeAsString())});
+  };
+  save_version(2, 1);
+  EXPECT_NO_THROW(close_period(kStopEpoch + 1, kStopEpoch + 1));
+  save_version(3, 0);
+  EXPECT_THROW(close_downtime(), InputError);
 }
 
 TEST_F(StoppedRouterClosingTest, RefusesARouterWithRangesThatNeverReturns) {

@@ -109,5 +109,14 @@ TEST_F(TrafficRollupTest, RollupsOfOtherTimingBoundsAreNotUsed) {
   EXPECT_THROW(fetch_tables(), InputError);
 }
 
+TEST_F(TrafficRollupTest, RoutersThatReportedNoEpochOfThePeriodKeepTheirRows) {
+  const Epoch first = kFirst + kEpochCount + 10;
+  save_manifests(first - 1, {});
+  save_manifests(first, {0, 1});
+  const std::vector<std::string> tables = fetch_tables(first);
+  EXPECT_NE(tables[1].find("\na,b,0,0,,0,,21590,21590\n"), std::string::npos) << tables[1];
+  EXPECT_NE(tables[2].find(",ingress,0,0,,0,,21590,21590\n"), std::string::npos) << tables[2];
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

@@ -1,0 +1,11 @@
+# Bug 945: Loads omitted the rows of routers that reported no epoch
+
+Found by a tester (a model). The ports of such a router, and the links between two, had no row, and all other rows were complete.
+
+**Cause.** Rows came only from the period's manifests.
+
+**Fix.** A router's counters of an earlier epoch name its ports and links. They get rows without traffic, in which every epoch is incomplete.
+
+**Test.** `TrafficRollupTest.RoutersThatReportedNoEpochOfThePeriodKeepTheirRows`.
+
+**Cost and limits.** Such a request reads up to about a hundred earlier epochs. A router without any earlier manifest still has no rows.
