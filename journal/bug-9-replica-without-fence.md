@@ -7,6 +7,7 @@
 **Fix:** A router whose uploads were recently delayed or refused sends a batch only after two replicas have answered a probe without a refusal. One of any two holds a saved
 fence.
 
-**Test:** `FenceTest.ReplicaThatMissedTheFenceReceivesNoBatch`, which failed before the fix.
+**Test:** `FenceTest.ReplicaThatMissedTheFenceReceivesNoBatch`, which failed before the fix. The history checker no
+longer excuses such records.
 
 **Cost:** One more round trip for such uploads. Routers of 0.5.0 do not probe.

@@ -75,3 +75,22 @@ def test_status_states_what_the_objective_costs_on_a_tight_network(tmp_path):
     assert 0.5 < alternatives["total_coverage"] <= alternatives["total_coverage_with_cap_0"] < 1
     assert "the worst path costs" in text
     assert "--allow-overlap reaches" in text
+
+
+def test_lease_that_etcd_has_lengthened_is_revoked(tmp_path):
+    scenario_path = generate_scenario(tmp_path, "--epochs", 2, "--epoch-seconds", 4, flows=100)
+    # etcd then has an election timeout of 8 s, and grants no lease below 12 s.
+    text = scenario_path.read_text().replace("[network]\n", "[network]\npath_delay_ms = 400\n")
+    scenario_path.write_text(text)
+    with start_cluster(scenario_path, tmp_path / "run") as cluster:
+        status = wait_until(lambda: get_controller_status(cluster))
+        leader = cluster.description["nodes"][f"controller:{status['leader_index']}"]
+        os.kill(leader["process_id"], signal.SIGSTOP)
+        try:
+            wait_until(
+                lambda: get_controller_status(cluster)["leader_term"] > status["leader_term"]
+            )
+        finally:
+            os.kill(leader["process_id"], signal.SIGCONT)
+        logs = [path.read_text() for path in tmp_path.glob("run/logs/controller-*.log")]
+        assert any("revoking a lease of 12 s" in log for log in logs)

@@ -278,14 +278,14 @@ def test_a_batch_that_was_saved_before_its_epoch_must_be_among_the_misdated_reco
     assert list_failed_checks(history) == ["misdated_batches"]
 
 
-@pytest.mark.parametrize("reason, is_excused", [("fenced", True), ("overflow", False)])
-def test_only_a_fenced_router_adds_unlogged_records_to_a_final_answer(reason, is_excused):
+@pytest.mark.parametrize("reason", ["fenced", "overflow"])
+def test_no_router_adds_unlogged_records_to_a_final_answer(reason):
     history = build_history()
     set_field("report", "body", "gaps", value=list_gaps(reason))(history)
     set_field("total", "body", "rows", 0, "bytes", value=101)(history)
     assert "final_rows" in list_failed_checks(history)
     set_field("epochs", "body", "epochs", 0, "record_count", value=2)(history)
-    assert ("final_rows" not in list_failed_checks(history)) == is_excused
+    assert "final_rows" in list_failed_checks(history)
 
 
 def test_routes_tell_planned_paths_from_detours_and_reentries():

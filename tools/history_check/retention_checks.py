@@ -73,35 +73,10 @@ def check_deletion_order(history: History) -> Results:
             yield next(violations, None)
 
 
-def list_fenced_arrivals(history: History) -> list[Operation]:
-    """A replica that lacks a fence accepts the router's batch, which is never logged as saved.
-
-    Returns for each such epoch the first listing that counts all of its records.
-    """
-    saved_counts = {
-        (saved.epoch, saved.body["router"], saved.body["batch"]): saved.body["record_count"]
-        for saved in history.list_answers("saved")
-    }
-    max_counts: Counter[int] = Counter()
-    for (epoch, _, _), count in saved_counts.items():
-        max_counts[epoch] += count
-    fenced_epochs = {
-        report.epoch
-        for report in history.list_answers("report")
-        if any(gap["reason"] == "fenced" for gap in report.body["gaps"])
-    }
-    arrivals = {}
-    for listing in sorted(history.list_answers("epochs"), key=lambda answer: answer.end_us):
-        count = count_records(listing)["record_count"]
-        if listing.epoch in fenced_epochs and count > max_counts[listing.epoch]:
-            max_counts[listing.epoch], arrivals[listing.epoch] = count, listing
-    return list(arrivals.values())
-
-
 def list_final_answers(history: History) -> list[Operation]:
     """Returns the final answers that follow every batch of their epoch and of its predecessor."""
     last_batch_times_us: Counter[int] = Counter()
-    for saved in history.list_answers("saved") + list_fenced_arrivals(history):
+    for saved in history.list_answers("saved"):
         for epoch in (saved.epoch, saved.epoch + 1):
             last_batch_times_us[epoch] = max(last_batch_times_us[epoch], saved.end_us)
     return [

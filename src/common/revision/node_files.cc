@@ -197,6 +197,22 @@ LoadedDeployment load_node_deployment(const std::string& config_path) {
           .topology_digest = read_file_digest(fs::path(deployment.directory) / kTopologyFileName)};
 }
 
+void move_renamed_directory(const Deployment& deployment, NodeId node) {
+  const fs::path directory = deployment.get_node_directory(node);
+  if (fs::exists(directory)) return;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(directory.parent_path(), error)) {
+    const fs::path path = entry.path() / "node.crt";
+    if (!fs::exists(path, error)) continue;
+    const std::vector<CertificateSummary> certificates =
+        parse_signed_certificates(read_file(path), deployment.get_authority_path());
+    if (std::ranges::count(certificates, format_node_id(node), &CertificateSummary::common_name) >
+        0) {
+      return fs::rename(entry.path(), directory);
+    }
+  }
+}
+
 // The markers are written last, so a node that crashes installs the revision again.
 std::string install_revision(const Revision& revision, const Deployment& running, NodeId node,
                              size_t fixed_collector_count) {
@@ -213,8 +229,14 @@ std::string install_revision(const Revision& revision, const Deployment& running
     return "";
   }
   check_transition(running, next, fixed_collector_count);
-  const std::vector<PublishedFile> files = list_published_files(next, node);
+  std::vector<PublishedFile> files = list_published_files(next, node);
   for (const PublishedFile& file : files) revision.find_content(file.path);  // Throws if absent.
+  for (const std::string path : kTableFileNames) {
+    if (std::ranges::count(files, path, &PublishedFile::path) == 0 && revision.has_content(path) &&
+        fs::exists(directory / path)) {
+      files.push_back({path});
+    }
+  }
   // Another node of this host may have installed a later revision.
   const bool is_superseded = shared_number > revision.get_number();
   const std::set<std::string> later_paths =

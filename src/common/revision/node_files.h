@@ -26,6 +26,10 @@ struct LoadedDeployment {
 
 LoadedDeployment load_node_deployment(const std::string& config_path);
 
+// Finds the directory of `node` by its certificate, if another node of the host has installed a
+// deployment.toml that gives `node` a new name.
+void move_renamed_directory(const Deployment& deployment, NodeId node);
+
 // Replaces the files of `node`, unless they include `revision` already. They may then be later
 // edits, which stay. No revocation and no hash key is ever removed.
 // See check_transition for `fixed_collector_count`. Returns a problem for the node's report if a

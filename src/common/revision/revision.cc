@@ -186,6 +186,11 @@ std::string Revision::serialize_for_node(NodeId node) const {
       (*selection.mutable_contents())[file.path] = *content;
     }
   }
+  for (const std::string path : kTableFileNames) {
+    // It grows with the square of the router count, so a copy for each router would be too large.
+    if (path == kDemandsFileName && node.role == Role::kRouter) continue;
+    if (has_content(path)) (*selection.mutable_contents())[path] = *find_content(path);
+  }
   return selection.SerializeAsString();
 }
 

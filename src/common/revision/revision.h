@@ -1,6 +1,7 @@
 // A revision is a numbered copy of a deployment's files, signed by the node authority.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -34,6 +35,11 @@ struct PublishedFile {
 // The files that `node` installs if a revision has them, in the order of installation.
 std::vector<PublishedFile> list_published_files(const Deployment& deployment, NodeId node);
 
+// The tables of all roles. Nodes that share a host share deployment.toml, so each must also update
+// the others' tables, which name its routers.
+inline constexpr std::array kTableFileNames = {kDemandsFileName, kInterfacesFileName,
+                                               kOspfRoutersFileName};
+
 // Combines the results of compute_digest for deployment.toml, initial-topology.toml and
 // access.toml.
 std::string combine_file_digests(const std::string& config_digest,
@@ -65,6 +71,7 @@ class Revision {
 
   // Null if the index lacks `path`. Throws InputError if only the content is absent.
   const std::string* find_content(const std::string& path) const;
+  bool has_content(const std::string& path) const { return message_.contents().contains(path); }
 
   // Returns a serialized pb::Revision with the contents that `node` needs.
   std::string serialize_for_node(NodeId node) const;

@@ -46,6 +46,7 @@ struct EtcdResult {
   bool has_succeeded = false;
   int64_t revision = 0;                       // Of the store, after the transaction.
   std::map<std::string, std::string> values;  // Of all reads, by key.
+  std::map<std::string, int64_t> leases;      // Of those keys that have one.
 };
 
 // Linearizable and blocking; for one thread at a time. Every method throws UnavailableError if it
@@ -60,6 +61,9 @@ class EtcdClient {
   // Neither fails for a lease that has expired.
   virtual void renew_lease(int64_t lease) = 0;
   virtual void revoke_lease(int64_t lease) = 0;
+  // etcd raises a short TTL to 1.5 election timeouts. Revokes such a lease if it would have expired
+  // with `ttl_seconds`. A client that grants the requested TTLs has nothing to do.
+  virtual void enforce_lease_ttl(int64_t /*lease*/, int64_t /*ttl_seconds*/) {}
 };
 
 }  // namespace flowstitch::controller

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/base/error.h"
+#include "common/base/log.h"
 #include "common/http/client.h"
 
 namespace flowstitch::controller {
@@ -97,8 +98,9 @@ class GatewayClient : public EtcdClient {
         .revision = decode_integer(get_field(get_field(response, "header"), "revision"))};
     for (const Json& operation : get_field(response, "responses")) {
       for (const Json& entry : get_field(get_field(operation, "response_range"), "kvs")) {
-        result.values[decode_bytes(get_field(entry, "key"))] =
-            decode_bytes(get_field(entry, "value"));
+        const std::string key = decode_bytes(get_field(entry, "key"));
+        result.values[key] = decode_bytes(get_field(entry, "value"));
+        if (entry.contains("lease")) result.leases[key] = decode_integer(entry["lease"]);
       }
     }
     // A deactivation only deletes. A commit must not wait for a compaction.
@@ -117,6 +119,17 @@ class GatewayClient : public EtcdClient {
 
   void revoke_lease(int64_t lease) override {
     post_request(kRevokePath, {{"ID", std::to_string(lease)}});
+  }
+
+  void enforce_lease_ttl(int64_t lease, int64_t ttl_seconds) override {
+    const Json response = post_request("/v3/lease/timetolive", {{"ID", std::to_string(lease)}});
+    if (!response.contains("grantedTTL") || !response.contains("TTL")) return;  // It is expiring.
+    const int64_t granted_seconds = decode_integer(response["grantedTTL"]);
+    // The remaining time is rounded down.
+    if (granted_seconds - decode_integer(response["TTL"]) <= ttl_seconds) return;
+    log_warning("revoking a lease of {} s that was not renewed for {} s", granted_seconds,
+                ttl_seconds);
+    revoke_lease(lease);
   }
 
  private:

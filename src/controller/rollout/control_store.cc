@@ -4,6 +4,7 @@
 
 #include "common/base/error.h"
 #include "common/base/log.h"
+#include "controller/config/controller_config.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -78,7 +79,9 @@ ControlStore::ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t 
 
 std::optional<Term> ControlStore::run_campaign() {
   end_term();
-  if (!etcd_.run_transaction({.reads = {make_prefix_range(kLeaderKey)}}).values.empty()) return {};
+  const EtcdResult leader = etcd_.run_transaction({.reads = {make_prefix_range(kLeaderKey)}});
+  for (const auto& [key, lease] : leader.leases) etcd_.enforce_lease_ttl(lease, kMaxLeaseSeconds);
+  if (!leader.values.empty()) return {};
   lease_ = etcd_.grant_lease(lease_seconds_);
   const EtcdResult result = etcd_.run_transaction(
       {.condition = EtcdCondition{kLeaderKey, 0},

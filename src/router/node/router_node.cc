@@ -7,6 +7,7 @@
 #include "common/config/secrets.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
+#include "common/revision/node_files.h"
 #include "router/node/event_log.h"
 #include "router/node/port_reporter.h"
 #include "router/node/recovery_directory.h"
@@ -88,6 +89,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   const LoadedDeployment loaded = load_node_deployment(options.node.config_path);
   const Deployment& deployment = loaded.deployment;
   const NodeId self{Role::kRouter, deployment.get_router_id(options.name)};
+  move_renamed_directory(deployment, self);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   RecoveryDirectory recovery_directory(options.memory_directory, options.node.data_directory,
                                        describe_identity(deployment, self.index));

@@ -160,6 +160,19 @@ TEST_F(RevisionTest, RenamedRouterKeepsItsKeyAndMovedCollectorGetsItsHostName) {
             read_file(source_.get_tls_files(kRouter).key_path));
 }
 
+TEST_F(RevisionTest, FeedUpdatesTheFilesOfAStoppedRouterOnItsHost) {
+  write_file(root_ / "host" / kInterfacesFileName, "former");
+  update_deployment(source_.directory, {.renames = {{"a", "z"}}}, read_clock_us());
+  source_ = load_deployment(source_.get_config_path());
+  const FileContents tables = {{kInterfacesFileName, "renamed"}};
+  install_on_host(Revision(create_revision(source_, 1, read_clock_us(), tables), source_.directory),
+                  kFeed);
+  EXPECT_EQ(read_file(root_ / "host" / kInterfacesFileName), "renamed");
+  move_renamed_directory(load_deployment(host_.get_config_path()), kRouter);
+  EXPECT_EQ(read_file(root_ / "host/nodes/router-z/node.key"),
+            read_file(source_.get_tls_files(kRouter).key_path));
+}
+
 TEST_F(RevisionTest, ChangesThatStoredDataForbidsAreRefused) {
   const Deployment running =
       update_deployment(source_.directory, {}, read_clock_us(), {{"c3", "c4", "c5"}}).deployment;
