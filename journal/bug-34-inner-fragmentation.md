@@ -6,3 +6,5 @@
 
 **Not fixed:** Two designs were rejected by reasoning, and neither was built. Ending the path at the fragmenting router records a flow twice under one version, and makes that router
 the egress in the traffic matrix. Recording the later fragments there counts them twice if an earlier router owns the flow.
+
+**Test:** `LiveFragments.OmitsTheLaterFragmentsThatAnEarlierRouterHasMade` and `tests/known_bugs/capture/bridge_reassembly_loses_fragments.py` are expected to fail.

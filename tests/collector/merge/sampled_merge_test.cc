@@ -205,6 +205,18 @@ TEST(SampledMergeTest, CountsAFlowWithDelayedPacketsExactly) {
   }
 }
 
+// Expected to fail: router 1 holds the first packet across the boundary between the epochs.
+TEST(SampledMergeTest, OmitsPacketsThatFollowOneThatWasDelayedIntoTheirEpoch) {
+  const int64_t start_us = kSampledTiming.epoch_us;
+  std::vector<Pass> passes = {{start_us - kSecondUs, 64, 0, {kNoRouter, 1, kDiscardHop}},
+                              {start_us, 63, 0, {kTranslationHop, 1, kNoRouter}}};
+  for (int index = 0; index < 10; ++index)
+    passes.push_back({start_us + index * kMillisecondUs, 63, 0, {1, 2, kNoRouter}});
+  const uint64_t packet_count = merge_passes(passes)[kUdpKey];
+  EXPECT_LE(packet_count, 10);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 10), "packet_count");
+}
+
 // Expected to fail: a discard record does not state that its packets can no longer leave.
 TEST(SampledMergeTest, OmitsThePacketsThatAQueueDropsBeforeTheFlowsOwner) {
   std::vector<Pass> passes = generate_passes([](int) { return 62; });

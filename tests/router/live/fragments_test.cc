@@ -1,4 +1,6 @@
 // What the live source reports for fragments that are reordered, looping, translated or resized.
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -66,6 +68,17 @@ TEST_P(LiveFragments, EachPassOfALoopingDatagramHasItsOwnFragments) {
   std::vector<uint32_t> sizes;
   for (const ParsedPacket& packet : read_packets()) sizes.push_back(packet.ip_length);
   EXPECT_EQ(sizes, (std::vector<uint32_t>{2020, 2020, 2020}));
+}
+
+// Expected to fail: the previous router has fragmented the packet, and this one owns its flow.
+TEST_P(LiveFragments, OmitsTheLaterFragmentsThatAnEarlierRouterHasMade) {
+  use_ipv4();
+  previous_ = kUpstream;
+  open_source();
+  send_on_one_cpu(build_fragments(1));
+  const uint64_t byte_count = read_totals().byte_count;
+  EXPECT_GE(byte_count, 820);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(byte_count, 2020), "byte_count");
 }
 
 TEST_P(LiveFragments, FragmentsHaveOneKeyAfterBothAddressesAreTranslatedAtTheIngress) {
