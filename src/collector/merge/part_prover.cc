@@ -21,14 +21,16 @@ int get_min_ttl_decrease(const Context& first, const Context& second) {
   return is_router(first.previous) || is_router(first.next) ? 2 : 1;
 }
 
-// Whether one process has forwarded the packets of `forwarded` and discarded those of `discarded`
-// with one TTL. A packet that returns to it from another router, or by way of one, has a lower TTL.
+// Whether one process has forwarded the packets of `forwarded` and discarded those of `discarded`,
+// from one neighbor and with one TTL. A packet that passes that neighbor again has a lower TTL.
+// Packets from outside are excluded: if a pattern maps a bridge and its port to `external`, release
+// 0.5.0 records each of them as discarded on the port, and as forwarded on the bridge.
 bool are_outcomes_of_one_pass(const MergePart& forwarded, const MergePart& discarded) {
-  return forwarded.context.next != kDiscardHop && discarded.context.next == kDiscardHop &&
-         forwarded.context.router == discarded.context.router &&
+  const Context& context = forwarded.context;
+  return is_router(context.previous) && context.next != kDiscardHop &&
+         discarded.context == Context{context.previous, context.router, kDiscardHop} &&
          forwarded.incarnation == discarded.incarnation && forwarded.ttl.is_exact() &&
-         forwarded.ttl.label == 0 && forwarded.ttl == discarded.ttl &&
-         (is_router(forwarded.context.next) || is_router(discarded.context.previous));
+         forwarded.ttl.label == 0 && forwarded.ttl == discarded.ttl;
 }
 
 RecordPart extend_by_delay(const MergePart& part) {

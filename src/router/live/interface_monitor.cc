@@ -173,6 +173,7 @@ void InterfaceMonitor::update_role(const KernelInterface& kernel_interface, int6
   if (!interface.name.empty() && role != interface.role) interface.role_since_us = now_us;
   interface.name = kernel_interface.name;
   interface.role = role;
+  interface.master_index = kernel_interface.master_index;
   interface.removed_us.reset();
   interface.carries_captured_vlan = false;
 }
@@ -218,6 +219,11 @@ InterfaceMonitor::CachedRole InterfaceMonitor::look_up_role(int interface_index)
 bool InterfaceMonitor::carries_captured_vlan(int interface_index) const {
   const auto entry = interfaces_.find(interface_index);
   return entry != interfaces_.end() && entry->second.carries_captured_vlan;
+}
+
+bool InterfaceMonitor::has_captured_master(int interface_index) const {
+  const auto entry = interfaces_.find(interface_index);
+  return entry != interfaces_.end() && look_up_role(entry->second.master_index).role.is_captured();
 }
 
 bool InterfaceMonitor::has_filters(int interface_index) const {

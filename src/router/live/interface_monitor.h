@@ -55,6 +55,8 @@ class InterfaceMonitor {
 
   // True if it is the parent of a captured VLAN interface.
   bool carries_captured_vlan(int interface_index) const;
+  // True if it is a port of a captured bridge.
+  bool has_captured_master(int interface_index) const;
   // True if its frames are in CaptureRing::load_frame_count.
   bool has_filters(int interface_index) const;
   // True if the kernel has reported a change since the previous call.
@@ -77,6 +79,7 @@ class InterfaceMonitor {
     int64_t role_since_us = 0;
     std::optional<int64_t> removed_us;  // The entry stays for the packets that are still queued.
     bool carries_captured_vlan = false;
+    int master_index = 0;
     // The egress filter is attached first and detached last, because without it every arrival
     // looks discarded.
     std::list<FilterAttachment> filters;

@@ -159,8 +159,10 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
 }
 
 void RecordResolver::queue_discarded(const CapturedPacket& received) {
-  // An unlisted interface that forwards nothing, such as a management port, causes no gap.
+  // An unlisted interface that forwards nothing, such as a management port, causes no gap. A bridge
+  // has its own arrival for a packet that ends on its port.
   if (received.input.is_captured() && !received.is_for_other_host &&
+      !monitor_.has_captured_master(received.input_index) &&
       !is_link_local(received.get_ip_bytes())) {
     links_.add_arrival(received);
     queue_packet(received, {InterfaceRole::Kind::kCaptured, kDiscardHop});

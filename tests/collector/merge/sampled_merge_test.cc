@@ -177,14 +177,20 @@ TEST(SampledMergeTest, KeepsTheRowOfAFlowWhoseKeyATranslatedOneGets) {
 }
 
 TEST(SampledMergeTest, AddsThePacketsThatOneRouterForwardsAndDiscards) {
-  for (const Context& context : {Context{0, 1, kNoRouter}, Context{kNoRouter, 1, 2}}) {
+  for (const Context& context : {Context{0, 1, kNoRouter}, Context{0, 1, 2}}) {
     std::vector<Pass> passes = generate_passes([](int) { return 62; });
     for (Pass& pass : passes) {
       pass.context = context;
       if (pass.identification % 3 == 0) pass.context.next = kDiscardHop;
     }
-    EXPECT_EQ(merge_passes(passes)[kUdpKey], 1000) << context.previous;
+    EXPECT_EQ(merge_passes(passes)[kUdpKey], 1000) << context.next;
   }
+}
+
+TEST(SampledMergeTest, CountsAPacketOnceThatEntersOnABridgeAndItsPort) {
+  const std::vector<Pass> passes = {{0, 64, 1, {kNoRouter, 1, kDiscardHop}},
+                                    {0, 64, 1, {kNoRouter, 1, 2}}};
+  EXPECT_EQ(merge_passes(passes)[kUdpKey], 1);
 }
 
 // Router 1 holds every tenth packet for 2 s. It counts those as discarded, and they leave after

@@ -66,6 +66,11 @@ TEST_P(LiveSource, APacketThatArrivesOnABridgeAndItsPortCountsOnce) {
   open_source();
   send_packet(100);
   EXPECT_EQ(read_totals(), (Totals{1, 100}));
+  Frame with_options = build_packet(key_, 100);
+  with_options.insert(with_options.begin() + 20, 4, 1);
+  ++with_options[0];
+  send_ip_packet(finish_ip_header(with_options, 1));
+  EXPECT_EQ(read_totals(), (Totals{1, 104}));
 }
 
 TEST_P(LiveSource, APacketThatLeavesThroughAnIfbCountsOnce) {
