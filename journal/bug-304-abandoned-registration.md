@@ -31,3 +31,4 @@ Tests: `RegistryLogTest.DiscardsARequestWithoutAVersionWhoseClientGaveUpBehindAP
 `ServerTest.ConfirmsTheConnectionOfAWaitingClientWithoutAffectingTheResponse`.
 
 Cost and limits: one round trip and a delayed acknowledgement. TLS 1.2 has no such message, so its clients still need the parameter.
+`tests/known_bugs/billing/abandoned_registration_over_tls12.py` shows that on real collectors, and passes with TLS 1.3.

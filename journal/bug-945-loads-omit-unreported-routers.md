@@ -4,8 +4,9 @@ Found by a tester (a model). The ports of such a router, and the links between t
 
 **Cause.** Rows came only from the period's manifests.
 
-**Fix.** A router's counters of an earlier epoch name its ports and links. They get rows without traffic, in which every epoch is incomplete.
+**Fix.** A router's counters of an earlier epoch name its ports, and the topology names its links. A first attempt took the links from those
+counters too, which omit idle ones. They get rows without traffic, in which every epoch is incomplete.
 
 **Test.** `TrafficRollupTest.RoutersThatReportedNoEpochOfThePeriodKeepTheirRows`.
 
-**Cost and limits.** Such a request reads up to about a hundred earlier epochs. A router without any earlier manifest still has no rows.
+**Cost and limits.** Such a request reads up to about a hundred earlier epochs. A router without any earlier manifest still has no rows for its ports.

@@ -98,47 +98,71 @@ uint64_t read_traffic_entries(const ApiContext& context, const ApiRequest& reque
   return count_deployed_epochs(context, range, stored_epochs);
 }
 
-// The loads of a period. A router that counted none of its epochs may lack rows, whose ports and
-// links only its earlier counters name.
 struct PeriodLoads {
-  PeriodLoads(const ApiContext& context, const ApiRequest& request, TrafficTable table) {
-    const auto add_entry = [&](const SortKey& key, std::string_view value) {
-      loads.add_entry(key, value);
-      if (get_traffic_table(key) != TrafficTable::kCountedEpochs) return;
-      for (size_t router = 0; router < value.size(); ++router) {
-        if (value[router] != 0) complete_routers.insert(static_cast<RouterId>(router));
-      }
-    };
-    epoch_count = read_traffic_entries(context, request, table, table, add_entry);
-    read_earlier_counters(context, parse_capacity_period(context, request).first);
-  }
-
-  void read_earlier_counters(const ApiContext& context, Epoch first) {
-    const Deployment& deployment = context.deployment;
-    RouterActivityReader activities(deployment.timing, context.store);
-    std::map<Epoch, std::vector<RouterId>> routers_by_epoch;
-    for (RouterId router = 0; router < deployment.routers.size(); ++router) {
-      if (complete_routers.contains(router) || !deployment.routers[router].is_active(first))
-        continue;
-      activities.probe_earlier_epochs(router, first,
-                                      [&](Epoch epoch, const RouterActivity& activity) {
-                                        if (activity.local_flow_count)
-                                          routers_by_epoch[epoch].push_back(router);
-                                        return activity.local_flow_count.has_value();
-                                      });
-    }
-    for (const auto& [epoch, routers] : routers_by_epoch) {
-      auto counters = read_router_counters(deployment.timing, *context.store.read_local(epoch),
-                                           deployment.routers.size());
-      for (const RouterId router : routers) earlier_counters[router] = std::move(counters[router]);
-    }
-  }
-
   TrafficLoads loads;
   uint64_t epoch_count = 0;
-  std::set<RouterId> complete_routers;                  // In any epoch.
-  std::map<RouterId, RouterCounters> earlier_counters;  // Of the other active routers.
+  Epoch first_epoch = 0;
+  // The active routers that counted no whole epoch. `loads` may lack their ports and links.
+  std::set<RouterId> incomplete_routers;
 };
+
+PeriodLoads read_period_loads(const ApiContext& context, const ApiRequest& request,
+                              TrafficTable table) {
+  PeriodLoads period{.first_epoch = parse_capacity_period(context, request).first};
+  const std::vector<RouterConfig>& routers = context.deployment.routers;
+  for (RouterId router = 0; router < routers.size(); ++router) {
+    if (routers[router].is_active(period.first_epoch)) period.incomplete_routers.insert(router);
+  }
+  const auto add_entry = [&](const SortKey& key, std::string_view value) {
+    period.loads.add_entry(key, value);
+    if (get_traffic_table(key) != TrafficTable::kCountedEpochs) return;
+    std::erase_if(period.incomplete_routers,
+                  [&](RouterId router) { return router < value.size() && value[router] != 0; });
+  };
+  period.epoch_count = read_traffic_entries(context, request, table, table, add_entry);
+  return period;
+}
+
+// Adds the links between two incomplete routers, by the topology at the start of the period.
+TrafficLoads::LoadsByLink list_period_links(const ApiContext& context, const PeriodLoads& period) {
+  TrafficLoads::LoadsByLink links = period.loads.list_links();
+  if (period.incomplete_routers.size() < 2) return links;
+  const auto history =
+      context.history_builder.build_history(*context.store.read_local(period.first_epoch));
+  for (const Link& link : history->states.front()->get_links()) {
+    if (period.incomplete_routers.contains(link.source) &&
+        period.incomplete_routers.contains(link.target)) {
+      links.try_emplace({link.source, link.target});
+    }
+  }
+  return links;
+}
+
+// Adds the ports of the incomplete routers that have none, by their counters of an earlier epoch.
+std::map<RouterId, TrafficLoads::LoadsByPort> list_period_ports(const ApiContext& context,
+                                                                const PeriodLoads& period) {
+  const Deployment& deployment = context.deployment;
+  auto ports = period.loads.get_ports();
+  RouterActivityReader activities(deployment.timing, context.store);
+  std::map<Epoch, std::vector<RouterId>> routers_by_epoch;
+  for (const RouterId router : period.incomplete_routers) {
+    if (ports.contains(router)) continue;
+    activities.probe_earlier_epochs(router, period.first_epoch,
+                                    [&](Epoch epoch, const RouterActivity& activity) {
+                                      if (activity.local_flow_count)
+                                        routers_by_epoch[epoch].push_back(router);
+                                      return activity.local_flow_count.has_value();
+                                    });
+  }
+  for (const auto& [epoch, routers] : routers_by_epoch) {
+    const auto counters = read_router_counters(deployment.timing, *context.store.read_local(epoch),
+                                               deployment.routers.size());
+    for (const RouterId router : routers) {
+      for (const auto& [name, count] : counters[router].ports) ports[router].try_emplace(name);
+    }
+  }
+  return ports;
+}
 
 size_t parse_row_limit(const ApiRequest& request) {
   return request.get_integer("limit", 1, INT32_MAX).value_or(INT32_MAX);
@@ -216,15 +240,8 @@ ApiResponse handle_matrix(const ApiContext& context, const ApiRequest& request) 
 ApiResponse handle_links(const ApiContext& context, const ApiRequest& request) {
   const std::vector<RouterConfig>& routers = context.deployment.routers;
   LoadTable table(request, context.deployment.timing);
-  const PeriodLoads period(context, request, TrafficTable::kLinks);
-  TrafficLoads::LoadsByLink links = period.loads.list_links();
-  for (const auto& [router, counters] : period.earlier_counters) {
-    for (const auto& [neighbor, count] : get_link_counts(counters)) {
-      if (count.sent.packets > 0 && !period.complete_routers.contains(neighbor))
-        links.try_emplace({router, neighbor});
-    }
-  }
-  for (const auto& [link, load] : links) {
+  const PeriodLoads period = read_period_loads(context, request, TrafficTable::kLinks);
+  for (const auto& [link, load] : list_period_links(context, period)) {
     if (std::max(link.first, link.second) >= routers.size()) continue;
     table.add_row({routers[link.first].name, routers[link.second].name}, load);
   }
@@ -234,13 +251,8 @@ ApiResponse handle_links(const ApiContext& context, const ApiRequest& request) {
 ApiResponse handle_ports(const ApiContext& context, const ApiRequest& request) {
   const std::vector<RouterConfig>& routers = context.deployment.routers;
   LoadTable table(request, context.deployment.timing);
-  const PeriodLoads period(context, request, TrafficTable::kPorts);
-  auto ports_by_router = period.loads.get_ports();
-  for (const auto& [router, counters] : period.earlier_counters) {
-    if (ports_by_router.contains(router)) continue;
-    for (const auto& [name, count] : counters.ports) ports_by_router[router].try_emplace(name);
-  }
-  for (const auto& [router, ports] : ports_by_router) {
+  const PeriodLoads period = read_period_loads(context, request, TrafficTable::kPorts);
+  for (const auto& [router, ports] : list_period_ports(context, period)) {
     if (router >= routers.size()) continue;
     for (const auto& [name, load] : ports) {
       table.add_row({routers[router].name, name, "ingress"}, load.ingress);

@@ -65,7 +65,8 @@ class TrafficRollupTest : public testing::Test {
 
   Deployment deployment_{.timing = kMeasuredTiming, .routers = {{"a"}, {"b"}, {"c"}}};
   MemoryObjectStore store_;
-  HistoryBuilder history_builder_{kMeasuredTiming, {}, {}};
+  HistoryBuilder history_builder_{
+      kMeasuredTiming, make_symmetric_topology(3, {{0, 1}, {1, 2}}), {true, true, true}};
   const ApiContext context_{deployment_, 0, store_, history_builder_,
                             [] { return kMeasuredTiming.get_start_us(kFirst + 2 * kEpochCount); }};
   std::vector<ObjectId> saved_ids_;

@@ -1,0 +1,49 @@
+// Expected failures: bills whose inputs no longer exist. README.md lists them as known issues.
+#include <gtest/gtest-spi.h>
+
+#include <string>
+
+#include "tests/collector/billing/billing_fixture.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// Customer a has a bill of 200 bytes for the first epoch.
+class KnownLimitsTest : public BillingTest {
+ protected:
+  KnownLimitsTest() {
+    register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+    add_flows(0, 100);
+    now_us_ = kTiming.get_end_us(kFirstEpoch + 1);
+    bills_ = send_request({"GET", "/v1/billing", period_});
+  }
+
+  std::string read_outbound_bytes() { return read_columns({"outbound_bytes"}, period_); }
+
+  Parameters period_{{"epoch", std::to_string(kFirstEpoch)}, {"customer", "a"}};
+  std::string bills_;
+};
+
+TEST_F(KnownLimitsTest, ClocksThatStayBehindFromTheFirstBilledEpochKeepItsTotals) {
+  for (Shard& shard : shards_) shard.store.remove_epoch(kFirstEpoch);
+  for (const int minute : {0, 1}) add_flows(minute, 5000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_outbound_bytes(), "200\n"), "10000");
+}
+
+TEST_F(KnownLimitsTest, ACustomerThatLostAnAddressKeepsItsBytesIfFlowsExpireAfterBackdating) {
+  register_table("customer,prefix,from\nb,10.9.0.0/16,2027-01-01\n");
+  delete_epochs(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_outbound_bytes(), "200\n"), "read_outbound_bytes");
+}
+
+TEST_F(KnownLimitsTest, AnEarlierReleasesClosingListsItsIntervalsAfterLateRecords) {
+  RegistryLog log(shards_[0].store, 0, shards_[0].context.get_time_us);
+  ASSERT_TRUE(log.try_append_entry(*log.read_registry(),
+                                   log.make_closing_entry({kFirstEpoch, kFirstEpoch}, bills_)));
+  add_flows(0, 1);
+  period_.emplace("intervals", "true");
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read_outbound_bytes()), "have changed since");
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
