@@ -47,3 +47,6 @@ watermark and keep the former rule. A process whose whole spool is lost leaves n
 
 A tester (a model) read that a drained router could restart, get ranges back and be cut off before its first upload; its fence then excused it.
 The stored versions must now keep it drained throughout (`RefusesADrainedRouterThatGotRangesAgainBeforeItsFence`).
+
+The tester of these fixes (a model) read that closing sampled the later epochs, and so missed the watermark for up to an eighth of a long
+outage. It now reads the newest one (`AcceptsAFencedRouterRightAfterItsReturnFromALongOutage`).

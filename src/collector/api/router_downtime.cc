@@ -18,13 +18,25 @@ bool RouterDowntime::is_router_stopped(RouterId router, Epoch epoch) {
 }
 
 bool RouterDowntime::is_fence_final(RouterId router, Epoch epoch) {
-  return deployment_.routers.at(router).retired_epoch ||
-         activities_.has_finished_uploads(router, epoch) || is_router_stopped(router, epoch);
+  return deployment_.routers.at(router).retired_epoch || has_finished_uploads(router, epoch) ||
+         is_router_stopped(router, epoch);
+}
+
+bool RouterDowntime::has_finished_uploads(RouterId router, Epoch epoch) {
+  const auto [entry, is_new] = first_pending_epochs_.try_emplace(router);
+  if (is_new) {
+    const std::vector<EpochDigest> epochs = store_.list_local_epochs(epoch + 1, INT64_MAX);
+    for (auto stored = epochs.rbegin(); stored != epochs.rend() && entry->second == 0; ++stored) {
+      entry->second =
+          std::min(activities_.read_activity(router, *stored).first_pending_epoch, stored->epoch);
+    }
+  }
+  return entry->second > epoch;
 }
 
 // The downtime that follows the router's last manifest through `epoch`. Without one, the router
 // has not started yet, or that manifest has expired.
-std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch epoch) const {
+std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch epoch) {
   const Timing& timing = deployment_.timing;
   const std::vector<EpochDigest> epochs = store_.list_local_epochs(kFirstTimedEpoch, INT64_MAX);
   auto next = std::ranges::upper_bound(epochs, epoch, {}, &EpochDigest::epoch);
@@ -45,8 +57,7 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
       const int64_t restart_us =
           std::clamp(activity.recording_since_us, last.end_us, timing.get_start_us(next->epoch));
       // The newest epochs are uploaded first, so those of a process in between may still follow.
-      if (restart_us == 0 || !activities_.has_finished_uploads(router, next->epoch - 1))
-        return std::nullopt;
+      if (restart_us == 0 || !has_finished_uploads(router, next->epoch - 1)) return std::nullopt;
       return EpochRange{stop->epoch, timing.get_epoch(restart_us) - 1};
     }
     is_drained = is_drained && !activity.ends_drain(last);

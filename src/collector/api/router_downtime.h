@@ -25,12 +25,16 @@ class RouterDowntime {
   bool is_fence_final(RouterId router, Epoch epoch);
 
  private:
-  std::optional<EpochRange> find_downtime(RouterId router, Epoch epoch) const;
+  std::optional<EpochRange> find_downtime(RouterId router, Epoch epoch);
+  // Whether the router's newest watermark states that it has nothing left to upload through
+  // `epoch`.
+  bool has_finished_uploads(RouterId router, Epoch epoch);
 
   const Deployment& deployment_;
   ObjectStore& store_;
   RouterActivityReader& activities_;
   std::map<RouterId, EpochRange> last_downtimes_;
+  std::map<RouterId, Epoch> first_pending_epochs_;
 };
 
 }  // namespace flowstitch::collector

@@ -178,6 +178,12 @@ TEST_F(StoppedRouterClosingTest, AwaitsAFencedRouterUntilItHasFinishedItsUploads
   EXPECT_NO_THROW(close_period(kStopEpoch, kStopEpoch));
 }
 
+TEST_F(StoppedRouterClosingTest, AcceptsAFencedRouterRightAfterItsReturnFromALongOutage) {
+  store.write_quorum({{.epoch = kStopEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  save_process(kEpoch + 1001, kSecondUs, kTiming.epoch_us, true, kEpoch + 1001);
+  EXPECT_NO_THROW(close_period(kStopEpoch, kStopEpoch));
+}
+
 TEST_F(ClosingCheckTest, AcceptsExpiredEpochs) {
   store.set_first_served_epoch(kEpoch + 2);
   EXPECT_NO_THROW(close_period());
