@@ -18,7 +18,8 @@ The original script passes with the fix.
 
 ## Totals of 0.5.0
 
-They state `object_count`. An epoch with more than one object had more than a routing history, so it now counts in the rate's time. Fences
-can make that true for an outage, which only lowers the rate. The epoch still counts in `missing_epoch_count`.
+They state `object_count`. An epoch with more than two objects had more than a routing history and a version, so it now counts in the rate's time. A first
+attempt forgot the version, as the tester of these fixes (a model) read, and lowered the rates around every outage. Fences or further versions
+can still do that. The epoch still counts in `missing_epoch_count`.
 
 Test: `TotalsTest.RateIncludesIdleEpochsWhoseTotalsAnEarlierReleaseSaved`.

@@ -19,10 +19,10 @@ bool has_recorded_flows(const pb::EpochTotals& totals) {
          std::ranges::any_of(totals.dense_outbound_bytes(), is_positive);
 }
 
-// Totals without a router_count do not state it. An epoch of theirs may have had a manifest if it
-// had more objects than a routing history.
+// Totals without a router_count do not state it. Their epoch may have had a manifest if it had more
+// objects than a routing history and the copy of a version.
 bool may_have_running_router(const pb::EpochTotals& totals) {
-  return totals.router_count() == 0 ? totals.object_count() > 1 : totals.has_running_router();
+  return totals.router_count() == 0 ? totals.object_count() > 2 : totals.has_running_router();
 }
 
 }  // namespace

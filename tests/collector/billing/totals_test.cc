@@ -239,9 +239,12 @@ TEST_F(TotalsTest, RateIncludesIdleEpochsWhoseTotalsAnEarlierReleaseSaved) {
   edit_totals(5, [](pb::EpochTotals& totals) {
     totals.clear_router_count();
     totals.clear_has_running_router();
+    totals.set_object_count(totals.object_count() + 2);  // A routing history and a version.
   });
   delete_epochs(5);
   EXPECT_EQ(read_columns({"billable_bps", "missing_epoch_count"}), "80,4\n");
+  edit_totals(5, [](pb::EpochTotals& totals) { totals.set_object_count(2); });  // An outage.
+  EXPECT_EQ(read_columns({"billable_bps", "missing_epoch_count"}), "400,4\n");
 }
 
 TEST_F(TotalsTest, APortThatExpiredTotalsLackIsAMissingEpoch) {
