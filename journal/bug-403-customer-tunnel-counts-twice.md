@@ -15,8 +15,7 @@ Counting the outer packets instead of the inner ones would erase the bill of the
 `test_live_forwarding.py`. Only VXLAN was run, because the test kernel has no other tunnel.
 
 **Cost:** A new optional field, which controllers and collectors of 0.5.0 ignore. Packets of `external` tunnels take the slow path of the process. Other UDP
-between a peer and a router's address is unproven too. With more than 64 peers, the prefixes also contain other hosts, which matters if a router masquerades UDP to them.
-`byte_coverage` has both kinds of packets in its divisor, so it falls.
+between a peer and a router's address is unproven too. A router lists at most 4,096 peers ([949](bug-949-widened-tunnel-peers.md)). `byte_coverage` has both kinds of packets in its divisor, so it falls.
 
 **Still open:** A tunnel that a program handles, such as OpenVPN, copies each packet, and IPsec without an interface has no tunnel interface. Both still count twice
 (`LiveTunnel.MissesTheRemoteEndOfATunnelThatAProgramHandles`; IPsec by reading). Pairing the packets by time and size instead was rejected by reasoning: on a busy

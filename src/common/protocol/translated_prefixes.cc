@@ -94,14 +94,19 @@ void TranslatedPrefixes::add_translation(const FlowKey& received, const FlowKey&
 }
 
 void TranslatedPrefixes::add_tunnel_peer(const IpAddress& address, uint8_t ip_version) {
-  add_prefix(make_host_prefix(address, ip_version, false), tunnel_peers_);
+  add_peer_prefix(make_host_prefix(address, ip_version, false));
+}
+
+void TranslatedPrefixes::add_peer_prefix(const Prefix& prefix) {
+  if (tunnel_peers_.size() < kMaxPeerCount && !contains_prefix(tunnel_peers_, prefix))
+    tunnel_peers_.insert(std::ranges::upper_bound(tunnel_peers_, prefix), prefix);
 }
 
 void TranslatedPrefixes::add_prefixes(const pb::Translator& translator) {
   for (const pb::TranslatedPrefix& prefix : translator.prefixes())
     add_prefix(decode_prefix(prefix), prefixes_);
   for (const pb::TranslatedPrefix& prefix : translator.tunnel_peers())
-    add_prefix(decode_prefix(prefix), tunnel_peers_);
+    add_peer_prefix(decode_prefix(prefix));
 }
 
 bool TranslatedPrefixes::matches_key(const FlowKey& key) const {

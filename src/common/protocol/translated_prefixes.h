@@ -9,11 +9,13 @@
 namespace flowstitch {
 
 // The addresses that one router's translated packets have had, and those of its tunnel peers.
-// Beyond kMaxPrefixCount prefixes of either kind, the two nearest are replaced by one that contains
-// both, so the set never loses an address.
+// Beyond kMaxPrefixCount translated prefixes, the two nearest are replaced by one that contains
+// both, so that set never loses an address. Peers beyond kMaxPeerCount are omitted instead, because
+// a wider prefix would make the UDP that a router masquerades to other hosts unproven.
 class TranslatedPrefixes {
  public:
   static constexpr size_t kMaxPrefixCount = 64;
+  static constexpr size_t kMaxPeerCount = 4096;
 
   // Adds the end of `sent` that differs from `received`; if both do, the source.
   void add_translation(const FlowKey& received, const FlowKey& sent);
@@ -48,6 +50,7 @@ class TranslatedPrefixes {
   static int get_common_length(const Prefix& first, const Prefix& second);
   static bool contains_prefix(const Prefixes& prefixes, const Prefix& prefix);
   static void add_prefix(Prefix prefix, Prefixes& prefixes);
+  void add_peer_prefix(const Prefix& prefix);
 
   Prefixes prefixes_;
   Prefixes tunnel_peers_;

@@ -127,6 +127,23 @@ TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenAnEndpointAndItsTunnelPeer) {
   EXPECT_EQ(merge_record(key, 1, {{0, manifest}}), counted_);
 }
 
+TEST(TranslatedPrefixesTest, ContainsNoHostBetweenTunnelPeers) {
+  const auto make_address = [](size_t number) {
+    return IpAddress{10, 0, static_cast<uint8_t>(number >> 8), static_cast<uint8_t>(number)};
+  };
+  TranslatedPrefixes peers;
+  for (size_t index = 0; index <= TranslatedPrefixes::kMaxPeerCount; ++index)
+    peers.add_tunnel_peer(make_address(2 * index), 4);
+  TranslatedPrefixes decoded;
+  decoded.add_prefixes(peers.encode_prefixes(1));
+  for (size_t number = 0; number < 2 * TranslatedPrefixes::kMaxPeerCount; ++number)
+    ASSERT_EQ(decoded.contains_tunnel_peer(make_address(number), 4), number % 2 == 0) << number;
+  // Expected to fail: the outer packets of a further peer still count.
+  const bool has_last_peer =
+      decoded.contains_tunnel_peer(make_address(2 * TranslatedPrefixes::kMaxPeerCount), 4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_last_peer), "has_last_peer");
+}
+
 TEST(TranslatedPrefixesTest, KeepsEveryAddressOfALargePoolAndNoOtherNetwork) {
   std::mt19937 random(1);
   TranslatedPrefixes prefixes;
