@@ -4,7 +4,7 @@
 
 **Cause.** The client moved on only after status 503, and a search sent status 200 before it read any file.
 
-**Fix.** A streamed response sends its status with its first bytes, so an earlier error has its own status. The client tries the other collectors after status 500, and in the first round leaves one whose `/healthz` states `disk_stalled` (bug 702).
+**Fix.** A streamed response sends its status with its first bytes, so an earlier error has its own status. The client tries the other collectors after status 500, and, unless it is the last, leaves one whose `/healthz` states `disk_stalled` (bug 702).
 
 **Test.** `FailsOverAfterAnInternalError` and `FailsOverFromACollectorWhoseDiskHasStalled` in `tests/common/api/server_test.cc`.
 

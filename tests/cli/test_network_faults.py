@@ -132,7 +132,7 @@ def check_pause_during_a_response(collectors):
         stream.recv(65536)
         stream.sendall(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n{}\n\r\n")
         assert client.wait(TIMEOUT_SECONDS) == 1
-    assert "/v1/flows" in client.stderr.read()
+    assert "after a failed probe" in client.stderr.read()
 
 
 def check_stream_over_http_1_0(collectors):

@@ -44,6 +44,7 @@ struct RequestProgress {
   const bool is_resumable;
   std::atomic<bool> has_received_bytes = false;
   std::atomic<int64_t> wait_start_us = INT64_MAX;  // INT64_MAX while the sink runs; monotonic.
+  std::string abort_cause;  // Written by that thread, and read after it has ended.
 };
 
 // Probes until `stop` is requested. The more work an abort would discard, the longer the timeout.
@@ -77,7 +78,7 @@ bool is_abort_justified(HttpClient& prober, const RequestProgress& progress) {
 
 // Tells a slow answer from a paused collector, by probing it on a second connection.
 void abort_if_unresponsive(const std::stop_token& stop, const HttpClientOptions& options,
-                           const RequestProgress& progress, HttpClient& client) {
+                           RequestProgress& progress, HttpClient& client) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   if (!sleep_unless_stopped(stop, kProbeInterval)) return;
   std::optional<HttpClient> prober;
@@ -90,8 +91,9 @@ void abort_if_unresponsive(const std::stop_token& stop, const HttpClientOptions&
   do {
     try {
       probe_until_stopped(stop, *prober, start_us, progress);
-    } catch (const Error&) {
+    } catch (const Error& error) {
       if (is_abort_justified(*prober, progress) && !stop.stop_requested()) {
+        progress.abort_cause = error.what();
         return client.abort_requests();
       }
     }
@@ -105,19 +107,27 @@ HttpResponse send_monitored_request(HttpClient& client, const HttpClientOptions&
   const std::stop_callback abort_on_cancellation(request.cancellation,
                                                  [&] { client.abort_requests(); });
   RequestProgress progress{probe, request.is_resumable};
-  const std::jthread prober(abort_if_unresponsive, std::cref(options), std::cref(progress),
-                            std::ref(client));
+  std::jthread prober(abort_if_unresponsive, std::cref(options), std::ref(progress),
+                      std::ref(client));
   const auto receive_bytes = [&](std::string_view bytes) {
     progress.has_received_bytes = true;
     progress.wait_start_us = INT64_MAX;
     sink(bytes);
     progress.wait_start_us = read_clock_us(CLOCK_MONOTONIC);
   };
-  return client.send_request({.method = request.method,
-                              .path = request.path,
-                              .parameters = {request.parameters.begin(), request.parameters.end()},
-                              .body = request.body},
-                             receive_bytes);
+  try {
+    return client.send_request(
+        {.method = request.method,
+         .path = request.path,
+         .parameters = {request.parameters.begin(), request.parameters.end()},
+         .body = request.body},
+        receive_bytes);
+  } catch (const UnavailableError& error) {
+    prober.request_stop();
+    prober.join();
+    if (progress.abort_cause.empty()) throw;
+    throw UnavailableError("{} after a failed probe: {}", error.what(), progress.abort_cause);
+  }
 }
 
 std::vector<HttpClientOptions> list_client_options(const std::vector<Address>& addresses,
@@ -159,11 +169,14 @@ void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
     while (const auto connection =
                pool_.take_connection(failures, timeout_us, request.cancellation)) {
       const size_t index = connection->collector_index;
+      // All disks may be slow, so the last collector is awaited.
+      const bool is_last_attempt = failures.size() + 1 == collector_count &&
+                                   (timeout_us == kLongProbeTimeoutUs || collector_count == 1);
       const ProbeOptions probe{
           std::exchange(fails_over_early, false)
               ? std::min(kFirstAttemptMarginUs + connection->handshake_us, timeout_us)
               : timeout_us,
-          /*avoids_stalled_disk=*/collector_count > 1 && timeout_us == kShortProbeTimeoutUs};
+          /*avoids_stalled_disk=*/!is_last_attempt};
       try {
         return send_request(*connection, probe, request, tracking_sink);
       } catch (const UnavailableError& error) {
