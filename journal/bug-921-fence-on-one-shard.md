@@ -14,3 +14,7 @@ takeover.
 
 **Cost and limits:** A version that starts or ends a fence defers other versions for about one delivery time. If a shard has
 no quorum for the second half of an epoch, it has no fence for it, and merge removes the duplicates.
+
+**The tester's script** gave no verdict after the fix. In its runs, on an overloaded machine with unoptimized programs,
+connections to the collectors timed out after the partition, and the oracle did not finish. The tester saw a similar error in a
+control run before the fix.

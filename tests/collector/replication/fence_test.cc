@@ -1,6 +1,8 @@
 // A fence refuses on every replica what other routers have taken over, and nothing else.
 #include "common/protocol/fence.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "common/protocol/manifest.pb.h"
 #include "tests/collector/replication/test_shard.h"
 
@@ -26,6 +28,14 @@ TEST_F(FenceTest, IncompleteFenceRefusesNothing) {
   save_fence(kEpoch, /*is_complete=*/false);
   upload_objects({batch_, make_manifest(kEpoch)});
   EXPECT_EQ(get_result(make_manifest(kEpoch)), true);
+}
+
+// A known issue: merge then has to remove the duplicates.
+TEST_F(FenceTest, IncompleteFenceRefusesTheRecordsThatOtherRoutersHave) {
+  run_for(kTiming.epoch_us / 2);
+  save_fence(kEpoch, /*is_complete=*/false);
+  upload_objects({batch_});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result(batch_), false), "get_result");
 }
 
 TEST_F(FenceTest, FenceFromAClockThatIsAheadRefusesNothing) {

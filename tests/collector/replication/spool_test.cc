@@ -1,4 +1,6 @@
 // A router keeps what it has recorded until it is saved or provably useless.
+#include <gtest/gtest-spi.h>
+
 #include "common/protocol/manifest.pb.h"
 #include "tests/collector/replication/test_shard.h"
 
@@ -128,6 +130,16 @@ TEST_F(SpoolTest, BackwardStepOfTheRouterClockDropsNothing) {
   start_writer(kRouter);
   run_for(2 * kTiming.epoch_us + kSecondUs);
   expect_saved_epoch();
+}
+
+// A known issue: no node can tell this from the correction of clocks that ran ahead.
+TEST_F(SpoolTest, BackwardStepOfAllClocksDropsNothing) {
+  spool_epoch();
+  now_us_ -= 3 * kTiming.epoch_us;
+  blocked_links_.clear();
+  start_writer(kRouter);
+  run_for(4 * kTiming.epoch_us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result(batch_), true), "get_result");
 }
 
 TEST_F(SpoolTest, ManifestWaitsForThatOfThePrecedingProcess) {
