@@ -13,4 +13,11 @@ supported.
 
 **Cost:** A replica without peers keeps its four newest epochs above its limit.
 
-**Limits and rejected designs:** Two replicas that both restart with fast clocks cannot tell that from a long outage.
+## Two fast clocks
+
+They supported each other. The store's clock stands still between processes, so a start now counts as a forward step from
+the last epoch with a manifest, and the epochs before it stay protected for their usual time.
+
+**Test:** `ExpiryTest.TwoFastClocksAtTheStartDoNotExposeTheLastEpochsToTheSizeLimit`, which fails with the fix disabled.
+
+**Cost:** A long outage looks the same, so a limit that holds fewer than eight epochs is exceeded for four epochs after it.

@@ -13,5 +13,12 @@ status 2. The tester's script waits for that collector to become healthy, so it 
 
 **Cost:** A directory cannot move to a deployment with another `shard_seed` unless `identity/` is removed.
 
-**Limits and rejected designs:** A directory or backup that only 0.5.0 has used has no identity, and is accepted by the
-first collector that opens it.
+## Directories of 0.5.0
+
+They have no mark, and a start with a wrong index even gave them the wrong one. Each batch names its shard, so the first
+start now reads the newest epoch with batches, and marks the directory only if one of them is of its shard.
+
+**Test:** Both cases of `DirectoryIdentityTest`, which fail with the fix disabled.
+
+**Limit:** No stored object names its deployment. An unmarked directory of the same shard number in another deployment is
+therefore accepted. It adds that network's flows, but counts none twice.

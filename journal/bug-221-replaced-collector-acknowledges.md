@@ -16,4 +16,11 @@ acknowledges and serves nothing until both peers know its new incarnation and it
 **Cost:** Two running processes with one index interrupt each other, so that replica may acknowledge little until one is
 stopped.
 
-**Limits and rejected designs:** A process that is replaced before it has ever reached a peer still counts as starting.
+## A process that is replaced before it reaches a peer
+
+It still counted as starting, and took the epochs since its start for its own. A starting process that learns of a greater
+incarnation now repeats its start: every epoch that has begun by then needs both peers.
+
+**Test:** `ReplicationTest.ProcessThatIsReplacedBeforeItReachesAPeerOmitsNoSavedRecord`, which fails with the fix disabled.
+
+**Cost:** After a restart with an earlier clock beside a down replica, up to two more epochs can need that replica.

@@ -13,4 +13,12 @@ the start. Explicit limits keep their meaning, so that an upgrade deletes nothin
 
 **Cost:** None.
 
-**Limits and rejected designs:** A disk that is already full at the start needs an explicit limit.
+## A disk that is full at the start
+
+The default limit was then the stored size, which the store could never exceed. While writes fail, a replica now deletes
+down to 99% of its limit.
+
+**Test:** `ExpiryTest.DiskThatIsFullAtTheStartSavesAgainWithTheDefaultLimit`, which fails with the fix disabled.
+
+**Cost:** Such a disk fills again and again, which delays that replica's saving by up to a quarter of an epoch each time.
+A lower default would avoid that, but would delete history at a start.

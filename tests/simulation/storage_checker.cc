@@ -47,7 +47,6 @@ void StorageChecker::observe_sync(uint16_t collector_index, const StoredObject& 
       shards_[collector_index / kReplicaCount].try_emplace(object.id, first_copy).first->second;
   observed.max_clock_step_us = std::max(observed.max_clock_step_us, clock_step_us);
   if (observed.synced_replicas.test(collector_index % kReplicaCount)) return;
-  observed.last_replica_sync_us = scheduler_.get_time_us();
   checker_.observe_sync(object,
                         observed.synced_replicas.set(collector_index % kReplicaCount).count());
 }
@@ -124,12 +123,9 @@ void StorageChecker::check_read(const ObservedRead& read,
 }
 
 // A replica whose clock was set back after it lost its disk cannot know that the epoch had begun.
-// If one copy was deleted and the other lost, a restored spool can supply a third during the read.
 bool StorageChecker::is_required(const ObservedRead& read, const ObservedObject& object) const {
   const bool may_be_unknown =
-      last_data_loss_us_ >= object.first_sync_us &&
-      (read.clock_step_us < object.max_clock_step_us ||
-       (object.deleting_replicas.any() && object.last_replica_sync_us >= read.start_us));
+      read.clock_step_us < object.max_clock_step_us && last_data_loss_us_ >= object.first_sync_us;
   return object.acknowledged_us < read.start_us && !may_be_unknown &&
          (object.synced_replicas & ~object.deleting_replicas).count() >= kQuorumSize;
 }

@@ -54,7 +54,6 @@ class StorageChecker {
     int64_t max_clock_step_us = 0;  // Of the replicas when they synced it.
     std::bitset<kReplicaCount> synced_replicas;
     std::bitset<kReplicaCount> deleting_replicas;
-    int64_t last_replica_sync_us = 0;  // When `synced_replicas` last grew.
     int64_t acknowledged_us = INT64_MAX;
   };
   using Objects = std::map<ObjectId, ObservedObject>;

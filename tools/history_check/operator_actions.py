@@ -7,7 +7,6 @@ import shlex
 import socket
 import subprocess
 import threading
-import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -20,8 +19,6 @@ TOKEN_NAME = "analyst"
 OFFSET_FILE_NAME = "clock-offset-us"
 OFFSET_LEAD_SECONDS = 0.5  # The offset file is written this long before the node's restart.
 MAX_FAULT_LAG_US = 1_000_000
-MAX_REPAIR_ATTEMPT_COUNT = 20
-REPAIR_RETRY_SECONDS = 0.1
 REPAIR_THREAD_COUNT = 4
 INDEX_PATTERNS = ("*address.index", "*.rollup")
 LAUNCHER = """#!/bin/bash
@@ -125,7 +122,7 @@ class Operator:
                 os.pwrite(file.fileno(), bytes([byte ^ 1 << random.randrange(8)]), offset)
 
     def _repair_batches(self, event: Row) -> None:
-        """The first read of a corrupt section fails, and the testbed's oracle does not retry."""
+        """Each query must succeed at its first attempt, although it finds flipped bits."""
         cluster = self._cluster
         url = cluster["api_urls"][int(event["node"].removeprefix("collector:"))]
         command = [str(self._program), "query", f"--url={url}", "--format=csv"]
@@ -133,12 +130,9 @@ class Operator:
         command += [f"--token-file={cluster['token_path']}"]
 
         def read_rows(*options: str) -> None:
-            for _ in range(MAX_REPAIR_ATTEMPT_COUNT):
-                result = subprocess.run([*command, *options], capture_output=True, text=True)
-                if result.returncode == 0:
-                    return
-                time.sleep(REPAIR_RETRY_SECONDS)
-            raise RuntimeError(f"{url} did not repair the rows of {options}: {result.stderr}")
+            result = subprocess.run([*command, *options], capture_output=True, text=True)
+            if result.returncode != 0:
+                raise RuntimeError(f"{url} did not repair the rows of {options}: {result.stderr}")
 
         def read_epoch(epoch: int) -> None:
             read_rows(f"--epoch={epoch}", "--records")

@@ -94,6 +94,7 @@ Json describe_controller(const Deployment& deployment, const std::optional<Leade
 }
 
 std::string get_replica_state(const ReplicaHealth& health) {
+  if (!health.stall_error.empty()) return "disk_stalled";
   if (!health.write_error.empty()) return "write_error";
   if (health.reachable_peer_count == 0) return "no_quorum";
   if (health.hides_present) return "clock_error";
@@ -111,12 +112,16 @@ Json describe_collector(const Deployment& deployment, uint16_t index, const std:
 Json describe_local_replica(const ApiContext& context, const StatusSources& sources) {
   const Timing& timing = context.deployment.timing;
   const ReplicaHealth health = sources.get_replica_health();
-  const auto epochs =
-      context.store.list_local_epochs(kFirstTimedEpoch, timing.get_epoch(context.get_time_us()));
+  // The blocked call may hold the store's lock.
+  const auto epochs = health.stall_error.empty()
+                          ? context.store.list_local_epochs(kFirstTimedEpoch,
+                                                            timing.get_epoch(context.get_time_us()))
+                          : std::vector<EpochDigest>();
   Json replica =
       describe_collector(context.deployment, context.collector_index, get_replica_state(health));
   if (!health.read_error.empty()) replica["error"] = health.read_error;
   if (!health.write_error.empty()) replica["error"] = health.write_error;
+  if (!health.stall_error.empty()) replica["error"] = health.stall_error;
   replica["software_version"] = FLOWSTITCH_VERSION;
   replica["reachable_peer_count"] = health.reachable_peer_count;
   replica["stored_bytes"] = health.used_bytes;
@@ -199,7 +204,11 @@ ApiResponse serve_status(const ApiContext& context, const StatusSources& sources
 
 ApiResponse serve_replica(const ApiContext& context, const StatusSources& sources,
                           const ApiRequest& request) {
-  if (request.get_flag("quorum") && sources.get_replica_health().reachable_peer_count == 0) {
+  const ReplicaHealth health = sources.get_replica_health();
+  if (request.get_flag("quorum") && !health.stall_error.empty()) {
+    throw UnavailableError("{}", health.stall_error);
+  }
+  if (request.get_flag("quorum") && health.reachable_peer_count == 0) {
     throw UnavailableError("no quorum: this replica reaches no other replica of its shard");
   }
   return {format_json(describe_local_replica(context, sources))};

@@ -1,5 +1,7 @@
 #include "collector/node/api_host.h"
 
+#include <functional>
+#include <string>
 #include <utility>
 
 #include "common/config/secrets.h"
@@ -10,6 +12,28 @@ namespace {
 template <typename Result>
 bool is_future_ready(const std::future<Result>& future) {
   return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+}
+
+// Status 503 makes clients try another collector, whose disk may work.
+ApiResponse run_route(const ApiRoute& route, const ApiRequest& request,
+                      const std::function<ReplicaHealth()>& get_health) {
+  const bool needs_store = !route.is_public && route.path != "/v1/status" &&
+                           route.path != "/v1/replica" && !route.path.starts_with("/v1/revision");
+  if (!needs_store) return route.handle(request);
+  if (const std::string error = get_health().stall_error; !error.empty()) {
+    throw UnavailableError("{}", error);
+  }
+  try {
+    return route.handle(request);
+  } catch (const InputError&) {
+    throw;
+  } catch (const UnavailableError&) {
+    throw;
+  } catch (const std::exception& error) {
+    const ReplicaHealth health = get_health();
+    if (health.read_error.empty() && health.write_error.empty()) throw;
+    throw UnavailableError("{}; this collector's disk is failing", error.what());
+  }
 }
 
 }  // namespace
@@ -70,7 +94,8 @@ ApiResponse ApiHost::handle_request(size_t route_index, const ApiRequest& reques
     void operator()(const ByteSink& sink) const { write_body(sink); }
   };
   const std::shared_ptr<ApiServices> services = get_services();
-  ApiResponse response = services->get_routes()[route_index].handle(request);
+  ApiResponse response =
+      run_route(services->get_routes()[route_index], request, environment_.get_replica_health);
   if (response.write_body) response.write_body = Stream{services, std::move(response.write_body)};
   return response;
 }

@@ -18,6 +18,7 @@
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
 #include "common/revision/server.h"
+#include "common/storage/monitored_disk.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -43,6 +44,17 @@ MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& optio
   return maintenance;
 }
 
+ReplicaHealth read_health(const Replica& replica, const MonitoredDisk& disk) {
+  constexpr int64_t kDiskStallUs = 10 * kSecondUs;
+  ReplicaHealth health = replica.get_health();
+  if (const auto call = disk.find_oldest_call(); call && call->duration_us >= kDiskStallUs) {
+    health.stall_error =
+        fmt::format("an access to {} in the data directory has been blocked for {} s", call->path,
+                    call->duration_us / kSecondUs);
+  }
+  return health;
+}
+
 // Returns 0 unless a peer's clock has been compared with this replica's.
 Epoch get_shard_open_epoch(const Timing& timing, const ReplicaHealth& health) {
   return health.reachable_peer_count == 0 ? 0 : timing.get_epoch(health.open_epoch_start_us);
@@ -62,14 +74,15 @@ void run_collector(const CollectorNodeOptions& options) {
     runtime_options.connection_thread_count = thread_count;
   const NodeId self{Role::kCollector, options.index};
   NodeRuntime runtime(deployment, self, runtime_options);
-  const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
-  claim_data_directory(*disk, deployment.shard_seed, options.index / kReplicaCount);
+  MonitoredDisk disk(open_disk(options.node.data_directory));
   ArrivalNotifier arrivals;
   StoreOptions store_options{thread_count, timing};
   store_options.max_pending_bytes =
       std::min(store_options.max_pending_bytes, read_memory_limit_bytes() / 8);
   store_options.handle_arrival = std::bind_front(&ArrivalNotifier::notify_listeners, &arrivals);
-  LocalStore local_store(*disk, std::move(store_options));
+  LocalStore local_store(disk, std::move(store_options));
+  claim_data_directory(local_store, deployment.shard_seed, deployment.get_shard_layout(),
+                       options.index / kReplicaCount);
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);
@@ -103,10 +116,11 @@ void run_collector(const CollectorNodeOptions& options) {
       executor->stop();
     }
   };
-  api.emplace(loaded,
-              ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals,
-                             versions, revisions, std::bind_front(&Replica::get_health, &replica),
-                             misdating_step, options.address_index});
+  api.emplace(
+      loaded,
+      ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
+                     revisions, std::bind_front(read_health, std::cref(replica), std::cref(disk)),
+                     misdating_step, options.address_index});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;

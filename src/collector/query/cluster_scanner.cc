@@ -13,7 +13,8 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
                                std::vector<uint16_t> remote_shards)
     : context_(context),
       limits_(std::move(limits)),
-      local_scanner_{context.store, merge_service, limits_.threads, limits_.get_open_epoch_bytes()},
+      local_scanner_{context.store, merge_service, limits_.threads, limits_.get_open_epoch_bytes(),
+                     /*is_handler_repeatable=*/query.kind == ResultKind::kRows && !query.order},
       shard_request_(std::move(request)),
       query_(std::move(query)),
       remote_shards_(std::move(remote_shards)),

@@ -23,6 +23,12 @@ void CatchUp::restart_sessions() {
   add_sessions(startup_sessions_, 0, kFirstTimedEpoch - 1);
 }
 
+void CatchUp::repeat_start() {
+  start_us_ = store_.get_elapsed_us();
+  first_own_epoch_ = kLastEpoch + 1;
+  restart_sessions();
+}
+
 void CatchUp::add_lost_epochs(const EpochIntervals& epochs) {
   for (const auto& [begin, end] : epochs) add_sessions(loss_sessions_, begin, end - 1);
 }
@@ -78,6 +84,25 @@ void CatchUp::set_time(int64_t now_us) {
   first_future_epoch_ = get_first_epoch_after(elapsed_us);
   first_own_epoch_ = is_held ? kLastEpoch + 1 : get_first_epoch_after(start_us_);
   first_epoch_after_reopening_ = get_first_epoch_after(reopening_us_);
+}
+
+// A disk with records is far more often current than outdated, and a repeated period can last days.
+void CatchUp::add_repeated_epoch(Epoch last_repeated_epoch) {
+  if (!initial_epochs_.empty() && initial_epochs_.back().end > kFirstTimedEpoch) return;
+  last_repeated_epoch_ = std::max(last_repeated_epoch_, last_repeated_epoch);
+}
+
+bool CatchUp::has_pending_repeated_epoch(Epoch first, Epoch last) const {
+  const EpochIntervals epochs = normalize_ranges(
+      {{std::max(first, kFirstTimedEpoch), std::min(last, last_repeated_epoch_) + 1}});
+  return !epochs.empty() && std::ranges::any_of(startup_sessions_, [&](const SyncSession& session) {
+    const EpochIntervals pending_epochs = intersect_ranges(
+        epochs, normalize_ranges({{session.get_scope().first, session.get_pending_end()}}));
+    const bool is_replaced_by_witness = witness_ && session.get_scope().peer != witness_;
+    return !(is_replaced_by_witness ? intersect_ranges(pending_epochs, unproven_epochs_)
+                                    : pending_epochs)
+                .empty();
+  });
 }
 
 void CatchUp::advance_sessions(int64_t now_us) {

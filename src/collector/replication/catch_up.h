@@ -21,6 +21,8 @@ class CatchUp {
 
   // Forgets all progress.
   void restart_sessions();
+  // The same, and the epochs that have begun until now count as a former process's.
+  void repeat_start();
   void add_lost_epochs(const EpochIntervals& epochs);
   // Retention accepts the epochs in [first, end) again, after it had deleted them.
   void add_reopened_epochs(Epoch first, Epoch end);
@@ -29,6 +31,8 @@ class CatchUp {
                        EpochIntervals unproven_epochs);
   // Determines which epochs began before this process. `now_us` is the latest credible time.
   void set_time(int64_t now_us);
+  // See ReplicaState.
+  void add_repeated_epoch(Epoch last_repeated_epoch);
 
   void advance_sessions(int64_t now_us);
   void handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
@@ -43,6 +47,9 @@ class CatchUp {
   // With `peer`, only the epochs that wait for that replica.
   EpochIntervals list_pending_epochs(std::optional<ReplicaIndex> peer = {}) const;
   bool has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer = {}) const;
+  // True if this replica started without records, and an epoch in [first, last] that a peer's clock
+  // repeats has not been copied from both peers. It may have begun before the start after all.
+  bool has_pending_repeated_epoch(Epoch first, Epoch last) const;
   // True if an epoch in [first, last] waits until `peer` can read it.
   bool is_awaiting_readable_epoch(Epoch first, Epoch last, ReplicaIndex peer) const;
 
@@ -55,9 +62,10 @@ class CatchUp {
   const Timing timing_;
   LocalStore& store_;
   PeerGroup& peers_;
-  const int64_t start_us_;         // On the store's clock.
+  int64_t start_us_;               // On the store's clock.
   EpochIntervals initial_epochs_;  // Those that the disk held at the start.
   Epoch first_future_epoch_ = kLastEpoch + 1;
+  Epoch last_repeated_epoch_ = 0;
   Epoch first_own_epoch_ = kLastEpoch + 1;
   std::list<SyncSession> startup_sessions_;
   std::optional<Epoch> first_undeleted_epoch_;

@@ -5,13 +5,13 @@
 
 namespace flowstitch::collector {
 
-void Maintenance::handle_tick(int64_t now_us, const ShardClock& clock) {
+void Maintenance::handle_tick(int64_t now_us, const ShardClock& clock, bool has_write_error) {
   // The schedule moves with a clock that is set back.
   const int64_t step_us = now_us - std::exchange(last_tick_us_, now_us);
   for (int64_t* time_us : {&next_retention_us_, &next_scrub_us_, &scrub_start_us_}) {
     if (step_us < 0 && *time_us != INT64_MAX) *time_us += step_us;
   }
-  if (now_us >= next_retention_us_) start_retention(clock);
+  if (now_us >= next_retention_us_) start_retention(clock, has_write_error);
   if (retention_.get_expiry_boundary() != submitted_expiry_boundary_) start_boundary_write();
   if (now_us >= next_scrub_us_) start_scrub(now_us);
 }
@@ -30,13 +30,13 @@ void Maintenance::save_expiry_boundary() {
   }
 }
 
-void Maintenance::start_retention(const ShardClock& clock) {
+void Maintenance::start_retention(const ShardClock& clock, bool has_write_error) {
   next_retention_us_ = INT64_MAX;
   write_executor_.submit_task(
-      [this, clock] {
+      [this, clock, has_write_error] {
         try {
           store_.retry_unreadable_epochs();
-          retention_.apply_limits(clock);
+          retention_.apply_limits(clock, has_write_error);
           store_.write_index_files();
         } catch (const Error& error) {
           log_error("store maintenance failed: {}", error.what());

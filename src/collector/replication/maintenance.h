@@ -30,13 +30,13 @@ class Maintenance {
         write_executor_(write_executor),
         scrub_executor_(scrub_executor) {}
 
-  void handle_tick(int64_t now_us, const ShardClock& clock);
+  void handle_tick(int64_t now_us, const ShardClock& clock, bool has_write_error);
   const RetentionPolicy& get_retention() const { return retention_; }
   RetentionPolicy& get_retention() { return retention_; }
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
 
  private:
-  void start_retention(const ShardClock& clock);
+  void start_retention(const ShardClock& clock, bool has_write_error);
   void start_boundary_write();
   void save_expiry_boundary();
   void restore_omitted_objects();

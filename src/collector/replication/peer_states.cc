@@ -92,6 +92,14 @@ bool PeerStates::has_peer_withdrawing_expiry() const {
   });
 }
 
+Epoch PeerStates::get_last_repeated_epoch() const {
+  Epoch epoch = 0;
+  for (const auto& [index, peer] : peers_) {
+    epoch = std::max<Epoch>(epoch, peer.state.last_repeated_epoch());
+  }
+  return epoch;
+}
+
 bool PeerStates::has_state_since(int64_t time_us) const {
   return std::ranges::any_of(
       peers_, [&](const auto& entry) { return entry.second.state.time_us() >= time_us; });

@@ -27,6 +27,8 @@ class PeerStates {
   Epoch compute_expiry_boundary(Epoch own_first_unexpired_epoch) const;
   // See ReplicaState. Only reachable peers count.
   bool has_peer_withdrawing_expiry() const;
+  // The greatest that a peer has stated. See ReplicaState.
+  Epoch get_last_repeated_epoch() const;
   uint32_t get_max_shard_count() const;
   // True if a peer has stated its shard count at `time_us` or later, by its own clock.
   bool has_state_since(int64_t time_us) const;

@@ -56,6 +56,13 @@ std::vector<StoredObject> read_selected_objects(LocalStore& store, const QuorumR
   return objects;
 }
 
+bool has_same_objects(const QuorumResult& left, const QuorumResult& right) {
+  const auto get_identity = [](const EpochSelection& selection) {
+    return std::pair(selection.epoch, selection.compute_total_digest());
+  };
+  return std::ranges::equal(left.selections, right.selections, {}, get_identity, get_identity);
+}
+
 bool has_served_epoch_before(const LocalStore& store, Epoch first, Epoch last, Epoch end) {
   first = std::max(first, store.get_first_shard_epoch());
   return first <= last && first < end;

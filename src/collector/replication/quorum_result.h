@@ -26,6 +26,8 @@ std::vector<EpochDigest> make_digests(const LocalStore& store, const QuorumResul
 std::vector<StoredObject> read_selected_objects(LocalStore& store, const QuorumResult& result,
                                                 std::span<const ObjectKind> kinds);
 
+bool has_same_objects(const QuorumResult& left, const QuorumResult& right);
+
 // True if [first, last] has a timed epoch before `end` that has not expired on the shard.
 bool has_served_epoch_before(const LocalStore& store, Epoch first, Epoch last, Epoch end);
 // True if this replica has deleted epochs in [first, last] that the other two may still serve.

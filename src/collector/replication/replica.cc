@@ -6,6 +6,7 @@
 
 #include "collector/replication/digest_comparison.h"
 #include "common/base/log.h"
+#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 
@@ -27,6 +28,12 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       read_error_repair_(timing_, store_, peers_),
       witness_(timing_, store_, peers_) {
   set_shards(options.shards);
+  for (const EpochSelection& newest :
+       store_.select_epochs(kFirstTimedEpoch, kLastEpoch, kMaxFenceLeadEpochCount + 2)) {
+    if (!store_.list_ids(newest.epoch, ObjectKind::kManifest).empty()) {
+      latest_open_epoch_ = newest.epoch;
+    }
+  }
   peers_.raise_own_incarnation(std::max<int64_t>(now_us, 1));
   update_shared_state(now_us);
   add_sessions(anti_entropy_sessions_, SyncMode::kAntiEntropy, 0, kLastEpoch);
@@ -65,7 +72,7 @@ void Replica::handle_tick(int64_t now_us) {
   advance_all(now_us);
   advance_handover();
   const ShardClock clock = peer_states_.get_shard_clock(now_us);
-  maintenance_.handle_tick(now_us, clock);
+  maintenance_.handle_tick(now_us, clock, !writer_.get_error().empty());
   const std::scoped_lock lock(health_mutex_);
   health_ = {.reachable_peer_count = peer_states_.count_reachable_peers(),
              .is_caught_up = !handover_ && !catch_up_.has_pending_epoch(0, kLastEpoch),
@@ -118,6 +125,11 @@ bool Replica::is_caught_up(Epoch first, Epoch last) const {
          !catch_up_.has_pending_epoch(first, last);
 }
 
+// New objects of a repeated epoch are acknowledged nevertheless, so that no spool overflows.
+bool Replica::can_answer(Epoch first, Epoch last) const {
+  return is_caught_up(first, last) && !catch_up_.has_pending_repeated_epoch(first, last);
+}
+
 void Replica::update_expiry_boundary(const ShardClock& clock) {
   RetentionPolicy& retention = maintenance_.get_retention();
   is_withdrawing_expiry_ = is_withdrawing_expiry_ && catch_up_.is_starting();
@@ -145,6 +157,11 @@ void Replica::update_shared_state(int64_t now_us) {
   update_announced_shard_count(next_epoch);
   state.set_shard_count(std::max(shards_.get_shard_count(next_epoch), announced_shard_count_));
   state.set_is_withdrawing_expiry(is_withdrawing_expiry_);
+  const Epoch open_epoch = timing_.get_epoch(now_us);
+  latest_open_epoch_ = std::max(latest_open_epoch_, open_epoch);
+  if (open_epoch < latest_open_epoch_) last_repeated_epoch_ = latest_open_epoch_;
+  state.set_last_repeated_epoch(last_repeated_epoch_);
+  catch_up_.add_repeated_epoch(peer_states_.get_last_repeated_epoch());
   peers_.set_own_state(std::move(state));
   store_.set_first_shard_epoch(
       std::max(peer_states_.compute_first_shard_epoch(first_unexpired_epoch), first_stored_epoch_));
@@ -206,6 +223,9 @@ bool Replica::supersede_incarnation(uint64_t known_incarnation) {
     // The incarnation may be a successor's, which can have acknowledged objects of any epoch.
     log_warning("another process has run as this collector; comparing all epochs with both peers");
     catch_up_.add_lost_epochs({{0, kLastEpoch + 1}});
+  } else {
+    // This process may have been replaced before it reached a peer, so it counts as starting now.
+    catch_up_.repeat_start();
   }
   return true;
 }
@@ -287,7 +307,7 @@ void Replica::handle_sync_request(int64_t now_us, ReplicaIndex peer,
       subtract_ranges(intersect_ranges(unreadable_epochs, {{first, request.last_epoch() + 1}}),
                       {{kFirstTimedEpoch, reply.first_retained_epoch()}});
   *reply.mutable_unreadable_epochs() = encode_epoch_intervals(unreadable_epochs);
-  reply.set_is_caught_up(unreadable_epochs.empty() && is_caught_up(first, request.last_epoch()));
+  reply.set_is_caught_up(unreadable_epochs.empty() && can_answer(first, request.last_epoch()));
   if (auto proof = witness_.find_proof(peer, header.incarnation())) {
     *reply.mutable_handover() = std::move(*proof);
   }

@@ -73,6 +73,7 @@ class Replica final : public StateMachine {
 
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
   bool is_caught_up(Epoch first, Epoch last) const;
+  bool can_answer(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
   void update_announced_shard_count(Epoch next_epoch);
   bool lacks_added_shard() const;
@@ -88,6 +89,7 @@ class Replica final : public StateMachine {
   bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(int64_t now_us, const ObjectId& id);
   bool is_fenced(int64_t now_us, const ObjectId& id);
+  bool can_acknowledge(Epoch epoch) const;
   void request_deferred_uploads(int64_t now_us);
   void send_acknowledgements();
   void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
@@ -129,6 +131,8 @@ class Replica final : public StateMachine {
                                 store_.get_expiry_boundary() == kFirstTimedEpoch &&
                                 !store_.select_epochs(kFirstTimedEpoch, kLastEpoch, 1).empty();
   bool has_peer_confirmation_ = false;  // A peer has known this process as the newest one.
+  Epoch latest_open_epoch_ = 0;         // By this replica's clock or, at the start, its records.
+  Epoch last_repeated_epoch_ = 0;       // See ReplicaState.
   uint64_t handled_loss_count_ = 0;
   Epoch handled_first_retained_epoch_ = store_.get_first_retained_epoch();
   std::pair<Epoch, Epoch> handled_evicted_epochs_;

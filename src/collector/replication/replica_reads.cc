@@ -32,7 +32,7 @@ void Replica::write_quorum(int64_t now_us, const StoredObject& object,
 }
 
 void Replica::advance_read(int64_t now_us, QuorumRead& read) {
-  if (!is_caught_up(read.first, read.last)) return read.sessions.clear();
+  if (!can_answer(read.first, read.last)) return read.sessions.clear();
   if (read.sessions.empty() && (!read.written_id || store_.contains_object(*read.written_id))) {
     add_sessions(read.sessions, SyncMode::kQuorumRead, read.first, read.last);
     if (read.written_id && !read.local_write_end_us) read.local_write_end_us = now_us;
@@ -105,7 +105,7 @@ std::string Replica::describe_read_failure(const QuorumRead& read) const {
     return fmt::format("{}; make the file readable, or remove it if it is lost", error);
   }
   if (!writer_.get_error().empty()) return writer_.get_error();
-  const bool is_catching_up = !is_caught_up(read.first, read.last);
+  const bool is_catching_up = !can_answer(read.first, read.last);
   std::vector<uint16_t> silent_collectors;
   for (const ReplicaIndex peer : peers_.get_peers()) {
     if (catch_up_.is_awaiting_readable_epoch(read.first, read.last, peer)) {
@@ -114,8 +114,9 @@ std::string Replica::describe_read_failure(const QuorumRead& read) const {
           "the file",
           peers_.get_collector_index(peer));
     }
-    const bool is_needed =
-        !is_catching_up || catch_up_.has_pending_epoch(read.first, read.last, peer);
+    const bool is_needed = !is_catching_up ||
+                           catch_up_.has_pending_epoch(read.first, read.last, peer) ||
+                           catch_up_.has_pending_repeated_epoch(read.first, read.last);
     if (is_needed && !peer_states_.has_contact_within(peer, get_read_timeout_us(timing_) / 2)) {
       silent_collectors.push_back(peers_.get_collector_index(peer));
     }
@@ -134,7 +135,7 @@ std::string Replica::describe_read_failure(const QuorumRead& read) const {
 void Replica::finish_reads(int64_t now_us) {
   for (auto read = reads_.begin(); read != reads_.end();) {
     // A peer's clock may have revealed that these epochs began before this process.
-    if (!is_caught_up(read->first, read->last)) read->sessions.clear();
+    if (!can_answer(read->first, read->last)) read->sessions.clear();
     std::optional<QuorumResult> result = get_read_result(now_us, *read);
     if (!result) {
       ++read;

@@ -25,6 +25,11 @@ bool is_authorized(NodeId writer, const ObjectId& id) {
          (id.kind == ObjectKind::kVersion || id.kind == ObjectKind::kFence);
 }
 
+// The oldest unexpired epoch is kept only as the predecessor of the next one.
+bool is_unserved(Epoch epoch, Epoch first_unexpired_epoch) {
+  return first_unexpired_epoch > kFirstTimedEpoch && epoch <= first_unexpired_epoch;
+}
+
 // A stored object that cannot be decoded would fail every query or report of its epoch.
 bool is_well_formed(const ObjectId& id, std::string_view content) {
   try {
@@ -55,6 +60,9 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     return send_upload_reply(source, id, pb::UploadReply::DEFERRED, /*expected_shard_count=*/0,
                              /*is_future_epoch=*/id.epoch > timing_.get_epoch(now_us));
   }
+  if (is_unserved(id.epoch, maintenance_.get_retention().get_expiry_boundary())) {
+    return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+  }
   const std::optional<ObjectRecord> stored = store_.read_verified_object(id);
   if (stored && stored->info.checksum != upload.checksum() && is_router_object(id)) {
     log_error("refusing {}: it is stored with other content", format_object_id(id));
@@ -78,7 +86,7 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     }
     writer_.add_object(now_us, id, message.payload, upload.checksum());
   }
-  if (!is_caught_up(id.epoch, id.epoch)) send_upload_reply(source, id, pb::UploadReply::DEFERRED);
+  if (!can_acknowledge(id.epoch)) send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   unanswered_uploads_.emplace(id, source);
 }
 
@@ -102,9 +110,16 @@ bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {
     return true;
   }
   // Retention is about to accept the present epochs again.
-  const Epoch first_retained_epoch = store_.get_first_retained_epoch();
-  return is_expired(id.epoch, first_retained_epoch) &&
-         hides_present(first_retained_epoch, timing_.get_epoch(now_us));
+  const Epoch vote = std::max(store_.get_first_retained_epoch(),
+                              maintenance_.get_retention().get_first_unexpired_epoch());
+  return id.epoch <= vote && hides_present(vote, timing_.get_epoch(now_us));
+}
+
+// Two votes expire an epoch and two acknowledgements save an object, so one replica would have
+// given both. An object that it acknowledges before its vote postpones the age limit instead.
+bool Replica::can_acknowledge(Epoch epoch) const {
+  return is_caught_up(epoch, epoch) &&
+         !is_unserved(epoch, maintenance_.get_retention().get_first_unexpired_epoch());
 }
 
 bool Replica::is_refused(int64_t now_us, const ObjectId& id) {
@@ -148,7 +163,7 @@ void Replica::send_acknowledgements() {
   std::erase_if(unanswered_uploads_, [&](const auto& upload) {
     const auto& [id, writer] = upload;
     if (writer_.is_pending(id) || !is_caught_up(id.epoch, id.epoch)) return false;
-    if (writer_.get_error().empty() && store_.contains_object(id)) {
+    if (can_acknowledge(id.epoch) && writer_.get_error().empty() && store_.contains_object(id)) {
       send_upload_reply(writer, id, pb::UploadReply::DURABLE);
     }
     return true;

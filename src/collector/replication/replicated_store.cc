@@ -1,10 +1,27 @@
 #include "collector/replication/replicated_store.h"
 
 #include <filesystem>
+#include <functional>
+#include <optional>
 
 #include "collector/replication/pinned_snapshot.h"
 
 namespace flowstitch::collector {
+
+// A read that finds a corrupt object discards it. The next quorum read waits for its repair.
+template <typename Read>
+auto ReplicatedStore::read_with_repair(Epoch first, Epoch last, const Read& read) {
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const QuorumResult result = wait_for_read(first, last);
+    try {
+      return read(result);
+    } catch (const UnavailableError&) {
+      const bool has_loss = result.error.empty() && result.loss_count != store_.get_loss_count();
+      if (!has_loss || attempt_count == kMaxAttemptCount) throw;
+    }
+  }
+}
 
 void ReplicatedStore::open() {
   const std::scoped_lock lock(mutex_);
@@ -27,16 +44,18 @@ EpochSnapshotPointer ReplicatedStore::read_local(Epoch epoch) {
 }
 
 std::vector<EpochSnapshotPointer> ReplicatedStore::read_retained(Epoch first, Epoch last) {
-  return make_snapshots(store_, wait_for_read(first, last));
+  return read_with_repair(first, last, std::bind_front(make_snapshots, std::ref(store_)));
 }
 
 std::vector<EpochDigest> ReplicatedStore::read_quorum_digests(Epoch first, Epoch last) {
-  return make_digests(store_, wait_for_read(first, last));
+  return read_with_repair(first, last, std::bind_front(make_digests, std::cref(store_)));
 }
 
 std::vector<StoredObject> ReplicatedStore::read_quorum_objects(
     Epoch epoch, const std::vector<ObjectKind>& kinds) {
-  return read_selected_objects(store_, wait_for_read(epoch, epoch), kinds);
+  return read_with_repair(epoch, epoch, [&](const QuorumResult& result) {
+    return read_selected_objects(store_, result, kinds);
+  });
 }
 
 std::shared_ptr<PinnedSnapshot> ReplicatedStore::pin_epochs(Epoch first, Epoch last) {
@@ -74,12 +93,18 @@ std::string ReplicatedStore::get_cache_path(Epoch epoch) {
 }
 
 QuorumResult ReplicatedStore::wait_for_read(Epoch first, Epoch last) {
-  if (const auto snapshot = SnapshotScope::get_snapshot()) {
-    if (auto result = snapshot->select_epochs(store_, first, last)) return *std::move(result);
-  }
-  return wait_for_result([this, first, last](int64_t now_us, auto handler) {
+  const auto snapshot = SnapshotScope::get_snapshot();
+  std::optional<QuorumResult> pinned =
+      snapshot ? snapshot->select_epochs(store_, first, last) : std::nullopt;
+  if (pinned && pinned->loss_count == store_.get_loss_count()) return *std::move(pinned);
+  QuorumResult result = wait_for_result([this, first, last](int64_t now_us, auto handler) {
     replica_.read_quorum(now_us, first, last, std::move(handler));
   });
+  // A repaired object has a new position, which the pinned selections do not include.
+  if (pinned && result.error.empty() && !has_same_objects(*pinned, result)) {
+    return {"records have arrived while this replica was restoring a corrupt object; retry"};
+  }
+  return result;
 }
 
 QuorumResult ReplicatedStore::wait_for_result(

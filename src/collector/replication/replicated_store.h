@@ -38,6 +38,8 @@ class ReplicatedStore final : public ObjectStore {
   std::string get_cache_path(Epoch epoch) override;
 
  private:
+  template <typename Read>
+  auto read_with_repair(Epoch first, Epoch last, const Read& read);
   QuorumResult wait_for_read(Epoch first, Epoch last);
   QuorumResult wait_for_result(std::function<void(int64_t, Replica::QuorumHandler)> start_call);
 

@@ -1,6 +1,7 @@
 #include "collector/replication/retention_policy.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
@@ -25,7 +26,7 @@ uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_
   return std::max(capacity_bytes / 100 * kDefaultCapacityPercent, used_bytes);
 }
 
-void RetentionPolicy::apply_limits(const ShardClock& clock) {
+void RetentionPolicy::apply_limits(const ShardClock& clock, bool has_write_error) {
   store_.admit_epochs_before(get_first_future_epoch(clock));
   reopen_present_epochs(clock);
   if (!hides_present(store_.get_first_retained_epoch(), clock.open_epoch)) {
@@ -35,7 +36,7 @@ void RetentionPolicy::apply_limits(const ShardClock& clock) {
   apply_age_limit(clock, epochs);
   const auto first_retained =
       std::ranges::lower_bound(epochs, store_.get_first_retained_epoch(), {}, &EpochUsage::epoch);
-  apply_size_limit(clock, {first_retained, epochs.end()});
+  apply_size_limit(clock, {first_retained, epochs.end()}, has_write_error);
 }
 
 void RetentionPolicy::adopt_expiry_boundary(Epoch boundary, const ShardClock& clock) {
@@ -58,6 +59,24 @@ Epoch RetentionPolicy::get_first_recent_epoch(const ShardClock& clock) const {
   return std::max(clock.open_epoch, kFirstTimedEpoch + retained_count) - retained_count;
 }
 
+// The store's clock stands still between processes. A start with fast clocks, like one after a long
+// outage, thus looks like a forward step from the last epoch that a router has uploaded.
+void RetentionPolicy::recall_last_open_epoch(const ShardClock& clock,
+                                             std::span<const EpochUsage> epochs) {
+  // Controllers and the feed write further epochs, but each costs an index file here.
+  constexpr size_t kMaxSkippedEpochCount = 32;
+  const auto end = std::ranges::upper_bound(epochs, clock.open_epoch, {}, &EpochUsage::epoch);
+  const std::span<const EpochUsage> begun_epochs(epochs.begin(), end);
+  for (const EpochUsage& usage :
+       begun_epochs.last(std::min(begun_epochs.size(), kMaxSkippedEpochCount)) |
+           std::views::reverse) {
+    if (store_.list_ids(usage.epoch, ObjectKind::kManifest).empty()) continue;
+    recent_open_epochs_[store_.get_elapsed_us() - std::max<int64_t>(usage.min_age_us, 1)] =
+        usage.epoch + 1;  // A manifest follows its epoch.
+    return;
+  }
+}
+
 // After a forward step, the last epochs before the step stay protected for their usual time.
 Epoch RetentionPolicy::find_first_protected_epoch(const ShardClock& clock,
                                                   std::span<const EpochUsage> epochs) {
@@ -65,6 +84,7 @@ Epoch RetentionPolicy::find_first_protected_epoch(const ShardClock& clock,
   const auto count_epochs_since = [&](int64_t time_us) {
     return timing_.get_epoch(elapsed_us - time_us);
   };
+  if (recent_open_epochs_.empty()) recall_last_open_epoch(clock, epochs);
   std::erase_if(recent_open_epochs_, [&](const auto& entry) {
     return count_epochs_since(entry.first) > kProtectedEpochCount;
   });
@@ -115,8 +135,8 @@ void RetentionPolicy::apply_age_limit(const ShardClock& clock, std::span<const E
 }
 
 // The data that arrived first goes first, even if a wrong clock has dated it in the future.
-void RetentionPolicy::apply_size_limit(const ShardClock& clock,
-                                       std::span<const EpochUsage> epochs) {
+void RetentionPolicy::apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs,
+                                       bool has_write_error) {
   const auto find_epoch = [&](Epoch epoch) {
     return std::ranges::lower_bound(epochs, epoch, {}, &EpochUsage::epoch);
   };
@@ -125,6 +145,8 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock,
   auto future = clock.is_confirmed ? find_epoch(get_first_future_epoch(clock)) : epochs.end();
   const uint64_t max_bytes = get_max_bytes();
   const uint64_t expiry_bytes = max_bytes - max_bytes / 100 * kExpiryMarginPercent;
+  // A store on a full disk cannot grow beyond a limit that equals its size.
+  const uint64_t deletion_bytes = has_write_error ? expiry_bytes : max_bytes;
   const int64_t protected_us = static_cast<int64_t>(kProtectedEpochCount) * timing_.epoch_us;
   // Each run would otherwise delete further epochs for the bytes of the same failed deletion.
   uint64_t used_bytes = store_.get_used_bytes() - store_.count_unremoved_bytes();
@@ -135,10 +157,10 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock,
     if (!is_future && past == past_end) return;
     const EpochUsage& usage = is_future ? *future++ : *past++;
     if (!is_future) expire_epochs_before(usage.epoch + 1);
-    if (used_bytes > max_bytes) {
+    if (used_bytes > deletion_bytes) {
       early_deletion_count_ += usage.epoch >= get_first_recent_epoch(clock) ? 1 : 0;
       log_warning("deleting epoch {} before its retention age: {} bytes exceed the limit of {}",
-                  usage.epoch, used_bytes, max_bytes);
+                  usage.epoch, used_bytes, deletion_bytes);
       if (is_future) {
         store_.evict_future_epoch(usage.epoch);
       } else {

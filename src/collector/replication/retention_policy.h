@@ -39,7 +39,7 @@ class RetentionPolicy {
         expiry_boundary_(store.get_expiry_boundary()) {}
 
   // Changes the store's files, and throws Error.
-  void apply_limits(const ShardClock& clock);
+  void apply_limits(const ShardClock& clock, bool has_write_error = false);
 
   // The remaining methods are thread-safe.
 
@@ -63,10 +63,12 @@ class RetentionPolicy {
 
  private:
   Epoch get_first_recent_epoch(const ShardClock& clock) const;
+  void recall_last_open_epoch(const ShardClock& clock, std::span<const EpochUsage> epochs);
   Epoch find_first_protected_epoch(const ShardClock& clock, std::span<const EpochUsage> epochs);
   void reopen_present_epochs(const ShardClock& clock);
   void apply_age_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
-  void apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
+  void apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs,
+                        bool has_write_error);
   void expire_epochs_before(Epoch end);
 
   const Timing timing_;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "collector/replication/retention_marker.h"
 #include "tests/collector/replication/test_shard.h"
 
@@ -162,6 +164,47 @@ TEST_F(ClockStepTest, ASpooledEpochFromAFastClockIsNeverSaved) {
   run_for(4 * kTiming.epoch_us);
   EXPECT_EQ(get_result(make_manifest(kEpoch + 3)), false);
   EXPECT_EQ(read_quorum(0), Contents());
+}
+
+class RepeatedEpochTest : public ClockStepTest {
+ protected:
+  static constexpr Epoch kSavedEpoch = kEpoch + 100;
+
+  // Only replicas 0 and 1 save an epoch. Then replica 0 loses its disk, replica 1 stops, and all
+  // clocks are set back.
+  Contents lose_one_copy_and_set_clocks_back(bool is_replica_2_running) {
+    if (!is_replica_2_running) stop_replica(2);
+    isolate_node(get_collector(2));
+    now_us_ = kTiming.get_start_us(kSavedEpoch);
+    Contents contents = save_open_epoch();
+    start_writer(kRouter);
+    blocked_links_.clear();
+    stop_replica(1);
+    get_disk(0) = {};
+    now_us_ = kTiming.get_start_us(kEpoch + 50);
+    start_replica(0);
+    if (!is_replica_2_running) start_replica(2);
+    run_for(2 * kTiming.epoch_us);
+    return contents;
+  }
+};
+
+TEST_F(RepeatedEpochTest, WipedReplicaSavesButDoesNotServeItWithoutBothPeers) {
+  const Contents expected = lose_one_copy_and_set_clocks_back(/*is_replica_2_running=*/true);
+  for (const uint16_t index : {0, 2})
+    EXPECT_NE(get_read_error(index, kSavedEpoch, kSavedEpoch), "");
+  EXPECT_NE(get_read_error(0, kSavedEpoch).find("reconnect collector 1"), std::string::npos);
+  EXPECT_EQ(get_read_error(0, kSavedEpoch + 2), "");
+  save_open_epoch();
+  start_replica(1);
+  EXPECT_EQ(read_quorum(0, kSavedEpoch, kSavedEpoch), expected);
+}
+
+// Open: neither running replica has ever seen the later time.
+TEST_F(RepeatedEpochTest, IsServedIncompleteIfTheOtherReplicaWasStoppedThroughout) {
+  lose_one_copy_and_set_clocks_back(/*is_replica_2_running=*/false);
+  const std::string read_error = get_read_error(0, kSavedEpoch, kSavedEpoch);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_error, ""), "read_error");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // What a shard remembers of expired and deleted epochs across restarts and replacements.
+#include <gtest/gtest-spi.h>
+
 #include "tests/collector/replication/test_shard.h"
 
 namespace flowstitch::collector {
@@ -174,6 +176,67 @@ TEST_F(ExpiryTest, RemovingAMarkerKeepsEpochsExpiredThatNoReplicaHolds) {
       EXPECT_EQ(get_first_served_epoch(reader), kFirstServedEpoch);
     }
   }
+}
+
+TEST_F(ExpiryTest, NoRecordIsSavedInAnEpochThatASecondVoteWouldExpire) {
+  const MaintenanceOptions short_retention{.retention_us = kTiming.epoch_us};
+  for (const uint16_t index : {0, 1}) start_replica(index, short_retention);
+  upload_epochs(kEpoch - 20, kEpoch - 20);
+  isolate_node(get_collector(1));
+  run_for(3 * kTiming.epoch_us);
+  const StoredObject earlier_batch = make_batch(kEpoch - 30, 0);
+  upload_objects({earlier_batch});
+  run_for(kSecondUs / 2);
+  EXPECT_EQ(get_result(earlier_batch), std::nullopt);
+  blocked_links_.clear();
+  run_for(kTiming.epoch_us);
+  ASSERT_GT(get_first_served_epoch(2), earlier_batch.id.epoch);
+  EXPECT_EQ(get_result(earlier_batch), false);
+}
+
+TEST_F(ExpiryTest, TwoFastClocksAtTheStartDoNotExposeTheLastEpochsToTheSizeLimit) {
+  upload_epochs(kEpoch - 9, kEpoch);
+  now_us_ += 1000 * kTiming.epoch_us;
+  start_all_replicas({.retention_bytes = 1});
+  run_for(kSecondUs / 2);
+  upload_objects({make_batch(kTiming.get_epoch(now_us_), 0)});
+  run_for(2 * kSecondUs);
+  for (const uint16_t index : {0, 1, 2}) {
+    EXPECT_LE(get_process(index).store->get_first_retained_epoch(), kEpoch - 1);
+  }
+  run_for(8 * kTiming.epoch_us);
+  EXPECT_GT(get_process(0).store->get_first_retained_epoch(), kEpoch);
+}
+
+TEST_F(ExpiryTest, DiskThatIsFullAtTheStartSavesAgainWithTheDefaultLimit) {
+  upload_epochs(kEpoch - 19, kEpoch - 1);
+  const uint64_t used_bytes = get_disk(0).get_used_bytes("epochs");
+  for (const uint16_t index : {0, 1, 2}) get_disk(index).set_free_bytes(0);
+  start_all_replicas({.retention_bytes = compute_default_retention_bytes(used_bytes, used_bytes),
+                      .min_retention_bytes = used_bytes});
+  run_for(kSecondUs / 2);
+  EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), used_bytes);
+  upload_objects({make_batch(kEpoch, 0)});
+  run_for(kTiming.epoch_us);
+  for (const uint16_t index : {0, 1, 2}) {
+    EXPECT_EQ(get_process(index).store->get_first_retained_epoch(), kEpoch - 18);
+    get_disk(index).set_free_bytes(used_bytes - get_disk(index).get_used_bytes("epochs"));
+  }
+  run_for(kSecondUs);
+  EXPECT_EQ(get_result(make_batch(kEpoch, 0)), true);
+}
+
+// Open: the alternative to deleting the second copy is a full disk, which stops the shard.
+TEST_F(ExpiryTest, SizeLimitAndALostDiskLoseWhatAnAbsentReplicaLacks) {
+  stop_replica(2);
+  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
+  processes_.erase(kRouter);
+  delete_old_epochs({0});
+  get_disk(1) = {};
+  for (const uint16_t index : {1, 2}) start_replica(index);
+  run_for(kTiming.epoch_us);
+  const size_t object_count = read_quorum(1).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, expected.size()), "object_count");
 }
 
 }  // namespace

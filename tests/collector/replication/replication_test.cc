@@ -131,5 +131,30 @@ TEST_F(ReplicationTest, TornContentAfterAValidHeaderDoesNotCountAsACopy) {
   EXPECT_FALSE(LocalStore(get_disk(0)).contains_object(batch_.id));
 }
 
+TEST_F(ReplicationTest, ProcessThatIsReplacedBeforeItReachesAPeerOmitsNoSavedRecord) {
+  start_replica(0);
+  auto paused_process = processes_.extract(get_collector(0));
+  start_replica(0);
+  run_for(kSecondUs);
+  isolate_node(get_collector(2));
+  run_for(2 * kTiming.epoch_us);
+  const StoredObject batch = make_batch(kEpoch + 2, 0);
+  const MemoryDisk former_disk = get_disk(0);
+  upload_objects({batch});
+  ASSERT_EQ(get_result(batch), true);
+  processes_.erase(kRouter);
+  stop_replica(0);
+  get_disk(0) = former_disk;
+  paused_process.mapped().outbox.clear();
+  processes_.insert(std::move(paused_process));
+  // Replica 2 must know the successor's incarnation, but not its records.
+  blocked_links_.clear();
+  isolate_node(get_collector(1));
+  run_for(2 * kTiming.epoch_us);
+  for (const uint16_t index : {0, 2}) EXPECT_NE(get_read_error(index, kEpoch + 2, kEpoch + 2), "");
+  blocked_links_.clear();
+  EXPECT_EQ(read_quorum(0), get_contents({batch}));
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

@@ -18,6 +18,7 @@ constexpr size_t kMaxOpenEpochCount = 64;  // Bounds the number of file mappings
 // A scan is costly once its threads together have used this much CPU time.
 constexpr int64_t kMaxCheapScanCpuUs = 100 * kMillisecondUs;
 constexpr int kCostlyScanNiceIncrement = 19;
+constexpr int kMaxRepairAttemptCount = 3;
 
 // One run of ShardScanner::scan_rows.
 class ShardScan {
@@ -127,8 +128,7 @@ class ShardScan {
         epochs.size(), {scanner_.threads.thread_count}, [&](size_t index, size_t /*thread_index*/) {
           check_not_cancelled(cancellation_);
           const EpochIdentity& identity = selections[index].identity;
-          for (const MergedEpochPointer& epoch :
-               scanner_.merge_service.read_epochs(identity.epoch, identity.epoch)) {
+          for (const MergedEpochPointer& epoch : read_merged_epoch(identity.epoch)) {
             if (!selections[index].batch_indexes.empty() && epoch->get_identity() != identity) {
               throw UnavailableError("epoch {} has changed during the search", identity.epoch);
             }
@@ -156,12 +156,46 @@ class ShardScan {
     }
     run_tasks(batches.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
       if (is_finished_) return;
-      batches[index].first->visit_batch(
-          batches[index].second, source_.kind, [&](MergedBatch& batch) {
-            scan_batch(batch, &batches[index].first->get_snapshot(), thread_index);
-          });
+      scan_stored_batch(*batches[index].first, batches[index].second, thread_index);
     });
     return epoch_bytes;
+  }
+
+  // A merge that finds a corrupt batch starts its repair, for which the next read waits.
+  std::vector<MergedEpochPointer> read_merged_epoch(Epoch epoch) const {
+    for (int attempt_count = 1;; ++attempt_count) {
+      try {
+        return scanner_.merge_service.read_epochs(epoch, epoch);
+      } catch (const UnavailableError&) {
+        if (!scanner_.is_handler_repeatable || attempt_count == kMaxRepairAttemptCount) throw;
+        check_not_cancelled(cancellation_);
+      }
+    }
+  }
+
+  // A streamed answer cannot move to another replica, so it continues on the repaired batch.
+  void scan_stored_batch(const MergedEpoch& opened, uint32_t batch_index, size_t thread_index) {
+    MergedEpochPointer repaired;
+    uint32_t first_row = 0;
+    for (int attempt_count = 1;; ++attempt_count) {
+      const MergedEpoch& epoch = repaired ? *repaired : opened;
+      bool can_repeat = scanner_.is_handler_repeatable && attempt_count < kMaxRepairAttemptCount;
+      try {
+        return epoch.visit_batch(batch_index, source_.kind, [&](MergedBatch& batch) {
+          try {
+            scan_batch(batch, &epoch.get_snapshot(), thread_index, first_row);
+          } catch (const UnavailableError&) {
+            can_repeat = false;  // Corrupt data is still a CorruptDataError here.
+            throw;
+          }
+        });
+      } catch (const UnavailableError&) {
+        if (!can_repeat) throw;
+        const std::vector<MergedEpochPointer> epochs = read_merged_epoch(opened.get_epoch());
+        if (epochs.empty() || epochs[0]->get_identity() != opened.get_identity()) throw;
+        repaired = epochs[0];
+      }
+    }
   }
 
   // run_tasks uses threads of its own if there is a nice increment, so no caller is affected.
@@ -172,16 +206,22 @@ class ShardScan {
   }
 
   void scan_copies(std::span<const FlowRow> flows, size_t thread_index) {
-    visit_flows_as_batches(flows,
-                           [&](MergedBatch& batch) { scan_batch(batch, nullptr, thread_index); });
+    visit_flows_as_batches(flows, [&](MergedBatch& batch) {
+      uint32_t first_row = 0;
+      scan_batch(batch, nullptr, thread_index, first_row);
+    });
   }
 
-  void scan_batch(MergedBatch& batch, const EpochSnapshot* snapshot, size_t thread_index) {
+  // Skips the rows before `first_row`, and advances it past each block that has been passed on.
+  void scan_batch(MergedBatch& batch, const EpochSnapshot* snapshot, size_t thread_index,
+                  uint32_t& first_row) {
     check_not_cancelled(cancellation_);
     const int64_t start_cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
     FieldReader reader(batch, snapshot, source_.as_table.get());
     filter_batch(reader, source_.filter, [&](RowSelection rows) {
-      if (!is_finished_ && !handle_rows_(reader, rows, thread_index)) is_finished_ = true;
+      if (is_finished_ || rows.back() < first_row) return;
+      if (!handle_rows_(reader, rows, thread_index)) is_finished_ = true;
+      first_row = rows.back() + 1;
     });
     add_cpu_time(read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_us);
   }

@@ -38,6 +38,9 @@ struct ShardScanner {
   MergeService& merge_service;
   ThreadOptions threads;  // With a nice increment, a costly scan continues at the lowest priority.
   size_t open_epoch_bytes = SIZE_MAX;  // Approximately limits the copied objects of open epochs.
+  // The SelectionHandler has no effect before its last read of the batch. A scan that finds corrupt
+  // data can then wait for the repair and repeat the call.
+  bool is_handler_repeatable = false;
 
   // Passes the rows of `source` to `handle_rows`, and returns a hash of the revisions of the
   // scanned epochs. Throws UnavailableError, also within one batch of a cancellation.
