@@ -1,5 +1,6 @@
 #include "client/follow/epoch_follower.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -122,6 +123,16 @@ TEST_F(EpochFollowerTest, ReportsOnlyTheExpiredEpochsThatItHasNotOutput) {
     const std::string log = testing::internal::GetCapturedStderr();
     EXPECT_TRUE(offset == 0 ? log.empty() : log.find(period) != std::string::npos) << log;
   }
+}
+
+TEST_F(EpochFollowerTest, OmitsTheRealRecordsOfAnEpochThatFastClocksDated) {
+  constexpr Epoch kFutureEpoch = kLaunchEpoch + 1000;
+  record_counts_ = {{kLaunchEpoch, 1}, {kFutureEpoch, 1}};
+  poll_during(kLaunchEpoch + 1);
+  poll_during(kFutureEpoch + 100);
+  poll_during(kLaunchEpoch + 101);
+  record_counts_[kFutureEpoch] = 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(poll_during(kFutureEpoch + 1), Epochs{kFutureEpoch}), "");
 }
 
 }  // namespace
