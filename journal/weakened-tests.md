@@ -34,3 +34,6 @@ The numbers are those of the list of known defects.
 | 64 | The ring test sends 40 packets instead of 60 (`bb15a1b`) | As strict | With a clock record each, 60 IPv6 packets overflow its 4 KiB. The ring still wraps three times, and every packet is compared. |
 | 64 | Live routers start after the first version (`7ad1798`) | As strict | The test needs a plan that divides the flows, and raced with the election for it. No assertion changed. |
 | 64 | The planner's random test has 20 seeds instead of 40 (`b049b7b`) | **Weaker** | It still has 20. |
+
+After this review, the planner's test got its 40 seeds back (64), the upgrade check stopped clearing the two fields (61), and
+`ReportsARemovedFilterAfterADiscardOfTheSameFlow` was added (59).

@@ -21,9 +21,8 @@ def list_cases():
     for line in (DIRECTORY / "open_bugs.txt").read_text().splitlines():
         if line.startswith("#"):
             continue
-        bug_id, speed, *command = line.split()
-        marks = [pytest.mark.xfail(reason=f"bug {bug_id}")]
-        marks += [pytest.mark.slow] * (speed == "slow")
+        bug_id, *command = line.split()
+        marks = pytest.mark.xfail(reason=f"bug {bug_id}")
         yield pytest.param(command, marks=marks, id="-".join([bug_id, *command]))
 
 

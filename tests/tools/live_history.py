@@ -213,16 +213,6 @@ def remove_lagging_answers(history, upgrade_times_us):
     ]
 
 
-def clear_added_fields(history):
-    """Answers of release 0.4.0 lack these two fields, so the upgrade cannot compare them."""
-    for answer in history.list_answers("flows", "search", "period_search", "run_flows"):
-        for row in answer.body["rows"]:
-            row["unproven_bytes"] = None
-    for listing in history.list_answers("versions"):
-        for row in listing.body["versions"]:
-            row.pop("unreachable_routers", None)
-
-
 def record_upgrade(cluster, setup, old_program):
     """Returns the history, and how the results of either release's commands have changed."""
     expected, upgrade_times_us = {}, {}
@@ -238,7 +228,6 @@ def record_upgrade(cluster, setup, old_program):
         )
         cluster.run_client("publish")
         remove_lagging_answers(history, upgrade_times_us)
-        clear_added_fields(history)
         return history, [
             f"{program}: {difference}"
             for program in (old_program, PROGRAM)

@@ -72,7 +72,7 @@ bool gains_frozen_hash(const ReplanCase& replan, const RangeAssignment& before,
 }
 
 TEST(OnlinePlanner, StaysValidThroughRandomEventsAndRouterModes) {
-  for (uint32_t seed = 0; seed < 20; ++seed) {
+  for (uint32_t seed = 0; seed < 40; ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     TestNetwork base = make_network(seed % 2 == 0 ? kHierarchy : kMesh, seed);

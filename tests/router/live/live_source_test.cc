@@ -140,6 +140,21 @@ TEST_P(LiveSource, ReportsAndRestoresARemovedFilter) {
   }
 }
 
+TEST_P(LiveSource, ReportsARemovedFilterAfterADiscardOfTheSameFlow) {
+  uses_classic_tc_ = true;
+  // A departure may then count as the earlier discard, delayed, without a record of its own.
+  capture_timing_.epoch_us = 2 * read_clock_us();
+  capture_timing_.path_delay_us = 600 * kSecondUs;
+  open_source();
+  for (const std::string command :
+       {"tc filter del dev out0 egress", "tc filter del dev in0 ingress"}) {
+    run_shell(command);
+    send_packet(100);
+    EXPECT_TRUE(read_totals().has_drop) << command;
+    expect_working_capture();
+  }
+}
+
 TEST_P(LiveSource, ReportsARemovedFilterAfterItsInterfaceIsDeleted) {
   uses_classic_tc_ = true;
   open_source();
