@@ -110,9 +110,10 @@ std::vector<Demand> parse_demands(std::string_view text, const std::string& path
   }
   const RouterIndex routers(topology.router_names);
   std::vector<Demand> demands;
-  // `flowstitch matrix` adds sample_count, which describes the precision of flows.
-  const TableSchema schema =
-      make_pair_schema({{"flows", {"flow_count", "demand"}}, {"sample_count", {}, false}});
+  // `flowstitch matrix` adds two columns that describe the precision of flows.
+  const TableSchema schema = make_pair_schema({{"flows", {"flow_count", "demand"}},
+                                               {"sample_count", {}, false},
+                                               {"incomplete_epoch_count", {}, false}});
   parse_table(text, path, schema, [&](const TableRow& row) {
     demands.push_back({routers.get_router_id(row.get_text(kSource)),
                        routers.get_router_id(row.get_text(kTarget)), row.get_number(kValue)});

@@ -207,8 +207,8 @@ TEST_F(SquareHistoryTest, IsIncompleteWithAMissingEventNumber) {
 TEST_F(SquareHistoryTest, IsIncompleteWithAnUnknownRouterOrFormat) {
   inputs_.add_link_event(1, {0, 4});
   expect_incomplete("among 4 routers");
-  inputs_.history.set_format_version(2);
-  expect_incomplete("format version 2");
+  inputs_.history.set_format_version(3);
+  expect_incomplete("format version 3");
 }
 
 TEST_F(SquareHistoryTest, WidensPeriodsByTheTimeError) {
