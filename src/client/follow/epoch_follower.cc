@@ -51,6 +51,9 @@ ApiRequest EpochFollower::make_period_from(int64_t from_us) const {
 // After a crash beside a down replica, a shard serves only its later epochs. The earlier ones stay
 // open, and are output when they return.
 EpochListing EpochFollower::list_open_epochs() {
+  if (served_start_us_ && poll_count_ % kPollsPerCompletenessCheck != 0) {
+    return source_.list_epochs(make_period_from(*served_start_us_));
+  }
   try {
     EpochListing listing = source_.list_epochs(make_period_from(*state_.get_open_start_us()));
     served_start_us_.reset();
@@ -67,23 +70,20 @@ EpochListing EpochFollower::list_open_epochs() {
   return source_.list_epochs(make_period_from(*served_start_us_));
 }
 
-// Bisects the open epochs. Throws UnavailableError if not even the last ended one is served.
+// A refusal takes seconds, so this searches backward and meets only one. Throws UnavailableError if
+// not even the last ended one is served.
 std::optional<int64_t> EpochFollower::find_served_start_us() {
   const EpochListing timing = source_.list_epochs({.parameters = {{"from", "now"}}});
   if (timing.epoch_us == 0) return std::nullopt;
   const auto last = static_cast<Epoch>(source_.fetch_time_us() / timing.epoch_us) - 1;
-  auto refused = static_cast<Epoch>(*state_.get_open_start_us() / timing.epoch_us);
+  const auto refused = static_cast<Epoch>(*state_.get_open_start_us() / timing.epoch_us);
   if (refused >= last) return std::nullopt;
-  Epoch served = last;
-  source_.list_epochs(make_period_request({served, last}));
-  while (served - refused > 1) {
-    const Epoch middle = refused + (served - refused) / 2;
-    try {
-      source_.list_epochs(make_period_request({middle, last}));
-      served = middle;
-    } catch (const UnavailableError&) {
-      refused = middle;
-    }
+  Epoch served = last + 1;
+  try {
+    for (; served - 1 > refused; --served)
+      source_.list_epochs(make_period_request({served - 1, served - 1}));
+  } catch (const UnavailableError&) {
+    if (served > last) throw;
   }
   return timing.get_start_us(served + 1);  // Exporting an epoch also lists its predecessor.
 }
@@ -127,6 +127,7 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
   // These requests include epochs that are not being output, so their failure stops nothing.
   try {
     finalize_complete_epochs(epochs);
+    if (served_start_us_) return;
     Epoch first = epochs.front().epoch;
     first -= std::min<Epoch>(first - kFirstTimedEpoch, kMaxCountedEpochCount);
     report_late_records(

@@ -25,7 +25,7 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
 
   EpochListing list_epochs(const ApiRequest& period) override {
     const EpochRange range = parse_epoch_range(period, timing_, now_us_, 3600 * kSecondUs);
-    if (range.first < first_served_epoch_) throw UnavailableError("no quorum");
+    if (range.first < first_served_epoch_) throw UnavailableError("refusal {}", ++refusal_count_);
     EpochListing listing{.epoch_us = timing_.epoch_us};
     if (last_expired_epoch_ >= range.first) listing.last_expired_epoch = last_expired_epoch_;
     for (const auto& [epoch, record_count] : record_counts_) {
@@ -58,6 +58,7 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
   int64_t local_clock_offset_us_ = 0;
   Epoch first_served_epoch_ = 0;
   Epoch last_expired_epoch_ = 0;
+  int refusal_count_ = 0;
 };
 
 TEST_F(EpochFollowerTest, FromNowStartsWithTheEpochOfTheLaunch) {
@@ -106,7 +107,9 @@ TEST_F(EpochFollowerTest, OutputsServedEpochsAtOnceAndTheOthersWhenTheyReturn) {
   first_served_epoch_ = kLaunchEpoch + 4;
   record_counts_.insert({{kLaunchEpoch + 1, 1}, {kLaunchEpoch + 5, 1}, {kLaunchEpoch + 6, 1}});
   EXPECT_THROW(poll_during(kLaunchEpoch + 3), UnavailableError);
+  refusal_count_ = 0;
   EXPECT_EQ(poll_during(kLaunchEpoch + 200), (Epochs{kLaunchEpoch + 5, kLaunchEpoch + 6}));
+  EXPECT_EQ(refusal_count_, 2);  // Each takes seconds on real collectors.
   first_served_epoch_ = 0;
   EXPECT_EQ(poll_during(kLaunchEpoch + 201), Epochs{kLaunchEpoch + 1});
 }

@@ -49,13 +49,23 @@ TEST_P(LiveSource, EverySegmentInATunnelRepeatsAllHeaders) {
       "link add peer3 up type vxlan id 1 local 2001::1 remote 2001::2 dstport 4789 srcport 7 8\n"
       "route add 2001::5 dev peer3\nneighbor add 2001::5 lladdr 02:00:00:00:00:09 dev peer3");
   run_shell("ip -6 rule add to 2001::2 iif lo table 1");
-  key_.src_port = 7;
   key_.dst_port = 4789;
   open_source();
   send_ip_packet(build_packet(make_key("2001::4", "2001::5", IPPROTO_TCP), 60 + 3 * 1000 + 1),
                  {1, Offload::kTcpOverIpv6, 0, 1000, 54, 16});
   constexpr int kTunnelHeaderSize = 40 + 8 + 8 + ETH_HLEN;
-  EXPECT_EQ(read_totals(), (Totals{4, 4 * (kTunnelHeaderSize + 60) + 3 * 1000 + 1}));
+  const std::vector<ParsedPacket> packets = read_packets();
+  ASSERT_EQ(packets.size(), 4);
+  // Some kernels include the end of the source port range.
+  key_.src_port = packets[0].key.src_port == 8 ? 8 : 7;
+  uint64_t byte_count = 0;
+  for (const ParsedPacket& packet : packets) {
+    EXPECT_EQ(packet.key, key_);
+    EXPECT_EQ(packet.hops, pack_hops(previous_, next_));
+    byte_count += packet.ip_length;
+  }
+  EXPECT_EQ(byte_count, 4 * (kTunnelHeaderSize + 60) + 3 * 1000 + 1);
+  EXPECT_TRUE(source_->take_drops().empty());
 }
 
 TEST_P(LiveSource, ReportsTheFieldsOfPlainPacketsWhileItsRingWraps) {
