@@ -72,6 +72,22 @@ def check_name_on_loopback(collectors):
         socket.create_connection((NETWORK_ADDRESS, port), TIMEOUT_SECONDS).close()
 
 
+def check_metrics_stay_on_loopback(collectors):
+    collectors.map_names("127.0.1.1")
+    options = [
+        f"--data-directory={collectors.directory}/data",
+        f"--metrics-address={NAMES[0]}:9400",
+    ]
+    collectors.start_process("collector", "--index=0", *options)
+
+    def is_listening(address):
+        with socket.socket() as client:
+            return client.connect_ex((address, 9400)) == 0
+
+    wait_until(lambda: is_listening("127.0.1.1"), TIMEOUT_SECONDS)
+    assert not is_listening(NETWORK_ADDRESS)
+
+
 def check_server_with_two_addresses(collectors):
     run_ip_commands("address add 192.0.2.2/32 dev lo")
     addresses = [NETWORK_ADDRESS, "192.0.2.2"]
@@ -155,6 +171,7 @@ def check_stream_over_http_1_0(collectors):
 
 SCENARIOS = [
     check_name_on_loopback,
+    check_metrics_stay_on_loopback,
     check_server_with_two_addresses,
     check_first_address_that_discards_packets,
     check_unanswered_lookup,

@@ -143,9 +143,9 @@ void HostLookup::prefer_endpoint(const Endpoints::value_type& endpoint) const {
 }
 
 Acceptors open_acceptors(asio::io_context& io_context, const Address& address,
-                         const Acceptors& current) {
+                         bool is_authenticated, const Acceptors& current) {
   Endpoints endpoints = HostLookup(address).wait_for_endpoints(INT64_MAX).value();
-  const bool is_wildcard = is_own_name_on_loopback(address.host, endpoints);
+  const bool is_wildcard = is_authenticated && is_own_name_on_loopback(address.host, endpoints);
   if (is_wildcard) {
     endpoints = {{asio::ip::tcp::v6(), address.port}, {asio::ip::tcp::v4(), address.port}};
   }

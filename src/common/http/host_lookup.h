@@ -38,9 +38,10 @@ class HostLookup {
 
 using Acceptors = std::vector<std::shared_ptr<boost::asio::ip::tcp::acceptor>>;
 
-// Listens on each address of `address.host` that this host has, and on all interfaces if the host's
-// own name is mapped to a loopback address. Reuses the matching ones of `current`. Throws Error.
+// Listens on each address of `address.host` that this host has. If the host's own name is mapped to
+// a loopback address, a server that `is_authenticated` listens on all interfaces. Reuses the
+// matching ones of `current`. Throws Error.
 Acceptors open_acceptors(boost::asio::io_context& io_context, const Address& address,
-                         const Acceptors& current = {});
+                         bool is_authenticated, const Acceptors& current = {});
 
 }  // namespace flowstitch

@@ -31,7 +31,8 @@ class HttpServer::Implementation {
       : options_(options), handler_(std::move(handler)) {
     load_certificate();
     try {
-      acceptors_ = open_acceptors(io_context_, options.address);
+      acceptors_ = open_acceptors(io_context_, options.address,
+                                  /*is_authenticated=*/options.tls.has_value());
     } catch (const Error& error) {
       throw Error("cannot listen on {} address {}: {}", options.name,
                   format_address(options.address), error.what());

@@ -39,7 +39,7 @@ TlsTransport::TlsTransport(asio::io_context& io_context, ConnectionThreads& thre
 void TlsTransport::start_listening(const Address& address) {
   Acceptors acceptors;
   try {
-    acceptors = open_acceptors(io_context_, address, acceptors_);
+    acceptors = open_acceptors(io_context_, address, /*is_authenticated=*/true, acceptors_);
   } catch (const Error& error) {
     throw Error("cannot listen on {}: {}", format_address(address), error.what());
   }
