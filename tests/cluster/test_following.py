@@ -91,6 +91,28 @@ def test_followed_query_prints_each_flow_once_across_a_restart(config_path, tmp_
     assert list_flows(csv.DictReader((tmp_path / "output").read_text().splitlines())) == expected
 
 
+def test_resumed_query_removes_a_torn_row_and_repeats_no_header(config_path, tmp_path):
+    epoch = get_past_epoch(160)
+    upload_routers(config_path, epoch, 1)
+    query = ["query", FILTER, "--format=csv", f"--from={epoch * EPOCH_SECONDS}"]
+    line_count = run_flowstitch(*query, "--config", config_path).stdout.count("\n")
+    query += ["--revision-window=1000", f"--state-directory={tmp_path / 'state'}"]
+    with run_follower(config_path, tmp_path, *query):
+        wait_for_lines(tmp_path, line_count)
+
+    # The files after a power loss within the first row.
+    output_path, state_path = tmp_path / "output", tmp_path / "state/state.json"
+    lines = output_path.read_text().splitlines()
+    output_path.write_text(f"{lines[0]}\n{lines[1][:20]}" + "\0" * 70_000)
+    state = json.loads(state_path.read_text())
+    state_path.write_text(json.dumps({**state, "revisions": [[state["revisions"][0][0], ""]]}))
+    for log_path in tmp_path.glob("state/*.log"):
+        log_path.unlink()
+    with run_follower(config_path, tmp_path, *query):
+        wait_for_lines(tmp_path, line_count)
+    assert sorted(output_path.read_text().splitlines()) == sorted(lines)
+
+
 def test_empty_list_matches_nothing(config_path, tmp_path):
     epoch = get_past_epoch(50)
     upload_routers(config_path, epoch, 1)

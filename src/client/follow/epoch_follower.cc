@@ -98,7 +98,11 @@ void EpochFollower::report_expiry(const EpochListing& listing) {
 }
 
 void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch) {
+  // A fast local clock must not end the window.
+  if (poll_count_ % kPollsPerCompletenessCheck == 0) collector_time_us_ = source_.fetch_time_us();
+  const int64_t earliest_now_us = std::min(now_us, collector_time_us_);
   state_.reopen_skipped_period(now_us);
+  state_.reopen_empty_epochs(earliest_now_us);
   if (poll_count_ == 0 && !state_.has_marked_epoch()) {
     state_.extend_period(resolve_period_start_us());
   }
@@ -106,16 +110,15 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
   report_expiry(listing);
   const std::vector<EpochRevision>& epochs = listing.epochs;
   const std::vector<EpochRevision> previous_epochs = std::exchange(previous_epochs_, epochs);
-  // A fast local clock must not end the window.
-  if (poll_count_ % kPollsPerCompletenessCheck == 0) collector_time_us_ = source_.fetch_time_us();
   const int64_t window_start_us =
-      std::min(now_us, collector_time_us_) - options_.revision_window_minutes * 60 * kSecondUs;
+      earliest_now_us - options_.revision_window_minutes * 60 * kSecondUs;
   for (const EpochRevision& epoch : epochs) {
     check_stop_signal();
     if (!state_.is_final(epoch.start_us) && state_.is_unprocessed(epoch.start_us, epoch.revision)) {
       state_.mark_processed(epoch.start_us, "");
       // An epoch whose revision has just changed is probably still being uploaded.
       if (options_.is_continuous && std::ranges::count(previous_epochs, epoch) == 0) break;
+      if (!prepare_output(epoch)) continue;
       handle_epoch(epoch);
       state_.set_record_count(epoch.start_us, epoch.record_count);
       state_.mark_processed(epoch.start_us, epoch.revision);
@@ -124,17 +127,68 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
       state_.finalize_through(epoch.start_us);
   }
   if (poll_count_++ % kPollsPerCompletenessCheck != 0 || epochs.empty()) return;
+  bool has_reopened = false;
   // These requests include epochs that are not being output, so their failure stops nothing.
   try {
     finalize_complete_epochs(epochs);
     if (served_start_us_) return;
     Epoch first = epochs.front().epoch;
     first -= std::min<Epoch>(first - kFirstTimedEpoch, kMaxCountedEpochCount);
-    report_late_records(
-        source_.list_epochs(make_period_request({first, epochs.back().epoch})).epochs);
+    const EpochRange range{first, epochs.back().epoch};
+    const EpochListing counted = source_.list_epochs(make_period_request(range));
+    if (const auto misdated = list_recordings(source_, range, /*is_misdated=*/true)) {
+      has_reopened = reopen_misdated_epochs(*misdated);
+    }
+    report_late_records(counted.epochs);
   } catch (const UnavailableError& error) {
     log_warning("cannot check earlier epochs for late records: {}", error.what());
   }
+  if (has_reopened) poll_epochs(now_us, handle_epoch);
+}
+
+// Saves which records are about to be output. Returns false if the epoch has become final instead.
+bool EpochFollower::prepare_output(const EpochRevision& epoch) {
+  const auto served = list_recordings(source_, {epoch.epoch, epoch.epoch}, /*is_misdated=*/false);
+  // An export also reads the log of the next epoch.
+  const auto misdated =
+      list_recordings(source_, {epoch.epoch, epoch.epoch + 1}, /*is_misdated=*/true);
+  if (misdated) reopen_misdated_epochs(*misdated);
+  OutputRecording recording{.replaced_count = state_.get_recording(epoch.start_us).replaced_count};
+  if (served && misdated) {
+    const auto entry = std::ranges::find(*misdated, epoch.epoch, &EpochRevision::epoch);
+    const uint64_t misdated_count = entry == misdated->end() ? 0 : entry->record_count;
+    // The collectors serve records again that were output before the epoch was reopened.
+    if (misdated_count < recording.replaced_count) {
+      state_.finalize_epoch(epoch.start_us);
+      return false;
+    }
+    if (!served->empty() && !served->front().recording_ids.empty()) {
+      recording.id = served->front().recording_ids.front();
+      recording.stored_count = served->front().record_count + misdated_count;
+    }
+  }
+  state_.set_recording(epoch.start_us, recording);
+  return true;
+}
+
+// An epoch that was output while the clocks were ahead is recorded again when its time comes. The
+// count alone does not show that, because a clock that steps back adds misdated records too.
+bool EpochFollower::reopen_misdated_epochs(const std::vector<EpochRevision>& misdated_epochs) {
+  bool has_reopened = false;
+  for (const EpochRevision& epoch : misdated_epochs) {
+    const OutputRecording output = state_.get_recording(epoch.start_us);
+    if (epoch.record_count < output.stored_count ||
+        std::ranges::count(epoch.recording_ids, output.id) == 0) {
+      continue;
+    }
+    log_warning(
+        "a wrong clock dated the flows that were output for epoch {0} ({1}), and its real flows "
+        "follow; query --misdated --epoch {0} lists the former",
+        epoch.epoch, format_time(epoch.start_us));
+    state_.reopen_misdated_epoch(epoch.start_us, epoch.record_count);
+    has_reopened = true;
+  }
+  return has_reopened;
 }
 
 // A late object revises its own epoch and the next one, and can move packets between the two. An

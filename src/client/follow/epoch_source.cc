@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/api/query_client.h"
+#include "common/base/error.h"
 #include "common/base/log.h"
 
 namespace flowstitch::client {
@@ -18,6 +19,19 @@ ApiRequest make_period_request(const EpochRange& range) {
   ApiRequest request;
   set_epoch_range(request, range);
   return request;
+}
+
+std::optional<std::vector<EpochRevision>> list_recordings(EpochSource& source,
+                                                          const EpochRange& range,
+                                                          bool is_misdated) {
+  ApiRequest request = make_period_request(range);
+  request.parameters.emplace("recordings", "true");
+  if (is_misdated) request.parameters.emplace("misdated", "true");
+  try {
+    return source.list_epochs(request).epochs;
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
 }
 
 bool has_expired(EpochSource& source, Epoch epoch) {
@@ -52,8 +66,9 @@ EpochListing ApiEpochSource::list_epochs(const ApiRequest& period) {
       nlohmann::json::parse(client_.fetch({.path = "/v1/epochs", .parameters = period.parameters}));
   EpochListing listing;
   for (const auto& epoch : response.at("epochs")) {
-    listing.epochs.push_back(
-        {epoch.at("epoch"), epoch.at("start_us"), epoch.at("revision"), epoch.at("record_count")});
+    listing.epochs.push_back({epoch.at("epoch"), epoch.at("start_us"), epoch.at("revision"),
+                              epoch.at("record_count"),
+                              epoch.value("recording_ids", std::vector<std::string>())});
   }
   const auto expired = response.value("last_expired_epoch", nlohmann::json());
   if (!expired.is_null()) listing.last_expired_epoch = expired.get<Epoch>();
@@ -74,6 +89,16 @@ void ApiEpochSource::read_flows(Epoch epoch, const FlowRowHandler& handle_rows) 
                     .parameters = {{"epoch", std::to_string(epoch)}},
                     .is_resumable = is_resumable_},
                    handle_rows);
+}
+
+void ApiEpochSource::read_records(Epoch epoch, const FlowRowHandler& handle_rows) {
+  for (const char* is_misdated : {"false", "true"}) {
+    stream_flow_rows(client_,
+                     {.path = "/v1/records",
+                      .parameters = {{"epoch", std::to_string(epoch)}, {"misdated", is_misdated}},
+                      .is_resumable = is_resumable_},
+                     handle_rows);
+  }
 }
 
 }  // namespace flowstitch::client

@@ -16,6 +16,7 @@ struct EpochRevision {
   int64_t start_us = 0;
   std::string revision;  // Changes whenever the epoch's merged flows may have changed.
   uint64_t record_count = 0;
+  std::vector<std::string> recording_ids;  // Only from list_recordings.
 
   // Epoch 0 starts at time 0, and all epochs have the same duration.
   int64_t get_end_us() const { return start_us + start_us / static_cast<int64_t>(epoch); }
@@ -39,14 +40,22 @@ class EpochSource {
 
   // The time on the collectors' clocks.
   virtual int64_t fetch_time_us() = 0;
-  // Only the time range parameters of `period` are used.
+  // `period` has the parameters of /v1/epochs.
   virtual EpochListing list_epochs(const ApiRequest& period) = 0;
   // True if all manifests, batches and the routing history of each epoch are saved.
   virtual bool is_complete(const EpochRange& range) = 0;
   virtual void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) = 0;
+  // Includes duplicates and misdated records, so it has the key of every flow that the epoch had.
+  virtual void read_records(Epoch epoch, const FlowRowHandler& handle_rows) = 0;
 };
 
 ApiRequest make_period_request(const EpochRange& range);
+
+// Lists the epochs' served or misdated records, with the ids of the router processes that saved
+// them. Empty if a collector of release 0.5.0 refuses the request.
+std::optional<std::vector<EpochRevision>> list_recordings(EpochSource& source,
+                                                          const EpochRange& range,
+                                                          bool is_misdated);
 
 // Call it after reading the epoch: if it returns true, absent flows were deleted and not revised.
 bool has_expired(EpochSource& source, Epoch epoch);
@@ -64,6 +73,7 @@ class ApiEpochSource final : public EpochSource {
   EpochListing list_epochs(const ApiRequest& period) override;
   bool is_complete(const EpochRange& range) override;
   void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override;
+  void read_records(Epoch epoch, const FlowRowHandler& handle_rows) override;
 
  private:
   const ApiClient& client_;

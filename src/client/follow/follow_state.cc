@@ -18,6 +18,8 @@ constexpr int64_t kMinSkippedPeriodUs = 3600 * kSecondUs;
 
 }  // namespace
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecording, id, stored_count, replaced_count)
+
 FollowState::FollowState(std::string directory, std::string command)
     : directory_(std::move(directory)), command_(std::move(command)) {
   if (directory_.empty()) return;
@@ -26,7 +28,8 @@ FollowState::FollowState(std::string directory, std::string command)
   if (!lock) throw InputError("another process uses the state directory {}", directory_);
   lock_ = std::move(*lock);
   const std::string path = directory_ + kStateFileName;
-  if (!std::filesystem::exists(path)) save_state();
+  is_resumed_ = std::filesystem::exists(path);
+  if (!is_resumed_) save_state();
   try {
     const auto state = nlohmann::json::parse(read_file(path));
     if (const int version = state.at("format_version"); version < 1 || version > kFormatVersion) {
@@ -41,6 +44,7 @@ FollowState::FollowState(std::string directory, std::string command)
       counted_from_us_ = state.at("counted_from_us").get<int64_t>();
     }
     record_counts_ = state.value("record_counts", record_counts_);
+    recordings_ = state.value("recordings", recordings_);
     state.at("revisions").get_to(revisions_);
     skipped_period_ = state.value("skipped_period", skipped_period_);
     final_periods_ = state.value("final_periods", final_periods_);
@@ -57,6 +61,10 @@ void FollowState::extend_period(int64_t from_us) {
 std::optional<int64_t> FollowState::get_open_start_us() const {
   if (open_from_us_ || revisions_.empty()) return open_from_us_;
   return revisions_.begin()->first;
+}
+
+bool FollowState::has_unfinished_epoch() const {
+  return std::ranges::any_of(revisions_, [](const auto& entry) { return entry.second.empty(); });
 }
 
 bool FollowState::has_log_before(int64_t start_us) const {
@@ -76,8 +84,8 @@ bool FollowState::is_unprocessed(int64_t start_us, const std::string& revision) 
 }
 
 bool FollowState::is_final(int64_t start_us) const {
+  if (revisions_.contains(start_us)) return revisions_.at(start_us) == kFinalRevision;
   return (!open_from_us_ && start_us < get_open_start_us()) ||
-         !is_unprocessed(start_us, kFinalRevision) ||
          std::ranges::any_of(final_periods_, [&](const Period& period) {
            return period.first <= start_us && start_us <= period.second;
          });
@@ -115,9 +123,20 @@ std::optional<uint64_t> FollowState::find_record_count(int64_t start_us, int64_t
 void FollowState::set_record_count(int64_t start_us, uint64_t record_count) {
   record_counts_[start_us] = record_count;
   while (record_counts_.size() > revisions_.size() + kMaxCountedEpochCount) {
+    recordings_.erase(record_counts_.begin()->first);
     record_counts_.erase(record_counts_.begin());
     counted_from_us_.reset();
   }
+  save_state();
+}
+
+OutputRecording FollowState::get_recording(int64_t start_us) const {
+  return recordings_.contains(start_us) ? recordings_.at(start_us) : OutputRecording();
+}
+
+void FollowState::set_recording(int64_t start_us, const OutputRecording& recording) {
+  recordings_[start_us] = recording;
+  record_counts_.try_emplace(start_us);
   save_state();
 }
 
@@ -153,11 +172,38 @@ void FollowState::reopen_skipped_period(int64_t now_us) {
   finalize_epoch(period.first);
 }
 
+void FollowState::reopen_empty_epochs(int64_t time_us) {
+  if (open_from_us_ || revisions_.empty() || time_us >= revisions_.begin()->first) return;
+  auto entry = record_counts_.upper_bound(time_us);
+  if (entry != record_counts_.begin()) {
+    --entry;
+  } else if (counted_from_us_ && time_us >= *counted_from_us_) {
+    open_from_us_ = counted_from_us_;
+  } else {
+    return;
+  }
+  const auto end = record_counts_.lower_bound(revisions_.begin()->first);
+  for (; entry != end; ++entry) revisions_.emplace(entry->first, kFinalRevision);
+  save_state();
+}
+
+void FollowState::reopen_misdated_epoch(int64_t start_us, uint64_t misdated_count) {
+  // A query keeps its log, to print those rows as removed.
+  if (command_ == "export" && has_log(start_us)) replace_log(start_us, "");
+  reopen_empty_epochs(start_us);
+  reopen_empty_epochs(start_us - 1);  // The period that the clocks had skipped.
+  recordings_[start_us] = {.replaced_count = misdated_count};
+  record_counts_[start_us] = 0;
+  revisions_[start_us] = "";
+  save_state();
+}
+
 void FollowState::save_state() const {
   if (directory_.empty()) return;
   nlohmann::json state{{"format_version", kFormatVersion},  {"command", command_},
                        {"record_counts", record_counts_},   {"revisions", revisions_},
-                       {"skipped_period", skipped_period_}, {"final_periods", final_periods_}};
+                       {"skipped_period", skipped_period_}, {"final_periods", final_periods_},
+                       {"recordings", recordings_}};
   if (open_from_us_) state["open_from_us"] = *open_from_us_;
   if (counted_from_us_) state["counted_from_us"] = *counted_from_us_;
   write_file(directory_ + kStateFileName, state.dump());

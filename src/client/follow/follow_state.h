@@ -14,6 +14,13 @@ namespace flowstitch::client {
 // The state holds the record counts of the open epochs, and of this many before them.
 inline constexpr size_t kMaxCountedEpochCount = 1500;
 
+// Identifies the records of an epoch that were output, in case they turn out to be misdated.
+struct OutputRecording {
+  std::string id;               // Of one of their recordings. Empty if unknown.
+  uint64_t stored_count = 0;    // Of the epoch's records at that time, including misdated ones.
+  uint64_t replaced_count = 0;  // Of the misdated records when the epoch was last reopened.
+};
+
 // The progress of an export or a followed query, in a directory that one process uses at a time. An
 // epoch is identified by its start time. See docs/formats/follow-state.md.
 class FollowState {
@@ -24,6 +31,10 @@ class FollowState {
 
   const std::string& get_directory() const { return directory_; }
   bool has_marked_epoch() const { return !revisions_.empty(); }
+  // True if the output of an epoch has begun and not ended, so that it will be repeated.
+  bool has_unfinished_epoch() const;
+  // False if the constructor has created the state.
+  bool is_resumed() const { return is_resumed_; }
   bool has_log_before(int64_t start_us) const;
   // The start of the last epoch that was output, or at least finalized.
   std::optional<int64_t> find_last_output_start_us() const;
@@ -37,6 +48,8 @@ class FollowState {
   // longer counted.
   std::optional<uint64_t> find_record_count(int64_t start_us, int64_t end_us) const;
   void set_record_count(int64_t start_us, uint64_t record_count);
+  OutputRecording get_recording(int64_t start_us) const;
+  void set_recording(int64_t start_us, const OutputRecording& recording);
 
   // Until it is final, an epoch can have a log of what the command has output for it.
   std::string get_log_path(int64_t start_us) const;
@@ -53,6 +66,11 @@ class FollowState {
   // If clocks that ran ahead have finalized `now_us` without any epoch, reopens the period that
   // they skipped. The epochs that were processed meanwhile stay final.
   void reopen_skipped_period(int64_t now_us);
+  // If `time_us` is final, reopens the epochs without output from the last one with output before
+  // it.
+  void reopen_empty_epochs(int64_t time_us);
+  // Treats the epoch as new, because all that was output is among its `misdated_count` records.
+  void reopen_misdated_epoch(int64_t start_us, uint64_t misdated_count);
 
  private:
   using Period = std::pair<int64_t, int64_t>;  // The starts of two epochs.
@@ -62,11 +80,13 @@ class FollowState {
   std::string directory_;
   std::string command_;
   FileDescriptor lock_;
+  bool is_resumed_ = false;
   // Both begin as the period's start, because an epoch can be saved after later ones.
   std::optional<int64_t> open_from_us_;     // Until an epoch leaves the revision window.
   std::optional<int64_t> counted_from_us_;  // Until a record count is erased.
   std::map<int64_t, std::string> memory_logs_;
   std::map<int64_t, uint64_t> record_counts_;
+  std::map<int64_t, OutputRecording> recordings_;  // Erased with the record counts.
   std::map<int64_t, std::string> revisions_;
   Period skipped_period_;  // The last two final epochs with a long time and no epoch between them.
   std::vector<Period> final_periods_;  // Final, although an earlier period was reopened.

@@ -9,6 +9,7 @@
 #include <array>
 #include <cerrno>
 #include <cstring>
+#include <fstream>
 
 #include "common/base/error.h"
 
@@ -17,6 +18,7 @@ namespace {
 
 constexpr std::array kInvalidPathErrors = {EACCES, EISDIR,  ELOOP, ENAMETOOLONG,
                                            ENOENT, ENOTDIR, EPERM, EROFS};
+constexpr std::streamoff kScanBlockBytes = 65536;
 
 }  // namespace
 
@@ -56,6 +58,36 @@ void OutputFile::remove_last_bytes(size_t byte_count) {
   if (ftruncate(descriptor, status.st_size - static_cast<off_t>(byte_count)) == 0) {
     lseek(descriptor, 0, SEEK_END);
   }
+}
+
+bool OutputFile::has_content() const {
+  struct stat status {};
+  return fstat(descriptor_.get(), &status) == 0 && S_ISREG(status.st_mode) && status.st_size > 0;
+}
+
+void OutputFile::end_last_line(bool must_remove) {
+  if (!has_content()) return;
+  // A shell opens standard output only for writing.
+  std::ifstream input(fmt::format("/proc/self/fd/{}", descriptor_.get()), std::ios::ate);
+  if (!input) return;
+  const std::streamoff size = input.tellg();
+  std::streamoff line_start = size;
+  // After a power loss, a file can end with any number of zero bytes.
+  for (std::string block; line_start > 0;) {
+    block.resize(std::min(line_start, kScanBlockBytes));
+    line_start -= std::ssize(block);
+    if (!input.seekg(line_start).read(block.data(), std::ssize(block))) {
+      throw Error("cannot read the last line of {}", name_);
+    }
+    if (const size_t index = block.rfind('\n'); index != std::string::npos) {
+      line_start += static_cast<std::streamoff>(index) + 1;
+      break;
+    }
+  }
+  if (line_start == size) return;
+  const bool is_removed = must_remove && ftruncate(descriptor_.get(), line_start) == 0;
+  lseek(descriptor_.get(), 0, SEEK_END);
+  if (!is_removed) append_bytes("\n");
 }
 
 void OutputFile::sync_file() {

@@ -17,6 +17,11 @@ class OutputFile {
   int get_descriptor() const { return descriptor_.get(); }
   // If a write fails, removes the written part of `bytes` from a regular file, and throws Error.
   void append_bytes(std::string_view bytes);
+  // Returns false for an empty file, a pipe or a device.
+  bool has_content() const;
+  // If a regular file does not end with a newline, removes its last line or else adds the newline.
+  // Throws Error.
+  void end_last_line(bool must_remove);
   // Makes the content of a regular file durable. Throws Error.
   void sync_file();
 

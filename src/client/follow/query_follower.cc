@@ -56,20 +56,23 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
 
   ApiEpochSource source(client, /*is_resumable=*/true);
   OutputFile output("-");
+  std::string header;
   bool has_header = false;
+  const auto print_header = [&] {
+    if (!header.empty() && !std::exchange(has_header, true)) output.append_bytes(header);
+  };
   const auto fetch_rows = [&](Epoch epoch) {
     set_epoch_range(request, {epoch, epoch});
     std::string result = client.fetch(request);
     std::string_view rows = result;
     const std::string_view line = format == "jsonl" ? "" : take_line(rows);
-    if (!line.empty() && !std::exchange(has_header, true)) {
-      output.append_bytes(prepend_change(format, "change", line));
-    }
+    if (!line.empty()) header = prepend_change(format, "change", line);
     return result.erase(0, result.size() - rows.size());
   };
   std::optional<FollowState> state;
   const auto print_changes = [&](const EpochRevision& epoch) {
     const std::string rows = fetch_rows(epoch.epoch);
+    print_header();
     if (state->has_log(epoch.start_us) && has_expired(source, epoch.epoch)) return;
     if (std::ranges::count(rows, '\n') > kMaxFollowedRowCount) {
       throw InputError("more than {} flows of epoch {} match; narrow the filter, or use export",
@@ -93,6 +96,11 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
       }
       state.emplace(options.state_directory,
                     fmt::format("query --format {} --fields {}", format, fields));
+      if (state->is_resumed()) {
+        output.end_last_line(/*must_remove=*/state->has_unfinished_epoch());
+        has_header = output.has_content();
+      }
+      print_header();
     }
     EpochFollower(source, *state, options).follow_epochs(print_changes);
   });

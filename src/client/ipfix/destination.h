@@ -8,6 +8,9 @@
 
 namespace flowstitch::client {
 
+// Fits one UDP datagram at an MTU of 1,500 bytes.
+inline constexpr size_t kMaxIpfixMessageBytes = 1452;
+
 // The end of a regular file.
 struct FilePosition {
   std::string path;  // Absolute.
@@ -22,6 +25,9 @@ class Destination {
 
   // Throws UnavailableError if the collector is not reachable, and Error if a file write fails.
   virtual void send_message(std::string_view message) = 0;
+  virtual size_t get_max_message_bytes() const { return kMaxIpfixMessageBytes; }
+  // Throws UnavailableError if the kernel learns that a sent message did not arrive.
+  virtual void confirm_delivery() {}
   // If the destination is a file, makes the sent messages durable and returns its end. Throws
   // Error.
   virtual std::optional<FilePosition> sync_messages() { return std::nullopt; }

@@ -17,13 +17,15 @@ void run_export_job(const ApiClient& client, const ExportJob& job) {
     const auto destination = open_destination(job.destination, job.datagrams_per_second);
     Exporter exporter(source, *destination, job.observation_domain_id);
     if (state) {
-      return EpochFollower(source, *state, options).follow_epochs([&](const EpochRevision& epoch) {
+      EpochFollower(source, *state, options).follow_epochs([&](const EpochRevision& epoch) {
         exporter.export_growth(*state, epoch);
       });
+      return exporter.confirm_delivery(&*state);
     }
     const EpochListing listing = source.list_epochs(options.period);
     if (listing.last_expired_epoch) report_expired_epochs(listing, "the start of the period");
     for (const EpochRevision& epoch : listing.epochs) exporter.export_epoch(epoch.epoch);
+    exporter.confirm_delivery(nullptr);
   });
 }
 

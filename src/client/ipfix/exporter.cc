@@ -77,10 +77,48 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
     }
   });
   if (!queued_rows.empty()) send_queued_rows();
-  if (!exported.empty() && has_expired(source_, epoch.epoch)) exported.clear();
-  exported.rehash(0);
-  excesses_[epoch.start_us] = {epoch.revision, std::move(exported)};
+  update_excess(state, epoch, std::move(exported));
   log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch.epoch);
+}
+
+void Exporter::confirm_delivery(const FollowState* state) {
+  try {
+    destination_.confirm_delivery();
+  } catch (const UnavailableError&) {
+    if (state != nullptr) recent_rows_.report_rows(*state);
+    throw;
+  }
+}
+
+// The log has only hashes, and a lowered flow may have no row left, so the records give the keys.
+void Exporter::update_excess(const FollowState& state, const EpochRevision& epoch,
+                             FlowVolumes volumes) {
+  Excess& excess = excesses_[epoch.start_us] = {epoch.revision};
+  if (!volumes.empty()) {
+    if (has_expired(source_, epoch.epoch)) return;
+    source_.read_records(epoch.epoch, [&](std::span<const FlowRow> records) {
+      for (const FlowRow& record : records) {
+        const uint64_t key_hash = hash_flow_key(record.key);
+        if (volumes.contains(key_hash)) excess.records.emplace(key_hash, record);
+      }
+    });
+  }
+  volumes.rehash(0);
+  excess.volumes = std::move(volumes);
+  report_excess(state, epoch.start_us);
+}
+
+void Exporter::report_excess(const FollowState& state, int64_t start_us) const {
+  const Excess& excess = excesses_.at(start_us);
+  std::vector<FlowRow> rows;
+  for (const auto& [key_hash, record] : excess.records) {
+    const auto volume = excess.volumes.find(key_hash);
+    if (volume == excess.volumes.end()) continue;
+    Counters& counters = rows.emplace_back(record).counters;
+    counters.packets = volume->second.packets;
+    counters.bytes = volume->second.bytes;
+  }
+  report_lowered_rows(state, start_us, rows);
 }
 
 // A late record can move packets that were exported with `neighbor` into the epoch of `rows`.
@@ -91,12 +129,11 @@ void Exporter::withhold_excess(const FollowState& state, const EpochRevision& ne
   ExportLog neighbor_log(state.get_log_path(neighbor.start_us));
   Excess& excess = excesses_[neighbor.start_us];
   if (excess.revision != neighbor.revision) {
-    excess = {neighbor.revision, neighbor_log.read_volumes()};
+    FlowVolumes volumes = neighbor_log.read_volumes();
     source_.read_flows(neighbor.epoch, [&](std::span<const FlowRow> neighbor_rows) {
-      for (FlowRow row : neighbor_rows) subtract_common_volume(row, excess.volumes);
+      for (FlowRow row : neighbor_rows) subtract_common_volume(row, volumes);
     });
-    if (!excess.volumes.empty() && has_expired(source_, neighbor.epoch)) excess.volumes.clear();
-    excess.volumes.rehash(0);
+    update_excess(state, neighbor, std::move(volumes));
   }
   std::vector<LogEntry> entries;
   FlowVolume total;
@@ -115,6 +152,7 @@ void Exporter::withhold_excess(const FollowState& state, const EpochRevision& ne
   for (LogEntry& entry : entries) entry = {entry.key_hash, -entry.packets, -entry.bytes};
   neighbor_log.append_entries(entries);
   neighbor_log.sync_file();
+  report_excess(state, neighbor.start_us);
 }
 
 void Exporter::send_reserved_rows(const FollowState& state, int64_t start_us, ExportLog& log,
@@ -128,17 +166,28 @@ void Exporter::send_reserved_rows(const FollowState& state, int64_t start_us, Ex
     auto unsent_rows = rows.first(std::min(rows.size(), kReservedRowCount));
     const size_t reserved_count = unsent_rows.size();
     // A failed sync must leave the previous reservation, so that the next run rolls the file back.
-    save_reservation(state, start_us, log, destination_.sync_messages(), unsent_rows);
+    const std::optional<FilePosition> file_position = destination_.sync_messages();
+    save_reservation(state, start_us, log, file_position, unsent_rows);
+    const auto remove_sent_rows = [&, entry_index = log.get_entry_count()] {
+      const auto sent_rows = rows.first(reserved_count - unsent_rows.size());
+      if (!file_position) recent_rows_.add_rows(start_us, entry_index, sent_rows);
+      rows = rows.subspan(sent_rows.size());
+    };
     try {
       // The rotated file may have been archived just before its last message.
       const auto doubtful_rows = send_rows(unsent_rows, &log);
       report_doubtful_rows(state, start_us, log.get_entry_count() - doubtful_rows.size(),
                            doubtful_rows, "the file's rotation");
+    } catch (const UnavailableError&) {
+      remove_sent_rows();
+      recent_rows_.report_rows(state);
+      end_reservation();
+      throw;
     } catch (const Error&) {
       end_reservation();  // After an orderly stop, no row is doubtful.
       throw;
     }
-    rows = rows.subspan(reserved_count - unsent_rows.size());
+    remove_sent_rows();
   }
   end_reservation();
 }
@@ -158,7 +207,8 @@ std::span<const FlowRow> Exporter::send_rows(std::span<const FlowRow>& rows, Exp
       destination_.send_message(encoder_.encode_templates(now_us));
       next_template_us_ = uptime_us + kTemplateIntervalUs;
     }
-    const auto message_rows = rows.first(encoder_.encode_rows(rows, now_us, message_));
+    const auto message_rows = rows.first(
+        encoder_.encode_rows(rows, now_us, destination_.get_max_message_bytes(), message_));
     // Logged first, so that a crash cannot send them twice.
     if (log != nullptr) log->append_entries(make_log_entries(message_rows));
     try {

@@ -9,6 +9,7 @@
 #include "client/ipfix/destination.h"
 #include "client/ipfix/export_log.h"
 #include "client/ipfix/message_encoder.h"
+#include "client/ipfix/row_lists.h"
 
 namespace flowstitch::client {
 
@@ -21,14 +22,20 @@ class Exporter {
   void export_epoch(Epoch epoch);
   // Sends only what the logs in `state` do not list, and adds that to the epoch's log.
   void export_growth(const FollowState& state, const EpochRevision& epoch);
+  // Ends a session. Throws UnavailableError if the receiver has failed, after listing the last rows
+  // in `state`, unless that is null.
+  void confirm_delivery(const FollowState* state);
 
  private:
   // By how much an epoch's log exceeds its rows, because a revision has lowered them.
   struct Excess {
     std::string revision;
     FlowVolumes volumes;
+    std::map<uint64_t, FlowRow> records;  // One of each flow, by key hash.
   };
 
+  void update_excess(const FollowState& state, const EpochRevision& epoch, FlowVolumes volumes);
+  void report_excess(const FollowState& state, int64_t start_us) const;
   void withhold_excess(const FollowState& state, const EpochRevision& neighbor, ExportLog& log,
                        std::vector<FlowRow>& rows);
   void send_reserved_rows(const FollowState& state, int64_t start_us, ExportLog& log,
@@ -42,7 +49,8 @@ class Exporter {
   Destination& destination_;
   IpfixEncoder encoder_;
   std::map<int64_t, Excess> excesses_;  // By the start of an epoch that is not final.
-  int64_t next_template_us_ = 0;        // On CLOCK_MONOTONIC.
+  RecentRows recent_rows_;
+  int64_t next_template_us_ = 0;  // On CLOCK_MONOTONIC.
   std::string message_;
   uint64_t record_count_ = 0;  // Sent for the current epoch.
 };

@@ -10,7 +10,7 @@ namespace {
 constexpr uint16_t kIpfixVersion = 10;
 constexpr size_t kHeaderBytes = 16;
 constexpr size_t kSetHeaderBytes = 4;
-constexpr size_t kMaxDatagramBytes = 1452;
+constexpr size_t kMaxTemplateMessageBytes = 512;
 constexpr size_t kMaxRecordBytes = 96;
 
 // Values of forwardingStatus (RFC 7270), without a reason.
@@ -116,7 +116,7 @@ void write_template(char*& output, uint8_t ip_version) {
 }  // namespace
 
 std::string IpfixEncoder::encode_templates(int64_t now_us) {
-  std::string message(kMaxDatagramBytes, '\0');
+  std::string message(kMaxTemplateMessageBytes, '\0');
   char* output = message.data() + kHeaderBytes;
   write_set(output, kTemplateSet, [&] {
     write_template(output, 4);
@@ -128,10 +128,10 @@ std::string IpfixEncoder::encode_templates(int64_t now_us) {
 }
 
 size_t IpfixEncoder::encode_rows(std::span<const FlowRow> rows, int64_t now_us,
-                                 std::string& message) {
-  message.resize(kMaxDatagramBytes);
+                                 size_t max_message_bytes, std::string& message) {
+  message.resize(max_message_bytes);
   char* output = message.data() + kHeaderBytes;
-  const char* last_start = message.data() + kMaxDatagramBytes - kMaxRecordBytes;
+  const char* last_start = message.data() + max_message_bytes - kMaxRecordBytes;
   size_t index = 0;
   while (index < rows.size() && output + kSetHeaderBytes <= last_start) {
     const SetId id = get_template_id(rows[index]);

@@ -12,7 +12,6 @@ namespace flowstitch::client {
 // The interface index that stands for a previous or next hop. Receivers read 0 as no interface.
 inline uint32_t get_interface_index(RouterId hop) { return hop == kDiscardHop ? 0 : hop + 1U; }
 
-// Each message fits one UDP datagram at an MTU of 1,500 bytes.
 class IpfixEncoder {
  public:
   explicit IpfixEncoder(uint32_t observation_domain_id)
@@ -21,7 +20,8 @@ class IpfixEncoder {
   std::string encode_templates(int64_t now_us);
 
   // Replaces `message` by a message with a prefix of `rows`, and returns that prefix's length.
-  size_t encode_rows(std::span<const FlowRow> rows, int64_t now_us, std::string& message);
+  size_t encode_rows(std::span<const FlowRow> rows, int64_t now_us, size_t max_message_bytes,
+                     std::string& message);
 
  private:
   void write_header(std::string& message, int64_t now_us, size_t record_count);

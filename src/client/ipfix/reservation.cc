@@ -7,13 +7,11 @@
 #include <filesystem>
 #include <nlohmann/json.hpp>
 
+#include "client/ipfix/row_lists.h"
 #include "common/api/row_stream.h"
-#include "common/api/time_range.h"
 #include "common/base/boot_id.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
-#include "common/base/log.h"
-#include "common/rows/row_formatter.h"
 
 namespace flowstitch::client {
 namespace {
@@ -40,19 +38,6 @@ bool roll_back_file(const FilePosition& position, size_t row_count) {
   return true;
 }
 
-std::string format_rows_as_csv(std::span<const FlowRow> rows) {
-  RowFormatter formatter(
-      {.format = ResultFormat::kCsv,
-       .fields = {Field::kEpoch, Field::kSrcAddr, Field::kDstAddr, Field::kSrcPort, Field::kDstPort,
-                  Field::kProtocol, Field::kPackets, Field::kBytes, Field::kFirstUs,
-                  Field::kLastUs}});
-  std::string text = formatter.get_header();
-  std::string line(formatter.get_max_row_size(), ' ');
-  for (const FlowRow& row : rows)
-    text.append(line.data(), formatter.write_row(row, {}, line.data()));
-  return text;
-}
-
 }  // namespace
 
 void save_reservation(const FollowState& state, int64_t start_us, ExportLog& log,
@@ -77,16 +62,6 @@ void delete_reservation(const FollowState& state, ExportLog& log) {
   log.sync_file();
   // Unlike an unlink, this is durable. A reservation that reappeared would undo finished work.
   write_file(get_reservation_path(state), "", 0600);
-}
-
-void report_doubtful_rows(const FollowState& state, int64_t start_us, uint64_t entry_index,
-                          std::span<const FlowRow> rows, std::string_view cause) {
-  if (rows.empty()) return;
-  const std::string path =
-      fmt::format("{}/doubtful-{}-{}.csv", state.get_directory(), start_us, entry_index);
-  write_file(path, format_rows_as_csv(rows), 0600);
-  log_warning("{} may have omitted some of {} flows of {}; {} lists them", cause, rows.size(),
-              format_time(start_us), path);
 }
 
 void recover_reservation(const FollowState& state) {

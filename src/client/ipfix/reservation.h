@@ -4,7 +4,6 @@
 
 #include <optional>
 #include <span>
-#include <string_view>
 
 #include "client/follow/follow_state.h"
 #include "client/ipfix/destination.h"
@@ -20,11 +19,6 @@ void save_reservation(const FollowState& state, int64_t start_us, ExportLog& log
 
 // Syncs `log` and deletes the reservation. The destination must be synced.
 void delete_reservation(const FollowState& state, ExportLog& log);
-
-// Writes `rows`, if there are any, to a CSV file that is named after a position in the epoch's log,
-// and logs its path.
-void report_doubtful_rows(const FollowState& state, int64_t start_us, uint64_t entry_index,
-                          std::span<const FlowRow> rows, std::string_view cause);
 
 // Call before the destination is opened. Rolls a file and the log back to the reservation. For
 // another destination, writes the rows that may not have been sent to a CSV file and logs its path.

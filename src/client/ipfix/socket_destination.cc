@@ -36,9 +36,17 @@ constexpr std::chrono::seconds kMinIdleDuration(1);
 // A router reports a host as unreachable after three neighbor solicitations in 3 s.
 constexpr std::chrono::milliseconds kUnreachableHostTimeout(3500);
 constexpr std::chrono::seconds kMinLongIdleDuration(5);
+// IPv6 routers do not fragment, but every path has an MTU of at least 1,280 bytes.
+constexpr size_t kMaxIpv6PayloadBytes = 1232;
 
 template <typename Protocol>
 class SocketDestination : public Destination {
+ public:
+  void confirm_delivery() override {
+    wait_for_errors(kRefusalTimeout);
+    check_pending_error();
+  }
+
  protected:
   explicit SocketDestination(const std::string& target) : target_(target) {
     const Address address = parse_address(target.substr(target.find("//") + 2));
@@ -66,19 +74,29 @@ class SocketDestination : public Destination {
 
   // Waits until TCP has an acknowledgement for every byte, or UDP has resolved its next hop, and
   // then for `error_timeout`. The next send reports an error that arrives in that time.
-  void confirm_delivery(Clock::duration error_timeout) {
+  void wait_for_errors(Clock::duration error_timeout) {
     const Clock::time_point start = Clock::now();
     for (int queued_bytes = 0;
          ioctl(socket_.native_handle(), SIOCOUTQ, &queued_bytes) == 0 && queued_bytes > 0;) {
-      int error_number = 0;
-      socklen_t size = sizeof(error_number);
-      getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error_number, &size);
-      check_error({error_number, boost::system::system_category()});
+      check_pending_error();
       if (Clock::now() - start > kRefusalTimeout) check_stop_signal();
       std::this_thread::sleep_for(kQueuePollInterval);
     }
     std::this_thread::sleep_for(error_timeout);
     last_send_time_ = Clock::now();
+  }
+
+  void check_pending_error() {
+    int error_number = 0;
+    socklen_t size = sizeof(error_number);
+    getsockopt(socket_.native_handle(), SOL_SOCKET, SO_ERROR, &error_number, &size);
+    check_error({error_number, boost::system::system_category()});
+  }
+
+  void set_option(int level, int option, int value) {
+    if (setsockopt(socket_.native_handle(), level, option, &value, sizeof(value)) != 0) {
+      check_error({errno, boost::system::system_category()});
+    }
   }
 
   void check_error(boost::system::error_code error) const {
@@ -100,13 +118,19 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
  public:
   UdpDestination(const std::string& target, double datagrams_per_second)
       : SocketDestination(target), interval_(std::llround(1e9 / datagrams_per_second)) {
-    // Otherwise Linux reports an unreachable port, but no unreachable host or network.
-    const int is_enabled = 1;
-    const bool is_ipv4 = get_address().is_v4();
-    if (setsockopt(get_descriptor(), is_ipv4 ? IPPROTO_IP : IPPROTO_IPV6,
-                   is_ipv4 ? IP_RECVERR : IPV6_RECVERR, &is_enabled, sizeof(is_enabled)) != 0) {
-      check_error({errno, boost::system::system_category()});
+    // Without RECVERR, Linux reports an unreachable port, but no unreachable host or network.
+    if (get_address().is_v4()) {
+      set_option(IPPROTO_IP, IP_RECVERR, 1);
+      // Discovering a smaller path MTU would cost the datagrams in transit, so routers may
+      // fragment.
+      set_option(IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DONT);
+    } else {
+      set_option(IPPROTO_IPV6, IPV6_RECVERR, 1);
     }
+  }
+
+  size_t get_max_message_bytes() const override {
+    return get_address().is_v4() ? kMaxIpfixMessageBytes : kMaxIpv6PayloadBytes;
   }
 
   void send_message(std::string_view message) override {
@@ -115,9 +139,9 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
     const Clock::duration idle_duration = get_idle_duration();
     send_bytes(message);
     if (idle_duration >= kMinLongIdleDuration && !get_address().is_loopback()) {
-      confirm_delivery(kUnreachableHostTimeout);
+      wait_for_errors(kUnreachableHostTimeout);
     } else if (idle_duration >= kMinIdleDuration) {
-      confirm_delivery(kRefusalTimeout);
+      wait_for_errors(kRefusalTimeout);
     }
     next_send_time_ = std::max(next_send_time_, now - kBurstDuration) + interval_;
   }
@@ -139,7 +163,7 @@ class TcpDestination final : public SocketDestination<asio::ip::tcp> {
     const bool has_new_fin = !has_fin_ && poll(&events, 1, 0) > 0;
     has_fin_ |= has_new_fin;
     send_bytes(message);
-    if (was_idle || has_new_fin) confirm_delivery(kRefusalTimeout);
+    if (was_idle || has_new_fin) wait_for_errors(kRefusalTimeout);
   }
 
  private:

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "tests/support/temporary_directory.h"
@@ -22,16 +23,23 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
   int64_t fetch_time_us() override { return now_us_; }
   bool is_complete(const EpochRange&) override { return false; }
   void read_flows(Epoch, const FlowRowHandler&) override {}
+  void read_records(Epoch, const FlowRowHandler&) override {}
 
   EpochListing list_epochs(const ApiRequest& period) override {
     const EpochRange range = parse_epoch_range(period, timing_, now_us_, 3600 * kSecondUs);
     if (range.first < first_served_epoch_) throw UnavailableError("refusal {}", ++refusal_count_);
+    if (is_former_release_ && period.get_flag("recordings")) throw InputError("unknown parameter");
+    const bool is_misdated = period.get_flag("misdated");
     EpochListing listing{.epoch_us = timing_.epoch_us};
     if (last_expired_epoch_ >= range.first) listing.last_expired_epoch = last_expired_epoch_;
-    for (const auto& [epoch, record_count] : record_counts_) {
+    for (const auto& [epoch, record_count] : is_misdated ? misdated_counts_ : record_counts_) {
       if (epoch < range.first || epoch > range.last || epoch <= last_expired_epoch_) continue;
-      listing.epochs.push_back(
-          {epoch, timing_.get_start_us(epoch), std::to_string(record_count), record_count});
+      const std::string id = (is_misdated ? misdated_ids_ : recording_ids_)[epoch] + "recording";
+      listing.epochs.push_back({epoch,
+                                timing_.get_start_us(epoch),
+                                id + std::to_string(record_count),
+                                record_count,
+                                {id}});
     }
     return listing;
   }
@@ -50,10 +58,20 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
     return epochs;
   }
 
+  // Lists the epoch's records as misdated, and saves as many real ones.
+  void replace_recording(Epoch epoch) {
+    misdated_counts_[epoch] = record_counts_.at(epoch);
+    misdated_ids_[epoch] = std::exchange(recording_ids_[epoch], "real");
+  }
+
   TemporaryDirectory directory_;
   Timing timing_;
   FollowOptions options_;
   std::map<Epoch, uint64_t> record_counts_;
+  std::map<Epoch, uint64_t> misdated_counts_;
+  std::map<Epoch, std::string> recording_ids_;
+  std::map<Epoch, std::string> misdated_ids_;
+  bool is_former_release_ = false;
   int64_t now_us_ = 0;
   int64_t local_clock_offset_us_ = 0;
   Epoch first_served_epoch_ = 0;
@@ -128,14 +146,78 @@ TEST_F(EpochFollowerTest, ReportsOnlyTheExpiredEpochsThatItHasNotOutput) {
   }
 }
 
-TEST_F(EpochFollowerTest, OmitsTheRealRecordsOfAnEpochThatFastClocksDated) {
-  constexpr Epoch kFutureEpoch = kLaunchEpoch + 1000;
-  record_counts_ = {{kLaunchEpoch, 1}, {kFutureEpoch, 1}};
-  poll_during(kLaunchEpoch + 1);
-  poll_during(kFutureEpoch + 100);
+TEST_F(EpochFollowerTest, FollowsCollectorsThatDoNotListRecordings) {
+  is_former_release_ = true;
+  record_counts_[kLaunchEpoch] = 1;
+  EXPECT_EQ(poll_during(kLaunchEpoch + 1), Epochs{kLaunchEpoch});
+}
+
+// Two epochs have been output while all clocks were ahead, and have left the revision window.
+class MisdatedFollowerTest : public EpochFollowerTest {
+ protected:
+  static constexpr Epoch kFutureEpoch = kLaunchEpoch + 1000;
+
+  MisdatedFollowerTest() {
+    record_counts_ = {{kLaunchEpoch, 5}, {kFutureEpoch, 5}, {kFutureEpoch + 1, 5}};
+    poll_during(kLaunchEpoch + 1);
+    EXPECT_EQ(poll_during(kFutureEpoch + 100), (Epochs{kFutureEpoch, kFutureEpoch + 1}));
+  }
+};
+
+TEST_F(MisdatedFollowerTest, OutputsTheRealRecordsOnce) {
   poll_during(kLaunchEpoch + 101);
-  record_counts_[kFutureEpoch] = 2;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(poll_during(kFutureEpoch + 1), Epochs{kFutureEpoch}), "");
+  replace_recording(kFutureEpoch);
+  EXPECT_EQ(poll_during(kFutureEpoch + 1), Epochs{kFutureEpoch});
+  EXPECT_EQ(poll_during(kFutureEpoch + 2), Epochs{});
+  EXPECT_EQ(poll_during(kFutureEpoch + 100), Epochs{});
+}
+
+TEST_F(MisdatedFollowerTest, CatchesUpAfterAStopThatSpansTheCorrection) {
+  record_counts_[kLaunchEpoch + 500] = 5;
+  replace_recording(kFutureEpoch);
+  EXPECT_EQ(poll_during(kFutureEpoch + 200), (Epochs{kLaunchEpoch + 500, kFutureEpoch}));
+  EXPECT_EQ(poll_during(kFutureEpoch + 201), Epochs{});
+}
+
+TEST_F(MisdatedFollowerTest, RepeatsNothingIfAnotherRecordingOfEqualSizeIsMisdated) {
+  poll_during(kFutureEpoch - 5);
+  misdated_counts_[kFutureEpoch] = 5;
+  misdated_ids_[kFutureEpoch] = "later";
+  EXPECT_EQ(poll_during(kFutureEpoch + 101), Epochs{});
+}
+
+TEST_F(MisdatedFollowerTest, WaitsUntilEveryShardHasListedItsRecords) {
+  replace_recording(kFutureEpoch);
+  misdated_counts_[kFutureEpoch] = 3;
+  EXPECT_EQ(poll_during(kFutureEpoch + 1), Epochs{});
+  misdated_counts_[kFutureEpoch] = 5;
+  EXPECT_EQ(poll_during(kFutureEpoch + 2), Epochs{kFutureEpoch});
+}
+
+TEST_F(MisdatedFollowerTest, RepeatsNothingIfTheCollectorsRestoreTheListedRecords) {
+  replace_recording(kFutureEpoch);
+  EXPECT_EQ(poll_during(kFutureEpoch + 1), Epochs{kFutureEpoch});
+  misdated_counts_.clear();
+  record_counts_[kFutureEpoch] = 10;
+  EXPECT_EQ(poll_during(kFutureEpoch + 2), Epochs{});
+}
+
+// Expected failure: the log of a final epoch is deleted, so its growth is unknown.
+TEST_F(MisdatedFollowerTest, OnlyReportsASecondRecordingIfTheCollectorsKeepBoth) {
+  record_counts_[kFutureEpoch] = 10;
+  testing::internal::CaptureStderr();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(poll_during(kFutureEpoch + 2), Epochs{kFutureEpoch}), "");
+  EXPECT_NE(testing::internal::GetCapturedStderr().find("5 records of epoch"), std::string::npos);
+}
+
+TEST_F(EpochFollowerTest, OutputsThePeriodThatAShortStepHasSkipped) {
+  options_.revision_window_minutes = 1;
+  record_counts_ = {{kLaunchEpoch, 1}, {kLaunchEpoch + 30, 1}};
+  poll_during(kLaunchEpoch + 1);
+  poll_during(kLaunchEpoch + 35);
+  record_counts_[kLaunchEpoch + 6] = 1;
+  EXPECT_EQ(poll_during(kLaunchEpoch + 10), Epochs{kLaunchEpoch + 6});
+  EXPECT_EQ(poll_during(kLaunchEpoch + 31), Epochs{});
 }
 
 }  // namespace

@@ -1,12 +1,14 @@
 // tests/cluster/test_export.py checks the encoding against nfcapd.
 #include "client/ipfix/exporter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <functional>
-#include <set>
 #include <sstream>
+#include <utility>
 
 #include "client/follow/epoch_follower.h"
 #include "client/ipfix/reservation.h"
@@ -41,16 +43,29 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   int64_t fetch_time_us() override { return kSecondUs; }
   bool is_complete(const EpochRange&) override { return is_complete_; }
 
-  EpochListing list_epochs(const ApiRequest&) override {
-    return {{{kEpoch, 300, revision_}, {kEpoch + 1, 360, revision_}}, last_expired_epoch_};
+  EpochListing list_epochs(const ApiRequest& request) override {
+    const std::vector<std::string>& ids =
+        request.get_flag("misdated") ? misdated_ids_ : recording_ids_;
+    if (ids.empty()) return {};
+    return {{{kEpoch, 300, revision_, 1, ids}, {kEpoch + 1, 360, revision_, 1, ids}},
+            last_expired_epoch_};
+  }
+
+  void read_records(Epoch, const FlowRowHandler& handle_rows) override {
+    for (uint16_t port = 0; port < 500; ++port) handle_rows(std::array{make_row(port, 1)});
+  }
+
+  static FlowRow make_row(uint64_t port, uint64_t bytes) {
+    FlowRow row{.key = {.src_port = static_cast<uint16_t>(port)}, .counters = {1, bytes}};
+    row.key.ip_version = port % 7 == 0 ? 6 : 4;
+    return row;
   }
 
   void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override {
     if (epoch != kEpoch && next_flows_.empty()) return;
     std::vector<FlowRow> rows;
     for (const auto& [port, bytes] : epoch == kEpoch ? flows_ : next_flows_) {
-      rows.push_back({.key = {.src_port = static_cast<uint16_t>(port)}, .counters = {1, bytes}});
-      rows.back().key.ip_version = port % 7 == 0 ? 6 : 4;
+      rows.push_back(make_row(port, bytes));
     }
     if (++read_count_ % 2 == 0) std::ranges::reverse(rows);  // Rows have no defined order.
     handle_rows(rows);
@@ -103,22 +118,25 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
     }
   }
 
-  // The source ports in the reports of doubtful rows.
-  std::set<uint64_t> read_doubtful_ports() const {
-    std::set<uint64_t> ports;
+  // The rows of the CSV files whose names start with `prefix`.
+  BytesByPort read_listed_rows(const std::string& prefix) const {
+    BytesByPort rows;
     for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path())) {
-      if (entry.path().extension() != ".csv") continue;
+      if (!entry.path().filename().string().starts_with(prefix)) continue;
       std::istringstream lines(read_file(entry.path()));
       unsigned port = 0;
+      unsigned bytes = 0;
       for (std::string line; std::getline(lines, line);) {
-        if (sscanf(line.c_str(), "%*u,%*[^,],%*[^,],%u", &port) == 1) ports.insert(port);
+        if (sscanf(line.c_str(), "%*u,%*[^,],%*[^,],%u,%*u,%*[^,],%*u,%u", &port, &bytes) == 2) {
+          rows[port] += bytes;
+        }
       }
     }
-    return ports;
+    return rows;
   }
 
   void expect_omissions_are_reported() const {
-    const std::set<uint64_t> doubtful_ports = read_doubtful_ports();
+    const BytesByPort doubtful_ports = read_listed_rows("doubtful");
     for (const auto& [port, bytes] : flows_) {
       ASSERT_TRUE(received_.contains(port) || doubtful_ports.contains(port)) << port;
     }
@@ -168,6 +186,8 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   BytesByPort flows_;
   BytesByPort next_flows_;  // Of the next epoch.
   std::string revision_;
+  std::vector<std::string> recording_ids_ = {"first"};
+  std::vector<std::string> misdated_ids_;
   std::optional<Epoch> last_expired_epoch_;
   std::unique_ptr<Destination> file_;  // If set, it receives the messages.
   std::function<void()> before_message_;
@@ -223,7 +243,7 @@ TEST_F(ExporterTest, APowerLossLeavesEveryFlowInAFileExactlyOnce) {
   export_revision("a");
   decode_file(path);
   EXPECT_EQ(received_, flows_);
-  EXPECT_TRUE(read_doubtful_ports().empty());
+  EXPECT_TRUE(read_listed_rows("doubtful").empty());
 }
 
 TEST_F(ExporterTest, ReportsDoubtfulRowsIfTheFileWasRotatedAfterACrash) {
@@ -252,7 +272,7 @@ TEST_F(ExporterTest, ARotationDuringAWriteMakesOnlyThatMessageDoubtful) {
   templates_.clear();
   decode_file(path);
   EXPECT_TRUE(std::ranges::includes(flows_, received_));
-  EXPECT_LE(read_doubtful_ports().size(), 24);
+  EXPECT_LE(read_listed_rows("doubtful").size(), 24);
   expect_omissions_are_reported();
 }
 
@@ -267,6 +287,44 @@ TEST_F(ExporterTest, BytesThatMoveBetweenEpochsAreExportedOnce) {
   flows_[1] += 5;  // The 50 bytes that moved are not withheld again.
   export_revision("c");
   EXPECT_EQ(received_[1], 625);
+  EXPECT_EQ(read_listed_rows("lowered"), BytesByPort());
+}
+
+// The receiver's counters are an expected failure, because no IPFIX message lowers one.
+TEST_F(ExporterTest, ListsTheExcessOfLoweredAndRemovedFlows) {
+  flows_ = {{1, 100}, {2, 100}, {3, 100}};
+  export_revision("a");
+  flows_ = {{1, 100}, {2, 70}};
+  export_revision("b");
+  EXPECT_EQ(read_listed_rows("lowered"), (BytesByPort{{2, 30}, {3, 100}}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received_, flows_), "");
+  flows_[2] = 110;
+  export_revision("c");
+  EXPECT_EQ(read_listed_rows("lowered"), (BytesByPort{{3, 100}}));
+}
+
+// The receiver's counters are an expected failure, because IPFIX has no acknowledgements.
+TEST_F(ExporterTest, ListsTheFlowsThatWereInTransitWhenTheReceiverFailed) {
+  remaining_message_count_ = 5;
+  EXPECT_THROW(export_revision("a"), UnavailableError);
+  received_.clear();
+  export_revision("a");
+  expect_omissions_are_reported();
+  EXPECT_EQ(read_listed_rows("doubtful").size() + received_.size(), flows_.size());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received_.size(), flows_.size()), "");
+}
+
+TEST_F(ExporterTest, MisdatedFlowsAreNotSubtractedFromTheRealOnes) {
+  flows_ = {{1, 100}, {2, 100}};
+  next_flows_ = {{1, 500}};
+  export_revision("a");
+  received_.clear();
+  misdated_ids_ = std::exchange(recording_ids_, {"second"});
+  flows_ = {{1, 30}};
+  next_flows_ = {{2, 40}};
+  export_revision("b");
+  export_revision("c");
+  EXPECT_EQ(received_, (BytesByPort{{1, 30}, {2, 40}}));
 }
 
 TEST_F(ExporterTest, BytesThatExpiredAreNotWithheldFromTheNextEpoch) {

@@ -1,16 +1,22 @@
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sched.h>
+#include <unistd.h>
 
 #include <cstdlib>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ip/udp.hpp>
 #include <boost/asio/read.hpp>
 
 #include "client/ipfix/destination.h"
 #include "common/base/error.h"
+#include "common/base/file_descriptor.h"
 
 namespace flowstitch::client {
 namespace {
@@ -44,6 +50,70 @@ TEST_F(TcpDestinationTest, SendsToAReceiverThatHasClosedOnlyItsOwnDirection) {
   destination_->send_message("templates");
   destination_->send_message("records");
   EXPECT_EQ(read_bytes(16), "templatesrecords");
+}
+
+TEST_F(TcpDestinationTest, ReportsAFailureAfterTheLastMessage) {
+  destination_->send_message("records");
+  destination_->confirm_delivery();
+  receiver_.close();  // With unread bytes, that resets the connection.
+  EXPECT_THROW(destination_->confirm_delivery(), UnavailableError);
+}
+
+// Moves this thread to a new network namespace, and returns a path that names it.
+std::string enter_new_namespace(std::vector<FileDescriptor>& namespaces) {
+  EXPECT_EQ(unshare(CLONE_NEWNET), 0);
+  namespaces.emplace_back(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  return fmt::format("/proc/{}/fd/{}", getpid(), namespaces.back().get());
+}
+
+void run_script(const std::string& script) { ASSERT_EQ(std::system(script.c_str()), 0) << script; }
+
+void check_path_with_small_mtu() {
+  std::vector<FileDescriptor> namespaces;
+  const std::string sender_path = enter_new_namespace(namespaces);
+  const std::string router_path = enter_new_namespace(namespaces);
+  enter_new_namespace(namespaces);
+  const auto configure = [](const std::string& name, int network, int host) {
+    run_script(
+        fmt::format("ip link set lo up && echo 0 > /proc/sys/net/ipv6/conf/{0}/accept_dad && "
+                    "ip link set {0} up && ip address add 10.0.{1}.{2}/24 dev {0} && "
+                    "ip address add fd00:{1}::{2}/64 dev {0}",
+                    name, network, host));
+  };
+  run_script("ip link add receiver mtu 1300 type veth peer name far mtu 1300 netns " + router_path);
+  configure("receiver", 2, 2);
+  run_script("ip route add default via 10.0.2.1 && ip route add default via fd00:2::1");
+  boost::asio::io_context io_context;
+  boost::asio::ip::udp::socket receiver(io_context, {boost::asio::ip::udp::v6(), 4739});
+  ASSERT_EQ(setns(namespaces[1].get(), CLONE_NEWNET), 0);
+  run_script(
+      "echo 1 | tee /proc/sys/net/ipv4/ip_forward /proc/sys/net/ipv6/conf/all/forwarding "
+      ">/dev/null && "
+      "ip link add near type veth peer name sender netns " +
+      sender_path);
+  configure("far", 2, 1);
+  configure("near", 1, 1);
+  ASSERT_EQ(setns(namespaces[0].get(), CLONE_NEWNET), 0);
+  configure("sender", 1, 2);
+  run_script("ip route add default via 10.0.1.1 && ip route add default via fd00:1::1");
+  for (const char* target : {"udp://10.0.2.2:4739", "udp://[fd00:2::2]:4739"}) {
+    const auto destination = open_destination(target, 1000);
+    std::string message(destination->get_max_message_bytes(), 'x');
+    destination->send_message(message);
+    pollfd request{receiver.native_handle(), POLLIN, 0};
+    ASSERT_EQ(poll(&request, 1, 10'000), 1) << target;
+    EXPECT_EQ(receiver.receive(boost::asio::buffer(message)), message.size());
+  }
+}
+
+TEST(UdpDestinationTest, LosesNothingOnAPathWithASmallMtu) {
+  bool has_namespace = false;
+  std::thread([&] {
+    has_namespace = unshare(CLONE_NEWNET) == 0;
+    if (!has_namespace) return;
+    EXPECT_NO_THROW(check_path_with_small_mtu());
+  }).join();
+  if (!has_namespace) GTEST_SKIP() << "a network namespace needs root";
 }
 
 TEST(UdpDestinationTest, FailsBeforeTheRecordsIfTheHostIsUnreachable) {
