@@ -34,3 +34,22 @@ its first epoch until `publish` is repeated, as its error says. Files that are c
 
 **Rejected on paper:** Withholding the revision from routers until the collectors have it fails when a spooled batch is
 split later. Moving the flows of an unsplit batch afterwards needs rewritten manifests on two shards.
+
+## Files that are copied instead of published
+
+They brought no announcement, so two uninformed replicas saved a late router's unsplit batches.
+
+**Fix:** A replica saves the announcement itself as soon as its `deployment.toml` has a later shard, or two routers upload
+for more shards than it knows. Routers do that from the epoch before the shard's first, so before any batch can be unsplit.
+
+**Test:** The first two cases of `CopiedShardTest`, which failed before the fix.
+`BatchWaitsAndIsSplitOnceTheRouterKnowsTheShard` now expects no object in the timed epochs, because epoch 0 has the announcement.
+
+**Cost:** A copied addition can no longer be undone by copying the former files back; it can only be postponed. Two
+routers with the files stop a shard whose collectors lack them, until those have them. One router does not, because a
+stolen router key must not be able to stop a shard.
+
+**Still open:** Two replicas that hear neither from a collector with the files nor from two such routers, between the
+copy and the first epoch, cannot tell that from a deployment without the addition, in which they must save. Once they have saved an
+unsplit batch, the informed routers' batches can only be lost or doubled, unless flows move between shards.
+`CopiedShardTest.ReplicasThatAreCutOffSinceBeforeTheCopySaveAnUnsplitBatch` expects that failure.

@@ -20,6 +20,7 @@ bool exceeds_sampling_error(double actual, double expected) {
 }  // namespace
 
 void Checker::observe_sync(const StoredObject& object, size_t replica_count) {
+  if (object.id.epoch == kPermanentEpoch) return;  // A shard announcement.
   if (object.id.kind == ObjectKind::kVersion) add_version(object);
   if (replica_count < kQuorumSize || !saved_ids_.insert(object.id).second) return;
   if (object.id.kind == ObjectKind::kBatch) add_saved_batch(object);

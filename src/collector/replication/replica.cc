@@ -41,6 +41,7 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
 
 void Replica::set_shards(const ShardLayout& shards) {
   shards_ = shards;
+  routers_with_more_shards_.clear();
   first_stored_epoch_ = std::max(shards_.first_epochs.at(shard_), kFirstTimedEpoch + 1) - 1;
 }
 
@@ -69,6 +70,7 @@ void Replica::handle_tick(int64_t now_us) {
         is_new_epoch ? get_retry_interval_us(timing_) : timing_.epoch_us / 4;
     if (session.is_finished() && idle_us >= interval_us) session.restart();
   }
+  announce_configured_shards(now_us);
   advance_all(now_us);
   advance_handover();
   const ShardClock clock = peer_states_.get_shard_clock(now_us);
@@ -180,6 +182,19 @@ void Replica::update_announced_shard_count(Epoch next_epoch) {
   for (const auto& [shard_count, first_epoch] : announcements_) {
     if (shard_count <= shards_.get_shard_count() || first_epoch > next_epoch) continue;
     announced_shard_count_ = std::max(announced_shard_count_, shard_count);
+  }
+}
+
+void Replica::save_announcement(int64_t now_us, const ShardAnnouncement& announcement) {
+  const auto [id, content] = encode_shard_announcement(announcement);
+  writer_.add_object(now_us, id, content, compute_checksum(content.view()));
+}
+
+// Files that are copied instead of published come without an announcement. The peers copy this one.
+void Replica::announce_configured_shards(int64_t now_us) {
+  for (const Epoch first_epoch : shards_.first_epochs) {
+    if (first_epoch <= shards_.first_epochs[shard_]) continue;
+    save_announcement(now_us, {shards_.get_shard_count(first_epoch), first_epoch});
   }
 }
 

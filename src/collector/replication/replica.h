@@ -76,6 +76,8 @@ class Replica final : public StateMachine {
   bool can_answer(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
   void update_announced_shard_count(Epoch next_epoch);
+  void save_announcement(int64_t now_us, const ShardAnnouncement& announcement);
+  void announce_configured_shards(int64_t now_us);
   bool lacks_added_shard() const;
   void update_expiry_boundary(const ShardClock& clock);
   void handle_losses();
@@ -85,6 +87,7 @@ class Replica final : public StateMachine {
   void advance_handover();
 
   void handle_upload(int64_t now_us, NodeId source, const Message& message);
+  void announce_uploaded_shard(int64_t now_us, const ObjectId& id, const pb::Upload& upload);
   bool has_same_shards(const ObjectId& id, const pb::Upload& upload) const;
   bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(int64_t now_us, const ObjectId& id);
@@ -114,6 +117,7 @@ class Replica final : public StateMachine {
   uint64_t permanent_digest_ = 0;  // When announcements_ was read.
   std::vector<ShardAnnouncement> announcements_;
   uint16_t announced_shard_count_ = 0;  // For the next epoch; 0 unless shards_ has fewer shards.
+  std::set<RouterId> routers_with_more_shards_;  // By their uploads, since the last set_shards.
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter writer_;

@@ -70,6 +70,7 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
   }
   if (!stored && !writer_.is_pending(id)) {
     if (!has_same_shards(id, upload)) {
+      announce_uploaded_shard(now_us, id, upload);
       return send_upload_reply(source, id, pb::UploadReply::DEFERRED,
                                shards_.get_shard_count(id.epoch + 1));
     }
@@ -88,6 +89,18 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
   }
   if (!can_acknowledge(id.epoch)) send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   unanswered_uploads_.emplace(id, source);
+}
+
+// The files may have been copied to routers but to no replica. It takes two routers, so that one
+// wrong file or stolen key cannot stop the shard.
+void Replica::announce_uploaded_shard(int64_t now_us, const ObjectId& id,
+                                      const pb::Upload& upload) {
+  constexpr size_t kMinRouterCount = 2;
+  const uint16_t known_count = shards_.get_shard_count();
+  if (!is_router_object(id) || upload.shard_count() <= known_count || lacks_added_shard()) return;
+  routers_with_more_shards_.insert(id.source);
+  if (routers_with_more_shards_.size() < kMinRouterCount) return;
+  save_announcement(now_us, {static_cast<uint16_t>(known_count + 1), id.epoch + 1});
 }
 
 // Routers that divide an epoch's flows differently would store one flow on two shards, where no

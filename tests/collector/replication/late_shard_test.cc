@@ -1,4 +1,6 @@
 // A router that learns of a shard after it has made the batches of that shard's epochs.
+#include <gtest/gtest-spi.h>
+
 #include "common/batch/batch_reader.h"
 #include "common/batch/shard.h"
 #include "common/protocol/manifest.pb.h"
@@ -59,7 +61,7 @@ TEST_F(LateShardTest, BatchWaitsAndIsSplitOnceTheRouterKnowsTheShard) {
   add_shard(kEpoch);
   upload_epoch_for_one_shard();
   EXPECT_EQ(get_result(batch_), std::nullopt);
-  EXPECT_EQ(read_quorum(0), Contents());
+  EXPECT_EQ(read_quorum(0, kFirstTimedEpoch), Contents());
   get_uploader().set_shards(shards_);
   run_for(3 * kSecondUs);
   expect_each_record_once_on_its_shard();
@@ -192,6 +194,68 @@ TEST_F(LateShardTest, AddedReplicaNeitherStoresNorServesUntilItsFirstEpochIsFina
   apply_revision(5);
   EXPECT_EQ(get_read_error(5, kEpoch, kEpoch), "");
   EXPECT_EQ(get_process(5).store->get_first_served_epoch(), kEpoch + 1);
+}
+
+// The shard is added by copying files, so `publish` saves no announcement.
+class CopiedShardTest : public LateShardTest {
+ protected:
+  CopiedShardTest() {
+    now_us_ -= 3 * kTiming.epoch_us;
+    start_all_replicas();
+    run_for(kSecondUs);
+  }
+
+  // `router` knows the shard, and uploads the epoch before it.
+  void upload_preceding_epoch(RouterId router) {
+    StoredObject manifest = make_manifest(kEpoch - 1);
+    manifest.id.source = router;
+    const NodeId writer{Role::kRouter, router};
+    start_writer(writer, {kTiming, shards_});
+    processes_.at(writer).uploader->add_objects(now_us_, {{manifest, kAllShards, 0, 2}});
+    run_for(kSecondUs / 2);
+  }
+
+  void apply_shard_everywhere() {
+    get_uploader().set_shards(shards_);
+    start_all_replicas();
+    run_for(5 * kSecondUs);
+  }
+};
+
+TEST_F(CopiedShardTest, ReplicaWithTheFilesAnnouncesItToItsPeers) {
+  add_shard(kEpoch, {0});
+  run_for(kSecondUs);
+  stop_replica(0);
+  run_for(kTiming.get_start_us(kEpoch) - now_us_);
+  upload_epoch_for_one_shard();
+  for (const uint16_t index : {1, 2}) EXPECT_FALSE(has_valid_copy(index, batch_));
+  apply_shard_everywhere();
+  expect_each_record_once_on_its_shard();
+}
+
+TEST_F(CopiedShardTest, UploadsOfTwoRoutersAnnounceItButThoseOfOneStopNothing) {
+  add_shard(kEpoch, {});
+  run_for(kTiming.get_start_us(kEpoch) - now_us_);
+  upload_preceding_epoch(1);
+  EXPECT_EQ(get_read_error(0), "");
+  upload_preceding_epoch(2);
+  for (const RouterId router : {1, 2}) processes_.erase({Role::kRouter, router});
+  shards_ = 1;
+  start_all_replicas();
+  shards_.first_epochs.push_back(kEpoch);
+  upload_epoch_for_one_shard();
+  for (const uint16_t index : {0, 1, 2}) EXPECT_FALSE(has_valid_copy(index, batch_));
+  apply_shard_everywhere();
+  expect_each_record_once_on_its_shard();
+}
+
+// Open: no message with the addition ever reaches replicas 1 and 2.
+TEST_F(CopiedShardTest, ReplicasThatAreCutOffSinceBeforeTheCopySaveAnUnsplitBatch) {
+  isolate_node(get_collector(0));
+  add_shard(kEpoch, {0});
+  run_for(kTiming.get_start_us(kEpoch) - now_us_);
+  upload_epoch_for_one_shard();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_valid_copy(1, batch_)), "has_valid_copy");
 }
 
 }  // namespace
