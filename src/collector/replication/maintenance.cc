@@ -11,6 +11,7 @@ void Maintenance::handle_tick(int64_t now_us, const ShardClock& clock, bool has_
   for (int64_t* time_us : {&next_retention_us_, &next_scrub_us_, &scrub_start_us_}) {
     if (step_us < 0 && *time_us != INT64_MAX) *time_us += step_us;
   }
+  if (next_retention_us_ != INT64_MAX && retention_.can_resume_deletion()) next_retention_us_ = 0;
   if (now_us >= next_retention_us_) start_retention(clock, has_write_error);
   if (retention_.get_expiry_boundary() != submitted_expiry_boundary_) start_boundary_write();
   if (now_us >= next_scrub_us_) start_scrub(now_us);

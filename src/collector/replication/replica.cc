@@ -28,6 +28,9 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       read_error_repair_(timing_, store_, peers_),
       witness_(timing_, store_, peers_) {
   set_shards(options.shards);
+  for (const ReplicaIndex peer : peers_.get_peers()) {
+    maintenance_.get_retention().set_peer_epochs(peer, {});
+  }
   for (const EpochSelection& newest :
        store_.select_epochs(kFirstTimedEpoch, kLastEpoch, kMaxFenceLeadEpochCount + 2)) {
     if (!store_.list_ids(newest.epoch, ObjectKind::kManifest).empty()) {
@@ -275,6 +278,10 @@ void Replica::advance_handover() {
 void Replica::handle_replication(int64_t now_us, NodeId source, const Message& message) {
   const ReplicaIndex peer = peers_.get_peer(source);
   const auto header = parse_proto<pb::Replication>(message.header.view());
+  // A new incarnation may have lost objects.
+  if (header.incarnation() > peers_.get_incarnations()[peer]) {
+    maintenance_.get_retention().set_peer_epochs(peer, {});
+  }
   peers_.register_incarnation(peer, header.incarnation());
   peer_states_.add_message(peer, header);
   update_shared_state(now_us);
@@ -342,14 +349,19 @@ void Replica::handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Rep
     maintenance_.get_retention().adopt_expiry_boundary(reply.handover().expiry_boundary(),
                                                        peer_states_.get_shard_clock(now_us));
   }
-  const auto deliver_reply = [&](std::list<SyncSession>& sessions) {
-    for (SyncSession& session : sessions) session.handle_reply(now_us, header.incarnation(), reply);
-  };
   catch_up_.handle_reply(now_us, header.incarnation(), reply);
   read_error_repair_.handle_reply(now_us, header.incarnation(), reply);
   witness_.handle_reply(now_us, header.incarnation(), reply);
-  deliver_reply(anti_entropy_sessions_);
-  for (QuorumRead& read : reads_) deliver_reply(read.sessions);
+  for (SyncSession& session : anti_entropy_sessions_) {
+    if (session.handle_reply(now_us, header.incarnation(), reply) && session.is_finished()) {
+      maintenance_.get_retention().set_peer_epochs(peer, session.get_selections());
+    }
+  }
+  for (QuorumRead& read : reads_) {
+    for (SyncSession& session : read.sessions) {
+      session.handle_reply(now_us, header.incarnation(), reply);
+    }
+  }
   peers_.send_fetch_requests(now_us);
   finish_reads(now_us);
 }

@@ -27,6 +27,7 @@ uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_
 }
 
 void RetentionPolicy::apply_limits(const ShardClock& clock, bool has_write_error) {
+  kept_epoch_ = 0;
   store_.admit_epochs_before(get_first_future_epoch(clock));
   reopen_present_epochs(clock);
   if (!hides_present(store_.get_first_retained_epoch(), clock.open_epoch)) {
@@ -157,7 +158,11 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock, std::span<const 
     if (!is_future && past == past_end) return;
     const EpochUsage& usage = is_future ? *future++ : *past++;
     if (!is_future) expire_epochs_before(usage.epoch + 1);
-    if (used_bytes > deletion_bytes) {
+    // A disk that cannot write would stop the shard while a peer is down, so it deletes regardless.
+    if (used_bytes > deletion_bytes && !is_future && !has_write_error &&
+        (kept_epoch_ != 0 || !is_redundant(usage.epoch))) {
+      keep_epoch(usage.epoch);
+    } else if (used_bytes > deletion_bytes) {
       early_deletion_count_ += usage.epoch >= get_first_recent_epoch(clock) ? 1 : 0;
       log_warning("deleting epoch {} before its retention age: {} bytes exceed the limit of {}",
                   usage.epoch, used_bytes, deletion_bytes);
@@ -169,6 +174,29 @@ void RetentionPolicy::apply_size_limit(const ShardClock& clock, std::span<const 
     }
     used_bytes -= usage.bytes;
   }
+}
+
+void RetentionPolicy::set_peer_epochs(uint16_t peer_index, std::vector<EpochSelection> epochs) {
+  const std::scoped_lock lock(peer_epochs_mutex_);
+  peer_epochs_[peer_index].swap(epochs);
+}
+
+// True if no saved object of `epoch` needs this replica's copy.
+bool RetentionPolicy::is_redundant(Epoch epoch) const {
+  if (epoch < store_.get_first_shard_epoch()) return true;
+  const uint64_t digest = store_.sum_digests(epoch, epoch);
+  const std::scoped_lock lock(peer_epochs_mutex_);
+  return std::ranges::all_of(peer_epochs_ | std::views::values, [&](const auto& epochs) {
+    const auto held = std::ranges::lower_bound(epochs, epoch, {}, &EpochSelection::epoch);
+    return held != epochs.end() && held->epoch == epoch && held->digest == digest;
+  });
+}
+
+// The marker deletes nothing, but ends a catch-up that would fill the disk with earlier epochs.
+void RetentionPolicy::keep_epoch(Epoch epoch) {
+  if (kept_epoch_ != 0) return;
+  if (epoch - 1 > store_.get_first_retained_epoch()) store_.set_first_retained_epoch(epoch - 1);
+  kept_epoch_ = epoch;
 }
 
 void RetentionPolicy::expire_epochs_before(Epoch end) {

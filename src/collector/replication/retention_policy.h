@@ -4,6 +4,8 @@
 #include <algorithm>
 #include <atomic>
 #include <map>
+#include <mutex>
+#include <vector>
 
 #include "collector/replication/local_store.h"
 
@@ -55,6 +57,11 @@ class RetentionPolicy {
   Epoch get_first_unexpired_epoch() const {
     return std::max<Epoch>(first_unexpired_epoch_, expiry_boundary_);
   }
+  // `epochs` are ascending, and replace those that replica `peer_index` was known to hold. The size
+  // limit waits for each peer that a call has named.
+  void set_peer_epochs(uint16_t peer_index, std::vector<EpochSelection> epochs);
+  // True if the size limit has kept an epoch for lack of other copies, and may now delete it.
+  bool can_resume_deletion() const { return kept_epoch_ != 0 && is_redundant(kept_epoch_); }
   // The number of epochs that the size limit has deleted before their retention age.
   uint64_t get_early_deletion_count() const { return early_deletion_count_; }
   uint64_t get_max_bytes() const {
@@ -69,6 +76,8 @@ class RetentionPolicy {
   void apply_age_limit(const ShardClock& clock, std::span<const EpochUsage> epochs);
   void apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs,
                         bool has_write_error);
+  bool is_redundant(Epoch epoch) const;
+  void keep_epoch(Epoch epoch);
   void expire_epochs_before(Epoch end);
 
   const Timing timing_;
@@ -80,6 +89,10 @@ class RetentionPolicy {
   std::atomic<Epoch> expiry_boundary_;
   std::atomic<uint64_t> early_deletion_count_ = 0;
   std::map<int64_t, Epoch> recent_open_epochs_;  // By the store's clock.
+  std::atomic<Epoch> kept_epoch_ =
+      0;  // The first one that the last run kept above the limit, or 0.
+  mutable std::mutex peer_epochs_mutex_;
+  std::map<uint16_t, std::vector<EpochSelection>> peer_epochs_;
 };
 
 }  // namespace flowstitch::collector

@@ -137,7 +137,7 @@ SyncSession::ComparedRange SyncSession::select_range(Epoch first, Epoch end) con
 // The peer holds the same objects in the epochs of `range` from `first` on.
 void SyncSession::accept_epochs(const ComparedRange& range, Epoch first) {
   end_ = first;
-  if (scope_.mode != SyncMode::kQuorumRead) return;
+  if (is_urgent(scope_.mode)) return;
   std::copy_if(range.selections.rbegin(), range.selections.rend(), std::back_inserter(selections_),
                [&](const EpochSelection& selection) {
                  return selection.epoch >= first &&

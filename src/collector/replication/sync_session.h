@@ -43,7 +43,8 @@ class SyncSession {
   Epoch get_first_shared_epoch() const { return first_shared_epoch_; }
   // The time at which a comparison or a copy last completed, or 0.
   int64_t get_progress_us() const { return progress_us_; }
-  // For a finished quorum read: the objects that both replicas hold, ascending.
+  // For a finished quorum read: the objects that both replicas hold, ascending. For finished
+  // anti-entropy: the epochs that were equal without a copy.
   std::vector<EpochSelection> get_selections() const {
     return {selections_.rbegin(), selections_.rend()};
   }

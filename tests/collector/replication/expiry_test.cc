@@ -226,17 +226,50 @@ TEST_F(ExpiryTest, DiskThatIsFullAtTheStartSavesAgainWithTheDefaultLimit) {
   EXPECT_EQ(get_result(make_batch(kEpoch, 0)), true);
 }
 
-// Open: the alternative to deleting the second copy is a full disk, which stops the shard.
-TEST_F(ExpiryTest, SizeLimitAndALostDiskLoseWhatAnAbsentReplicaLacks) {
+TEST_F(ExpiryTest, SizeLimitKeepsASecondCopyUntilBothPeersHoldIt) {
   stop_replica(2);
   const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
   processes_.erase(kRouter);
-  delete_old_epochs({0});
+  start_replica(0, {.retention_bytes = 1});
+  run_for(kTiming.epoch_us);
   get_disk(1) = {};
   for (const uint16_t index : {1, 2}) start_replica(index);
   run_for(kTiming.epoch_us);
-  const size_t object_count = read_quorum(1).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, expected.size()), "object_count");
+  EXPECT_EQ(read_quorum(1), expected);
+  EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 4)), 0);
+}
+
+TEST_F(ExpiryTest, SizeLimitDeletesWhatADownReplicaHoldsButNoLaterArrival) {
+  start_replica(0, {.retention_bytes = 1});
+  upload_epochs(kEpoch - 3, kEpoch - 1);
+  stop_replica(2);
+  const StoredObject late_batch = make_batch(kEpoch - 1, 1);
+  upload_objects({late_batch});
+  run_for(4 * kTiming.epoch_us);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 1);
+  EXPECT_TRUE(has_valid_copy(0, late_batch));
+}
+
+TEST_F(ExpiryTest, TwoSizeLimitsDeleteBesideADownReplica) {
+  stop_replica(2);
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  for (const uint16_t index : {0, 1}) start_replica(index, {.retention_bytes = 1});
+  run_for(kTiming.epoch_us / 2);
+  for (const uint16_t index : {0, 1}) {
+    EXPECT_EQ(get_disk(index).get_used_bytes(get_epoch_directory(kEpoch - 4)), 0);
+  }
+}
+
+// Open: the alternative to deleting the second copy from a full disk stops the shard.
+TEST_F(ExpiryTest, FullDiskDeletesWhatAnAbsentReplicaLacks) {
+  stop_replica(2);
+  const StoredObject oldest_batch = upload_epochs(kEpoch - 9, kEpoch - 1).front();
+  start_replica(0, {.retention_bytes = 1});
+  run_for(kSecondUs);
+  get_disk(0).set_free_bytes(0);
+  upload_objects({make_batch(kEpoch, 0)});
+  run_for(kTiming.epoch_us);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_valid_copy(0, oldest_batch)), "oldest_batch");
 }
 
 }  // namespace
