@@ -14,7 +14,21 @@ records answers for those epochs only after copying them from both peers. It sti
 
 **Cost:** After a wipe beside a down replica, the repeated epochs get status 503. One new field, which 0.5.0 ignores.
 
-**Still open:** If the running peer has restarted since the step and holds no record of that time, neither replica has any
-trace of the later time. They cannot tell this from a replaced disk beside a down replica, which must serve new epochs.
-`RepeatedEpochTest.IsServedIncompleteIfTheOtherReplicaWasStoppedThroughout` expects that failure. A disk that is restored
-from a backup, or a second start during the refill, is not covered either: the rule would then apply to every crash.
+## Restarts and backups
+
+The step was known only in memory, and the rule applied only to a disk without records, because it would otherwise have applied to every crash.
+
+**Fix:** A replica that is caught up saves the latest epoch that any clock of its shard has reached, and states the step after a restart too.
+The rule now applies whenever a peer states a later epoch than the replica's own directory does. That tells an intact disk from an empty one, a backup and an
+unfinished refill.
+
+**Test:** `RepeatedEpochTest.IsNotServedAfterARestartOfEitherReplica` and `IsNotServedFromARestoredBackup`, which failed before the fix.
+`IsServedAfterACrashWithAnIntactDisk` is their control.
+
+**Cost:** One empty file is synced per epoch. A clock that was ahead is remembered until that time has passed. Until then, a replica that starts beside a down
+one with an empty or restored disk, or before the step, saves new epochs but serves them only once the third is back.
+
+**Still open:** If the running peer was stopped or catching up while the clocks showed the later time, neither replica has any
+trace of it. They cannot tell this from a replaced disk beside a down replica, which must serve new epochs.
+`RepeatedEpochTest.IsServedIncompleteIfTheOtherReplicaWasStoppedThroughout` expects that failure. A backup from the last
+epoch before the step looks like an intact disk.

@@ -86,9 +86,7 @@ void CatchUp::set_time(int64_t now_us) {
   first_epoch_after_reopening_ = get_first_epoch_after(reopening_us_);
 }
 
-// A disk with records is far more often current than outdated, and a repeated period can last days.
 void CatchUp::add_repeated_epoch(Epoch last_repeated_epoch) {
-  if (!initial_epochs_.empty() && initial_epochs_.back().end > kFirstTimedEpoch) return;
   last_repeated_epoch_ = std::max(last_repeated_epoch_, last_repeated_epoch);
 }
 

@@ -47,8 +47,8 @@ class CatchUp {
   // With `peer`, only the epochs that wait for that replica.
   EpochIntervals list_pending_epochs(std::optional<ReplicaIndex> peer = {}) const;
   bool has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer = {}) const;
-  // True if this replica started without records, and an epoch in [first, last] that a peer's clock
-  // repeats has not been copied from both peers. It may have begun before the start after all.
+  // True if an epoch in [first, last] that add_repeated_epoch covers has not been copied from both
+  // peers. It may have begun before the start after all.
   bool has_pending_repeated_epoch(Epoch first, Epoch last) const;
   // True if an epoch in [first, last] waits until `peer` can read it.
   bool is_awaiting_readable_epoch(Epoch first, Epoch last, ReplicaIndex peer) const;

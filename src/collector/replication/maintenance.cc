@@ -17,6 +17,20 @@ void Maintenance::handle_tick(int64_t now_us, const ShardClock& clock, bool has_
   if (now_us >= next_scrub_us_) start_scrub(now_us);
 }
 
+void Maintenance::raise_latest_epoch(Epoch epoch) {
+  if (epoch <= latest_epoch_) return;
+  latest_epoch_ = epoch;
+  write_executor_.submit_task(
+      [this, epoch] {
+        try {
+          write_latest_epoch(store_.get_disk(), epoch);
+        } catch (const Error& error) {
+          log_error("cannot save the latest epoch: {}", error.what());
+        }
+      },
+      [](int64_t /*end_us*/) {});
+}
+
 void Maintenance::start_boundary_write() {
   submitted_expiry_boundary_ = retention_.get_expiry_boundary();
   write_executor_.submit_task([this] { save_expiry_boundary(); }, [](int64_t /*end_us*/) {});

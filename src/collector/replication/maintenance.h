@@ -1,5 +1,6 @@
 #pragma once
 
+#include "collector/replication/retention_marker.h"
 #include "collector/replication/retention_policy.h"
 #include "collector/replication/scrubber.h"
 #include "common/base/task_executor.h"
@@ -31,6 +32,9 @@ class Maintenance {
         scrub_executor_(scrub_executor) {}
 
   void handle_tick(int64_t now_us, const ShardClock& clock, bool has_write_error);
+  // See read_latest_epoch. A greater `epoch` is saved in the background.
+  Epoch get_latest_epoch() const { return latest_epoch_; }
+  void raise_latest_epoch(Epoch epoch);
   const RetentionPolicy& get_retention() const { return retention_; }
   RetentionPolicy& get_retention() { return retention_; }
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
@@ -54,6 +58,7 @@ class Maintenance {
   int64_t next_scrub_us_ = 0;
   int64_t scrub_start_us_ = 0;
   uint64_t scrubbed_bytes_ = 0;
+  Epoch latest_epoch_ = read_latest_epoch(store_.get_disk());
   Epoch submitted_expiry_boundary_ = retention_.get_expiry_boundary();
 };
 

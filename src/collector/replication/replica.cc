@@ -37,6 +37,8 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       latest_open_epoch_ = newest.epoch;
     }
   }
+  latest_open_epoch_ = std::max(latest_open_epoch_, maintenance_.get_latest_epoch());
+  latest_epoch_at_start_ = latest_open_epoch_;
   peers_.raise_own_incarnation(std::max<int64_t>(now_us, 1));
   update_shared_state(now_us);
   add_sessions(anti_entropy_sessions_, SyncMode::kAntiEntropy, 0, kLastEpoch);
@@ -76,6 +78,11 @@ void Replica::handle_tick(int64_t now_us) {
   announce_configured_shards(now_us);
   advance_all(now_us);
   advance_handover();
+  if (can_answer(kFirstTimedEpoch, kLastEpoch)) {
+    maintenance_.raise_latest_epoch(
+        std::max(timing_.get_epoch(peer_states_.get_latest_time_us(now_us)),
+                 peer_states_.get_last_repeated_epoch()));
+  }
   const ShardClock clock = peer_states_.get_shard_clock(now_us);
   maintenance_.handle_tick(now_us, clock, !writer_.get_error().empty());
   const std::scoped_lock lock(health_mutex_);
@@ -166,7 +173,11 @@ void Replica::update_shared_state(int64_t now_us) {
   latest_open_epoch_ = std::max(latest_open_epoch_, open_epoch);
   if (open_epoch < latest_open_epoch_) last_repeated_epoch_ = latest_open_epoch_;
   state.set_last_repeated_epoch(last_repeated_epoch_);
-  catch_up_.add_repeated_epoch(peer_states_.get_last_repeated_epoch());
+  // A directory that was in use when the clocks reached that epoch is no empty disk or older
+  // backup.
+  if (const Epoch epoch = peer_states_.get_last_repeated_epoch(); epoch > latest_epoch_at_start_) {
+    catch_up_.add_repeated_epoch(epoch);
+  }
   peers_.set_own_state(std::move(state));
   store_.set_first_shard_epoch(
       std::max(peer_states_.compute_first_shard_epoch(first_unexpired_epoch), first_stored_epoch_));

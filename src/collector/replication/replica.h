@@ -135,7 +135,8 @@ class Replica final : public StateMachine {
                                 store_.get_expiry_boundary() == kFirstTimedEpoch &&
                                 !store_.select_epochs(kFirstTimedEpoch, kLastEpoch, 1).empty();
   bool has_peer_confirmation_ = false;  // A peer has known this process as the newest one.
-  Epoch latest_open_epoch_ = 0;         // By this replica's clock or, at the start, its records.
+  Epoch latest_open_epoch_ = 0;         // By this replica's clock or latest_epoch_at_start_.
+  Epoch latest_epoch_at_start_ = 0;     // By the directory's records and its marker.
   Epoch last_repeated_epoch_ = 0;       // See ReplicaState.
   uint64_t handled_loss_count_ = 0;
   Epoch handled_first_retained_epoch_ = store_.get_first_retained_epoch();

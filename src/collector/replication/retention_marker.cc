@@ -9,10 +9,25 @@
 namespace flowstitch::collector {
 namespace {
 
-// Holds empty files, which even a full disk accepts.
+// Both hold empty files, which even a full disk accepts.
 constexpr const char* kMarkerDirectory = "first-retained-epoch";
+constexpr const char* kLatestEpochDirectory = "latest-epoch";
 constexpr std::string_view kUndeletedPrefix = "first-undeleted-";
 constexpr std::string_view kUnexpiredPrefix = "first-unexpired-";
+
+// The former files are removed last, so that a crash never leaves the directory empty.
+void replace_marker_files(Disk& disk, const char* directory, const std::set<std::string>& names) {
+  const auto get_path = [&](const std::string& name) {
+    return fmt::format("{}/{}", directory, name);
+  };
+  for (const std::string& name : names) {
+    disk.append_to_file(get_path(name), {});
+    disk.sync_file(get_path(name));
+  }
+  for (const std::string& name : disk.list_directory(directory)) {
+    if (!names.contains(name)) disk.remove_path(get_path(name));
+  }
+}
 
 }  // namespace
 
@@ -34,7 +49,6 @@ RetentionMarker read_retention_marker(Disk& disk) {
   return marker;
 }
 
-// The former files are removed last, so that a crash never leaves the directory empty.
 void write_retention_marker(Disk& disk, const RetentionMarker& marker) {
   std::set<std::string> names{std::to_string(marker.first_retained_epoch)};
   if (marker.first_undeleted_epoch > marker.first_retained_epoch) {
@@ -43,16 +57,19 @@ void write_retention_marker(Disk& disk, const RetentionMarker& marker) {
   if (marker.expiry_boundary > kFirstTimedEpoch) {
     names.insert(fmt::format("{}{}", kUnexpiredPrefix, marker.expiry_boundary));
   }
-  const auto get_path = [](const std::string& name) {
-    return fmt::format("{}/{}", kMarkerDirectory, name);
-  };
-  for (const std::string& name : names) {
-    disk.append_to_file(get_path(name), {});
-    disk.sync_file(get_path(name));
+  replace_marker_files(disk, kMarkerDirectory, names);
+}
+
+Epoch read_latest_epoch(Disk& disk) {
+  Epoch epoch = 0;
+  for (const std::string& name : disk.list_directory(kLatestEpochDirectory)) {
+    epoch = std::max<Epoch>(epoch, std::strtoull(name.c_str(), nullptr, 10));
   }
-  for (const std::string& name : disk.list_directory(kMarkerDirectory)) {
-    if (!names.contains(name)) disk.remove_path(get_path(name));
-  }
+  return epoch;
+}
+
+void write_latest_epoch(Disk& disk, Epoch epoch) {
+  replace_marker_files(disk, kLatestEpochDirectory, {std::to_string(epoch)});
 }
 
 }  // namespace flowstitch::collector

@@ -1,4 +1,5 @@
-// The files that say what has expired or been deleted. See docs/formats/collector-directory.md.
+// The files that say what has expired or been deleted, and how far the clocks have come. See
+// docs/formats/collector-directory.md.
 #pragma once
 
 #include "common/protocol/object.h"
@@ -17,5 +18,11 @@ struct RetentionMarker {
 RetentionMarker read_retention_marker(Disk& disk);
 // Throws Error.
 void write_retention_marker(Disk& disk, const RetentionMarker& marker);
+
+// The latest epoch that any clock of the shard had reached while this directory was caught up; 0 if
+// unknown.
+Epoch read_latest_epoch(Disk& disk);
+// Throws Error.
+void write_latest_epoch(Disk& disk, Epoch epoch);
 
 }  // namespace flowstitch::collector

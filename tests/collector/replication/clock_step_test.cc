@@ -200,6 +200,40 @@ TEST_F(RepeatedEpochTest, WipedReplicaSavesButDoesNotServeItWithoutBothPeers) {
   EXPECT_EQ(read_quorum(0, kSavedEpoch, kSavedEpoch), expected);
 }
 
+TEST_F(RepeatedEpochTest, IsNotServedAfterARestartOfEitherReplica) {
+  lose_one_copy_and_set_clocks_back(/*is_replica_2_running=*/true);
+  for (const uint16_t index : {2, 0}) {
+    save_open_epoch();
+    start_replica(index);
+    run_for(2 * kTiming.epoch_us);
+    EXPECT_NE(get_read_error(0, kSavedEpoch, kSavedEpoch), "");
+  }
+}
+
+TEST_F(RepeatedEpochTest, IsNotServedFromARestoredBackup) {
+  save_open_epoch();
+  const MemoryDisk backup = get_disk(0);
+  lose_one_copy_and_set_clocks_back(/*is_replica_2_running=*/true);
+  stop_replica(0);
+  get_disk(0) = backup;
+  start_replica(0);
+  run_for(2 * kTiming.epoch_us);
+  EXPECT_NE(get_read_error(0, kSavedEpoch, kSavedEpoch), "");
+}
+
+TEST_F(RepeatedEpochTest, IsServedAfterACrashWithAnIntactDisk) {
+  clock_offsets_us_[get_collector(2)] = kClockStepUs;
+  run_for(kTiming.epoch_us);
+  clock_offsets_us_.clear();
+  run_for(kTiming.epoch_us);
+  stop_replica(1);
+  start_replica(0);
+  run_for(2 * kTiming.epoch_us);
+  const Epoch epoch = kTiming.get_epoch(now_us_);
+  const Contents expected = save_open_epoch();
+  EXPECT_EQ(read_quorum(0, epoch, epoch), expected);
+}
+
 // Open: neither running replica has ever seen the later time.
 TEST_F(RepeatedEpochTest, IsServedIncompleteIfTheOtherReplicaWasStoppedThroughout) {
   lose_one_copy_and_set_clocks_back(/*is_replica_2_running=*/false);
