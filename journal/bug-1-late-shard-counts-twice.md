@@ -43,7 +43,7 @@ They brought no announcement, so two uninformed replicas saved a late router's u
 for more shards than it knows. Routers do that from the epoch before the shard's first, so before any batch can be unsplit.
 
 **Test:** The first two cases of `CopiedShardTest`, which failed before the fix.
-`BatchWaitsAndIsSplitOnceTheRouterKnowsTheShard` now expects no object in the timed epochs, because epoch 0 has the announcement.
+`BatchWaitsAndIsSplitOnceTheRouterKnowsTheShard` and two cases of `UploadTest` now compare only the timed epochs, because epoch 0 has the announcement.
 
 **Cost:** A copied addition can no longer be undone by copying the former files back; it can only be postponed. Two
 routers with the files stop a shard whose collectors lack them, until those have them. One router does not, because a

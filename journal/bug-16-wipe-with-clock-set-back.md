@@ -23,7 +23,7 @@ The rule now applies whenever a peer states a later epoch than the replica's own
 unfinished refill.
 
 **Test:** `RepeatedEpochTest.IsNotServedAfterARestartOfEitherReplica` and `IsNotServedFromARestoredBackup`, which failed before the fix.
-`IsServedAfterACrashWithAnIntactDisk` is their control.
+`IsServedAfterACrashWithAnIntactDisk` covers the other side. It failed too, because an intact disk without records counted as empty.
 
 **Cost:** One empty file is synced per epoch. A clock that was ahead is remembered until that time has passed. Until then, a replica that starts beside a down
 one with an empty or restored disk, or before the step, saves new epochs but serves them only once the third is back.

@@ -123,7 +123,7 @@ TEST_F(UploadTest, ARouterThatLacksAnAddedShardWaitsFromTheEpochBeforeIt) {
   upload_objects({make_batch(kEpoch - 1, 0), batch_});
   EXPECT_EQ(get_result(make_batch(kEpoch - 1, 0)), true);
   EXPECT_EQ(get_result(batch_), std::nullopt);
-  EXPECT_EQ(read_quorum(0), get_contents({make_batch(kEpoch - 1, 0)}));
+  EXPECT_EQ(read_quorum(0, kFirstTimedEpoch), get_contents({make_batch(kEpoch - 1, 0)}));
 }
 
 TEST_F(UploadTest, TheLastEpochBeforeAnAddedShardWaitsForThatShard) {
@@ -132,11 +132,11 @@ TEST_F(UploadTest, TheLastEpochBeforeAnAddedShardWaitsForThatShard) {
   start_writer(kRouter, {kTiming, shards_});
   upload_objects({batch_});
   run_for(kSecondUs);
-  EXPECT_EQ(read_quorum(0), Contents());
+  EXPECT_EQ(read_quorum(0, kFirstTimedEpoch), Contents());
   for (const uint16_t index : {3, 4, 5}) start_replica(index);
   run_for(2 * kSecondUs);
   EXPECT_EQ(get_result(batch_), true);
-  EXPECT_EQ(read_quorum(0), get_contents({batch_}));
+  EXPECT_EQ(read_quorum(0, kFirstTimedEpoch), get_contents({batch_}));
 }
 
 TEST_F(UploadTest, RoleLimitsWhatAWriterMayUpload) {
