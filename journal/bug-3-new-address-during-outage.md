@@ -8,3 +8,5 @@
 unrelated bills at each restart. It was rejected by reasoning, and not tried.
 
 **Test:** `SecondKeysTest.CountsAnAddressThatIsFirstUsedWhileItsRouterIsAbsent` is expected to fail.
+
+**Cost:** none.

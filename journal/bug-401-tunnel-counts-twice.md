@@ -11,8 +11,12 @@ of the epoch.
 
 **Test:** three cases of `LiveManifestTest`, which fail with the fix disabled. The original script passed with a crash.
 With the interface down it passed in two of three runs. In the other, all outer bytes were unproven, but the total was
-134 bytes above the script's limit. That is the size of an ICMP error for the one 106-byte tunnel packet of that run,
-which would be a packet of its own; the row's protocol was not recorded.
+134 bytes above the script's limit.
 
-**Cost and limits:** A manifest grows by 6 or 18 bytes for each address of each router with a tunnel. Manifests of
+**The 134 bytes are a real packet.** The far end still sends into the tunnel, such as its router solicitations. The host whose interface is down answers each
+with an ICMP error, which crosses the carrier and enters the network at the far router. In a run with one more such packet and an nftables counter for ICMP on the
+carrier, that counter showed 2 packets and 268 bytes. The only further row had protocol 1, `dst_port` 771 (port unreachable), 2 packets and 268 bytes. The inner rows had
+exactly the 400,000 sent bytes. The script is therefore wrong when it compares all rows with the UDP that it sent, and nothing remains open.
+
+**Cost:** A manifest grows by 6 or 18 bytes for each address of each router with a tunnel. Manifests of
 0.5.0 stay as they are.

@@ -4,19 +4,24 @@
 
 **Cause:** Merge discounted outer packets only between two routers' endpoints.
 
-**Fix:** A router finds the remote end of each `external` tunnel, from an inner and an outer packet that share a buffer, and reports it as a tunnel peer.
-Peers travel with the translated prefixes, so every router's checkpoints and manifests have them. Merge makes tunnel protocols between an endpoint and a
-peer `unproven_bytes`, in both directions and at whichever router recorded them.
+**Fix:** A router finds the remote end of each `external` tunnel, from an inner and an outer packet that share a buffer, and reports it as a peer of a tunnel socket: its own address,
+the protocol and one port ([949](bug-949-widened-tunnel-peers.md)). Peers travel with the translated prefixes, so every router's checkpoints and manifests have them. Merge makes the packets between a
+socket and its peers `unproven_bytes`, in both directions and at whichever router recorded them.
 
-Two other rules were rejected by reasoning. Doubting all UDP of a router that has a tunnel would erase the bills of the clients that it masquerades.
-Counting the outer packets instead of the inner ones would erase the bill of their destination.
+A program such as OpenVPN copies each packet, and IPsec without an interface has no inner interface, so neither gives a pair. For them, the peer is the sender of a packet that the router
+consumes: ESP or UDP port 4500 on any router, and any bound UDP or listening TCP port on a router with a captured tun or tap interface.
 
-**Test:** `LiveTunnel.ReportsTheRemoteEnd*`, `SecondKeysTest.CountsNoOuterHeaderBetweenAnEndpointAndItsTunnelPeer`, and the case `vxlan_customer` of
-`test_live_forwarding.py`. Only VXLAN was run, because the test kernel has no other tunnel.
+Three other rules were rejected by reasoning. Doubting all UDP of a router that has a tunnel would erase the bills of the clients that it masquerades.
+Counting the outer packets instead of the inner ones would erase the bill of their destination. Finding the program's own sockets needs the right to trace other processes.
 
-**Cost:** A new optional field, which controllers and collectors of 0.5.0 ignore. Packets of `external` tunnels take the slow path of the process. Other UDP
-between a peer and a router's address is unproven too. A router lists at most 4,096 peers ([949](bug-949-widened-tunnel-peers.md)). `byte_coverage` has both kinds of packets in its divisor, so it falls.
+**Test:** `LiveTunnel.ReportsTheRemoteEnd*`, `SecondKeysTest.CountsNoOuterHeaderBetweenARouterAndItsTunnelPeer`, and the case `vxlan_customer` of
+`test_live_forwarding.py`. The test kernel has only VXLAN and tun. For IPsec, a raw socket consumes the ESP packets instead of a security association.
 
-**Still open:** A tunnel that a program handles, such as OpenVPN, copies each packet, and IPsec without an interface has no tunnel interface. Both still count twice
-(`LiveTunnel.MissesTheRemoteEndOfATunnelThatAProgramHandles`; IPsec by reading). Pairing the packets by time and size instead was rejected by reasoning: on a busy
-router it makes every DNS server a peer.
+**Cost:** A new optional field, which controllers and collectors of 0.5.0 ignore. Packets of `external` tunnels take the slow path of the process. On a router with a tun or tap interface,
+the traffic of its own servers, such as BGP and SSH, is unproven too, and the process reads the kernel's socket tables once per second. `byte_coverage` has both kinds of packets in its divisor, so it falls.
+
+**Still open:** A program's tunnel counts twice if the router is its TCP client, or has not yet received a packet of it (`LiveTunnel.MissesATunnelOnWhichAProgramOnlySends`). Nothing that the router can
+read tells those packets from its own requests, and listing every client port would exhaust the sockets of a manifest.
+
+**A limit without a fix:** A reviewer (a model) suspected that a forged router address in an outer packet hides inner fragments. Reading confirms it: the later fragments then count as recorded already.
+A packet that really comes from that router across a carrier has the same bytes, and counting those is [bug 404](bug-404-external-tunnel-counts-twice.md). Port counters include them.

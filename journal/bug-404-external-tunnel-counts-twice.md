@@ -15,3 +15,7 @@ tunnel had the same fault, and now saves a translation record. So does a router 
 
 **Still open:** A packet from a scrubber looks like any that enters. It counts twice if a router translates it on its way to or from the scrubber
 (`SampledMergeTest.CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrubber`). Later fragments count twice if the scrubber makes them, or if they are ICMP.
+
+No router can tell a scrubber's interface from a customer's. Each sees one packet leave with one key and one enter with another, exactly as for two packets. Two safe rules were rejected by reasoning. A translation record
+for every flow that an edge router translates would be kept whatever its hash, and so fill the table of any carrier-grade NAT. Doubting entering packets with a pool's address would erase the flows of the
+customers that the same pool masquerades at the ingress.

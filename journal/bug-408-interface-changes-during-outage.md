@@ -12,6 +12,9 @@ and name. If that interface was renamed or replaced, the former port's counts fr
 **Test:** `PortAttribution.AnInterfaceThatExistsOnlyDuringAnOutageIsAGap` and
 `APortLosesTheCountsOfAnInterfaceThatIsRenamedDuringAnOutage`. They fail with the fix disabled. The original script passes.
 
-**Cost and limits:** A port without an interface is uncounted during each restart. The time of a rename is unknown, so the former port
+**Cost:** A port without an interface is uncounted during each restart. The time of a rename is unknown, so the former port
 also loses its own bytes of the outage. Two changes leave no trace: a rename that is undone within the outage, and, on a port that has
 another interface, a temporary one that never transmits or that comes from another namespace with a low index.
+
+**Still open:** `PortAttribution.MissesARenameThatIsUndoneDuringAnOutage` is expected to fail. The kernel keeps no history of names. Since Linux 6.2 a rename needs no change of the carrier, so that
+counter does not reveal it. The counting programs could compare the name for each frame, which was not built: it slows every port, and misses a VLAN interface that only receives.

@@ -10,5 +10,10 @@ rejected, because a bond that balances by link address, or a redirecting filter,
 
 **Test:** `PortAttribution.AMacvlanWithAnotherPortOrANeighborDoesNotCountForItsParent` and two more. They fail with the fix disabled. The original script passes.
 
-**Limits:** An ipvlan has its parent's link address, and a macvlan in another network namespace is not listed. What they send
-still counts for the parent's port, whose wire it uses.
+An ipvlan has its parent's link address, so their frames cannot be separated. If the map gives it another port or a neighboring router, the parent's port is now stated as uncounted. With the parent's
+own port it counts once (`PortLayoutTest.ThePortOfAParentIsUncountedIfTheMapCountsItsIpvlanElsewhere`; the test kernel has no ipvlan).
+
+**Cost:** One more lookup for each frame of a parent with macvlans. The port of a parent with such an ipvlan has coverage 0.
+
+**Still open:** A macvlan in another network namespace is not listed, and the map cannot name it. Like any macvlan without a port, it counts for its parent when it sends. What it receives looks like a frame for
+another host and is missing (`PortAttribution.OmitsWhatAMacvlanInAnotherNamespaceReceives`). Listing other namespaces was not tried.

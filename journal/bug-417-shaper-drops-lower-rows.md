@@ -10,9 +10,13 @@ arrival record per packet. The ingress filter therefore cancels the first of two
 The first version also covered packets from outside. A reviewer (a model) showed that it billed 70,000 of 50,000 bytes if a router of 0.5.0 had a pattern that maps a
 bridge and its port to `external` (`CountsAPacketOnceThatEntersOnABridgeAndItsPort`).
 
-**Test:** `SampledMergeTest.AddsThePacketsThatOneRouterForwardsAndDiscards` and `LiveSource.APacketThatArrivesOnABridgeAndItsPortCountsOnce`. Both failed before the fix.
+That left a shaper at the ingress router, or before the flow's owner. A discard record does not state whether its packets were dropped or only delayed. Each manifest now lists the flows
+that have a discard which the kernel did not report as a drop. All other discarded parts precede no other part, so merge adds them. The list also covers the previous epoch, whose manifests are no input of merge.
 
-**Cost:** Merge rules of version 2. If a router of 0.5.0 maps both a bridge and its port to one neighboring router, against the documentation, the flows that it owns can now count twice.
+**Test:** `SampledMergeTest.AddsThePacketsThatOneRouterForwardsAndDiscards`, `AddsThePacketsThatAQueueDropsAtOrBeforeTheFlowsOwner`, `LiveSource.APacketThatArrivesOnABridgeAndItsPortCountsOnce`,
+`LiveEvidence.OnlyADiscardThatTheKernelHasNotDroppedIsUncertain` and `LiveManifestTest.StatesNoDiscardsOfAResumedEpoch`.
 
-**Still open:** Rows are still too low if the flow's owner lies behind the shaper (`OmitsThePacketsThatAQueueDropsBeforeTheFlowsOwner`), or if the shaper is at the
-ingress router. A discard record does not state whether its packets were dropped or only delayed, and stating it needs a new batch format.
+**Cost:** Merge rules of version 3. About 2 bytes of a manifest for each flow that the router consumes, and 32 KB at most. Rows can rise when a router's manifest follows its batches.
+
+**Still open:** Rows stay too low if the router crashed in the epoch, or if the flow, or one of the 1 in 16,384 that share its bucket, also has an uncertain discard
+(`OmitsTheDroppedPacketsOfAFlowThatAlsoHasAnUncertainDiscard`). That includes dropped fragments. Separate records for both kinds would need a context that collectors of 0.5.0 refuse or misread.

@@ -2,4 +2,12 @@
 
 **Found by:** the reviewer of the capture fixes (a model). A bill had 70,000 of 50,000 bytes with a router of 0.5.0, and 53,040 of 40,800 for fragmented GRE with a new one.
 
-**Cause, fix and tests:** This was a regression of the first fix of [417](bug-417-shaper-drops-lower-rows.md), whose page describes them. The reviewer's script passes with both kinds of router.
+**Cause:** The first fix of [417](bug-417-shaper-drops-lower-rows.md) added the forwarded and the discarded part of one process. Release 0.5.0 has both for one packet.
+
+**Fix:** The rule first excluded only packets from outside. It now needs a manifest with `discards`, which no release up to 0.5.0 writes.
+
+**Test:** `SampledMergeTest.CountsAPacketOnceThatAnOldRouterReceivesOnABridgeAndItsPort` and `CountsAPacketOnceThatEntersOnABridgeAndItsPort`.
+
+A reviewer (a model) also found that a packet had no record if the captured port of a captured bridge dropped it. It is now a discard (`LiveEvidence.APacketThatTheCapturedPortOfACapturedBridgeDropsIsADiscard`).
+
+**Cost:** Records of 0.5.0, and of an epoch with a crash, keep bug 417: their missing bytes are `unproven_bytes`.

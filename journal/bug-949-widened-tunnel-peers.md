@@ -4,8 +4,15 @@
 
 **Cause:** Peers were widened to 64 prefixes, like translated addresses. Merge then took UDP from the router's address to other hosts in them for outer packets.
 
-**Fix:** Peers are single addresses, up to 4,096 for each router.
+**First fix, replaced:** Peers were single addresses, up to 4,096 for each router. They took up to 90 KB of every router's manifest, and further tunnels counted twice.
 
-**Test:** `TranslatedPrefixesTest.ContainsNoHostBetweenTunnelPeers`.
+**Fix:** A peer belongs to a socket: the router's address, the protocol and the port that the outer packets share. Widening then affects no other port, so 16 prefixes per socket suffice for any number of peers,
+and nothing needs to expire. 5,000 IPv4 peers of one socket take less than 256 bytes.
 
-**Cost and limits:** Each peer takes about 10 bytes of every router's manifest, or 23 for IPv6. Peers are not forgotten while their router's process runs, and the tunnels of further ones count twice.
+A reviewer (a model) had two more leads, which reading confirmed. Masqueraded UDP to a peer's own address was unproven; the port now tells them apart. On a bridge, a reused buffer could pair
+a packet of another port with any UDP that the host sent; such a pair now needs the port of a tunnel interface.
+
+**Test:** `TranslatedPrefixesTest.KeepsEveryTunnelPeerInAFewBytesAndNoOtherPortOfTheirHosts`, `SecondKeysTest.CountsNoOuterHeaderBetweenARouterAndItsTunnelPeer` and
+`LiveTunnel.TakesNoOtherUdpForTheOuterPacketOfATunnelOnABridge`.
+
+**Cost:** Beyond 16 peers of one socket, masqueraded traffic with that protocol and port to the hosts between them is unproven. For GRE, ESP and later fragments, that is all of the protocol without ports.

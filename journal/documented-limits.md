@@ -18,9 +18,7 @@ built and ran nothing. The numbers are those of the list of known defects.
 
 ## Fixes left to try
 
-- **36:** Packets that a router removes from its parts appear only in a metric. The manifest could state them, and the report show a gap.
-- **37, XDP:** The router does not ask whether an XDP program is attached. It could state a gap while one is, even for a program that passes everything.
+Three have been made since: [36](bug-36-removed-parts.md), [37 for XDP](bug-37-xdp-bypass.md) and [38 for TTLs](bug-38-raised-ttl.md).
+
 - **37, bridges:** A bridge's port could be counted on its members, or be stated as uncounted while a flowtable lists one.
 - **38, clocks:** The leader measures each router's offset, but only `status` uses it. A router could take an offset that a round trip proves as a known error.
-- **38, TTLs:** A router that raises a TTL itself could save a translation record, as for NAT. A raise elsewhere, replicated unicast and a rewritten
-  identity look like distinct packets.

@@ -319,10 +319,11 @@ class RecordingsReader {
     recording.record_budget = manifest.record_budget();
     recording.retained_share = std::min(recording.retained_share, manifest.retained_share());
     std::ranges::copy(manifest.observed_hops(), std::back_inserter(recording.observed_hops));
-    if (manifest.retained_share() < 1 || manifest.refused_packet_count() > 0) {
+    const uint64_t lost_count = manifest.refused_packet_count() + manifest.uncounted_packet_count();
+    if (manifest.retained_share() < 1 || lost_count > 0) {
       pb::Gap& gap = find_or_add_gap(router, pb::Gap::OVERFLOW);
       gap.set_refused_flow_count(gap.refused_flow_count() + manifest.refused_flow_count());
-      gap.set_packet_count(gap.packet_count() + manifest.refused_packet_count());
+      gap.set_packet_count(gap.packet_count() + lost_count);
       gap.set_refused_byte_count(gap.refused_byte_count() + manifest.refused_byte_count());
     }
   }

@@ -88,7 +88,8 @@ void FlowResolver::check_counted_parts() const {
 void FlowResolver::resolve_flow(RecordGroup group) {
   if (group[0].reference.batch_index >= changes_.size()) return;  // It ended in the previous epoch.
   read_group(group);
-  selector_.select_parts(parts_, previous_parts_);
+  selector_.select_parts(parts_, previous_parts_, second_keys_.get_evidence(),
+                         group[0].record->key);
   for (MergePart& part : parts_) {
     if (second_keys_.matches_part(group[0].record->key, part.context, part.first_us))
       part.is_counted = false;

@@ -14,20 +14,27 @@ int64_t compute_gap_us(const Counters& first, const Counters& second) {
   return std::max(first.first_us, second.first_us) - std::min(first.last_us, second.last_us);
 }
 
-int get_min_ttl_decrease(const Context& first, const Context& second) {
-  // A router may discard a packet before it lowers the TTL.
-  if (first != second) return first.next == kDiscardHop || second.next == kDiscardHop ? 0 : 1;
+// A router may count a packet as discarded before it lowers the TTL, and then forward it after all.
+bool is_uncertain_discard(const MergePart& part) {
+  return part.context.next == kDiscardHop && !part.is_dropped;
+}
+
+int get_min_ttl_decrease(const MergePart& first, const MergePart& second) {
+  const Context& context = first.context;
+  if (context != second.context)
+    return is_uncertain_discard(first) || is_uncertain_discard(second) ? 0 : 1;
   // To cross a link again in the same direction, a packet must pass the routers at both ends.
-  return is_router(first.previous) || is_router(first.next) ? 2 : 1;
+  return is_router(context.previous) || is_router(context.next) ? 2 : 1;
 }
 
 // Whether one process has forwarded the packets of `forwarded` and discarded those of `discarded`,
 // from one neighbor and with one TTL. A packet that passes that neighbor again has a lower TTL.
-// Packets from outside are excluded: if a pattern maps a bridge and its port to `external`, release
-// 0.5.0 records each of them as discarded on the port, and as forwarded on the bridge.
+// If a pattern maps a bridge and its port, release 0.5.0 records each packet as discarded on the
+// port, and as forwarded on the bridge.
 bool are_outcomes_of_one_pass(const MergePart& forwarded, const MergePart& discarded) {
   const Context& context = forwarded.context;
-  return is_router(context.previous) && context.next != kDiscardHop &&
+  return forwarded.has_single_arrivals && discarded.has_single_arrivals &&
+         is_router(context.previous) && context.next != kDiscardHop &&
          discarded.context == Context{context.previous, context.router, kDiscardHop} &&
          forwarded.incarnation == discarded.incarnation && forwarded.ttl.is_exact() &&
          forwarded.ttl.label == 0 && forwarded.ttl == discarded.ttl;
@@ -106,12 +113,23 @@ bool PartProver::are_disjoint_by_ttls(const MergePart& first, const MergePart& s
   const bool has_one_steady_clock = first.context.router == second.context.router &&
                                     first.incarnation == second.incarnation &&
                                     error_sum_us == 2 * timing_.clock_error_us;
-  return !may_share_packet(
-      extend_by_delay(first), extend_by_delay(second),
-      {.max_clock_difference_us = has_one_steady_clock ? 0 : error_sum_us,
-       .max_hop_delay_us = get_max_hop_delay_us(first, second, timing_.path_delay_us),
-       .min_ttl_decrease = get_min_ttl_decrease(first.context, second.context),
-       .uses_lookback = has_one_steady_clock && first.context == second.context});
+  // Whatever its TTLs are, a packet passes a path without a loop within the path delay.
+  if ((first.has_unreliable_ttl || second.has_unreliable_ttl) &&
+      first.context.router != second.context.router &&
+      compute_gap_us(extend_by_delay(first), extend_by_delay(second)) <=
+          error_sum_us + timing_.path_delay_us) {
+    return false;
+  }
+  const TransitBounds bounds{
+      .max_clock_difference_us = has_one_steady_clock ? 0 : error_sum_us,
+      .max_hop_delay_us = get_max_hop_delay_us(first, second, timing_.path_delay_us),
+      .min_ttl_decrease = get_min_ttl_decrease(first, second),
+      .uses_lookback = has_one_steady_clock && first.context == second.context};
+  const auto may_reach = [&](const MergePart& earlier, const MergePart& later) {
+    return !earlier.is_dropped &&
+           may_precede(extend_by_delay(earlier), extend_by_delay(later), bounds);
+  };
+  return !may_reach(first, second) && !may_reach(second, first);
 }
 
 bool PartProver::are_disjoint_by_routes(const MergePart& first, const MergePart& second) const {

@@ -17,6 +17,9 @@ struct MergePart : RecordPart {
   int64_t clock_error_us = 0;  // As its router reported it.
   // The results of PartSelector::select_parts.
   int64_t held_until_us = 0;  // A router may have held its packets for so long, by a delay record.
+  bool has_single_arrivals = false;  // Its process has recorded each arrival of a packet once.
+  bool is_dropped = false;           // Its packets are discarded, and cannot have left.
+  bool has_unreliable_ttl = false;   // A router may have raised the TTL before or after it.
   bool is_counted = false;
   bool is_translated = false;  // Its packets may have entered the network with another key.
 };

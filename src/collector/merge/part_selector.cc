@@ -27,11 +27,18 @@ PartSelector::PartSelector(const Timing& timing, Epoch epoch, PathPredicate lega
       upgraded_(upgraded),
       prover_(timing, epoch, std::move(legacy_paths)) {}
 
-void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts) {
+void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts,
+                                const ManifestEvidence& evidence, const FlowKey& key) {
   mark_delayed_parts(previous_parts);
   mark_delayed_parts(parts);
   find_eligible_parts(previous_parts, epoch_ - 1, previous_eligible_);
   find_eligible_parts(parts, epoch_, candidates_);
+  // Eligibility must not depend on manifests, because the next epoch's merge does not read them.
+  for (MergePart& part : parts) {
+    evidence.mark_discards(key, false, part);
+    part.has_unreliable_ttl = evidence.has_raised_ttls();
+  }
+  for (MergePart& part : previous_parts) evidence.mark_discards(key, true, part);
   mark_translated_parts(parts, parts);
   mark_translated_parts(parts, previous_parts);
   translated_.clear();

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "collector/merge/independent_set.h"
+#include "collector/merge/manifest_evidence.h"
 #include "collector/merge/part_prover.h"
 
 namespace flowstitch::collector {
@@ -28,7 +29,9 @@ class PartSelector {
   // Marks the set of `parts` with the most bytes that are proven to share no packet with each other
   // or with a part that the previous epoch may count. `previous_parts` must be all parts of the
   // flow in that epoch, in the order that its own merge uses; their marks become meaningless.
-  void select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts);
+  // `evidence` is that of this epoch, and `key` that of the flow.
+  void select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts,
+                    const ManifestEvidence& evidence = {}, const FlowKey& key = {});
 
  private:
   using PartPointers = std::vector<MergePart*>;

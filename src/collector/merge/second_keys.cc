@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <string>
 
 #include "common/flow/translation.h"
 #include "common/flow/tunnel_protocols.h"
@@ -11,6 +12,12 @@
 
 namespace flowstitch::collector {
 namespace {
+
+NumericAddress decode_address(const std::string& bytes) {
+  IpAddress address{};
+  std::memcpy(&address, bytes.data(), std::min(bytes.size(), sizeof address));
+  return make_numeric_address(address, bytes.size() == 4 ? 4 : 6);
+}
 
 // Whether `object` describes a process that saved a record of every packet that it translated in
 // the epoch.
@@ -44,18 +51,19 @@ SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t s
   for (const StoredObject& object : manifests) {
     try {
       const auto manifest = parse_proto<pb::KeyChangeManifest>(object.content.view());
-      for (const std::string& bytes : manifest.key_changes().tunnel_endpoints()) {
-        IpAddress address{};
-        std::memcpy(&address, bytes.data(), std::min(bytes.size(), sizeof address));
-        tunnel_endpoints_.insert(make_numeric_address(address, bytes.size() == 4 ? 4 : 6));
-      }
+      evidence_.add_manifest(object.id, manifest);
+      for (const std::string& bytes : manifest.key_changes().tunnel_endpoints())
+        tunnel_endpoints_.insert(decode_address(bytes));
       for (const pb::Translator& translator : manifest.key_changes().translators()) {
         translators[translator.router()].add_prefixes(translator);
+        for (const pb::TunnelPeers& peers : translator.tunnel_peers())
+          local_ends_.insert(decode_address(peers.local_address()));
       }
     } catch (const InputError&) {
       continue;  // The coverage report has a gap for an invalid manifest.
     }
   }
+  local_ends_.insert(tunnel_endpoints_.begin(), tunnel_endpoints_.end());
   for (const auto& [router, prefixes] : translators) {
     if (prefixes.has_tunnel_peers()) tunnel_peers_.push_back(prefixes);
     if (!prefixes.has_translations()) continue;
@@ -77,42 +85,45 @@ bool SecondKeys::matches_part(const FlowKey& key, const Context& context, int64_
   const auto matches_key = [&](const UnrecordedTranslations& translations) {
     return first_us >= translations.since_us && translations.prefixes.matches_key(key);
   };
-  if (follows_router && std::ranges::any_of(unrecorded_translations_, matches_key)) return true;
-  if (!is_tunnel_protocol(key.protocol)) return false;
-  const auto is_endpoint = [&](const IpAddress& address) {
-    return tunnel_endpoints_.contains(make_numeric_address(address, key.ip_version));
-  };
-  if (!is_endpoint(key.src_addr))
-    return is_endpoint(key.dst_addr) && is_tunnel_peer(key.src_addr, key.ip_version);
-  if (is_ip_in_ip(key.protocol) && key.ip_version == 6 && follows_router)
-    return true;  // SRv6 sends to any address.
-  return is_endpoint(key.dst_addr) || is_tunnel_peer(key.dst_addr, key.ip_version);
+  return (follows_router && std::ranges::any_of(unrecorded_translations_, matches_key)) ||
+         is_outer_key(key, follows_router);
 }
 
-bool SecondKeys::is_tunnel_peer(const IpAddress& address, uint8_t ip_version) const {
+bool SecondKeys::is_outer_key(const FlowKey& key, bool follows_router) const {
+  const NumericAddress source = make_numeric_address(key.src_addr, key.ip_version);
+  const NumericAddress destination = make_numeric_address(key.dst_addr, key.ip_version);
+  if (!local_ends_.contains(source) && !local_ends_.contains(destination)) return false;
+  if (is_tunnel_protocol(key.protocol) && tunnel_endpoints_.contains(source)) {
+    // SRv6 sends to any address.
+    const bool may_be_srv6 = is_ip_in_ip(key.protocol) && key.ip_version == 6 && follows_router;
+    if (may_be_srv6 || tunnel_endpoints_.contains(destination)) return true;
+  }
   return std::ranges::any_of(tunnel_peers_, [&](const TranslatedPrefixes& peers) {
-    return peers.contains_tunnel_peer(address, ip_version);
+    return peers.matches_tunnel_key(key);
   });
 }
 
 // By index in `addresses`.
-std::vector<bool> SecondKeys::find_endpoints(const AddressDictionary& addresses) const {
+std::vector<bool> SecondKeys::find_local_ends(const AddressDictionary& addresses) const {
   std::vector<bool> is_endpoint(addresses.get_size());
-  auto endpoint = tunnel_endpoints_.begin();
-  for (uint32_t index = 0; index < addresses.get_size() && endpoint != tunnel_endpoints_.end();
-       ++index) {
+  auto endpoint = local_ends_.begin();
+  for (uint32_t index = 0; index < addresses.get_size() && endpoint != local_ends_.end(); ++index) {
     const NumericAddress address = addresses.get_address(index);
-    while (endpoint != tunnel_endpoints_.end() && *endpoint < address) ++endpoint;
-    if (endpoint != tunnel_endpoints_.end() && *endpoint == address) is_endpoint[index] = true;
+    while (endpoint != local_ends_.end() && *endpoint < address) ++endpoint;
+    if (endpoint != local_ends_.end() && *endpoint == address) is_endpoint[index] = true;
   }
   return is_endpoint;
 }
 
 void SecondKeys::mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const {
-  if (unrecorded_translations_.empty() && tunnel_endpoints_.empty()) return;
-  const std::vector<bool> is_source_endpoint = find_endpoints(batch.get_sources());
+  // Equal TTLs then prove nothing.
+  if (evidence_.has_raised_ttls()) {
+    for (TtlClass& row_class : classes) row_class = std::min(row_class, kUnprovenClass);
+  }
+  if (unrecorded_translations_.empty() && local_ends_.empty()) return;
+  const std::vector<bool> is_source_endpoint = find_local_ends(batch.get_sources());
   const std::vector<bool> is_destination_endpoint =
-      tunnel_peers_.empty() ? std::vector<bool>() : find_endpoints(batch.get_destinations());
+      tunnel_peers_.empty() ? std::vector<bool>() : find_local_ends(batch.get_destinations());
   const auto has_endpoint = [&](uint32_t row) {
     return is_source_endpoint[batch.get_source_index(row)] ||
            (!tunnel_peers_.empty() &&

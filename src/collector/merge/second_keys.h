@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "collector/merge/manifest_evidence.h"
 #include "collector/merge/merge_input.h"
 #include "collector/merge/ttl_classes.h"
 #include "common/base/time.h"
@@ -19,8 +20,12 @@ class SecondKeys {
   // Reads the manifests of `input`, whose batches are those of `shard`.
   SecondKeys(const MergeInput& input, const Timing& timing, uint16_t shard);
 
+  // What the same manifests state about records with one key.
+  const ManifestEvidence& get_evidence() const { return evidence_; }
+
   bool matches_part(const FlowKey& key, const Context& context, int64_t first_us) const;
-  // Sets the class of each row that may match to kSelfConflictingClass.
+  // Sets the class of each row that may match to kSelfConflictingClass, and removes the classes
+  // that rely on TTLs if a router raises those.
   void mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const;
 
  private:
@@ -29,10 +34,12 @@ class SecondKeys {
     int64_t since_us;
   };
 
-  bool is_tunnel_peer(const IpAddress& address, uint8_t ip_version) const;
-  std::vector<bool> find_endpoints(const AddressDictionary& addresses) const;
+  bool is_outer_key(const FlowKey& key, bool follows_router) const;
+  std::vector<bool> find_local_ends(const AddressDictionary& addresses) const;
 
+  ManifestEvidence evidence_;
   std::set<NumericAddress> tunnel_endpoints_;
+  std::set<NumericAddress> local_ends_;           // Also the routers' addresses in `tunnel_peers_`.
   std::vector<TranslatedPrefixes> tunnel_peers_;  // Of each router that has any.
   std::vector<UnrecordedTranslations> unrecorded_translations_;
   int64_t earliest_unrecorded_us_ = INT64_MAX;

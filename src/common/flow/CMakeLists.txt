@@ -1,1 +1,1 @@
-add_module(MODULES common/base PACKAGES libcrypto)
+add_module(MODULES common/base PACKAGES libcrypto libxxhash)

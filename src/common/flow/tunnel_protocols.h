@@ -1,9 +1,12 @@
-// The IP protocols that capture and merge take for a tunnel between two routers.
+// How capture and merge recognize the outer packets of a tunnel.
 #pragma once
 
 #include <netinet/in.h>
 
 #include <cstdint>
+#include <utility>
+
+#include "common/flow/record.h"
 
 namespace flowstitch {
 
@@ -14,6 +17,12 @@ inline bool is_ip_in_ip(uint8_t protocol) {
 inline bool is_tunnel_protocol(uint8_t protocol) {
   return is_ip_in_ip(protocol) || protocol == IPPROTO_UDP || protocol == IPPROTO_GRE ||
          protocol == IPPROTO_ESP;
+}
+
+inline FlowKey reverse_flow_key(FlowKey key) {
+  std::swap(key.src_addr, key.dst_addr);
+  std::swap(key.src_port, key.dst_port);
+  return key;
 }
 
 }  // namespace flowstitch

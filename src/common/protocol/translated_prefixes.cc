@@ -5,6 +5,7 @@
 #include <string>
 
 #include "common/base/error.h"
+#include "common/flow/tunnel_protocols.h"
 
 namespace flowstitch {
 namespace {
@@ -18,6 +19,23 @@ __uint128_t read_address_bits(const void* address, size_t size) {
             << (kPrefixBitCount - 8 - 8 * index);
   }
   return bits;
+}
+
+FlowKey get_tunnel_socket(FlowKey inbound) {
+  inbound.src_addr = {};
+  return inbound;
+}
+
+FlowKey decode_tunnel_socket(const pb::TunnelPeers& peers) {
+  const std::string& address = peers.local_address();
+  if (address.size() != 4 && address.size() != 16)
+    throw InputError("a tunnel's local address has {} bytes, not 4 or 16", address.size());
+  FlowKey socket{.src_port = static_cast<uint16_t>(peers.remote_port()),
+                 .dst_port = static_cast<uint16_t>(peers.local_port()),
+                 .protocol = static_cast<uint8_t>(peers.protocol()),
+                 .ip_version = static_cast<uint8_t>(address.size() == 4 ? 4 : 6)};
+  std::ranges::copy(address, socket.dst_addr.begin());
+  return socket;
 }
 
 }  // namespace
@@ -63,7 +81,7 @@ bool TranslatedPrefixes::contains_prefix(const Prefixes& prefixes, const Prefix&
   return next != prefixes.begin() && get_common_length(next[-1], prefix) == next[-1].length;
 }
 
-void TranslatedPrefixes::add_prefix(Prefix prefix, Prefixes& prefixes) {
+void TranslatedPrefixes::add_prefix(Prefix prefix, size_t max_count, Prefixes& prefixes) {
   while (true) {
     if (prefix.length < kPrefixBitCount) prefix.bits &= ~(~__uint128_t{0} >> prefix.length);
     if (contains_prefix(prefixes, prefix)) return;
@@ -71,7 +89,7 @@ void TranslatedPrefixes::add_prefix(Prefix prefix, Prefixes& prefixes) {
       return get_common_length(prefix, other) == prefix.length;
     });
     prefixes.insert(std::ranges::upper_bound(prefixes, prefix), prefix);
-    if (prefixes.size() <= kMaxPrefixCount) return;
+    if (prefixes.size() <= max_count) return;
     // Host bits are compared, because the two IP versions share the limit.
     int min_host_bit_count = kPrefixBitCount + 1;
     for (size_t index = 1; index < prefixes.size(); ++index) {
@@ -90,23 +108,28 @@ void TranslatedPrefixes::add_translation(const FlowKey& received, const FlowKey&
                          (received.dst_addr == sent.dst_addr && received.src_port != sent.src_port);
   add_prefix(
       make_host_prefix(is_source ? sent.src_addr : sent.dst_addr, sent.ip_version, is_source),
-      prefixes_);
+      kMaxPrefixCount, prefixes_);
 }
 
-void TranslatedPrefixes::add_tunnel_peer(const IpAddress& address, uint8_t ip_version) {
-  add_peer_prefix(make_host_prefix(address, ip_version, false));
+void TranslatedPrefixes::add_tunnel_peer(const FlowKey& inbound) {
+  add_peer_prefix(get_tunnel_socket(inbound),
+                  make_host_prefix(inbound.src_addr, inbound.ip_version, false));
 }
 
-void TranslatedPrefixes::add_peer_prefix(const Prefix& prefix) {
-  if (tunnel_peers_.size() < kMaxPeerCount && !contains_prefix(tunnel_peers_, prefix))
-    tunnel_peers_.insert(std::ranges::upper_bound(tunnel_peers_, prefix), prefix);
+void TranslatedPrefixes::add_peer_prefix(const FlowKey& socket, const Prefix& prefix) {
+  if (tunnel_peers_.size() < kMaxSocketCount || tunnel_peers_.contains(socket))
+    add_prefix(prefix, kMaxPeerCountPerSocket, tunnel_peers_[socket]);
 }
 
 void TranslatedPrefixes::add_prefixes(const pb::Translator& translator) {
   for (const pb::TranslatedPrefix& prefix : translator.prefixes())
-    add_prefix(decode_prefix(prefix), prefixes_);
-  for (const pb::TranslatedPrefix& prefix : translator.tunnel_peers())
-    add_peer_prefix(decode_prefix(prefix));
+    add_prefix(decode_prefix(prefix), kMaxPrefixCount, prefixes_);
+  for (const pb::TunnelPeers& peers : translator.tunnel_peers()) {
+    const FlowKey socket = decode_tunnel_socket(peers);
+    for (const pb::TranslatedPrefix& prefix : peers.remote_prefixes())
+      add_peer_prefix(socket, decode_prefix(prefix));
+  }
+  raises_ttls_ = raises_ttls_ || translator.raises_ttls();
 }
 
 bool TranslatedPrefixes::matches_key(const FlowKey& key) const {
@@ -114,15 +137,37 @@ bool TranslatedPrefixes::matches_key(const FlowKey& key) const {
          contains_prefix(prefixes_, make_host_prefix(key.dst_addr, key.ip_version, false));
 }
 
-bool TranslatedPrefixes::contains_tunnel_peer(const IpAddress& address, uint8_t ip_version) const {
-  return contains_prefix(tunnel_peers_, make_host_prefix(address, ip_version, false));
+bool TranslatedPrefixes::contains_tunnel_peer(const FlowKey& inbound) const {
+  const auto entry = tunnel_peers_.find(get_tunnel_socket(inbound));
+  return entry != tunnel_peers_.end() &&
+         contains_prefix(entry->second,
+                         make_host_prefix(inbound.src_addr, inbound.ip_version, false));
+}
+
+bool TranslatedPrefixes::matches_tunnel_key(const FlowKey& key) const {
+  for (const FlowKey& inbound : {key, reverse_flow_key(key)}) {
+    for (const auto ignored_port : {&FlowKey::src_port, &FlowKey::dst_port}) {
+      FlowKey pattern = inbound;
+      pattern.*ignored_port = 0;
+      if (contains_tunnel_peer(pattern)) return true;
+    }
+  }
+  return false;
 }
 
 pb::Translator TranslatedPrefixes::encode_prefixes(RouterId router) const {
   pb::Translator translator;
   translator.set_router(router);
   for (const Prefix& prefix : prefixes_) *translator.add_prefixes() = encode_prefix(prefix);
-  for (const Prefix& prefix : tunnel_peers_) *translator.add_tunnel_peers() = encode_prefix(prefix);
+  for (const auto& [socket, prefixes] : tunnel_peers_) {
+    pb::TunnelPeers& peers = *translator.add_tunnel_peers();
+    peers.set_local_address(socket.dst_addr.data(), socket.ip_version == 4 ? 4 : 16);
+    peers.set_protocol(socket.protocol);
+    peers.set_local_port(socket.dst_port);
+    peers.set_remote_port(socket.src_port);
+    for (const Prefix& prefix : prefixes) *peers.add_remote_prefixes() = encode_prefix(prefix);
+  }
+  translator.set_raises_ttls(raises_ttls_);
   return translator;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "common/base/context.h"
@@ -9,26 +10,32 @@
 namespace flowstitch {
 
 // The addresses that one router's translated packets have had, and those of its tunnel peers.
-// Beyond kMaxPrefixCount translated prefixes, the two nearest are replaced by one that contains
-// both, so that set never loses an address. Peers beyond kMaxPeerCount are omitted instead, because
-// a wider prefix would make the UDP that a router masquerades to other hosts unproven.
+// Beyond its limit, a set of prefixes replaces the two nearest by one that contains both, so it
+// never loses an address.
 class TranslatedPrefixes {
  public:
   static constexpr size_t kMaxPrefixCount = 64;
-  static constexpr size_t kMaxPeerCount = 4096;
+  // A tunnel socket is a local address, a protocol, and the port that all outer packets share.
+  static constexpr size_t kMaxPeerCountPerSocket = 16;
+  static constexpr size_t kMaxSocketCount = 1024;  // Further ones are omitted.
 
   // Adds the end of `sent` that differs from `received`; if both do, the source.
   void add_translation(const FlowKey& received, const FlowKey& sent);
-  void add_tunnel_peer(const IpAddress& address, uint8_t ip_version);
+  // `inbound` is the key of an outer packet from the peer to the router, in which at most one port
+  // is not 0. That port alone is compared. Without one, only keys without ports match.
+  void add_tunnel_peer(const FlowKey& inbound);
+  void set_raises_ttls() { raises_ttls_ = true; }
   // Throws InputError.
   void add_prefixes(const pb::Translator& translator);
 
   bool operator==(const TranslatedPrefixes&) const = default;
-  bool is_empty() const { return !has_translations() && !has_tunnel_peers(); }
+  bool is_empty() const { return !has_translations() && !has_tunnel_peers() && !raises_ttls_; }
   bool has_translations() const { return !prefixes_.empty(); }
   bool has_tunnel_peers() const { return !tunnel_peers_.empty(); }
+  bool raises_ttls() const { return raises_ttls_; }
   bool matches_key(const FlowKey& key) const;  // Only by translations.
-  bool contains_tunnel_peer(const IpAddress& address, uint8_t ip_version) const;
+  // True for an outer packet from or to a tunnel peer.
+  bool matches_tunnel_key(const FlowKey& key) const;
   pb::Translator encode_prefixes(RouterId router) const;
 
  private:
@@ -49,11 +56,14 @@ class TranslatedPrefixes {
   // The length of the longest prefix that contains both, or -1 if none does.
   static int get_common_length(const Prefix& first, const Prefix& second);
   static bool contains_prefix(const Prefixes& prefixes, const Prefix& prefix);
-  static void add_prefix(Prefix prefix, Prefixes& prefixes);
-  void add_peer_prefix(const Prefix& prefix);
+  static void add_prefix(Prefix prefix, size_t max_count, Prefixes& prefixes);
+  void add_peer_prefix(const FlowKey& socket, const Prefix& prefix);
+  // `inbound` is as for add_tunnel_peer.
+  bool contains_tunnel_peer(const FlowKey& inbound) const;
 
   Prefixes prefixes_;
-  Prefixes tunnel_peers_;
+  std::map<FlowKey, Prefixes> tunnel_peers_;  // By the inbound key without its source address.
+  bool raises_ttls_ = false;
 };
 
 }  // namespace flowstitch

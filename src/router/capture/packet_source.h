@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/context.h"
+#include "common/base/time.h"
 
 namespace flowstitch {
 class TranslatedPrefixes;
@@ -89,6 +90,10 @@ class PacketSource {
   // Returns the traffic of each link that was read since the previous call. Nothing if the contexts
   // of this kind of source state all of it.
   virtual std::optional<std::vector<LinkReading>> take_link_readings() { return {}; }
+
+  // Returns the ascending discard buckets of the flows of which a packet counts as discarded
+  // although it may have left, from the previous call's epoch on. Forgets those before `epoch`.
+  virtual std::vector<uint32_t> take_uncertain_discards(Epoch /*epoch*/) { return {}; }
 
   // The addresses from which this router may send encapsulated packets, as 4 or 16 bytes each.
   // Nothing if this kind of source knows no tunnels.

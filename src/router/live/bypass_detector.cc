@@ -27,7 +27,7 @@ std::optional<CaptureDrop> BypassDetector::compare_counters(int64_t now_us, int6
   }
   compared_us_ = sample_us_;
   if (ports_) ports_->finish_check();
-  std::optional<CaptureDrop> drop;
+  std::optional<CaptureDrop> drop = std::exchange(xdp_drop_, std::nullopt);
   for (auto& entry : buckets_) {
     auto& [index, bucket] = entry;
     const int64_t frame_count = count_unseen_frames(entry);
@@ -51,6 +51,7 @@ void BypassDetector::take_samples(int64_t now_us, bool has_change) {
   sample_interval_us_ = has_change || sample_us_ == 0 ? 2 * kMaxSoftwareCounterDelayUs : kSecondUs;
   const KernelInterfaces interfaces = list_kernel_interfaces();
   if (ports_) ports_->start_check(interfaces, now_us, has_change);
+  detect_xdp(interfaces, now_us);
   std::map<size_t, std::pair<Bucket, DriverCounts>> samples;
   for (const auto& [index, interface] : interfaces) {
     if (!monitor_.has_filters(index)) continue;
@@ -70,6 +71,21 @@ void BypassDetector::take_samples(int64_t now_us, bool has_change) {
     bucket.comparison.add_sample({now_us, read_clock_us()}, seen_count, sample.second);
   }
   sample_us_ = now_us;
+}
+
+// No counter shows whether such a program passes every frame.
+void BypassDetector::detect_xdp(const KernelInterfaces& interfaces, int64_t now_us) {
+  const bool had_xdp = std::exchange(has_xdp_, false);
+  for (const int index : find_xdp_interfaces(interfaces)) {
+    if (!interfaces.contains(index) || !monitor_.find_role(index, now_us).is_captured()) continue;
+    has_xdp_ = true;
+    if (had_xdp) continue;
+    log_error(
+        "the driver of interface {} runs an XDP program, so all of its time is a capture drop",
+        interfaces.at(index).name);
+  }
+  if (had_xdp || has_xdp_)
+    xdp_drop_ = CaptureDrop{sample_us_ == 0 ? now_us : std::min(sample_us_, now_us), now_us + 1};
 }
 
 uint64_t BypassDetector::count_seen_frames(size_t bucket_index) const {

@@ -36,12 +36,15 @@ class BypassDetector {
   };
 
   void take_samples(int64_t now_us, bool has_change);
+  void detect_xdp(const KernelInterfaces& interfaces, int64_t now_us);
   uint64_t count_seen_frames(size_t bucket_index) const;
 
   const CaptureProgram& program_;
   InterfaceMonitor& monitor_;
   PortCounters* ports_;
   std::map<size_t, Bucket> buckets_;
+  bool has_xdp_ = false;  // At sample_us_.
+  std::optional<CaptureDrop> xdp_drop_;
   int64_t sample_us_ = 0;
   int64_t compared_us_ = 0;  // Differs from sample_us_ while frames may be on their way to a hook.
   int64_t sample_interval_us_ = 0;

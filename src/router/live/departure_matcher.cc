@@ -21,6 +21,8 @@ constexpr size_t kMaxWaitingDepartureCount = 1024;
 constexpr size_t kMaxCandidateCount = 256;
 // A record's time may be one timer tick too early.
 constexpr int64_t kMaxTimerTickUs = 10 * kMillisecondUs;
+// When the arrival expires, all records from before such a departure have been read.
+constexpr int64_t kMaxEncapsulationDelayUs = kDepartureTimeoutUs - 2 * kMaxTimerTickUs;
 
 // Equal for all fragments of a datagram, also after IPv6 reassembly has replaced its
 // identification.
@@ -85,7 +87,7 @@ bool DepartureMatcher::may_be_encapsulated(const Entry& arrival, const Entry& de
                               departure.packet.input.kind == InterfaceRole::Kind::kVrf;
   return has_same_input && arrival.packet.cpu == departure.packet.cpu &&
          !departure.summary.is_fragment &&
-         departure.packet.time_us <= arrival.packet.time_us + kMaxTimerTickUs;
+         departure.packet.time_us <= arrival.packet.time_us + kMaxEncapsulationDelayUs;
 }
 
 void DepartureMatcher::add_arrival(const CapturedPacket& packet) {
@@ -113,8 +115,12 @@ bool DepartureMatcher::try_match_departure(const CapturedPacket& packet, bool ne
   Entry departure(packet);
   departure.sequence = next_sequence_;
   Entry* arrival = find_certain_arrival(departure);
-  if (arrival == nullptr && !needs_certainty)
+  if (arrival == nullptr && !needs_certainty) {
+    // The departure's own arrival may be unread, so an older one has probably only shared a buffer.
     arrival = find_by_buffer(departure, may_be_encapsulated);
+    if (arrival != nullptr && packet.time_us > arrival->packet.time_us + kMaxTimerTickUs)
+      return false;
+  }
   if (arrival != nullptr) report_forwarded(*arrival, departure);
   return arrival != nullptr;
 }
@@ -126,8 +132,7 @@ void DepartureMatcher::expire_packets(int64_t expiry_us) {
   const bool has_expiring_packet = get_earliest_time_us() < expiry_us;
   std::erase_if(departures_, [&](const Entry& departure) {
     const bool is_due = departure.packet.time_us < expiry_us + 2 * kMaxTimerTickUs ||
-                        (has_expiring_packet && departure.summary.fragment_offset == 0 &&
-                         find_translated_datagram(departure, expiry_us) != nullptr);
+                        (has_expiring_packet && has_expiring_match(departure, expiry_us));
     if (is_due) decide_departure(departure);
     return is_due;
   });
@@ -202,6 +207,14 @@ DepartureMatcher::Entry* DepartureMatcher::find_translated_datagram(const Entry&
   search_range(std::make_reverse_iterator(next), arrivals_.rend());
   search_range(next, arrivals_.end());
   return best;
+}
+
+// Whether an arrival from before `expiry_us` matches `departure` by one of the weaker rules.
+bool DepartureMatcher::has_expiring_match(const Entry& departure, int64_t expiry_us) {
+  if (departure.summary.fragment_offset != 0) return false;
+  const Entry* arrival = find_by_buffer(departure, may_be_encapsulated);
+  return (arrival != nullptr && arrival->packet.time_us < expiry_us) ||
+         find_translated_datagram(departure, expiry_us) != nullptr;
 }
 
 DepartureMatcher::Entry* DepartureMatcher::find_certain_arrival(const Entry& departure) {

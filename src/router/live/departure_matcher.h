@@ -65,6 +65,7 @@ class DepartureMatcher {
   Entry* find_by_addresses(const Entry& departure, Predicate is_match);
   Entry* find_translated_datagram(const Entry& departure, int64_t before_us = INT64_MAX);
   Entry* find_by_buffer(const Entry& departure, Predicate is_match);
+  bool has_expiring_match(const Entry& departure, int64_t expiry_us);
   Entry* find_certain_arrival(const Entry& departure);
   bool match_certain_arrival(const Entry& departure);
   void decide_departure(const Entry& departure);

@@ -151,8 +151,14 @@ void InterfaceMonitor::update_tunnel_kinds(const KernelInterfaces& kernel_interf
     if (role.is_captured() && !is_router(role.neighbor)) tunnel_kinds_[index] = kind;
   };
   for (const auto& [index, interface] : kernel_interfaces) {
+    if (!interface.is_tunnel()) continue;
     // The program behind a tun interface copies each packet into another buffer.
-    if (!interface.is_tunnel() || interface.kind == "tun") continue;
+    if (interface.kind == "tun") {
+      has_program_tunnel_ |=
+          interface.is_up && (look_up_role(index).role.is_captured() || has_captured_master(index));
+      continue;
+    }
+    if (interface.tunnel_port != 0) tunnel_ports_.insert(interface.tunnel_port);
     set_kind(index, TunnelKind::kTunnel);
     set_kind(interface.master_index, TunnelKind::kTunnelMaster);
   }

@@ -5,6 +5,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -49,6 +50,11 @@ class InterfaceMonitor {
     const auto entry = tunnel_kinds_.find(interface_index);
     return entry == tunnel_kinds_.end() ? TunnelKind::kNone : entry->second;
   }
+
+  // True if it is the KernelInterface::tunnel_port of an interface.
+  bool is_tunnel_port(uint16_t port) const { return tunnel_ports_.contains(port); }
+  // True if a tun or tap interface has been captured, behind which a program may handle a tunnel.
+  bool has_program_tunnel() const { return has_program_tunnel_; }
 
   // Logs once for each interface.
   void log_unlisted_interface(int interface_index);
@@ -115,6 +121,9 @@ class InterfaceMonitor {
   std::map<int, Interface> interfaces_;  // By interface index.
   std::array<CachedRole, 1024> cached_roles_{};
   std::map<int, TunnelKind> tunnel_kinds_;  // By interface index.
+  // These two keep the values of a removed interface, whose packets may still be queued.
+  std::set<uint16_t> tunnel_ports_;
+  bool has_program_tunnel_ = false;
   std::vector<std::string> tunnel_endpoints_;
   int last_checked_index_ = 0;
   bool has_attach_error_ = false;

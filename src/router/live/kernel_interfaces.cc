@@ -5,7 +5,10 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
+// The kernel's headers omit the definitions of those above only in this order.
+#include <linux/if_tunnel.h>
 
 #include <algorithm>
 #include <array>
@@ -13,6 +16,7 @@
 #include <fstream>
 #include <memory>
 #include <set>
+#include <sstream>
 #include <string_view>
 
 #include "common/base/error.h"
@@ -24,6 +28,19 @@ namespace {
 constexpr auto kTunnelDrivers = std::to_array<std::string_view>(
     {"bareudp", "geneve", "gre", "gretap", "ip6gre", "ip6gretap", "ip6tnl", "ipip", "sit", "tun",
      "vti", "vti6", "vxlan", "wireguard", "xfrm"});
+
+// The attribute with the UDP destination port, by driver. That of GRE and IP-in-IP is for FOU.
+constexpr auto kTunnelPortAttributes =
+    std::to_array<std::pair<std::string_view, int>>({{"bareudp", IFLA_BAREUDP_PORT},
+                                                     {"geneve", IFLA_GENEVE_PORT},
+                                                     {"gre", IFLA_GRE_ENCAP_DPORT},
+                                                     {"gretap", IFLA_GRE_ENCAP_DPORT},
+                                                     {"ip6gre", IFLA_GRE_ENCAP_DPORT},
+                                                     {"ip6gretap", IFLA_GRE_ENCAP_DPORT},
+                                                     {"ip6tnl", IFLA_IPTUN_ENCAP_DPORT},
+                                                     {"ipip", IFLA_IPTUN_ENCAP_DPORT},
+                                                     {"sit", IFLA_IPTUN_ENCAP_DPORT},
+                                                     {"vxlan", IFLA_VXLAN_PORT}});
 
 void add_routable_address(const sockaddr& address, std::set<std::string>& addresses) {
   if (address.sa_family == AF_INET) {
@@ -86,6 +103,20 @@ KernelInterface parse_link(const ifinfomsg& link, std::string_view attributes) {
       find_attribute(attributes, IFLA_LINK_NETNSID).empty()) {
     interface.macvlan_parent_index = read_netlink_value<int>(find_attribute(attributes, IFLA_LINK));
   }
+  if ((interface.kind == "ipvlan" || interface.kind == "ipvtap") &&
+      find_attribute(attributes, IFLA_LINK_NETNSID).empty()) {
+    interface.ipvlan_parent_index = read_netlink_value<int>(find_attribute(attributes, IFLA_LINK));
+  }
+  for (const auto& [kind, type] : kTunnelPortAttributes) {
+    if (kind != interface.kind) continue;
+    interface.tunnel_port = ntohs(read_netlink_value<uint16_t>(
+        find_attribute(find_attribute(details, IFLA_INFO_DATA), type)));
+  }
+  const std::string_view xdp = find_attribute(attributes, IFLA_XDP);
+  // A veth counts all frames.
+  interface.has_uncounted_xdp =
+      interface.kind != "veth" && (!find_attribute(xdp, IFLA_XDP_DRV_PROG_ID).empty() ||
+                                   !find_attribute(xdp, IFLA_XDP_HW_PROG_ID).empty());
   return interface;
 }
 
@@ -121,6 +152,26 @@ KernelInterfaces list_kernel_interfaces() {
   throw Error("cannot list interfaces: {}", strerror(errno));
 }
 
+std::set<int> find_xdp_interfaces(const KernelInterfaces& interfaces) {
+  std::set<int> indexes;
+  for (const auto& [index, interface] : interfaces) {
+    if (interface.is_up && interface.has_uncounted_xdp) indexes.insert(index);
+  }
+  for (size_t count = 0; count != indexes.size();) {
+    count = indexes.size();
+    for (const auto& [index, interface] : interfaces) {
+      if (indexes.contains(interface.vlan_parent_index) ||
+          indexes.contains(interface.macvlan_parent_index) ||
+          indexes.contains(interface.ipvlan_parent_index)) {
+        indexes.insert(index);
+      }
+      if (indexes.contains(index) && interface.master_index != 0)
+        indexes.insert(interface.master_index);
+    }
+  }
+  return indexes;
+}
+
 std::vector<std::string> list_routable_addresses() {
   ifaddrs* first_entry = nullptr;
   if (getifaddrs(&first_entry) != 0) throw Error("cannot list addresses: {}", strerror(errno));
@@ -130,6 +181,27 @@ std::vector<std::string> list_routable_addresses() {
     if (entry->ifa_addr != nullptr) add_routable_address(*entry->ifa_addr, addresses);
   }
   return {addresses.begin(), addresses.end()};
+}
+
+std::set<std::pair<uint8_t, uint16_t>> list_server_ports() {
+  std::set<std::pair<uint8_t, uint16_t>> ports;
+  for (const std::string table : {"udp", "udp6", "tcp", "tcp6"}) {
+    const uint8_t protocol = table.starts_with("udp") ? IPPROTO_UDP : IPPROTO_TCP;
+    std::ifstream file("/proc/thread-self/net/" + table);
+    std::string line;
+    std::getline(file, line);  // The column names.
+    while (std::getline(file, line)) {
+      std::string number;
+      std::string local_end;  // The address, a colon and the port, in hexadecimal.
+      std::string remote_end;
+      int state = 0;
+      if (!(std::istringstream(line) >> number >> local_end >> remote_end >> std::hex >> state))
+        break;
+      if (protocol == IPPROTO_TCP && state != TCP_LISTEN) break;  // Listening sockets come first.
+      ports.emplace(protocol, std::stoi(local_end.substr(local_end.find(':') + 1), nullptr, 16));
+    }
+  }
+  return ports;
 }
 
 bool is_srv6_enabled() {

@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace flowstitch::router {
@@ -15,7 +17,11 @@ struct KernelInterface {
   int vlan_parent_index = 0;  // 0 unless it is a VLAN interface whose parent is in this namespace.
   uint16_t vlan_id = 0;
   int macvlan_parent_index = 0;  // The same for a macvlan or macvtap interface.
+  int ipvlan_parent_index = 0;   // The same for an ipvlan or ipvtap interface.
   int master_index = 0;
+  uint16_t tunnel_port = 0;  // The UDP port to which a tunnel sends, if all its peers share one.
+  // An XDP program runs in the driver or on the card, which may not count the frames that it takes.
+  bool has_uncounted_xdp = false;
   bool is_ethernet = false;
   bool is_loopback = false;
   bool is_bond_member = false;
@@ -32,8 +38,14 @@ using KernelInterfaces = std::map<int, KernelInterface>;  // By interface index.
 
 // Throws Error.
 KernelInterfaces list_kernel_interfaces();
+// Returns the indexes of the interfaces that are up and have has_uncounted_xdp, and of all above
+// those.
+std::set<int> find_xdp_interfaces(const KernelInterfaces& interfaces);
 // Returns 4 or 16 bytes for each, sorted and distinct. Throws Error.
 std::vector<std::string> list_routable_addresses();
+
+// Returns the protocol and the port of each bound UDP socket and each listening TCP socket.
+std::set<std::pair<uint8_t, uint16_t>> list_server_ports();
 
 bool is_srv6_enabled();
 

@@ -4,6 +4,7 @@
 #include <unordered_set>
 #include <utility>
 
+#include "common/base/elapsed.h"
 #include "common/base/time.h"
 #include "router/live/bypass_detector.h"
 #include "router/live/clock_origin.h"
@@ -50,6 +51,10 @@ class LiveSource : public PacketSource {
         match_departures_ahead(cpu, limit_us);
     }
     resolver_.expire_packets(is_caller_waiting ? limit_us : checked_us_ - kDepartureTimeoutUs);
+    if (is_caller_waiting || has_elapsed(checked_us_, peers_confirmed_us_, kSecondUs)) {
+      peers_confirmed_us_ = checked_us_;
+      resolver_.confirm_tunnel_peers();
+    }
     queue_.expire_fragments(is_caller_waiting ? limit_us : checked_us_ - kFragmentTimeoutUs);
     if (queue_.has_packets()) return queue_.read_packets(packets);
     // The caller may close an epoch once the watermark reaches its limit.
@@ -79,6 +84,10 @@ class LiveSource : public PacketSource {
 
   std::optional<std::vector<LinkReading>> take_link_readings() override {
     return links_.take_readings();
+  }
+
+  std::vector<uint32_t> take_uncertain_discards(Epoch epoch) override {
+    return resolver_.take_uncertain_discards(epoch);
   }
 
   std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const override {
@@ -233,6 +242,7 @@ class LiveSource : public PacketSource {
   int64_t boot_us_ = read_clock_origin_us(CLOCK_BOOTTIME);
   int64_t checked_us_ = read_clock_us();  // Loss in the kernel before this time has been reported.
   int64_t watermark_us_ = 0;
+  int64_t peers_confirmed_us_ = 0;
   uint64_t kernel_drop_count_ = 0;
   uint64_t lost_departure_count_ = 0;
   std::vector<CaptureDrop> drops_;  // At most one per cause, which spans all loss since take_drops.

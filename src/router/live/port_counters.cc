@@ -217,7 +217,9 @@ void PortCounters::report_missed_interfaces(const PortLayout& layout,
                                             const KernelInterfaces& interfaces,
                                             bool is_after_outage) {
   const InterfaceMap& map = options_.interfaces;
-  std::set<uint64_t> port_ids = layout.uncounted_port_ids;
+  // A cause that has ended did so after the previous check.
+  std::set<uint64_t> port_ids = std::exchange(uncounted_port_ids_, layout.uncounted_port_ids);
+  port_ids.insert(uncounted_port_ids_.begin(), uncounted_port_ids_.end());
   if (is_after_outage) {
     std::set<uint64_t> unbound_port_ids;
     for (size_t port = 1; port < map.port_names.size(); ++port)

@@ -91,6 +91,7 @@ class PortCounters {
   std::map<PortMacvlanKey, bool> macvlans_;          // A copy of macvlan_map_.
   std::set<PortIpv6Address> local_addresses_;        // The keys of local_address_map_.
   std::map<PortKey, Device> devices_;                // Has the keys of device_map_.
+  std::set<uint64_t> uncounted_port_ids_;            // Of the previous check's layout.
   bool is_first_check_ = true;
 };
 

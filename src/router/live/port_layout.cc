@@ -65,6 +65,13 @@ void add_macvlan_address(const KernelInterfaces& interfaces, const KernelInterfa
   }
 }
 
+// Returns kNoPort if `interface_index` is 0.
+PortIndex find_interface_port(const InterfaceMap& map, const KernelInterfaces& interfaces,
+                              int interface_index) {
+  const auto entry = interfaces.find(interface_index);
+  return entry == interfaces.end() ? kNoPort : map.find_kernel_role(entry->second).port;
+}
+
 }  // namespace
 
 uint64_t compute_port_id(const std::string& name) { return XXH3_64bits(name.data(), name.size()); }
@@ -72,15 +79,21 @@ uint64_t compute_port_id(const std::string& name) { return XXH3_64bits(name.data
 PortLayout compute_port_layout(const InterfaceMap& map, const KernelInterfaces& interfaces) {
   PortLayout layout;
   std::map<int, bool> macvlan_memberships;  // By interface index: whether it has its parent's port.
+  const std::set<int> xdp_indexes = find_xdp_interfaces(interfaces);
   for (const auto& [index, interface] : interfaces) {
     const InterfaceRole role = map.find_kernel_role(interface);
-    const auto parent = interfaces.find(interface.macvlan_parent_index);
-    const PortIndex parent_port =
-        parent == interfaces.end() ? kNoPort : map.find_kernel_role(parent->second).port;
-    if (parent_port != kNoPort) {
-      macvlan_memberships[index] =
-          role.port == parent_port || (role.port == kNoPort && role.neighbor == kNoRouter);
-    }
+    if (role.port != kNoPort && xdp_indexes.contains(index))
+      layout.uncounted_port_ids.insert(compute_port_id(map.port_names[role.port]));
+    const bool is_ipvlan = interface.ipvlan_parent_index != 0;
+    const PortIndex parent_port = find_interface_port(
+        map, interfaces,
+        is_ipvlan ? interface.ipvlan_parent_index : interface.macvlan_parent_index);
+    const bool has_parent_port =
+        role.port == parent_port || (role.port == kNoPort && role.neighbor == kNoRouter);
+    if (parent_port != kNoPort && !is_ipvlan) macvlan_memberships[index] = has_parent_port;
+    // An ipvlan has the link address of its parent, whose port therefore counts its frames too.
+    if (parent_port != kNoPort && is_ipvlan && !has_parent_port && interface.is_up)
+      layout.uncounted_port_ids.insert(compute_port_id(map.port_names[parent_port]));
     if (role.port != kNoPort && role.port != parent_port)
       add_port_bindings(interfaces, index, compute_port_id(map.port_names[role.port]), layout);
   }

@@ -43,7 +43,8 @@ struct PortLayout {
 
   std::map<PortKey, Binding> bindings;
   std::map<PortMacvlanKey, Macvlan> macvlans;
-  // An 802.1Q and an 802.1ad interface of one parent can have the same key. Only one is bound.
+  // The ports whose counts may be wrong: beneath an ipvlan that the map counts elsewhere, above an
+  // XDP program, or on the unbound one of an 802.1Q and an 802.1ad interface with the same key.
   std::set<uint64_t> uncounted_port_ids;
 };
 

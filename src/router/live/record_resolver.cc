@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/flow/discard_bucket.h"
 #include "common/flow/translation.h"
 #include "router/capture/ip_layout.h"
 #include "router/capture/ip_payload.h"
@@ -39,7 +40,7 @@ RecordResolver::RecordResolver(const Timing& timing, InterfaceMonitor& monitor,
       links_(links),
       handle_drop_(std::move(handle_drop)),
       matcher_({std::bind_front(&RecordResolver::queue_forwarded, this),
-                std::bind_front(&RecordResolver::queue_discarded, this),
+                std::bind_front(&RecordResolver::queue_discarded, this, false),
                 std::bind_front(&RecordResolver::queue_unmatched, this)}) {}
 
 void RecordResolver::add_record(const CaptureRecord& record, int output_index, uint32_t cpu,
@@ -57,8 +58,7 @@ void RecordResolver::add_arrival(CapturedPacket& received, int output_index) {
     const bool is_from_router = tunnels_.add_inner_arrival(received);
     received.is_reentering = is_from_router && input_kind == TunnelKind::kTunnel;
   }
-  if (monitor_.find_tunnel_kind(output_index) != TunnelKind::kNone)
-    tunnels_.add_inner_departure(received);
+  tunnels_.add_inner_departure(received, output_index);
   const InterfaceRole output = monitor_.find_role(output_index, received.time_us);
   // A host outside could forge an endpoint's address to hide a packet.
   const bool is_from_outside = received.input.is_captured() && !is_router(received.input.neighbor);
@@ -69,7 +69,7 @@ void RecordResolver::add_arrival(CapturedPacket& received, int output_index) {
     return links_.add_departure(received, output.neighbor);
   }
   if (output_index == kClaimedOutput) return matcher_.add_arrival(received);
-  if (output_index == kDroppedOutput) return queue_discarded(received);
+  if (output_index == kDroppedOutput) return queue_discarded(true, received);
   if (!check_interfaces(received, output_index)) return;
   links_.add_arrival(received);
   links_.add_departure(received, output.neighbor);
@@ -91,8 +91,7 @@ void RecordResolver::add_departure(const CapturedPacket& sent, uint8_t flags) {
       links_.add_originated_packet(sent, receiver);
     }
   }
-  if (monitor_.find_tunnel_kind(sent.output_index) != TunnelKind::kNone)
-    tunnels_.add_inner_departure(sent);
+  tunnels_.add_inner_departure(sent, sent.output_index);
   if ((flags & (kRecordIsOriginated | kRecordIsMatched)) != 0) return;
   if (is_outer) {
     // It has a waiting arrival only if it comes from outside, or NAT has given it these addresses.
@@ -127,7 +126,18 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
   // After NAT at the ingress, the whole path sees the translated key.
   const bool uses_sent_key = is_nat && received.is_entering() && !is_outer;
   CapturedPacket recorded = uses_sent_key ? apply_translation(received, sent) : received;
-  if (received.get_outer_ttl() == 0 && after.ttl >= before.ttl) recorded.set_outer_ttl(before.ttl);
+  if (received.get_outer_ttl() == 0 && after.ttl >= before.ttl) {
+    recorded.set_outer_ttl(before.ttl);
+    // The routers before and after this one may then see the packet with the same TTL.
+    if (before.key == after.key && received.buffer_tag == sent.buffer_tag &&
+        sent.get_outer_ttl() == 0 && !received.is_entering() && is_router(output.neighbor) &&
+        !is_multicast(sent.get_ip_bytes())) {
+      translated_prefixes_.set_raises_ttls();
+    }
+  }
+  // The other fragments or segments of the packet may have left.
+  if (is_dropped && (before.is_fragment || before.ip_size != after.ip_size))
+    add_uncertain_discard(recorded);
   const bool has_new_key = !uses_sent_key && before.key != after.key;
   // Reassembly has moved bytes of later fragments, which the ingress has recorded, into the first.
   const bool is_enlarged = before.is_fragment && has_ports(before.key.protocol) &&
@@ -158,15 +168,35 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
     queue_translation(translated, received.time_us);
 }
 
-void RecordResolver::queue_discarded(const CapturedPacket& received) {
-  // An unlisted interface that forwards nothing, such as a management port, causes no gap. A bridge
-  // has its own arrival for a packet that ends on its port.
-  if (received.input.is_captured() && !received.is_for_other_host &&
-      !monitor_.has_captured_master(received.input_index) &&
-      !is_link_local(received.get_ip_bytes())) {
-    links_.add_arrival(received);
-    queue_packet(received, {InterfaceRole::Kind::kCaptured, kDiscardHop});
+void RecordResolver::queue_discarded(bool is_dropped, const CapturedPacket& received) {
+  // An unlisted interface that forwards nothing, such as a management port, causes no gap.
+  if (!received.input.is_captured() || received.is_for_other_host ||
+      is_link_local(received.get_ip_bytes())) {
+    return;
   }
+  const PacketSummary summary = summarize_packet(received.get_ip_bytes());
+  // Reassembly may release the buffer of a fragment whose payload leaves.
+  const bool is_certain = is_dropped && !summary.is_fragment;
+  // A bridge has its own arrival for a packet that its port has not dropped.
+  if (!is_certain && monitor_.has_captured_master(received.input_index)) return;
+  if (!is_dropped) tunnels_.add_consumed_packet(summary);
+  if (!is_certain) add_uncertain_discard(received);
+  links_.add_arrival(received);
+  queue_packet(received, {InterfaceRole::Kind::kCaptured, kDiscardHop});
+}
+
+void RecordResolver::add_uncertain_discard(const CapturedPacket& packet) {
+  const FlowKey key = summarize_packet(packet.get_ip_bytes()).key;
+  Epoch& epoch = uncertain_discards_[compute_discard_bucket(key)];
+  epoch = std::max(epoch, timing_.get_epoch(packet.time_us));
+}
+
+std::vector<uint32_t> RecordResolver::take_uncertain_discards(Epoch epoch) {
+  std::vector<uint32_t> buckets;
+  buckets.reserve(uncertain_discards_.size());
+  for (const auto& entry : uncertain_discards_) buckets.push_back(entry.first);
+  std::erase_if(uncertain_discards_, [&](const auto& entry) { return entry.second < epoch; });
+  return buckets;
 }
 
 void RecordResolver::queue_unmatched(const CapturedPacket& sent,

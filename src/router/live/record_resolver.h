@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
+#include <vector>
 
 #include "common/protocol/translated_prefixes.h"
 #include "router/live/departure_matcher.h"
@@ -31,6 +33,9 @@ class RecordResolver {
 
   // Queues the waiting packets from before `expiry_us`.
   void expire_packets(int64_t expiry_us) { matcher_.expire_packets(expiry_us); }
+  void confirm_tunnel_peers() { tunnels_.confirm_consumed_packets(); }
+  // As PacketSource::take_uncertain_discards.
+  std::vector<uint32_t> take_uncertain_discards(Epoch epoch);
   bool has_waiting_arrival() const { return matcher_.has_waiting_arrival(); }
   int64_t get_earliest_waiting_us() const { return matcher_.get_earliest_time_us(); }
   const TranslatedPrefixes& get_translated_prefixes() const { return translated_prefixes_; }
@@ -44,7 +49,9 @@ class RecordResolver {
   bool check_interface(int interface_index, int64_t time_us);
   bool check_interfaces(const CapturedPacket& received, int output_index);
   void queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent);
-  void queue_discarded(const CapturedPacket& received);
+  // `is_dropped` is false if the packet has only not left in time.
+  void queue_discarded(bool is_dropped, const CapturedPacket& received);
+  void add_uncertain_discard(const CapturedPacket& packet);
   void queue_unmatched(const CapturedPacket& sent, const PacketHistory::Discard& discard);
   void queue_late_departure(const CapturedPacket& sent, std::optional<int64_t> arrival_us);
   void queue_packet(const CapturedPacket& packet, const InterfaceRole& output);
@@ -60,8 +67,9 @@ class RecordResolver {
   const DropHandler handle_drop_;
   DepartureMatcher matcher_;
   TranslatedPrefixes translated_prefixes_;
-  TunnelTracker tunnels_{endpoints_, translated_prefixes_};
-  bool has_translated_ = false;  // Also at the ingress or the egress.
+  TunnelTracker tunnels_{monitor_, endpoints_, translated_prefixes_};
+  std::map<uint32_t, Epoch> uncertain_discards_;  // The latest epoch of each bucket.
+  bool has_translated_ = false;                   // Also at the ingress or the egress.
 };
 
 }  // namespace flowstitch::router

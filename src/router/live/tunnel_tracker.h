@@ -6,6 +6,7 @@
 
 #include "common/protocol/translated_prefixes.h"
 #include "router/live/captured_packet.h"
+#include "router/live/interface_monitor.h"
 #include "router/live/tunnel_endpoints.h"
 
 namespace flowstitch::router {
@@ -15,9 +16,11 @@ namespace flowstitch::router {
 // pair reveals a tunnel, so a pair may be missed. Packets must be added in the order of their ring.
 class TunnelTracker {
  public:
-  // Adds each remote end that is not in `endpoints` to `prefixes`. Both must outlive the tracker.
-  TunnelTracker(const TunnelEndpoints& endpoints, TranslatedPrefixes& prefixes)
-      : endpoints_(endpoints), prefixes_(prefixes) {}
+  // Adds each remote end that is not in `endpoints` to `prefixes`. The referenced objects must
+  // outlive the tracker.
+  TunnelTracker(const InterfaceMonitor& monitor, const TunnelEndpoints& endpoints,
+                TranslatedPrefixes& prefixes)
+      : monitor_(monitor), endpoints_(endpoints), prefixes_(prefixes) {}
 
   // For an arrival without an output, which the kernel may have decapsulated. `is_skipped` states
   // that no flow counts it, because it has the addresses of two endpoints.
@@ -27,10 +30,18 @@ class TunnelTracker {
   // For an arrival on a tunnel. Returns true if the remote end is a router of the deployment.
   bool add_inner_arrival(const CapturedPacket& inner);
   // For a packet that leaves on a tunnel.
-  void add_inner_departure(const CapturedPacket& inner);
+  void add_inner_departure(const CapturedPacket& inner, int output_index);
   // For a packet that this host has originated or encapsulated. Returns true if it is in a pair, or
   // follows a fragment that is.
   bool add_outer_departure(const CapturedPacket& outer);
+
+  // For an arrival that has neither left nor been dropped. IPsec without an interface, and a tunnel
+  // that a program handles, show no pair, so each such packet that they may have received counts as
+  // an outer one.
+  void add_consumed_packet(const PacketSummary& summary);
+  // Adds the senders of those packets whose destination is an address and a port of this host. A
+  // client's port for one request is closed by then. Throws Error.
+  void confirm_consumed_packets();
 
  private:
   struct Sighting {
@@ -41,17 +52,26 @@ class TunnelTracker {
     bool is_aggregate = false;
     PacketSummary summary;
     bool is_skipped = false;
+    bool is_on_bridge = false;  // An inner packet may then have used another port of the bridge.
   };
 
   static Sighting create_sighting(const CapturedPacket& packet, bool is_departure);
-  static bool may_contain(const Sighting& outer, const Sighting& inner);
+  bool may_contain(const Sighting& outer, const Sighting& inner) const;
   Sighting& find_slot(uint32_t buffer_tag) { return sightings_[buffer_tag % sightings_.size()]; }
-  // Returns true if `address` is a router's.
-  bool add_remote_end(const IpAddress& address, uint8_t ip_version);
+  PacketSummary& find_first_fragment(const PacketSummary& fragment) {
+    return first_fragments_[fragment.identification % first_fragments_.size()];
+  }
+  // Returns true if the remote end of `outer` is a router.
+  bool add_remote_end(const Sighting& outer);
+  // Adds the source of `inbound` as a peer of its destination port.
+  void add_local_port_peer(FlowKey inbound, bool is_fragment);
 
+  const InterfaceMonitor& monitor_;
   const TunnelEndpoints& endpoints_;
   TranslatedPrefixes& prefixes_;
-  std::array<Sighting, 1024> sightings_{};  // Outer arrivals and inner departures.
+  std::array<Sighting, 1024> sightings_{};            // Outer arrivals and inner departures.
+  std::array<PacketSummary, 256> first_fragments_{};  // Of outer arrivals.
+  std::map<FlowKey, bool> consumed_keys_;  // Without the source port. True after a fragment.
   Sighting last_inner_departure_;
   PacketSummary last_outer_;            // Of the latest pair of departures.
   std::map<int, bool> is_from_router_;  // By interface index, for its latest pair.

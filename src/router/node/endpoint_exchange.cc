@@ -90,8 +90,10 @@ void EndpointExchange::apply_list(const pb::TunnelEndpointList& list, PacketSour
   addresses_.insert(received.begin(), received.end());
   for (const pb::Translator& translator : list.translators()) {
     translators_[translator.router()] = translator;
-    if (translator.prefixes().empty() && translator.tunnel_peers().empty())
+    if (translator.prefixes().empty() && translator.tunnel_peers().empty() &&
+        !translator.raises_ttls()) {
       translators_.erase(translator.router());
+    }
   }
   digest_ = list.digest();
   source.set_tunnel_endpoints({addresses_.begin(), addresses_.end()});

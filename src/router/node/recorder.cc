@@ -276,9 +276,17 @@ EpochState Recorder::finish_epoch() {
   handle_epoch_end_(epoch_, sampler_, *state.checkpoint.mutable_manifest());
   write_measurement(sampler_.get_meter(), sampler_.get_table(), state.checkpoint);
   const auto links = source_.take_link_readings();
-  // The link counts of the earlier process are not in the files.
-  if (!std::exchange(is_resumed_epoch_, false) && links)
-    write_link_readings(*links, *state.checkpoint.mutable_manifest()->mutable_link_readings());
+  const std::vector<uint32_t> buckets = source_.take_uncertain_discards(epoch_);
+  pb::Manifest& manifest = *state.checkpoint.mutable_manifest();
+  const uint64_t uncounted_count = sampler_.get_uncounted_packet_count();
+  manifest.set_uncounted_packet_count(uncounted_count -
+                                      std::exchange(stated_uncounted_count_, uncounted_count));
+  // The link counts and the uncertain discards of the earlier process are not in the files.
+  if (std::exchange(is_resumed_epoch_, false)) return state;
+  if (links) write_link_readings(*links, *manifest.mutable_link_readings());
+  manifest.mutable_discards()->mutable_uncertain_buckets()->Add(buckets.begin(), buckets.end());
+  manifest.mutable_discards()->set_includes_previous_epoch(
+      std::exchange(has_stated_discards_, true));
   return state;
 }
 

@@ -120,6 +120,8 @@ class Recorder {
   std::optional<pb::KeyChanges> key_changes_;
   Epoch epoch_ = 0;
   bool is_resumed_epoch_ = false;
+  bool has_stated_discards_ = false;
+  uint64_t stated_uncounted_count_ = 0;  // In the manifests of all closed epochs.
   int64_t limit_us_ = 0;
   int64_t processed_us_ = 0;
   NumberedHashKey hash_key_;

@@ -64,6 +64,15 @@ TEST_F(ReportTest, WeightsRangesByTheRetainedShare) {
   EXPECT_EQ(expect_gap(1, pb::Gap::OVERFLOW, 0.75).refused_flow_count(), 7);
 }
 
+TEST_F(ReportTest, ReportsThePacketsForWhichARecordHadNoPart) {
+  transit_manifest.set_uncounted_packet_count(7);
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(summary.min_listed_coverage(), 1);
+  ASSERT_EQ(summary.gaps_size(), 1);
+  EXPECT_EQ(summary.gaps(0).reason(), pb::Gap::OVERFLOW);
+  EXPECT_EQ(summary.gaps(0).packet_count(), 7);
+}
+
 TEST_F(ReportTest, ChargesAnEvictedRangeToTheOverflow) {
   transit_manifest.set_refused_flow_count(7);
   transit_manifest.set_refused_packet_count(7);

@@ -5,7 +5,9 @@
 #include <random>
 
 #include "collector/merge/epoch_merger.h"
+#include "common/flow/discard_bucket.h"
 #include "common/flow/translation.h"
+#include "common/protocol/manifest.pb.h"
 #include "router/sampling/sampler.h"
 #include "tests/collector/merge/merged_rows.h"
 #include "tests/support/frame_builder.h"
@@ -41,8 +43,18 @@ void sample_pass(const Pass& pass, router::Sampler& sampler) {
   sampler.process_packets(packets);
 }
 
+// `is_certain` states that no packet which counts as discarded can have left.
+pb::Manifest make_discard_manifest(bool is_certain) {
+  pb::Manifest manifest;
+  manifest.mutable_discards()->set_includes_previous_epoch(true);
+  if (!is_certain)
+    manifest.mutable_discards()->add_uncertain_buckets(compute_discard_bucket(kUdpKey));
+  return manifest;
+}
+
 // The router owns all hashes on the contexts of its forwarded packets.
-void record_passes(RouterId router, const std::vector<Pass>& passes, ObjectStore& store) {
+void record_passes(RouterId router, const std::vector<Pass>& passes, const pb::Manifest& manifest,
+                   ObjectStore& store) {
   router::RouterVersion version{.number = 1};
   for (const Pass& pass : passes) {
     if (is_translation(pass.context)) continue;
@@ -58,17 +70,20 @@ void record_passes(RouterId router, const std::vector<Pass>& passes, ObjectStore
     std::vector<FlowRecord> records;
     sampler.visit_records([&](const FlowRecord& record) { records.push_back(record); });
     save_batches(store, {.epoch = kSampledEpoch + index}, records);
+    store.write_quorum({{kSampledEpoch + index, ObjectKind::kManifest, router},
+                        SharedBytes(manifest.SerializeAsString())});
   }
 }
 
-// The merged packets of each key that has a row in either epoch.
-std::map<FlowKey, uint64_t> merge_passes(std::vector<Pass> passes) {
+// The merged packets of each key that has a row in either epoch. Each router saves `manifest`.
+std::map<FlowKey, uint64_t> merge_passes(
+    std::vector<Pass> passes, const pb::Manifest& manifest = make_discard_manifest(false)) {
   std::ranges::stable_sort(passes, {}, &Pass::offset_us);
   std::map<RouterId, std::vector<Pass>> passes_by_router;
   for (const Pass& pass : passes) passes_by_router[pass.context.router].push_back(pass);
   MemoryObjectStore store;
   for (const auto& [router, own_passes] : passes_by_router)
-    record_passes(router, own_passes, store);
+    record_passes(router, own_passes, manifest, store);
   std::map<FlowKey, uint64_t> packet_counts;
   for (const EpochDigest& entry : store.list_local_epochs(0, INT64_MAX)) {
     const MergeInput input{store.read_local(entry.epoch), store.read_local(entry.epoch - 1)};
@@ -193,6 +208,12 @@ TEST(SampledMergeTest, CountsAPacketOnceThatEntersOnABridgeAndItsPort) {
   EXPECT_EQ(merge_passes(passes)[kUdpKey], 1);
 }
 
+// Release 0.5.0 records both arrivals, and its manifests have no discards.
+TEST(SampledMergeTest, CountsAPacketOnceThatAnOldRouterReceivesOnABridgeAndItsPort) {
+  const std::vector<Pass> passes = {{0, 64, 1, {0, 1, kDiscardHop}}, {0, 64, 1, {0, 1, 2}}};
+  EXPECT_EQ(merge_passes(passes, {})[kUdpKey], 1);
+}
+
 // Router 1 holds every tenth packet for 2 s. It counts those as discarded, and they leave after
 // all.
 TEST(SampledMergeTest, CountsAFlowWithDelayedPacketsExactly) {
@@ -223,17 +244,57 @@ TEST(SampledMergeTest, OmitsPacketsThatFollowOneThatWasDelayedIntoTheirEpoch) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 10), "packet_count");
 }
 
-// Expected to fail: a discard record does not state that its packets can no longer leave.
-TEST(SampledMergeTest, OmitsThePacketsThatAQueueDropsBeforeTheFlowsOwner) {
-  std::vector<Pass> passes = generate_passes([](int) { return 62; });
+// The ingress router 0 discards a third of the packets, and `owner` records the others.
+std::vector<Pass> generate_ingress_discards(const Context& owner) {
+  std::vector<Pass> passes = generate_passes([](int) { return 63; });
   for (Pass& pass : passes) {
-    if (pass.identification % 3 != 0) continue;
-    pass.context = {kNoRouter, 0, kDiscardHop};
-    ++pass.ttl;
+    pass.context = pass.identification % 3 == 0 ? Context{kNoRouter, 0, kDiscardHop} : owner;
+    pass.ttl -= pass.context.router;
   }
-  const uint64_t packet_count = merge_passes(passes)[kUdpKey];
+  return passes;
+}
+
+TEST(SampledMergeTest, AddsThePacketsThatAQueueDropsAtOrBeforeTheFlowsOwner) {
+  for (const Context& owner : {Context{kNoRouter, 0, 1}, kTransitContext}) {
+    EXPECT_EQ(merge_passes(generate_ingress_discards(owner), make_discard_manifest(true))[kUdpKey],
+              1000)
+        << owner.router;
+  }
+}
+
+// Expected to fail: a packet that has not left in time may be the one that the owner has recorded.
+TEST(SampledMergeTest, OmitsTheDroppedPacketsOfAFlowThatAlsoHasAnUncertainDiscard) {
+  const uint64_t packet_count = merge_passes(generate_ingress_discards(kTransitContext))[kUdpKey];
   EXPECT_LE(packet_count, 1000);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 1000), "packet_count");
+}
+
+TEST(SampledMergeTest, CountsADroppedPacketOnceThatAnEarlierRouterHasRecorded) {
+  const std::vector<Pass> passes = {{0, 64, 1, {kNoRouter, 0, 1}}, {0, 63, 1, {0, 1, kDiscardHop}}};
+  EXPECT_EQ(merge_passes(passes, make_discard_manifest(true))[kUdpKey], 1);
+}
+
+TEST(SampledMergeTest, TrustsNoDiscardOfAPreviousEpochThatTheManifestExcludes) {
+  const int64_t start_us = kSampledTiming.epoch_us;
+  pb::Manifest manifest = make_discard_manifest(true);
+  manifest.mutable_discards()->set_includes_previous_epoch(false);
+  const std::vector<Pass> passes = {{start_us - 1, 64, 1, {kNoRouter, 0, kDiscardHop}},
+                                    {start_us, 63, 1, kTransitContext}};
+  EXPECT_EQ(merge_passes(passes, manifest)[kUdpKey], 1);
+}
+
+TEST(SampledMergeTest, CountsAPacketOnceWhoseTtlARouterRaisesBetweenTwoOwners) {
+  pb::Manifest manifest;
+  manifest.mutable_key_changes()->add_translators()->set_raises_ttls(true);
+  for (const int64_t time_us : {kSecondUs, kSampledTiming.epoch_us - 1}) {
+    for (const int later_ttl : {60, 64}) {
+      const Pass first{time_us, 60, 1, {0, 1, 2}};
+      Pass second{time_us + kSampledTiming.path_delay_us, later_ttl, 1, {2, 3, kNoRouter}};
+      EXPECT_EQ(merge_passes({first, second}, manifest)[kUdpKey], 1) << time_us << " " << later_ttl;
+      second.offset_us += kSecondUs;
+      EXPECT_EQ(merge_passes({first, second}, manifest)[kUdpKey], 2) << time_us << " " << later_ttl;
+    }
+  }
 }
 
 // Expected to fail: router 1 takes a packet from a scrubber for a new one, and records the key that

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "collector/merge/epoch_merger.h"
+#include "common/flow/tunnel_protocols.h"
 #include "common/protocol/manifest.pb.h"
 #include "tests/collector/merge/merged_rows.h"
 #include "tests/support/memory_object_store.h"
@@ -105,43 +106,59 @@ TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenTwoTunnelEndpoints) {
   EXPECT_EQ(merge_record(session_key, 0, {{0, sender}, {3, receiver}}), counted_);
 }
 
-TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenAnEndpointAndItsTunnelPeer) {
-  TranslatedPrefixes peers;
-  peers.add_tunnel_peer(kPrivateKey.src_addr, 4);
-  pb::Manifest manifest;
-  manifest.mutable_key_changes()->add_tunnel_endpoints(std::string{'\xC0', 0, 2, 1});
-  *manifest.mutable_key_changes()->add_translators() = peers.encode_prefixes(3);
-  const auto merge_key = [&](const FlowKey& key) {
-    return merge_record(key, kNoRouter, {{0, manifest}});
-  };
+TEST_F(SecondKeysTest, CountsNoOuterHeaderBetweenARouterAndItsTunnelPeer) {
   FlowKey key = kPrivateKey;
+  key.dst_port = 1194;
+  TranslatedPrefixes peers;
+  peers.add_tunnel_peer(key);
+  pb::Manifest manifest;
+  *manifest.mutable_key_changes()->add_translators() = peers.encode_prefixes(3);
+  const auto merge_key = [&](const FlowKey& merged_key) {
+    return merge_record(merged_key, kNoRouter, {{0, manifest}});
+  };
+  key.src_port = 40000;
   EXPECT_EQ(merge_key(key), unproven_);
-  std::swap(key.src_addr, key.dst_addr);
-  EXPECT_EQ(merge_key(key), unproven_);
-  key.protocol = IPPROTO_TCP;
-  EXPECT_EQ(merge_key(key), counted_);
-  EXPECT_EQ(merge_key(kPublicKey), counted_);  // Another host sends to the endpoint.
-  key = kPrivateKey;
-  key.dst_addr = kPublicKey.src_addr;  // The peer sends to another host.
-  EXPECT_EQ(merge_key(key), counted_);
-  EXPECT_EQ(merge_record(key, 1, {{0, manifest}}), counted_);
+  EXPECT_EQ(merge_key(reverse_flow_key(key)), unproven_);
+  std::vector<FlowKey> others(5, key);
+  others[0].protocol = IPPROTO_TCP;
+  others[1].src_addr = kPublicKey.src_addr;  // Another host sends to the router.
+  others[2].dst_addr = kPublicKey.src_addr;  // The peer sends to another host.
+  std::swap(others[3].src_port,
+            others[3].dst_port);                // The router masquerades a client of the peer.
+  others[4].src_port = others[4].dst_port = 0;  // The tunnel has had no fragments.
+  for (const FlowKey& other : others) {
+    EXPECT_EQ(merge_key(other), counted_);
+    EXPECT_EQ(merge_record(reverse_flow_key(other), 1, {{0, manifest}}), counted_);
+  }
 }
 
-TEST(TranslatedPrefixesTest, ContainsNoHostBetweenTunnelPeers) {
-  const auto make_address = [](size_t number) {
-    return IpAddress{10, 0, static_cast<uint8_t>(number >> 8), static_cast<uint8_t>(number)};
+TEST(TranslatedPrefixesTest, KeepsEveryTunnelPeerInAFewBytesAndNoOtherPortOfTheirHosts) {
+  const auto make_outer_key = [](size_t number) {
+    return FlowKey{
+        .src_addr = {10, 0, static_cast<uint8_t>(number >> 8), static_cast<uint8_t>(number)},
+        .dst_addr = {192, 0, 2, 1},
+        .dst_port = 4789,
+        .protocol = IPPROTO_UDP};
   };
   TranslatedPrefixes peers;
-  for (size_t index = 0; index <= TranslatedPrefixes::kMaxPeerCount; ++index)
-    peers.add_tunnel_peer(make_address(2 * index), 4);
+  for (size_t index = 0; index < 5000; ++index) {
+    peers.add_tunnel_peer(make_outer_key(2 * index));
+    if (index < TranslatedPrefixes::kMaxPeerCountPerSocket) {
+      ASSERT_FALSE(peers.matches_tunnel_key(make_outer_key(1))) << index;
+    }
+  }
+  const pb::Translator message = peers.encode_prefixes(1);
+  EXPECT_LT(message.ByteSizeLong(), 256);
   TranslatedPrefixes decoded;
-  decoded.add_prefixes(peers.encode_prefixes(1));
-  for (size_t number = 0; number < 2 * TranslatedPrefixes::kMaxPeerCount; ++number)
-    ASSERT_EQ(decoded.contains_tunnel_peer(make_address(number), 4), number % 2 == 0) << number;
-  // Expected to fail: the outer packets of a further peer still count.
-  const bool has_last_peer =
-      decoded.contains_tunnel_peer(make_address(2 * TranslatedPrefixes::kMaxPeerCount), 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_last_peer), "has_last_peer");
+  decoded.add_prefixes(message);
+  EXPECT_EQ(decoded, peers);
+  for (size_t index = 0; index < 5000; ++index) {
+    FlowKey key = make_outer_key(2 * index);
+    ASSERT_TRUE(decoded.matches_tunnel_key(key)) << index;
+    key.src_port = 53;
+    key.dst_port = 40000;
+    ASSERT_FALSE(decoded.matches_tunnel_key(key)) << index;
+  }
 }
 
 TEST(TranslatedPrefixesTest, KeepsEveryAddressOfALargePoolAndNoOtherNetwork) {

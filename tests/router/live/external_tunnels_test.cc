@@ -1,9 +1,16 @@
 // What the live source reports for a VXLAN tunnel that is mapped to `external`.
 #include <gtest/gtest-spi.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 
+#include <set>
+#include <utility>
 #include <vector>
 
+#include "common/flow/tunnel_protocols.h"
 #include "common/protocol/translated_prefixes.h"
+#include "router/live/kernel_interfaces.h"
+#include "router/live/tunnel_tracker.h"
 #include "tests/router/live/live_fixture.h"
 
 namespace flowstitch::router {
@@ -38,10 +45,38 @@ class LiveTunnel : public LiveSource {
         {outer, {8, 0, 0, 0, 0, 0, 1, 0}, build_ethernet_header(ETH_P_IP), inner});
   }
 
-  void expect_tunnel_peer() const {
+  // `has_fragments` states that later fragments of the outer packets are expected too.
+  void expect_tunnel_peer(bool has_fragments = false) const {
     TranslatedPrefixes expected;
-    expected.add_tunnel_peer(outer_key_.src_addr, 4);
+    const auto add_ports = [&](uint16_t remote_port, uint16_t local_port) {
+      FlowKey key = outer_key_;
+      key.src_port = remote_port;
+      key.dst_port = local_port;
+      expected.add_tunnel_peer(key);
+    };
+    add_ports(0, 4789);
+    add_ports(4789, 0);
+    if (has_fragments) add_ports(0, 0);
     EXPECT_EQ(*source_->get_translated_prefixes(), expected);
+  }
+
+  bool is_outer_key(const FlowKey& key) const {
+    return source_->get_translated_prefixes()->matches_tunnel_key(key);
+  }
+
+  static FileDescriptor open_server_socket(int type, uint16_t port) {
+    FileDescriptor server(socket(AF_INET, type | SOCK_CLOEXEC, 0));
+    const sockaddr_in address{AF_INET, htons(port)};
+    EXPECT_EQ(bind(server.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+    return server;
+  }
+
+  // The kernel delivers it, because its UDP header has the right length and no checksum.
+  static Frame build_udp_datagram(const FlowKey& key, size_t ip_size) {
+    Frame packet = build_packet(key, ip_size);
+    store_big_endian_16(packet, 24, ip_size - 20);
+    store_big_endian_16(packet, 26, 0);
+    return packet;
   }
 
   void add_source_nat() {
@@ -69,7 +104,7 @@ TEST_P(LiveTunnel, ReportsTheRemoteEndOfAFragmentedOuterPacket) {
   open_source();
   send_on_one_cpu(fragment_packet(encapsulate_packet(build_packet(key_, 1400)), 1, 800));
   read_records();
-  expect_tunnel_peer();
+  expect_tunnel_peer(true);
 }
 
 TEST_P(LiveTunnel, ReportsTheRemoteEndOfAnEncapsulatedPacket) {
@@ -79,7 +114,7 @@ TEST_P(LiveTunnel, ReportsTheRemoteEndOfAnEncapsulatedPacket) {
     open_source();
     send_on_one_cpu({build_packet(make_key("198.51.100.7", "203.0.113.1"), size)});
     read_records();
-    expect_tunnel_peer();
+    expect_tunnel_peer(size > 1000);
     EXPECT_EQ(take_link(kNeighbor).sent.byte_count,
               size + kTunnelHeaderSize + (size > 1000 ? 20 : 0));
   }
@@ -99,16 +134,84 @@ TEST_P(LiveTunnel, ReportsTheRemoteEndOfATunnelOnlyIfItOrItsBridgeIsCaptured) {
   expect_tunnel_peer();
 }
 
-// Expected to fail: the inner packet comes from a program, on a TAP interface and in a new buffer.
-TEST_P(LiveTunnel, MissesTheRemoteEndOfATunnelThatAProgramHandles) {
-  create_tunnel();
+// The inner packet comes from a program, on a TAP interface and in a new buffer.
+TEST_P(LiveTunnel, ReportsTheRemoteEndOfATunnelThatAProgramHandles) {
+  use_ipv4();
   outer_key_.dst_port = 1194;
+  const FileDescriptor server = open_server_socket(SOCK_DGRAM, 1194);
+  FlowKey reply_key = outer_key_;
+  reply_key.dst_port = 40000;
+  FlowKey closed_key = outer_key_;
+  closed_key.dst_port = 1195;
   open_source();
-  const Frame inner = build_packet(key_, 100);
-  send_on_one_cpu({encapsulate_packet(inner), inner});
+  {
+    const FileDescriptor client = open_server_socket(SOCK_DGRAM, reply_key.dst_port);
+    send_on_one_cpu({build_udp_datagram(outer_key_, 150), build_udp_datagram(reply_key, 150),
+                     build_udp_datagram(closed_key, 150), build_packet(key_, 100)});
+  }
+  EXPECT_EQ(read_records().size(), 4);
+  EXPECT_TRUE(is_outer_key(outer_key_));
+  EXPECT_TRUE(is_outer_key(reverse_flow_key(outer_key_)));
+  for (const FlowKey& key : {reply_key, closed_key, key_}) EXPECT_FALSE(is_outer_key(key));
+}
+
+// Expected to fail: the packet looks like a request of the router itself.
+TEST_P(LiveTunnel, MissesATunnelOnWhichAProgramOnlySends) {
+  use_ipv4();
+  const FileDescriptor server = open_server_socket(SOCK_DGRAM, 1194);
+  open_source();
+  const sockaddr_in peer{AF_INET, htons(2000), {htonl(0xC0000202)}};  // 192.0.2.2
+  ASSERT_EQ(sendto(server.get(), "a", 1, 0, reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)),
+            1);
   read_records();
-  const bool has_peer = source_->get_translated_prefixes()->has_tunnel_peers();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_peer), "has_peer");
+  FlowKey key = make_key("192.0.2.1", "192.0.2.2");
+  key.src_port = 1194;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_outer_key(key)), "is_outer_key");
+}
+
+TEST_P(LiveTunnel, ListsListeningTcpPortsForTheTunnelsThatProgramsHandle) {
+  const FileDescriptor server = open_server_socket(SOCK_STREAM, 443);
+  const FileDescriptor client = open_server_socket(SOCK_STREAM, 40000);
+  ASSERT_EQ(listen(server.get(), 1), 0);
+  EXPECT_EQ(list_server_ports(), (std::set<std::pair<uint8_t, uint16_t>>{{IPPROTO_TCP, 443}}));
+}
+
+TEST_P(LiveTunnel, ReportsTheRemoteEndOfIpsecOnlyIfTheRouterConsumesItsPackets) {
+  use_ipv4();
+  // Takes the place of a security association, for which a kernel may lack the module.
+  const FileDescriptor receiver(socket(AF_INET, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_ESP));
+  FlowKey local_key = make_key("198.51.100.1", "192.0.2.1", IPPROTO_ESP);
+  local_key.src_port = local_key.dst_port = 0;
+  FlowKey transit_key = local_key;
+  transit_key.dst_addr = key_.dst_addr;
+  run_ip("ntable change name arp_cache dev out0 retrans 60000\nneighbor del 192.0.2.2 dev out0");
+  open_source();
+  send_on_one_cpu({build_packet(local_key, 150), build_packet(transit_key, 150)});
+  EXPECT_EQ(read_records().size(), 2);
+  EXPECT_TRUE(is_outer_key(local_key));
+  EXPECT_FALSE(is_outer_key(transit_key));
+}
+
+// The kernel reuses the buffer of a packet that has left on another port of the bridge.
+TEST_P(LiveTunnel, TakesNoOtherUdpForTheOuterPacketOfATunnelOnABridge) {
+  create_tunnel();
+  run_ip("link add in2 up type bridge\nlink set in1 master in2");
+  const CaptureProgram program({});
+  const InterfaceMonitor monitor(
+      {{{"in2", {InterfaceRole::Kind::kCaptured}}, {"*", {InterfaceRole::Kind::kIgnored}}}},
+      program, false);
+  const TunnelEndpoints endpoints;
+  for (const uint16_t port : {53, 4789}) {
+    TranslatedPrefixes prefixes;
+    TunnelTracker tracker(monitor, endpoints, prefixes);
+    FlowKey sent_key = reverse_flow_key(outer_key_);
+    sent_key.dst_port = port;
+    tracker.add_inner_departure(make_captured_packet(build_packet(key_, 60)),
+                                static_cast<int>(if_nametoindex("in2")));
+    EXPECT_EQ(tracker.add_outer_departure(make_captured_packet(build_packet(sent_key, 110))),
+              port == 4789);
+    EXPECT_EQ(prefixes.matches_tunnel_key(sent_key), port == 4789);
+  }
 }
 
 TEST_P(LiveTunnel, NatKeepsTheReceivedKeyOnlyIfThePacketComesFromAnotherRouter) {

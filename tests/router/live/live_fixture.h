@@ -19,6 +19,7 @@
 #include "common/flow/translation.h"
 #include "router/capture/ip_payload.h"
 #include "router/capture/packet_parser.h"
+#include "router/live/captured_packet.h"
 #include "router/live/live_source.h"
 #include "router/live/port_counters.h"
 #include "tests/router/live/tap_interface.h"
@@ -119,6 +120,16 @@ inline std::vector<Frame> fragment_packet(const Frame& packet, uint16_t identifi
         finish_ip_header(fragment, identification, offset / 8 | has_more * kMoreFragments));
   }
   return fragments;
+}
+
+// `packet` has at most kMaxCapturedBytes.
+inline CapturedPacket make_captured_packet(const Frame& packet, int64_t time_us = 0) {
+  CapturedPacket captured{.time_us = time_us,
+                          .buffer_tag = 1,
+                          .size = static_cast<uint16_t>(kLabelSize + packet.size())};
+  captured.set_outer_ttl(0);
+  std::ranges::copy(packet, captured.get_ip_bytes().begin());
+  return captured;
 }
 
 inline std::string get_address_bytes(const char* text) {

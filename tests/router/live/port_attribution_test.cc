@@ -1,5 +1,6 @@
 // Which port and which epoch a frame counts for, when interfaces, names and the clock change.
 #include <bpf/bpf.h>
+#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 #include <map>
@@ -173,6 +174,38 @@ TEST_P(PortAttribution, APortLosesTheCountsOfAnInterfaceThatIsRenamedDuringAnOut
     EXPECT_GT(read_ports().at(name).gap_us, initial_totals.at(name).gap_us) << name;
   send_packet(200);
   EXPECT_EQ(read_ports().at("next").transmitted_bytes, 200);
+}
+
+// Expected to fail: the next process finds the interface with its former name and index.
+TEST_P(PortAttribution, MissesARenameThatIsUndoneDuringAnOutage) {
+  const std::vector<std::pair<std::string, std::string>> rows = {{"out0", "former"},
+                                                                 {"out1", "next"}};
+  open_ports(rows);
+  run_ip("link set out0 down\nlink set out0 name out1");
+  route_to_output("out1");
+  send_packet(100);
+  run_ip("link set out1 down\nlink set out1 name out0 up");
+  open_ports(rows);
+  const uint64_t former_bytes = read_ports().at("former").transmitted_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(former_bytes, 0), "former_bytes");
+}
+
+// Expected to fail: the router does not list the macvlan, whose frames count in one direction only.
+TEST_P(PortAttribution, OmitsWhatAMacvlanInAnotherNamespaceReceives) {
+  run_ip("link add virtual0 link in0 address 00:00:5e:00:01:01 type macvlan mode bridge");
+  const FileDescriptor own_namespace(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
+  ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+  const FileDescriptor tenant_namespace(open("/proc/thread-self/ns/net", O_RDONLY));
+  ASSERT_EQ(setns(own_namespace.get(), CLONE_NEWNET), 0);
+  const std::string path = fmt::format("/proc/self/fd/{}", tenant_namespace.get());
+  run_shell("ip link set virtual0 netns " + path);
+  run_shell(fmt::format("nsenter --net={} ip link set virtual0 up", path));
+  open_ports({{"in0", "input"}});
+  Frame header = build_ethernet_header(ETH_P_IPV6);
+  std::ranges::copy(Frame{0, 0, 0x5E, 0, 1, 1}, header.begin());
+  send_frame(concatenate_frames({header, build_packet(key_, 100)}));
+  const uint64_t received_bytes = read_ports().at("input").received_bytes;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received_bytes, 100), "received_bytes");
 }
 
 TEST_P(PortAttribution, AnInterfaceThatIsRenamedBetweenTwoChecksIsAGapForItsFormerPort) {

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "tests/router/node/router_fixture.h"
+#include "tests/support/frame_builder.h"
 
 namespace flowstitch::router {
 namespace {
@@ -104,6 +105,37 @@ TEST_F(LiveManifestTest, HasLinkReadingsExceptInAResumedEpoch) {
                              link.sent_compared_count(), link.received_packet_count(),
                              link.received_byte_count(), link.received_compared_count()}),
       (std::vector<uint64_t>{7, 3, 300, 1, 4, 400, 2}));
+}
+
+TEST_F(LiveManifestTest, StatesNoDiscardsOfAResumedEpoch) {
+  run_tick(1000);
+  start_router(2000, {});
+  for (const int64_t time_ms : {4000, 8000, 12000}) run_tick(time_ms);
+  EXPECT_FALSE(get_manifest(0).has_discards());
+  ASSERT_TRUE(get_manifest(1).has_discards());
+  EXPECT_FALSE(get_manifest(1).discards().includes_previous_epoch());
+  EXPECT_TRUE(get_manifest(2).discards().includes_previous_epoch());
+}
+
+TEST_F(LiveManifestTest, StatesThePacketsThatItsRecordsLack) {
+  uint32_t flow = 0;
+  while (flow % 5 == 4 || !is_in_ranges(flow, kLowerHalf)) ++flow;  // An owned IPv4 flow.
+  constexpr uint64_t kPacketCount = 100;
+  std::vector<Frame> frames(kPacketCount, build_ip_headers(make_flow_key(flow), 100));
+  for (size_t index = 0; index < kPacketCount; ++index) {
+    frames[index][8] = 2 * index + 1;  // The TTL.
+    source_.traffic.add_packet(500 * kMillisecondUs, flow);
+    Packet& packet = source_.traffic.packets.back();
+    packet.data = frames[index].data();
+    packet.size = frames[index].size();
+    packet.link_type = kLinkTypeRawIp;
+  }
+  run_tick(4000);
+  run_tick(8000);
+  const uint64_t recorded_count = get_records(0).at(0).sum_parts().packets;
+  ASSERT_LT(recorded_count, kPacketCount);
+  EXPECT_EQ(get_manifest(0).uncounted_packet_count(), kPacketCount - recorded_count);
+  EXPECT_EQ(get_manifest(1).uncounted_packet_count(), 0);
 }
 
 }  // namespace

@@ -1,0 +1,124 @@
+// What the live source states about discards, TTLs and bypasses, on which merge and reports rely.
+#include <bpf/bpf.h>
+#include <bpf/libbpf.h>
+
+#include <array>
+#include <set>
+#include <vector>
+
+#include "common/flow/discard_bucket.h"
+#include "common/protocol/translated_prefixes.h"
+#include "router/live/departure_matcher.h"
+#include "tests/router/live/live_fixture.h"
+
+namespace flowstitch::router {
+namespace {
+
+class LiveEvidence : public LiveSource {};
+
+INSTANTIATE_TEST_SUITE_P(, LiveEvidence, testing::Bool(), name_delivery_mode);
+
+TEST_P(LiveEvidence, OnlyADiscardThatTheKernelHasNotDroppedIsUncertain) {
+  use_ipv4();
+  capture_timing_.epoch_us = 2 * read_clock_us();
+  run_shell("tc qdisc add dev out0 root pfifo limit 0");
+  open_source();
+  send_on_one_cpu({build_packet(key_, 100)});
+  const RecordTraffic discard{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}};
+  EXPECT_EQ(read_records(), discard);
+  EXPECT_TRUE(source_->take_uncertain_discards(0).empty());
+
+  run_ip("ntable change name arp_cache dev out0 retrans 60000\nneighbor del 192.0.2.2 dev out0");
+  send_on_one_cpu({build_packet(key_, 100)});
+  EXPECT_EQ(read_records(), discard);
+  for (const Epoch epoch : {0, 1})
+    EXPECT_EQ(source_->take_uncertain_discards(epoch), std::vector{compute_discard_bucket(key_)});
+  EXPECT_TRUE(source_->take_uncertain_discards(2).empty());
+}
+
+TEST_P(LiveEvidence, APacketThatTheCapturedPortOfACapturedBridgeDropsIsADiscard) {
+  run_ip("link add in1 address 02:00:00:00:00:01 up type bridge\nlink set in0 master in1");
+  run_shell(
+      "nft 'add table netdev t; add chain netdev t c { type filter hook ingress device in0 "
+      "priority 0; policy drop; }'");
+  open_source();
+  send_on_one_cpu({build_packet(key_, 100)});
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}}));
+}
+
+TEST_P(LiveEvidence, ARouterReportsThatItRaisesTtlsOnlyInTransit) {
+  use_ipv4();
+  add_chain("raising", "type filter hook postrouting priority 0; ip ttl set 200");
+  for (const RouterId previous : {kNoRouter, kUpstream}) {
+    previous_ = previous;
+    open_source();
+    send_on_one_cpu({build_packet(key_, 100)});
+    EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(previous, kNeighbor)}, {1, 100}}}));
+    EXPECT_EQ(source_->get_translated_prefixes()->raises_ttls(), previous == kUpstream);
+  }
+}
+
+// A TAP interface does not count the frames that XDP takes.
+TEST_P(LiveEvidence, AnXdpProgramInADriverIsAGapInTheFlowsAndThePort) {
+  has_ports_ = true;
+  timing_.epoch_us = 1'000'000 * kSecondUs;
+  open_source();
+  read_totals();
+  const auto measure_gaps_us = [&] {
+    std::vector<int64_t> gaps_us;
+    for (const PortReading& reading : ports_->read_epoch(timing_.get_epoch(read_clock_us())))
+      gaps_us.push_back(reading.end_us - reading.begin_us - reading.counted_us);
+    return gaps_us;
+  };
+  const std::vector<int64_t> initial_gaps_us = measure_gaps_us();
+  const std::array<bpf_insn, 2> instructions = {
+      {{.code = BPF_ALU64 | BPF_MOV, .imm = XDP_DROP}, {.code = BPF_JMP | BPF_EXIT}}};
+  const FileDescriptor program(bpf_prog_load(BPF_PROG_TYPE_XDP, nullptr, "", instructions.data(),
+                                             instructions.size(), nullptr));
+  const int index = static_cast<int>(if_nametoindex("in0"));
+  ASSERT_EQ(bpf_xdp_attach(index, program.get(), 0, nullptr), 0);
+  send_packet(100);
+  EXPECT_EQ(read_totals(), Totals{.has_drop = true});
+  EXPECT_GT(measure_gaps_us().at(0), initial_gaps_us.at(0));
+  EXPECT_EQ(measure_gaps_us().at(1), initial_gaps_us.at(1));
+  ASSERT_EQ(bpf_xdp_detach(index, 0, nullptr), 0);
+  read_totals();
+  expect_working_capture();
+}
+
+TEST(PortLayoutTest, ThePortOfAParentIsUncountedIfTheMapCountsItsIpvlanElsewhere) {
+  using enum InterfaceRole::Kind;
+  const KernelInterfaces interfaces = {
+      {1, {.name = "parent", .is_up = true}},
+      {2, {.name = "child", .kind = "ipvlan", .ipvlan_parent_index = 1, .is_up = true}}};
+  const auto compute_layout = [&](const InterfaceRole& child) {
+    InterfaceMap map{{{"parent", {kCaptured, kNoRouter, 1}}, {"child", child}}};
+    map.port_names = {"", "first", "second"};
+    return compute_port_layout(map, interfaces);
+  };
+  const std::set parent_port{compute_port_id("first")};
+  EXPECT_EQ(compute_layout({kCaptured, kNoRouter, 2}).uncounted_port_ids, parent_port);
+  EXPECT_EQ(compute_layout({kCaptured, kNeighbor}).uncounted_port_ids, parent_port);
+  for (const PortIndex port : {kNoPort, PortIndex{1}}) {
+    const PortLayout layout = compute_layout({kCaptured, kNoRouter, port});
+    EXPECT_TRUE(layout.uncounted_port_ids.empty()) << port;
+    EXPECT_EQ(layout.bindings.size(), 2) << port;  // One for each direction of the parent.
+  }
+}
+
+// IPsec and SRv6 keep only the buffer, and the outer packet may wait for its neighbor.
+TEST(DepartureMatcherTest, MatchesAnEncapsulatedPacketThatLeavesAfterSeveralTimerTicks) {
+  for (const int64_t delay_us : {int64_t{0}, 15 * kMillisecondUs, 80 * kMillisecondUs}) {
+    int forwarded_count = 0;
+    DepartureMatcher matcher({[&](const auto&, const auto&) { ++forwarded_count; },
+                              [](const auto&) {}, [](const auto&, const auto&) {}});
+    matcher.add_arrival(make_captured_packet(build_packet(make_key("2001::1", "2001::5"), 100)));
+    matcher.add_departure(make_captured_packet(
+        build_packet(make_key("2001::7", "2001::2", IPPROTO_ESP), 160), delay_us));
+    matcher.expire_packets(1);
+    EXPECT_EQ(forwarded_count, 1) << delay_us;
+  }
+}
+
+}  // namespace
+}  // namespace flowstitch::router
