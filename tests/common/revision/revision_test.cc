@@ -432,6 +432,28 @@ TEST_F(RestoreTest, TokenThatALaterRevisionHasRemovedStaysRevoked) {
   EXPECT_TRUE(load_access(source_).tokens.empty());
 }
 
+// An open bug: the directory and the reports equal those of a token that was never distributed.
+TEST_F(RestoreTest, TokenThatWasDistributedAndRemovedByCopiesReturns) {
+  const std::string host_path = get_access_list_path(host_.get_authority_path());
+  const AccessList published = load_access(host_);
+  create_named_token(source_, "copied", /*is_administrative=*/false);
+  fs::remove(get_authority_directory(source_) / "unverified-tokens");
+  write_revision_marker(get_authority_directory(source_), 1);
+  save_access_list(host_path, load_access(source_));
+  save_access_list(host_path, published);
+  recover_source();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(load_access(source_).tokens.contains("copied")), "copied");
+}
+
+// An open bug: the report equals that of a compromised node.
+TEST_F(RestoreTest, RevocationWithoutProofOnOneNodeIsNotRecovered) {
+  AccessList list = load_access(host_);
+  list.add_revocations({{std::string(64, 'a'), "collector-2"}});
+  save_access_list(get_access_list_path(host_.get_authority_path()), list);
+  recover_directory(source_, collect_reports({kRouter}), /*is_outdated=*/false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(load_access(source_).revoked_keys.size(), 1), "revoked_keys");
+}
+
 TEST_F(RestoreTest, UnverifiedTokenStaysIfNodesHaveItOrHaveNoAccessList) {
   fs::remove(root_ / "backup/authority/unverified-tokens");
   publish_and_restore_backup();
