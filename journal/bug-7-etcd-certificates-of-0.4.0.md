@@ -8,4 +8,6 @@
 
 **Test.** `UnrecordedSerialNumberIsNotRevoked` in `tests/common/revision/revision_test.cc` is expected to fail.
 
-**Cost and limits.** Such certificates expire two years after they were issued.
+**Considered.** etcd 3.4.23 can demand a host name in every client certificate (`AllowedHostname` in `pkg/transport/listener.go`). A new name at each revocation would exclude all earlier certificates, but also those of every controller and member that has not yet received its renewal, so one stopped host would lose its access. It was not built.
+
+**Cost:** Such certificates expire two years after they were issued.

@@ -6,6 +6,6 @@
 
 **Fix.** A streamed response sends its status with its first bytes, so an earlier error has its own status. The client tries the other collectors after status 500, and, unless it is the last, leaves one whose `/healthz` states `disk_stalled` (bug 702).
 
-**Test.** `FailsOverAfterAnInternalError` and `FailsOverFromACollectorWhoseDiskHasStalled` in `tests/common/api/server_test.cc`.
+**Test.** `FailsOverAfterAnInternalError` and `FailsOverFromACollectorWhoseDiskHasStalled` in `tests/common/api/server_test.cc`. Both failed with the client's failover disabled.
 
-**Cost and limits.** A request that fails everywhere runs once on each collector. A failure after the first row still ends the command with status 1, as documented.
+**Cost:** A request that fails everywhere runs once on each collector. A failure after the first row still ends the command with status 1, as documented.

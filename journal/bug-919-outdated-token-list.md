@@ -6,6 +6,6 @@
 
 **Fix.** The client tries the other collectors. It reports a wrong token once most refuse it, or half do and no other answers.
 
-**Test.** `FailsOverPastACollectorThatLacksTheToken` in `tests/common/api/server_test.cc`.
+**Test.** `FailsOverPastACollectorThatLacksTheToken` in `tests/common/api/server_test.cc`. It failed when the first refusal ended the request.
 
-**Cost and limits.** A wrong token gives status 1 instead of 2 while most collectors are down; the message still names it.
+**Cost:** A wrong token gives status 1 instead of 2 while most collectors are down; the message still names it.

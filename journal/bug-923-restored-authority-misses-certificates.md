@@ -10,6 +10,6 @@ Revoking every unknown key at `publish` was rejected: the operator may be about 
 
 A lead said that a renewal in a restored directory makes a revoked etcd key valid again. It keeps the revoked serial number, so that needs a deleted `etcd.crt`; the rule by key covers it.
 
-**Test.** `LostKeyTest`, `RevocationCoversEtcdCertificatesThatWereRenewedAfterTheBackup`, `RevocationCoversASerialNumberThatOnlyTheStoredRevisionHas` and `RenewalInARestoredDirectoryDoesNotValidateARevokedKey` in `tests/common/revision/revision_test.cc`.
+**Test.** `LostKeyTest`, `RevocationCoversEtcdCertificatesThatWereRenewedAfterTheBackup`, `RevocationCoversASerialNumberThatOnlyTheStoredRevisionHas` and `RenewalInARestoredDirectoryDoesNotValidateARevokedKey` in `tests/common/revision/revision_test.cc`. All failed with new serial numbers at renewals and without the recovery of certificates. `UnrecordedSerialNumberIsNotRevoked` expects the failure of the remaining case.
 
-**Cost and limits.** Each report grows by its node's certificates, about 700 bytes for a router. A certificate that release 0.5.0 issued after the backup is unknown if neither a node nor the stored revision has it. That is always so for the operator's: its random serial number exists only in the lost directory and with the key's holder, and a CRL can name nothing else. No fix is possible for it short of a new etcd authority.
+**Cost:** Each report grows by its node's certificates, about 700 bytes for a router. A certificate that release 0.5.0 issued after the backup is unknown if neither a node nor the stored revision has it. That is always so for the operator's: its random serial number exists only in the lost directory and with the key's holder, and a CRL can name nothing else. No fix is possible for it short of a new etcd authority.

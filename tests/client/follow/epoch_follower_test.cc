@@ -212,12 +212,12 @@ TEST_F(MisdatedFollowerTest, OnlyReportsASecondRecordingIfTheCollectorsKeepBoth)
 
 TEST_F(EpochFollowerTest, OutputsThePeriodThatAShortStepHasSkipped) {
   options_.revision_window_minutes = 1;
-  record_counts_ = {{kLaunchEpoch, 1}, {kLaunchEpoch + 30, 1}};
+  record_counts_ = {{kLaunchEpoch, 1}, {kLaunchEpoch + 30, 1}, {kLaunchEpoch + 31, 1}};
   poll_during(kLaunchEpoch + 1);
   poll_during(kLaunchEpoch + 35);
   record_counts_[kLaunchEpoch + 6] = 1;
   EXPECT_EQ(poll_during(kLaunchEpoch + 10), Epochs{kLaunchEpoch + 6});
-  EXPECT_EQ(poll_during(kLaunchEpoch + 31), Epochs{});
+  EXPECT_EQ(poll_during(kLaunchEpoch + 32), Epochs{});
 }
 
 }  // namespace
