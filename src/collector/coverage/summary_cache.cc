@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "collector/coverage/epoch_report.h"
+#include "common/storage/readable_memory.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -26,7 +27,7 @@ size_t estimate_memory_bytes(const pb::CoverageSummary& summary) {
 
 bool decode_coverage_file(const SharedBytes& file, google::protobuf::MessageLite& message) {
   const std::string_view payload = file.view().substr(std::min(kChecksumBytes, file.size()));
-  return file.view().starts_with(compute_checksum(payload)) &&
+  return is_memory_readable(file.view()) && file.view().starts_with(compute_checksum(payload)) &&
          message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
 }
 

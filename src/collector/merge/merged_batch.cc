@@ -32,7 +32,11 @@ MergedBatch::MergedBatch(const BatchReader& reader, const SectionReader& overlay
     : reader_(reader),
       overlay_file_(overlay_file),
       unread_overlay_section_(overlay_section),
-      kind_(kind) {}
+      kind_(kind) {
+  // A scan can wait minutes for its client, and a file that fails meanwhile would raise SIGBUS.
+  reader_.enable_section_copies();
+  overlay_file_.enable_section_copies();
+}
 
 const BatchOverlay* MergedBatch::get_overlay() {
   if (unread_overlay_section_) {

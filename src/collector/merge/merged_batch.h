@@ -45,7 +45,7 @@ class MergedBatch {
   void apply_states(RowSelection rows);
 
   BatchReader reader_;
-  const SectionReader& overlay_file_;
+  SectionReader overlay_file_;
   std::optional<size_t> unread_overlay_section_;
   RowKind kind_;
   std::optional<BatchOverlay> overlay_;

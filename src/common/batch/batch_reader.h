@@ -23,6 +23,9 @@ class BatchReader {
   // Verifies the whole batch. No function throws afterwards.
   void load_all_sections() const;
 
+  // See SectionReader.
+  void enable_section_copies() { sections_.enable_section_copies(); }
+
   const BatchInfo& get_info() const { return info_; }
   uint32_t get_record_count() const { return record_count_; }
   bool has_ttls() const { return sections_.get_version() != kLegacyBatchVersion; }

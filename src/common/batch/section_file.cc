@@ -71,14 +71,16 @@ SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format
 std::string_view SectionReader::read_section(size_t index) const {
   if (index >= section_count_) throw CorruptDataError("section {} is missing", index);
   const char* table = content_.data() + content_.size();
+  if (copies_) check_readable({table, (index + 1) * sizeof(SectionEntry)});
   const auto entry = load_value<SectionEntry>(table, index);
   const uint64_t begin =
       index == 0 ? sizeof(SectionFormat) : load_value<SectionEntry>(table, index - 1).end_offset;
   if (begin > entry.end_offset || entry.end_offset > content_.size()) {
     throw CorruptDataError("section {} lies outside the file", index);
   }
-  const std::string_view section = content_.substr(begin, entry.end_offset - begin);
+  std::string_view section = content_.substr(begin, entry.end_offset - begin);
   check_readable(section);
+  if (copies_) section = copies_->emplace_front(section);
   if (compute_checksum(section) != entry.checksum) {
     throw CorruptDataError("checksum mismatch in section {}", index);
   }

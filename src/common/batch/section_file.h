@@ -3,6 +3,8 @@
 
 #include <array>
 #include <cstdint>
+#include <forward_list>
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -46,11 +48,15 @@ class SectionReader {
   size_t get_section_count() const { return section_count_; }
   // Verifies the checksum of the section on every call.
   std::string_view read_section(size_t index) const;
+  // From now on, read_section returns a copy that lives as long as this reader, so a mapped file
+  // may become unreadable afterwards. Threads must not share the reader any more.
+  void enable_section_copies() { copies_ = std::make_shared<std::forward_list<std::string>>(); }
 
  private:
   std::string_view content_;  // Everything before the section table.
   size_t section_count_ = 0;
   uint32_t version_ = 0;
+  std::shared_ptr<std::forward_list<std::string>> copies_;
 };
 
 }  // namespace flowstitch
