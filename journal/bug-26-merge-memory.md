@@ -1,9 +1,19 @@
-# Bug 26: a merge can exceed a collector's memory limit (open)
+# Bug 26: a merge could exceed a collector's memory limit
 
-**Found by:** a model, from `soak.md`. No kill was observed.
+**Found by:** a model, from `soak.md`.
 
-**Trigger:** A control group that is too small for the merge of one epoch.
+**Symptom:** In a control group that is too small for the merge of one epoch, the kernel ends the collector. All three replicas merge the
+same epoch, and again after each start, so the shard stops saving.
 
-**State:** Pending uploads and retained free memory are each limited to an eighth of the memory; docs/collector.md wrongly
-said otherwise for the uploads. Merges run one at a time, but their buffers grow with the epoch. No fix was attempted, and
-no test shows the bug.
+**Cause:** A merge's buffers grow with the epoch, and nothing compared them with the limit. Pending uploads and retained free
+memory were already limited to an eighth of it each.
+
+**Fix:** Before each batch and partition, a merge reads the process's anonymous memory. Above seven eighths of the limit it ends,
+frees its buffers and logs the cause, unless it has added less than a sixteenth. Answers that need that epoch's flows get status 503
+with the same message. Saving continues, and the epoch is merged once the limit is raised.
+
+**Test:** `ResourceFailureTest.MergeEndsBeforeItFillsTheMemory`, which fails with the fix disabled.
+
+**Cost:** A merge that peaked within the last eighth of the limit is now refused. A refused one is retried, which takes CPU time.
+
+**Rejected on paper:** An estimate from the record count misses the memory of duplicates, which is known only during the merge.

@@ -55,6 +55,7 @@ class EpochMerger {
     KeyPartitions partitions(get_own_batches(), partition_size, batches_.size());
     std::vector<BatchKeys> keys(options_.threads.thread_count);
     run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t thread_index) {
+      check_memory();
       keys[thread_index].decode_batch(batches_[index]);
       std::vector<TtlClass> classes = compute_ttl_classes(batches_[index], selector_.get_prover());
       if (index < changes_.size()) second_keys.mark_rows(batches_[index], classes);
@@ -69,12 +70,24 @@ class EpochMerger {
     return std::span(batches_).first(changes_.size());
   }
 
+  // All replicas merge the same epoch, so the kernel would end all three, and again after each
+  // start. A small merge always proceeds, because it is not what fills the memory.
+  void check_memory() const {
+    const uint64_t limit_bytes = options_.memory_limit_bytes;
+    const uint64_t used_bytes = options_.read_used_bytes();
+    if (used_bytes <= std::max(limit_bytes / 8 * 7, initial_used_bytes_ + limit_bytes / 16)) return;
+    throw UnavailableError(
+        "merging epoch {} would exceed this collector's memory limit of {} MiB; raise the limit",
+        input_.get_epoch(), limit_bytes >> 20);
+  }
+
   void open_batches() {
     batches_.reserve(changes_.size() + input_.get_previous_batches().size());
     for (const auto objects : {input_.get_batches(), input_.get_previous_batches()}) {
       for (const StoredObject& object : objects) batches_.push_back(open_stored_batch(object));
     }
     run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
+      check_memory();
       batches_[index].load_all_sections();
       if (index < changes_.size())
         changes_[index].states.resize(batches_[index].get_record_count());
@@ -86,6 +99,7 @@ class EpochMerger {
     std::vector groupers(thread_count, KeyGrouper(batches_, changes_.size(), partitions));
     std::vector resolvers(thread_count, FlowResolver(batches_, changes_, selector_, second_keys));
     const auto resolve_partition = [&](size_t partition, size_t thread_index) {
+      check_memory();
       groupers[thread_index].find_groups(
           partition, [&](RecordGroup group) { resolvers[thread_index].resolve_flow(group); });
     };
@@ -110,6 +124,7 @@ class EpochMerger {
     append_value(header, writer.get_output());
     writer.end_section();
     for (const std::string& overlay : overlays) {
+      check_memory();
       writer.get_output() += overlay;
       writer.end_section();
     }
@@ -119,6 +134,7 @@ class EpochMerger {
 
   const MergeInput& input_;
   const MergeOptions options_;
+  const uint64_t initial_used_bytes_ = options_.read_used_bytes();
   const Timing timing_;
   const PartSelector selector_;
   std::vector<BatchReader> batches_;  // This epoch's, then the previous epoch's.

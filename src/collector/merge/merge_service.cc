@@ -37,7 +37,8 @@ size_t adapt_heap_to_epoch(const MergeInput& input) {
 }  // namespace
 
 MergeOptions get_default_merge_options() {
-  return {.threads = {get_usable_core_count(kMaxMergeThreadCount), kMergeNiceIncrement}};
+  return {.threads = {get_usable_core_count(kMaxMergeThreadCount), kMergeNiceIncrement},
+          .memory_limit_bytes = read_memory_limit_bytes()};
 }
 
 MergeService::MergeService(const Timing& timing, ObjectStore& store,
@@ -160,6 +161,10 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
     overlay = SharedBytes(merge_epoch(input, timing_, may_share_path, options_));
   } catch (const CorruptDataError& error) {
     throw_corruption(input, error);
+  } catch (const UnavailableError& error) {
+    log_error("{}", error.what());
+    trim_heap(0);  // The freed buffers would otherwise count against the next merge.
+    throw;
   }
   save_overlay(input.get_epoch(), overlay);
   trim_heap(max_free_heap_bytes);

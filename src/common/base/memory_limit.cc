@@ -39,4 +39,12 @@ uint64_t read_memory_limit_bytes(const std::string& root) {
   return limit_bytes;
 }
 
+uint64_t read_anonymous_memory_bytes() {
+  uint64_t mapped_count = 0;
+  uint64_t resident_count = 0;
+  uint64_t shared_count = 0;
+  std::ifstream("/proc/self/statm") >> mapped_count >> resident_count >> shared_count;
+  return (resident_count - shared_count) * getpagesize();
+}
+
 }  // namespace flowstitch

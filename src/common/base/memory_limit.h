@@ -9,4 +9,7 @@ namespace flowstitch {
 // that group's ancestors. Tests pass another `root` of /proc and /sys.
 uint64_t read_memory_limit_bytes(const std::string& root = "/");
 
+// The resident memory of this process that no file backs, which the kernel cannot reclaim.
+uint64_t read_anonymous_memory_bytes();
+
 }  // namespace flowstitch

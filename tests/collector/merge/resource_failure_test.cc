@@ -1,0 +1,75 @@
+// Merges and scans whose memory runs out, or whose files become unreadable.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "collector/merge/merge_service.h"
+#include "collector/merge/merged_batch.h"
+#include "common/base/file.h"
+#include "common/base/file_mapping.h"
+#include "tests/support/memory_object_store.h"
+#include "tests/support/record_builder.h"
+
+namespace flowstitch::collector {
+namespace {
+
+class ResourceFailureTest : public testing::Test {
+ protected:
+  static constexpr Epoch kMergedEpoch = 30'000'000;
+  static constexpr uint64_t kLimitBytes = 1600;
+
+  ResourceFailureTest() {
+    const int64_t time_us = Timing().get_start_us(kMergedEpoch) + kSecondUs;
+    save_batches(store_, {.epoch = kMergedEpoch},
+                 {{.key = make_flow_key(1), .parts = {{{1, 100, time_us, time_us}}}}});
+  }
+
+  // The process uses `initial_bytes` before the merge, and `peak_bytes` during it.
+  MergedEpochPointer merge_with_usage(uint64_t initial_bytes, uint64_t peak_bytes) {
+    const MergeOptions options{.memory_limit_bytes = kLimitBytes, .read_used_bytes = [&] {
+                                 return std::exchange(initial_bytes, peak_bytes);
+                               }};
+    store_.remove_cache_file(kMergedEpoch, "merge.overlay");
+    return MergeService({}, store_, history_builder_, options)
+        .read_epochs(kMergedEpoch, kMergedEpoch)
+        .at(0);
+  }
+
+  MemoryObjectStore store_;
+  HistoryBuilder history_builder_{{}, {{"a"}}, {true}};
+};
+
+TEST_F(ResourceFailureTest, MergeEndsBeforeItFillsTheMemory) {
+  EXPECT_THROW(merge_with_usage(100, 1401), UnavailableError);
+  EXPECT_EQ(merge_with_usage(100, 1400)->get_flow_count(), 1);
+  EXPECT_EQ(merge_with_usage(1450, 1500)->get_flow_count(), 1);
+}
+
+TEST_F(ResourceFailureTest, ScanSurvivesTheTruncationOfItsBatch) {
+  const StoredObject batch = store_.read_local(kMergedEpoch)->objects.at(0);
+  const std::string path = store_.get_cache_directory(kMergedEpoch) + "/segment";
+  write_file(path, batch.content.view());
+  store_.write_quorum({batch.id, map_file(path)});
+  MergeService service({}, store_, history_builder_);
+  const std::vector<uint32_t> rows{0};
+  const auto read_bytes = [&](MergedBatch& merged) {
+    ValueBlock values;
+    merged.read_column(BatchColumn::kBytes, rows, values.data());
+    return values[0];
+  };
+  const auto scan_batch = [&](MergedBatch& merged) {
+    EXPECT_EQ(read_bytes(merged), 100);
+    std::filesystem::resize_file(path, 0);
+    EXPECT_EQ(read_bytes(merged), 100);
+    merged.read_rows(rows);  // Needs further sections.
+  };
+  const MergedEpochPointer epoch = service.read_epochs(kMergedEpoch, kMergedEpoch).at(0);
+  EXPECT_THROW(epoch->visit_batch(0, RowKind::kFlows, scan_batch), UnavailableError);
+  EXPECT_TRUE(store_.get_corrupt_ids() == std::vector{batch.id});
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
