@@ -20,5 +20,13 @@ start now reads the newest epoch with batches, and marks the directory only if o
 
 **Test:** Both cases of `DirectoryIdentityTest`, which fail with the fix disabled.
 
-**Limit:** No stored object names its deployment. An unmarked directory of the same shard number in another deployment is
-therefore accepted. It adds that network's flows, but counts none twice.
+## Directories of 0.5.0 from another deployment
+
+**Fix:** A directory's `revision` file has its deployment's `shard_seed`. A start with another one exits with status 2, unless the file is damaged.
+
+**Test:** `StoredRevisionTest.RevealsAnotherDeploymentUnlessItIsDamaged`, which fails with the fix disabled.
+
+**Cost:** Moving a directory to another `shard_seed` also takes removing `revision`.
+
+**Still open:** If that deployment never published a revision, nothing in its directory names it, so it looks like a backup from another
+period. It adds that network's flows, but counts none twice. `DirectoryIdentityTest.UnmarkedDirectoryIsAcceptedByAnotherDeployment` expects the failure.

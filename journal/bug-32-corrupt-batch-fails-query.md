@@ -15,4 +15,9 @@ The history check's `repair` step no longer retries.
 **Cost:** After a loss, each read of a running request takes a round trip. The repair needs both peers.
 
 **Still open:** A query that reaches the oldest epoch fails if the shard's first expiry falls within it. Its answer has
-stated that epoch as covered by then, and a shard has no margin before its first boundary.
+stated that epoch as covered by then, and a shard has no margin before its first boundary. The failure is explicit, and a repeated query succeeds.
+`FirstExpiryTest.EndsAQueryThatReachesTheOldestEpoch` expects it.
+
+**Rejected on paper:** A margin before the first expiry understates coverage that is held, and a slow reader outlasts any margin. Keeping
+the epoch until the query ends lets one stalled client hold up the size limit on two replicas of every shard. Accepting an expiry that follows the
+epoch's scan needs each shard to say which epochs it has scanned, which the row stream of 0.5.0 cannot.

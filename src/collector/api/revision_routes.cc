@@ -70,7 +70,10 @@ ApiResponse accept_revision(const ApiContext& context, RevisionServer& server,
       std::make_shared<const Revision>(request.body, context.deployment.directory);
   check_transition(context.deployment, revision->get_deployment());
   check_added_shards(context, revision->get_deployment());
-  announce_added_shards(context, revision->get_deployment());
+  // An announcement cannot be withdrawn, so a revision that is about to be refused gets none.
+  if (revision->get_number() > server.get_number()) {
+    announce_added_shards(context, revision->get_deployment());
+  }
   // A client repeats a request whose answer was lost.
   if (!server.store_revision(revision) &&
       server.get_revision()->get_time_us() != revision->get_time_us()) {

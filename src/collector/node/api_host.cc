@@ -14,7 +14,8 @@ bool is_future_ready(const std::future<Result>& future) {
   return future.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
 }
 
-// Status 503 makes clients try another collector, whose disk may work.
+}  // namespace
+
 ApiResponse run_route(const ApiRoute& route, const ApiRequest& request,
                       const std::function<ReplicaHealth()>& get_health) {
   const bool needs_store = !route.is_public && route.path != "/v1/status" &&
@@ -35,8 +36,6 @@ ApiResponse run_route(const ApiRoute& route, const ApiRequest& request,
     throw UnavailableError("{}; this collector's disk is failing", error.what());
   }
 }
-
-}  // namespace
 
 ApiHost::ApiHost(const LoadedDeployment& loaded, ApiEnvironment environment)
     : environment_(std::move(environment)),

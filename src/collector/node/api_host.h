@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <future>
 #include <list>
 #include <mutex>
@@ -9,6 +10,11 @@
 #include "common/revision/node_files.h"
 
 namespace flowstitch::collector {
+
+// Throws UnavailableError if `route` needs a stalled disk or fails on a failing one. Status 503
+// makes clients try another collector, whose disk may work.
+ApiResponse run_route(const ApiRoute& route, const ApiRequest& request,
+                      const std::function<ReplicaHealth()>& get_health);
 
 // Serves the HTTP API from construction to destruction, and replaces the services behind it when
 // the deployment changes. A request ends on the services with which it began.

@@ -9,6 +9,7 @@
 #include "collector/misdating/misdating_detector.h"
 #include "collector/node/api_host.h"
 #include "collector/node/shard_confirmation.h"
+#include "collector/node/stored_revision.h"
 #include "collector/replication/directory_identity.h"
 #include "collector/replication/replicated_store.h"
 #include "common/base/heap.h"
@@ -81,6 +82,7 @@ void run_collector(const CollectorNodeOptions& options) {
       std::min(store_options.max_pending_bytes, read_memory_limit_bytes() / 8);
   store_options.handle_arrival = std::bind_front(&ArrivalNotifier::notify_listeners, &arrivals);
   LocalStore local_store(disk, std::move(store_options));
+  check_stored_revision(disk, deployment.shard_seed);
   claim_data_directory(local_store, deployment.shard_seed, deployment.get_shard_layout(),
                        options.index / kReplicaCount);
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());

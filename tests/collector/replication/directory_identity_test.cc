@@ -1,5 +1,7 @@
 #include "collector/replication/directory_identity.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/collector/replication/test_shard.h"
 
 namespace flowstitch::collector {
@@ -27,6 +29,16 @@ TEST_F(DirectoryIdentityTest, DirectoryWhoseEpochsShowNoShardStaysUnmarked) {
   stop_replica(0);
   LocalStore store(get_disk(0));
   for (const uint16_t shard : {1, 0}) EXPECT_NO_THROW(claim_data_directory(store, 1, 2, shard));
+}
+
+// Open: without a mark or a revision, nothing in the directory names its deployment.
+TEST_F(DirectoryIdentityTest, UnmarkedDirectoryIsAcceptedByAnotherDeployment) {
+  upload_epochs(kEpoch - 1, kEpoch - 1);
+  stop_replica(0);
+  LocalStore store(get_disk(0));
+  constexpr uint64_t kOtherSeed = 2;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(claim_data_directory(store, kOtherSeed, 1, 0), InputError),
+                          "kOtherSeed");
 }
 
 }  // namespace

@@ -202,7 +202,7 @@ TEST_F(ExpiryTest, TwoFastClocksAtTheStartDoNotExposeTheLastEpochsToTheSizeLimit
   upload_objects({make_batch(kTiming.get_epoch(now_us_), 0)});
   run_for(2 * kSecondUs);
   for (const uint16_t index : {0, 1, 2}) {
-    EXPECT_LE(get_process(index).store->get_first_retained_epoch(), kEpoch - 1);
+    EXPECT_EQ(get_process(index).store->get_first_retained_epoch(), kEpoch - 2);
   }
   run_for(8 * kTiming.epoch_us);
   EXPECT_GT(get_process(0).store->get_first_retained_epoch(), kEpoch);

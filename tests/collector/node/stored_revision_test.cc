@@ -1,0 +1,77 @@
+#include "collector/node/stored_revision.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "collector/api/revision_routes.h"
+#include "common/base/file.h"
+#include "common/revision/server.h"
+#include "common/setup/setup.h"
+#include "tests/support/memory_object_store.h"
+#include "tests/support/temporary_directory.h"
+
+namespace flowstitch::collector {
+namespace {
+
+struct SilentTransport final : Transport {
+  void send_message(NodeId /*destination*/, Message /*message*/) override {}
+  size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
+};
+
+class StoredRevisionTest : public testing::Test {
+ protected:
+  StoredRevisionTest() { std::filesystem::create_directory(data_path_); }
+
+  Deployment create_network() {
+    const std::string links_path = directory_.get_path() + "/links.csv";
+    write_file(links_path, "source,target,weight\na,b,1\n");
+    return create_deployment(directory_.get_path() + "/config", {links_path}, {}, {});
+  }
+
+  void post_revision(const Deployment& next, uint64_t number) {
+    const ApiRoutes routes = make_revision_routes(context_, server_);
+    std::ranges::find(routes, "POST", &ApiRoute::method)
+        ->handle({.method = "POST", .body = create_revision(next, number, read_clock_us())});
+  }
+
+  SilentTransport transport_;
+  TemporaryDirectory directory_;
+  const std::string data_path_ = directory_.get_path() + "/data";
+  const Deployment deployment_ = create_network();
+  MemoryObjectStore store_;
+  HistoryBuilder history_builder_{{}, {{"a", "b"}}, {true, true}};
+  const ApiContext context_{deployment_, 0, store_, history_builder_,
+                            [] { return read_clock_us(); }};
+  RevisionServer server_{deployment_, {Role::kCollector, 0}, data_path_, transport_};
+};
+
+TEST_F(StoredRevisionTest, RefusedRevisionAnnouncesNoShard) {
+  post_revision(deployment_, 1);
+  const ShardAddition shard{ServerLayout().collector_hosts};
+  const Deployment next =
+      update_deployment(deployment_.directory, {}, read_clock_us(), shard).deployment;
+  EXPECT_THROW(post_revision(next, 1), InputError);
+  EXPECT_EQ(store_.read_local(kPermanentEpoch)->objects.size(), 0);
+  post_revision(next, 2);
+  EXPECT_EQ(store_.read_local(kPermanentEpoch)->objects.size(), 1);
+}
+
+TEST_F(StoredRevisionTest, RevealsAnotherDeploymentUnlessItIsDamaged) {
+  post_revision(deployment_, 1);
+  const std::unique_ptr<Disk> disk = open_disk(data_path_);
+  EXPECT_NO_THROW(check_stored_revision(*disk, deployment_.shard_seed));
+  EXPECT_THROW(check_stored_revision(*disk, deployment_.shard_seed + 1), InputError);
+
+  std::string content = read_file(data_path_ + "/revision");
+  const std::string seed = std::to_string(static_cast<int64_t>(deployment_.shard_seed));
+  content.at(content.find(seed) + seed.size() - 1) ^= 1;
+  write_file(data_path_ + "/revision", content);
+  EXPECT_NO_THROW(check_stored_revision(*disk, deployment_.shard_seed));
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
