@@ -30,5 +30,13 @@ have broken existing clients.
 Tests: `RegistryLogTest.DiscardsARequestWithoutAVersionWhoseClientGaveUpBehindAPartition` and
 `ServerTest.ConfirmsTheConnectionOfAWaitingClientWithoutAffectingTheResponse`.
 
-Cost and limits: one round trip and a delayed acknowledgement. TLS 1.2 has no such message, so its clients still need the parameter.
-`tests/known_bugs/billing/abandoned_registration_over_tls12.py` shows that on real collectors, and passes with TLS 1.3.
+**Cost:** One round trip and a delayed acknowledgement.
+
+## TLS 1.2
+
+It has no such message, and OpenSSL writes no empty record. Every response begins with `HTTP/1.1 `, though, so the server sends one of those
+bytes early for each confirmation. A tenth one, after nine conflicts, completes them to `100 Continue` and begins again.
+
+Tests: the three cases of `ConnectionCheckTest` failed before the fix. They replace a script with real collectors and TLS 1.2, which passed with the fix.
+
+**Cost:** The same round trip. An HTTP/1.0 client gets status 503 after nine conflicts.

@@ -23,8 +23,8 @@ class HttpExchange {
   // A stop is requested when the client disconnects.
   virtual std::stop_token get_cancellation() const = 0;
   // Returns false unless the client's host acknowledges new data for a connection that the client
-  // has not closed. That reveals a client which gave up behind a partition. Without TLS 1.3, no
-  // data can be sent before the response, so only a disconnection that has arrived counts.
+  // has not closed. That reveals a client which gave up behind a partition. Call it only after
+  // read_body and before the response, whose first bytes it may send.
   virtual bool confirm_connection() = 0;
 
   // Only an authenticated request may take unlimited time and leave its connection open.

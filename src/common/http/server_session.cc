@@ -7,6 +7,7 @@
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl/ssl_stream.hpp>
+#include <string_view>
 #include <type_traits>
 
 #include <utility>
@@ -22,6 +23,8 @@ namespace {
 
 constexpr uint32_t kMaxHeaderBytes = 64 << 10;
 constexpr unsigned kHttp10Version = 10;
+constexpr std::string_view kStatusLinePrefix = "HTTP/1.1 ";  // Of every response.
+constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 constexpr size_t kMaxBufferedBodyBytes = size_t{4} << 20;
 constexpr int64_t kRequestReadTimeoutUs = 10 * kSecondUs;
 // After an authenticated request. Collectors call each other more often, and so keep a connection.
@@ -72,17 +75,9 @@ class StreamExchange final : public HttpExchange {
     return std::nullopt;
   }
 
-  // A KeyUpdate message is invisible to the client's application.
   bool confirm_connection() override {
-    if constexpr (!std::is_same_v<Stream, asio::ip::tcp::socket>) {
-      if (SSL_version(stream_.native_handle()) >= TLS1_3_VERSION &&
-          SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
-        transfer_bytes(kRequestReadTimeoutUs, [&](ErrorCode& error) {
-          stream_.handshake(asio::ssl::stream_base::server, error);
-        });
-      }
-    }
-    return wait_for_acknowledgement(session_.socket.native_handle());
+    return (try_send_key_update() || try_send_status_line_byte()) &&
+           wait_for_acknowledgement(session_.socket.native_handle());
   }
 
   void mark_authenticated() override {
@@ -92,7 +87,7 @@ class StreamExchange final : public HttpExchange {
 
   std::string read_body() override {
     if (boost::beast::iequals(get_header("Expect"), "100-continue")) {
-      write_buffers(asio::buffer(std::string_view("HTTP/1.1 100 Continue\r\n\r\n")));
+      write_buffers(asio::buffer(kContinueResponse));
     }
     buffer_.reserve(parser_.is_done() ? 0 : kMaxHeaderBytes);  // Sets the size of each read.
     while (!parser_.is_done()) read_next_bytes();
@@ -104,8 +99,10 @@ class StreamExchange final : public HttpExchange {
     Message message = make_message(response);
     message.content_length(response.body.size());
     if (get_method() != "HEAD") message.body() = {response.body.data(), response.body.size()};
+    Serializer serializer(message);
+    skip_sent_prefix(serializer);
     transfer_bytes(kResponseWriteTimeoutUs,
-                   [&](ErrorCode& error) { http::write(stream_, message, error); });
+                   [&](ErrorCode& error) { http::write(stream_, serializer, error); });
   }
 
   void stream_response(const HttpResponse& response,
@@ -130,6 +127,39 @@ class StreamExchange final : public HttpExchange {
 
  private:
   using Message = http::response<http::span_body<const char>>;
+  using Serializer = http::response_serializer<typename Message::body_type>;
+
+  // The KeyUpdate message of TLS 1.3 is invisible to the client's application.
+  bool try_send_key_update() {
+    if constexpr (!std::is_same_v<Stream, asio::ip::tcp::socket>) {
+      if (SSL_version(stream_.native_handle()) >= TLS1_3_VERSION &&
+          SSL_key_update(stream_.native_handle(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) {
+        transfer_bytes(kRequestReadTimeoutUs, [&](ErrorCode& error) {
+          stream_.handshake(asio::ssl::stream_base::server, error);
+        });
+        return true;
+      }
+    }
+    return false;
+  }
+
+  // Sends the next byte of kStatusLinePrefix. Once all are sent, it completes them to an interim
+  // response, which HTTP/1.0 lacks, and begins again.
+  bool try_send_status_line_byte() {
+    if (sent_prefix_bytes_ == kStatusLinePrefix.size()) {
+      if (parser_.get().version() == kHttp10Version) return false;
+      write_buffers(asio::buffer(kContinueResponse.substr(std::exchange(sent_prefix_bytes_, 0))));
+    }
+    write_buffers(asio::buffer(kStatusLinePrefix.substr(sent_prefix_bytes_++, 1)));
+    return true;
+  }
+
+  void skip_sent_prefix(Serializer& serializer) const {
+    if (sent_prefix_bytes_ == 0) return;
+    ErrorCode error;
+    serializer.next(error, [](ErrorCode& /*error*/, const auto& /*buffers*/) {});
+    serializer.consume(sent_prefix_bytes_);
+  }
 
   Message make_message(const HttpResponse& response) const {
     Message message;
@@ -144,7 +174,9 @@ class StreamExchange final : public HttpExchange {
     if (std::exchange(has_started_response_, true)) return;
     Message message = make_message(response);
     message.chunked(parser_.get().version() != kHttp10Version);  // Only a HEAD has that version.
-    http::response_serializer<typename Message::body_type> serializer(message);
+    Serializer serializer(message);
+    serializer.split(true);
+    skip_sent_prefix(serializer);
     transfer_bytes(kResponseWriteTimeoutUs,
                    [&](ErrorCode& error) { http::write_header(stream_, serializer, error); });
   }
@@ -191,6 +223,7 @@ class StreamExchange final : public HttpExchange {
   http::request_parser<http::string_body> parser_;
   bool is_authenticated_ = false;
   bool has_started_response_ = false;
+  size_t sent_prefix_bytes_ = 0;  // Of kStatusLinePrefix, before the response.
 };
 
 void start_idle_timeout(ServerSession& session, int64_t timeout_us = kRequestReadTimeoutUs) {
