@@ -4,4 +4,6 @@
 - **How it showed:** After an outage of about 130 epochs, closing was refused for 16 epochs after the return, against 4 after a short one. It was a regression of the fix for bug 302, and was never released.
 - **Cause:** The router's upload watermark was read only at sparse epochs.
 - **Fix:** Its newest manifests are read too.
-- **Test:** `AcceptsAFencedRouterRightAfterItsReturnFromALongOutage`, which was not run without the fix.
+- **Test:** `AcceptsAFencedRouterRightAfterItsReturnFromALongOutage`. It failed with the sparse search restored.
+
+**Cost:** Closing reads the newest epochs back to the router's last watermark.

@@ -34,6 +34,17 @@ bool RouterDowntime::has_finished_uploads(RouterId router, Epoch epoch) {
   return entry->second > epoch;
 }
 
+// Whether `router` was deployed in an expired epoch, and has no manifest in any of the `retained`.
+bool RouterDowntime::is_silent_beyond_retention(RouterId router,
+                                                std::span<const EpochDigest> retained) {
+  const Epoch first_served = store_.get_first_served_epoch();
+  return first_served > kFirstTimedEpoch &&
+         deployment_.routers.at(router).is_active(first_served - 1) &&
+         std::ranges::none_of(retained, [&](const EpochDigest& stored) {
+           return activities_.read_activity(router, stored).has_manifest;
+         });
+}
+
 // The downtime that follows the router's last manifest through `epoch`. Without one, the router
 // has not started yet, or that manifest has expired.
 std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch epoch) {
@@ -48,11 +59,15 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
                                              last.end_us >= timing.get_end_us(stop->epoch)))) {
     return std::nullopt;
   }
-  bool is_drained = last.is_drained && std::none_of(stop, next, [&](const EpochDigest& stored) {
+  // Once its last manifest has expired, the stored versions alone show that it is drained.
+  bool is_drained = (last.is_drained || is_silent_beyond_retention(router, epochs)) &&
+                    std::none_of(stop, next, [&](const EpochDigest& stored) {
                       return activities_.read_activity(router, stored).ends_drain(last);
                     });
+  std::optional<EpochRange> drained_downtime;
   for (; next != epochs.end(); ++next) {
     const RouterActivity activity = activities_.read_activity(router, *next);
+    if (drained_downtime && activity.has_manifest) break;
     if (activity.has_manifest && !activity.has_lost_records) {
       const int64_t restart_us =
           std::clamp(activity.recording_since_us, last.end_us, timing.get_start_us(next->epoch));
@@ -63,10 +78,10 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
     is_drained = is_drained && !activity.ends_drain(last);
     if (is_drained &&
         (activity.is_fenced || !deployment_.routers.at(router).is_active(next->epoch))) {
-      return EpochRange{stop->epoch, next->epoch - 1};
+      drained_downtime = {stop->epoch, next->epoch - 1};
     }
   }
-  return std::nullopt;
+  return drained_downtime;
 }
 
 }  // namespace flowstitch::collector

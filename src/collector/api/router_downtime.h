@@ -3,6 +3,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "collector/coverage/router_activity.h"
 #include "common/api/time_range.h"
@@ -26,6 +27,7 @@ class RouterDowntime {
 
  private:
   std::optional<EpochRange> find_downtime(RouterId router, Epoch epoch);
+  bool is_silent_beyond_retention(RouterId router, std::span<const EpochDigest> retained);
   // Whether the router's newest watermark states that it has nothing left to upload through
   // `epoch`.
   bool has_finished_uploads(RouterId router, Epoch epoch);

@@ -93,6 +93,22 @@ class StoppedRouterClosingTest : public ClosingCheckTest {
     epoch_inputs.save_objects(store);
   }
 
+  void save_version(Epoch epoch, uint32_t number, RouterId drained_router) {
+    pb::StoredVersion version;
+    version.mutable_info()->add_drained_routers(drained_router);
+    store.write_quorum({{.epoch = epoch, .kind = ObjectKind::kVersion, .sequence = number},
+                        SharedBytes(version.SerializeAsString())});
+  }
+
+  // Lets all manifests of b expire, and fences it in the retained epochs.
+  void fence_beyond_retention(RouterId drained_router) {
+    store.set_first_served_epoch(kStopEpoch);
+    for (Epoch epoch = kStopEpoch; epoch <= kReturnEpoch; ++epoch) {
+      store.write_quorum({{.epoch = epoch, .kind = ObjectKind::kFence, .sequence = 1}});
+      save_version(epoch, 2, drained_router);
+    }
+  }
+
   void close_downtime() { close_period(kStopEpoch, kReturnEpoch - 1); }
 };
 
@@ -125,16 +141,32 @@ TEST_F(StoppedRouterClosingTest, AcceptsADrainedRouterThatNeverReturns) {
 TEST_F(StoppedRouterClosingTest, RefusesADrainedRouterThatGotRangesAgainBeforeItsFence) {
   save_process(kStopEpoch, 0, kSecondUs, /*has_ranges=*/false);
   store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
-  const auto save_version = [&](uint32_t number, RouterId drained_router) {
-    pb::StoredVersion version;
-    version.mutable_info()->add_drained_routers(drained_router);
-    store.write_quorum({{.epoch = kStopEpoch + 1, .kind = ObjectKind::kVersion, .sequence = number},
-                        SharedBytes(version.SerializeAsString())});
-  };
-  save_version(2, 1);
+  save_version(kStopEpoch + 1, 2, 1);
   EXPECT_NO_THROW(close_period(kStopEpoch + 1, kStopEpoch + 1));
-  save_version(3, 0);
+  save_version(kStopEpoch + 1, 3, 0);
   EXPECT_THROW(close_downtime(), InputError);
+}
+
+TEST_F(StoppedRouterClosingTest, AcceptsADrainedRouterWhoseLastManifestHasExpired) {
+  fence_beyond_retention(/*drained_router=*/1);
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, RefusesAnUndrainedRouterWhoseLastManifestHasExpired) {
+  fence_beyond_retention(/*drained_router=*/0);
+  expect_input_error([&] { close_downtime(); }, "b (fenced)");
+}
+
+TEST_F(StoppedRouterClosingTest, AwaitsTheUploadsOfADrainedRouterThatReturnsAfterTheRetention) {
+  fence_beyond_retention(/*drained_router=*/1);
+  save_process(kReturnEpoch + 1, -kDayUs, kTiming.epoch_us, /*has_ranges=*/false, kStopEpoch);
+  expect_input_error([&] { close_downtime(); }, "b (fenced)");
+}
+
+TEST_F(StoppedRouterClosingTest, AwaitsADrainedRouterThatWasAddedWithinTheRetention) {
+  fence_beyond_retention(/*drained_router=*/1);
+  deployment_.routers[1].first_epoch = kStopEpoch;
+  expect_input_error([&] { close_downtime(); }, "b (fenced)");
 }
 
 TEST_F(StoppedRouterClosingTest, RefusesARouterWithRangesThatNeverReturns) {
