@@ -124,8 +124,10 @@ struct QueryEndpoint {
   void check_period_begun(const EpochRange& range) const {
     const Epoch open_epoch = context.deployment.timing.get_epoch(context.get_time_us());
     if (range.first <= open_epoch ||
-        !context.store.list_local_epochs(range.first, INT64_MAX).empty())
+        !context.store.list_local_epochs(range.first, INT64_MAX).empty() ||
+        !context.store.read_quorum_digests(range.first, INT64_MAX).empty()) {
       return;
+    }
     throw InputError("epoch {} has not begun; the last ended epoch is {}", range.first,
                      open_epoch - 1);
   }
