@@ -9,4 +9,12 @@ counters too, which omit idle ones. They get rows without traffic, in which ever
 
 **Test.** `TrafficRollupTest.RoutersThatReportedNoEpochOfThePeriodKeepTheirRows`.
 
-**Cost and limits.** Such a request reads up to about a hundred earlier epochs. A router without any earlier manifest still has no rows for its ports.
+**Cost:** Such a request reads up to about a hundred earlier epochs.
+
+## A router without an earlier manifest
+
+Its newest counters name its ports. If it has no manifest at all, the names exist only on its host, so an edge router gets two rows with an empty `port`.
+
+`TrafficRollupTest.ASilentRouterWithoutAnEarlierManifestHasPortRows` failed before the fix.
+
+**Cost:** As many reads again. A silent edge router that has no named port gets those rows too.

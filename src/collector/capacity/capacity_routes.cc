@@ -5,6 +5,7 @@
 #include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <span>
 
@@ -138,21 +139,28 @@ TrafficLoads::LoadsByLink list_period_links(const ApiContext& context, const Per
   return links;
 }
 
-// Adds the ports of the incomplete routers that have none, by their counters of an earlier epoch.
+// Adds the ports of the incomplete routers that have none, by their counters of an earlier epoch or
+// else a later one. An edge router without any counters gets one port with an empty name.
 std::map<RouterId, TrafficLoads::LoadsByPort> list_period_ports(const ApiContext& context,
                                                                 const PeriodLoads& period) {
   const Deployment& deployment = context.deployment;
+  const Epoch open_epoch = deployment.timing.get_epoch(context.get_time_us());
   auto ports = period.loads.get_ports();
   RouterActivityReader activities(deployment.timing, context.store);
   std::map<Epoch, std::vector<RouterId>> routers_by_epoch;
   for (const RouterId router : period.incomplete_routers) {
     if (ports.contains(router)) continue;
-    activities.probe_earlier_epochs(router, period.first_epoch,
-                                    [&](Epoch epoch, const RouterActivity& activity) {
-                                      if (activity.local_flow_count)
-                                        routers_by_epoch[epoch].push_back(router);
-                                      return activity.local_flow_count.has_value();
-                                    });
+    std::optional<Epoch> counted_epoch;
+    bool has_manifest = false;
+    const auto visit_epoch = [&](Epoch epoch, const RouterActivity& activity) {
+      has_manifest |= activity.has_manifest;
+      if (activity.local_flow_count) counted_epoch = epoch;
+      return counted_epoch.has_value();
+    };
+    activities.probe_earlier_epochs(router, period.first_epoch, visit_epoch);
+    if (!counted_epoch) activities.probe_earlier_epochs(router, open_epoch, visit_epoch);
+    if (counted_epoch) routers_by_epoch[*counted_epoch].push_back(router);
+    if (!has_manifest && deployment.routers[router].is_edge) ports[router].try_emplace("");
   }
   for (const auto& [epoch, routers] : routers_by_epoch) {
     const auto counters = read_router_counters(deployment.timing, *context.store.read_local(epoch),

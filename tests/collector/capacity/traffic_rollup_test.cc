@@ -119,5 +119,18 @@ TEST_F(TrafficRollupTest, RoutersThatReportedNoEpochOfThePeriodKeepTheirRows) {
   EXPECT_NE(tables[2].find(",ingress,0,0,,0,,21590,21590\n"), std::string::npos) << tables[2];
 }
 
+TEST_F(TrafficRollupTest, ASilentRouterWithoutAnEarlierManifestHasPortRows) {
+  const Epoch first = kFirst - kEpochCount;
+  save_manifests(first, {0});
+  save_manifests(kFirst + 2 * kEpochCount - 1, {});
+  deployment_.routers.push_back({"d"});
+  const std::string ports = fetch_tables(first)[2];
+  EXPECT_NE(ports.find("\na,"), std::string::npos) << ports;
+  EXPECT_EQ(ports.find("\na,,"), std::string::npos) << ports;
+  EXPECT_NE(ports.find("\nd,,egress,0,0,,0,,21600,21600\n"), std::string::npos) << ports;
+  deployment_.routers.back().is_edge = false;
+  EXPECT_EQ(fetch_tables(first)[2].find("\nd,"), std::string::npos);
+}
+
 }  // namespace
 }  // namespace flowstitch::collector
