@@ -9,7 +9,7 @@ totals that it used, and `--intervals` for exactly that period selects those.
 
 Test: `ClosedIntervalsTest.LateRecordsChangeOnlyTheIntervalsOfOtherPeriods`, which failed on the former code.
 
-Cost: 8 bytes per epoch and shard in a closing, and the request transfers every version of the period's totals. A period that release 0.5.0
+**Cost:** 8 bytes per epoch and shard in a closing, and the request transfers every version of the period's totals. A period that release 0.5.0
 closed has no list, so its intervals still follow the current totals.
 
 The original script passes with the fix.
@@ -21,3 +21,9 @@ The intervals are now compared with the closed bill. They are served if the byte
 Searching for a combination of versions with the right sums was not tried.
 
 Test: `ClosedIntervalsTest.IntervalsOfAnEarlierReleasesClosingMustAddUpToItsBills`.
+
+If they differ, the last totals that 0.5.0 saved are tried too, which the lack of a `router_count` identifies. So neither the upgrade's
+recomputation nor a later record changes these intervals. `TotalsTest.AnEarlierReleasesClosingKeepsItsIntervalsIfItsTotalsAreReplaced` failed before that.
+
+Records that arrived between the closing and the upgrade still cause the refusal. A search would have to combine one version per epoch and shard,
+and equal sums would not prove the intervals. `KnownLimitsTest.AnEarlierReleasesClosingListsItsIntervalsAfterLateRecords` shows it as an expected failure.

@@ -4,10 +4,12 @@ A known issue of release 0.5.0. If neither recording is proven misdated, an epoc
 
 **Cause.** An epoch always counted with its own length.
 
-**Fix.** Totals save by how much a router's processes with traffic counted longer than the epoch, and rates include that time. Both recordings are
-real traffic, so the bytes stay. The rate is their mean, and the true time of the wrong one is a gap, so the percentile does not rise.
+**Fix.** Both recordings are real traffic, so the bytes stay, and the rate has their mean. The true time of the wrong one is a gap, so the
+percentile does not rise. The first fix added time for all customers; [bug 967](bug-967-second-recording-lowers-all-rates.md) replaced it.
 
 **Test.** `TotalsTest.RateCountsTheTimeOfBothRecordingsOfAnEpoch`.
 
-**Cost and limits.** The longest router decides, so the rates of customers at other routers are too low in those epochs. Totals whose flows
-expired under 0.5.0 keep the sum. Queries still show both recordings, with `has_misdated_records`.
+**Cost:** See bug 967. Queries still show both recordings, with `has_misdated_records`.
+
+**Still open.** Totals whose flows expired under 0.5.0 keep the sum. No fix exists: only the deleted manifests told how long each router
+counted. `TotalsTest.RateHasTheMeanOfTwoRecordingsWhoseTotalsAnEarlierReleaseSaved` shows it as an expected failure.

@@ -11,15 +11,18 @@ in the rate's time if a router process ran in it, which totals now save.
 **Tests.** `TotalsTest.RateIncludesEpochsWithOnlyOtherTraffic` and `RateIncludesEpochsInWhichRoutersSawNoTraffic` failed
 before the fix.
 
-**Cost and limits.** One more field in the totals, and every shard parses the manifests for it. Totals of 0.5.0 lack the
+**Cost:** One more field in the totals, and every shard parses the manifests for it. Totals of 0.5.0 lack the
 field, so an epoch of theirs without coverage and without any flow in the whole network is still left out of the rate.
 
 The original script passes with the fix.
 
 ## Totals of 0.5.0
 
-They state `object_count`. An epoch with more than two objects had more than a routing history and a version, so it now counts in the rate's time. A first
-attempt forgot the version, as the tester of these fixes (a model) read, and lowered the rates around every outage. Fences or further versions
-can still do that. The epoch still counts in `missing_epoch_count`.
+This case is open. They state only `object_count`, and two attempts took a high count for a running router. Both lowered the rates around every
+outage ([bug 950](bug-950-upgrade-lowers-rates.md)), and were removed.
 
-Test: `TotalsTest.RateIncludesIdleEpochsWhoseTotalsAnEarlierReleaseSaved`.
+No fix exists once the flows have expired. An idle epoch with one manifest per router and an outage with one fence per router have equal
+totals, apart from a hash. An outage is far more common than a wholly idle network without coverage, so the epoch stays out of the rate, as
+under 0.5.0. It counts in `missing_epoch_count`, and its interval is partial.
+
+`TotalsTest.RateIncludesIdleEpochsWhoseTotalsAnEarlierReleaseSaved` shows it as an expected failure.

@@ -10,7 +10,7 @@ collector which knows more routers of that epoch recomputes their coverage.
 
 **Tests.** `TotalsTest.RecomputesTotalsOfACollectorThatLackedARouter` failed before the fix.
 
-**Cost and limits.** If a router was added, shard 0 recomputes the retained totals of 0.4.0 and 0.5.0 that lack a port. Wrong totals whose flows have expired stay wrong.
+**Cost:** If a router was added, shard 0 recomputes the retained totals of 0.4.0 and 0.5.0 that lack a port. Wrong totals whose flows have expired stay wrong.
 
 The original scripts pass with the fix.
 
@@ -22,3 +22,5 @@ that omit them. The router has deleted its spool by then.
 The bill discloses them: the port is absent from those totals and not 0, so each such epoch counts in `missing_epoch_count`, `min_coverage` is 0 and
 `byte_coverage` is empty. `TotalsTest.APortThatExpiredTotalsLackIsAMissingEpoch` keeps it so. The bytes of prefixes were never affected.
 Their coverage figures lack that router, and those totals do not name their writer's routers, so nothing tells which are affected.
+
+`TotalsTest.APortThatExpiredTotalsLackKeepsItsBytes` shows the lost bytes as an expected failure.

@@ -65,8 +65,8 @@ ApiResponse format_interval_table(std::span<const Statement> statements) {
       rows.push_back({statement.account.customer, get_basis_name(statement.account.basis),
                       format_time(interval.start_us),
                       std::to_string(interval.recorded_us / kSecondUs),
-                      format_short_count(interval.compute_bits_per_second(usage.bytes.inbound)),
-                      format_short_count(interval.compute_bits_per_second(usage.bytes.outbound)),
+                      format_short_count(interval.compute_inbound_rate()),
+                      format_short_count(interval.compute_outbound_rate()),
                       format_short_coverage(truncate_coverage(usage.get_byte_coverage()))});
     }
   }
@@ -171,8 +171,7 @@ ApiResponse format_intervals(std::span<const Statement> statements, TableFormat 
                       truncate_coverage(usage.get_expected_coverage()), usage.epoch_count,
                       usage.missing_epoch_count, get_basis_name(statement.account.basis),
                       convert_to_seconds(interval.recorded_us), interval.is_partial,
-                      interval.compute_bits_per_second(usage.bytes.inbound),
-                      interval.compute_bits_per_second(usage.bytes.outbound),
+                      interval.compute_inbound_rate(), interval.compute_outbound_rate(),
                       truncate_coverage(usage.get_flow_coverage()),
                       truncate_coverage(usage.get_byte_coverage()),
                       usage.epoch_count - usage.byte_coverage.epoch_count,

@@ -373,15 +373,21 @@ std::vector<Statement> BillingService::compute_statements(const StatementRequest
   };
   const auto bills = request.lists_intervals ? find_closed_bills(request.range) : std::nullopt;
   if (!bills) return compute_from(make_current_source(request.range));
-  if (const auto billed_totals = find_billed_totals(request.range)) {
+  const auto read_history = std::bind_front(&BillingService::fetch_totals_history, this);
+  const auto billed_totals = find_billed_totals(request.range);
+  if (billed_totals) {
     auto statements = compute_from(
-        make_closed_source(std::bind_front(&BillingService::fetch_totals_history, this),
-                           parse_proto<pb::BilledTotals>(*billed_totals)));
+        make_closed_source(read_history, parse_proto<pb::BilledTotals>(*billed_totals)));
     if (!match_closed_bills(*bills, statements)) return statements;
   }
   // Releases up to 0.5.0 list no totals, and a restored shard may have computed its totals again.
   auto statements = compute_from(make_current_source(request.range));
   if (const auto customer = match_closed_bills(*bills, statements)) {
+    if (!billed_totals) {
+      statements = compute_from(
+          make_earlier_release_source(read_history, has_earlier_epochs(request.range.first)));
+      if (!match_closed_bills(*bills, statements)) return statements;
+    }
     throw InputError(
         "the totals of customer {} have changed since this period was closed, and the billed ones "
         "are unknown or lost; a period with another from or to lists the current intervals",

@@ -2,10 +2,12 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <unordered_map>
 #include <utility>
+#include <vector>
 
 #include "common/base/error.h"
 
@@ -45,6 +47,28 @@ std::optional<pb::PortTotals> sum_ports(std::span<const ResourceId* const> ports
   return totals;
 }
 
+// Scales each record of a router that counted for longer than the epoch to the epoch's length, and
+// adds the rest to the repeated bytes. The last entry of `bytes` is for kNoAccount.
+void add_repeated_bytes(const MergedEpoch& flows, std::span<const RouterCounters> routers,
+                        const AccountTable& table, const Timing& timing,
+                        std::span<AccountBytes> bytes) {
+  const auto find_entry = [&](const NumericAddress& address) -> AccountBytes& {
+    return bytes[std::min<size_t>(table.find_account(address), bytes.size() - 1)];
+  };
+  flows.scan_rows(RowKind::kRecords, [&](std::span<const FlowRow> rows) {
+    for (const FlowRow& row : rows) {
+      if (row.context.router >= routers.size()) continue;
+      const auto repeated_us = static_cast<uint64_t>(routers[row.context.router].repeated_us);
+      const uint64_t byte_count =
+          row.merged_bytes - static_cast<uint64_t>(__uint128_t{row.merged_bytes} * timing.epoch_us /
+                                                   (timing.epoch_us + repeated_us));
+      const NumericKey key = make_numeric_key(row.key);
+      find_entry(key.destination).repeated_inbound += byte_count;
+      find_entry(key.source).repeated_outbound += byte_count;
+    }
+  });
+}
+
 void check_column_sizes(const pb::EpochTotals& totals) {
   if (totals.inbound_bytes_size() != totals.account_keys_size() ||
       totals.outbound_bytes_size() != totals.account_keys_size() ||
@@ -56,8 +80,8 @@ void check_column_sizes(const pb::EpochTotals& totals) {
 
 }  // namespace
 
-void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
-                       pb::EpochTotals& totals) {
+void add_prefix_totals(const MergedEpoch& flows, std::span<const RouterCounters> routers,
+                       const AccountTable& table, const Timing& timing, pb::EpochTotals& totals) {
   const auto account_count = static_cast<AccountId>(table.get_registry().get_accounts().size());
   std::vector<AccountBytes> bytes(account_count + 1);  // The last entry is for kNoAccount.
   uint64_t byte_count = 0;
@@ -73,6 +97,8 @@ void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
       byte_count += row.counters.bytes;
     }
   });
+  const bool is_repeated = std::ranges::any_of(routers, &RouterCounters::repeated_us);
+  if (is_repeated) add_repeated_bytes(flows, routers, table, timing, bytes);
   for (AccountId account = 0; account < account_count; ++account) {
     if (bytes[account].inbound == 0 && bytes[account].outbound == 0 &&
         bytes[account].unproven == 0) {
@@ -85,6 +111,11 @@ void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
     totals.add_account_keys(table.get_key(account));
     totals.add_inbound_bytes(bytes[account].inbound);
     totals.add_outbound_bytes(bytes[account].outbound);
+    if (!is_repeated) continue;
+    totals.add_repeated_inbound_bytes(
+        std::min(bytes[account].repeated_inbound, bytes[account].inbound));
+    totals.add_repeated_outbound_bytes(
+        std::min(bytes[account].repeated_outbound, bytes[account].outbound));
   }
   totals.set_flow_count(flows.get_flow_count());
   totals.set_byte_count(byte_count);
@@ -210,10 +241,13 @@ std::optional<AccountBytes> TotalsReader::find_partial_prefix_bytes(AccountId ac
 std::optional<AccountBytes> TotalsReader::find_sparse_bytes(uint64_t key) const {
   const auto entry = index_->prefix_positions.find(key);
   if (entry == index_->prefix_positions.end()) return std::nullopt;
-  const int position = entry->second;
-  return AccountBytes{
-      totals_->inbound_bytes(position), totals_->outbound_bytes(position),
-      position < totals_->unproven_bytes_size() ? totals_->unproven_bytes(position) : 0};
+  const auto get_value = [position = entry->second](const auto& column) -> uint64_t {
+    return position < column.size() ? column[position] : 0;
+  };
+  return AccountBytes{get_value(totals_->inbound_bytes()), get_value(totals_->outbound_bytes()),
+                      get_value(totals_->unproven_bytes()),
+                      get_value(totals_->repeated_inbound_bytes()),
+                      get_value(totals_->repeated_outbound_bytes())};
 }
 
 const pb::PortTotals* TotalsReader::find_port_totals(AccountId account) const {

@@ -12,8 +12,8 @@
 namespace flowstitch::collector {
 
 // In all functions, `table` is set to the start of the epoch.
-void add_prefix_totals(const MergedEpoch& flows, const AccountTable& table,
-                       pb::EpochTotals& totals);
+void add_prefix_totals(const MergedEpoch& flows, std::span<const RouterCounters> routers,
+                       const AccountTable& table, const Timing& timing, pb::EpochTotals& totals);
 void add_port_totals(std::span<const RouterCounters> routers, const AccountTable& table,
                      const Timing& timing, pb::EpochTotals& totals);
 
@@ -21,6 +21,9 @@ struct AccountBytes {
   uint64_t inbound = 0;
   uint64_t outbound = 0;
   uint64_t unproven = 0;  // FlowRow::unproven_bytes of both directions.
+  // The parts of `inbound` and `outbound` that a second recording of an epoch has added.
+  uint64_t repeated_inbound = 0;
+  uint64_t repeated_outbound = 0;
 };
 
 // Looks up accounts in one shard's totals, one epoch after another. Not thread-safe.

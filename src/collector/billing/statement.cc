@@ -49,6 +49,20 @@ uint64_t PercentileTracker::compute_95th_percentile() const {
   return rates.top();
 }
 
+uint64_t BillingInterval::compute_inbound_rate() const {
+  return compute_bits_per_second(usage.bytes.inbound - usage.bytes.repeated_inbound);
+}
+
+uint64_t BillingInterval::compute_outbound_rate() const {
+  return compute_bits_per_second(usage.bytes.outbound - usage.bytes.repeated_outbound);
+}
+
+uint64_t BillingInterval::compute_sum_rate() const {
+  const AccountBytes& bytes = usage.bytes;
+  return compute_bits_per_second(bytes.inbound - bytes.repeated_inbound + bytes.outbound -
+                                 bytes.repeated_outbound);
+}
+
 uint64_t BillingInterval::compute_bits_per_second(uint64_t bytes) const {
   if (recorded_us == 0) return 0;
   return static_cast<uint64_t>(__uint128_t{bytes} * 8 * kSecondUs / recorded_us);
@@ -116,15 +130,13 @@ void StatementBuilder::close_interval() {
   for (auto& [account_id, statement, open_usage] : statements_) {
     const Usage usage = std::exchange(open_usage, {});
     if (usage.epoch_count == 0) continue;
-    const BillingInterval interval{
-        interval_start_us_, usage,
-        usage.recorded_epoch_count * timing_.epoch_us + usage.repeated_us,
-        usage.recorded_epoch_count < epoch_count};
+    const BillingInterval interval{interval_start_us_, usage,
+                                   usage.recorded_epoch_count * timing_.epoch_us,
+                                   usage.recorded_epoch_count < epoch_count};
     statement.usage.add_usage(usage);
-    statement.inbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.inbound));
-    statement.outbound_rates.add_rate(interval.compute_bits_per_second(usage.bytes.outbound));
-    statement.sum_rates.add_rate(
-        interval.compute_bits_per_second(usage.bytes.inbound + usage.bytes.outbound));
+    statement.inbound_rates.add_rate(interval.compute_inbound_rate());
+    statement.outbound_rates.add_rate(interval.compute_outbound_rate());
+    statement.sum_rates.add_rate(interval.compute_sum_rate());
     statement.partial_interval_count += interval.is_partial ? 1 : 0;
     if (lists_intervals_) statement.intervals.push_back(interval);
   }

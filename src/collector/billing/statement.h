@@ -37,6 +37,12 @@ struct BillingInterval {
   int64_t recorded_us = 0;  // The time that the bytes cover.
   bool is_partial = false;  // That time lacks one of the interval's epochs.
 
+  // In bits per second, without the repeated bytes.
+  uint64_t compute_inbound_rate() const;
+  uint64_t compute_outbound_rate() const;
+  uint64_t compute_sum_rate() const;
+
+ private:
   uint64_t compute_bits_per_second(uint64_t bytes) const;
 };
 

@@ -7,6 +7,32 @@
 #include "common/base/error.h"
 
 namespace flowstitch::collector {
+namespace {
+
+using TotalsFilter = std::function<bool(uint16_t shard, const pb::EpochTotals&, uint64_t hash)>;
+
+// Selects each epoch's last totals that `is_selected` accepts.
+ShardTotalsReader filter_history(const ShardTotalsReader& read_history, TotalsFilter is_selected) {
+  return [read_history, is_selected = std::move(is_selected)](uint16_t shard,
+                                                              const EpochRange& range) {
+    pb::EpochTotalsList history = read_history(shard, range);
+    pb::EpochTotalsList list;
+    list.set_next_epoch(history.next_epoch());
+    Epoch last_epoch = 0;
+    const int totals_count = std::min(history.totals_size(), history.totals_hashes_size());
+    for (int index = 0; index < totals_count; ++index) {
+      pb::EpochTotals& totals = *history.mutable_totals(index);
+      if (!is_selected(shard, totals, history.totals_hashes(index))) continue;
+      if (std::exchange(last_epoch, totals.epoch()) == totals.epoch()) {
+        list.mutable_totals()->RemoveLast();
+      }
+      list.add_totals()->Swap(&totals);
+    }
+    return list;
+  };
+}
+
+}  // namespace
 
 TotalsSource make_recording_source(const TotalsSource& source,
                                    std::optional<pb::BilledTotals>& billed_totals) {
@@ -45,23 +71,18 @@ TotalsSource make_closed_source(const ShardTotalsReader& read_history,
     }
   }
   std::ranges::sort(ids);
-  auto read_list = [read_history, ids = std::move(ids)](uint16_t shard, const EpochRange& range) {
-    pb::EpochTotalsList history = read_history(shard, range);
-    pb::EpochTotalsList list;
-    list.set_next_epoch(history.next_epoch());
-    Epoch last_epoch = 0;  // Equal totals may have been saved twice.
-    const int totals_count = std::min(history.totals_size(), history.totals_hashes_size());
-    for (int index = 0; index < totals_count; ++index) {
-      if (history.totals(index).epoch() == last_epoch ||
-          !std::ranges::binary_search(ids, TotalsId{shard, history.totals_hashes(index)})) {
-        continue;
-      }
-      last_epoch = history.totals(index).epoch();
-      list.add_totals()->Swap(history.mutable_totals(index));
-    }
-    return list;
+  auto is_billed = [ids = std::move(ids)](uint16_t shard, const pb::EpochTotals&, uint64_t hash) {
+    return std::ranges::binary_search(ids, TotalsId{shard, hash});
   };
-  return {std::move(read_list), billed_totals.has_earlier_epochs()};
+  return {filter_history(read_history, std::move(is_billed)), billed_totals.has_earlier_epochs()};
+}
+
+TotalsSource make_earlier_release_source(const ShardTotalsReader& read_history,
+                                         bool has_earlier_epochs) {
+  const auto lacks_router_count = [](uint16_t, const pb::EpochTotals& totals, uint64_t) {
+    return totals.router_count() == 0;
+  };
+  return {filter_history(read_history, lacks_router_count), has_earlier_epochs};
 }
 
 }  // namespace flowstitch::collector

@@ -31,4 +31,8 @@ TotalsSource make_final_source(const TotalsSource& source, const Timing& timing)
 TotalsSource make_closed_source(const ShardTotalsReader& read_history,
                                 const pb::BilledTotals& billed_totals);
 
+// Selects from such lists the last totals that releases up to 0.5.0 saved.
+TotalsSource make_earlier_release_source(const ShardTotalsReader& read_history,
+                                         bool has_earlier_epochs);
+
 }  // namespace flowstitch::collector

@@ -202,21 +202,18 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
       has_same_inputs(*saved, totals.digest(), totals.previous_digest(), table);
   if (is_unchanged && !saved->awaits_byte_coverage) return std::nullopt;
 
-  const bool has_saved_coverage = saved != nullptr && saved->digest == totals.digest();
-  if (table.has_accounts(Basis::kPrefix) &&
-      !add_flows_and_coverage(table, has_saved_coverage, totals)) {
-    return std::nullopt;
-  }
-  if (is_unchanged && totals.awaits_byte_coverage()) return std::nullopt;
   const Deployment& deployment = context_.deployment;
   const std::vector<RouterCounters> routers = read_router_counters(
       deployment.timing, snapshot, count_epoch_routers(snapshot, deployment.routers.size()));
+  const bool has_saved_coverage = saved != nullptr && saved->digest == totals.digest();
+  if (table.has_accounts(Basis::kPrefix) &&
+      !add_flows_and_coverage(table, routers, has_saved_coverage, totals)) {
+    return std::nullopt;
+  }
+  if (is_unchanged && totals.awaits_byte_coverage()) return std::nullopt;
   totals.set_router_count(deployment.routers.size());
   totals.set_has_running_router(std::ranges::any_of(
       routers, [](const RouterCounters& router) { return router.counted_us > 0; }));
-  for (const RouterCounters& router : routers) {
-    totals.set_repeated_us(std::max(totals.repeated_us(), router.repeated_us));
-  }
   if (has_port_accounts(table)) add_port_totals(routers, table, deployment.timing, totals);
   return totals;
 }
@@ -231,8 +228,9 @@ PeriodCoverage TotalsUpdater::read_saved_coverage(Epoch epoch) {
   return coverage;
 }
 
-bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table, bool has_saved_coverage,
-                                           pb::EpochTotals& totals) {
+bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table,
+                                           std::span<const RouterCounters> routers,
+                                           bool has_saved_coverage, pb::EpochTotals& totals) {
   const Epoch epoch = totals.epoch();
   merge_service_.read_epochs(epoch, epoch);  // Only a merged epoch has a byte coverage.
   PeriodCoverage coverage = coverage_.get_period_coverage({epoch, epoch});
@@ -248,7 +246,9 @@ bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table, bool has_s
   if (coverage.byte_coverage) totals.set_byte_coverage(*coverage.byte_coverage);
   totals.set_awaits_byte_coverage(coverage.awaits_byte_coverage);
   const std::vector<MergedEpochPointer> flows = merge_service_.read_epochs(epoch, epoch);
-  if (!flows.empty()) add_prefix_totals(*flows.front(), table, totals);
+  if (!flows.empty()) {
+    add_prefix_totals(*flows.front(), routers, table, context_.deployment.timing, totals);
+  }
   return !flows.empty();
 }
 

@@ -2,12 +2,14 @@
 
 #include <functional>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "collector/api/api_context.h"
 #include "collector/api/coverage_provider.h"
 #include "collector/billing/account_table.h"
 #include "collector/billing/billing_store.h"
+#include "collector/measurement/router_counters.h"
 #include "collector/merge/merge_service.h"
 
 namespace flowstitch::collector {
@@ -47,8 +49,8 @@ class TotalsUpdater {
                                                 const TotalsHeader* saved);
   // Returns false if the epoch's report is still to come, or retention has deleted the epoch.
   // `has_saved_coverage` says that the saved totals describe the same records.
-  bool add_flows_and_coverage(const AccountTable& table, bool has_saved_coverage,
-                              pb::EpochTotals& totals);
+  bool add_flows_and_coverage(const AccountTable& table, std::span<const RouterCounters> routers,
+                              bool has_saved_coverage, pb::EpochTotals& totals);
   PeriodCoverage read_saved_coverage(Epoch epoch);
 
   const ApiContext& context_;

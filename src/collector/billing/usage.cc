@@ -19,12 +19,6 @@ bool has_recorded_flows(const pb::EpochTotals& totals) {
          std::ranges::any_of(totals.dense_outbound_bytes(), is_positive);
 }
 
-// Totals without a router_count do not state it. Their epoch may have had a manifest if it had more
-// objects than a routing history and the copy of a version.
-bool may_have_running_router(const pb::EpochTotals& totals) {
-  return totals.router_count() == 0 ? totals.object_count() > 2 : totals.has_running_router();
-}
-
 }  // namespace
 
 void MeasuredShare::add_share(const MeasuredShare& other) {
@@ -42,6 +36,8 @@ void Usage::add_usage(const Usage& other) {
   bytes.inbound += other.bytes.inbound;
   bytes.outbound += other.bytes.outbound;
   bytes.unproven += other.bytes.unproven;
+  bytes.repeated_inbound += other.bytes.repeated_inbound;
+  bytes.repeated_outbound += other.bytes.repeated_outbound;
   min_coverage = std::min(min_coverage, other.min_coverage);
   coverage_sum += other.coverage_sum;
   unmeasured_loss_sum += other.unmeasured_loss_sum;
@@ -50,7 +46,6 @@ void Usage::add_usage(const Usage& other) {
   epoch_count += other.epoch_count;
   missing_epoch_count += other.missing_epoch_count;
   recorded_epoch_count += other.recorded_epoch_count;
-  repeated_us += other.repeated_us;
   lost_epoch_count += other.lost_epoch_count;
 }
 
@@ -76,14 +71,12 @@ void UsageReader::set_epoch(int64_t start_us,
   uint64_t flow_count = 0;
   uint64_t byte_count = 0;
   has_flows_ = has_running_router_ = has_unbounded_loss_ = false;
-  repeated_us_ = 0;
   for (size_t shard = 0; shard < shard_totals.size(); ++shard) {
     shard_readers_[shard].set_totals(shard_totals[shard], start_us);
     const pb::EpochTotals& totals =
         shard_totals[shard] != nullptr ? *shard_totals[shard] : pb::EpochTotals::default_instance();
     has_flows_ |= has_recorded_flows(totals);
-    has_running_router_ |= may_have_running_router(totals);
-    repeated_us_ = std::max(repeated_us_, totals.repeated_us());
+    has_running_router_ |= totals.has_running_router();
     has_unbounded_loss_ |=
         totals.has_measured_flow_coverage() && totals.measured_flow_coverage() == 0;
     has_deployment_begun_ |= has_flows_ || totals.expected_coverage() > 0;
@@ -131,7 +124,6 @@ Usage UsageReader::get_prefix_usage(AccountId account) const {
   // rate includes its time, so that neither figure is too high.
   const bool may_be_idle = has_running_router_ && has_deployment_begun_;
   usage.recorded_epoch_count = has_totals && (is_recorded || may_be_idle) ? 1 : 0;
-  if (usage.recorded_epoch_count > 0) usage.repeated_us = repeated_us_;
   if (usage.missing_epoch_count > 0) return usage;
   if (!is_recorded && usage.flow_coverage.epoch_count == 0) {
     usage.missing_epoch_count = 1;

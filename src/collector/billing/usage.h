@@ -29,7 +29,6 @@ struct Usage {
   uint32_t epoch_count = 0;
   uint32_t missing_epoch_count = 0;   // Epochs for which a shard or a port has no totals.
   uint32_t recorded_epoch_count = 0;  // Epochs in which anything was recording for this account.
-  int64_t repeated_us = 0;            // The time that those epochs cover beyond their length.
   // The epochs of a prefix account, since the deployment began, that lack an unknown number of
   // flows.
   uint32_t lost_epoch_count = 0;
@@ -70,7 +69,6 @@ class UsageReader {
   bool has_flows_ = false;
   bool has_running_router_ = false;
   bool has_unbounded_loss_ = false;
-  int64_t repeated_us_ = 0;
   MeasuredShare flow_coverage_;
   MeasuredShare byte_coverage_;
 };

@@ -124,16 +124,16 @@ class BillingTest : public testing::Test {
   }
 
   void add_flow(uint16_t shard, int epoch_index, const char* source, const char* destination,
-                uint64_t bytes) {
+                uint64_t bytes, RouterId router = 0) {
     const Epoch epoch = timing_.get_epoch(kJanuaryUs) + epoch_index;
     const int64_t time_us = timing_.get_start_us(epoch) + kSecondUs;
     const ParsedIpAddress address = parse_ip_address(source).value();
     FlowRecord record{.key = {address.address, parse_ip_address(destination).value().address,
                               ++sequence_, 80, 6, address.ip_version},
-                      .context = {.router = 0}};
+                      .context = {.router = router}};
     record.parts[0] = {{1, bytes, time_us, time_us}};
-    const BatchInfo info{.epoch = epoch, .sequence = sequence_, .shard = shard};
-    shards_[shard].store.write_quorum({{epoch, ObjectKind::kBatch, 0, 0, sequence_},
+    const BatchInfo info{.epoch = epoch, .sequence = sequence_, .router = router, .shard = shard};
+    shards_[shard].store.write_quorum({{epoch, ObjectKind::kBatch, router, 0, sequence_},
                                        SharedBytes(encode_batch(info, {&record, 1}))});
   }
 

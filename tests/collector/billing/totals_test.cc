@@ -1,4 +1,6 @@
 // Which epochs a bill has, and when saved totals are replaced.
+#include <gtest/gtest-spi.h>
+
 #include <functional>
 #include <string>
 #include <vector>
@@ -6,34 +8,10 @@
 #include "common/protocol/format_versions.h"
 #include "common/protocol/manifest.pb.h"
 #include "tests/collector/billing/billing_fixture.h"
+#include "tests/support/lagging_store.h"
 
 namespace flowstitch::collector {
 namespace {
-
-// A replica that has none of its shard's objects until a quorum read copies them.
-class LaggingStore final : public ObjectStore {
- public:
-  explicit LaggingStore(ObjectStore& shard) : shard_(shard) {}
-
-  Epoch get_first_served_epoch() override { return shard_.get_first_served_epoch(); }
-  std::vector<EpochDigest> list_local_epochs(Epoch /*first*/, Epoch /*last*/) override {
-    return {};
-  }
-  EpochSnapshotPointer read_local(Epoch epoch) override {
-    return std::make_shared<EpochSnapshot>(EpochSnapshot{epoch});
-  }
-  std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override {
-    return shard_.read_retained(first, last);
-  }
-  void write_quorum(const StoredObject& object) override { shard_.write_quorum(object); }
-  void report_corruption(const ObjectId& id) override { shard_.report_corruption(id); }
-  std::string get_cache_directory(Epoch epoch) override {
-    return shard_.get_cache_directory(epoch);
-  }
-
- private:
-  ObjectStore& shard_;
-};
 
 class TotalsTest : public BillingTest {
  protected:
@@ -68,6 +46,21 @@ class TotalsTest : public BillingTest {
         store.write_totals(totals, saved.next_sequence);
       }
     }
+  }
+
+  // Gives the first `epoch_count` epochs totals as release 0.5.0 saved them, and deletes the flows.
+  void expire_under_earlier_release(int epoch_count) {
+    now_us_ = kTiming.get_end_us(kFirstEpoch + epoch_count - 1);
+    read_statements();
+    edit_totals(epoch_count, [](pb::EpochTotals& totals) {
+      totals.clear_router_count();
+      totals.clear_has_running_router();
+      totals.clear_witness_id();
+      totals.clear_repeated_inbound_bytes();
+      totals.clear_repeated_outbound_bytes();
+      totals.set_object_count(totals.object_count() + 2);  // A routing history and a version.
+    });
+    delete_epochs(epoch_count);
   }
 
   void close_first_epoch() {
@@ -228,23 +221,52 @@ TEST_F(TotalsTest, RateCountsTheTimeOfBothRecordingsOfAnEpoch) {
   EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,400\n");
 }
 
+TEST_F(TotalsTest, ASecondRecordingLowersOnlyTheRateOfTheBytesOfItsRouter) {
+  register_table("customer,prefix,from\nb,11.0.0.0/8,2027-01-01\n");
+  add_flow(0, 0, "10.0.0.1", "1.1.1.1", 3000, /*router=*/0);
+  add_flow(1, 0, "10.0.0.1", "1.1.1.1", 6000, /*router=*/1);
+  add_flow(0, 0, "1.1.1.1", "10.0.0.1", 1500, /*router=*/0);
+  add_flow(0, 0, "11.0.0.1", "1.1.1.1", 6000, /*router=*/1);
+  add_manifest(0, 1, 1);
+  for (const uint64_t incarnation : {0, 1}) add_manifest(0, 0, 1, incarnation);
+  EXPECT_EQ(read_columns({"customer", "outbound_bytes", "outbound_p95_bps", "inbound_p95_bps",
+                          "sum_p95_bps"}),
+            "a,9000,1000,100,1100\nb,6000,800,0,800\n");
+}
+
+TEST_F(TotalsTest, RateOmitsAnOutageWithFencesWhoseTotalsAnEarlierReleaseSaved) {
+  coverage_ = {0, 0};
+  add_flows(0, 1500);
+  for (Epoch epoch = kFirstEpoch + 1; epoch < kFirstEpoch + 5; ++epoch) {
+    for (Shard& shard : shards_) {
+      for (const uint32_t router : {0, 1}) {
+        shard.store.write_quorum(
+            {{.epoch = epoch, .kind = ObjectKind::kFence, .sequence = router}});
+      }
+    }
+  }
+  expire_under_earlier_release(5);
+  EXPECT_EQ(read_columns({"billable_bps", "missing_epoch_count"}), "400,4\n");
+}
+
+// A known issue: these totals equal those of the outage above.
 TEST_F(TotalsTest, RateIncludesIdleEpochsWhoseTotalsAnEarlierReleaseSaved) {
   coverage_ = {0, 0};
   add_flows(0, 1500);
   for (int minute = 0; minute < 5; ++minute) {
     for (const RouterId router : {0, 1}) add_manifest(minute, router, 0);
   }
-  now_us_ = kTiming.get_end_us(kFirstEpoch + 4);
-  read_statements();
-  edit_totals(5, [](pb::EpochTotals& totals) {
-    totals.clear_router_count();
-    totals.clear_has_running_router();
-    totals.set_object_count(totals.object_count() + 2);  // A routing history and a version.
-  });
-  delete_epochs(5);
-  EXPECT_EQ(read_columns({"billable_bps", "missing_epoch_count"}), "80,4\n");
-  edit_totals(5, [](pb::EpochTotals& totals) { totals.set_object_count(2); });  // An outage.
-  EXPECT_EQ(read_columns({"billable_bps", "missing_epoch_count"}), "400,4\n");
+  expire_under_earlier_release(5);
+  EXPECT_EQ(read_columns({"missing_epoch_count"}), "4\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_columns({"billable_bps"}), "80\n"), "400");
+}
+
+// A known issue: these totals do not tell how long the routers counted.
+TEST_F(TotalsTest, RateHasTheMeanOfTwoRecordingsWhoseTotalsAnEarlierReleaseSaved) {
+  add_flows(0, 3000);
+  for (const uint64_t incarnation : {0, 1}) add_manifest(0, 0, 1, incarnation);
+  expire_under_earlier_release(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_columns({"billable_bps"}), "400\n"), "800");
 }
 
 TEST_F(TotalsTest, APortThatExpiredTotalsLackIsAMissingEpoch) {
@@ -256,6 +278,32 @@ TEST_F(TotalsTest, APortThatExpiredTotalsLackIsAMissingEpoch) {
   EXPECT_EQ(
       read_columns({"missing_epoch_count", "min_coverage", "byte_coverage"}, {{"customer", "b"}}),
       "1,0.0,null\n");
+}
+
+// A known issue: the port's counts were deleted with the manifests.
+TEST_F(TotalsTest, APortThatExpiredTotalsLackKeepsItsBytes) {
+  register_table("customer,router,port,from\nb,fra,transit,2027-01-01\n");
+  add_manifest(0, 1, 300);
+  read_statements();
+  edit_totals(1, &pb::EpochTotals::clear_ports);
+  delete_epochs(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_columns({"outbound_bytes"}, {{"customer", "b"}}), "300\n"),
+                          "read_columns");
+}
+
+TEST_F(TotalsTest, AnEarlierReleasesClosingKeepsItsIntervalsIfItsTotalsAreReplaced) {
+  const Parameters period{{"epoch", std::to_string(kFirstEpoch)}};
+  std::string bills;
+  for (const uint64_t byte_count : {100, 20}) {
+    add_flows(0, byte_count);
+    bills = send_request({"GET", "/v1/billing", period});
+    edit_totals(1, &pb::EpochTotals::clear_router_count);
+  }
+  RegistryLog log(shards_[0].store, 0, shards_[0].context.get_time_us);
+  ASSERT_TRUE(log.try_append_entry(*log.read_registry(),
+                                   log.make_closing_entry({kFirstEpoch, kFirstEpoch}, bills)));
+  add_flows(0, 1);
+  EXPECT_EQ(read_columns({"outbound_bytes"}, {*period.begin(), {"intervals", "true"}}), "240\n");
 }
 
 TEST_F(TotalsTest, BillsButDoesNotCloseEpochsThatOnlyOneRunningReplicaHolds) {
