@@ -12,7 +12,7 @@ the last one that lacks none.
 **Tests.** `CompletenessTest.MeasuresNoFlowCoverageIfBothEndsOfALinkAreSilent` and
 `AnEpochThatLacksAManifestWeighsAsMuchAsItsNeighbor` failed before the fix.
 
-**Cost and limits.** The figure is null more often, as while two adjacent routers are still uploading. Flows that enter
+**Cost:** The figure is null more often, as while two adjacent routers are still uploading. Flows that enter
 and leave at one silent router remain an estimate in a single epoch, behind a fence and in bills.
 
 A first attempt dropped the interval too, but its upper limit still holds and the history check needs it. It now begins
@@ -30,3 +30,7 @@ Test: `CompletenessTest.TheEarlierLocalFlowsOfASilentRouterCountAsMissing`.
 
 Cost and limits: the figure is too low if the router also stopped forwarding. It remains an estimate: traffic that began during the
 silence is unknown, as is that of a router without any retained manifest.
+
+No fix exists for that remainder. A flow that enters and leaves at a silent router passes no other router, so the saved objects are the same
+for any number of them. The bounds allow for it, because the router's own path has coverage 0.
+`CompletenessTest.LocalFlowsThatBeginDuringASilenceCountAsMissing` shows it as an expected failure.

@@ -12,6 +12,11 @@ for the dead interval would make every history later than its report.
 
 **Test:** three `OspfTracking.*RetractsTheHistoriesOfTheDeadInterval` cases and `HistoryBuilderTest.ARetraction*`. They fail with the fix disabled. The original script passes.
 
-**Cost and limits:** The report is wrong until the dead interval ends, because no router knows of the fault before. A partition by a
+**Cost:** The report is wrong until the dead interval ends, because no router knows of the fault before. A partition by a
 carrier loss, or a restart of ospfd, retracts about a minute of right histories too. A feed retracts only what its own process has saved.
 A retraction has format version 2, which collectors of 0.5.0 also take for an incomplete history.
+
+**Still open.** Until the dead interval ends, the polled database equals that of a network without the fault, so the feed cannot know. A
+collector could take traffic on contexts outside the routes as evidence. That was rejected: a scrubber or a static route gives the same contexts, and every
+history of such a network would be incomplete. `min_coverage` does not depend on the list.
+`OspfTracking.NoHistoryIsCompleteBeforeItsRetraction` shows it as an expected failure.

@@ -11,7 +11,7 @@ the epochs of the saved totals.
 
 **Tests.** `TotalsTest.KeepsTotalsOfDeletedFlowsIfSomeEpochsAreRecordedAgain` failed before the fix.
 
-**Cost and limits.** 26 bytes per epoch and shard. Totals of 0.5.0 have no witness and keep the former rule. Clocks that
+**Cost:** 26 bytes per epoch and shard. Totals of 0.5.0 have no witness and keep the former rule. Clocks that
 stay behind until they reach a retained epoch, or one without totals, still overwrite the totals on their way.
 
 The original script passes with the fix.
@@ -25,3 +25,7 @@ Test: `TotalsTest.KeepsTotalsOfDeletedFlowsIfClocksStayBehindBeyondTheirEnd`.
 
 Clocks that step back to an epoch whose predecessor has no totals, and stay behind, leave the same objects as a corrected step forward, so
 they still replace the totals. Clocks that ran ahead for longer than the retention now keep theirs.
+
+No rule can close that remainder. In both histories, the same epochs are recorded, deleted, and recorded again after one step back. They
+differ only in which clock was true, and no stored object states that. Keeping the first totals would instead lose the right recording after
+every corrected step forward. `KnownLimitsTest.ClocksThatStayBehindFromTheFirstBilledEpochKeepItsTotals` shows it as an expected failure.

@@ -21,3 +21,7 @@ recovered: totals hold one sum per customer, so the bytes of an added or removed
 wait was not tried, because a size limit must delete for the collector to keep saving.
 
 Test: `TotalsTest.KeepsTheBytesOfUnchangedAddressesIfFlowsExpireRightAfterBackdating`.
+
+`KnownLimitsTest.ACustomerThatLostAnAddressKeepsItsBytesIfFlowsExpireAfterBackdating` shows the remainder as an expected failure.
+
+**Cost:** The oldest 1% of the retained epochs cannot be backdated.

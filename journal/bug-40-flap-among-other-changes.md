@@ -7,3 +7,8 @@ The only trace is the LSAs' sequence numbers, and FRR originates up to three ins
 flap would make most epochs with a change incomplete. A fix needs every LSA instance, which polling does not give. None was attempted.
 
 `OspfTracking.AFlapAmongOtherChangesOfBothEndsLeavesNoGap` shows it as an expected failure.
+
+The documents claimed that traffic outside the known routes reveals such a flap. Reports make no such comparison
+([bug 213](bug-213-cut-off-feed-claims-complete.md) says why), so the claim was removed.
+
+**Cost:** None.

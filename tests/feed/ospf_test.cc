@@ -168,6 +168,17 @@ TEST_F(OspfTracking, ALeafRouterWithAnotherIdLeavesAGap) {
   EXPECT_EQ(list_complete_epochs(), (std::vector<Epoch>{1, 5}));
 }
 
+// A known issue: the database is the same until the dead interval ends, so the history of an epoch
+// that a later isolation retracts is complete at first.
+TEST_F(OspfTracking, NoHistoryIsCompleteBeforeItsRetraction) {
+  poll_until(100);
+  const std::vector<Epoch> complete_epochs = list_complete_epochs();
+  set_adjacency(0, 1, false);
+  set_adjacency(0, 2, false);
+  poll_until(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_epochs, list_complete_epochs()), "complete_epochs");
+}
+
 // A known issue: FRR may originate as many instances for the other changes alone.
 TEST_F(OspfTracking, AFlapAmongOtherChangesOfBothEndsLeavesNoGap) {
   set_adjacency(1, 2, false);

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -180,6 +181,17 @@ TEST_F(CompletenessTest, TheEarlierLocalFlowsOfASilentRouterCountAsMissing) {
   }
   EXPECT_DOUBLE_EQ(read_totals().flow_coverage.value().coverage, 0.25);
   EXPECT_DOUBLE_EQ(summaries.get_summary(kEpoch)->flow_coverage().flow_count(), 4);
+}
+
+// A known issue: three flows begin to enter and leave at c while it is silent. No saved object
+// differs from those of a network without them.
+TEST_F(CompletenessTest, LocalFlowsThatBeginDuringASilenceCountAsMissing) {
+  add_sampled_flow();
+  add_counters({0, 1, 2}, 0);
+  inputs.manifests.erase(2);
+  inputs.save_objects(store);
+  const double coverage = read_totals().flow_coverage.value().coverage;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(coverage, 0.25), "coverage");
 }
 
 TEST_F(CompletenessTest, IngressBytesAreUnknownWhileAnInactiveRouterForwards) {
