@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
+#include <string>
 
 namespace flowstitch::collector {
 namespace {
@@ -12,6 +14,7 @@ namespace {
 constexpr int64_t kDefaultListedDurationUs = 3600 * kSecondUs;
 
 using EpochStatuses = std::map<Epoch, EpochStatus>;
+using RecordingIds = std::map<Epoch, std::set<std::string>>;
 
 void add_status(const EpochStatus& status, EpochStatuses& statuses) {
   const auto [position, is_new] = statuses.try_emplace(status.epoch, status);
@@ -37,6 +40,20 @@ void add_local_statuses(MergeService& merge_service, const EpochRange& range, bo
   }
 }
 
+// A recording is what one router process has saved for an epoch.
+RecordingIds read_local_recording_ids(ObjectStore& store, MergeService& merge_service,
+                                      const EpochRange& range) {
+  RecordingIds ids;
+  for (const auto& [first, last] : merge_service.split_period(range.first, range.last)) {
+    for (const EpochSnapshotPointer& snapshot : store.read_retained(first, last)) {
+      for (const StoredObject& batch : get_objects(snapshot, ObjectKind::kBatch)) {
+        ids[snapshot->epoch].insert(fmt::format("{}-{:x}", batch.id.source, batch.id.incarnation));
+      }
+    }
+  }
+  return ids;
+}
+
 // Returns 0 if no epoch of `range` has expired on this shard.
 Epoch find_last_expired_epoch(const ApiContext& context, const EpochRange& range) {
   const Epoch first_needed =
@@ -47,7 +64,7 @@ Epoch find_last_expired_epoch(const ApiContext& context, const EpochRange& range
 
 // Returns the last epoch of `range` that has expired on another shard, or 0.
 Epoch add_remote_statuses(const ApiContext& context, ApiRequest request, const EpochRange& range,
-                          EpochStatuses& statuses) {
+                          EpochStatuses& statuses, RecordingIds& recording_ids) {
   Epoch last_expired = 0;
   set_epoch_range(request, range);
   request.parameters.erase("local_shard");
@@ -61,6 +78,7 @@ Epoch add_remote_statuses(const ApiContext& context, ApiRequest request, const E
                          row.at("record_count")};
       if (row.at("is_merged")) status.flow_count = row.at("flow_count").get<uint64_t>();
       add_status(status, statuses);
+      recording_ids[status.epoch].merge(row.value("recording_ids", std::set<std::string>()));
     }
     const nlohmann::json expired = response.value("last_expired_epoch", nlohmann::json());
     if (!expired.is_null()) last_expired = std::max(last_expired, expired.get<Epoch>());
@@ -76,10 +94,17 @@ ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
       parse_epoch_range(request, timing, context.get_time_us(), kDefaultListedDurationUs);
   EpochStatuses statuses;
   add_local_statuses(merge_service, range, request.get_flag("wait"), statuses);
+  const bool has_recordings = request.get_flag("recordings");
+  RecordingIds recording_ids;
+  if (has_recordings && !statuses.empty()) {
+    recording_ids = read_local_recording_ids(context.store, merge_service, range);
+  }
   // After the statuses, so that it covers an expiry while they were read.
   Epoch last_expired = find_last_expired_epoch(context, range);
-  if (!is_local && range.get_epoch_count() > 0)
-    last_expired = std::max(last_expired, add_remote_statuses(context, request, range, statuses));
+  if (!is_local && range.get_epoch_count() > 0) {
+    last_expired = std::max(last_expired,
+                            add_remote_statuses(context, request, range, statuses, recording_ids));
+  }
   auto rows = nlohmann::json::array();
   for (const auto& [epoch, status] : statuses) {
     rows.push_back({{"epoch", epoch},
@@ -89,6 +114,7 @@ ApiResponse list_epochs(const ApiContext& context, MergeService& merge_service,
                     {"is_merged", status.flow_count.has_value()},
                     {"flow_count",
                      status.flow_count ? nlohmann::json(*status.flow_count) : nlohmann::json()}});
+    if (has_recordings) rows.back()["recording_ids"] = recording_ids[epoch];
   }
   return {nlohmann::json{
       {"epochs", std::move(rows)},
@@ -105,6 +131,9 @@ ApiRoute make_epoch_route(const ApiContext& context, MergeService& merge_service
           .summary = "Count the saved records and merged flows of each epoch",
           .parameters = add_time_range_parameters(
               {{"wait", "First merge every epoch that has changed since its last merge", "boolean"},
+               {"recordings", "Add `recording_ids`, one for each router process with records",
+                "boolean"},
+               {"misdated", "Describe the records that a wrong clock dated instead", "boolean"},
                {"local_shard", "Describe only this collector's shard", "boolean"}}),
           .handle = std::bind_front(list_epochs, std::cref(context), std::ref(merge_service)),
           .response_description =
