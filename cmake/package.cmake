@@ -1,4 +1,5 @@
 # The files beside the program, and the Debian package that scripts/package builds.
+install(PROGRAMS packaging/flowstitch-etcd DESTINATION bin)
 install(DIRECTORY examples packaging/prometheus DESTINATION share/flowstitch)
 install(DIRECTORY docs DESTINATION share/doc/flowstitch)
 configure_file(packaging/debian/changelog changelog COPYONLY)

@@ -6,6 +6,6 @@
 
 **Fix.** None. The check belongs to the client, and the key's holder controls the server. Only a new authority or short-lived certificates would end its validity for such clients, and neither was attempted. curl checks a CRL only if its user passes one, and the product cannot add one to a browser.
 
-**Test.** `tests/known_bugs/operations/revoked_key_stays_usable.py --https` is expected to fail.
+**Test.** `tests/known_bugs/operations/revoked_key_stays_usable.py` is expected to fail.
 
 **Cost:** None.
