@@ -167,8 +167,8 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
 }
 
 // Returns PendingArrival::signature of a packet that has left.
-static __always_inline __u64 sign_departure(__u64 hash, const struct __sk_buff* packet) {
-  return (hash ^ hash >> 32) << 32 | packet->len;
+static __always_inline __u64 sign_departure(__u64 hash, __u32 length) {
+  return (hash ^ hash >> 32) << 32 | length;
 }
 
 // The same for any packet. One without a Signature::hash may be a fragment, which its
@@ -181,7 +181,7 @@ __noinline __u64 sign_general_departure(struct __sk_buff* packet, __u32 protocol
         protocol == bpf_htons(ETH_P_IP) ? kIpv4IdentificationOffset : kIpv6IdentificationOffset;
     bpf_skb_load_bytes(packet, offset, &hash, sizeof(__u32));
   }
-  return sign_departure(hash, packet);
+  return sign_departure(hash, packet->len);
 }
 
 // Returns 0 if the departure needs a record. The buffer tag alone does not identify a packet,
@@ -198,7 +198,7 @@ static __always_inline int complete_arrival(struct Ring ring, struct PendingArri
                   !set_output(ring, arrival, output_index))) {
     return 0;
   }
-  arrival->signature = sign_departure(signature.hash, packet);
+  arrival->signature = sign_departure(signature.hash, packet->len);
   arrival->input_index = packet->ingress_ifindex;  // A VRF has changed it.
   arrival->state = kArrivalHasLeft;
   return 1;
@@ -334,6 +334,20 @@ static __always_inline int is_transmission_failure(const struct net_device* devi
          (device->state & (kLinkIsStarted | kLinkHasNoCarrier)) != kLinkIsStarted;
 }
 
+// A queue that segments an aggregate reuses the buffers of packets that have left, for segments
+// with their input interface and often their length.
+static __always_inline int has_departure_signature(struct Ring ring, const struct sk_buff* buffer,
+                                                   __u64 signature) {
+  if ((__u32)signature != buffer->len) return 0;
+  if (buffer->protocol != bpf_htons(ETH_P_IP) && buffer->protocol != bpf_htons(ETH_P_IPV6))
+    return 1;
+  __u8* header = ring.state->dropped_header;
+  bpf_probe_read_kernel(header, kMaxSignedHeaderBytes, buffer->head + buffer->network_header);
+  const __u64 hash =
+      compute_signature((struct LinearBytes){header, header + kMaxSignedHeaderBytes}).hash;
+  return hash == 0 || sign_departure(hash, buffer->len) == signature;
+}
+
 static __always_inline int is_arrival_dropped(struct Ring ring,
                                               const struct PendingArrival* arrival,
                                               const struct sk_buff* buffer, __u32 reason) {
@@ -342,8 +356,10 @@ static __always_inline int is_arrival_dropped(struct Ring ring,
       device->nd_net.net->net_cookie != kSettings.namespace_cookie) {
     return 0;
   }
-  if (arrival->state == kArrivalHasLeft)
-    return (__u32)arrival->signature == buffer->len && is_transmission_failure(device, reason);
+  if (arrival->state == kArrivalHasLeft) {
+    return is_transmission_failure(device, reason) &&
+           has_departure_signature(ring, buffer, arrival->signature);
+  }
   // A packet that has reached its output interface may have a departure record on another CPU.
   if (device->ifindex != buffer->skb_iif) return 0;
   // A packet that a departure record follows may have left as a copy.

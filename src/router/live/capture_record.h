@@ -5,6 +5,7 @@
 
 enum {
   kMaxCapturedBytes = 256,
+  kMaxSignedHeaderBytes = 44,  // An IPv6 header and two ports.
   kRecordAlignment = 4,
   // A record that starts near the end of a ring continues into this many further bytes.
   kRingOverhangBytes = 4096,
@@ -126,6 +127,8 @@ struct CaptureRingState {
   __u32 write_offset;
   __u64 drop_count;
   __u64 lost_departure_count;
+  // Scratch space of the drop program, because the stack allows no unaligned access.
+  __u8 dropped_header[kMaxSignedHeaderBytes];
   // Frames of any protocol, by interface index modulo the size.
   __u64 frame_counts[kInterfaceBucketCount] __attribute__((aligned(128)));
   // By the high bits of the buffer tag. A collision costs only a departure record.

@@ -42,8 +42,32 @@ TEST_P(LiveEvidence, APacketThatTheCapturedPortOfACapturedBridgeDropsIsADiscard)
       "nft 'add table netdev t; add chain netdev t c { type filter hook ingress device in0 "
       "priority 0; policy drop; }'");
   open_source();
-  send_on_one_cpu({build_packet(key_, 100)});
-  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}}));
+  // Only the first packet has a compact record.
+  send_on_one_cpu({build_packet(key_, 100), add_destination_options(build_packet(key_, 100), 8)});
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {2, 208}}}));
+}
+
+// The shaper segments each aggregate, in the buffers of packets that have left, and drops most
+// segments.
+TEST_P(LiveEvidence, ADroppedSegmentMarksNoOtherPacketOfItsSize) {
+  constexpr uint16_t kPayloadSize = 500;
+  constexpr uint64_t kRoundCount = 20;
+  use_ipv4();
+  run_shell(
+      "tc qdisc add dev out0 root handle 1: tbf rate 10gbit burst 20000 limit 20000 && "
+      "tc qdisc add dev out0 parent 1: pfifo limit 10");
+  open_source();
+  FlowKey aggregate_key = key_;
+  aggregate_key.protocol = IPPROTO_TCP;
+  for (uint64_t round = 0; round < kRoundCount; ++round) {
+    for (int index = 0; index < 8; ++index) send_packet(40 + kPayloadSize);
+    send_ip_packet(build_packet(aggregate_key, 40 + 60 * kPayloadSize),
+                   {1, Offload::kTcpOverIpv4, 0, kPayloadSize, ETH_HLEN + 20, 16});
+    input_->wait_until_idle();
+    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+  }
+  const uint64_t forwarded_count = read_records()[{key_, pack_hops(kNoRouter, kNeighbor)}].first;
+  EXPECT_EQ(forwarded_count, 8 * kRoundCount);
 }
 
 TEST_P(LiveEvidence, ARouterReportsThatItRaisesTtlsOnlyInTransit) {
