@@ -26,4 +26,4 @@ If they differ, the last totals that 0.5.0 saved are tried too, which the lack o
 recomputation nor a later record changes these intervals. `TotalsTest.AnEarlierReleasesClosingKeepsItsIntervalsIfItsTotalsAreReplaced` failed before that.
 
 Records that arrived between the closing and the upgrade still cause the refusal. A search would have to combine one version per epoch and shard,
-and equal sums would not prove the intervals. `KnownLimitsTest.AnEarlierReleasesClosingListsItsIntervalsAfterLateRecords` shows it as an expected failure.
+and equal sums would not prove the intervals. The end of the same test shows it as an expected failure.

@@ -2,7 +2,9 @@
 
 #include <xxhash.h>
 
+#include <functional>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -238,10 +240,19 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
   if (request.get_flag("withdraw") && (mode.replaces_list || mode.reinstates)) {
     throw InputError("withdraw cannot be combined with replace or reinstate");
   }
+  std::optional<std::set<std::string, std::less<>>> customers;
+  const auto is_customer = [&](std::string_view name) {
+    if (!customers) {
+      const auto registry = service.read_registry();
+      customers.emplace();
+      for (const Account& account : registry->get_accounts()) customers->insert(account.customer);
+    }
+    return customers->contains(name);
+  };
   RegistrationTable table = parse_registration_table(
-      request.body,
-      {request.get_text("file_name").value_or("registration"), request.get_flag("withdraw"),
-       get_default_from_us(context.get_time_us()), context.deployment.get_router_names()});
+      request.body, {request.get_text("file_name").value_or("registration"),
+                     request.get_flag("withdraw"), get_default_from_us(context.get_time_us()),
+                     context.deployment.get_router_names(), is_customer});
   if (table.uses_present_time || mode.replaces_list) check_clock(context, clocks);
   nlohmann::ordered_json result{{"prefix_count", table.registration.prefix_assignments_size()},
                                 {"port_count", table.registration.port_assignments_size()}};

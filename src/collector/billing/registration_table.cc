@@ -1,5 +1,6 @@
 #include "collector/billing/registration_table.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -98,7 +99,7 @@ bool resembles_prefix_length(std::string_view value) {
           value.find_first_not_of("0123456789", 1) == value.npos);
 }
 
-// The table reader ignores comments, which a customer number such as #10234 resembles, and the
+// The table reader ignores comments, which the row of a customer such as #10234 resembles, and the
 // lines above the header, where sorting a file can move rows.
 void check_ignored_lines(std::string_view text, Basis basis, const TableSchema& schema,
                          const RegistrationOptions& options) {
@@ -113,15 +114,14 @@ void check_ignored_lines(std::string_view text, Basis basis, const TableSchema& 
   for (size_t line_number = 1; !text.empty(); ++line_number) {
     const std::string line(take_line(text));
     is_above_header = is_above_header && !has_table_header(line, schema);
-    const size_t number_end = line.find_first_not_of("0123456789", 1);
-    const bool has_customer_number = line.starts_with('#') && number_end > 1 &&
-                                     number_end < line.size() && line[number_end] != ' ' &&
-                                     std::ranges::count(kFieldSeparators, line[number_end]) > 0;
-    if (!has_customer_number && (!is_above_header || is_ignored_line(line))) continue;
+    const bool is_comment = line.starts_with('#');
+    if (!is_comment && (!is_above_header || is_ignored_line(line))) continue;
     const std::vector<std::string> cells = absl::StrSplit(
         line, absl::ByAnyChar(std::string(kFieldSeparators) + '"'), absl::SkipWhitespace());
     if (std::ssize(cells) < min_cell_count || std::ranges::none_of(cells, names_resource)) continue;
-    if (has_customer_number) {
+    if (is_comment) {
+      const bool has_number = absl::ascii_isdigit(line[1]);
+      if (!has_number && !options.is_customer(trim_spaces(cells[0]))) continue;
       throw InputError("{}:{}: {} may be a customer or a comment; quote it, or add a space after #",
                        options.file_name, line_number, cells[0]);
     }

@@ -1,6 +1,7 @@
 // The tables that `billing register` and `billing withdraw` read. See docs/billing.md.
 #pragma once
 
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -14,6 +15,8 @@ struct RegistrationOptions {
   bool is_withdrawal = false;  // The rows get no customer.
   int64_t now_us = 0;
   std::vector<std::string> router_names;
+  // Whether a name is registered. It is called only for comments that resemble a row.
+  std::function<bool(std::string_view)> is_customer = [](std::string_view) { return false; };
 };
 
 struct RegistrationTable {

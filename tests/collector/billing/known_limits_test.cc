@@ -15,13 +15,12 @@ class KnownLimitsTest : public BillingTest {
     register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
     add_flows(0, 100);
     now_us_ = kTiming.get_end_us(kFirstEpoch + 1);
-    bills_ = send_request({"GET", "/v1/billing", period_});
+    send_request({"GET", "/v1/billing", period_});
   }
 
   std::string read_outbound_bytes() { return read_columns({"outbound_bytes"}, period_); }
 
   Parameters period_{{"epoch", std::to_string(kFirstEpoch)}, {"customer", "a"}};
-  std::string bills_;
 };
 
 TEST_F(KnownLimitsTest, ClocksThatStayBehindFromTheFirstBilledEpochKeepItsTotals) {
@@ -34,15 +33,6 @@ TEST_F(KnownLimitsTest, ACustomerThatLostAnAddressKeepsItsBytesIfFlowsExpireAfte
   register_table("customer,prefix,from\nb,10.9.0.0/16,2027-01-01\n");
   delete_epochs(1);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_outbound_bytes(), "200\n"), "read_outbound_bytes");
-}
-
-TEST_F(KnownLimitsTest, AnEarlierReleasesClosingListsItsIntervalsAfterLateRecords) {
-  RegistryLog log(shards_[0].store, 0, shards_[0].context.get_time_us);
-  ASSERT_TRUE(log.try_append_entry(*log.read_registry(),
-                                   log.make_closing_entry({kFirstEpoch, kFirstEpoch}, bills_)));
-  add_flows(0, 1);
-  period_.emplace("intervals", "true");
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read_outbound_bytes()), "have changed since");
 }
 
 }  // namespace

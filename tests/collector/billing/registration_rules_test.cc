@@ -250,5 +250,17 @@ TEST_F(RegistrationRulesTest, RefusesTablesThatWouldEndAnAssignmentByAccident) {
             1);
 }
 
+TEST_F(RegistrationRulesTest, RefusesACommentThatMayBeTheRowOfACustomer) {
+  register_table("customer,prefix\n\"#C-10234\",10.0.0.0/24\n");
+  const Parameters replace{{"replace", "true"}};
+  for (const std::string name : {"#C-10234", "#1 Hosting", "#10234-A"}) {
+    expect_refusal("customer,prefix\n" + name + ",10.0.0.0/24\nb,11.0.0.0/8\n",
+                   name + " may be a customer or a comment", replace);
+  }
+  EXPECT_EQ(post_table("customer,prefix\n#1 of 2\n# C-10234,10.0.0.0/24\nb,11.0.0.0/8\n",
+                       replace)["changed_count"],
+            2);
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

@@ -303,7 +303,12 @@ TEST_F(TotalsTest, AnEarlierReleasesClosingKeepsItsIntervalsIfItsTotalsAreReplac
   ASSERT_TRUE(log.try_append_entry(*log.read_registry(),
                                    log.make_closing_entry({kFirstEpoch, kFirstEpoch}, bills)));
   add_flows(0, 1);
-  EXPECT_EQ(read_columns({"outbound_bytes"}, {*period.begin(), {"intervals", "true"}}), "240\n");
+  const Parameters intervals{*period.begin(), {"intervals", "true"}};
+  EXPECT_EQ(read_columns({"outbound_bytes"}, intervals), "240\n");
+  // A known issue: that release itself replaced the billed totals.
+  edit_totals(1, &pb::EpochTotals::clear_router_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read_columns({"outbound_bytes"}, intervals)),
+                          "have changed since");
 }
 
 TEST_F(TotalsTest, BillsButDoesNotCloseEpochsThatOnlyOneRunningReplicaHolds) {
