@@ -87,8 +87,9 @@ ClusterState fetch_cluster_state(const Deployment& deployment) {
         max_stored_number = state.revision_number;
         cluster.reports.set_revision(state.reports.revision());
       }
-      if (cluster.client && state.reporting_node_count <= max_node_count) continue;
-      cluster.client = client;
+      if (state.reporting_node_count < max_node_count) continue;
+      if (state.reporting_node_count > max_node_count) cluster.clients.clear();
+      cluster.clients.push_back(client);
       max_node_count = state.reporting_node_count;
     } catch (const Error& error) {
       cluster.failures += fmt::format("\n{}", error.what());

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/api_client/client.h"
 #include "common/revision/revision.pb.h"
@@ -13,9 +14,9 @@ namespace flowstitch::client {
 inline constexpr const char* kRevisionPath = "/v1/revision";
 
 struct ClusterState {
-  // The collector to which most nodes report, which is neither cut off nor part of a new shard.
-  // Null if none has answered.
-  std::shared_ptr<ApiClient> client;
+  // The collectors to which most nodes report, which are neither cut off nor part of a new shard.
+  // Empty if none has answered.
+  std::vector<std::shared_ptr<ApiClient>> clients;
   uint64_t newest_number = 0;  // Among all collectors that answered, and the nodes that they know.
   pb::NodeReports reports;     // The revision and each node's report with the greatest number.
   std::string failures;        // A line for each collector that has not answered.

@@ -47,6 +47,22 @@ void mark_as_published(const Deployment& deployment, uint64_t number) {
   mark_all_directories(deployment, number);
 }
 
+// Returns the first collector that has stored the revision.
+const ApiClient& post_revision(const std::vector<std::shared_ptr<ApiClient>>& clients,
+                               const std::string& revision) {
+  for (size_t index = 0;; ++index) {
+    try {
+      clients[index]->fetch({.method = "POST", .path = kRevisionPath, .body = revision});
+      return *clients[index];
+    } catch (const InputError&) {
+      throw;
+    } catch (const Error& error) {
+      if (index + 1 == clients.size()) throw;
+      fmt::print(stderr, "{}; trying another collector\n", error.what());
+    }
+  }
+}
+
 // Returns the nodes that are behind, none of which is running.
 Json wait_for_nodes(const ApiClient& client, uint64_t number, double timeout_seconds) {
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + convert_to_us(timeout_seconds);
@@ -119,8 +135,9 @@ void publish_revision(const std::string& config_path, const PublishOptions& opti
   read_new_table(options.ospf_routers_path, authority_directory / kOspfRoutersFileName,
                  std::bind_front(checks.check_ospf_routers, deployment), new_tables);
 
-  const auto& [client, newest_number, reports, failures] = cluster;
-  if (!client) throw UnavailableError("publishing needs one running collector:{}", failures);
+  const auto& [clients, newest_number, reports, failures] = cluster;
+  if (clients.empty())
+    throw UnavailableError("publishing needs one running collector:{}", failures);
   const uint64_t last_signed_number = read_revision_marker(authority_directory);
   const bool is_outdated = newest_number > last_signed_number;
   if (is_outdated && !options.is_forced) {
@@ -135,13 +152,13 @@ void publish_revision(const std::string& config_path, const PublishOptions& opti
   const uint64_t number = std::max(newest_number, last_signed_number) + 1;
   const std::string revision = create_revision(deployment, number, read_clock_us(), new_tables);
   write_revision_marker(authority_directory, number);  // A failed request may still take effect.
-  client->fetch({.method = "POST", .path = kRevisionPath, .body = revision});
+  const ApiClient& client = post_revision(clients, revision);
   for (const auto& [name, content] : new_tables) write_file(authority_directory / name, content);
   mark_as_published(deployment, number);
   clear_unverified_tokens(deployment);
   locked.lock = FileDescriptor();  // Nodes on this host need it to apply the revision.
   fmt::print(stderr, "Published revision {}; waiting for the running nodes\n", number);
-  check_etcd_members(deployment, reports, wait_for_nodes(*client, number, options.timeout_seconds));
+  check_etcd_members(deployment, reports, wait_for_nodes(client, number, options.timeout_seconds));
 }
 
 }  // namespace flowstitch::client

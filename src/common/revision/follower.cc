@@ -113,7 +113,12 @@ void RevisionFollower::start_installation() {
         const Deployment& running = applied_.deployment;
         auto revision = bytes ? std::make_shared<const Revision>(bytes->view(), running.directory)
                               : server_->get_revision();
-        if (server_ != nullptr) server_->store_revision(revision);
+        try {
+          if (server_ != nullptr) server_->store_revision(revision);
+        } catch (const Error&) {
+          install_revocations(*revision, running.directory);  // Only the data disk may be full.
+          throw;
+        }
         *problem = install_revision(*revision, running, self_, fixed_collector_count_);
         if (relay_) relay_->store_revision(revision);
         *loaded = load_node_deployment(running.get_config_path());

@@ -213,6 +213,11 @@ void move_renamed_directory(const Deployment& deployment, NodeId node) {
   }
 }
 
+void install_revocations(const Revision& revision, const std::string& directory) {
+  const FileDescriptor lock = lock_revision_files(directory);
+  install_access_list(revision, fs::path(directory) / kAccessFileName, /*keeps_local_tokens=*/true);
+}
+
 // The markers are written last, so a node that crashes installs the revision again.
 std::string install_revision(const Revision& revision, const Deployment& running, NodeId node,
                              size_t fixed_collector_count) {

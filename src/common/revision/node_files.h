@@ -37,6 +37,9 @@ void move_renamed_directory(const Deployment& deployment, NodeId node);
 std::string install_revision(const Revision& revision, const Deployment& running, NodeId node,
                              size_t fixed_collector_count = SIZE_MAX);
 
+// Installs only the revocations of `revision`, in the access.toml of `directory`.
+void install_revocations(const Revision& revision, const std::string& directory);
+
 // Sets the fields of `report` that depend on files which a node rereads while it runs.
 void describe_node_files(const LoadedDeployment& loaded, NodeId node, pb::NodeReport& report);
 
