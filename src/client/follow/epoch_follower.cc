@@ -103,7 +103,7 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
   const int64_t earliest_now_us = std::min(now_us, collector_time_us_);
   state_.reopen_skipped_period(now_us);
   state_.reopen_empty_epochs(earliest_now_us);
-  if (poll_count_ == 0 && !state_.has_marked_epoch()) {
+  if (poll_count_ == 0 && !state_.has_output()) {
     state_.extend_period(resolve_period_start_us());
   }
   const EpochListing listing = list_open_epochs();

@@ -63,6 +63,12 @@ std::optional<int64_t> FollowState::get_open_start_us() const {
   return revisions_.begin()->first;
 }
 
+bool FollowState::has_output() const {
+  return std::ranges::any_of(revisions_, [&](const auto& entry) {
+    return !open_from_us_ || !entry.second.empty() || !read_log(entry.first).empty();
+  });
+}
+
 bool FollowState::has_unfinished_epoch() const {
   return std::ranges::any_of(revisions_, [](const auto& entry) { return entry.second.empty(); });
 }

@@ -30,7 +30,8 @@ class FollowState {
   explicit FollowState(std::string directory, std::string command = "export");
 
   const std::string& get_directory() const { return directory_; }
-  bool has_marked_epoch() const { return !revisions_.empty(); }
+  // False until a part of an epoch may have been output.
+  bool has_output() const;
   // True if the output of an epoch has begun and not ended, so that it will be repeated.
   bool has_unfinished_epoch() const;
   // False if the constructor has created the state.
@@ -38,7 +39,7 @@ class FollowState {
   bool has_log_before(int64_t start_us) const;
   // The start of the last epoch that was output, or at least finalized.
   std::optional<int64_t> find_last_output_start_us() const;
-  // Saves that the period starts no later than `from_us`. Call it before any epoch is marked.
+  // Saves that the period starts no later than `from_us`. Call it only before any output.
   void extend_period(int64_t from_us);
   // Epochs that end by this time are final. Empty in a new state.
   std::optional<int64_t> get_open_start_us() const;

@@ -9,6 +9,7 @@
 #include <chrono>
 #include <cmath>
 #include <thread>
+#include <vector>
 
 #include <boost/asio/connect.hpp>
 #include <boost/asio/io_context.hpp>
@@ -53,8 +54,21 @@ class SocketDestination : public Destination {
     boost::system::error_code error;
     const auto endpoints = typename Protocol::resolver(io_context_)
                                .resolve(address.host, std::to_string(address.port), error);
-    if (!error) endpoint_ = asio::connect(socket_, endpoints, error);
     check_error(error);
+    next_endpoints_.assign(endpoints.begin(), endpoints.end());
+    connect_next_endpoint();
+  }
+
+  bool has_next_endpoint() const { return !next_endpoints_.empty(); }
+
+  void connect_next_endpoint() {
+    boost::system::error_code error;
+    const auto endpoint =
+        asio::connect(socket_, next_endpoints_.begin(), next_endpoints_.end(), error);
+    check_error(error);
+    endpoint_ = *endpoint;
+    next_endpoints_.erase(next_endpoints_.begin(), endpoint + 1);
+    last_send_time_ = {};
   }
 
   Clock::duration get_idle_duration() const { return Clock::now() - last_send_time_; }
@@ -111,6 +125,7 @@ class SocketDestination : public Destination {
   asio::io_context io_context_;
   typename Protocol::socket socket_{io_context_};
   typename Protocol::endpoint endpoint_;
+  std::vector<typename Protocol::endpoint> next_endpoints_;
   Clock::time_point last_send_time_;
 };
 
@@ -118,6 +133,31 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
  public:
   UdpDestination(const std::string& target, double datagrams_per_second)
       : SocketDestination(target), interval_(std::llround(1e9 / datagrams_per_second)) {
+    set_options();
+  }
+
+  size_t get_max_message_bytes() const override {
+    return get_address().is_v4() ? kMaxIpfixMessageBytes : kMaxIpv6PayloadBytes;
+  }
+
+  // Connecting succeeds for any address, so only the first probe shows which one has the receiver.
+  void send_message(std::string_view message) override {
+    while (!has_receiver_ && has_next_endpoint()) {
+      try {
+        send_datagram(message);
+        check_pending_error();
+        has_receiver_ = true;
+        return;
+      } catch (const UnavailableError&) {
+        connect_next_endpoint();
+        set_options();
+      }
+    }
+    send_datagram(message);
+  }
+
+ private:
+  void set_options() {
     // Without RECVERR, Linux reports an unreachable port, but no unreachable host or network.
     if (get_address().is_v4()) {
       set_option(IPPROTO_IP, IP_RECVERR, 1);
@@ -129,11 +169,7 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
     }
   }
 
-  size_t get_max_message_bytes() const override {
-    return get_address().is_v4() ? kMaxIpfixMessageBytes : kMaxIpv6PayloadBytes;
-  }
-
-  void send_message(std::string_view message) override {
+  void send_datagram(std::string_view message) {
     const Clock::time_point now = Clock::now();
     if (next_send_time_ > now + kBurstDuration) std::this_thread::sleep_until(next_send_time_);
     const Clock::duration idle_duration = get_idle_duration();
@@ -146,8 +182,8 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
     next_send_time_ = std::max(next_send_time_, now - kBurstDuration) + interval_;
   }
 
- private:
   std::chrono::nanoseconds interval_;
+  bool has_receiver_ = false;
   Clock::time_point next_send_time_;
 };
 

@@ -146,6 +146,21 @@ TEST_F(EpochFollowerTest, ReportsOnlyTheExpiredEpochsThatItHasNotOutput) {
   }
 }
 
+TEST_F(EpochFollowerTest, AnEarlierStartCountsUntilAnEpochIsOutput) {
+  record_counts_ = {{kLaunchEpoch - 20, 1}, {kLaunchEpoch - 10, 1}, {kLaunchEpoch - 1, 1}};
+  options_.period.parameters = {{"from", "5m"}};
+  options_.is_continuous = true;
+  now_us_ = timing_.get_start_us(kLaunchEpoch);
+  {
+    FollowState state(directory_.get_path());
+    EpochFollower(*this, state, options_).poll_epochs(now_us_, nullptr);  // Only marks the epoch.
+  }
+  options_.period.parameters = {{"from", "15m"}};
+  EXPECT_EQ(poll_during(kLaunchEpoch), (Epochs{kLaunchEpoch - 10, kLaunchEpoch - 1}));
+  options_.period.parameters = {{"from", "25m"}};
+  EXPECT_EQ(poll_during(kLaunchEpoch), Epochs{});
+}
+
 TEST_F(EpochFollowerTest, FollowsCollectorsThatDoNotListRecordings) {
   is_former_release_ = true;
   record_counts_[kLaunchEpoch] = 1;

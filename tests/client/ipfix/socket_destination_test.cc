@@ -16,7 +16,9 @@
 
 #include "client/ipfix/destination.h"
 #include "common/base/error.h"
+#include "common/base/file.h"
 #include "common/base/file_descriptor.h"
+#include "tests/support/temporary_directory.h"
 
 namespace flowstitch::client {
 namespace {
@@ -104,6 +106,27 @@ void check_path_with_small_mtu() {
     ASSERT_EQ(poll(&request, 1, 10'000), 1) << target;
     EXPECT_EQ(receiver.receive(boost::asio::buffer(message)), message.size());
   }
+}
+
+TEST(UdpDestinationTest, FindsTheReceiverAtEitherAddressOfAName) {
+  using boost::asio::ip::udp;
+  const TemporaryDirectory directory;
+  const std::string hosts_path = directory.get_path() + "/hosts";
+  write_file(hosts_path, "::1 receiver.test\n127.0.0.1 receiver.test\n");
+  bool has_namespace = false;
+  std::thread([&] {
+    has_namespace = unshare(CLONE_NEWNET | CLONE_NEWNS) == 0;
+    if (!has_namespace) return;
+    run_script(fmt::format(
+        "ip link set lo up && mount --make-rprivate / && mount --bind {} /etc/hosts", hosts_path));
+    boost::asio::io_context io_context;
+    for (const char* address : {"::1", "127.0.0.1"}) {
+      udp::socket receiver(io_context, {boost::asio::ip::make_address(address), 4739});
+      open_destination("udp://receiver.test:4739", 1000)->send_message("templates");
+      EXPECT_EQ(receiver.available(), 9) << address;
+    }
+  }).join();
+  if (!has_namespace) GTEST_SKIP() << "a network namespace needs root";
 }
 
 TEST(UdpDestinationTest, LosesNothingOnAPathWithASmallMtu) {
