@@ -32,11 +32,19 @@ bool is_dotted_mask(const ListCell& cell) {
          try_parse_prefix_length(cell.text, 4);
 }
 
+// A column such as content_length measures something else.
+bool has_prefix_length_name(const ListCell& cell) {
+  return cell.column == "length" || cell.column == "len" ||
+         (cell.has_name_word({"length", "len"}) &&
+          cell.has_name_word({"prefix", "pfx", "cidr", "net", "network", "subnet", "netblock",
+                              "block", "route", "bit"}));
+}
+
 bool is_explicit_length(const ListCell& cell) {
   if (cell.text.empty()) return false;
   if (cell.has_name_word({"mask", "netmask", "wildcard", "prefixlen", "masklen"})) return true;
   if (cell.range) return is_dotted_mask(cell);
-  return cell.has_name_word({"length", "len"}) ||
+  return has_prefix_length_name(cell) ||
          (cell.text.find_first_not_of("0123456789/") == std::string::npos &&
           ((cell.text.starts_with('/') && cell.text != "/") ||
            cell.has_name_word({"prefix", "cidr", "bits", "netblock", "subnet"})));

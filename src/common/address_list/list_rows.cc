@@ -87,12 +87,43 @@ class TextRowReader {
     return make_cells(take_fields(text, separator_));
   }
 
+  // Whether `line`, which starts like a comment, is a row of the table. Throws if it may be both.
+  bool is_marked_row(std::string_view line) const {
+    line = trim_spaces(line);
+    if (line.size() < 2 || line[1] == ' ') return false;
+    for (const char separator : has_entry_ ? std::string_view(&separator_, 1) : kFieldSeparators) {
+      if (is_ignored_line(line) && is_data_line(line, separator)) return true;
+      std::string_view text = line.substr(1);
+      const std::vector<std::string> fields = take_fields(text, separator);
+      const size_t index =
+          std::ranges::find_if(
+              fields, [](const std::string& field) { return has_address(ListCell("", field)); }) -
+          fields.begin();
+      if (index > 0 && index < fields.size() && is_address_column(index, separator)) {
+        throw InputError(
+            "the row may be a comment or an entry; put a space after its {}, or its first cell in "
+            "quotes",
+            line[0]);
+      }
+    }
+    return false;
+  }
+
   // Call this after the last row.
   void check_end() const {
     if (!has_entry_) check_no_commented_entry();
   }
 
  private:
+  // Whether a header names the column at `index` as that of the addresses.
+  bool is_address_column(size_t index, char separator) const {
+    if (has_entry_) return has_columns() && index == first_address_index_;
+    return std::ranges::any_of(preamble_, [&](std::string_view row) {
+      const std::vector<std::string> names = take_fields(row, separator);
+      return index < names.size() && is_address_column_name(names[index]);
+    });
+  }
+
   void check_no_commented_entry() const {
     if (!has_commented_entry_) return;
     throw InputError(
@@ -228,7 +259,8 @@ void visit_text_rows(std::string_view text, std::string_view source_name,
   for (size_t line_number = 1; !text.empty();) {
     std::string_view remaining = text;
     try {
-      if (!is_list_comment(take_line(remaining))) {
+      const std::string_view line = take_line(remaining);
+      if (!is_list_comment(line) || reader.is_marked_row(line)) {
         remaining = text;
         if (!handle_row(reader.take_row(remaining))) return;
       }

@@ -27,7 +27,8 @@ Keys read_keys(pugi::xml_node root) {
   for (const pugi::xml_node key : root.children("key")) {
     const std::string_view name = get_attribute(key, "attr.name");
     if (is_label_attribute(name)) keys.label_ids.insert(get_attribute(key, "id"));
-    if (is_weight_attribute(name) && get_attribute(key, "for") != "node") {
+    const std::string_view domain = get_attribute(key, "for");
+    if (is_weight_attribute(name) && (domain.empty() || domain == "edge" || domain == "all")) {
       keys.weight_keys.push_back(key);
     }
   }

@@ -65,11 +65,15 @@ void check_no_total_row(const std::vector<std::array<std::string, 2>>& links,
   const auto is_total_link = [](const auto& names) {
     constexpr std::array kTotalNames = {"total", "totals", "grand_total", "subtotal",
                                         "sum",   "summe",  "gesamt"};
-    return std::ranges::count(kTotalNames, normalize_name(names[0])) > 0;
+    return std::ranges::count(kTotalNames, normalize_name(names[0].substr(0, names[0].find(':')))) >
+           0;
   };
   std::unordered_set<std::string_view> other_names;
   for (const auto& names : links) {
     if (!is_total_link(names)) other_names.insert(names.begin(), names.end());
+  }
+  for (const auto& [source, target] : links) {
+    if (other_names.contains(target)) other_names.insert(source);
   }
   for (const auto& [source, target] : links) {
     if (other_names.empty() || other_names.contains(source) || other_names.contains(target))

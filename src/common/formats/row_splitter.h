@@ -13,6 +13,10 @@ inline constexpr size_t kMaxRowBytes = size_t{1} << 20;
 
 // True for an empty line, a comment and a Markdown code fence.
 bool is_ignored_line(std::string_view line);
+// Such as #REF!, #¡REF!, #NAAM? or LibreOffice's Err:502.
+bool is_spreadsheet_error(std::string_view cell);
+// False for an ignored line, unless it is a row whose first formula failed.
+bool is_data_line(std::string_view line, char separator);
 
 // Splits the rows of a delimited table into fields, one line at a time.
 class RowSplitter {

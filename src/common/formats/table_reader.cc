@@ -20,29 +20,6 @@ namespace {
 constexpr size_t kMaxHeaderLineNumber = 100;
 constexpr size_t kMaxColumnCount = 1000;
 
-// What Excel and Google Sheets write for #N/A in common languages. Their other errors have one
-// form.
-constexpr std::string_view kUnavailableValueErrors[] = {"#N/A", "#NV", "#N/B", "#N/D", "#Н/Д"};
-
-// Such as #REF!, #¡REF!, #NAAM? or LibreOffice's Err:502.
-bool is_spreadsheet_error(std::string_view cell) {
-  constexpr std::string_view kCodePrefix = "Err:";
-  if (cell.starts_with(kCodePrefix) && cell.size() == kCodePrefix.size() + 3) {
-    return cell.find_first_not_of("0123456789", kCodePrefix.size()) == cell.npos;
-  }
-  const auto is_prose = [](char byte) { return byte == ' ' || (byte >= 'a' && byte <= 'z'); };
-  return cell.starts_with('#') &&
-         (std::ranges::count(kUnavailableValueErrors, cell) > 0 ||
-          (cell.size() > 2 && (cell.ends_with('!') || cell.ends_with('?')) &&
-           std::ranges::none_of(cell, is_prose)));
-}
-
-// A row whose first formula failed only resembles a comment.
-bool is_data_line(std::string_view line, char separator) {
-  return !is_ignored_line(line) ||
-         is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator))));
-}
-
 struct Layout {
   char separator = ',';
   size_t header_line_number = 0;                     // 0 if there is no header.

@@ -20,6 +20,28 @@ std::string read_list(std::string_view text, std::string_view column = "") {
   return entries.substr(1);
 }
 
+TEST(AddressListTest, RowThatResemblesACommentIsReadOrRefused) {
+  const std::string both = read_list("192.0.2.1\n192.0.2.2\n");
+  EXPECT_EQ(read_list("owner,ip\n#N/A,192.0.2.1\nb,192.0.2.2\n"), both);
+  EXPECT_EQ(read_list("owner;ip\na;192.0.2.1\n#REF!;192.0.2.2\n"), both);
+  for (const char* text : {"ticket,ip\n#4711,192.0.2.1\nb,192.0.2.2\n", "note,ip\n!new,192.0.2.1\n",
+                           "note\tip\na\t192.0.2.1\n%b\t192.0.2.2\n"}) {
+    EXPECT_NE(read_list(text).find("may be a comment or an entry"), std::string::npos) << text;
+  }
+  for (const char* text : {"note,ip\n# a,192.0.2.3\n\"#1\",192.0.2.1\nb,192.0.2.2\n",
+                           "ip,note\n#192.0.2.3,a\n192.0.2.1,a\n#192.0.2.4,b\n192.0.2.2,b\n",
+                           "#Source,192.0.2.3\n192.0.2.1\n!see,192.0.2.4\n192.0.2.2\n"}) {
+    EXPECT_EQ(read_list(text), both) << text;
+  }
+}
+
+TEST(AddressListTest, OnlyTheLengthOfAPrefixExtendsAnAddress) {
+  for (const std::string name : {"content_length", "Packet Len"})
+    EXPECT_EQ(read_list("ip," + name + "\n192.0.2.7,0\n"), read_list("192.0.2.7")) << name;
+  for (const std::string name : {"len", "Prefix Length", "pfx_len", "ip.network.length"})
+    EXPECT_EQ(read_list("ip," + name + "\n192.0.2.7,24\n"), "192.0.2.0/24") << name;
+}
+
 TEST(AddressListTest, ReadsEveryNotationOfOneNetwork) {
   for (const char* text : {
            "203.0.113.0/24",

@@ -100,6 +100,10 @@ TEST_F(NetworkFiles, WeightTakesPrecedenceOverCost) {
         R"(<graphml><key id="c" attr.name="cost"/><key id="w" attr.name="weight"/><graph>
            <node id="a"/><node id="b"/><edge source="a" target="b"><data key="c">9000</data>
            <data key="w">10</data></edge></graph></graphml>)",
+        R"(<graphml><key id="w" for="graph" attr.name="weight"><default>9</default></key>
+           <key id="m" for="edge" attr.name="metric"/><graph><node id="a"/><node id="b"/>
+           <edge source="a" target="b"><data key="m">10</data></edge></graph></graphml>)",
+        "source,target,weight\na,b,10\nsum,b,1\nsum,c,1\n",
         "source,target,cost,weight\nTotal,b,9000,10\nb,c,1,1\n"}) {
     EXPECT_EQ(read_topology(write_input(text)).find_link(0, 1)->weight, 10) << text;
   }
@@ -121,6 +125,7 @@ TEST_F(NetworkFiles, InvalidTopologiesNameTheCause) {
            {"graph [ node [ id 1 ] edge [ source 1 target 2 ] ]", "undefined node \"2\""},
            {"source|target|weight\na|b|10.000\nb|c|1.000.000\n", ":3: \"10.000\" is ambiguous"},
            {"source,target,weight\na,b,1\nTotal,all,1\n", "is a total and not a link"},
+           {"source,target,weight\na,b,1\nTotal:,2,2\n", "is a total and not a link"},
            {"graph [ edge [ cost 1 metric 2 ] ]", "both cost 1 and metric 2"},
            {"<html/>", "expected a <graphml> element"},
            {R"({"nodes": [1], "links": []})", "node 0 must be an object"},
