@@ -1,11 +1,17 @@
-# Bug 952: a report is final before a fenced router's kept records arrive
+# Bug 952: a report was final before a fenced router's kept records arrived
 
-- **Found by** the history checker that the core tester (a model) wrote, in one of three runs of 99 epochs with about 50 faults each. The other two passed.
-- **How it showed:** A router was cut off for 14 epochs and fenced. Reports of four of those epochs were `is_final` with about 230 records, and later had about 320.
-  They were not `is_complete`, and no check of a bill or a coverage figure failed.
-- **Cause, by reading:** `is_final` does not await a fenced router. Since the fix of bug 102, its records are kept if the others cannot take over its whole share.
-- **Fix:** None yet. It should await a fenced router whose batches are not refused.
-- **Test:** None yet.
+**Found by:** the history checker that the core tester (a model) wrote, in one of three runs of 99 epochs with about 50 faults each.
+
+**Symptom:** A router was cut off for 14 epochs and fenced. Reports of four of those epochs were `is_final` with about 230 records, and later had about 320.
+
+**Cause:** `is_final` did not await a fenced router, although no fence refuses all of its records.
+
+**Fix:** It awaits that router's manifest, which follows its batches even if some are refused.
+
+**Test:** `CompletenessTest.ReportIsNotFinalBeforeAFencedRouterHasUploadedWhatNoFenceRefuses`, which failed before the fix.
+
+**Cost:** While a router is fenced, reports become final after 10 epochs, as with any absent router. They are published as early as before.
 
 In the same run, a router's disk was wiped while one shard was cut off. The reports of four epochs then had a `no_manifest` gap, and a `record_count` below
-the records that the other shard held (179 of 230). That understates, and was not examined further.
+the records that the other shard held (179 of 230). A report counts the records that manifests list, and the wipe destroyed the manifests
+that were waiting for the cut-off shard. So the count understates, with a gap that says why. This is from reading the code.

@@ -175,8 +175,12 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
       std::ranges::none_of(snapshot.objects, [&](const StoredObject& object) {
         return object.id.kind == ObjectKind::kRoutingHistory && object.id.epoch == snapshot.epoch;
       });
-  summary_.set_is_final(std::ranges::none_of(recordings_.gaps, is_delivery_gap, &pb::Gap::reason) &&
-                        !awaits_history);
+  // A fenced router uploads the records that no fence refuses, and then a manifest.
+  const auto awaits_records = [&](const pb::Gap& gap) {
+    return gap.reason() == pb::Gap::FENCED ? !recordings_.routers[gap.router()].has_manifest
+                                           : is_delivery_gap(gap.reason());
+  };
+  summary_.set_is_final(std::ranges::none_of(recordings_.gaps, awaits_records) && !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);
   summary_.set_has_misdated_records(std::ranges::any_of(
       snapshot.objects,

@@ -74,6 +74,19 @@ TEST_F(CompletenessTest, PortReadingsDoNotCompleteAFencedEpoch) {
   EXPECT_FALSE(read_totals().is_complete);
 }
 
+TEST_F(CompletenessTest, ReportIsNotFinalBeforeAFencedRouterHasUploadedWhatNoFenceRefuses) {
+  pb::Manifest replacement;
+  replacement.set_format_version(transit_manifest.format_version());
+  replacement.add_port_readings();
+  inputs.manifests.erase(1);
+  inputs.save_objects(store);
+  store.write_quorum({{.epoch = kEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  EXPECT_FALSE(summaries.get_summary(kEpoch)->is_final());
+  store.write_quorum(
+      {{kEpoch, ObjectKind::kManifest, 1, 1, 1}, SharedBytes(replacement.SerializeAsString())});
+  EXPECT_TRUE(summaries.get_summary(kEpoch)->is_final());
+}
+
 TEST_F(CompletenessTest, PortReadingsThatReplaceAManifestDoNotCompleteAnEpoch) {
   pb::Manifest replacement;
   replacement.set_format_version(transit_manifest.format_version());
