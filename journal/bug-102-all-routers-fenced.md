@@ -10,16 +10,14 @@ had taken its ranges.
 
 - No fence starts while more than half of the routers that own ranges are unreachable. The timeout restarts afterwards.
 - A router encodes the records that no other router can replace in batches of their own, which no fence refuses.
-- A fence refuses the other batches only if the takeover is proven for the whole epoch and the plan has no gap. See
-  [921](bug-921-fence-on-one-shard.md).
+- A fence refuses the other batches only if the takeover is proven for the whole epoch. See
+  [921](bug-921-fence-on-one-shard.md) and [108](bug-108-fence-lapses-without-leader.md).
 
 **Tests:** `ControllerTest.FencesNoRouterWhileMostAreUnreachableOrReconnecting`,
-`ControllerTest.RefusesNoBatchesIfAPathHasOnlyFencedRouters`, `FenceTest.IncompleteFenceRefusesNothing` and
+`ControllerTest.RefusesNoBatchesIfAPathHasOnlyUnreachableRouters`, `FenceTest.IncompleteFenceRefusesNothing` and
 `RouterTest.FlowsThatPassNoOtherRouterHaveBatchesThatNoFenceRefuses`. All failed before their fixes.
 
-**Cost and limits:** A router with local or discarded flows uploads more batches. Routers of 0.5.0 do not separate them. Under
-a plan with a gap, a cut-off router's raw records duplicate its neighbors'; merge flags them. A router cannot tell which
-records those are, because it does not know a flow's path.
+**Cost:** A router with local or discarded flows uploads more batches. Routers of 0.5.0 do not separate them.
 
-**Rejected:** Not fencing in that case would leave a dead router's share unrecorded for good. Filtering a refused batch into a
+**Rejected:** Filtering a refused batch into a
 new one could count flows twice if one replica had stored the original.

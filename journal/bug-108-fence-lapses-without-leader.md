@@ -1,9 +1,26 @@
-# Bug 108: A fence lapsed without a leader
+# Bug 108: A fenced router's share was saved twice
 
 **Found by:** the history tester (a model). From the third epoch without a leader, a third of all flows was saved twice.
 
-**Cause:** Only the leader renewed fences, while the version that had moved the ranges stayed in force.
+**Cause:** Only the leader renewed fences, while the version that had moved the ranges stayed in force. Then the fix of
+[102](bug-102-all-routers-fenced.md) kept a fenced router's records under every plan that expected a loss, although its
+ranges had moved. That fix also weakened promise 5, whose wording is restored.
 
-**Fix and cost:** Collectors write the fences; see [921](bug-921-fence-on-one-shard.md).
+**Fix:** Collectors write the fences; see [921](bug-921-fence-on-one-shard.md). A share moves whole or not at all. The leader
+checks each plan for hashes of the router that have no other owner on a path. It publishes no such fence, and ends an
+existing one by giving the former ranges back. The expected coverage no longer decides anything.
 
-**Test:** `ControllerTest.FenceLastsWithoutLeader`, which failed before the fix.
+**Tests:** `ControllerTest.FenceLastsWithoutLeader`, `RefusesNoBatchesIfAPathHasOnlyUnreachableRouters` and
+`ShareMovesWholeAlthoughItOverflowsTheOtherTables` failed before their fixes. `FenceIsSuspendedWhileNoOtherRouterCanOwnAPartOfTheShare`
+was written after the fix.
+
+**Cost:** Versions have two new fields. If the plan leaves hashes unassigned, as under a lasting overload, a dead router's
+share stays a gap, of which 0.5.0 regained a part. A key rotation then waits until the router returns or is retired. Each rejected
+attempt takes one solve. Where the new owners overflow, the fenced router's records of the flows that they refuse are refused
+too, as in 0.5.0.
+
+**Rejected:** Refusing only the moved ranges. One hash of one context can have a new owner on some paths and none on others, and a router does not
+know a flow's path. Requiring a plan without overflow would have left a gap of 78% on some paths of the test, instead of 14%.
+
+**Open:** Both sets of records are saved for the one epoch in which a fence is suspended, and for epochs in whose second
+half a shard has no quorum, so that it saves no fence. Merge removes the duplicates.

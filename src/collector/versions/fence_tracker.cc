@@ -7,8 +7,6 @@
 namespace flowstitch::collector {
 namespace {
 
-constexpr double kMinCompleteCoverage = 1 - 1e-6;  // Allows for rounding.
-
 bool is_router_fenced(const pb::VersionInfo& info, uint32_t router) {
   return std::ranges::binary_search(info.fenced_routers(), router);
 }
@@ -37,10 +35,9 @@ std::vector<ObjectId> FenceTracker::list_fences(std::span<const VersionPointer> 
   std::vector<ObjectId> ids;
   if (active.empty()) return ids;
   for (const uint32_t router : active.back()->get_info().fenced_routers()) {
-    // A plan with a gap may leave flows of which the fenced router has the only record.
     const auto replaces_router = [&](const VersionPointer& version) {
       return is_router_fenced(version->get_info(), router) &&
-             version->get_info().min_coverage() >= kMinCompleteCoverage;
+             !std::ranges::binary_search(version->get_info().unreplaced_routers(), router);
     };
     const auto takeover = takeover_times_us_.find(router);
     const bool is_complete = takeover != takeover_times_us_.end() &&

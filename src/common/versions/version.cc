@@ -2,6 +2,8 @@
 
 #include <zstd.h>
 
+#include <algorithm>
+
 #include "common/base/error.h"
 #include "common/protocol/message.h"
 
@@ -27,6 +29,13 @@ std::string decompress_tables(const std::string& frame) {
 const pb::RangeTable& Version::get_table(RouterId router) const {
   return router < tables.routers_size() ? tables.routers(router)
                                         : pb::RangeTable::default_instance();
+}
+
+const pb::RangeTable& Version::get_held_table(RouterId router) const {
+  const auto& fenced = get_info().fenced_routers();
+  const auto index = static_cast<int>(std::ranges::find(fenced, router) - fenced.begin());
+  return index < std::min(fenced.size(), tables.former_tables_size()) ? tables.former_tables(index)
+                                                                      : get_table(router);
 }
 
 std::string compress_tables(const pb::RangeTables& tables) {

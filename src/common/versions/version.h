@@ -20,6 +20,9 @@ struct Version {
   uint32_t get_number() const { return header.info().version(); }
   // Empty for a router that joined the deployment after this version.
   const pb::RangeTable& get_table(RouterId router) const;
+  // What `router` may record without having received this version: its former ranges if it is
+  // fenced, else get_table(router).
+  const pb::RangeTable& get_held_table(RouterId router) const;
 };
 
 using VersionPointer = std::shared_ptr<const Version>;

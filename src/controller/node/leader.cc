@@ -141,10 +141,25 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
                     : contains_router(current->get_info().drained_routers(), router));
     const bool is_fenced = fencing_.should_fence(now_us, router);
     if (is_drained) proposal.info.add_drained_routers(router);
-    if (is_fenced) proposal.info.add_fenced_routers(router);
+    if (is_fenced) add_fence(router, proposal);
     if (!can_change && !is_drained && !is_fenced) proposal.info.add_frozen_routers(router);
     const RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
     proposal.request.modes.push_back(is_drained || is_fenced ? RouterMode::kExcluded : mode);
+  }
+}
+
+void Leader::add_fence(RouterId router, Proposal& proposal) const {
+  const Version& current = *proposal.request.current;
+  proposal.info.add_fenced_routers(router);
+  // A router that misses a key rotation records hashes that no range under the next key describes.
+  const bool can_reinstate =
+      !config_.retired_routers.contains(router) &&
+      get_last_key_id(current.get_info().hash_keys()) == get_last_key_id(proposal.info.hash_keys());
+  proposal.request.former_tables[router] =
+      can_reinstate ? current.get_held_table(router) : pb::RangeTable();
+  if (!contains_router(current.get_info().fenced_routers(), router) &&
+      !contains_router(get_newest_info().fenced_routers(), router)) {
+    proposal.request.fence_candidates.push_back(router);
   }
 }
 
@@ -276,6 +291,12 @@ uint32_t Leader::choose_version_number() const {
 
 std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& proposal,
                                                 PlanResult result) {
+  for (const RouterId router : result.rejected_candidates) {
+    log_warning("not fencing router {}: the other routers cannot take over all of its ranges",
+                config_.topology.router_names[router]);
+    fencing_.restart_timeout(now_us, router);
+  }
+  if (!result.rejected_candidates.empty()) return std::nullopt;
   last_result_ = std::move(result);
   if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version()) {
     return std::nullopt;
@@ -311,6 +332,7 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);
   info.set_moved_share(last_result_.moved_share);
+  for (const RouterId router : last_result_.unreplaced_routers) info.add_unreplaced_routers(router);
 
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   stored.set_oldest_version(versions.empty() ? info.version() : versions.front()->get_number());

@@ -46,6 +46,7 @@ class Leader {
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
+  void add_fence(RouterId router, Proposal& proposal) const;
   const pb::HashKeySchedule& find_latest_hash_keys() const;
   bool is_behind_routers() const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <utility>
 
 #include "common/base/invariant.h"
 #include "common/base/log.h"
+#include "common/protocol/fence.h"
+#include "common/protocol/range_table.h"
 #include "controller/estimation/context_join.h"
 
 namespace flowstitch::controller {
@@ -52,6 +55,26 @@ double compute_rerouted_share(std::span<const ContextLoad> before,
     total_count += load.flow_count;
   });
   return moved_count / total_count;
+}
+
+// The ranges whose records the fences of `request` would refuse.
+RangeAssignment list_fenced_ranges(const PlanRequest& request) {
+  RangeAssignment ranges;
+  for (const auto& [router, table] : request.former_tables)
+    std::ranges::move(decode_range_table(router, table), std::back_inserter(ranges));
+  std::erase_if(ranges, [](const auto& entry) { return is_exempt_from_fences(entry.context); });
+  return ranges;
+}
+
+// The former ranges of the routers whose fence ends while they are still unreachable.
+RangeAssignment list_reinstated_ranges(const PlanRequest& request) {
+  RangeAssignment ranges;
+  for (const RouterId router : request.current->get_info().fenced_routers()) {
+    if (request.modes[router] != RouterMode::kFrozen) continue;
+    std::ranges::move(decode_range_table(router, request.current->get_held_table(router)),
+                      std::back_inserter(ranges));
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -167,31 +190,39 @@ SolveRequest Replanner::make_solve_request(const PlanRequest& request, const Con
 PlanResult Replanner::update_plan(const PlanRequest& request) {
   const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
-  if (!request.current) return plan_first_version(make_network(request, traffic));
+  if (!request.current) return plan_first_version(request, make_network(request, traffic));
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
-  const SolveSchedule::DueStep due = schedule_.take_due_step(request.now_us, request.delivery_us);
+  // A plan with fence candidates may be rejected, so it leaves the due step to the next request.
+  const SolveSchedule::DueStep due =
+      request.fence_candidates.empty()
+          ? schedule_.take_due_step(request.now_us, request.delivery_us)
+          : SolveSchedule::DueStep();
   const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
   const bool is_for_boundary = is_decision_due || request.needs_boundary;
+  const RangeAssignment& assignment = held_ranges_.get_assignment(request.current);
+  RangeAssignment reinstated = list_reinstated_ranges(request);
+  if (!reinstated.empty()) reinstated = unite_assignments(assignment, reinstated);
   ControlInput input{make_network(request, traffic),
                      make_forecast(request, traffic, is_for_boundary),
-                     held_ranges_.get_assignment(request.current), held_ranges_.get_union(),
+                     reinstated.empty() ? assignment : reinstated, held_ranges_.get_union(),
                      was_lossless_recently(request.now_us)};
   if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
   PlanResult result = choose_plan(request, input, is_decision_due);
+  if (!result.rejected_candidates.empty()) return result;
   result.is_for_boundary = is_for_boundary;
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
     result.solve = make_solve_request(request, input, due);
     target_routes_ = routes_;
   }
-  if (request.needs_version && !result.tables) set_tables(request.current->tables, result);
+  if (request.needs_version && !result.tables) set_tables(request, assignment, result);
   if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
   result.needed_budgets = needed_budgets_;
   return result;
 }
 
-PlanResult Replanner::plan_first_version(const PlanInput& network) {
+PlanResult Replanner::plan_first_version(const PlanRequest& request, const PlanInput& network) {
   Planner planner(config_.planner);
   const RangeAssignment assignment =
       config_.demands.empty() ? planner_.plan_unknown_traffic(network)
@@ -202,6 +233,7 @@ PlanResult Replanner::plan_first_version(const PlanInput& network) {
   has_unplanned_links_ = false;
   const Forecast forecast = make_steady_forecast(network);
   return make_result(
+      request,
       {assignment, planner_.assess_current_plan({network, forecast, assignment, assignment})},
       VersionCause::kInitial);
 }
@@ -295,6 +327,15 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
   const bool is_accepted =
       has_new_owners || needs_repair || pays_for_version(request, input, improvement);
   current = std::move(improvement.current);
+  const VersionCause cause = has_unplanned_links_   ? VersionCause::kTopology
+                             : current.has_overflow ? VersionCause::kLoad
+                                                    : VersionCause::kImprovement;
+  PlanResult result = is_accepted ? make_result(request, improvement.plan, cause)
+                                  : PlanResult{.evaluation = current.evaluation};
+  std::vector<RouterId> rejected;
+  std::ranges::set_intersection(request.fence_candidates, result.unreplaced_routers,
+                                std::back_inserter(rejected));
+  if (!rejected.empty()) return {.rejected_candidates = std::move(rejected)};
   if (needs_search) {
     const PlanAssessment& chosen = is_accepted ? improvement.plan.assessment : current;
     last_solve_us_ = request.now_us;
@@ -306,25 +347,29 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
         chosen.is_lossless() || (improvement.is_converged && !is_target_outdated) || !is_accepted;
     has_recent_fit_ = true;
   }
-  if (!is_accepted) return {.evaluation = std::move(current.evaluation)};
-  if (std::exchange(has_unplanned_links_, false))
-    return make_result(improvement.plan, VersionCause::kTopology);
-  return make_result(improvement.plan,
-                     current.has_overflow ? VersionCause::kLoad : VersionCause::kImprovement);
+  has_unplanned_links_ = false;
+  return result;
 }
 
-PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) const {
+PlanResult Replanner::make_result(const PlanRequest& request, const AssessedPlan& plan,
+                                  VersionCause cause) const {
   CHECK_INVARIANT(!plan.assessment.needs_repair,
                   "the ranges of a plan with cause {} overlap on a planned path",
                   get_cause_name(cause));
   PlanResult result{.move_cause = cause,
                     .moved_share = plan.assessment.moved_share,
                     .evaluation = plan.assessment.evaluation};
-  set_tables(encode_assignment(plan.assignment, config_.get_router_count()), result);
+  set_tables(request, plan.assignment, result);
   return result;
 }
 
-void Replanner::set_tables(pb::RangeTables tables, PlanResult& result) const {
+void Replanner::set_tables(const PlanRequest& request, const RangeAssignment& assignment,
+                           PlanResult& result) const {
+  pb::RangeTables tables = encode_assignment(assignment, config_.get_router_count());
+  for (const auto& [router, table] : request.former_tables) *tables.add_former_tables() = table;
+  const RangeAssignment fenced_ranges = list_fenced_ranges(request);
+  if (!fenced_ranges.empty() && result.evaluation.min_coverage < kFullCoverage)
+    result.unreplaced_routers = planner_.find_unreplaced_routers(assignment, fenced_ranges);
   *tables.mutable_routes() = routes_->update;
   result.compressed_tables = compress_tables(tables);
   result.tables = std::move(tables);

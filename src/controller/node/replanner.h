@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -38,7 +39,9 @@ struct PlanRequest {
   bool needs_version = false;    // Otherwise a plan is returned only if it pays for a version.
   bool may_keep_ranges = false;  // The ranges of `current` agree with `modes`.
   bool needs_boundary = false;   // No cutover is possible before the next epoch boundary.
-  std::shared_ptr<const RangeAssignment> target;  // The last result of the background solver.
+  std::shared_ptr<const RangeAssignment> target;     // The last result of the background solver.
+  std::map<RouterId, pb::RangeTable> former_tables;  // Of every router that the version fences.
+  std::vector<RouterId> fence_candidates;  // Those of them that no active version fences yet.
 };
 
 struct PlanResult {
@@ -50,6 +53,9 @@ struct PlanResult {
   std::optional<SolveRequest> solve;   // For the background solver.
   PlanEvaluation evaluation;           // Of the new assignment, or else of the current one.
   std::vector<double> needed_budgets;  // For full coverage, indexed by RouterId; may be empty.
+  std::vector<RouterId> unreplaced_routers;  // As in VersionInfo.
+  // The fence candidates that the plan does not replace. If there are any, `tables` is absent.
+  std::vector<RouterId> rejected_candidates;
 };
 
 class Replanner {
@@ -72,7 +78,7 @@ class Replanner {
                          bool is_for_boundary) const;
   SolveRequest make_solve_request(const PlanRequest& request, const ControlInput& input,
                                   SolveSchedule::DueStep due) const;
-  PlanResult plan_first_version(const PlanInput& network);
+  PlanResult plan_first_version(const PlanRequest& request, const PlanInput& network);
   void update_history(const PlanRequest& request, const PlanEvaluation& evaluation);
   bool was_lossless_recently(int64_t now_us) const;
   bool has_lasting_overload(int64_t now_us) const;
@@ -82,8 +88,10 @@ class Replanner {
   bool is_solve_due(const PlanRequest& request, const PlanAssessment& current) const;
   PlanResult choose_plan(const PlanRequest& request, const ControlInput& input,
                          bool is_decision_due);
-  PlanResult make_result(const AssessedPlan& plan, VersionCause cause) const;
-  void set_tables(pb::RangeTables tables, PlanResult& result) const;
+  PlanResult make_result(const PlanRequest& request, const AssessedPlan& plan,
+                         VersionCause cause) const;
+  void set_tables(const PlanRequest& request, const RangeAssignment& assignment,
+                  PlanResult& result) const;
   void update_budget_advice(int64_t now_us, const PlanInput& network,
                             const PlanEvaluation& evaluation);
   DeadlineCheck start_deadline(int64_t duration_us) const;

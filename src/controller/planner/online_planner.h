@@ -56,6 +56,9 @@ class OnlinePlanner {
   PlanImprovement improve_plan(const ControlInput& input, const StageTimer& start_stage);
   // Like improve_plan, but it changes only what removes the overlaps and fills the resulting gaps.
   PlanImprovement remove_overlaps(const ControlInput& input);
+  // The routers, ascending, of whose `former` ranges `assignment` lacks a part on some path.
+  std::vector<RouterId> find_unreplaced_routers(const RangeAssignment& assignment,
+                                                const RangeAssignment& former) const;
 
  private:
   class PlanSelection;

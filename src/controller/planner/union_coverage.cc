@@ -1,6 +1,7 @@
 #include "controller/planner/union_coverage.h"
 
 #include <algorithm>
+#include <set>
 
 #include "common/base/hash_ranges.h"
 #include "controller/planner/overlap.h"
@@ -8,22 +9,29 @@
 namespace flowstitch::controller {
 namespace {
 
+// Sets, for each vertex, the slices that have no owner on some path from it to `target`.
+void compute_uncovered_masks(const ContextGraph& graph, RouterId target,
+                             std::span<const uint64_t> masks,
+                             std::vector<uint64_t>& uncovered_masks) {
+  uncovered_masks.assign(graph.get_vertex_count(), 0);
+  uncovered_masks[graph.get_egress_vertex(target)] = ~uint64_t{0};
+  for (const ContextId id : graph.get_contexts_toward(target)) {
+    const ContextArc arc = graph.get_arc(id);
+    uncovered_masks[arc.tail] |= uncovered_masks[arc.head] & ~masks[id];
+  }
+}
+
 // Both kinds of matrix are indexed by target * router_count + source.
 std::vector<double> compute_uncovered_shares(const ContextGraph& graph,
                                              std::span<const HashRanges> ranges) {
   const size_t router_count = graph.get_router_count();
   std::vector<double> shares(router_count * router_count);
-  std::vector<uint64_t> uncovered_masks(graph.get_vertex_count());
+  std::vector<uint64_t> uncovered_masks;
   HashRanges uncovered_ranges;
   for (const SliceGroup& group : SliceGroup::list_groups(ranges)) {
     const std::vector<uint64_t> masks = group.compute_masks(ranges);
     for (const RouterId target : graph.get_endpoints().edge_routers) {
-      std::ranges::fill(uncovered_masks, 0);
-      uncovered_masks[graph.get_egress_vertex(target)] = ~uint64_t{0};
-      for (const ContextId id : graph.get_contexts_toward(target)) {
-        const ContextArc arc = graph.get_arc(id);
-        uncovered_masks[arc.tail] |= uncovered_masks[arc.head] & ~masks[id];
-      }
+      compute_uncovered_masks(graph, target, masks, uncovered_masks);
       for (const RouterId source : graph.get_endpoints().edge_routers) {
         const uint64_t mask = uncovered_masks[graph.get_ingress_vertex(source)];
         if (mask == 0) continue;
@@ -73,6 +81,34 @@ UnionCoverage compute_union_coverage(const PlanningProblem& problem,
     missing_flow_count += flow_counts[pair] * uncovered_shares[pair];
   }
   return {minimum, std::max(minimum, 1 - missing_flow_count / problem.total_flow_count)};
+}
+
+std::vector<RouterId> list_unreplaced_routers(const ContextGraph& graph, RangesByContext ranges,
+                                              const RangesByContext& former_ranges) {
+  // Both sets of ranges need the same slices.
+  const size_t former_offset = ranges.size();
+  ranges.insert(ranges.end(), former_ranges.begin(), former_ranges.end());
+  std::set<RouterId> routers;
+  std::vector<uint64_t> downstream_masks;
+  std::vector<uint64_t> upstream_masks;
+  for (const SliceGroup& group : SliceGroup::list_groups(ranges)) {
+    const std::vector<uint64_t> masks = group.compute_masks(ranges);
+    for (const RouterId target : graph.get_endpoints().edge_routers) {
+      compute_uncovered_masks(graph, target, masks, downstream_masks);
+      upstream_masks.assign(graph.get_vertex_count(), 0);
+      for (const RouterId source : graph.get_endpoints().edge_routers)
+        upstream_masks[graph.get_ingress_vertex(source)] = ~uint64_t{0};
+      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
+      for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
+        const ContextArc arc = graph.get_arc(*id);
+        const uint64_t uncovered_mask = upstream_masks[arc.tail] & ~masks[*id];
+        upstream_masks[arc.head] |= uncovered_mask;
+        if ((uncovered_mask & downstream_masks[arc.head] & masks[former_offset + *id]) != 0)
+          routers.insert(graph.get_router(*id));
+      }
+    }
+  }
+  return {routers.begin(), routers.end()};
 }
 
 }  // namespace flowstitch::controller

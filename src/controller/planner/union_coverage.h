@@ -14,4 +14,9 @@ struct UnionCoverage {
 // bound. Pairs are weighted by PlanInput::demands, or by a gravity model if there are none.
 UnionCoverage compute_union_coverage(const PlanningProblem& problem, const RangesByContext& ranges);
 
+// The routers, ascending, with a hash in `former_ranges` that `ranges` leave without an owner on a
+// path through that hash's context.
+std::vector<RouterId> list_unreplaced_routers(const ContextGraph& graph, RangesByContext ranges,
+                                              const RangesByContext& former_ranges);
+
 }  // namespace flowstitch::controller

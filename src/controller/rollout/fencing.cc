@@ -47,26 +47,31 @@ void Fencing::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
 
 void Fencing::handle_tick(int64_t now_us) {
   const bool is_widespread = has_widespread_outage(now_us);
+  const std::vector<VersionPointer>& versions = rollout_.get_versions();
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
-    if (is_widespread || rollout_.is_reachable(now_us, router)) last_reachable_us_[router] = now_us;
+    if (is_widespread || rollout_.is_reachable(now_us, router) ||
+        (!versions.empty() && is_fenced(*versions.back(), router))) {
+      restart_timeout(now_us, router);
+    }
   }
 }
 
 bool Fencing::should_fence(int64_t now_us, RouterId router) const {
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   if (versions.empty()) return false;
-  if (!rollout_.is_reachable(now_us, router)) {
-    // A blocked rollout, such as that of the router's return, restores the oldest version.
-    return is_fenced(*versions.back(), router) ||
-           (is_fenced(*versions.front(), router) && rollout_.is_blocked(now_us)) ||
-           has_timed_out(now_us, router);
-  }
+  const bool is_reachable = rollout_.is_reachable(now_us, router);
+  // A blocked rollout, such as that of the router's return, restores the oldest version.
+  if (!is_reachable && is_fenced(*versions.front(), router) && rollout_.is_blocked(now_us))
+    return true;
+  const Version& newest = *versions.back();
+  if (!is_fenced(newest, router)) return !is_reachable && has_timed_out(now_us, router);
   // The last summary may be that of the preceding epoch.
   const Epoch last_epoch = last_leader_fence_epochs_[router];
   const Epoch epoch = config_.timing.get_epoch(now_us);
   const bool has_leader_fence = last_epoch == epoch || last_epoch == epoch + 1;
-  return is_fenced(*versions.back(), router) &&
-         (now_us < get_decision_us(now_us) || has_leader_fence);
+  const bool should_end =
+      is_reachable || std::ranges::binary_search(newest.get_info().unreplaced_routers(), router);
+  return !should_end || now_us < get_decision_us(now_us) || has_leader_fence;
 }
 
 // A version for the boundary defers all later ones, so it is planned as late as its delivery

@@ -16,6 +16,8 @@ class Fencing {
 
   void handle_summary(int64_t now_us, const pb::StoreSummary& summary);
   void handle_tick(int64_t now_us);
+  // Postpones the next attempt to fence `router`.
+  void restart_timeout(int64_t now_us, RouterId router) { last_reachable_us_[router] = now_us; }
 
   // Whether a version that is planned now fences `router`. A change of the result needs a cutover
   // at the next epoch boundary.
@@ -31,7 +33,7 @@ class Fencing {
   const RouterTracker& routers_;
   const Rollout& rollout_;
 
-  // Indexed by RouterId. A widespread outage counts as reachable time.
+  // Indexed by RouterId. A widespread outage and a fence count as reachable time.
   std::vector<int64_t> last_reachable_us_;
   std::vector<Epoch> last_manifest_epochs_;      // Indexed by RouterId.
   std::vector<Epoch> last_leader_fence_epochs_;  // The same, for fences of release 0.5.0.

@@ -136,7 +136,7 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
   return std::ranges::any_of(versions_, [&](const VersionPointer& other) {
     return ((holds_oldest && other == versions_.front()) || other->get_number() == acknowledged) &&
            (are_range_tables_equal(other->get_table(router), table) ||
-            (is_frozen && includes_ranges(router, other->get_table(router), table)));
+            (is_frozen && includes_ranges(router, other->get_held_table(router), table)));
   });
 }
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "common/base/hash_ranges.h"
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
 #include "tests/controller/model/model_cluster.h"
@@ -94,6 +95,25 @@ class ControllerTest : public testing::Test {
     cluster_->set_partitioned(kCoreNode, true);
     cluster_->run_epochs(6);
     ASSERT_TRUE(are_batches_refused(cluster_->get_epoch() - 1));
+  }
+
+  // Runs one epoch, and returns whether kCore's batches of it are refused. Its share must then be
+  // with the edge routers entirely, and otherwise not at all.
+  bool run_epoch_and_check_core_share() {
+    cluster_->run_epochs(0.75);
+    const bool is_refused = are_batches_refused(cluster_->get_epoch());
+    const auto get_ranges = [&](const Context& context) {
+      return cluster_->get_router(context.router).get_ranges(context);
+    };
+    for (const Demand& demand : make_config().demands) {
+      const HashRanges share = get_ranges({demand.source, kCore, demand.target});
+      const HashRanges others = unite_ranges(get_ranges({kNoRouter, demand.source, kCore}),
+                                             get_ranges({kCore, demand.target, kNoRouter}));
+      EXPECT_EQ(count_hashes(intersect_ranges(share, others)), is_refused ? count_hashes(share) : 0)
+          << "from " << demand.source << " to " << demand.target;
+    }
+    cluster_->run_epochs(0.25);
+    return is_refused;
   }
 
   void partition_role(Role role, bool is_partitioned) {
@@ -317,14 +337,39 @@ TEST_F(ControllerTest, RefusesNoBatchesWhileAShardPreventsTheRangesFromMoving) {
   }
 }
 
-TEST_F(ControllerTest, RefusesNoBatchesIfAPathHasOnlyFencedRouters) {
+TEST_F(ControllerTest, RefusesNoBatchesIfAPathHasOnlyUnreachableRouters) {
   for (const RouterId router : {kCore, kSource, kTarget}) {
     cluster_->set_partitioned({Role::kRouter, router}, true);
   }
   cluster_->run_epochs(7);
-  const Epoch epoch = cluster_->get_epoch() - 1;
-  EXPECT_TRUE(is_core_fenced(epoch));
-  for (const RouterId router : {kCore, kSource}) EXPECT_FALSE(are_batches_refused(epoch, router));
+  EXPECT_EQ(compute_min_coverage(), 1);
+  EXPECT_FALSE(run_epoch_and_check_core_share());
+  EXPECT_FALSE(are_batches_refused(cluster_->get_epoch() - 1, kSource));
+}
+
+TEST_F(ControllerTest, ShareMovesWholeAlthoughItOverflowsTheOtherTables) {
+  ControllerConfig config = make_config();
+  for (RouterId router = 0; router < kRouterCount; ++router)
+    config.record_budgets[router] = router < kCoreCount ? 130'000 : 15'000;
+  start_cluster(config);
+  cluster_->set_partitioned(kCoreNode, true);
+  cluster_->run_epochs(4);
+  EXPECT_TRUE(run_epoch_and_check_core_share());
+  EXPECT_LT(find_version("fence").value().min_coverage(), 1);
+}
+
+TEST_F(ControllerTest, FenceIsSuspendedWhileNoOtherRouterCanOwnAPartOfTheShare) {
+  fence_core();
+  for (const RouterId router : {kSource, kTarget})
+    request_drain(cluster_->get_etcd(), router, true);
+  cluster_->run_epochs(1);
+  EXPECT_FALSE(are_batches_refused(cluster_->get_epoch() - 1));
+  EXPECT_FALSE(run_epoch_and_check_core_share());
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "unreachable");
+  for (const RouterId router : {kSource, kTarget})
+    request_drain(cluster_->get_etcd(), router, false);
+  cluster_->run_epochs(4);
+  EXPECT_TRUE(run_epoch_and_check_core_share());
 }
 
 TEST_F(ControllerTest, RangesStayWithTheOtherRoutersIfAReturnIsSavedInAFencedEpoch) {
@@ -414,9 +459,11 @@ TEST_F(ControllerTest, NewLeaderMovesAlmostNothingUnderUnchangedLoad) {
     cluster_->run_epochs(2);
     const double planned_coverage =
         flow_count < 500'000 ? 1 : solve_offline(config, demands).min_coverage - 0.03;
+    double min_coverage = planned_coverage;
     const auto measure_shed_count_per_epoch = [&](double epoch_count) {
       const double initial_count = cluster_->sum_shed_counts();
-      EXPECT_GE(run_and_measure_coverage(epoch_count), planned_coverage);
+      const double coverage = run_and_measure_coverage(epoch_count);
+      EXPECT_GE(coverage, std::exchange(min_coverage, std::max(min_coverage, coverage)));
       return (cluster_->sum_shed_counts() - initial_count) / epoch_count;
     };
     const double former_shed_count = measure_shed_count_per_epoch(1);
@@ -511,6 +558,23 @@ TEST_F(ControllerTest, RotatesKeyOnlyOnceEveryRouterHoldsIt) {
   }
   EXPECT_EQ(find_version("key_rotation").value().next_key_version(),
             find_version("next_key").value().version());
+}
+
+TEST_F(ControllerTest, RotationWaitsForTheEndOfARolloutAndMovesNoRange) {
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    cluster_->get_router(router).add_hash_key(2);
+  }
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  run_without_gaps(0.03);
+  ASSERT_EQ(cluster_->get_status().versions_size(), 2);
+  request_hash_key(cluster_->get_etcd(), 2);
+  cluster_->run_epochs(1, [&] {
+    const pb::ControllerStatus status = cluster_->get_status();
+    if (status.versions(0).version() == 1) {
+      EXPECT_EQ(status.versions().rbegin()->hash_keys().next_key_id(), 0);
+    }
+  });
+  EXPECT_EQ(find_version("key_rotation").value().moved_share(), 0);
 }
 
 TEST_F(ControllerTest, RecoversVersionsFromCollectorsAfterEtcdLostThem) {
