@@ -72,6 +72,15 @@ The test's shaper now refills between packets instead of by its timer. Its asser
 
 Stopping the live tests at random for up to 250 ms found one more dependence on timing, in the test of removed filters: it reused one flow.
 
+**Seed 5** later labeled one delivered packet as discarded, in 1 of 12 unbatched runs on an overloaded host. Pauses alone did not reproduce it in 40 runs; pauses with random moves of the sender
+between CPUs did in 2 of 60. A reassembled IPv6 packet loses its identification, so two datagrams of one flow and size look alike. If their records were in different rings, the later departure
+could take the earlier arrival, which left none for the earlier departure. Departures are now decided in the order of their times, and 200 of 200 such runs pass.
+`DepartureMatcherTest.MatchesEqualDatagramsWhoseRecordsAreInDifferentRings` fails without that.
+
+**The test of SRv6 encapsulation** failed four of five runs under load. An encapsulated packet matched its arrival only within 10 ms, which an emulated, overloaded machine can exceed, as can a wait for a
+neighbor. That cause was found by reading; the failure was not reproduced. The limit is now 80 ms (`MatchesAnEncapsulatedPacketThatLeavesAfterSeveralTimerTicks`, which fails without it), and both cases
+passed once on Debian's kernel under load.
+
 Linux 7.3 drops a forwarded TCP aggregate with IPv6 destination options as `SKB_BAD_GSO`, unless byte 12 of the options looks like a TCP header
 length. Capture rightly labeled the test's packets as discarded. The test now sets that byte.
 

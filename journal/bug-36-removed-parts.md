@@ -8,4 +8,6 @@
 
 **Test:** `LiveManifestTest.StatesThePacketsThatItsRecordsLack` and `ReportTest.ReportsThePacketsForWhichARecordHadNoPart`.
 
+Both fail with the fix disabled.
+
 **Cost:** A long loop also gives that gap, although the removed packets are then repetitions. The count of a process that crashes is lost; its epoch has a gap for the restart.

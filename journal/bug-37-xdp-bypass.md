@@ -8,6 +8,8 @@
 
 **Test:** `LiveEvidence.AnXdpProgramInADriverIsAGapInTheFlowsAndThePort`.
 
+It fails with the fix disabled, and passes on Debian's kernel too.
+
 **Cost:** A program that passes every frame gives the gap too, because no counter proves that. Records and counts continue.
 
 **Still open:** A port on a bridge lacks what a flowtable takes from the bridge's members. It was not tried, and has no test, because the test kernel has no flowtables.

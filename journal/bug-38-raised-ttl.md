@@ -10,5 +10,7 @@ The review proposed a translation record with an unchanged key. That was rejecte
 
 **Test:** `LiveEvidence.ARouterReportsThatItRaisesTtlsOnlyInTransit` and `SampledMergeTest.CountsAPacketOnceWhoseTtlARouterRaisesBetweenTwoOwners`.
 
+Both fail with the fix disabled.
+
 **Cost:** With such a router, a flow that moves or alternates between routers has more `unproven_bytes` anywhere in the network, and merge examines every flow that continues from the previous epoch.
 A raise outside the routers, in a loop or together with NAT remains an [assumption](../docs/guarantees.md#assumptions).

@@ -17,6 +17,9 @@ Counting the outer packets instead of the inner ones would erase the bill of the
 **Test:** `LiveTunnel.ReportsTheRemoteEnd*`, `SecondKeysTest.CountsNoOuterHeaderBetweenARouterAndItsTunnelPeer`, and the case `vxlan_customer` of
 `test_live_forwarding.py`. The test kernel has only VXLAN and tun. For IPsec, a raw socket consumes the ESP packets instead of a security association.
 
+The tests of programs and IPsec fail with that rule disabled. A cluster with a UDP tunnel program on a tun interface billed 101,400 of 50,000 bytes before the fix, and exactly 50,000 after it.
+The original script and its control pass.
+
 **Cost:** A new optional field, which controllers and collectors of 0.5.0 ignore. Packets of `external` tunnels take the slow path of the process. On a router with a tun or tap interface,
 the traffic of its own servers, such as BGP and SSH, is unproven too, and the process reads the kernel's socket tables once per second. `byte_coverage` has both kinds of packets in its divisor, so it falls.
 

@@ -12,7 +12,7 @@ label, and packets after a transit NAT, still offset a loss, and the rule caused
 those that the queue refuses, and those for another link address than the forwarded packets have. A loss is limited to the packets that a later router may own.
 
 **Test:** `LiveSource.LinksCompareTheOwnPacketsThatReachTheNeighbor`, `LinksDoNotCompareMulticastOrWhatIsSentNearTheEndOfAnEpoch` and three cases of `LinkReadings`.
-They replace the two tests of the first fix.
+They replace the two tests of the first fix. The first two fail if the router omits its own packets and compares multicast.
 
 **Cost:** Each packet that the host sends or encapsulates takes 72 bytes of a ring and the slow path of the process. The egress filter compares one link address
 for each forwarded packet. Neither time was measured.

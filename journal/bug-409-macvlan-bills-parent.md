@@ -11,7 +11,7 @@ rejected, because a bond that balances by link address, or a redirecting filter,
 **Test:** `PortAttribution.AMacvlanWithAnotherPortOrANeighborDoesNotCountForItsParent` and two more. They fail with the fix disabled. The original script passes.
 
 An ipvlan has its parent's link address, so their frames cannot be separated. If the map gives it another port or a neighboring router, the parent's port is now stated as uncounted. With the parent's
-own port it counts once (`PortLayoutTest.ThePortOfAParentIsUncountedIfTheMapCountsItsIpvlanElsewhere`; the test kernel has no ipvlan).
+own port it counts once (`PortLayoutTest.ThePortOfAParentIsUncountedIfTheMapCountsItsIpvlanElsewhere`, which fails without the rule; the test kernel has no ipvlan).
 
 **Cost:** One more lookup for each frame of a parent with macvlans. The port of a parent with such an ipvlan has coverage 0.
 

@@ -16,6 +16,8 @@ that have a discard which the kernel did not report as a drop. All other discard
 **Test:** `SampledMergeTest.AddsThePacketsThatOneRouterForwardsAndDiscards`, `AddsThePacketsThatAQueueDropsAtOrBeforeTheFlowsOwner`, `LiveSource.APacketThatArrivesOnABridgeAndItsPortCountsOnce`,
 `LiveEvidence.OnlyADiscardThatTheKernelHasNotDroppedIsUncertain` and `LiveManifestTest.StatesNoDiscardsOfAResumedEpoch`.
 
+Each failed without its fix, and the original script passes. Relying on the drops revealed [bug 969](bug-969-dropped-segment-marks-other-packet.md).
+
 **Cost:** Merge rules of version 3. About 2 bytes of a manifest for each flow that the router consumes, and 32 KB at most. Rows can rise when a router's manifest follows its batches.
 
 **Still open:** Rows stay too low if the router crashed in the epoch, or if the flow, or one of the 1 in 16,384 that share its bucket, also has an uncertain discard

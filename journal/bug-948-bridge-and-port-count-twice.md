@@ -10,4 +10,6 @@
 
 A reviewer (a model) also found that a packet had no record if the captured port of a captured bridge dropped it. It is now a discard (`LiveEvidence.APacketThatTheCapturedPortOfACapturedBridgeDropsIsADiscard`).
 
+The tests of the old router and of the dropping port fail with their fixes disabled; only packets without a compact record had the second fault. The reviewer's script passes with a router of 0.5.0.
+
 **Cost:** Records of 0.5.0, and of an epoch with a crash, keep bug 417: their missing bytes are `unproven_bytes`.

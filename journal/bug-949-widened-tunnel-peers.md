@@ -15,4 +15,6 @@ a packet of another port with any UDP that the host sent; such a pair now needs 
 **Test:** `TranslatedPrefixesTest.KeepsEveryTunnelPeerInAFewBytesAndNoOtherPortOfTheirHosts`, `SecondKeysTest.CountsNoOuterHeaderBetweenARouterAndItsTunnelPeer` and
 `LiveTunnel.TakesNoOtherUdpForTheOuterPacketOfATunnelOnABridge`.
 
+All three fail with the ports ignored and the rule for bridges disabled. The reviewer's script passes.
+
 **Cost:** Beyond 16 peers of one socket, masqueraded traffic with that protocol and port to the hosts between them is unproven. For GRE, ESP and later fragments, that is all of the protocol without ports.

@@ -104,7 +104,9 @@ void DepartureMatcher::add_arrival(const CapturedPacket& packet) {
 void DepartureMatcher::add_departure(const CapturedPacket& packet) {
   Entry departure(packet);
   departure.sequence = next_sequence_++;
-  if (match_certain_arrival(departure)) return;
+  // A reassembled IPv6 packet has lost its identification, so its arrival may be one of several.
+  const bool is_ambiguous = packet.input_index == 0 && departure.summary.is_fragment;
+  if (!is_ambiguous && match_certain_arrival(departure)) return;
   departures_.push_back(departure);
   if (departures_.size() <= kMaxWaitingDepartureCount) return;
   decide_departure(departures_.front());
@@ -126,6 +128,11 @@ bool DepartureMatcher::try_match_departure(const CapturedPacket& packet, bool ne
 }
 
 void DepartureMatcher::expire_packets(int64_t expiry_us) {
+  // Of equal packets, a later departure must not take the only arrival that precedes an earlier
+  // one.
+  const auto get_time_us = [](const Entry& entry) { return entry.packet.time_us; };
+  if (!std::ranges::is_sorted(departures_, {}, get_time_us))
+    std::ranges::stable_sort(departures_, {}, get_time_us);
   std::erase_if(departures_,
                 [&](const Entry& departure) { return match_certain_arrival(departure); });
   // A departure is decided before the arrival that it may match expires.

@@ -144,5 +144,30 @@ TEST(DepartureMatcherTest, MatchesAnEncapsulatedPacketThatLeavesAfterSeveralTime
   }
 }
 
+// The kernel gives a reassembled IPv6 packet a new identification, so two of them look alike.
+TEST(DepartureMatcherTest, MatchesEqualDatagramsWhoseRecordsAreInDifferentRings) {
+  for (const char* sent_source : {"2001::1", "2001::9"}) {
+    int forwarded_count = 0;
+    DepartureMatcher matcher({[&](const auto&, const auto&) { ++forwarded_count; },
+                              [](const auto&) {}, [](const auto&, const auto&) {}});
+    uint16_t record_count = 0;
+    const auto add_first_fragment = [&](bool is_departure, uint32_t cpu, int64_t time_ms) {
+      Frame packet = build_packet(make_key(is_departure ? sent_source : "2001::1", "2001::2"), 300);
+      packet[7] -= is_departure;  // The hop limit.
+      CapturedPacket fragment = make_captured_packet(
+          fragment_packet(packet, ++record_count, 160).front(), time_ms * kMillisecondUs);
+      fragment.cpu = cpu;
+      fragment.buffer_tag = record_count;
+      is_departure ? matcher.add_departure(fragment) : matcher.add_arrival(fragment);
+    };
+    add_first_fragment(false, 0, 0);
+    add_first_fragment(true, 0, 50);
+    add_first_fragment(true, 1, 0);
+    add_first_fragment(false, 1, 50);
+    matcher.expire_packets(kSecondUs);
+    EXPECT_EQ(forwarded_count, 2) << sent_source;
+  }
+}
+
 }  // namespace
 }  // namespace flowstitch::router
