@@ -11,7 +11,10 @@ do.
 
 **Test:** `SpoolTest.BackwardStepOfTheRouterClockDropsNothing`, which failed before the fix.
 
-**Cost and limits:** `UploadReply` has a new field. Without such replies, a future epoch is uploaded when it arrives,
+**Cost:** `UploadReply` has a new field. Without such replies, a future epoch is uploaded when it arrives,
 and then has two recordings and a `clock_error` gap. If the router and two collectors wrongly step back together, the
-spooled epochs are still dropped. Every clock then reads as it would after the correction of clocks that ran ahead, where
+spooled epochs are still not uploaded. Every clock then reads as it would after the correction of clocks that ran ahead, where
 saving those epochs would add their traffic to the wrong period. No node can tell the two cases apart.
+
+So the router now keeps such files in the directory `misdated`, from which an operator can return them to the spool. They use disk space until
+they are removed. `SpoolTest.BackwardStepOfAllClocksDropsNothing` expects the automatic upload to fail, and requires that a returned file is saved.

@@ -1,6 +1,8 @@
 #include "common/upload/spool.h"
 
 #include <algorithm>
+#include <array>
+#include <cstdlib>
 
 #include "common/base/error.h"
 #include "common/base/log.h"
@@ -11,6 +13,10 @@ namespace {
 
 std::string get_group_path(Spool::GroupId id) { return fmt::format("spool/{}.objects", id); }
 
+std::string get_unread_marker_path(Spool::GroupId id, Epoch epoch) {
+  return fmt::format("spool/{}.unread-{}", id, epoch);
+}
+
 }  // namespace
 
 Spool::Spool(Disk* disk, TaskExecutor* executor, std::optional<uint16_t> source)
@@ -18,6 +24,8 @@ Spool::Spool(Disk* disk, TaskExecutor* executor, std::optional<uint16_t> source)
   if (disk_ == nullptr) return;
   for (const std::string& name : disk_->list_directory("spool")) {
     const GroupId id = std::strtoull(name.c_str(), nullptr, 10);
+    const Epoch epoch = std::strtoull(name.c_str() + (name.find('-') + 1), nullptr, 10);
+    if (get_unread_marker_path(id, epoch) == "spool/" + name) last_unread_epochs_[id] = epoch;
     if (get_group_path(id) != "spool/" + name) continue;
     next_id_ = std::max(next_id_, id + 1);
     try {
@@ -26,6 +34,36 @@ Spool::Spool(Disk* disk, TaskExecutor* executor, std::optional<uint16_t> source)
       log_error("{}; {} is uploaded once it is readable", error.what(), get_group_path(id));
       unread_ids_.insert(id);
     }
+  }
+  // A later file may get the id of a removed one.
+  std::erase_if(last_unread_epochs_, [this, unread_ids = list_unread_ids()](const auto& entry) {
+    if (unread_ids.contains(entry.first)) return false;
+    submit_disk_task([path = get_unread_marker_path(entry.first, entry.second)](Disk& target) {
+      target.remove_path(path);
+    });
+    return true;
+  });
+}
+
+void Spool::submit_disk_task(std::function<void(Disk&)> task) {
+  executor_->submit_task(
+      [disk = disk_, task = std::move(task)] {
+        try {
+          task(*disk);
+        } catch (const Error& error) {
+          log_error("{}", error.what());
+        }
+      },
+      [](int64_t) {});
+}
+
+bool Spool::is_file_absent(GroupId id) const {
+  try {
+    return std::ranges::none_of(disk_->list_directory("spool"), [&](const std::string& name) {
+      return get_group_path(id) == "spool/" + name;
+    });
+  } catch (const Error&) {
+    return false;
   }
 }
 
@@ -60,7 +98,13 @@ void Spool::unload_group(GroupId id) {
   unread_ids_.insert(id);
 }
 
-std::vector<Spool::GroupId> Spool::load_unread_groups() {
+std::vector<Spool::GroupId> Spool::load_unread_groups(Epoch open_epoch) {
+  for (const GroupId id : list_unread_ids()) {
+    if (!last_unread_epochs_.try_emplace(id, open_epoch).second) continue;
+    submit_disk_task([path = get_unread_marker_path(id, open_epoch)](Disk& disk) {
+      disk.append_to_file(path, {});
+    });
+  }
   std::vector<GroupId> loaded_ids;
   std::erase_if(unread_ids_, [&](GroupId id) {
     try {
@@ -70,15 +114,25 @@ std::vector<Spool::GroupId> Spool::load_unread_groups() {
       if (groups_.contains(id)) loaded_ids.push_back(id);
       return true;
     } catch (const Error&) {
-      return false;  // The first failure is in the log.
+      return is_file_absent(id);  // The first failure is in the log.
     }
   });
   return loaded_ids;
 }
 
-bool Spool::has_unread_objects() const {
-  return !unread_ids_.empty() ||
-         std::ranges::any_of(groups_, [](const auto& entry) { return entry.second.is_partial; });
+std::set<Spool::GroupId> Spool::list_unread_ids() const {
+  std::set<GroupId> ids = unread_ids_;
+  for (const auto& [id, group] : groups_) {
+    if (group.is_partial) ids.insert(id);
+  }
+  return ids;
+}
+
+bool Spool::has_unread_objects(Epoch first_epoch) const {
+  return std::ranges::any_of(list_unread_ids(), [&](GroupId id) {
+    const auto last_epoch = last_unread_epochs_.find(id);
+    return last_epoch == last_unread_epochs_.end() || last_epoch->second >= first_epoch;
+  });
 }
 
 Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
@@ -120,18 +174,24 @@ Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
 void Spool::remove_group(GroupId id) {
   groups_.erase(id);
   if (disk_ == nullptr) return;
-  executor_->submit_task(
-      [disk = disk_, id, tasks = tasks_by_unwritten_group_] {
-        if (const auto entry = tasks->extract(id)) {
-          for (const std::function<void()>& task : entry.mapped()) task();
-        }
-        try {
-          disk->remove_path(get_group_path(id));
-        } catch (const Error& error) {
-          log_error("{}", error.what());
-        }
-      },
-      [](int64_t) {});
+  submit_disk_task([id, tasks = tasks_by_unwritten_group_](Disk& disk) {
+    if (const auto entry = tasks->extract(id)) {
+      for (const std::function<void()>& task : entry.mapped()) task();
+    }
+    disk.remove_path(get_group_path(id));
+  });
+}
+
+void Spool::copy_misdated_group(int64_t now_us, GroupId id) {
+  if (disk_ == nullptr) return;
+  // Unlike `id`, the number is unique across processes.
+  last_copy_number_ = std::max(last_copy_number_ + 1, now_us);
+  submit_disk_task([id, path = fmt::format("misdated/{}.objects", last_copy_number_)](Disk& disk) {
+    const SharedBytes file = disk.map_file(get_group_path(id));
+    disk.append_to_file(path, std::array{file.view()});
+    disk.sync_file(path);
+    log_warning("{} is kept as {}", get_group_path(id), path);
+  });
 }
 
 void Spool::run_after_spooling(std::function<void()> task) {
@@ -154,8 +214,7 @@ std::optional<SharedBytes> Spool::read_content(GroupId id, size_t object_index) 
   try {
     file = disk_->map_file(path);
   } catch (const Error&) {
-    const auto is_group_file = [&](const std::string& name) { return path == "spool/" + name; };
-    if (std::ranges::any_of(disk_->list_directory("spool"), is_group_file)) throw;
+    if (!is_file_absent(id)) throw;
   }
   if (offset + info.size > file.size()) {
     log_error("{} is lost: {} was deleted or truncated", format_object_id(info.id), path);

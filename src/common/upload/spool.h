@@ -35,6 +35,8 @@ class Spool {
 
   GroupId add_group(std::vector<ObjectRecord> records);
   void remove_group(GroupId id);
+  // Copies the group's file to the directory `misdated`, where no process reads it.
+  void copy_misdated_group(int64_t now_us, GroupId id);
   // Runs `task` on the executor once the last added group is in its file, or has been removed.
   void run_after_spooling(std::function<void()> task);
   // The executor must be idle.
@@ -43,9 +45,10 @@ class Spool {
   // Keeps the group's file for load_unread_groups.
   void unload_group(GroupId id);
   // Loads the files that were unreadable and no longer are. Returns their groups.
-  std::vector<GroupId> load_unread_groups();
-  // True while a read error hides objects of an earlier process.
-  bool has_unread_objects() const;
+  std::vector<GroupId> load_unread_groups(Epoch open_epoch);
+  // True while a read error hides objects of an earlier process that may be of `first_epoch` or
+  // later.
+  bool has_unread_objects(Epoch first_epoch = 0) const;
 
   // Empty if the content is lost: it fails its checksum, or its file was deleted. Throws Error if
   // the read fails, which may be temporary.
@@ -61,13 +64,20 @@ class Spool {
   Group read_group(GroupId id) const;
 
   void add_loaded_group(GroupId id, Group group);
+  std::set<GroupId> list_unread_ids() const;
+  // True if the directory is readable and lacks the group's file.
+  bool is_file_absent(GroupId id) const;
+  void submit_disk_task(std::function<void(Disk&)> task);
 
   Disk* disk_;
   TaskExecutor* executor_;
   std::optional<uint16_t> source_;
   std::map<GroupId, Group> groups_;
   std::set<GroupId> unread_ids_;
+  // The epoch in which a process first found the file unreadable. It has no later object.
+  std::map<GroupId, Epoch> last_unread_epochs_;
   GroupId next_id_ = 0;
+  int64_t last_copy_number_ = 0;
   using GroupTasks = std::map<GroupId, std::vector<std::function<void()>>>;
   // Changed only by the executor's tasks.
   const std::shared_ptr<GroupTasks> tasks_by_unwritten_group_ = std::make_shared<GroupTasks>();

@@ -177,7 +177,8 @@ void Uploader::handle_tick(int64_t now_us) {
   if (may_have_split_) start_next_split(now_us);
   if (has_elapsed(now_us, last_spool_load_us_, get_spool_load_interval_us(options_.timing))) {
     last_spool_load_us_ = now_us;
-    for (const Spool::GroupId id : spool_.load_unread_groups()) start_loaded_group(now_us, id);
+    for (const Spool::GroupId id : spool_.load_unread_groups(options_.timing.get_epoch(now_us)))
+      start_loaded_group(now_us, id);
   }
   std::vector<Spool::GroupId> finished_ids;
   for (auto& [group_id, group] : groups_) {
@@ -267,6 +268,7 @@ void Uploader::drop_misdated_groups(int64_t now_us) {
     }
   }
   for (const Spool::GroupId group_id : group_ids) {
+    spool_.copy_misdated_group(now_us, group_id);
     drop_group(now_us, group_id, "it was dated by a clock that ran ahead");
   }
 }
@@ -411,7 +413,7 @@ bool Uploader::has_pending_predecessor(const ObjectId& manifest_id) const {
   // A predecessor's last epoch is at most the first one of its successor.
   const auto first_epoch = first_manifest_epochs_.find(manifest_id.incarnation);
   if (first_epoch != first_manifest_epochs_.end() && manifest_id.epoch <= first_epoch->second + 1 &&
-      spool_.has_unread_objects()) {
+      spool_.has_unread_objects(manifest_id.epoch - 1)) {
     return true;
   }
   const auto is_pending = [](const auto& entry) { return !entry.second.has_result; };

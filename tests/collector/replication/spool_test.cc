@@ -1,6 +1,9 @@
 // A router keeps what it has recorded until it is saved or provably useless.
 #include <gtest/gtest-spi.h>
 
+#include <array>
+#include <string>
+
 #include "common/protocol/manifest.pb.h"
 #include "tests/collector/replication/test_shard.h"
 
@@ -102,6 +105,30 @@ TEST_F(SpoolTest, FirstManifestsWaitForAnUnreadFileOfThePrecedingProcess) {
   for (const StoredObject& successor : successors) EXPECT_EQ(get_result(successor), true);
 }
 
+TEST_F(SpoolTest, UnreadFileOfAnOlderProcessDelaysNoManifest) {
+  spool_epoch();
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent, "spool/0.");
+  blocked_links_.clear();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    start_writer(kRouter);
+    run_for(2 * kTiming.epoch_us);
+  }
+  const StoredObject manifest = make_manifest(kEpoch + 2);
+  upload_objects({manifest});
+  EXPECT_EQ(get_result(manifest), true);
+}
+
+TEST_F(SpoolTest, RemovedUnreadFileIsNoLongerPending) {
+  spool_epoch();
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent);
+  start_writer(kRouter);
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(processes_.at(kRouter).uploader->get_first_pending_epoch(), 0);
+  disks_[kRouter].remove_path("spool/0.objects");
+  run_for(kTiming.epoch_us);
+  EXPECT_EQ(processes_.at(kRouter).uploader->get_first_pending_epoch(), UINT64_MAX);
+}
+
 TEST_F(SpoolTest, MemoryLimitAppliesOnlyToFailedWrites) {
   start_writer(kRouter, {.timing = kTiming, .max_memory_bytes = 1});
   isolate_node(kRouter);
@@ -140,6 +167,12 @@ TEST_F(SpoolTest, BackwardStepOfAllClocksDropsNothing) {
   start_writer(kRouter);
   run_for(4 * kTiming.epoch_us);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result(batch_), true), "get_result");
+
+  const std::string name = disks_[kRouter].list_directory("misdated").at(0);
+  const SharedBytes file = disks_[kRouter].map_file("misdated/" + name);
+  disks_[kRouter].append_to_file("spool/" + name, std::array{file.view()});
+  start_writer(kRouter);
+  expect_saved_epoch();
 }
 
 TEST_F(SpoolTest, ManifestWaitsForThatOfThePrecedingProcess) {
