@@ -8,7 +8,10 @@ router that `deployment.toml` lacked.
 **Fix:** A node also updates the tables that exist on its host. A router that was itself renamed meanwhile finds its directory
 by its certificate.
 
-**Test:** `RevisionTest.FeedUpdatesTheFilesOfAStoppedRouterOnItsHost`.
+Routers do not receive `demands.csv`, which can take megabytes. A controller that is behind its host's revision therefore starts without
+demands that it cannot read, and gets the new file with that revision.
 
-**Cost and limits:** Revisions for routers and the feed carry more tables. Routers do not receive `demands.csv`, which can take
-megabytes, so a stopped controller whose host runs only a router still needs a copy after a rename.
+**Tests:** `RevisionTest.FeedUpdatesTheFilesOfAStoppedRouterOnItsHost`, and `test_only_the_demands_of_an_earlier_revision_may_name_unknown_routers`,
+which failed before its fix. It replaces the expected failure that a router updates `demands.csv`.
+
+**Cost:** Revisions for routers and the feed carry more tables. Such a controller plans from measurements alone until its next restart or revision.

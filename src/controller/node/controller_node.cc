@@ -4,6 +4,7 @@
 
 #include "common/base/heap.h"
 #include "common/base/log.h"
+#include "common/config/revision_marker.h"
 #include "common/formats/network_files.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
@@ -16,6 +17,21 @@ namespace {
 constexpr int64_t kControllerTickUs = 10 * kMillisecondUs;
 // A leader applies a change after this many load reports, so that its successor knows the load.
 constexpr int64_t kLeaderDelayReportCount = 10;
+
+// A router on this host installs a revision without its demands.csv, so that file may have former
+// router names until this controller has installed the revision too.
+std::vector<Demand> load_demands(const Deployment& deployment, const ControllerConfig& config) {
+  if (!std::filesystem::exists(deployment.get_demands_path())) return {};
+  try {
+    return read_demands(deployment.get_demands_path(), config.topology);
+  } catch (const InputError& error) {
+    const std::string node_directory =
+        deployment.get_node_directory({Role::kController, config.index});
+    if (read_revision_marker(node_directory) >= read_revision_marker(deployment.directory)) throw;
+    log_warning("starting without the demands of an earlier revision: {}", error.what());
+    return {};
+  }
+}
 
 ControllerConfig complete_config(ControllerConfig config, const Deployment& deployment) {
   if (config.index >= deployment.controllers.size()) {
@@ -33,9 +49,7 @@ ControllerConfig complete_config(ControllerConfig config, const Deployment& depl
       config.edge_routers.push_back(router);
     }
   }
-  if (std::filesystem::exists(deployment.get_demands_path())) {
-    config.demands = read_demands(deployment.get_demands_path(), config.topology);
-  }
+  config.demands = load_demands(deployment, config);
   return config;
 }
 

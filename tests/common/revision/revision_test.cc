@@ -173,16 +173,6 @@ TEST_F(RevisionTest, FeedUpdatesTheFilesOfAStoppedRouterOnItsHost) {
             read_file(source_.get_tls_files(kRouter).key_path));
 }
 
-// A known issue: routers do not receive that table.
-TEST_F(RevisionTest, RouterUpdatesTheDemandsOfAStoppedControllerOnItsHost) {
-  write_file(root_ / "source" / kDemandsFileName, "source,target,flows\na,c,1\n");
-  write_file(root_ / "host" / kDemandsFileName, "former");
-  install_on_host(Revision(create_revision(source_, 1, read_clock_us()), source_.directory),
-                  kRouter);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_file(root_ / "host" / kDemandsFileName), "former"),
-                          "former");
-}
-
 TEST_F(RevisionTest, ChangesThatStoredDataForbidsAreRefused) {
   const Deployment running =
       update_deployment(source_.directory, {}, read_clock_us(), {{"c3", "c4", "c5"}}).deployment;
