@@ -9,5 +9,6 @@ gap of a restart.
 
 **Test:** `test_drained_router_uploads_its_open_epoch_before_it_exits`, which failed before the fix.
 
-**Cost and limits:** Such a stop takes up to 5 s if the collectors are unreachable, and the epoch then stays in the
+**Cost:** Such a stop takes up to 5 s if the collectors are unreachable, and the epoch then stays in the
 spool with a warning. No fix exists for that case: the router has nowhere else to put it, and its next start uploads it. `drain` itself still returns before the upload.
+`test_drained_router_leaves_no_epoch_on_its_host` is expected to fail.

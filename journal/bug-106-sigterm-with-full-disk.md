@@ -10,5 +10,6 @@ before then uploads them first. If that fails too, it keeps the files and exits 
 **Tests:** `test_unwritable_spool_keeps_the_open_epoch_for_the_next_process`, which failed before the first part, and
 `test_router_with_unwritable_data_uploads_before_it_exits_and_restarts`.
 
-**Cost and limits:** Such a stop takes up to 5 s. With neither a disk nor a collector, only memory can hold the epoch, so
+**Cost:** Such a stop takes up to 5 s. With neither a disk nor a collector, only memory can hold the epoch, so
 nothing can save it from a reboot.
+`test_stopped_router_leaves_no_epoch_in_memory` is expected to fail.

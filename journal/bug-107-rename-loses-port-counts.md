@@ -14,4 +14,8 @@ erased by a later process once its last epoch is saved.
 The first of these tests failed on a fast host: the programs used the former binding until their timer tick ended, after the new
 port's gap. A check that replaces a binding now waits for the next tick.
 
-**Limits:** Counters of 0.5.0 have neither the key nor the names, so a rename in the restart that upgrades the router still loses them.
+**Cost:** None beyond the pinned names.
+
+**Open:** Counters of 0.5.0 have neither the key nor the names, so a rename in the restart that upgrades the router still loses them.
+Nothing on the host says whose they are. Adopting any such directory in the network namespace could take a running router's counters, and
+giving an interface's counts to its new port could bill another customer. `PortAttribution.ARenamedRouterContinuesItsCountersOfFormatVersion1` is expected to fail.

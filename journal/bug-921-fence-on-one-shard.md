@@ -18,3 +18,7 @@ no quorum for the second half of an epoch, it has no fence for it, and merge rem
 **The tester's script** gave no verdict after the fix. In its runs, on an overloaded machine with unoptimized programs,
 connections to the collectors timed out after the partition, and the oracle did not finish. The tester saw a similar error in a
 control run before the fix.
+
+**Beside a leader of 0.5.0,** by reading only: if that leader saves a router's return after the middle of an epoch, new collectors have already fenced
+that epoch, and the leader does not wait for its end. The former owners still record the ranges until then, unless their tables fill. The
+report has a `fenced` gap in either case.

@@ -1,5 +1,6 @@
 """SIGTERM loses no open epoch, whether the router is drained or its spool cannot be written."""
 
+import pytest
 from live_cluster import requires_namespaces, start_live_cluster
 from live_network import poll_until
 
@@ -63,3 +64,33 @@ def test_router_with_unwritable_data_uploads_before_it_exits_and_restarts(tmp_pa
         spool_path.unlink()
         cluster.start_router("a")
         poll_until(lambda: (tmp_path / "router-a/log").read_text().count("recording under") == 2)
+
+
+@pytest.fixture(scope="module")
+def directory_after_stop_without_collectors(tmp_path_factory):
+    """Router b was drained, and router a could not write its spool."""
+    directory = tmp_path_factory.mktemp("stop")
+    with start_live_cluster(directory, ["a", "b", "c"], LONG_EPOCH_SECONDS) as cluster:
+        cluster.wait_for_recording(["a", "b", "c"])
+        cluster.run_client("drain", "b")
+        break_spool(directory)
+        for index in (0, 1):
+            cluster.processes[f"collector-{index}"].kill()
+        cluster.processes["router-a"].terminate()
+        stop_router(cluster, "b")
+        stop_router(cluster, "a")
+    return directory
+
+
+@requires_namespaces
+@pytest.mark.xfail(reason="no collector can take the last epoch", raises=AssertionError)
+def test_drained_router_leaves_no_epoch_on_its_host(directory_after_stop_without_collectors):
+    log_text = (directory_after_stop_without_collectors / "router-b/log").read_text()
+    assert "not saved yet" not in log_text
+
+
+@requires_namespaces
+@pytest.mark.xfail(reason="no disk or collector can take the last epoch", raises=AssertionError)
+def test_stopped_router_leaves_no_epoch_in_memory(directory_after_stop_without_collectors):
+    log_text = (directory_after_stop_without_collectors / "router-a/log").read_text()
+    assert "before the next reboot" not in log_text
