@@ -2,3 +2,8 @@
 
 A review of the documents (by a model) found it. It is open, and is what remains of [bug 406](bug-406-own-traffic-hides-link-loss.md), whose file has the
 cause, the argument that per-epoch counters cannot show it, and the test.
+
+Counters summed over several epochs could show a steady loss, because the boundary's share shrinks with the period. They would not tell
+which epoch lost a flow, and every report would depend on its neighbors. That was not tried.
+
+**Cost:** None.

@@ -10,6 +10,6 @@ counts still fails the check of the last epoch.
 
 A downtime now extends to the router's last fence. It used to end at the first one, so each fenced epoch repeated the search.
 
-**Test.** `StoppedRouterClosingTest.AcceptsADrainedRouterWhoseLastManifestHasExpired` failed before the fix. Three neighboring cases stay refused.
+**Test.** `StoppedRouterClosingTest.AcceptsADrainedRouterWhoseLastManifestHasExpired` failed before the fix. Three neighboring cases stay refused. The tester's script passes with the fix.
 
 **Cost:** Such a closing reads every retained epoch once.
