@@ -34,6 +34,31 @@ std::optional<Revision> parse_reported_revision(const Deployment& deployment,
   }
 }
 
+// Reports follow from the epochs in which each router was active, so a backup must not change those
+// that have begun by undoing a later revision.
+void check_retirements(const Deployment& deployment, const Revision& revision) {
+  if (revision.get_number() <= read_revision_marker(get_authority_directory(deployment))) return;
+  const Epoch open_epoch = deployment.timing.get_epoch(read_clock_us());
+  const std::vector<RouterConfig>& routers = revision.get_deployment().routers;
+  for (size_t id = 0; id < std::min(routers.size(), deployment.routers.size()); ++id) {
+    std::set<Epoch> changed_epochs;
+    for (const RouterConfig* router : {&routers[id], &deployment.routers[id]}) {
+      if (router->retired_epoch) changed_epochs.insert(*router->retired_epoch);
+      for (const auto& [begin, end] : router->former_retirements)
+        changed_epochs.insert({begin, end});
+    }
+    for (const Epoch epoch : changed_epochs) {
+      const bool is_active = routers[id].is_active(epoch);
+      if (epoch > open_epoch || deployment.routers[id].is_active(epoch) == is_active) continue;
+      throw InputError(
+          "router '{}' is {} in epoch {} by revision {}, but not by {}; after a restore, copy the "
+          "shared files back from a host",
+          routers[id].name, is_active ? "active" : "retired", epoch, revision.get_number(),
+          deployment.get_config_path());
+    }
+  }
+}
+
 AccessList parse_published_list(const std::optional<Revision>& revision) {
   if (!revision) return {};
   return parse_access_list_text(kAccessFileName, *revision->find_content(kAccessFileName));
@@ -202,6 +227,7 @@ std::vector<std::string> recover_directory(const Deployment& deployment,
                                            const pb::NodeReports& reports, bool is_outdated) {
   Messages messages;
   const std::optional<Revision> revision = parse_reported_revision(deployment, reports);
+  if (revision) check_retirements(deployment, *revision);
   recover_access_list(deployment, reports, revision, messages);
   recover_signed_files(deployment, reports, revision, messages);
   if (const uint32_t id = recover_hash_keys(deployment, reports, messages); id != 0) {

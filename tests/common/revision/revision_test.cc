@@ -556,6 +556,20 @@ TEST_F(RestoreTest, RoutersThatAreAddedAgainCannotTakeExistingIds) {
   EXPECT_THROW(check_transition(running, restored), InputError);
 }
 
+TEST_F(RestoreTest, BackupDoesNotUndoAPastRetirement) {
+  const int64_t past_us = read_clock_us() - 10 * source_.timing.epoch_us;
+  source_ = update_deployment(source_.directory, {write_links("a,b,1\n")}, past_us).deployment;
+  const Deployment retired = source_;
+  const pb::NodeReports reports = make_collector_answer(publish_revision(2));
+  publish_and_restore_backup();
+  write_revision_marker(get_authority_directory(source_), 1);
+  const Deployment restored = load_deployment(source_.get_config_path());
+  EXPECT_THROW(recover_directory(restored, reports, /*is_outdated=*/true), InputError);
+  EXPECT_NO_THROW(recover_directory(retired, reports, /*is_outdated=*/true));
+  write_revision_marker(get_authority_directory(source_), 2);  // Now it is a deliberate edit.
+  EXPECT_NO_THROW(recover_directory(restored, reports, /*is_outdated=*/false));
+}
+
 TEST_F(RestoreTest, EtcdKeepsItsPathsWhenTheDirectoryMoves) {
   source_.directory = root_ / "backup";
   source_.timing.path_delay_us = 400 * kMillisecondUs;
