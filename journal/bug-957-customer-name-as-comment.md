@@ -7,6 +7,6 @@ Found by the clients tester (a model). A list with `#C-10234`, `#1 Hosting` and 
 **Fix.** A comment that resembles a row is refused if a digit follows the `#`, or if its first cell is a registered customer. Refusing every
 such comment was rejected, because `#acme,198.51.100.0/24` is the usual way to disable a row. So a new customer such as `#C-1` still needs quotes.
 
-**Test.** `RegistrationRulesTest.RefusesACommentThatMayBeTheRowOfACustomer` failed before the fix.
+**Test.** `RegistrationRulesTest.RefusesACommentThatMayBeTheRowOfACustomer` failed before the fix. The tester's script passes with it.
 
 **Cost:** A comment such as `#2nd site,198.51.100.0/24` needs a space after `#`. A table with disabled rows takes one more quorum read.

@@ -34,15 +34,10 @@ bool RouterDowntime::has_finished_uploads(RouterId router, Epoch epoch) {
   return entry->second > epoch;
 }
 
-// Whether `router` was deployed in an expired epoch, and has no manifest in any of the `retained`.
-bool RouterDowntime::is_silent_beyond_retention(RouterId router,
-                                                std::span<const EpochDigest> retained) {
-  const Epoch first_served = store_.get_first_served_epoch();
-  return first_served > kFirstTimedEpoch &&
-         deployment_.routers.at(router).is_active(first_served - 1) &&
-         std::ranges::none_of(retained, [&](const EpochDigest& stored) {
-           return activities_.read_activity(router, stored).has_manifest;
-         });
+bool RouterDowntime::has_any_manifest(RouterId router, std::span<const EpochDigest> epochs) {
+  return std::ranges::any_of(epochs, [&](const EpochDigest& stored) {
+    return activities_.read_activity(router, stored).has_manifest;
+  });
 }
 
 // The downtime that follows the router's last manifest through `epoch`. Without one, the router
@@ -59,8 +54,14 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
                                              last.end_us >= timing.get_end_us(stop->epoch)))) {
     return std::nullopt;
   }
+  const RouterConfig& config = deployment_.routers.at(router);
+  const bool is_silent = !last.has_manifest && !has_any_manifest(router, epochs);
+  if (is_silent && config.retired_epoch) return EpochRange{stop->epoch, epochs.back().epoch};
   // Once its last manifest has expired, the stored versions alone show that it is drained.
-  bool is_drained = (last.is_drained || is_silent_beyond_retention(router, epochs)) &&
+  const Epoch first_served = store_.get_first_served_epoch();
+  const bool has_expired_manifest =
+      is_silent && first_served > kFirstTimedEpoch && config.is_active(first_served - 1);
+  bool is_drained = (last.is_drained || has_expired_manifest) &&
                     std::none_of(stop, next, [&](const EpochDigest& stored) {
                       return activities_.read_activity(router, stored).ends_drain(last);
                     });
@@ -76,8 +77,7 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
       return EpochRange{stop->epoch, timing.get_epoch(restart_us) - 1};
     }
     is_drained = is_drained && !activity.ends_drain(last);
-    if (is_drained &&
-        (activity.is_fenced || !deployment_.routers.at(router).is_active(next->epoch))) {
+    if (is_drained && (activity.is_fenced || !config.is_active(next->epoch))) {
       drained_downtime = {stop->epoch, next->epoch - 1};
     }
   }

@@ -20,14 +20,15 @@ class RouterDowntime {
 
   // Whether the last process of `router` before the end of `epoch`, if any, stopped with its
   // records saved, and either the next one began recording after `epoch` and has finished its
-  // uploads, or it stayed drained until it was fenced or retired.
+  // uploads, or it stayed drained until it was fenced or retired. Also true for a retired router
+  // without any manifest.
   bool is_router_stopped(RouterId router, Epoch epoch);
   // Whether `router`, which is fenced in `epoch`, can deliver nothing more for it.
   bool is_fence_final(RouterId router, Epoch epoch);
 
  private:
   std::optional<EpochRange> find_downtime(RouterId router, Epoch epoch);
-  bool is_silent_beyond_retention(RouterId router, std::span<const EpochDigest> retained);
+  bool has_any_manifest(RouterId router, std::span<const EpochDigest> epochs);
   // Whether the router's newest watermark states that it has nothing left to upload through
   // `epoch`.
   bool has_finished_uploads(RouterId router, Epoch epoch);

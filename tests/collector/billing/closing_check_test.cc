@@ -169,6 +169,14 @@ TEST_F(StoppedRouterClosingTest, AwaitsADrainedRouterThatWasAddedWithinTheRetent
   expect_input_error([&] { close_downtime(); }, "b (fenced)");
 }
 
+TEST_F(StoppedRouterClosingTest, AcceptsARetiredRouterOnlyIfItHasNeverReported) {
+  deployment_.routers[1].retired_epoch = kReturnEpoch;
+  expect_input_error([&] { close_downtime(); }, "b (no_manifest)");
+  for (Epoch epoch = kEpoch; epoch < kStopEpoch; ++epoch) store.remove_epoch(epoch);
+  deployment_.routers[1].first_epoch = kStopEpoch;
+  EXPECT_NO_THROW(close_downtime());
+}
+
 TEST_F(StoppedRouterClosingTest, RefusesARouterWithRangesThatNeverReturns) {
   save_process(kStopEpoch, 0, kSecondUs);
   store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
