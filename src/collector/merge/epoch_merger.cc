@@ -74,8 +74,8 @@ class EpochMerger {
   // start. A small merge always proceeds, because it is not what fills the memory.
   void check_memory() const {
     const uint64_t limit_bytes = options_.memory_limit_bytes;
-    const uint64_t used_bytes = options_.read_used_bytes();
-    if (used_bytes <= std::max(limit_bytes / 8 * 7, initial_used_bytes_ + limit_bytes / 16)) return;
+    if (batch_bytes_ <= limit_bytes / 64 || options_.read_used_bytes() <= limit_bytes / 8 * 7)
+      return;
     throw UnavailableError(
         "merging epoch {} would exceed this collector's memory limit of {} MiB; raise the limit",
         input_.get_epoch(), limit_bytes >> 20);
@@ -134,7 +134,7 @@ class EpochMerger {
 
   const MergeInput& input_;
   const MergeOptions options_;
-  const uint64_t initial_used_bytes_ = options_.read_used_bytes();
+  const size_t batch_bytes_ = count_batch_bytes(input_);
   const Timing timing_;
   const PartSelector selector_;
   std::vector<BatchReader> batches_;  // This epoch's, then the previous epoch's.
@@ -142,6 +142,14 @@ class EpochMerger {
 };
 
 }  // namespace
+
+size_t count_batch_bytes(const MergeInput& input) {
+  size_t byte_count = 0;
+  for (const auto batches : {input.get_batches(), input.get_previous_batches()}) {
+    for (const StoredObject& batch : batches) byte_count += batch.content.size();
+  }
+  return byte_count;
+}
 
 std::string merge_epoch(const MergeInput& input, const Timing& timing,
                         const PathPredicate& may_share_path, const MergeOptions& options) {

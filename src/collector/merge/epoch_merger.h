@@ -20,6 +20,9 @@ struct MergeOptions {
   std::function<uint64_t()> read_used_bytes = read_anonymous_memory_bytes;  // Thread-safe.
 };
 
+// Of the epoch and its predecessor.
+size_t count_batch_bytes(const MergeInput& input);
+
 // Returns the content of the epoch's overlay file. `may_share_path` must be thread-safe, and is
 // used only if input.is_legacy(). Throws CorruptDataError if a batch is corrupt, and
 // UnavailableError before the process would reach its memory limit.

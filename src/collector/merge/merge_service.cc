@@ -21,12 +21,10 @@ constexpr size_t kMinLargeEpochBytes = size_t{4} << 20;
 constexpr int kSmallEpochPaddingBytes = 1 << 20;
 
 // Returns how much free memory the heap may keep after the merge of `input`.
-size_t adapt_heap_to_epoch(const MergeInput& input) {
-  size_t batch_bytes = 0;
-  for (const auto batches : {input.get_batches(), input.get_previous_batches()}) {
-    for (const StoredObject& batch : batches) batch_bytes += batch.content.size();
-  }
-  if (batch_bytes < 2 * kMinLargeEpochBytes) {
+size_t adapt_heap_to_epoch(const MergeInput& input, uint64_t memory_limit_bytes) {
+  const size_t batch_bytes = count_batch_bytes(input);
+  // Near the limit, trim_heap must be able to return the buffers.
+  if (batch_bytes < 2 * kMinLargeEpochBytes || batch_bytes > memory_limit_bytes / 8) {
     limit_arena_padding(kSmallEpochPaddingBytes);
     return 0;
   }
@@ -148,7 +146,7 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
   const std::lock_guard lock(merge_mutex_);
   if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
 
-  const size_t max_free_heap_bytes = adapt_heap_to_epoch(input);
+  const size_t max_free_heap_bytes = adapt_heap_to_epoch(input, options_.memory_limit_bytes);
   SharedBytes overlay;
   try {
     PathPredicate may_share_path;

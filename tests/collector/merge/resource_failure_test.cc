@@ -3,7 +3,6 @@
 
 #include <filesystem>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "collector/merge/merge_service.h"
@@ -19,7 +18,6 @@ namespace {
 class ResourceFailureTest : public testing::Test {
  protected:
   static constexpr Epoch kMergedEpoch = 30'000'000;
-  static constexpr uint64_t kLimitBytes = 1600;
 
   ResourceFailureTest() {
     const int64_t time_us = Timing().get_start_us(kMergedEpoch) + kSecondUs;
@@ -27,11 +25,9 @@ class ResourceFailureTest : public testing::Test {
                  {{.key = make_flow_key(1), .parts = {{{1, 100, time_us, time_us}}}}});
   }
 
-  // The process uses `initial_bytes` before the merge, and `peak_bytes` during it.
-  MergedEpochPointer merge_with_usage(uint64_t initial_bytes, uint64_t peak_bytes) {
-    const MergeOptions options{.memory_limit_bytes = kLimitBytes, .read_used_bytes = [&] {
-                                 return std::exchange(initial_bytes, peak_bytes);
-                               }};
+  MergedEpochPointer merge_with_usage(uint64_t used_bytes, uint64_t limit_bytes) {
+    const MergeOptions options{.memory_limit_bytes = limit_bytes,
+                               .read_used_bytes = [=] { return used_bytes; }};
     store_.remove_cache_file(kMergedEpoch, "merge.overlay");
     return MergeService({}, store_, history_builder_, options)
         .read_epochs(kMergedEpoch, kMergedEpoch)
@@ -43,9 +39,9 @@ class ResourceFailureTest : public testing::Test {
 };
 
 TEST_F(ResourceFailureTest, MergeEndsBeforeItFillsTheMemory) {
-  EXPECT_THROW(merge_with_usage(100, 1401), UnavailableError);
-  EXPECT_EQ(merge_with_usage(100, 1400)->get_flow_count(), 1);
-  EXPECT_EQ(merge_with_usage(1450, 1500)->get_flow_count(), 1);
+  EXPECT_THROW(merge_with_usage(1401, 1600), UnavailableError);
+  EXPECT_EQ(merge_with_usage(1400, 1600)->get_flow_count(), 1);
+  EXPECT_EQ(merge_with_usage(999'999, 1'000'000)->get_flow_count(), 1) << "a small merge";
 }
 
 TEST_F(ResourceFailureTest, ScanSurvivesTheTruncationOfItsBatch) {
