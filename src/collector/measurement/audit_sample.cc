@@ -8,6 +8,7 @@
 #include <tuple>
 
 #include "collector/measurement/measured_manifest.h"
+#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -83,10 +84,12 @@ class AuditSample::Builder {
       : sample_(sample),
         min_levels_(router_count),
         is_complete_(router_count),
-        unread_manifest_counts_(router_count) {
+        unread_manifest_counts_(router_count),
+        has_counter_manifest_(router_count) {
     for (const auto& [id, content] : snapshot.objects) {
       if (id.kind == ObjectKind::kManifest && id.source < router_count) {
         ++unread_manifest_counts_[id.source];
+        if (id.sequence != 0) has_counter_manifest_[id.source] = true;
       }
     }
   }
@@ -176,8 +179,9 @@ class AuditSample::Builder {
     flow.is_ingress_silent =
         flow.ingress != first_hop.context.router && !is_complete_[flow.ingress];
     flow.is_from_router = is_complete_[flow.ingress] && is_unseen_by(flow.ingress, observations);
-    flow.may_have_unlisted_record = std::ranges::any_of(
-        observations, std::bind_front(&Builder::has_unread_manifest, this), &Observation::context);
+    flow.may_have_unlisted_record =
+        std::ranges::any_of(observations, std::bind_front(&Builder::may_have_unlisted_record, this),
+                            &Observation::context);
     sample_.flows_.push_back(flow);
     for (const RouterId router : {flow.ingress, flow.egress}) {
       if (flow.is_interior && !is_complete_[router] && is_unseen_by(router, observations)) {
@@ -199,7 +203,10 @@ class AuditSample::Builder {
     return {adjacent_hop, is_known ? std::exp2(min_level) : 0};
   }
 
-  bool has_unread_manifest(const Context& context) const {
+  // A manifest that replaces one with a refused batch lists no record, although the batches that
+  // are exempt from fences were saved.
+  bool may_have_unlisted_record(const Context& context) const {
+    if (has_counter_manifest_[context.router] && is_exempt_from_fences(context)) return true;
     return std::ranges::any_of(
         std::array{context.previous, context.router, context.next}, [&](RouterId hop) {
           return hop < unread_manifest_counts_.size() && unread_manifest_counts_[hop] > 0;
@@ -234,6 +241,7 @@ class AuditSample::Builder {
   std::vector<uint8_t> min_levels_;
   std::vector<bool> is_complete_;
   std::vector<int> unread_manifest_counts_;
+  std::vector<bool> has_counter_manifest_;
 };
 
 AuditSample::AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count,

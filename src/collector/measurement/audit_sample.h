@@ -31,7 +31,8 @@ struct AuditFlow {
   bool is_discarded = false;  // `egress` discarded it, and no router delivered it.
   bool is_interior = false;   // It was seen more than a guard interval from both epoch boundaries.
   bool is_recorded = false;   // A router's batches have a record of it.
-  // It passed a router whose manifest lists no usable fingerprints, as in release 0.3.0.
+  // It passed a router whose manifest lists no usable fingerprints, as in release 0.3.0 or
+  // behind a fence.
   bool may_have_unlisted_record = false;
   bool is_ingress_silent =
       false;                    // Only a neighbor names `ingress`, which missed some of the epoch.

@@ -52,6 +52,32 @@ TEST(MeasuredCoverage, IgnoresBoundaryFlowsAndTheRoutersOwnTraffic) {
   EXPECT_NEAR(estimate.lower_limit, 0.996, 0.001);
 }
 
+TEST(MeasuredCoverage, TheRecordsThatNoFenceRefusesDoNotCountAsMissing) {
+  const auto estimate_with_fence = [](const MeasuredFlow& flow) {
+    MeasuredNetwork network(kMeasuredRouterCount, 0);
+    network.add_flows(900, {.path = {1, 2}});
+    network.add_flows(100, flow);
+    EpochInputs inputs = network.make_inputs();
+    pb::Measurement& measurement = *inputs.manifests.find(0)->second.mutable_measurement();
+    measurement.mutable_audit_list()->clear_record_fingerprints();
+    EpochSnapshot snapshot = inputs.make_snapshot();
+    for (auto& [id, content] : snapshot.objects) {
+      if (id.kind == ObjectKind::kManifest && id.source == 0) id.sequence = 1;
+    }
+    return estimate_flow_coverage(
+               kMeasuredTiming, AuditSample(kMeasuredTiming, snapshot, kMeasuredRouterCount),
+               read_router_counters(kMeasuredTiming, snapshot, kMeasuredRouterCount))
+        .value();
+  };
+  for (const MeasuredFlow& flow :
+       {MeasuredFlow{.path = {0}}, MeasuredFlow{.path = {1, 0}, .exit = kDiscardHop}}) {
+    const FlowCoverageEstimate estimate = estimate_with_fence(flow);
+    EXPECT_EQ(estimate.upper_limit, 1);
+    EXPECT_LT(estimate.lower_limit, 0.9);
+  }
+  EXPECT_DOUBLE_EQ(estimate_with_fence({.path = {1, 0}}).coverage, 0.9);
+}
+
 TEST(MeasuredCoverage, WidensTheIntervalForFlowsThatOnlyASilentRouterSees) {
   MeasuredNetwork network(kMeasuredRouterCount, 0);
   network.add_flows(3000, {.path = {1, 2}});
