@@ -32,7 +32,7 @@ bool is_dotted_mask(const ListCell& cell) {
          try_parse_prefix_length(cell.text, 4);
 }
 
-// A column such as content_length measures something else.
+// A column such as content_length may measure something else.
 bool has_prefix_length_name(const ListCell& cell) {
   return cell.column == "length" || cell.column == "len" ||
          (cell.has_name_word({"length", "len"}) &&
@@ -218,7 +218,8 @@ class EntryReader {
   void read_address(ListRow row, const ListCell& address) const {
     const auto size_cell = std::ranges::find_if(row, [&](const ListCell& cell) {
       return &cell != &address && !cell.text.empty() &&
-             (is_explicit_length(cell) || cell.column == block_size_column_.name);
+             (is_explicit_length(cell) || cell.has_name_word({"length", "len"}) ||
+              cell.column == block_size_column_.name);
     });
     if (size_cell == row.end() || !is_single_address(address)) {
       return add_entry(*address.range, row, {&address});

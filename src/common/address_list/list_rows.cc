@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <charconv>
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include "common/address_list/address_notation.h"
@@ -90,20 +91,25 @@ class TextRowReader {
   // Whether `line`, which starts like a comment, is a row of the table. Throws if it may be both.
   bool is_marked_row(std::string_view line) const {
     line = trim_spaces(line);
-    if (line.size() < 2 || line[1] == ' ') return false;
+    const size_t mark_size = line.find_first_not_of("#/!%");
+    if (mark_size == 0 || mark_size == line.npos || line[mark_size] == ' ') return false;
     for (const char separator : has_entry_ ? std::string_view(&separator_, 1) : kFieldSeparators) {
-      if (is_ignored_line(line) && is_data_line(line, separator)) return true;
-      std::string_view text = line.substr(1);
+      std::string_view text = line.substr(mark_size);
       const std::vector<std::string> fields = take_fields(text, separator);
-      const size_t index =
-          std::ranges::find_if(
-              fields, [](const std::string& field) { return has_address(ListCell("", field)); }) -
-          fields.begin();
-      if (index > 0 && index < fields.size() && is_address_column(index, separator)) {
+      const auto address = std::ranges::find_if(
+          fields, [](const std::string& field) { return has_address(ListCell("", field)); });
+      if (address == fields.begin() || address == fields.end()) continue;
+      if (is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator))))) return true;
+      text = preamble_.empty() ? "" : preamble_.back();
+      const bool fits_header =
+          has_entry_
+              ? has_columns() && std::cmp_equal(address - fields.begin(), first_address_index_)
+              : take_fields(text, separator).size() == fields.size();
+      if (fits_header) {
         throw InputError(
             "the row may be a comment or an entry; put a space after its {}, or its first cell in "
             "quotes",
-            line[0]);
+            line.substr(0, mark_size));
       }
     }
     return false;
@@ -115,15 +121,6 @@ class TextRowReader {
   }
 
  private:
-  // Whether a header names the column at `index` as that of the addresses.
-  bool is_address_column(size_t index, char separator) const {
-    if (has_entry_) return has_columns() && index == first_address_index_;
-    return std::ranges::any_of(preamble_, [&](std::string_view row) {
-      const std::vector<std::string> names = take_fields(row, separator);
-      return index < names.size() && is_address_column_name(names[index]);
-    });
-  }
-
   void check_no_commented_entry() const {
     if (!has_commented_entry_) return;
     throw InputError(

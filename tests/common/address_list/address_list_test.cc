@@ -24,8 +24,9 @@ TEST(AddressListTest, RowThatResemblesACommentIsReadOrRefused) {
   const std::string both = read_list("192.0.2.1\n192.0.2.2\n");
   EXPECT_EQ(read_list("owner,ip\n#N/A,192.0.2.1\nb,192.0.2.2\n"), both);
   EXPECT_EQ(read_list("owner;ip\na;192.0.2.1\n#REF!;192.0.2.2\n"), both);
-  for (const char* text : {"ticket,ip\n#4711,192.0.2.1\nb,192.0.2.2\n", "note,ip\n!new,192.0.2.1\n",
-                           "note\tip\na\t192.0.2.1\n%b\t192.0.2.2\n"}) {
+  for (const char* text :
+       {"ticket,ip\n#4711,192.0.2.1\nb,192.0.2.2\n", "note,ip\n!new,192.0.2.1\n",
+        "ticket,host\n#4711,192.0.2.1\nb,192.0.2.2\n", "note\tip\na\t192.0.2.1\n%b\t192.0.2.2\n"}) {
     EXPECT_NE(read_list(text).find("may be a comment or an entry"), std::string::npos) << text;
   }
   for (const char* text : {"note,ip\n# a,192.0.2.3\n\"#1\",192.0.2.1\nb,192.0.2.2\n",
@@ -35,11 +36,21 @@ TEST(AddressListTest, RowThatResemblesACommentIsReadOrRefused) {
   }
 }
 
+TEST(AddressListTest, CommentsInATableKeepItsHeader) {
+  EXPECT_EQ(read_list("start,end\n#NEW!\n1.2.3.4,9.2.3.9\n#FIXME!\n"), "1.2.3.4-9.2.3.9");
+  EXPECT_EQ(read_list("name,ip\n// old,192.0.2.9\na,192.0.2.1\n## old,192.0.2.9\n"),
+            read_list("192.0.2.1"));
+}
+
 TEST(AddressListTest, OnlyTheLengthOfAPrefixExtendsAnAddress) {
-  for (const std::string name : {"content_length", "Packet Len"})
-    EXPECT_EQ(read_list("ip," + name + "\n192.0.2.7,0\n"), read_list("192.0.2.7")) << name;
+  for (const std::string name : {"content_length", "Packet Len", "ip_len"}) {
+    EXPECT_NE(read_list("ip," + name + "\n192.0.2.7,0\n").find("is not a network"),
+              std::string::npos)
+        << name;
+  }
   for (const std::string name : {"len", "Prefix Length", "pfx_len", "ip.network.length"})
     EXPECT_EQ(read_list("ip," + name + "\n192.0.2.7,24\n"), "192.0.2.0/24") << name;
+  EXPECT_EQ(read_list("ip,ip_len\n10.0.0.0,8\n"), "10.0.0.0/8");
 }
 
 TEST(AddressListTest, ReadsEveryNotationOfOneNetwork) {
