@@ -18,6 +18,7 @@ supported.
 They supported each other. The store's clock stands still between processes, so a start now counts as a forward step from
 the last epoch with a manifest, and the epochs before it stay protected for their usual time.
 
-**Test:** `ExpiryTest.TwoFastClocksAtTheStartDoNotExposeTheLastEpochsToTheSizeLimit`, which fails with the fix disabled.
+**Test:** `ExpiryTest.TwoFastClocksAtTheStartDoNotExposeTheLastEpochsToTheSizeLimit`. It requires the exact boundary: the last epoch with a
+manifest and the two before it stay. With both fixes removed, both tests were seen to fail.
 
 **Cost:** A long outage looks the same, so a limit that holds fewer than eight epochs is exceeded for four epochs after it.

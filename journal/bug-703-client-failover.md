@@ -9,3 +9,5 @@
 **Test.** `FailsOverAfterAnInternalError` and `FailsOverFromACollectorWhoseDiskHasStalled` in `tests/common/api/server_test.cc`. Both failed with the client's failover disabled.
 
 **Cost:** A request that fails everywhere runs once on each collector. A failure after the first row still ends the command with status 1, as documented.
+
+**The collector's part.** It answers with status 503 if a route fails while its disk has an error, or needs a stalled disk. Both cases of `ApiHostTest` failed with that removed.

@@ -9,3 +9,5 @@
 **Test.** `ShutdownCancelsARunningStream` in `tests/common/api/server_test.cc`, and `tests/collector/query/query_limits_test.cc`.
 
 **Cost and limits.** The 3 s also apply when a revision moves the API's address. Stalled readers on every collector of a shard cause status 503 until they read or time out.
+
+`QueryLimitsTest.QueryWaitsUnlessStalledReadersHoldAllSlots` failed with the check for blocked writes removed.

@@ -8,3 +8,6 @@
 counted others of the period.
 
 **Test:** `LinkLoadsTest.CountsEachLinkOnceAtTheRouterThatCountedLonger`.
+It failed with the fix removed.
+
+**Cost:** None.

@@ -77,6 +77,18 @@ RangeAssignment list_reinstated_ranges(const PlanRequest& request) {
   return ranges;
 }
 
+// Keeps only the links of `known` if the planner cannot handle all of them.
+void remove_excess_links(const Topology& known, Topology& topology) {
+  try {
+    ContextGraph::check_size(topology);
+  } catch (const InputError& error) {
+    const size_t removed_count = std::erase_if(topology.links, [&](const Link& link) {
+      return known.find_link(link.source, link.target) == nullptr;
+    });
+    log_error("{}; planning without {} new links", error.what(), removed_count);
+  }
+}
+
 }  // namespace
 
 Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadline)
@@ -109,10 +121,11 @@ void Replanner::change_routes(const RoutesPointer& routes) {
       planner_.fit_traffic(list_loads(estimator_.list_traffic()));
     before = planner_.list_model_loads();
   }
-  const size_t link_count = topology_.links.size();
+  const Topology known = topology_;
   for (Link& link : topology_.links) link.is_up = false;
   for (const Link& link : routes->topology.links) topology_.set_link(link);
-  has_unplanned_links_ |= topology_.links.size() > link_count;
+  remove_excess_links(known, topology_);
+  has_unplanned_links_ |= topology_.links.size() > known.links.size();
   planner_.set_topology(topology_);
   const std::vector<ContextLoad> after = planner_.list_model_loads();
   if (is_first) return estimator_.set_prior(after);
@@ -123,7 +136,7 @@ void Replanner::change_routes(const RoutesPointer& routes) {
 // A link that carries packets needs ranges, even if the feed has never named it.
 void Replanner::add_observed_links(std::span<const TrafficEstimate> traffic) {
   if (std::exchange(observed_context_count_, traffic.size()) == traffic.size()) return;
-  const size_t link_count = topology_.links.size();
+  const Topology known = topology_;
   const auto add_link = [&](RouterId source, RouterId target) {
     if (std::max(source, target) < config_.get_router_count() && source != target &&
         topology_.find_link(source, target) == nullptr) {
@@ -134,7 +147,8 @@ void Replanner::add_observed_links(std::span<const TrafficEstimate> traffic) {
     add_link(entry.context.previous, entry.context.router);
     add_link(entry.context.router, entry.context.next);
   }
-  if (topology_.links.size() == link_count) return;
+  remove_excess_links(known, topology_);
+  if (topology_.links.size() == known.links.size()) return;
   has_unplanned_links_ = true;
   planner_.set_topology(topology_);
 }
