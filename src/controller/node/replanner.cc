@@ -294,6 +294,8 @@ bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput&
       planned.evaluation.peak_utilization <= kAmpleUtilization) {
     return true;
   }
+  // Only a level plan can move enough flows within the first seconds of a surge.
+  if (improvement.restores_levels && (current.has_gap || !planned.has_gap)) return true;
   const double min_gain = std::max(compute_version_cost(request, current),
                                    current.is_lossless() ? kMinHeadroomGain * current.cost : 0);
   const double noise_gain = std::clamp(

@@ -243,6 +243,10 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   }
   if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);
   improvement.plan = selection.build_plan();
+  improvement.restores_levels =
+      !levels && input.target != nullptr && selection.has_lossless_plan() &&
+      infer_levels(
+          PlanningProblem(get_graph(), input.network, improvement.plan.assignment, options_, {}));
   improvement.is_converged = selection.has_lossless_plan() || input.target != nullptr;
   has_lossless_result_ = improvement.plan.assessment.evaluation.min_coverage >= kFullCoverage;
   return improvement;

@@ -26,8 +26,9 @@ struct AssessedPlan {
 
 struct PlanImprovement {
   AssessedPlan plan;
-  PlanAssessment current;    // Of ControlInput::current, by the same traffic matrix.
-  bool is_converged = true;  // False if a further search from this result may gain more.
+  PlanAssessment current;        // Of ControlInput::current, by the same traffic matrix.
+  bool is_converged = true;      // False if a further search from this result may gain more.
+  bool restores_levels = false;  // True if a lossless level plan would replace a pattern plan.
 };
 
 // Starts the time limit of one stage of a solve. Its result may be empty.

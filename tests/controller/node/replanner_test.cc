@@ -6,6 +6,8 @@
 #include <utility>
 #include <vector>
 
+#include "common/base/hash_ranges.h"
+#include "controller/node/held_ranges.h"
 #include "tests/controller/planner/test_networks.h"
 
 namespace flowstitch::controller {
@@ -47,6 +49,42 @@ bool is_boundary_plan_repaired(bool has_route_update) {
 TEST(Replanner, ContinuesTheSearchAfterABoundaryPlanOnlyIfItsTargetWasForOtherRoutes) {
   EXPECT_FALSE(is_boundary_plan_repaired(/*has_route_update=*/false));
   EXPECT_TRUE(is_boundary_plan_repaired(/*has_route_update=*/true));
+}
+
+// Both plans are lossless and load the tables equally, so the level plan saves nothing by itself.
+bool is_lossless_plan_replaced_at_boundary(bool is_pattern_plan) {
+  const TestNetwork network = make_network({.site_count = 6, .chord_count = 1}, 2);
+  const size_t router_count = network.topology.get_router_count();
+  ControllerConfig config{.topology = network.topology,
+                          .record_budgets = std::vector<uint32_t>(router_count, 100'000'000),
+                          .edge_routers = list_edge_routers(network.demands)};
+  config.demands = network.demands;
+  Replanner replanner(config, {});
+  replanner.add_observations(std::make_shared<const Routes>(Routes{config.topology}), {});
+  PlanRequest request{
+      .now_us = compute_decision_us(config.timing, config.timing.get_start_us(10), 0),
+      .modes = std::vector(router_count, RouterMode::kActive),
+      .may_keep_ranges = true};
+  request.current = encode_version({}, replanner.update_plan(request).tables.value());
+  if (is_pattern_plan) {
+    RangeAssignment assignment = HeldRanges(router_count).get_assignment(request.current);
+    for (ContextRanges& entry : assignment) {
+      for (HashRange& range : entry.ranges)
+        range = {kHashSpaceSize - range.end, kHashSpaceSize - range.begin};
+      entry.ranges = normalize_ranges(entry.ranges);
+    }
+    request.current = encode_version({}, encode_assignment(assignment, router_count));
+  }
+  request.versions = {request.current};
+  const PlanResult result = replanner.update_plan(request);
+  EXPECT_TRUE(result.is_for_boundary);
+  EXPECT_GE(result.evaluation.min_coverage, kFullCoverage);
+  return result.tables.has_value();
+}
+
+TEST(Replanner, ReturnsToALosslessLevelPlanAtTheBoundary) {
+  EXPECT_FALSE(is_lossless_plan_replaced_at_boundary(/*is_pattern_plan=*/false));
+  EXPECT_TRUE(is_lossless_plan_replaced_at_boundary(/*is_pattern_plan=*/true));
 }
 
 }  // namespace
