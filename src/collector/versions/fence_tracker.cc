@@ -16,6 +16,7 @@ bool is_router_fenced(const pb::VersionInfo& info, uint32_t router) {
 bool FenceTracker::set_oldest_version(const pb::VersionInfo& info, int64_t time_us) {
   if (info.version() < oldest_version_) return false;
   oldest_version_ = info.version();
+  time_us = std::max(time_us, info.cutover_us());  // `time_us` may be from a slow clock.
   std::erase_if(takeover_times_us_,
                 [&](const auto& entry) { return !is_router_fenced(info, entry.first); });
   bool has_earlier_takeover = false;

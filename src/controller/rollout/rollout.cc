@@ -178,7 +178,8 @@ std::optional<Rollout::Deactivation> Rollout::find_deactivation(int64_t now_us) 
     // At a boundary, the new owners record the guard interval before it, and no report's window
     // spans it.
     const bool holds_whole_epoch =
-        cutover_us % config_.timing.epoch_us == 0 && *held_us + 2 * guard_us <= cutover_us;
+        cutover_us % config_.timing.epoch_us == 0 &&
+        *held_us + routers_.get_max_clock_offset_us(now_us) + 2 * guard_us <= cutover_us;
     deactivation = {version.get_number(), holds_whole_epoch ? cutover_us : now_us};
   }
   return deactivation;

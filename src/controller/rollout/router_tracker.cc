@@ -1,5 +1,7 @@
 #include "controller/rollout/router_tracker.h"
 
+#include <algorithm>
+
 namespace flowstitch::controller {
 namespace {
 
@@ -53,6 +55,15 @@ bool RouterTracker::confirms_clock(int64_t now_us) const {
     }
   }
   return true;
+}
+
+int64_t RouterTracker::get_max_clock_offset_us(int64_t now_us) const {
+  int64_t offset_us = 0;
+  for (RouterId router = 0; router < states_.size(); ++router) {
+    if (is_reporting(now_us, router))
+      offset_us = std::max(offset_us, states_[router].clock_offset_us);
+  }
+  return offset_us;
 }
 
 bool RouterTracker::is_reporting(int64_t now_us, RouterId router) const {

@@ -41,6 +41,8 @@ class RouterTracker {
 
   // True if the clock of every reporting router is within an epoch of this controller's.
   bool confirms_clock(int64_t now_us) const;
+  // How far a reporting router's clock is known to be ahead of this one; at least 0.
+  int64_t get_max_clock_offset_us(int64_t now_us) const;
 
  private:
   int64_t epoch_us_;

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/base/hash_ranges.h"
@@ -302,6 +303,15 @@ TEST_F(ControllerTest, MovesRangesOfSilentRouterOnlyInFencedEpochs) {
   EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "active");
 }
 
+TEST_F(ControllerTest, SlowLeaderClockRefusesNoBatchesOfTheEpochInWhichTheRangesMoved) {
+  cluster_->set_controller_clock_offset(-Timing().epoch_us * 6 / 10);
+  cluster_->set_partitioned(kCoreNode, true);
+  cluster_->run_epochs(7);
+  const Epoch first_epoch = Timing().get_epoch(find_version("fence").value().cutover_us());
+  EXPECT_FALSE(are_batches_refused(first_epoch));
+  EXPECT_TRUE(are_batches_refused(first_epoch + 1));
+}
+
 TEST_F(ControllerTest, FenceLastsWithoutLeader) {
   fence_core();
   partition_role(Role::kController, true);
@@ -362,8 +372,12 @@ TEST_F(ControllerTest, FenceIsSuspendedWhileNoOtherRouterCanOwnAPartOfTheShare) 
   fence_core();
   for (const RouterId router : {kSource, kTarget})
     request_drain(cluster_->get_etcd(), router, true);
-  cluster_->run_epochs(1);
-  EXPECT_FALSE(are_batches_refused(cluster_->get_epoch() - 1));
+  cluster_->run_epochs(0.75);
+  EXPECT_FALSE(are_batches_refused(cluster_->get_epoch()));
+  // A known issue: until this epoch ends, the other routers record a part of the share too.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_->get_status().versions(0).fenced_routers_size(), 0),
+                          "fenced_routers_size");
+  cluster_->run_epochs(0.25);
   EXPECT_FALSE(run_epoch_and_check_core_share());
   EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "unreachable");
   for (const RouterId router : {kSource, kTarget})
