@@ -12,12 +12,16 @@ existing one by giving the former ranges back. The expected coverage no longer d
 
 **Tests:** `ControllerTest.FenceLastsWithoutLeader`, `RefusesNoBatchesIfAPathHasOnlyUnreachableRouters` and
 `ShareMovesWholeAlthoughItOverflowsTheOtherTables` failed before their fixes. `FenceIsSuspendedWhileNoOtherRouterCanOwnAPartOfTheShare`
-was written after the fix.
+fails with the suspension disabled, and expects the failure below.
 
 **Cost:** Versions have two new fields. If the plan leaves hashes unassigned, as under a lasting overload, a dead router's
 share stays a gap, of which 0.5.0 regained a part. A key rotation then waits until the router returns or is retired. Each rejected
 attempt takes one solve. Where the new owners overflow, the fenced router's records of the flows that they refuse are refused
 too, as in 0.5.0.
+
+An edge router that also has transit traffic is usually not fenced at all. For `a`, `r`, `b` in a line, only `a` can record the flows from `a` to `r`, and only `b` those from
+`r` to `b`, but both contexts also carry the flows from `a` to `b`. The simulation has only edge routers, and its basic seeds no longer
+reach a fence. The requirement of a `fenced` gap therefore moved to `KeepsEveryPromiseWhileARouterIsCutOffForLong`.
 
 **Rejected:** Refusing only the moved ranges. One hash of one context can have a new owner on some paths and none on others, and a router does not
 know a flow's path. Requiring a plan without overflow would have left a gap of 78% on some paths of the test, instead of 14%.

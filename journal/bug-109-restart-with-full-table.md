@@ -7,3 +7,7 @@
 **Fix:** It accepts 0, and forecasts that table as full.
 
 **Test:** `ControllerTest.RouterWithoutRemainingBudgetStaysActive`.
+
+With the fix reverted, the test fails.
+
+**Cost:** None.

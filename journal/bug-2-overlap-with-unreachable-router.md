@@ -11,3 +11,5 @@ the rollout does not wait for it. The three exemptions are gone.
 **Test:** `OnlinePlanner.RemovesAnOverlapEvenIfItsOwnersAreUnreachable`, which replaces a test that asserted the overlap.
 
 **Cost:** If the unreachable router is down, those hashes are an explicit gap until it returns or is fenced.
+
+With the planner's part of the fix reverted, the test fails.

@@ -10,3 +10,5 @@ etcd checks each write of a leader.
 **Test:** `test_lease_that_etcd_has_lengthened_is_revoked`.
 
 **Cost:** One more etcd request per campaign attempt.
+
+The test fails on the programs of 0.5.0, which revoke no lease.

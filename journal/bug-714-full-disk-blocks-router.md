@@ -9,3 +9,7 @@
 **Test:** `test_router_with_unwritable_data_uploads_before_it_exits_and_restarts`.
 
 **Limit:** If the tmpfs is unusable too, a restart within one epoch can exceed that epoch's budget. The router logs that.
+
+The test fails on the programs of 0.5.0, but already at its stop, before the restart.
+
+**Cost:** None.

@@ -15,3 +15,5 @@ demands that it cannot read, and gets the new file with that revision.
 which failed before its fix. It replaces the expected failure that a router updates `demands.csv`.
 
 **Cost:** Revisions for routers and the feed carry more tables. Such a controller plans from measurements alone until its next restart or revision.
+
+The first test fails with the update of the tables reverted.

@@ -7,3 +7,7 @@
 **Fix:** A router leaves such files on the disk, with a warning, and does not send them.
 
 **Test:** `SpoolTest.ObjectsOfAnotherRouterStayOnTheDiskAndAreNotSent`.
+
+With the fix reverted, the test fails.
+
+**Cost:** Such files use disk space until they are removed.

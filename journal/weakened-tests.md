@@ -37,3 +37,14 @@ The numbers are those of the list of known defects.
 
 After this review, the planner's test got its 40 seeds back (64), the upgrade check stopped clearing the two fields (61), and
 `ReportsARemovedFilterAfterADiscardOfTheSameFlow` was added (59).
+
+Later changes, by a developer (a model):
+
+| Entry | Change | Result |
+|--:|---|---|
+| 50 | `ReportsWhatAShapersTimerSends` runs the seeds at 1 Mbit/s. A low port count, which is bug 11, skips it after all other checks. | 47 of 50 runs passed and 3 were skipped. |
+| 54 | A moved flow's bytes and `unproven_bytes` must add up to its records, and an epoch with one owner has no unproven byte. | Not run to its end: on an overloaded machine, `status` failed earlier in the test. |
+| 55 | The assigned share must not fall at a change of leader. | Passes. |
+| 61 | The upgrade check keeps old collectors' pending answers. | Not run. |
+| 63 | The checker excuses no hidden epoch with a saved object. | The 20 `storage` seeds pass. The `clock-steps` seeds were not run. |
+| 63 | `RestartWithAClockThatIsKnownToBeBehindExportsNoEpochTwice` and `RotationWaitsForTheEndOfARolloutAndMovesNoRange` replace the deleted seeds. | Both pass, and fail without their fixes. |

@@ -175,7 +175,9 @@ def get_min_row_bytes(records, reports):
     largest = max(records, key=lambda record: record["bytes"])
     upstream = min(records, key=lambda record: (record["router"], -record["bytes"]))
     reaches_end = any(
-        record["router"] != upstream["router"] and record["last_us"] >= end_us - GUARD_US
+        record["router"] != upstream["router"]
+        and record["last_us"] >= end_us - GUARD_US
+        and record["first_us"] <= upstream["last_us"] + 3 * GUARD_US
         for record in records
     )
     guard_share = GUARD_US / max(end_us - upstream["first_us"], GUARD_US)
@@ -200,12 +202,17 @@ def check_flows(cluster, reports, sent_flows):
     flows = cluster.query_flows(reports)
     unproven_bytes = Counter()
     for row in cluster.query_rows(reports, f"--filter=src host {CLIENT_ADDRESS}"):
-        unproven_bytes[row["src_port"]] += row["unproven_bytes"]
+        port, epoch = row["src_port"], row["epoch"]
+        unproven_bytes[port] += row["unproven_bytes"]
+        has_one_owner = routers.get((port, epoch - 1), set()) <= routers[port, epoch]
+        if has_one_owner and len(byte_counts[port][epoch]) == 1:
+            assert row["unproven_bytes"] == 0, row
     assert flows.keys() == sent_flows.keys() and len(moved_ports) < len(flows) / 2
     for port, counters in flows.items():
         if port in moved_ports:
             assert all(count <= sent_count for count, sent_count in zip(counters, sent_flows[port]))
-            assert sum(map(sum, byte_counts[port].values())) >= sent_flows[port][1]
+            recorded_bytes = sum(map(sum, byte_counts[port].values()))
+            assert counters[1] + unproven_bytes[port] == recorded_bytes >= sent_flows[port][1]
             first_records = [
                 record
                 for record in records

@@ -55,7 +55,9 @@ Cluster::Cluster(uint64_t seed, InjectedBug bug, Profile profile)
       scheduler(seed, kFirstSimulatedEpoch * kEpochUs),
       timing{kEpochUs, scheduler.draw_integer(0, 4) * 10 * kMillisecondUs,
              scheduler.draw_integer(0, 2) * 30 * kMillisecondUs},
-      traffic(scheduler, timing, std::bind_front(deliver_hop, std::ref(*this))),
+      // In a triangle, most routers have no transit traffic, so that their shares can move whole.
+      traffic(scheduler, timing, profile == Profile::kLongOutage ? 3 : 8,
+              std::bind_front(deliver_hop, std::ref(*this))),
       record_budget(draw_record_budget(scheduler, traffic.get_flows_per_epoch())),
       max_spool_bytes(scheduler.draw_boolean(0.3) ? 4000 : 1'000'000),
       hash_key_byte(static_cast<uint8_t>(scheduler.draw_index(256))),

@@ -26,6 +26,11 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
   scheduler_.schedule_event(scheduler_.draw_integer(0, period_us / 2), [this] {
     for (const auto& [id, host] : cluster_.network.hosts) backups_[id] = host.disk;
   });
+  if (cluster_.profile != Profile::kLongOutage) return;
+  const int64_t start_us = cluster_.timing.epoch_us / 2;
+  scheduler_.schedule_event(start_us, [this, duration_us = period_us - start_us] {
+    scheduler_.schedule_event(duration_us, partition_host(draw_host(Role::kRouter)));
+  });
 }
 
 void FaultInjector::start_fault(int64_t duration_us) {

@@ -6,6 +6,7 @@ int main(int argument_count, char** arguments) {
   using flowstitch::simulation::Profile;
   const std::map<std::string, Profile> profiles{{"basic", Profile::kBasic},
                                                 {"pipeline", Profile::kPipeline},
+                                                {"long-outage", Profile::kLongOutage},
                                                 {"storage", Profile::kStorage},
                                                 {"clock-steps", Profile::kClockSteps}};
   const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");

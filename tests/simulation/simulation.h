@@ -44,6 +44,7 @@ enum class InjectedBug {
 enum class Profile {
   kBasic,       // One shard that deletes nothing.
   kPipeline,    // Adds the pipeline to kBasic, with cached merges, coverage and billing.
+  kLongOutage,  // Like kBasic with three routers, of which one is cut off until it is fenced.
   kStorage,     // Adds to kBasic: several shards, an added shard, retention limits and orderly
                 // restarts.
   kClockSteps,  // Adds to kStorage: steps of up to 20 days on any set of nodes.

@@ -8,6 +8,7 @@ namespace flowstitch::simulation {
 namespace {
 
 constexpr uint64_t kSeedCount = 150;
+constexpr uint64_t kLongOutageSeedCount = 40;
 constexpr uint64_t kStorageSeedCount = 20;
 constexpr uint64_t kPipelineSeedCount = 8;
 
@@ -41,8 +42,12 @@ class SimulationTest : public testing::Test {
 
 TEST_F(SimulationTest, KeepsEveryPromiseUnderRandomFaults) {
   run_seeds(kSeedCount, Profile::kBasic,
-            {"gap_FENCED", "gap_OVERFLOW", "gap_CLOCK_ERROR", "failed_upload", "duplicate_record",
+            {"gap_OVERFLOW", "gap_CLOCK_ERROR", "failed_upload", "duplicate_record",
              "version_key_rotation", "unavailable_answer"});
+}
+
+TEST_F(SimulationTest, KeepsEveryPromiseWhileARouterIsCutOffForLong) {
+  run_seeds(kLongOutageSeedCount, Profile::kLongOutage, {"version_fence", "gap_FENCED"});
 }
 
 TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {

@@ -155,18 +155,21 @@ void StorageChecker::check_expired_epochs(uint16_t shard, Epoch first_served_epo
     return;
   }
   // Epochs expire in order. One that a wrong clock fills after a later epoch has expired is expired
-  // too, provided that its period is older than the retention.
+  // too, provided that its period is older than the retention and none of its objects is saved.
   const int64_t expiry_us = now_us - limits[0].retention_us;
   const Objects& objects = shards_[shard];
   bool has_expired_successor = false;
   for (auto end = objects.end(); end != objects.begin();) {
     const Epoch epoch = std::prev(end)->first.epoch;
     if (epoch < setup_.shards.first_epochs[shard]) return;
-    end = objects.lower_bound({epoch});
+    const auto begin = objects.lower_bound({epoch});
+    const bool has_saved_object =
+        std::any_of(begin, std::exchange(end, begin),
+                    [](const auto& entry) { return entry.second.acknowledged_us != INT64_MAX; });
     if (find_origin_us(shard, epoch) <= expiry_us) {
       has_expired_successor = true;
-    } else if (epoch < first_served_epoch &&
-               (!has_expired_successor || timing_.get_end_us(epoch) > expiry_us)) {
+    } else if (epoch < first_served_epoch && (has_saved_object || !has_expired_successor ||
+                                              timing_.get_end_us(epoch) > expiry_us)) {
       checker_.add_violation(
           Property::kRetention,
           fmt::format("shard {} hides epoch {} before its retention age", shard, epoch));

@@ -13,9 +13,9 @@ constexpr int64_t kLargeFlowPacketCount = 80;
 constexpr uint8_t kInitialTtl = 32;
 
 // A ring with random chords.
-Topology generate_topology(Scheduler& scheduler) {
+Topology generate_topology(Scheduler& scheduler, RouterId max_router_count) {
   Topology topology;
-  const auto router_count = static_cast<RouterId>(scheduler.draw_integer(3, 8));
+  const auto router_count = static_cast<RouterId>(scheduler.draw_integer(3, max_router_count));
   const auto add_link = [&](RouterId source, size_t target) {
     const auto weight = static_cast<uint32_t>(scheduler.draw_integer(1, 3));
     if (source == target) return;
@@ -71,9 +71,10 @@ size_t CaptureQueue::read_packets(std::span<router::Packet> packets, int64_t lim
   return read_count_;
 }
 
-Traffic::Traffic(Scheduler& scheduler, const Timing& timing, HopHandler handle_hop)
+Traffic::Traffic(Scheduler& scheduler, const Timing& timing, RouterId max_router_count,
+                 HopHandler handle_hop)
     : scheduler_(scheduler), timing_(timing), handle_hop_(std::move(handle_hop)) {
-  const Topology topology = generate_topology(scheduler_);
+  const Topology topology = generate_topology(scheduler_, max_router_count);
   states_.push_back({0, {}, topology, Routing(topology)});
   adopted_state_indexes_.resize(topology.get_router_count());
   policy_share_ = scheduler_.draw_boolean(0.5) ? 0.2 : 0;

@@ -76,7 +76,8 @@ class Traffic {
  public:
   using HopHandler = std::function<void(const PacketArrival&)>;
 
-  Traffic(Scheduler& scheduler, const Timing& timing, HopHandler handle_hop);
+  Traffic(Scheduler& scheduler, const Timing& timing, RouterId max_router_count,
+          HopHandler handle_hop);
 
   // Schedules one epoch of the demands from now on.
   void schedule_epoch();

@@ -64,14 +64,11 @@ class RestartableCluster(LiveCluster):
         self.processes[name] = self.network.start_process(host, name, *command)
 
     def upgrade_node(self, name):
-        """Returns a time between the old process's end and the new one's start."""
         self.processes[name].terminate()
         assert self.processes[name].wait(timeout=60) in (0, -signal.SIGTERM)
-        time_us = read_clock_us()
         self.launch_node(name, PROGRAM)
         if name.startswith("collector"):
             poll_until(lambda: self.run_client("status").count("healthy") == 3)
-        return time_us
 
     def inject_fault(self, name):
         kinds = ["kill", "pause"] if name.startswith("etcd") else ["kill", "pause", "wipe"]
@@ -194,40 +191,20 @@ def record_history(cluster, setup, restart_node, before_restarts=lambda: None, o
     return History(setup, clients.operations, faults, recovery_us, true_flows)
 
 
-def is_pending(answer):
-    if answer.kind == "billing" and answer.status == 200:
-        return any(row["missing_epoch_count"] for row in answer.body)
-    if answer.kind == "report" and answer.status == 200:
-        return not answer.body["is_final"]
-    return (answer.kind, answer.status) == ("report", 404)
-
-
-def remove_lagging_answers(history, upgrade_times_us):
-    """An old collector may still wait for what an upgraded one has published or billed."""
-    history.operations = [
-        answer
-        for answer in history.operations
-        if not is_pending(answer)
-        or answer.start_us < min(upgrade_times_us.values())
-        or answer.start_us > upgrade_times_us[f"collector-{answer.collector}"]
-    ]
-
-
 def record_upgrade(cluster, setup, old_program):
     """Returns the history, and how the results of either release's commands have changed."""
-    expected, upgrade_times_us = {}, {}
+    expected = {}
     with socket.socket(type=socket.SOCK_DGRAM) as receiver:
         receiver.bind(("127.0.0.1", 0))
         arguments = (cluster, setup.list_epochs()[:3], receiver.getsockname()[1])
         history = record_history(
             cluster,
             setup,
-            lambda name: upgrade_times_us.update({name: cluster.upgrade_node(name)}),
+            cluster.upgrade_node,
             lambda: expected.update(run_commands(old_program, *arguments)),
             old_program,
         )
         cluster.run_client("publish")
-        remove_lagging_answers(history, upgrade_times_us)
         return history, [
             f"{program}: {difference}"
             for program in (old_program, PROGRAM)

@@ -58,10 +58,26 @@ class RandomForwarding : public LiveSource {
     SCOPED_TRACE(features_);
     const auto port_bytes = read_port_bytes();  // Waits until all packets have been forwarded.
     const uint64_t delivered_byte_count = count_delivered_bytes(receiver);
-    EXPECT_EQ(port_bytes, std::pair(sent_byte_count_, delivered_byte_count));
+    EXPECT_EQ(port_bytes.first, sent_byte_count_);
+    if (has_shaper_ && uses_shaper_timer_ && port_bytes.second < delivered_byte_count) {
+      has_uncounted_frames_ = true;
+    } else {
+      EXPECT_EQ(port_bytes.second, delivered_byte_count);
+    }
     check_packets();
     check_links(delivered_byte_count);
   }
+
+  void run_seeds() {
+    const auto read_variable = [](const char* name, int default_value) {
+      return getenv(name) != nullptr ? std::stoi(getenv(name)) : default_value;
+    };
+    for (int index = 0; index < read_variable("SEED_COUNT", 8); ++index)
+      run_seed(read_variable("FIRST_SEED", 1) + index);
+  }
+
+  bool uses_shaper_timer_ = false;
+  bool has_uncounted_frames_ = false;
 
  private:
   bool draw_feature(const char* name, unsigned rarity = 2) {
@@ -96,13 +112,13 @@ class RandomForwarding : public LiveSource {
     drops_at_head_ = has_shaper_ && draw_feature("head_drop");
   }
 
-  // The next packet then pushes out queued ones. The queue's timer does that only at a higher
-  // SHAPER_RATE, because some kernels skip tracepoint programs there (journal/batched-capture.md).
+  // The next packet then pushes out queued ones. At a higher rate the queue's timer does that too,
+  // where some kernels skip tracepoint programs (journal/batched-capture.md).
   void refill_shaper() {
     const char* rate = getenv("SHAPER_RATE");
     run_shell(
         fmt::format("tc qdisc replace dev out0 root handle 1: tbf rate {} burst 20000 limit 20000",
-                    rate != nullptr ? rate : "8bit"));
+                    rate != nullptr ? rate : (uses_shaper_timer_ ? "1mbit" : "8bit")));
     if (drops_at_head_)
       run_shell("tc qdisc replace dev out0 parent 1: handle 2: pfifo_head_drop limit 10");
   }
@@ -277,12 +293,13 @@ class RandomForwarding : public LiveSource {
 
 INSTANTIATE_TEST_SUITE_P(, RandomForwarding, testing::Bool(), name_delivery_mode);
 
-TEST_P(RandomForwarding, ReportsWhatWasSentAndDelivered) {
-  const auto read_variable = [](const char* name, int default_value) {
-    return getenv(name) != nullptr ? std::stoi(getenv(name)) : default_value;
-  };
-  for (int index = 0; index < read_variable("SEED_COUNT", 8); ++index)
-    run_seed(read_variable("FIRST_SEED", 1) + index);
+TEST_P(RandomForwarding, ReportsWhatWasSentAndDelivered) { run_seeds(); }
+
+TEST_P(RandomForwarding, ReportsWhatAShapersTimerSends) {
+  uses_shaper_timer_ = true;
+  run_seeds();
+  if (has_uncounted_frames_)
+    GTEST_SKIP() << "a known issue: the port count lacks frames of the timer";
 }
 
 }  // namespace

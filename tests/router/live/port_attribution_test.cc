@@ -249,6 +249,19 @@ TEST_P(PortAttribution, ARenamedRouterContinuesItsCounters) {
   EXPECT_EQ(read_ports().at("input").received_bytes, 100);
 }
 
+// A known issue: nothing shows to which router such counters belong.
+TEST_P(PortAttribution, ARenamedRouterContinuesItsCountersOfFormatVersion1) {
+  open_ports({{"in0", "input"}});
+  ports_.reset();
+  map_state()->format_version = 1;
+  map_state()->router_key = 0;
+  const std::string directory = fmt::format("/sys/fs/bpf/{}", kPinDirectoryPrefix);
+  std::filesystem::rename(kPinDirectory, directory + "former");
+  adopt_renamed_port_counters(directory + "next", kRouterKey);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(std::filesystem::exists(directory + "next")), "next");
+  for (const char* name : {"former", "next"}) remove_port_counters(directory + name);
+}
+
 TEST_P(PortAttribution, ACorrectedClockLeavesNoCountsInLaterEpochs) {
   open_ports({{"in0", "input"}});
   map_state()->boot_us += 3 * timing_.epoch_us;

@@ -22,6 +22,23 @@ TEST_F(RouterTest, OrderlyRestartsExportTheOpenEpochAndShareItsBudget) {
   EXPECT_EQ(get_manifest(2).retained_share(), 0);
 }
 
+TEST_F(RouterTest, RestartWithAClockThatIsKnownToBeBehindExportsNoEpochTwice) {
+  send_versions(0, {{1, get_all_hashes()}});
+  add_packets({100}, record_budget_);
+  run_tick(4000);
+  router_->stop_recording(4100 * kMillisecondUs);
+  ASSERT_EQ(get_records(0).size(), record_budget_);
+  epochs_.clear();
+  source_ = {};
+  clock_error_us_ = 2 * kSecondUs;
+  start_router(3000, stop_record_);
+  send_versions(3000, {{1, get_all_hashes()}});
+  add_packets({3500}, record_budget_);
+  run_tick(7000);
+  ASSERT_EQ(epochs_.at(0).back().object.id.epoch, 0);
+  EXPECT_TRUE(get_records(0).empty());
+}
+
 TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsVersionsAndHashKey) {
   send_versions(0, {{1, get_all_hashes()}});
   add_packets({100}, 100);
