@@ -27,3 +27,6 @@ Seen once in a cluster test under load. With the same cut, 4 of 8 `status` comma
 failures, so no state was stuck. Two of the four named the intact peer as silent too. A quorum read ends after 0.4 epochs without progress, at most 4 s,
 so short test epochs on a starved host reach that timeout, and after the cut no second peer can answer instead. The logs of the first case show the same messages and
 no lost catch-up, but cannot prove that it had the same cause.
+
+At a load average near 60, `test_shard_addition.py` failed with an unoptimized build, with and without this round's changes to replication: all three caught-up replicas of the
+added shard answered "no quorum". The same timeout may explain that, but this was not shown, and the test was not run on an idle machine.
