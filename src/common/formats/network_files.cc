@@ -65,8 +65,8 @@ void check_no_total_row(const std::vector<std::array<std::string, 2>>& links,
   const auto is_total_link = [](const auto& names) {
     constexpr std::array kTotalNames = {"total", "totals", "grand_total", "subtotal",
                                         "sum",   "summe",  "gesamt"};
-    return std::ranges::count(kTotalNames, normalize_name(names[0].substr(0, names[0].find(':')))) >
-           0;
+    return std::ranges::count(kTotalNames, normalize_name(names[0].substr(
+                                               0, names[0].find_last_not_of(':') + 1))) > 0;
   };
   std::unordered_set<std::string_view> other_names;
   for (const auto& names : links) {

@@ -104,6 +104,7 @@ TEST_F(NetworkFiles, WeightTakesPrecedenceOverCost) {
            <key id="m" for="edge" attr.name="metric"/><graph><node id="a"/><node id="b"/>
            <edge source="a" target="b"><data key="m">10</data></edge></graph></graphml>)",
         "source,target,weight\na,b,10\nsum,b,1\nsum,c,1\n",
+        "source,target,weight\na,b,10\nsum:1,sum:2,1\n",
         "source,target,cost,weight\nTotal,b,9000,10\nb,c,1,1\n"}) {
     EXPECT_EQ(read_topology(write_input(text)).find_link(0, 1)->weight, 10) << text;
   }
