@@ -13,3 +13,5 @@ it would not help with those packets, and would give false gaps for drivers that
 **Tests:** `tests/known_bugs/capture/known_11_shaper_undercounts_port.py` shows the bug. `LivePorts.FramesThatAShapersTimerSendsAreCountedOrAGap`
 lets the timer send 300 packets, and requires the count or a gap, within that tolerance. It passes on both that kernel and Debian's 6.1. The
 differential test demands exact bytes, so its shaper still uses the timer only under `scripts/test-debian-kernel`.
+
+**Cost:** None; the counters are unchanged.

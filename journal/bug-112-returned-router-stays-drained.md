@@ -7,3 +7,5 @@
 **Fix:** The leader deletes the drain requests of retired routers.
 
 **Test:** `ControllerTest.RetirementEndsADrainRequest`, which failed before the fix.
+
+**Cost:** One deletion in etcd for each retired router that was drained.

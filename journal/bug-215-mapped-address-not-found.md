@@ -7,3 +7,4 @@
 - **Test:** `AddressSearchTest.AddressOfARowFindsOnlyThatHost` and `MappedAddressOfALogAlsoFindsTheIpv4Host`, which failed without the fix.
 - **Rejected:** Matching both families for every single address is simpler, but an analyst who pastes the address of a row would get an unrelated host too.
 - **Changed tests:** Three mapped cases of `AddressListTest` asserted the conversion in the parser. They moved to the second test above, which checks the rows that are found.
+- **Cost:** A mapped entry takes two ranges, and `::ffff:0:0/96` no longer matches IPv4.

@@ -5,3 +5,4 @@
 - **Cause:** Both went into one set of prefixes.
 - **Fix:** The list is a condition of its own.
 - **Test:** `AddressSearchTest.RowMustMatchBothTheListAndTheOption`, which failed without the fix.
+- **Cost:** A search that relied on the union must add its address to the list.

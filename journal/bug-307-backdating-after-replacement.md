@@ -11,3 +11,5 @@ cluster that lost its boundary under an earlier release.
 Test: `RegistrationRulesTest.RefusesBackdatingIntoDeletedFlowsWhoseExpiryIsUnknown`, which failed on the former code.
 
 The original script passes with the fix.
+
+**Cost:** A backdated registration needs one more quorum read on shard 0.

@@ -10,3 +10,5 @@ Otherwise the bills are computed again. A registration that leaves the period al
 Tests: `RegistryLogTest.ClosesWithATransferThatWasConfirmedAfterTheBillsWereComputed` and `RegistryHistoryTest`. Both failed on the former code.
 
 The original script passes with the fix.
+
+**Cost:** A registration that changes the period during a closing makes it compute the bills again.

@@ -18,3 +18,5 @@ break programs that parse the listing. A row whose `from` or `to` is the listed 
 `BillingTest.KeepsTheBillsOfAClosedMonthInItsTimeZone` backdated a new customer into its closed month. That customer now begins at the month's end.
 
 The original script passes with the fix.
+
+**Cost:** Names that differ only in spacing, and new customers in closed periods, are refused. A change from now begins up to a second later.

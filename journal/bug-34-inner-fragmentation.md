@@ -8,3 +8,5 @@
 the egress in the traffic matrix. Recording the later fragments there counts them twice if an earlier router owns the flow.
 
 **Test:** `LiveFragments.OmitsTheLaterFragmentsThatAnEarlierRouterHasMade` and `tests/known_bugs/capture/bridge_reassembly_loses_fragments.py` are expected to fail.
+
+**Cost:** None, because nothing was changed.

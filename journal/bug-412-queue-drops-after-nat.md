@@ -4,3 +4,5 @@
 
 **Cause, fix and test:** The same as for [933](bug-933-queue-drops-count-as-link-load.md). At the ingress, the discarded packet has the translated key, like the
 rest of its flow.
+
+**Cost:** That of bug 933.

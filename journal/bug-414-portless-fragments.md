@@ -10,3 +10,5 @@
 
 **Still open:** A later owner counts one packet and one header for each datagram, so the original script still fails. That router sees the same fragments whether
 they were made outside or inside the network, and counting each would be too high in the second case.
+
+**Cost:** Those of bugs 406 and 936.

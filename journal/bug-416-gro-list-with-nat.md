@@ -9,3 +9,5 @@
 **Test:** `LiveSource.TheTranslationRecordOfAnAggregateHasTheReceivedTtl`, which failed before the fix.
 
 **Limit:** The offload still breaks the assumption that each router lowers the TTL, so two routers that record one flow during a change of versions can both count it.
+
+**Cost:** None.

@@ -6,3 +6,4 @@
 - **Fix:** A header of zeros, and a captured length above both the original length and the snapshot length, are corrupt.
 - **Test:** `CaptureFileTest.RefusesImpossiblePcapRecordHeaders`, which failed without the fix.
 - **Wrong guess:** Refusing every record of length 0 broke an existing test, which has one with a valid time.
+- **Cost:** A capture with such a header is refused.

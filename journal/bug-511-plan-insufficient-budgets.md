@@ -5,3 +5,4 @@
 - **Cause:** An empty list of limiting routers was taken for full coverage. The list was empty because the linear program gives the budget 0 no price.
 - **Fix:** Below full coverage, the computed budgets stay, and an empty list is filled by what each router lacks.
 - **Test:** `test_states_sufficient_budgets_if_only_a_budget_of_0_limits_coverage`, which failed without the fix.
+- **Cost:** None.

@@ -5,3 +5,4 @@
 - **Cause:** Only listed epochs were handled.
 - **Fix:** A warning names the period from the last output to the last expired epoch. The flows no longer exist, so nothing more is possible.
 - **Test:** `EpochFollowerTest.ReportsOnlyTheExpiredEpochsThatItHasNotOutput`. It failed with the fix disabled.
+- **Cost:** None.

@@ -5,3 +5,4 @@
 - **Cause:** A loaded table selected a bill only if none was selected.
 - **Fix:** It also does so if the selected one does not match the search.
 - **Test:** `test_chart_belongs_to_a_customer_that_matches_the_search`. Each failed with the earlier programs.
+- **Cost:** None.

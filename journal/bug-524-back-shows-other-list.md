@@ -5,3 +5,4 @@
 - **Cause:** The history told files apart by name.
 - **Fix:** Each submitted file gets a random key in the state.
 - **Test:** `test_back_tells_lists_of_one_name_apart`. Each failed with the earlier programs.
+- **Cost:** None.

@@ -7,3 +7,4 @@
 - **Test:** Six tests in `test_web_page.py`. The column of packet counts has none. Each failed with the earlier programs.
 - **Changed test:** `test_billing_keeps_its_customer_and_one_period_for_all_requests` now lets the first request name the period, and requires all others to have the pinned epochs.
 - **Not reproduced:** An old epoch as the latest for some seconds after a pause of 85 s was seen once. A collector's view is outdated until it has caught up, and the page shows its state as catching up.
+- **Cost:** `/v1/billing` has additional response headers.

@@ -9,3 +9,5 @@
 **Test:** `ControllerRestoreTest.DamagedVersionInEtcdIsReplacedByTheCollectorsCopy`, which failed before the fix.
 
 **Limit:** Only the range tables have a checksum, so damage that leaves a version's other fields decodable is not detected.
+
+**Cost:** The damaged value is given up, and the leader waits for the collectors' copies.

@@ -5,3 +5,4 @@
 - **Cause:** The window was measured on the client's clock alone.
 - **Fix:** It uses the lesser of that and the collector's time.
 - **Test:** `EpochFollowerTest.AFastLocalClockDoesNotEndTheRevisionWindow`. It failed with the fix disabled.
+- **Cost:** None.

@@ -10,3 +10,5 @@ Tests: `RegistrationRulesTest.RefusesARowAboveTheHeader` and `RefusesADurationAs
 In a third case, `--replace` ended the present holder at once if the prefix's only row began in the future. That was first only documented, because
 the holder may have left. But the file does not omit that prefix, so the holder now stays until its first row
 (`ReplaceKeepsTheHolderOfAListedPrefixUntilItsFirstRow`). `billing withdraw` ends it earlier.
+
+**Cost:** A file with a row above its header, or with an unsigned duration in `to`, is refused.

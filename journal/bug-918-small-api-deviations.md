@@ -5,3 +5,4 @@
 - **Cause:** Block sizes were interpreted row by row, the AS table assumed nested ranges, and only `from` was compared with the clock.
 - **Fix:** A column holds either counts or prefix lengths. A heap selects the smallest open range. An epoch that has not begun is refused, unless the replica holds records of it or of a later one, which shows that its own clock is slow. The journal file of bug 704 or 705 covers HTTP/1.0.
 - **Test:** `ReadsSmallBlocksOfADelegationFileAsAddressCounts`, `TheSmallestOfPartlyOverlappingRangesDecides` and a case of `RefusesInvalidParameters`, which failed without the fix.
+- **Cost:** An `epoch` that has not begun is refused.

@@ -6,3 +6,4 @@
 - **Fix:** If that differs from the local clock by over 10 s, the median of all clocks decides.
 - **Test:** `test_follower_outvotes_a_fast_collector_clock`. Each failed with the earlier programs.
 - **Rejected:** The lesser of two clocks would export the whole retention from a host whose clock is years behind.
+- **Cost:** A follower whose clock differs by over 10 s asks every collector at its start.

@@ -8,3 +8,5 @@
 - **Fix:** `get_min_row_bytes` in `tests/cluster/test_revisions.py` allows the upstream record under exactly those conditions.
 - **Review:** the access tester (a model) confirmed that the old assertion was wrong, and that the bound matches the code's formula. The test omits the code's `are_disjoint` condition, so it is slightly more
   lenient than the rule. It uses one upstream record where merge sums several, so a rare false failure remains possible.
+
+**Cost:** None; only the test changed.

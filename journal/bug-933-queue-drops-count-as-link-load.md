@@ -11,3 +11,5 @@ is `(discarded)`. The rule that gave rewritten TTLs a departure record is gone (
 **Test:** `LiveSource.AChangedPacketThatTheOutputQueueRefusesIsDiscardedAndNotOnTheLink`, which failed before the fix.
 
 **Limit:** As for an unchanged packet, a drop is missed if the process has read the record before it.
+
+**Cost:** One more update of the table of arrivals for each departure record.

@@ -12,3 +12,5 @@ equal in all of that, and counted 185 of 300. It now applies to unicast frames o
 **Test:** `LiveSource.APacketThatPassesAMacvlanAndItsParentIsOnTheLinkOnce`, which failed before the fix.
 
 **Limit:** The table is per CPU. A packet that a queue on the upper interface moves to another CPU still counts twice, and so does multicast.
+
+**Cost:** One more comparison in the egress filter for each unicast packet.

@@ -9,3 +9,5 @@ in 12 epochs.
 **Fix:** The meter file is deleted once the epoch is encoded. The limit counts one more page per object, for the remaining files.
 
 **Test:** `RouterTest.UnspooledEpochsKeepOnlyTheirObjectsInTheRecoveryDirectory`, which failed before the fix.
+
+**Cost:** Fewer unspooled epochs fit into the 4 MiB.

@@ -5,3 +5,4 @@
 - **Cause:** A host that is down sends no reset, so records filled the send buffer and were logged as sent.
 - **Fix:** After an idle period, the records wait until the templates are acknowledged.
 - **Test:** The test of bug 909 covers that wait. The script that showed the bug needs a second network namespace and a minute.
+- **Cost:** One more round trip after each idle period.

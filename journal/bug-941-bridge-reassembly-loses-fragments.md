@@ -5,3 +5,4 @@
 - **Cause:** The bridge reassembles the datagram before the capture sees it, and the router fragments it again. The flow then has the fault of [bug 34](bug-34-inner-fragmentation.md).
 - **Fix:** None. This bug is open with bug 34.
 - **Test:** `tests/known_bugs/capture/bridge_reassembly_loses_fragments.py` is expected to fail.
+- **Cost:** None, because nothing was changed.

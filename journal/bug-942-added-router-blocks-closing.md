@@ -7,3 +7,5 @@ Found by the operator tester (a model). It is a regression of the first fix of [
 **Fix.** The epochs before a router's first retained manifest are accepted once it has finished its uploads.
 
 **Test.** `StoppedRouterClosingTest.AcceptsTheEpochsBeforeARoutersFirstRetainedManifest`.
+
+**Cost:** None.

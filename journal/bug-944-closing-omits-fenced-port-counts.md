@@ -8,3 +8,5 @@ counters of its refused epochs.
 **Fix.** That of [bug 302](bug-302-close-with-undelivered-records.md). A refused epoch counts as pending until its counters are saved.
 
 **Test.** `StoppedRouterClosingTest.AwaitsAFencedRouterUntilItHasFinishedItsUploads`.
+
+**Cost:** A closing waits until a fenced router has saved its port counts.

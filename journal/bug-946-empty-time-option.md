@@ -5,3 +5,4 @@
 - **Cause:** An empty value stood for an absent option. The table reader skips code fences, but the writer did not quote them.
 - **Fix:** An empty time option is refused, and a field with a backtick is quoted.
 - **Test:** `test_empty_time_option_is_refused`, and a case of `CsvField.KeepsFormulasAsTextAndRoundTrips`.
+- **Cost:** A script that passes an empty time must omit the option.

@@ -7,3 +7,5 @@ Found by the operator tester (a model). It is a regression of the fix of [bug 12
 **Fix.** Intervals are always compared with the closed bill. If they differ, the current totals are tried, and then the request is refused.
 
 **Test.** `ClosedIntervalsTest.AShardThatLostTheBilledTotalsUsesEqualOnes`.
+
+**Cost:** Such a request can be refused, and each one is compared with the bill.
