@@ -12,3 +12,6 @@ gap of a restart.
 **Cost:** Such a stop takes up to 5 s if the collectors are unreachable, and the epoch then stays in the
 spool with a warning. No fix exists for that case: the router has nowhere else to put it, and its next start uploads it. `drain` itself still returns before the upload.
 `test_drained_router_leaves_no_epoch_on_its_host` is expected to fail.
+
+**Second fix:** The original script showed the bug again on a busy machine. `drain` returns when the leader has deactivated the former version, and the router
+may still hold that version then. It now looks only at its newest one. `RouterTest.IsDrainedOnceItsNewestVersionHasNoRange` failed before.

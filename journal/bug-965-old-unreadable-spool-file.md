@@ -12,4 +12,4 @@ Removing the file did not end that wait either, nor the `first_pending_epoch` of
 **Cost:** A new, empty file in the spool. The first start that meets the file still withholds two manifests, since it may hold their
 predecessors. `first_pending_epoch` stays 0 while the file exists, because its records may still arrive. Only the router's log names the file.
 
-Both tests fail with the fix reverted.
+Both tests fail with the fix reverted. `NewlyUnreadFileDelaysNoManifest` shows the first start as an expected failure.

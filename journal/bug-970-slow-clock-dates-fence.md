@@ -8,8 +8,9 @@ With the leader 0.6 epochs behind, 90 were left in the first fenced epoch.
 **Fix:** No takeover precedes its version's cutover. The leader adds the routers' clock offsets before it states that they held a version for a whole epoch.
 
 **Tests:** `FenceTrackerTest.SlowClockCompletesNoFenceBeforeTheCutover` and `ControllerTest.SlowLeaderClockRefusesNoBatchesOfTheEpochInWhichTheRangesMoved`.
-They were written with the fix and not run without it, and the tester's script was not run again.
+Both fail with the fix reverted.
 
 **Cost:** While one router's clock is far ahead, a fence refuses nothing in its first epoch.
 
 **Open,** by reading: a leader that is more than an epoch behind, or a slow collector while the version's delivery is late, can still date the takeover too early.
+`LeaderClockOverAnEpochBehindRefusesNoBatchesBeforeTheRangesMoved` shows the first case as an expected failure.

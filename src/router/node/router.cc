@@ -181,11 +181,9 @@ void Router::stop_recording(int64_t now_us) {
 }
 
 bool Router::is_drained() const {
-  const auto has_no_range = [](const RouterVersionPointer& version) {
-    return std::ranges::all_of(version->ranges,
-                               [](const auto& entry) { return entry.second.empty(); });
-  };
-  return !assignment_.versions.empty() && std::ranges::all_of(assignment_.versions, has_no_range);
+  return !assignment_.versions.empty() &&
+         std::ranges::all_of(assignment_.versions.back()->ranges,
+                             [](const auto& entry) { return entry.second.empty(); });
 }
 
 void Router::check_clock(int64_t now_us) {

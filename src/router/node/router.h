@@ -68,7 +68,7 @@ class Router final : public StateMachine {
 
   // Exports the open epoch up to now, for an orderly exit. No other call may follow.
   void stop_recording(int64_t now_us);
-  // True if it holds versions, and none gives it a range.
+  // True if its newest version gives it no range. The former one may already be deactivated.
   bool is_drained() const;
 
  private:

@@ -118,6 +118,18 @@ TEST_F(SpoolTest, UnreadFileOfAnOlderProcessDelaysNoManifest) {
   EXPECT_EQ(get_result(manifest), true);
 }
 
+// A known issue: the first process that meets the file cannot know its epoch.
+TEST_F(SpoolTest, NewlyUnreadFileDelaysNoManifest) {
+  spool_epoch();
+  disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent, "spool/0.");
+  blocked_links_.clear();
+  run_for(2 * kTiming.epoch_us);
+  start_writer(kRouter);
+  const StoredObject manifest = make_manifest(kEpoch + 2);
+  upload_objects({manifest});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result(manifest), true), "get_result");
+}
+
 TEST_F(SpoolTest, RemovedUnreadFileIsNoLongerPending) {
   spool_epoch();
   disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent);

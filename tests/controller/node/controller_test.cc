@@ -312,6 +312,16 @@ TEST_F(ControllerTest, SlowLeaderClockRefusesNoBatchesOfTheEpochInWhichTheRanges
   EXPECT_TRUE(are_batches_refused(first_epoch + 1));
 }
 
+// A known issue: the routers get the version only in the epoch after that of its cutover.
+TEST_F(ControllerTest, LeaderClockOverAnEpochBehindRefusesNoBatchesBeforeTheRangesMoved) {
+  cluster_->set_controller_clock_offset(-Timing().epoch_us * 16 / 10);
+  cluster_->set_partitioned(kCoreNode, true);
+  cluster_->run_epochs(8);
+  const Epoch first_epoch = Timing().get_epoch(find_version("fence").value().cutover_us());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(are_batches_refused(first_epoch + 1)),
+                          "are_batches_refused");
+}
+
 TEST_F(ControllerTest, FenceLastsWithoutLeader) {
   fence_core();
   partition_role(Role::kController, true);

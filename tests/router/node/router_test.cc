@@ -39,6 +39,15 @@ TEST_F(RouterTest, ExportsAManifestForEveryEmptyEpoch) {
   EXPECT_EQ(get_periods(2), (std::vector<Numbers>{{1, 8000, 12'000}}));
 }
 
+// `drain` returns when the leader deactivates the former version, before the router hears of that.
+TEST_F(RouterTest, IsDrainedOnceItsNewestVersionHasNoRange) {
+  EXPECT_FALSE(router_->is_drained());
+  send_versions(0, {{1, get_all_hashes()}});
+  EXPECT_FALSE(router_->is_drained());
+  send_versions(1000, {{1, get_all_hashes()}, {2, {}, 2000}});
+  EXPECT_TRUE(router_->is_drained());
+}
+
 TEST_F(RouterTest, FormerOwnerSplitsMovedRangesAtTheCutoverAndStopsAtTheEpochEnd) {
   add_packets({500, 1500, 2000, 2500, 3000, 4000}, 40);
   send_versions(0, {{1, get_all_hashes()}});
