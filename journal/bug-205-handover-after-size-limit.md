@@ -13,3 +13,5 @@ The next process needs the third replica for those that it retains and that have
 **Test:** `ExpiryTest.HandoverProvesNothingAboutEpochsThatItsSenderDeleted`, which failed before the fix.
 
 **Cost:** Getting deleted epochs back needs both peers.
+
+Since the fix of [bug 17](bug-17-size-limit-deletes-second-copy.md), the original script ends with a timeout. It waits for a size limit to delete one of an epoch's two copies, which no longer happens.

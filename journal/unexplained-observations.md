@@ -30,3 +30,18 @@ no lost catch-up, but cannot prove that it had the same cause.
 
 At a load average near 60, `test_shard_addition.py` failed with an unoptimized build, with and without this round's changes to replication: all three caught-up replicas of the
 added shard answered "no quorum". The same timeout may explain that, but this was not shown, and the test was not run on an idle machine.
+
+The lead developer (a model) then tested recovery directly: eight routers and two shards on two cores, beside 200 busy loops for a minute. With the optimized
+build of `f0ba016`, queries and `status` answered within 25 s of the load's end, and none failed afterwards. An unoptimized build still answered "no quorum"
+about 40 s after it, when that run ended. `test_shard_addition.py` passed with both builds on an idle machine. So overload explains the failures, and an optimized build recovers by itself.
+
+## A collector that ignored SIGTERM after a clock step
+
+A tester's history check showed it in five of seven runs, always for a collector whose clock had been an hour ahead through libfaketime. Its event loop ran, but got no ticks.
+Asio arms an expired timer with an absolute time of 1 ns. Under a positive offset, libfaketime makes that `timerfd_settime` fail, which a program of five lines confirmed, so the timer never fires.
+A real clock step does not affect a monotonic timer. Without a step, 3,500 stops under load all ended with status 0.
+
+## A torn line in a testbed's event log
+
+One of 36 runs at Suvara's size ended with a parse error in a line that was cut off and followed by the next one. The line has the form of `router-events.jsonl`, and that disk was nearly full.
+The file was not kept, so a short write is only a guess.
