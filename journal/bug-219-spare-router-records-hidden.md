@@ -15,3 +15,4 @@ alone.
 
 The original script passed in two runs and reported its bug in a third, in which the resumed router added 111 records of its own
 to one epoch. The script demands equal counts. No count fell, and the billed bytes and rates were unchanged.
+It did so again in one of two runs after the fix of bug 967. The bytes were unchanged, but the 95th percentile was 40% lower, with a `clock_error` gap, because a twice recorded epoch counts with the mean of its two recordings.

@@ -497,6 +497,17 @@ Each ran once with the release build of `24b47b8`, side by side on one 32-core V
 The Suvara run missed 1.01% of its worst epoch's flows and 0.25% of all bytes. Complete reports took at most 2.7 s, except 11 s in the epoch of a router's revocation.
 It had no dump and no export. Flipped bits, clock steps and retention ran only at the small size. The simulation's seeds and the random fault scenarios were not part of this repeat.
 
+## After 0.5.0
+
+All runs were on one 32-core VM.
+
+| Commit | Command | Result |
+|---|---|---|
+| `63505d0` | The 21 runs under [Commands](#commands), with the upgrade from 0.5.0 | 19 passed. `site` and `indexes` **failed** `measured_flows`, which is bug 973. |
+| `f0ba016` | The same | 20 passed. `retention` with `bytes=1` **failed** `statuses`: one of 1,788 requests, for `/v1/versions`, got status 503 after the recovery, because that replica's size limit had deleted the period. Clients then ask another replica. It was not run again. |
+| `f0ba016` | `simulate`, 360 seeds of each of the five profiles | Three `clock-steps` seeds **failed**. In 1006, 1019 and 2057, `check_expired_epochs` takes epoch 0, which is permanent and now holds a shard's announcement, for a hidden one. They pass if it stops at `kFirstTimedEpoch`; that change awaits a review. |
+| `cc4ea24`, unoptimized | A tester's own recorder and checker, seven runs of 200 s | Four passed. One expected status 0 from a router that stopped with a full disk, one compared a version that had expired, and one met [a defect of libfaketime](unexplained-observations.md#a-collector-that-ignored-sigterm-after-a-clock-step). |
+
 ## Mistakes in the check itself
 
 - `refusals` required the answering collector's shard to have a quorum for `/v1/customers`, which

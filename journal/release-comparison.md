@@ -1,3 +1,22 @@
+# The bug fixes against 0.5.0
+
+Release builds of 0.5.0 (`f7a450d`) and `86f0733` ran alternately, three times each, on one otherwise idle 32-core AMD EPYC VM. The command was
+`tools/measure_scenario.py` with the first four epochs of `suvara.toml`, at three times the speed. No run had a violation, and the replay lagged by at most 0.42 s.
+
+| Measure | 0.5.0 | `86f0733` |
+|---|---|---|
+| Flows missing from the worst epoch, % | 0.18, 0.26, 0.27 | 0.091, 0.17, 0.088 |
+| Bytes missing, % | 0.33, 0.24, 0.31 | 0.24, 0.32, 0.23 |
+| Longest report delay, s | 1.80, 1.55, 1.55 | 1.54, 1.63, 1.56 |
+| Longest delay until a query is answered, s | 4.53, 3.37, 3.41 | 3.42, 3.96, 3.29 |
+| Routers, CPU s | 281, 270, 267 | **309, 319, 288** |
+| Collectors, CPU s | 342, 311, 300 | 322, 332, 305 |
+| Controllers, CPU s | 71, 70, 72 | 73, 73, 67 |
+| All processes before the oracle's check, CPU s | 849, 800, 781 | 859, 887, 808 |
+
+The fixes cost the routers 14% more CPU time in the median, and all processes 7%. The report delay is unchanged. Fewer flows were missing in each pair of runs, but that figure varies
+tenfold between runs of one build. This scenario has no router fault and no live capture, so it shows neither what fewer fences cost nor the cost of the kernel programs.
+
 # Release 0.5.0 against 0.4.0 and 0.3.0
 
 Release builds of 0.3.0 (`8ad5df5`), 0.4.0 (`fb3e792`) and 0.5.0 (`6f80414`) ran in turn, three times each, on one otherwise idle 32-core AMD EPYC VM.

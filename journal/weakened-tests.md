@@ -43,8 +43,8 @@ Later changes, by a developer (a model):
 | Entry | Change | Result |
 |--:|---|---|
 | 50 | `ReportsWhatAShapersTimerSends` runs the seeds at 1 Mbit/s. A low port count, which is bug 11, skips it after all other checks. | 47 of 50 runs passed and 3 were skipped. |
-| 54 | A moved flow's bytes and `unproven_bytes` must add up to its records, and an epoch with one owner has no unproven byte. | Not run to its end: on an overloaded machine, `status` failed earlier in the test. |
+| 54 | A moved flow's bytes and `unproven_bytes` must add up to its records, and an epoch with one owner has no unproven byte. | Passes on an idle machine. On an overloaded one, `status` failed earlier in the test. |
 | 55 | The assigned share must not fall at a change of leader. | Passes. |
-| 61 | The upgrade check keeps old collectors' pending answers. | Not run. |
-| 63 | The checker excuses no hidden epoch with a saved object. | The 20 `storage` seeds pass. The `clock-steps` seeds were not run. |
+| 61 | The upgrade check keeps old collectors' pending answers. | Passes with 0.5.0. |
+| 63 | The checker excuses no hidden epoch with a saved object. | The 20 `storage` seeds pass. Three of 360 further `clock-steps` seeds fail; see [history-check.md](history-check.md#after-050). |
 | 63 | `RestartWithAClockThatIsKnownToBeBehindExportsNoEpochTwice` and `RotationWaitsForTheEndOfARolloutAndMovesNoRange` replace the deleted seeds. | Both pass, and fail without their fixes. |
