@@ -11,7 +11,7 @@ tenth of the cost that a lossless plan must save. The good runs had returned to 
 
 **Fix.** At a boundary decision, a lossless level plan always replaces a pattern plan, unless it adds a gap.
 
-**Result.** Eight runs with the fix missed 9,000 to 57,000 flows. Of 35 runs without it, six missed over 65,000. The sample is too small to prove the gain, and two of those six had a level plan in force.
+**Result.** Eight runs with the fix missed 9,000 to 57,000 flows. Of 35 runs without it, seven missed over 65,000. The sample is too small to prove the gain, and two of those seven had a level plan in force.
 
 **Test.** `Replanner.ReturnsToALosslessLevelPlanAtTheBoundary`, which failed without the fix.
 
