@@ -9,3 +9,5 @@
 **Test.** `ErrorBeforeTheFirstStreamedByteKeepsItsStatusAndMessage` in `tests/common/api/server_test.cc`, and `check_stream_over_http_1_0` in `tests/cli/test_network_faults.py`.
 
 **Cost and limits.** The headers of a search arrive with its first row. HTTP/1.0 results above 4 MiB are refused.
+
+The first test fails if the status is sent before the body's first bytes.

@@ -6,3 +6,4 @@
 - **Fix:** An empty time option is refused, and a field with a backtick is quoted.
 - **Test:** `test_empty_time_option_is_refused`, and a case of `CsvField.KeepsFormulasAsTextAndRoundTrips`.
 - **Cost:** A script that passes an empty time must omit the option.
+- **Without the fix:** The first test fails on release 0.5.0. The CSV case was not run without it.
