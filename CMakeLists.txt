@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(flowstitch VERSION 0.5.0 LANGUAGES C CXX)
+project(flowstitch VERSION 0.6.0 LANGUAGES C CXX)
 
 option(FLOWSTITCH_BUILD_TESTS "Build the tests and benchmarks" OFF)
 set(FLOWSTITCH_SANITIZERS "" CACHE STRING "Value for -fsanitize, such as address,undefined")
