@@ -9,7 +9,10 @@ added shard stayed. From that shard's first epoch, the collectors would have sto
 
 **Fix:** Only a revision whose number exceeds the stored one is announced.
 
-**Test:** `StoredRevisionTest.RefusedRevisionAnnouncesNoShard`, which fails with the fix disabled.
+**Test:** `StoredRevisionTest.RefusedRevisionAnnouncesNoShard`, which fails with the fix disabled. `RevisionThatLosesARaceAnnouncesNoShard` expects the failure of the remaining case.
+
+**Considered:** A lock in the collector would order only requests to that collector, and commands already lock their directory, so a race needs two
+administration directories. Storing the revision first would bring back bug 1. Only agreement on revisions among the collectors would close the race, and `publish` is promised to need one collector.
 
 **Cost:** None. A competing revision that arrives during the announcement still leaves it behind, as a lost quorum does in
 [bug 1](bug-1-late-shard-counts-twice.md), and publishing again resolves both.

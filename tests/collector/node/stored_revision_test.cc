@@ -1,9 +1,11 @@
 #include "collector/node/stored_revision.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -44,8 +46,9 @@ class StoredRevisionTest : public testing::Test {
   const Deployment deployment_ = create_network();
   MemoryObjectStore store_;
   HistoryBuilder history_builder_{{}, {{"a", "b"}}, {true, true}};
+  std::function<int64_t()> get_time_us_ = [] { return read_clock_us(); };
   const ApiContext context_{deployment_, 0, store_, history_builder_,
-                            [] { return read_clock_us(); }};
+                            [this] { return get_time_us_(); }};
   RevisionServer server_{deployment_, {Role::kCollector, 0}, data_path_, transport_};
 };
 
@@ -58,6 +61,24 @@ TEST_F(StoredRevisionTest, RefusedRevisionAnnouncesNoShard) {
   EXPECT_EQ(store_.read_local(kPermanentEpoch)->objects.size(), 0);
   post_revision(next, 2);
   EXPECT_EQ(store_.read_local(kPermanentEpoch)->objects.size(), 1);
+}
+
+// An open bug: an announcement cannot be withdrawn.
+TEST_F(StoredRevisionTest, RevisionThatLosesARaceAnnouncesNoShard) {
+  const auto competing_revision = std::make_shared<const Revision>(
+      create_revision(deployment_, 1, read_clock_us()), deployment_.directory);
+  const ShardAddition shard{ServerLayout().collector_hosts};
+  const Deployment next =
+      update_deployment(deployment_.directory, {}, read_clock_us(), shard).deployment;
+  const auto count_announcements = [&] {
+    return store_.read_local(kPermanentEpoch)->objects.size();
+  };
+  get_time_us_ = [&] {
+    if (count_announcements() > 0) server_.store_revision(competing_revision);
+    return read_clock_us();
+  };
+  EXPECT_THROW(post_revision(next, 1), InputError);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_announcements(), 0), "count_announcements");
 }
 
 TEST_F(StoredRevisionTest, RevealsAnotherDeploymentUnlessItIsDamaged) {
