@@ -161,7 +161,7 @@ void StorageChecker::check_expired_epochs(uint16_t shard, Epoch first_served_epo
   bool has_expired_successor = false;
   for (auto end = objects.end(); end != objects.begin();) {
     const Epoch epoch = std::prev(end)->first.epoch;
-    if (epoch < setup_.shards.first_epochs[shard]) return;
+    if (epoch < std::max(setup_.shards.first_epochs[shard], kFirstTimedEpoch)) return;
     const auto begin = objects.lower_bound({epoch});
     const bool has_saved_object =
         std::any_of(begin, std::exchange(end, begin),
