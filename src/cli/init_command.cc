@@ -5,6 +5,7 @@
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/setup/setup.h"
+#include "controller/planner/context_graph.h"
 
 namespace flowstitch {
 namespace {
@@ -63,6 +64,7 @@ void add_init_command(CLI::App& app) {
   command.option_defaults()->always_capture_default();
   command.add_option("--output", options->directory, "Deployment directory")->required();
   NetworkInputs& inputs = options->inputs;
+  inputs.check_topology = controller::ContextGraph::check_size;
   auto* topology = command.add_option("--topology", inputs.topology_path, "Routers and links");
   command.add_option("--demands", inputs.demands_path,
                      "Prior for the first plan; the routers that it names are the edge routers");

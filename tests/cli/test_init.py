@@ -29,6 +29,17 @@ def test_budget_of_zero_is_refused(tmp_path):
     assert not (tmp_path / "output").exists()
 
 
+def test_network_beyond_the_planners_limit_is_refused(tmp_path):
+    links = " ".join(f"r{index},r{index + 1},1" for index in range(4000))
+    result = run_init(tmp_path, links, expected_status=2)
+    assert "4001 routers; the planner's limit is 4000" in result.stderr
+    assert not (tmp_path / "output").exists()
+
+    run_init(tmp_path, "r0,r1,1")
+    assert "the planner's limit" in run_init(tmp_path, links, "--update", expected_status=2).stderr
+    assert list(read_routers(tmp_path)) == ["r0", "r1"]
+
+
 @pytest.mark.parametrize("has_stored_default", [True, False])
 def test_new_router_gets_the_budget_of_the_deployment(tmp_path, has_stored_default):
     (tmp_path / "budgets.csv").write_text("router,budget\na,9000\n")

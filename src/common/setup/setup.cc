@@ -91,6 +91,7 @@ void apply_inputs(DeploymentFiles& files, const NetworkInputs& inputs, Epoch fir
                      {.record_budget = inputs.budget.value_or(get_default_budget(files.deployment)),
                       .is_edge = inputs.demands_path.empty(),
                       .first_epoch = first_epoch});
+    if (inputs.check_topology) inputs.check_topology(files.topology);
   }
   if (!inputs.budgets_path.empty()) {
     constexpr uint32_t kUnlisted = UINT32_MAX;

@@ -1,6 +1,7 @@
 // Turns an operator's input files into a deployment directory.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <utility>
@@ -16,6 +17,8 @@ struct NetworkInputs {
   std::string budgets_path;        // Optional.
   std::optional<uint32_t> budget;  // Of new routers. By default that of the deployment.
   std::vector<std::pair<std::string, std::string>> renames;  // Old and new name. Updates only.
+  // Optional. Throws to refuse the resulting topology, before any file is written.
+  std::function<void(const Topology&)> check_topology;
 };
 
 struct ServerLayout {
