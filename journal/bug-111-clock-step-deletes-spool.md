@@ -16,5 +16,5 @@ and then has two recordings and a `clock_error` gap. If the router and two colle
 spooled epochs are still not uploaded. Every clock then reads as it would after the correction of clocks that ran ahead, where
 saving those epochs would add their traffic to the wrong period. No node can tell the two cases apart.
 
-So the router now keeps such files in the directory `misdated`, from which an operator can return them to the spool. They use disk space until
-they are removed. `SpoolTest.BackwardStepOfAllClocksDropsNothing` expects the automatic upload to fail, and requires that a returned file is saved.
+So the router now keeps such files in the directory `misdated`, from which an operator can return them to the spool. The directory has a
+[size limit](bug-977-misdated-directory.md). `SpoolTest.BackwardStepOfAllClocksDropsNothing` expects the automatic upload to fail, and requires that a returned file is saved.

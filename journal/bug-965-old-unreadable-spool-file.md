@@ -5,11 +5,10 @@
 **Cause:** Since the fix of [930](bug-930-unread-spool-claims-complete.md), a process's first manifests waited for any unread file, because its epoch is unknown.
 Removing the file did not end that wait either, nor the `first_pending_epoch` of 0, until the next restart.
 
-**Fix:** A process notes beside the file when it first found it unreadable. Only manifests up to the epoch after that one wait. A removed file is forgotten.
+**Fix:** An empty marker file names each spool file's last epoch, and only manifests up to the epoch after that one wait. A removed file is forgotten.
+A first fix wrote the marker only when a process found the file unreadable, so that process still withheld two manifests. That remains the rule for a file of 0.5.0, which has no marker.
 
-**Tests:** `SpoolTest.UnreadFileOfAnOlderProcessDelaysNoManifest` and `RemovedUnreadFileIsNoLongerPending`.
+**Tests:** `SpoolTest.NewlyUnreadFileDelaysNoManifest`, `UnreadFileOfAnOlderProcessDelaysNoManifest` and `RemovedUnreadFileIsNoLongerPending`. Each fails without its fix.
 
-**Cost:** A new, empty file in the spool. The first start that meets the file still withholds two manifests, since it may hold their
-predecessors. `first_pending_epoch` stays 0 while the file exists, because its records may still arrive. Only the router's log names the file.
-
-Both tests fail with the fix reverted. `NewlyUnreadFileDelaysNoManifest` shows the first start as an expected failure.
+**Cost:** One more file is created and removed per epoch, without a sync. Manifests still wait for a file that may hold their predecessors, because collectors would
+otherwise take its epoch for complete. `first_pending_epoch` stays 0 while the file exists, because its records may still arrive. Only the router's log names the file.

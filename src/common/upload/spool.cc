@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <utility>
 
 #include "common/base/error.h"
 #include "common/base/log.h"
@@ -13,8 +14,44 @@ namespace {
 
 std::string get_group_path(Spool::GroupId id) { return fmt::format("spool/{}.objects", id); }
 
-std::string get_unread_marker_path(Spool::GroupId id, Epoch epoch) {
-  return fmt::format("spool/{}.unread-{}", id, epoch);
+std::string get_marker_path(Spool::GroupId id, Epoch epoch) {
+  return fmt::format("spool-epochs/{}-{}", id, epoch);
+}
+
+std::string get_misdated_path(int64_t number) { return fmt::format("misdated/{}.objects", number); }
+
+// Throws Error, and then leaves only the source.
+void move_file(Disk& disk, const std::string& source_path, const std::string& target_path) {
+  try {
+    const SharedBytes file = disk.map_file(source_path);
+    disk.append_to_file(target_path, std::array{file.view()});
+    disk.sync_file(target_path);
+    disk.remove_path(source_path);
+  } catch (const Error&) {
+    disk.remove_path(target_path);
+    throw;
+  }
+  log_warning("{} is kept as {}", source_path, target_path);
+}
+
+// Keeps the file `newest_number`, whatever its size.
+void limit_misdated_files(Disk& disk, int64_t newest_number, uint64_t max_bytes) {
+  std::map<int64_t, uint64_t> sizes;  // By number.
+  uint64_t total_bytes = 0;
+  for (const std::string& name : disk.list_directory("misdated")) {
+    const int64_t number = std::strtoll(name.c_str(), nullptr, 10);
+    if (get_misdated_path(number) != "misdated/" + name) continue;
+    sizes[number] = disk.get_used_bytes(get_misdated_path(number));
+    total_bytes += sizes[number];
+  }
+  sizes.erase(newest_number);
+  for (const auto& [number, size] : sizes) {
+    if (total_bytes <= max_bytes) return;
+    log_warning("removing {}: the directory exceeds {} bytes", get_misdated_path(number),
+                max_bytes);
+    disk.remove_path(get_misdated_path(number));
+    total_bytes -= size;
+  }
 }
 
 }  // namespace
@@ -22,11 +59,11 @@ std::string get_unread_marker_path(Spool::GroupId id, Epoch epoch) {
 Spool::Spool(Disk* disk, TaskExecutor* executor, std::optional<uint16_t> source)
     : disk_(disk), executor_(executor), source_(source) {
   if (disk_ == nullptr) return;
+  std::set<GroupId> file_ids;
   for (const std::string& name : disk_->list_directory("spool")) {
     const GroupId id = std::strtoull(name.c_str(), nullptr, 10);
-    const Epoch epoch = std::strtoull(name.c_str() + (name.find('-') + 1), nullptr, 10);
-    if (get_unread_marker_path(id, epoch) == "spool/" + name) last_unread_epochs_[id] = epoch;
     if (get_group_path(id) != "spool/" + name) continue;
+    file_ids.insert(id);
     next_id_ = std::max(next_id_, id + 1);
     try {
       add_loaded_group(id, read_group(id));
@@ -35,14 +72,41 @@ Spool::Spool(Disk* disk, TaskExecutor* executor, std::optional<uint16_t> source)
       unread_ids_.insert(id);
     }
   }
-  // A later file may get the id of a removed one.
-  std::erase_if(last_unread_epochs_, [this, unread_ids = list_unread_ids()](const auto& entry) {
-    if (unread_ids.contains(entry.first)) return false;
-    submit_disk_task([path = get_unread_marker_path(entry.first, entry.second)](Disk& target) {
-      target.remove_path(path);
-    });
-    return true;
-  });
+  load_epoch_markers(file_ids);
+}
+
+void Spool::load_epoch_markers(const std::set<GroupId>& file_ids) {
+  std::vector<std::string> names;
+  try {
+    names = disk_->list_directory("spool-epochs");
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+  }
+  for (const std::string& name : names) {
+    const GroupId id = std::strtoull(name.c_str(), nullptr, 10);
+    const Epoch epoch = std::strtoull(name.c_str() + (name.find('-') + 1), nullptr, 10);
+    const std::string path = get_marker_path(id, epoch);
+    if (path != "spool-epochs/" + name) continue;
+    if (file_ids.contains(id)) {
+      last_epochs_[id] = std::max(last_epochs_[id], epoch);
+    } else {
+      // A later file may get the id of a removed one.
+      submit_disk_task([path](Disk& disk) { disk.remove_path(path); });
+    }
+  }
+}
+
+void Spool::add_epoch_marker(GroupId id, Epoch last_epoch) {
+  if (!last_epochs_.try_emplace(id, last_epoch).second) return;
+  submit_disk_task(
+      [path = get_marker_path(id, last_epoch)](Disk& disk) { disk.append_to_file(path, {}); });
+}
+
+void Spool::remove_epoch_marker(GroupId id) {
+  const auto entry = last_epochs_.extract(id);
+  if (!entry) return;
+  submit_disk_task(
+      [path = get_marker_path(id, entry.mapped())](Disk& disk) { disk.remove_path(path); });
 }
 
 void Spool::submit_disk_task(std::function<void(Disk&)> task) {
@@ -99,12 +163,8 @@ void Spool::unload_group(GroupId id) {
 }
 
 std::vector<Spool::GroupId> Spool::load_unread_groups(Epoch open_epoch) {
-  for (const GroupId id : list_unread_ids()) {
-    if (!last_unread_epochs_.try_emplace(id, open_epoch).second) continue;
-    submit_disk_task([path = get_unread_marker_path(id, open_epoch)](Disk& disk) {
-      disk.append_to_file(path, {});
-    });
-  }
+  // Release 0.5.0 writes no markers, and a power loss can remove one.
+  for (const GroupId id : list_unread_ids()) add_epoch_marker(id, open_epoch);
   std::vector<GroupId> loaded_ids;
   std::erase_if(unread_ids_, [&](GroupId id) {
     try {
@@ -130,18 +190,20 @@ std::set<Spool::GroupId> Spool::list_unread_ids() const {
 
 bool Spool::has_unread_objects(Epoch first_epoch) const {
   return std::ranges::any_of(list_unread_ids(), [&](GroupId id) {
-    const auto last_epoch = last_unread_epochs_.find(id);
-    return last_epoch == last_unread_epochs_.end() || last_epoch->second >= first_epoch;
+    const auto last_epoch = last_epochs_.find(id);
+    return last_epoch == last_epochs_.end() || last_epoch->second >= first_epoch;
   });
 }
 
 Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
   const GroupId id = next_id_++;
   Group& group = groups_[id];
+  Epoch last_epoch = 0;
   for (const auto& [info, content, min_age_us] : records) {
     group.objects.push_back({info});
     group.contents.push_back(content);
     group.size += info.size;
+    last_epoch = std::max(last_epoch, info.id.epoch);
   }
   if (disk_ == nullptr) return id;
   group.is_being_written = true;
@@ -168,6 +230,7 @@ Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
         entry->second.objects = std::move(*locations);
         entry->second.contents.clear();
       });
+  add_epoch_marker(id, last_epoch);
   return id;
 }
 
@@ -180,18 +243,34 @@ void Spool::remove_group(GroupId id) {
     }
     disk.remove_path(get_group_path(id));
   });
+  remove_epoch_marker(id);
 }
 
-void Spool::copy_misdated_group(int64_t now_us, GroupId id) {
-  if (disk_ == nullptr) return;
-  // Unlike `id`, the number is unique across processes.
-  last_copy_number_ = std::max(last_copy_number_ + 1, now_us);
-  submit_disk_task([id, path = fmt::format("misdated/{}.objects", last_copy_number_)](Disk& disk) {
-    const SharedBytes file = disk.map_file(get_group_path(id));
-    disk.append_to_file(path, std::array{file.view()});
-    disk.sync_file(path);
-    log_warning("{} is kept as {}", get_group_path(id), path);
-  });
+void Spool::mark_group_misdated(GroupId id) {
+  groups_.erase(id);
+  if (disk_ != nullptr) misdated_ids_.insert(id);
+}
+
+void Spool::move_misdated_files(int64_t now_us, uint64_t max_bytes) {
+  for (const GroupId id : std::exchange(misdated_ids_, {})) {
+    // Unlike `id`, the number is unique across processes.
+    last_copy_number_ = std::max(last_copy_number_ + 1, now_us);
+    const auto is_moved = std::make_shared<bool>(false);
+    executor_->submit_task(
+        [disk = disk_, id, number = last_copy_number_, max_bytes, is_moved] {
+          try {
+            move_file(*disk, get_group_path(id), get_misdated_path(number));
+            *is_moved = true;
+            limit_misdated_files(*disk, number, max_bytes);
+          } catch (const Error& error) {
+            log_error("{}", error.what());
+          }
+        },
+        [this, id, is_moved](int64_t) {
+          if (*is_moved || is_file_absent(id)) return remove_group(id);
+          misdated_ids_.insert(id);
+        });
+  }
 }
 
 void Spool::run_after_spooling(std::function<void()> task) {

@@ -35,8 +35,11 @@ class Spool {
 
   GroupId add_group(std::vector<ObjectRecord> records);
   void remove_group(GroupId id);
-  // Copies the group's file to the directory `misdated`, where no process reads it.
-  void copy_misdated_group(int64_t now_us, GroupId id);
+  // Removes the group, and keeps its file for move_misdated_files.
+  void mark_group_misdated(GroupId id);
+  // Moves the files of those groups to the directory `misdated`, where no process reads them, and
+  // removes its oldest files beyond `max_bytes`. The next call repeats a move that fails.
+  void move_misdated_files(int64_t now_us, uint64_t max_bytes);
   // Runs `task` on the executor once the last added group is in its file, or has been removed.
   void run_after_spooling(std::function<void()> task);
   // The executor must be idle.
@@ -65,6 +68,9 @@ class Spool {
 
   void add_loaded_group(GroupId id, Group group);
   std::set<GroupId> list_unread_ids() const;
+  void load_epoch_markers(const std::set<GroupId>& file_ids);
+  void add_epoch_marker(GroupId id, Epoch last_epoch);
+  void remove_epoch_marker(GroupId id);
   // True if the directory is readable and lacks the group's file.
   bool is_file_absent(GroupId id) const;
   void submit_disk_task(std::function<void(Disk&)> task);
@@ -74,8 +80,9 @@ class Spool {
   std::optional<uint16_t> source_;
   std::map<GroupId, Group> groups_;
   std::set<GroupId> unread_ids_;
-  // The epoch in which a process first found the file unreadable. It has no later object.
-  std::map<GroupId, Epoch> last_unread_epochs_;
+  std::set<GroupId> misdated_ids_;
+  // The file has no object of a later epoch. A marker file's name keeps each entry.
+  std::map<GroupId, Epoch> last_epochs_;
   GroupId next_id_ = 0;
   int64_t last_copy_number_ = 0;
   using GroupTasks = std::map<GroupId, std::vector<std::function<void()>>>;

@@ -177,6 +177,7 @@ void Uploader::handle_tick(int64_t now_us) {
   if (may_have_split_) start_next_split(now_us);
   if (has_elapsed(now_us, last_spool_load_us_, get_spool_load_interval_us(options_.timing))) {
     last_spool_load_us_ = now_us;
+    spool_.move_misdated_files(now_us, options_.max_spool_bytes);
     for (const Spool::GroupId id : spool_.load_unread_groups(options_.timing.get_epoch(now_us)))
       start_loaded_group(now_us, id);
   }
@@ -246,10 +247,14 @@ void Uploader::add_destinations(Upload& upload) {
   }
 }
 
-void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
+void Uploader::fail_uploads(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
     finish_upload(now_us, uploads_.at(object.info.id), reason);
   }
+}
+
+void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
+  fail_uploads(now_us, group_id, reason);
   remove_group(group_id);
 }
 
@@ -268,9 +273,11 @@ void Uploader::drop_misdated_groups(int64_t now_us) {
     }
   }
   for (const Spool::GroupId group_id : group_ids) {
-    spool_.copy_misdated_group(now_us, group_id);
-    drop_group(now_us, group_id, "it was dated by a clock that ran ahead");
+    fail_uploads(now_us, group_id, "it was dated by a clock that ran ahead");
+    forget_group(group_id);
+    spool_.mark_group_misdated(group_id);
   }
+  if (!group_ids.empty()) spool_.move_misdated_files(now_us, options_.max_spool_bytes);
 }
 
 void Uploader::finish_group(int64_t now_us, Spool::GroupId group_id) {

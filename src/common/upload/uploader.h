@@ -111,6 +111,7 @@ class Uploader final : public StateMachine {
   void start_loaded_group(int64_t now_us, Spool::GroupId group_id);
   void start_group(int64_t now_us, Spool::GroupId group_id);
   void add_destinations(Upload& upload);
+  void fail_uploads(int64_t now_us, Spool::GroupId group_id, std::string_view reason);
   void drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason);
   void drop_misdated_groups(int64_t now_us);
   // Every object of the group must have a result.

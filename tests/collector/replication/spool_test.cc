@@ -107,6 +107,7 @@ TEST_F(SpoolTest, FirstManifestsWaitForAnUnreadFileOfThePrecedingProcess) {
 
 TEST_F(SpoolTest, UnreadFileOfAnOlderProcessDelaysNoManifest) {
   spool_epoch();
+  disks_[kRouter].remove_path("spool-epochs");  // Release 0.5.0 writes no markers.
   disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent, "spool/0.");
   blocked_links_.clear();
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
@@ -118,7 +119,6 @@ TEST_F(SpoolTest, UnreadFileOfAnOlderProcessDelaysNoManifest) {
   EXPECT_EQ(get_result(manifest), true);
 }
 
-// A known issue: the first process that meets the file cannot know its epoch.
 TEST_F(SpoolTest, NewlyUnreadFileDelaysNoManifest) {
   spool_epoch();
   disks_[kRouter].set_read_failure(MemoryDisk::ReadFailure::kContent, "spool/0.");
@@ -127,7 +127,16 @@ TEST_F(SpoolTest, NewlyUnreadFileDelaysNoManifest) {
   start_writer(kRouter);
   const StoredObject manifest = make_manifest(kEpoch + 2);
   upload_objects({manifest});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result(manifest), true), "get_result");
+  EXPECT_EQ(get_result(manifest), true);
+}
+
+TEST_F(SpoolTest, EpochMarkerIsRemovedWithItsFile) {
+  spool_epoch();
+  start_writer(kRouter);
+  run_for(kSecondUs);
+  EXPECT_EQ(disks_[kRouter].list_directory("spool-epochs").size(), 1);
+  expect_saved_epoch();
+  EXPECT_TRUE(disks_[kRouter].list_directory("spool-epochs").empty());
 }
 
 TEST_F(SpoolTest, RemovedUnreadFileIsNoLongerPending) {
@@ -185,6 +194,39 @@ TEST_F(SpoolTest, BackwardStepOfAllClocksDropsNothing) {
   disks_[kRouter].append_to_file("spool/" + name, std::array{file.view()});
   start_writer(kRouter);
   expect_saved_epoch();
+}
+
+TEST_F(SpoolTest, MisdatedFileIsKeptUntilItsCopyIsWritten) {
+  spool_epoch();
+  const std::string content(disks_[kRouter].map_file("spool/0.objects").view());
+  disks_[kRouter].set_free_bytes(content.size() / 2);
+  now_us_ -= 3 * kTiming.epoch_us;
+  blocked_links_.clear();
+  start_writer(kRouter);
+  run_for(4 * kTiming.epoch_us);
+  EXPECT_EQ(read_quorum(0), Contents());
+  EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), content.size());
+
+  disks_[kRouter].set_free_bytes(UINT64_MAX);
+  run_for(kTiming.epoch_us);
+  const std::vector<std::string> names = disks_[kRouter].list_directory("misdated");
+  ASSERT_EQ(names.size(), 1);
+  EXPECT_EQ(disks_[kRouter].map_file("misdated/" + names[0]).view(), content);
+  EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
+}
+
+TEST_F(SpoolTest, OldestMisdatedFilesAreRemovedBeyondTheSpoolLimit) {
+  spool_epoch();
+  const std::string content(disks_[kRouter].map_file("spool/0.objects").view());
+  for (const char* path : {"misdated/1.objects", "misdated/10.objects", "misdated/9.objects"})
+    disks_[kRouter].append_to_file(path, std::array<std::string_view, 1>{content});
+  now_us_ -= 3 * kTiming.epoch_us;
+  blocked_links_.clear();
+  start_writer(kRouter, {.timing = kTiming, .max_spool_bytes = 2 * content.size()});
+  run_for(4 * kTiming.epoch_us);
+  EXPECT_EQ(disks_[kRouter].get_used_bytes("misdated"), 2 * content.size());
+  EXPECT_EQ(disks_[kRouter].get_used_bytes("misdated/10.objects"), content.size());
+  EXPECT_EQ(disks_[kRouter].get_used_bytes("misdated/9.objects"), 0);
 }
 
 TEST_F(SpoolTest, ManifestWaitsForThatOfThePrecedingProcess) {
