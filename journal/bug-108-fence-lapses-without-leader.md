@@ -26,5 +26,15 @@ reach a fence. The requirement of a `fenced` gap therefore moved to `KeepsEveryP
 **Rejected:** Refusing only the moved ranges. One hash of one context can have a new owner on some paths and none on others, and a router does not
 know a flow's path. Requiring a plan without overflow would have left a gap of 78% on some paths of the test, instead of 14%.
 
-**Open:** Both sets of records are saved for the one epoch in which a fence is suspended, and for epochs in whose second
-half a shard has no quorum, so that it saves no fence. Merge removes the duplicates.
+## Epochs without a quorum
+
+A shard without a quorum in the second half of an epoch saved no fence for it. A collector now saves the complete fences of the epochs in which its
+attempts failed, up to 64, if no version that was in force then has been deactivated since. `VersionServiceTest.SavesTheFencesOfEpochsWithoutAQuorumAfterwards`
+failed before that. Saving fences for all epochs since the last success was rejected: after a forward clock step, it would create epochs that have not begun.
+
+**Open:** Both sets of records are saved in these cases, and merge removes the duplicates.
+
+- The fence is suspended in that epoch. Some of the router's records then exist nowhere else, and it cannot tell which (see above), so a refusal would lose them.
+  `FenceIsSuspendedWhileNoOtherRouterCanOwnAPartOfTheShare` expects this failure.
+- The router uploads as soon as the quorum returns, or all replicas were stopped. To prevent that, replicas would have to defer every router's delayed batches until they have
+  heard from a leader. `VersionServiceTest.SavesTheFencesOfEpochsInWhichAllReplicasWereStopped` expects this failure.

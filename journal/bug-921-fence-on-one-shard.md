@@ -13,7 +13,7 @@ takeover.
 `ControllerTest.RangesStayWithTheOtherRoutersIfAReturnIsSavedInAFencedEpoch`, which failed before the fix.
 
 **Cost and limits:** A version that starts or ends a fence defers other versions for about one delivery time. If a shard has
-no quorum for the second half of an epoch, it has no fence for it, and merge removes the duplicates.
+no quorum for the second half of an epoch, it [saves that fence later](bug-108-fence-lapses-without-leader.md#epochs-without-a-quorum).
 
 **The tester's script** gave no verdict after the fix. In its runs, on an overloaded machine with unoptimized programs,
 connections to the collectors timed out after the partition, and the oracle did not finish. The tester saw a similar error in a

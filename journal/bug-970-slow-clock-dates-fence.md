@@ -12,5 +12,16 @@ Both fail with the fix reverted.
 
 **Cost:** While one router's clock is far ahead, a fence refuses nothing in its first epoch.
 
-**Open,** by reading: a leader that is more than an epoch behind, or a slow collector while the version's delivery is late, can still date the takeover too early.
-`LeaderClockOverAnEpochBehindRefusesNoBatchesBeforeTheRangesMoved` shows the first case as an expected failure.
+## Greater offsets and late rollouts
+
+Two cases remained. A leader that was more than an epoch behind stated the deactivation time by its own clock. A slow collector replaced the
+leader's time with its own earlier reading, because it keeps the least one.
+
+**Fix:** The leader adds the routers' greatest offset to every deactivation time. A collector dates what it learns no earlier than the leader's
+status or the newest version's commit, so one right clock suffices. If it has been cut off for an epoch and then finds another oldest version, it forgets the
+former takeovers, because the router may have returned in between.
+
+**Tests:** `ControllerTest.LeaderClockOverAnEpochBehindRefusesNoBatchesBeforeTheRangesMoved`, `VersionServiceTest.SlowClockDatesNoTakeoverBeforeTheEndOfALateRollout` and
+`SavesNoLateFenceForAnEpochWithAVersionThatItHasMissed`. All failed before the fix.
+
+**Cost:** While the leader's clock is ahead, a restarted collector's fences may refuse nothing.

@@ -1,5 +1,6 @@
 #include "collector/versions/version_service.h"
 
+#include <algorithm>
 #include <cstdlib>
 #include <utility>
 
@@ -13,6 +14,12 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr int64_t kLeaderTimeoutUs = 5 * kSecondUs;
+// Bounds how long the late fences delay the answers to routers.
+constexpr Epoch kMaxMissedEpochCount = 64;
+
+void save_fences(ObjectStore& store, const std::vector<ObjectId>& ids) {
+  for (const ObjectId& id : ids) store.write_quorum({id, SharedBytes(std::string(kFenceContent))});
+}
 
 }  // namespace
 
@@ -52,10 +59,21 @@ void VersionService::handle_status(int64_t now_us, NodeId leader, pb::Controller
     transport_.send_message(leader, make_message(Channel::kStatus, summary));
   }
   if (!status.versions().empty()) {
-    const int64_t time_us = status.deactivation_us() != 0 ? status.deactivation_us() : now_us;
-    has_outdated_fences_ |= fences_.set_oldest_version(status.versions(0), time_us);
+    const int64_t time_us = status.deactivation_us() != 0 ? status.deactivation_us()
+                                                          : std::max(now_us, status.time_us());
+    has_outdated_fences_ |= set_oldest_version(now_us, status.versions(0), time_us);
   }
   leader_status_ = LeaderStatus{std::move(status), now_us, true};
+}
+
+bool VersionService::set_oldest_version(int64_t now_us, const pb::VersionInfo& info,
+                                        int64_t time_us) {
+  // While this replica was cut off, a router may have returned and been fenced again.
+  if (has_elapsed(now_us, std::exchange(last_fence_update_us_, now_us), timing_.epoch_us) &&
+      info.version() > fences_.get_oldest_version()) {
+    fences_ = FenceTracker(timing_);
+  }
+  return fences_.set_oldest_version(info, time_us);
 }
 
 void VersionService::handle_tick(int64_t now_us) {
@@ -81,24 +99,31 @@ void VersionService::handle_tick(int64_t now_us) {
 void VersionService::start_read(int64_t now_us, bool should_copy) {
   struct Result {
     std::shared_ptr<const RecentVersions> recent;
+    bool has_copied = false;
     std::string error;
   };
   const auto result = std::make_shared<Result>();
   const Epoch epoch = timing_.get_epoch(now_us);
   const bool has_versions = leader_status_ && !leader_status_->status.versions().empty();
   const uint32_t oldest_version = has_versions ? leader_status_->status.versions(0).version() : 0;
+  const Epoch first_missed_epoch =
+      std::max(first_missed_epoch_, epoch - std::min(epoch, kMaxMissedEpochCount));
   is_reading_ = true;
   if (should_copy) has_outdated_fences_ = false;
   executor_.submit_task(
-      [&store = store_, result, epoch, oldest_version, should_copy, fences = fences_] {
+      [&store = store_, result, epoch, oldest_version, should_copy, first_missed_epoch,
+       fences = fences_] {
         try {
           result->recent =
               std::make_shared<RecentVersions>(read_recent_versions(store, epoch, oldest_version));
           if (!should_copy) return;
-          for (const ObjectId& id : fences.list_fences(result->recent->active, epoch)) {
-            store.write_quorum({id, SharedBytes(std::string(kFenceContent))});
-          }
-          copy_versions(store, result->recent->active, epoch);
+          const std::vector<VersionPointer>& active = result->recent->active;
+          save_fences(store, fences.list_fences(active, epoch));
+          copy_versions(store, active, epoch);
+          result->has_copied = true;
+          const Epoch first_epoch = std::max(first_missed_epoch, store.get_first_served_epoch());
+          for (Epoch missed_epoch = first_epoch; missed_epoch < epoch; ++missed_epoch)
+            save_fences(store, fences.list_past_fences(active, missed_epoch));
         } catch (const Error& error) {
           result->error = error.what();
         }
@@ -111,11 +136,18 @@ void VersionService::start_read(int64_t now_us, bool should_copy) {
           log_warning("cannot read or copy the current version: {}", result->error);
         }
         if (should_copy && !has_failed) copied_epoch_ = epoch;
+        if (should_copy)
+          first_missed_epoch_ =
+              result->has_copied ? UINT64_MAX : std::min(first_missed_epoch_, epoch);
         has_outdated_fences_ |= should_copy && has_failed;
         if (!result->recent) return;
         recent_ = result->recent;
         if (!recent_->active.empty()) {
-          fences_.set_oldest_version(recent_->active.front()->get_info(), end_us);
+          // The leader's status or the newest version named the oldest one. This clock may be slow.
+          const int64_t time_us =
+              std::max({end_us, leader_status_ ? leader_status_->status.time_us() : 0,
+                        recent_->active.back()->get_info().commit_us()});
+          set_oldest_version(end_us, recent_->active.front()->get_info(), time_us);
         }
         answer_requests(requests);
       });

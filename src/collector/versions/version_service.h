@@ -50,6 +50,8 @@ class VersionService : public StateMachine {
   using Requests = std::map<RouterId, uint64_t>;  // The incarnation of each waiting router.
 
   void handle_status(int64_t now_us, NodeId leader, pb::ControllerStatus status);
+  // Calls FenceTracker::set_oldest_version.
+  bool set_oldest_version(int64_t now_us, const pb::VersionInfo& info, int64_t time_us);
   void start_read(int64_t now_us, bool should_copy);
   void answer_requests(const Requests& requests);
 
@@ -63,7 +65,9 @@ class VersionService : public StateMachine {
   bool has_failed_ = false;
   int64_t last_read_us_ = 0;
   Epoch copied_epoch_ = 0;
+  Epoch first_missed_epoch_ = UINT64_MAX;  // Of the failed copies since the last successful one.
   FenceTracker fences_{timing_};
+  int64_t last_fence_update_us_ = 0;
   bool has_outdated_fences_ = false;              // In copied_epoch_.
   std::shared_ptr<const RecentVersions> recent_;  // The result of the last successful read.
   uint64_t confirmation_count_ = 0;

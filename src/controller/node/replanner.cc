@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <set>
 #include <utility>
 
+#include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
@@ -57,11 +59,30 @@ double compute_rerouted_share(std::span<const ContextLoad> before,
   return moved_count / total_count;
 }
 
-// The ranges whose records the fences of `request` would refuse.
-RangeAssignment list_fenced_ranges(const PlanRequest& request) {
+// All hashes of each context in which `router` forwards packets.
+RangeAssignment list_all_ranges(const Topology& topology, RouterId router) {
+  std::set<RouterId> hops = {kNoRouter};
+  for (const Link& link : topology.links) {
+    if (link.source == router) hops.insert(link.target);
+    if (link.target == router) hops.insert(link.source);
+  }
   RangeAssignment ranges;
-  for (const auto& [router, table] : request.former_tables)
-    std::ranges::move(decode_range_table(router, table), std::back_inserter(ranges));
+  for (const RouterId previous : hops) {
+    for (const RouterId next : hops) ranges.push_back({{previous, router, next}, get_all_hashes()});
+  }
+  return ranges;
+}
+
+// The ranges whose records the fences of `request` would refuse. If a fence lacks the former
+// ranges, as after a key rotation or from release 0.5.0, its router may record any hash.
+RangeAssignment list_fenced_ranges(const PlanRequest& request, const Topology& topology) {
+  RangeAssignment ranges;
+  for (const auto& [router, table] : request.former_tables) {
+    RangeAssignment former = decode_range_table(router, table);
+    if (former.empty() && std::ranges::count(request.fence_candidates, router) == 0)
+      former = list_all_ranges(topology, router);
+    std::ranges::move(former, std::back_inserter(ranges));
+  }
   std::erase_if(ranges, [](const auto& entry) { return is_exempt_from_fences(entry.context); });
   return ranges;
 }
@@ -383,7 +404,7 @@ void Replanner::set_tables(const PlanRequest& request, const RangeAssignment& as
                            PlanResult& result) const {
   pb::RangeTables tables = encode_assignment(assignment, config_.get_router_count());
   for (const auto& [router, table] : request.former_tables) *tables.add_former_tables() = table;
-  const RangeAssignment fenced_ranges = list_fenced_ranges(request);
+  const RangeAssignment fenced_ranges = list_fenced_ranges(request, topology_);
   if (!fenced_ranges.empty() && result.evaluation.min_coverage < kFullCoverage)
     result.unreplaced_routers = planner_.find_unreplaced_routers(assignment, fenced_ranges);
   *tables.mutable_routes() = routes_->update;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/protocol/control.h"
+#include "common/protocol/range_table.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -14,6 +15,12 @@ constexpr int64_t kPublicationIntervalCount = 3;
 
 bool is_fenced(const Version& version, RouterId router) {
   return std::ranges::binary_search(version.get_info().fenced_routers(), router);
+}
+
+// The fence of an unreplaced router without former ranges continues, and refuses no batches.
+bool should_reinstate_ranges(const Version& version, RouterId router) {
+  return std::ranges::binary_search(version.get_info().unreplaced_routers(), router) &&
+         !decode_range_table(router, version.get_held_table(router)).empty();
 }
 
 }  // namespace
@@ -69,8 +76,7 @@ bool Fencing::should_fence(int64_t now_us, RouterId router) const {
   const Epoch last_epoch = last_leader_fence_epochs_[router];
   const Epoch epoch = config_.timing.get_epoch(now_us);
   const bool has_leader_fence = last_epoch == epoch || last_epoch == epoch + 1;
-  const bool should_end =
-      is_reachable || std::ranges::binary_search(newest.get_info().unreplaced_routers(), router);
+  const bool should_end = is_reachable || should_reinstate_ranges(newest, router);
   return !should_end || now_us < get_decision_us(now_us) || has_leader_fence;
 }
 

@@ -160,6 +160,8 @@ int64_t Rollout::get_effective_cutover_us(size_t index) const {
 
 std::optional<Rollout::Deactivation> Rollout::find_deactivation(int64_t now_us) {
   const int64_t guard_us = config_.timing.get_guard_us();
+  // Routers and collectors compare the deactivation time with their clocks. This one may be slow.
+  const int64_t offset_us = versions_.size() > 1 ? routers_.get_max_clock_offset_us(now_us) : 0;
   std::optional<Deactivation> deactivation;
   for (size_t index = 1; index < versions_.size(); ++index) {
     const Version& version = *versions_[index];
@@ -177,10 +179,9 @@ std::optional<Rollout::Deactivation> Rollout::find_deactivation(int64_t now_us) 
     if (now_us < std::max(*held_us, cutover_us) + 2 * guard_us) continue;
     // At a boundary, the new owners record the guard interval before it, and no report's window
     // spans it.
-    const bool holds_whole_epoch =
-        cutover_us % config_.timing.epoch_us == 0 &&
-        *held_us + routers_.get_max_clock_offset_us(now_us) + 2 * guard_us <= cutover_us;
-    deactivation = {version.get_number(), holds_whole_epoch ? cutover_us : now_us};
+    const bool holds_whole_epoch = cutover_us % config_.timing.epoch_us == 0 &&
+                                   *held_us + offset_us + 2 * guard_us <= cutover_us;
+    deactivation = {version.get_number(), holds_whole_epoch ? cutover_us : now_us + offset_us};
   }
   return deactivation;
 }

@@ -15,6 +15,7 @@ TEST(FenceTrackerTest, SlowClockCompletesNoFenceBeforeTheCutover) {
   pb::StoredVersion stored;
   stored.mutable_info()->set_cutover_us(timing.get_start_us(kFirstFencedEpoch));
   stored.mutable_info()->add_fenced_routers(0);
+  stored.mutable_info()->set_min_coverage(1);
   const std::vector<VersionPointer> active = {encode_version(stored, {})};
   FenceTracker tracker(timing);
   tracker.set_oldest_version(stored.info(), timing.get_start_us(kFirstFencedEpoch - 2));

@@ -312,14 +312,40 @@ TEST_F(ControllerTest, SlowLeaderClockRefusesNoBatchesOfTheEpochInWhichTheRanges
   EXPECT_TRUE(are_batches_refused(first_epoch + 1));
 }
 
-// A known issue: the routers get the version only in the epoch after that of its cutover.
+// The routers get the version only in the epoch after that of its cutover.
 TEST_F(ControllerTest, LeaderClockOverAnEpochBehindRefusesNoBatchesBeforeTheRangesMoved) {
   cluster_->set_controller_clock_offset(-Timing().epoch_us * 16 / 10);
   cluster_->set_partitioned(kCoreNode, true);
   cluster_->run_epochs(8);
   const Epoch first_epoch = Timing().get_epoch(find_version("fence").value().cutover_us());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(are_batches_refused(first_epoch + 1)),
-                          "are_batches_refused");
+  EXPECT_FALSE(are_batches_refused(first_epoch + 1));
+  cluster_->run_epochs(2);
+  EXPECT_TRUE(are_batches_refused(first_epoch + 2));
+}
+
+TEST_F(ControllerTest, FenceAfterAKeyRotationRefusesBatchesOnlyWhileAllPathsAreCovered) {
+  fence_core();
+  request_hash_key(cluster_->get_etcd(), 2);
+  for (RouterId router = 1; router < kRouterCount; ++router)
+    cluster_->get_router(router).add_hash_key(2);
+  cluster_->run_epochs(4);
+  ASSERT_TRUE(find_version("key_rotation"));
+  EXPECT_TRUE(are_batches_refused(cluster_->get_epoch() - 1));
+
+  for (const RouterId router : {kSource, kTarget})
+    request_drain(cluster_->get_etcd(), router, true);
+  for (int index = 0; index < 6; ++index) {
+    cluster_->run_epochs(1);
+    EXPECT_FALSE(are_batches_refused(cluster_->get_epoch() - 1));
+    EXPECT_TRUE(is_core_fenced(cluster_->get_epoch() - 1));
+  }
+
+  for (const RouterId router : {kSource, kTarget})
+    request_drain(cluster_->get_etcd(), router, false);
+  cluster_->run_epochs(1);
+  EXPECT_FALSE(are_batches_refused(cluster_->get_epoch() - 1));
+  cluster_->run_epochs(2);
+  EXPECT_TRUE(are_batches_refused(cluster_->get_epoch() - 1));
 }
 
 TEST_F(ControllerTest, FenceLastsWithoutLeader) {
