@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "collector/coverage/epoch_recordings.h"
 
@@ -93,6 +94,7 @@ EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
       has_unobserved_link(summary.has_unobserved_link()),
       batch_counts(summary.batch_counts().begin(), summary.batch_counts().end()),
       incomplete_shards(summary.incomplete_shards().begin(), summary.incomplete_shards().end()),
+      stopped_routers(summary.stopped_routers().begin(), summary.stopped_routers().end()),
       local_batch_count(summary.local_batch_count()),
       record_count(summary.record_count()),
       peak_utilization(summary.peak_utilization()),
@@ -187,12 +189,15 @@ std::span<const EpochFigures> CoveragePeriod::find_epochs(const EpochRange& rang
           std::ranges::upper_bound(epochs_, range.last, {}, &EpochFigures::epoch)};
 }
 
-// Routers upload their oldest epochs first, so an empty epoch before a final one stays empty.
+// Routers upload their newest epochs first, so an empty epoch before a final one is awaited too,
+// unless it precedes the deployment.
 bool CoveragePeriod::is_final(const EpochRange& range) const {
   if (range.get_epoch_count() == 0 || pending_epoch_count_ > 0) return false;
   if (range.last < first_awaited_epoch_) return true;
-  const auto epochs = find_epochs({std::max(range.first, first_awaited_epoch_), range.last});
-  return std::ranges::all_of(epochs, &EpochFigures::is_final) &&
+  const EpochRange awaited{std::max({range.first, first_awaited_epoch_, first_deployment_epoch_}),
+                           range.last};
+  const auto final_count = std::ranges::count_if(find_epochs(awaited), &EpochFigures::is_final);
+  return std::cmp_equal(final_count, awaited.get_epoch_count()) &&
          std::ranges::any_of(find_epochs({range.last, UINT64_MAX}), &EpochFigures::is_final);
 }
 

@@ -31,6 +31,7 @@ struct EpochFigures {
   std::vector<uint32_t> batch_counts;
   std::vector<uint32_t> incomplete_shards;
   std::vector<uint32_t> awaited_routers;  // Unfinished, and not proven to have stopped.
+  std::vector<uint32_t> stopped_routers;
   uint32_t local_batch_count;
   uint64_t record_count;
   double peak_utilization;

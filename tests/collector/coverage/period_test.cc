@@ -196,7 +196,9 @@ TEST_F(PeriodTest, TellsEpochsBeforeTheDeploymentFromLostAndDeletedOnes) {
 
 TEST_F(PeriodTest, BecomesFinalAlthoughManifestsOrWholeEpochsNeverArrive) {
   const auto is_final = [&](const EpochRange& range) {
-    return periods.read_period(range).is_final(range);
+    CoveragePeriod period = periods.read_period(range);
+    periods.mark_deployment_start(range.first, period);
+    return period.is_final(range);
   };
   inputs.save_objects(store);
   EXPECT_TRUE(is_final({kEpoch - 3, kEpoch}));
@@ -208,6 +210,27 @@ TEST_F(PeriodTest, BecomesFinalAlthoughManifestsOrWholeEpochsNeverArrive) {
   now_us = kTiming.get_end_us(kEpoch + 11);
   EXPECT_TRUE(is_final({kEpoch - 3, kEpoch + 1}));
   EXPECT_TRUE(summaries.get_summary(kEpoch - 1)->is_final());
+}
+
+// After an outage of the collectors, routers upload their newest epoch first.
+TEST_F(PeriodTest, AwaitsAnEmptyEpochThatPrecedesAFinalOne) {
+  const auto save_manifests = [&](Epoch epoch) {
+    EpochInputs epoch_inputs(kTiming, epoch, topology);
+    for (const RouterId router : {0, 1, 2}) epoch_inputs.add_steady_manifest(router, {});
+    epoch_inputs.save_objects(store);
+  };
+  constexpr EpochRange kRange{kEpoch - 2, kEpoch};
+  save_manifests(kEpoch - 2);
+  save_manifests(kEpoch);
+  EXPECT_FALSE(periods.read_period(kRange).is_final(kRange));
+  EXPECT_FALSE(periods.read_period(kRange).is_final({kEpoch - 1, kEpoch - 1}));
+  EXPECT_TRUE(periods.read_period(kRange).is_final({kEpoch, kEpoch}));
+  EXPECT_TRUE(periods.read_period({kEpoch, kEpoch}).is_final(kRange));  // The others have expired.
+  now_us = kTiming.get_end_us(kEpoch + 10);
+  EXPECT_TRUE(periods.read_period(kRange).is_final(kRange));
+  now_us = kTiming.get_end_us(kEpoch + 1);
+  save_manifests(kEpoch - 1);
+  EXPECT_TRUE(periods.read_period(kRange).is_final(kRange));
 }
 
 TEST_F(PeriodTest, AddsByteCoverageOnceTheEpochIsMerged) {
