@@ -2,11 +2,13 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "common/api/time_range.h"
+#include "common/base/context.h"
 
 namespace flowstitch::collector {
 
@@ -31,7 +33,11 @@ struct UndeliveredEpochs {
   uint64_t epoch_count = 0;
   Epoch first_epoch = 0;
   std::vector<std::string> causes;  // Such as "ams (no_manifest)". An empty epoch has none.
+  bool has_retired_router = false;  // Among those of `causes`.
 };
+
+// Whether a port of the router is registered to a customer in the epoch.
+using BilledPortPredicate = std::function<bool(RouterId, Epoch)>;
 
 // Tells queries and bills how much of a period the cluster holds. Thread-safe. All methods throw
 // UnavailableError.
@@ -45,7 +51,10 @@ class CoverageProvider {
   // The first epoch from `first` on that no other shard has deleted.
   virtual Epoch find_first_retained_epoch(Epoch first) const = 0;
   // A provider without reports knows of none.
-  virtual UndeliveredEpochs find_undelivered_epochs(EpochRange /*range*/) const { return {}; }
+  virtual UndeliveredEpochs find_undelivered_epochs(
+      EpochRange /*range*/, const BilledPortPredicate& /*has_billed_port*/) const {
+    return {};
+  }
 };
 
 }  // namespace flowstitch::collector

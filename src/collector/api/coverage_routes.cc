@@ -1,6 +1,9 @@
 #include "collector/api/coverage_routes.h"
 
+#include <functional>
 #include <nlohmann/json.hpp>
+#include <string_view>
+#include <vector>
 
 #include "collector/api/coverage_json.h"
 #include "collector/api/path_listing.h"
@@ -198,7 +201,8 @@ PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) con
   return coverage;
 }
 
-UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) const {
+UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(
+    EpochRange range, const BilledPortPredicate& has_billed_port) const {
   range.first = find_first_unexpired_epoch(context_, range.first);
   CoveragePeriod period = read_checked_period(range, {});
   if (period.get_pending_epoch_count() > 0 ||
@@ -209,15 +213,20 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) con
   periods_.mark_deployment_start(range.first, period);
   RouterDowntime downtime(context_.deployment, context_.store,
                           periods_.get_evidence().get_activities());
+  const auto awaits_port_counts = [&](Epoch epoch, RouterId router) {
+    return has_billed_port(router, epoch) && downtime.may_upload_manifest(router, epoch);
+  };
   const auto lacks_records = [&](Epoch epoch) {
     const CoveragePeriod epoch_period = periods_.read_period({epoch, epoch}, {});
     return epoch_period.get_epochs().empty() ||
            std::ranges::any_of(epoch_period.rank_gaps(), [&](const PeriodGap& gap) {
-             if (gap.total.reason() == pb::Gap::FENCED)
-               return !downtime.is_fence_final(gap.total.router(), epoch);
-             return gap.total.reason() == pb::Gap::NO_MANIFEST
-                        ? !downtime.is_router_stopped(gap.total.router(), epoch)
-                        : is_delivery_gap(gap.total.reason());
+             const pb::Gap::Reason reason = gap.total.reason();
+             if (reason != pb::Gap::FENCED && reason != pb::Gap::NO_MANIFEST)
+               return is_delivery_gap(reason);
+             const RouterId router = gap.total.router();
+             if (awaits_port_counts(epoch, router)) return true;
+             return reason == pb::Gap::FENCED ? !downtime.is_fence_final(router, epoch)
+                                              : !downtime.is_router_stopped(router, epoch);
            });
   };
   // The oldest epochs may expire during this call.
@@ -225,22 +234,37 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(EpochRange range) con
     return find_first_unexpired_epoch(context_, epoch) > epoch;
   };
   UndeliveredEpochs undelivered;
+  const auto add_cause = [&](RouterId router, std::string_view reason) {
+    const bool is_retired = context_.deployment.routers.at(router).retired_epoch.has_value();
+    undelivered.has_retired_router |= is_retired;
+    undelivered.causes.push_back(
+        fmt::format("{}{} ({})", is_retired ? "retired router " : "",
+                    describe_router(context_.deployment, router).get<std::string>(), reason));
+  };
   for (Epoch epoch = range.first + period.count_pre_deployment_epochs(range); epoch <= range.last;
        ++epoch) {
     const auto figures = period.find_epochs({epoch, epoch});
-    if (!figures.empty() && figures[0].is_complete) continue;
-    // One undelivered epoch decides, so the later ones are only counted.
-    if (undelivered.epoch_count == 0 && (!lacks_records(epoch) || has_expired(epoch))) continue;
-    if (undelivered.epoch_count++ == 0) undelivered.first_epoch = epoch;
+    const bool is_complete = !figures.empty() && figures[0].is_complete;
+    if (undelivered.epoch_count > 0) {
+      // One undelivered epoch decides, so the later ones are only counted.
+      undelivered.epoch_count += is_complete ? 0 : 1;
+      continue;
+    }
+    // A router that stopped within the epoch has no gap, but its ports counted the rest.
+    std::vector<uint32_t> routers =
+        figures.empty() ? std::vector<uint32_t>() : figures[0].stopped_routers;
+    std::erase_if(routers, std::not_fn(std::bind_front(awaits_port_counts, epoch)));
+    if ((routers.empty() && (is_complete || !lacks_records(epoch))) || has_expired(epoch)) continue;
+    for (const RouterId router : routers) add_cause(router, "port counts");
+    undelivered.epoch_count = 1;
+    undelivered.first_epoch = epoch;
   }
   if (undelivered.epoch_count == 0) return undelivered;
   // The gaps of `period` include those before the deployment began.
   for (const PeriodGap& gap :
        periods_.read_period({undelivered.first_epoch, range.last}, {}).rank_gaps()) {
-    if (!is_delivery_gap(gap.total.reason()) && gap.total.reason() != pb::Gap::FENCED) continue;
-    undelivered.causes.push_back(fmt::format(
-        "{} ({})", describe_router(context_.deployment, gap.total.router()).get<std::string>(),
-        get_reason_name(gap.total.reason())));
+    if (is_delivery_gap(gap.total.reason()) || gap.total.reason() == pb::Gap::FENCED)
+      add_cause(gap.total.router(), get_reason_name(gap.total.reason()));
   }
   return undelivered;
 }

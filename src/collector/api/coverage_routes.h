@@ -27,7 +27,8 @@ class ClusterCoverage final : public CoverageProvider {
 
   PeriodCoverage get_period_coverage(const EpochRange& range) const override;
   Epoch find_first_retained_epoch(Epoch first) const override;
-  UndeliveredEpochs find_undelivered_epochs(EpochRange range) const override;
+  UndeliveredEpochs find_undelivered_epochs(
+      EpochRange range, const BilledPortPredicate& has_billed_port) const override;
 
  private:
   // Reflects the batches that the other shards hold during the call.

@@ -18,8 +18,11 @@ bool RouterDowntime::is_router_stopped(RouterId router, Epoch epoch) {
 }
 
 bool RouterDowntime::is_fence_final(RouterId router, Epoch epoch) {
-  return deployment_.routers.at(router).retired_epoch || has_finished_uploads(router, epoch) ||
-         is_router_stopped(router, epoch);
+  return !may_upload_manifest(router, epoch) || is_router_stopped(router, epoch);
+}
+
+bool RouterDowntime::may_upload_manifest(RouterId router, Epoch epoch) {
+  return !deployment_.routers.at(router).retired_epoch && !has_finished_uploads(router, epoch);
 }
 
 bool RouterDowntime::has_finished_uploads(RouterId router, Epoch epoch) {

@@ -25,6 +25,9 @@ class RouterDowntime {
   bool is_router_stopped(RouterId router, Epoch epoch);
   // Whether `router`, which is fenced in `epoch`, can deliver nothing more for it.
   bool is_fence_final(RouterId router, Epoch epoch);
+  // True unless `router` is retired or has finished its uploads through `epoch`. A drained or
+  // stopped router has no flows to deliver, but its manifests may still have port counts.
+  bool may_upload_manifest(RouterId router, Epoch epoch);
 
  private:
   std::optional<EpochRange> find_downtime(RouterId router, Epoch epoch);

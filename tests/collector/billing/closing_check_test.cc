@@ -36,8 +36,14 @@ class ClosingCheckTest : public testing::Test, protected LineNetwork {
   void close_period(Epoch first = kEpoch, Epoch last = kEpoch + 2) {
     ApiRequest request{"POST", "/v1/billing/close"};
     set_epoch_range(request, {first, last});
+    send_request(request);
+  }
+
+  void send_request(const ApiRequest& request) {
     const ApiRoutes routes = make_billing_routes(context_, billing_);
-    std::ranges::find(routes, request.path, &ApiRoute::path)->handle(request);
+    std::ranges::find_if(routes, [&](const ApiRoute& route) {
+      return route.method == request.method && route.path == request.path;
+    })->handle(request);
   }
 
   Deployment deployment_{.routers = {{"a"}, {"b"}, {"c"}},
@@ -109,6 +115,21 @@ class StoppedRouterClosingTest : public ClosingCheckTest {
     }
   }
 
+  // Router b stops drained, and is fenced from the next epoch on.
+  void stop_drained_router() {
+    save_process(kStopEpoch, 0, kSecondUs, /*has_ranges=*/false);
+    for (Epoch epoch = kStopEpoch + 1; epoch <= kReturnEpoch; ++epoch)
+      store.write_quorum({{.epoch = epoch, .kind = ObjectKind::kFence, .sequence = 1}});
+  }
+
+  void register_port(const std::string& router, const EpochRange& epochs) {
+    send_request({.method = "POST",
+                  .path = "/v1/customers",
+                  .body = fmt::format("customer,router,port,from,to\nacme,{},1,{},{}\n", router,
+                                      format_time(kTiming.get_start_us(epochs.first)),
+                                      format_time(kTiming.get_end_us(epochs.last)))});
+  }
+
   void close_downtime() { close_period(kStopEpoch, kReturnEpoch - 1); }
 };
 
@@ -136,6 +157,50 @@ TEST_F(StoppedRouterClosingTest, AcceptsADrainedRouterThatNeverReturns) {
   save_process(kStopEpoch, 0, kSecondUs, /*has_ranges=*/false);
   store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});
   EXPECT_NO_THROW(close_downtime());
+}
+
+// It may have restarted while it was cut off, and then has port counts in its spool.
+TEST_F(StoppedRouterClosingTest, AwaitsThePortCountsOfADrainedRouter) {
+  stop_drained_router();
+  register_port("b", {kEpoch, kStopEpoch + 1});
+  expect_input_error([&] { close_downtime(); }, "b (fenced)");
+  save_process(kReturnEpoch + 1, kSecondUs, kTiming.epoch_us, false, kStopEpoch + 1);
+  expect_input_error([&] { close_downtime(); }, "b (fenced)");
+  save_process(kReturnEpoch + 2, -kSecondUs, kTiming.epoch_us, false, kReturnEpoch + 2);
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, AwaitsThePortCountsOfTheEpochInWhichADrainedRouterStopped) {
+  stop_drained_router();
+  register_port("b", {kEpoch, kStopEpoch});
+  expect_input_error([&] { close_downtime(); }, "b (port counts)");
+  save_process(kReturnEpoch + 1, kSecondUs, kTiming.epoch_us, false, kReturnEpoch + 1);
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, AwaitsNoPortCountsOfARetiredRouter) {
+  stop_drained_router();
+  register_port("b", {kEpoch, kStopEpoch + 1});
+  deployment_.routers[1].retired_epoch = kReturnEpoch;
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(StoppedRouterClosingTest, AwaitsNoPortCountsOutsideTheRegistrationsOfADrainedRouter) {
+  stop_drained_router();
+  register_port("b", {kEpoch, kStopEpoch - 1});
+  register_port("b", {kReturnEpoch, kReturnEpoch + 5});
+  register_port("a", {kEpoch, kStopEpoch + 1});
+  EXPECT_NO_THROW(close_downtime());
+}
+
+// Its last epoch is in its spool, and `flowstitch status` does not list it.
+TEST_F(StoppedRouterClosingTest, NamesTheRemedyForARouterThatWasRetiredWithoutADrain) {
+  expect_input_error([&] { close_downtime(); },
+                     ": b (no_manifest); wait for the routers that "
+                     "`flowstitch status` lists, or pass");
+  deployment_.routers[1].retired_epoch = kReturnEpoch;
+  expect_input_error([&] { close_downtime(); }, "retired router b (no_manifest)");
+  expect_input_error([&] { close_downtime(); }, "undo the retirement");
 }
 
 TEST_F(StoppedRouterClosingTest, RefusesADrainedRouterThatGotRangesAgainBeforeItsFence) {
