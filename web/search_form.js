@@ -67,6 +67,7 @@ export function buildSearchRequest() {
     if (getState('summarize') === name) parameters[name] = 'true';
   }
   if (!parameters.interval) parameters.top = '';
+  if (!getState('prefix_file')) parameters.prefix_list = '';
   const [prefixList, asTable] = FILE_IDS.map(getRequiredFile);
   if (asTable.size > 0) parameters.as_table_bytes = String(asTable.size);
   return {

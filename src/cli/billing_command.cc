@@ -88,7 +88,8 @@ void run_billing(const CLI::App& command, BillingOptions& options) {
   }
   if (!command.get_subcommands().empty()) request.path = "/v1/customers";
   if (command.got_subcommand("withdraw")) request.parameters.emplace("withdraw", "true");
-  if (!options.table_path.empty()) return send_registration(options);
+  if (command.got_subcommand("register") || command.got_subcommand("withdraw"))
+    return send_registration(options);
   request.parameters.emplace("format", options.format);
   make_api_client(options.client).stream(request, write_standard_output);
 }

@@ -96,3 +96,7 @@ def test_totals_of_release_0_3_0_are_read_without_their_flows(tmp_path):
 def test_unknown_customer_and_month_are_invalid_input(cluster):
     assert cluster.run_client("billing", "--customer=nobody", expected_status=2) == ""
     assert cluster.run_client("billing", "--month=January", expected_status=2) == ""
+
+
+def test_empty_table_path_is_invalid_input(cluster):
+    assert cluster.run_client("billing", "register", "", expected_status=2) == ""

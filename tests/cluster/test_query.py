@@ -172,6 +172,8 @@ def test_invalid_input_names_the_cause(cluster, tmp_path):
     for options, message in [
         (["--prefix-file", utf16_path], "save it as CSV in UTF-8"),
         (["--prefix-file", path], "prefixes.txt:2: '192.0.2.300' is not an IP address"),
+        (["--prefix-list", "src_addr"], "need a prefix list"),
+        (["--prefix-column", "ip"], "need a prefix list"),
         (["--group-by", "source"], "is not one of epoch, src_addr"),
     ]:
         result = run_flowstitch(

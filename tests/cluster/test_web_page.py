@@ -236,6 +236,7 @@ def test_every_preset_applies_the_filter_expression(page, open_view, flows):
 
 def test_address_list_filters_and_is_required_after_a_reload(page, open_view, flows, tmp_path):
     open_view(view="search", prefix_list="src_addr")
+    assert page.read_table(RESULTS)
     (tmp_path / "bots.txt").write_text(flows[0]["src_addr"] + "\n")
     page.find_element("#prefix_file").send_keys(str(tmp_path / "bots.txt"))
     page.click_element("#search .primary")

@@ -99,13 +99,15 @@ class TextRowReader {
       const auto address = std::ranges::find_if(
           fields, [](const std::string& field) { return has_address(ListCell("", field)); });
       if (address == fields.begin() || address == fields.end()) continue;
-      if (is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator))))) return true;
       text = preamble_.empty() ? "" : preamble_.back();
-      const bool fits_header =
-          has_entry_
-              ? has_columns() && std::cmp_equal(address - fields.begin(), first_address_index_)
-              : take_fields(text, separator).size() == fields.size();
-      if (fits_header) {
+      const bool fits_columns = has_entry_
+                                    ? std::cmp_equal(address - fields.begin(), first_address_index_)
+                                    : take_fields(text, separator).size() == fields.size();
+      // A comment such as #DISABLED! has the form of a failed formula too.
+      const bool has_error_form =
+          is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator))));
+      if (fits_columns && has_error_form) return true;
+      if (has_entry_ ? fits_columns && has_columns() : fits_columns || has_error_form) {
         throw InputError(
             "the row may be a comment or an entry; put a space after its {}, or its first cell in "
             "quotes",

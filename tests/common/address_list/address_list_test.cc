@@ -36,6 +36,14 @@ TEST(AddressListTest, RowThatResemblesACommentIsReadOrRefused) {
   }
 }
 
+TEST(AddressListTest, AFailedFormulaStartsARowOnlyIfTheAddressColumnFits) {
+  EXPECT_EQ(read_list("192.0.2.1\n#DISABLED!,192.0.2.9\n"), read_list("192.0.2.1"));
+  EXPECT_EQ(read_list("ip,note\n192.0.2.1,a\n#OLD?,192.0.2.9\n"), read_list("192.0.2.1"));
+  EXPECT_EQ(read_list("a,192.0.2.1\n#N/A,192.0.2.2\n"), read_list("192.0.2.1\n192.0.2.2\n"));
+  for (const char* text : {"#DISABLED!,192.0.2.9\n192.0.2.1\n", "ip\n#OLD!,192.0.2.9\n192.0.2.1\n"})
+    EXPECT_NE(read_list(text).find("may be a comment or an entry"), std::string::npos) << text;
+}
+
 TEST(AddressListTest, CommentsInATableKeepItsHeader) {
   EXPECT_EQ(read_list("start,end\n#NEW!\n1.2.3.4,9.2.3.9\n#FIXME!\n"), "1.2.3.4-9.2.3.9");
   EXPECT_EQ(read_list("name,ip\n// old,192.0.2.9\na,192.0.2.1\n## old,192.0.2.9\n"),

@@ -59,6 +59,10 @@ void add_address_conditions(const ApiRequest& request, Conjunction& conditions) 
   }
   if (const std::optional<std::string_view> list = split_request_body(request).address_list) {
     conditions.push_back(make_address_condition(list_target, parse_request_list(request, *list)));
+  } else if (request.get_text("prefix_list") || request.get_text("prefix_column")) {
+    throw InputError(
+        "prefix_list and prefix_column need a prefix list; pass --prefix-file, or send the list as "
+        "the body of a POST request");
   }
 }
 
