@@ -27,3 +27,7 @@ recomputation nor a later record changes these intervals. `TotalsTest.AnEarlierR
 
 Records that arrived between the closing and the upgrade still cause the refusal. A search would have to combine one version per epoch and shard,
 and equal sums would not prove the intervals. The end of the same test shows it as an expected failure.
+
+No search can close that remainder. Take two days whose totals each gained 100 bytes from a late record, one before the closing and one after it.
+Each day's totals have their own sequence, and neither they nor the closing have a time. So both orders leave the same objects and the same
+bill, if the percentile is unaffected, but different billed intervals. Refusing is the only answer that is never wrong.

@@ -13,3 +13,7 @@ percentile does not rise. The first fix added time for all customers; [bug 967](
 
 **Still open.** Totals whose flows expired under 0.5.0 keep the sum. No fix exists: only the deleted manifests told how long each router
 counted. `TotalsTest.RateHasTheMeanOfTwoRecordingsWhoseTotalsAnEarlierReleaseSaved` shows it as an expected failure.
+
+By reading release 0.5.0, such an epoch had a `clock_error` gap, so its bill has `min_coverage` 0. That does not identify it: a transit router that
+recorded twice and one with a wrong hash key give the same coverage figures, and only the first one's bytes must be halved. Nor do the totals say
+which bytes that router recorded.

@@ -29,3 +29,13 @@ they still replace the totals. Clocks that ran ahead for longer than the retenti
 No rule can close that remainder. In both histories, the same epochs are recorded, deleted, and recorded again after one step back. They
 differ only in which clock was true, and no stored object states that. Keeping the first totals would instead lose the right recording after
 every corrected step forward. `KnownLimitsTest.ClocksThatStayBehindFromTheFirstBilledEpochKeepItsTotals` shows it as an expected failure.
+
+## Stating the doubt
+
+The bill gave no sign of such a replacement. Totals that replace those of another recording now have `min_coverage` 0 and no byte coverage, and
+their ports are incomplete, so the epoch counts in `unmeasured_epoch_count`. A flag keeps it so through later recomputations. The bytes may
+still be those of the wrong recording.
+
+Test: `TotalsTest.TotalsThatReplaceThoseOfAnotherRecordingStayUnmeasured`, which failed before.
+
+**Cost:** The right recording after a corrected step forward is unmeasured too, if the wrong one's flows had expired. One more field, which 0.5.0 ignores.

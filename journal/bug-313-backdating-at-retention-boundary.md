@@ -25,3 +25,12 @@ Test: `TotalsTest.KeepsTheBytesOfUnchangedAddressesIfFlowsExpireRightAfterBackda
 `KnownLimitsTest.ACustomerThatLostAnAddressKeepsItsBytesIfFlowsExpireAfterBackdating` shows the remainder as an expected failure.
 
 **Cost:** The oldest 1% of the retained epochs cannot be backdated.
+
+## Stating the doubt
+
+The bytes of a customer that lost an address vanished from its bill. They are now its `unproven_bytes`, so the bill shows how much is at stake.
+Billing them was rejected, because they may all belong to the lost address. The epoch stays out of the rate.
+
+Test: `TotalsTest.BytesAreUnprovenIfFlowsExpireRightAfterTheirCustomerLostAnAddress`, which failed before.
+
+**Cost:** None.

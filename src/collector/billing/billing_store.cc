@@ -38,7 +38,8 @@ TotalsHeader make_header(const pb::EpochTotals& totals) {
           .awaits_byte_coverage = totals.awaits_byte_coverage(),
           .router_count = totals.router_count(),
           .witness_id = totals.witness_id(),
-          .has_unlisted_port = has_unlisted_port(totals)};
+          .has_unlisted_port = has_unlisted_port(totals),
+          .replaces_other_recording = totals.replaces_other_recording()};
 }
 
 }  // namespace

@@ -31,6 +31,7 @@ struct TotalsHeader {
   uint32_t router_count = 0;
   std::string witness_id;
   bool has_unlisted_port = false;  // A registered port has no count.
+  bool replaces_other_recording = false;
 };
 
 struct StoredTotals {

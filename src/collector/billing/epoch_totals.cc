@@ -233,9 +233,10 @@ std::optional<AccountBytes> TotalsReader::find_partial_prefix_bytes(AccountId ac
     return std::nullopt;
   }
   const AccountId earlier_id = earlier_->account_ids[account];
-  if (earlier_id == kNoAccount || earlier_->has_lost_address(table_, earlier_id))
-    return std::nullopt;
-  return find_sparse_bytes(earlier_->table.get_key(earlier_id));
+  if (earlier_id == kNoAccount) return std::nullopt;
+  const auto bytes = find_sparse_bytes(earlier_->table.get_key(earlier_id));
+  if (!bytes || !earlier_->has_lost_address(table_, earlier_id)) return bytes;
+  return AccountBytes{.unproven = bytes->inbound + bytes->outbound + bytes->unproven};
 }
 
 std::optional<AccountBytes> TotalsReader::find_sparse_bytes(uint64_t key) const {

@@ -39,8 +39,8 @@ class TotalsReader {
   // Both results are empty unless the totals were computed for the account's present resources.
   std::optional<AccountBytes> find_prefix_bytes(AccountId account) const;
   const pb::PortTotals* find_port_totals(AccountId account) const;
-  // For an account whose addresses have changed since: its bytes with its former addresses, if it
-  // still has all of those. They are a lower bound.
+  // For an account whose addresses have changed since: its bytes with its former addresses, which
+  // are a lower bound. If it has lost one of those, all of the bytes are unproven.
   std::optional<AccountBytes> find_partial_prefix_bytes(AccountId account) const;
 
  private:

@@ -33,6 +33,25 @@ std::string select_witness_id(const EpochSnapshot& snapshot) {
   return {};
 }
 
+// Retention deletes whole epochs. So an epoch that still has the witness, even as a misdated
+// object, has all inputs of `saved`. Otherwise a late upload or a wrong clock has recreated the
+// epoch.
+bool is_other_recording(const TotalsHeader& saved, const EpochSnapshot& snapshot) {
+  if (saved.witness_id.empty()) return false;
+  const ObjectId witness = decode_object_id(saved.witness_id);
+  return std::ranges::count(snapshot.objects, witness, &StoredObject::id) == 0 &&
+         !read_misdated_ids(snapshot).contains(witness);
+}
+
+// No object tells which recording had the right clocks, so the totals bound no true byte count.
+void mark_other_recording(pb::EpochTotals& totals) {
+  totals.set_replaces_other_recording(true);
+  totals.set_min_coverage(0);
+  totals.clear_byte_coverage();
+  totals.set_awaits_byte_coverage(false);
+  for (pb::PortTotals& port : *totals.mutable_ports()) port.set_is_incomplete(true);
+}
+
 }  // namespace
 
 pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
@@ -134,15 +153,9 @@ bool TotalsUpdater::lacks_router(const TotalsHeader& saved) const {
                              });
 }
 
-// Retention deletes whole epochs. So an epoch that still has the witness, even as a misdated
-// object, has all inputs of `saved`. Otherwise a late upload or a wrong clock has recreated the
-// epoch.
 bool TotalsUpdater::may_replace_totals(const TotalsHeader& saved, const EpochSnapshot& snapshot) {
   if (snapshot.objects.size() < saved.object_count) return false;
-  if (saved.witness_id.empty()) return true;
-  const ObjectId witness = decode_object_id(saved.witness_id);
-  return std::ranges::count(snapshot.objects, witness, &StoredObject::id) > 0 ||
-         read_misdated_ids(snapshot).contains(witness) ||
+  return !is_other_recording(saved, snapshot) ||
          (!begins_within_saved_totals(saved.epoch) && outlasts_saved_totals(saved.epoch));
 }
 
@@ -215,6 +228,8 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
   totals.set_has_running_router(std::ranges::any_of(
       routers, [](const RouterCounters& router) { return router.counted_us > 0; }));
   if (has_port_accounts(table)) add_port_totals(routers, table, deployment.timing, totals);
+  if (saved != nullptr && (saved->replaces_other_recording || is_other_recording(*saved, snapshot)))
+    mark_other_recording(totals);
   return totals;
 }
 

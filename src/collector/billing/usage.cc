@@ -106,7 +106,7 @@ Usage UsageReader::get_prefix_usage(AccountId account) const {
                        totals.expected_coverage() / static_cast<double>(shard_readers_.size())});
     } else {
       if (const auto partial_bytes = reader.find_partial_prefix_bytes(account)) {
-        has_totals = true;
+        has_totals |= partial_bytes->inbound + partial_bytes->outbound > 0;
         usage.add_usage({*partial_bytes});
       }
       usage.min_coverage = 0;

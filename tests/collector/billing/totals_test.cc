@@ -204,6 +204,31 @@ TEST_F(TotalsTest, ReplacesTotalsOfDeletedFlowsOnceARecordingOutlastsThem) {
   EXPECT_EQ(read_columns({"outbound_bytes"}), "40000\n");
 }
 
+// Either recording may have had the wrong clocks.
+TEST_F(TotalsTest, TotalsThatReplaceThoseOfAnotherRecordingStayUnmeasured) {
+  register_table("customer,router,port,from\na,ams,transit,2027-01-01\n");
+  coverage_.byte_coverage = 1;
+  const auto read_coverage = [&] {
+    return read_columns({"min_coverage", "unmeasured_epoch_count"});
+  };
+  now_us_ = kTiming.get_end_us(kFirstEpoch);
+  add_flows(0, 100);
+  add_manifest(0, 0, 100);
+  ASSERT_EQ(read_coverage(), "1.0,0\n1.0,0\n");
+  add_flows(0, 1);
+  ASSERT_EQ(read_coverage(), "1.0,0\n1.0,0\n");
+  for (Shard& shard : shards_) shard.store.remove_epoch(kFirstEpoch);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 1);
+  for (const int minute : {0, 1}) {
+    for (const uint64_t byte_count : {5000, 1}) add_flows(minute, byte_count);
+    add_manifest(minute, 0, 5000, /*incarnation=*/1);
+  }
+  EXPECT_EQ(read_coverage(), "0.0,1\n0.0,1\n");
+  add_flows(0, 1);
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "20006\n10000\n");
+  EXPECT_EQ(read_coverage(), "0.0,1\n0.0,1\n");
+}
+
 TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfClocksStayBehindBeyondTheirEnd) {
   save_totals_without_flows();
   for (const int minute : {1, 2, 3}) add_flows(minute, 5000);
@@ -363,6 +388,16 @@ class ExpiredCoverage final : public CoverageProvider {
   PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override { return {}; }
   Epoch find_first_retained_epoch(Epoch /*first*/) const override { return kFirstEpoch + 1; }
 };
+
+TEST_F(TotalsTest, BytesAreUnprovenIfFlowsExpireRightAfterTheirCustomerLostAnAddress) {
+  for (const int minute : {0, 1}) add_flows(minute, 300);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 1);
+  read_statements();
+  register_table("customer,prefix,from\nb,10.9.0.0/16,2027-01-01\n");
+  delete_epochs(1);
+  EXPECT_EQ(read_columns({"customer", "outbound_bytes", "unproven_bytes", "billable_bps"}),
+            "a,600,600,80\nb,0,0,0\n");
+}
 
 TEST_F(TotalsTest, ARegistrationKeepsTheCoverageOfAnEpochWithoutAReport) {
   coverage_.byte_coverage = 0.75;
