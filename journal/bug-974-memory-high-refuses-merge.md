@@ -1,11 +1,15 @@
-# Bug 974: `MemoryHigh` makes a collector refuse a large merge (open)
+# Bug 974: `MemoryHigh` made a collector refuse a large merge
 
-**Found by:** the reviewer of the storage fixes (a model), by reading. It was not run, and no test shows it yet.
+**Found by:** the reviewer of the storage fixes (a model), by reading. It was a regression of the fix of bug 26, and was never released.
 
-**Cause:** The fix of bug 26 compares a merge with `read_memory_limit_bytes`, which also reads `memory.high`. That limit throttles a process and never ends it.
+**Cause:** A merge was compared with `read_memory_limit_bytes`, which also reads `memory.high`. That limit throttles a process and never ends it.
 
-**Fix:** None yet. The merge should use only the hard limits.
+**Fix:** A merge uses only the host's memory and the hard limits. Queries, index runs and pending uploads still keep below `memory.high`.
 
-**Cost:** None, because nothing was changed.
+**Test:** `MemoryLimitTest.HardLimitOmitsTheThrottlingThreshold`. It shows both values for the same files, the first of which the merge used before.
+No collector ran under `memory.high`, because the test machine has the memory controller of cgroup version 1.
 
-The same reviewer noted that a replica logs nothing while it exceeds its size limit beside a down peer, and that the merge's error does not ask for a restart.
+**Cost:** None.
+
+The same reviewer noted that the merge's error did not ask for a restart, and that a replica logged nothing while it exceeded its size limit beside a down
+peer. Both are changed. `ExpiryTest.SizeLimitWarnsOnceOfAnEpochThatADownReplicaLacks` failed before.

@@ -36,7 +36,7 @@ size_t adapt_heap_to_epoch(const MergeInput& input, uint64_t memory_limit_bytes)
 
 MergeOptions get_default_merge_options() {
   return {.threads = {get_usable_core_count(kMaxMergeThreadCount), kMergeNiceIncrement},
-          .memory_limit_bytes = read_memory_limit_bytes()};
+          .memory_limit_bytes = read_hard_memory_limit_bytes()};
 }
 
 MergeService::MergeService(const Timing& timing, ObjectStore& store,

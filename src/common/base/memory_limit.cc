@@ -9,20 +9,15 @@
 namespace flowstitch {
 namespace {
 
-// A missing file or the value "max" sets no limit. The last name is that of cgroup version 1.
-uint64_t read_group_limit_bytes(const std::filesystem::path& directory) {
-  uint64_t limit_bytes = UINT64_MAX;
-  for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
-    uint64_t value = 0;
-    if (std::ifstream(directory / name) >> value) limit_bytes = std::min(limit_bytes, value);
-  }
-  return limit_bytes;
+// A missing file or the value "max" sets no limit.
+uint64_t read_group_limit_bytes(const std::filesystem::path& path) {
+  uint64_t limit_bytes = 0;
+  return std::ifstream(path) >> limit_bytes ? limit_bytes : UINT64_MAX;
 }
 
-}  // namespace
-
-uint64_t read_memory_limit_bytes(const std::string& root) {
-  uint64_t limit_bytes = static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize();
+// The lowest value of `file_name` in the control group of this process and in its ancestors.
+uint64_t find_lowest_limit_bytes(const std::string& root, const char* file_name) {
+  uint64_t limit_bytes = UINT64_MAX;
   std::ifstream groups(std::filesystem::path(root) / "proc/self/cgroup");
   std::string hierarchy;
   std::string controller;  // Empty in cgroup version 2.
@@ -31,12 +26,25 @@ uint64_t read_memory_limit_bytes(const std::string& root) {
          std::getline(groups, group)) {
     if (!controller.empty() && controller != "memory") continue;
     std::filesystem::path directory = std::filesystem::path(root) / "sys/fs/cgroup" / controller;
-    limit_bytes = std::min(limit_bytes, read_group_limit_bytes(directory));
+    limit_bytes = std::min(limit_bytes, read_group_limit_bytes(directory / file_name));
     for (const auto& name : std::filesystem::path(group).relative_path()) {
-      limit_bytes = std::min(limit_bytes, read_group_limit_bytes(directory /= name));
+      limit_bytes = std::min(limit_bytes, read_group_limit_bytes((directory /= name) / file_name));
     }
   }
   return limit_bytes;
+}
+
+}  // namespace
+
+uint64_t read_memory_limit_bytes(const std::string& root) {
+  return std::min(read_hard_memory_limit_bytes(root), find_lowest_limit_bytes(root, "memory.high"));
+}
+
+// The last name is that of cgroup version 1.
+uint64_t read_hard_memory_limit_bytes(const std::string& root) {
+  return std::min({static_cast<uint64_t>(sysconf(_SC_PHYS_PAGES)) * getpagesize(),
+                   find_lowest_limit_bytes(root, "memory.max"),
+                   find_lowest_limit_bytes(root, "memory.limit_in_bytes")});
 }
 
 uint64_t read_anonymous_memory_bytes() {
