@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
@@ -28,6 +29,7 @@ uint64_t compute_default_retention_bytes(uint64_t capacity_bytes, uint64_t used_
 
 void RetentionPolicy::apply_limits(const ShardClock& clock, bool has_write_error) {
   kept_epoch_ = 0;
+  update_settled_vote();
   store_.admit_epochs_before(get_first_future_epoch(clock));
   reopen_present_epochs(clock);
   if (!hides_present(store_.get_first_retained_epoch(), clock.open_epoch)) {
@@ -38,6 +40,11 @@ void RetentionPolicy::apply_limits(const ShardClock& clock, bool has_write_error
   const auto first_retained =
       std::ranges::lower_bound(epochs, store_.get_first_retained_epoch(), {}, &EpochUsage::epoch);
   apply_size_limit(clock, {first_retained, epochs.end()}, has_write_error);
+  // Running peers with an equal limit have voted on whatever exceeds it when this process starts.
+  if (settled_vote_ == 0) {
+    settled_vote_ = first_unexpired_epoch_.load();
+    recent_votes_.clear();
+  }
 }
 
 void RetentionPolicy::adopt_expiry_boundary(Epoch boundary, const ShardClock& clock) {
@@ -110,7 +117,8 @@ void RetentionPolicy::reopen_present_epochs(const ShardClock& clock) {
       "accepting every epoch again",
       get_first_unexpired_epoch(), clock.open_epoch);
   expiry_boundary_ = kFirstTimedEpoch;
-  first_unexpired_epoch_ = kFirstTimedEpoch;
+  first_unexpired_epoch_ = settled_vote_ = kFirstTimedEpoch;
+  recent_votes_.clear();
   store_.set_first_retained_epoch(kFirstTimedEpoch);
 }
 
@@ -183,7 +191,11 @@ void RetentionPolicy::set_peer_epochs(uint16_t peer_index, std::vector<EpochSele
 
 // True if no saved object of `epoch` needs this replica's copy.
 bool RetentionPolicy::is_redundant(Epoch epoch) const {
-  if (epoch < store_.get_first_shard_epoch()) return true;
+  return epoch < store_.get_first_shard_epoch() ||
+         (!is_awaiting_votes(epoch) && is_held_by_peers(epoch));
+}
+
+bool RetentionPolicy::is_held_by_peers(Epoch epoch) const {
   const uint64_t digest = store_.sum_digests(epoch, epoch);
   const std::scoped_lock lock(peer_epochs_mutex_);
   return std::ranges::all_of(peer_epochs_ | std::views::values, [&](const auto& epochs) {
@@ -192,15 +204,41 @@ bool RetentionPolicy::is_redundant(Epoch epoch) const {
   });
 }
 
-// The marker deletes nothing, but ends a catch-up that would fill the disk with earlier epochs.
+// One epoch can exceed kExpiryMarginPercent of the limit. Its deletion then waits for the votes of
+// peers with an equal limit, because this replica refuses reads of it until it has expired.
+bool RetentionPolicy::is_awaiting_votes(Epoch epoch) const {
+  const std::scoped_lock lock(peer_epochs_mutex_);
+  return !peer_epochs_.empty() && epoch >= settled_vote_;
+}
+
+// Runs and comparisons both repeat after a quarter of an epoch, so a vote settles in the second run
+// after its own.
+void RetentionPolicy::update_settled_vote() {
+  const int64_t settled_us = store_.get_elapsed_us() - timing_.epoch_us * 3 / 8;
+  while (!recent_votes_.empty() && recent_votes_.begin()->second <= settled_us) {
+    settled_vote_ = recent_votes_.extract(recent_votes_.begin()).key();
+  }
+}
+
 void RetentionPolicy::keep_epoch(Epoch epoch) {
   if (kept_epoch_ != 0) return;
-  if (epoch - 1 > store_.get_first_retained_epoch()) store_.set_first_retained_epoch(epoch - 1);
+  if (!is_held_by_peers(epoch)) {
+    // The marker deletes nothing, but ends a catch-up that would fill the disk with earlier epochs.
+    if (epoch - 1 > store_.get_first_retained_epoch()) store_.set_first_retained_epoch(epoch - 1);
+    if (!is_awaiting_votes(epoch) && std::exchange(logged_epoch_, epoch) != epoch) {
+      log_warning(
+          "keeping epoch {} above the size limit of {} bytes until both other replicas are known "
+          "to hold it; start any that is down",
+          epoch, get_max_bytes());
+    }
+  }
   kept_epoch_ = epoch;
 }
 
 void RetentionPolicy::expire_epochs_before(Epoch end) {
-  first_unexpired_epoch_ = std::max(first_unexpired_epoch_.load(), end);
+  if (end <= first_unexpired_epoch_) return;
+  first_unexpired_epoch_ = end;
+  recent_votes_.emplace(end, store_.get_elapsed_us());
 }
 
 }  // namespace flowstitch::collector

@@ -60,7 +60,7 @@ class RetentionPolicy {
   // `epochs` are ascending, and replace those that replica `peer_index` was known to hold. The size
   // limit waits for each peer that a call has named.
   void set_peer_epochs(uint16_t peer_index, std::vector<EpochSelection> epochs);
-  // True if the size limit has kept an epoch for lack of other copies, and may now delete it.
+  // True if the size limit has kept an epoch for its peers' copies or votes, and may now delete it.
   bool can_resume_deletion() const { return kept_epoch_ != 0 && is_redundant(kept_epoch_); }
   // The number of epochs that the size limit has deleted before their retention age.
   uint64_t get_early_deletion_count() const { return early_deletion_count_; }
@@ -77,6 +77,9 @@ class RetentionPolicy {
   void apply_size_limit(const ShardClock& clock, std::span<const EpochUsage> epochs,
                         bool has_write_error);
   bool is_redundant(Epoch epoch) const;
+  bool is_held_by_peers(Epoch epoch) const;
+  bool is_awaiting_votes(Epoch epoch) const;
+  void update_settled_vote();
   void keep_epoch(Epoch epoch);
   void expire_epochs_before(Epoch end);
 
@@ -90,7 +93,10 @@ class RetentionPolicy {
   std::atomic<uint64_t> early_deletion_count_ = 0;
   std::map<int64_t, Epoch> recent_open_epochs_;  // By the store's clock.
   std::atomic<Epoch> kept_epoch_ =
-      0;  // The first one that the last run kept above the limit, or 0.
+      0;                    // The first one that the last run kept above the limit, or 0.
+  Epoch logged_epoch_ = 0;  // By keep_epoch.
+  std::map<Epoch, int64_t> recent_votes_;  // When each was first cast, by the store's clock.
+  std::atomic<Epoch> settled_vote_ = 0;    // The peers have had time to agree with this one.
   mutable std::mutex peer_epochs_mutex_;
   std::map<uint16_t, std::vector<EpochSelection>> peer_epochs_;
 };

@@ -1,6 +1,7 @@
 // What a shard remembers of expired and deleted epochs across restarts and replacements.
 #include <gtest/gtest-spi.h>
 
+#include "common/base/log.h"
 #include "tests/collector/replication/test_shard.h"
 
 namespace flowstitch::collector {
@@ -258,6 +259,33 @@ TEST_F(ExpiryTest, TwoSizeLimitsDeleteBesideADownReplica) {
   for (const uint16_t index : {0, 1}) {
     EXPECT_EQ(get_disk(index).get_used_bytes(get_epoch_directory(kEpoch - 4)), 0);
   }
+}
+
+TEST_F(ExpiryTest, EqualSizeLimitsRefuseNoReadWhileOneClockIsAhead) {
+  clock_offsets_us_[get_collector(2)] = 100 * kMillisecondUs;
+  start_all_replicas({.retention_bytes = 1});
+  upload_epochs(kEpoch - 9, kEpoch);
+  run_for(kTiming.epoch_us / 2);
+  while (kTiming.get_epoch(now_us_) < kEpoch + 3) {
+    for (const uint16_t index : {0, 1, 2}) ASSERT_EQ(get_read_error(index), "");
+    run_for(20 * kMillisecondUs);
+  }
+  for (const uint16_t index : {0, 1, 2}) {
+    EXPECT_EQ(get_disk(index).get_used_bytes(get_epoch_directory(kEpoch - 2)), 0);
+  }
+}
+
+TEST_F(ExpiryTest, SizeLimitWarnsOnceOfAnEpochThatADownReplicaLacks) {
+  stop_replica(2);
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  set_log_level(LogLevel::kWarning);
+  testing::internal::CaptureStderr();
+  start_replica(0, {.retention_bytes = 1});
+  run_for(2 * kTiming.epoch_us);
+  const std::string log = testing::internal::GetCapturedStderr();
+  const std::string warning = fmt::format("keeping epoch {} above the size limit", kEpoch - 9);
+  EXPECT_NE(log.find(warning), std::string::npos) << log;
+  EXPECT_EQ(log.find(warning), log.rfind(warning)) << log;
 }
 
 // Open: the alternative to deleting the second copy from a full disk stops the shard.
