@@ -86,8 +86,11 @@ class EpochMerger {
     for (const auto objects : {input_.get_batches(), input_.get_previous_batches()}) {
       for (const StoredObject& object : objects) batches_.push_back(open_stored_batch(object));
     }
+    // A mapped file that fails during the merge raises SIGBUS, but copies must not fill the memory.
+    const bool should_copy = batch_bytes_ <= options_.memory_limit_bytes / 16;
     run_tasks(batches_.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
       check_memory();
+      if (should_copy) batches_[index].enable_section_copies();
       batches_[index].load_all_sections();
       if (index < changes_.size())
         changes_[index].states.resize(batches_[index].get_record_count());

@@ -1,6 +1,7 @@
 #include "collector/replication/peer_group.h"
 
 #include <algorithm>
+#include <string>
 
 #include "common/base/elapsed.h"
 #include "common/base/invariant.h"
@@ -137,8 +138,11 @@ void PeerGroup::start_copies(ReplicaIndex peer) {
       [&store = store_, records, ids = queue.ids] {
         size_t byte_count = 0;
         for (const auto& [id, offset] : ids) {
-          const auto& record = (*records)[id] = store.read_verified_object(id);
-          if (record) byte_count += record->info.size;
+          auto& record = (*records)[id] = store.read_verified_object(id);
+          if (!record) continue;
+          // A message can wait in the send queue, where a mapping could become unreadable.
+          record->content = SharedBytes(std::string(record->content.view()));
+          byte_count += record->info.size;
           if (byte_count >= kCopyBytesPerTask) break;
         }
       },

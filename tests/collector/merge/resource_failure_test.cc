@@ -1,6 +1,8 @@
 // Merges and scans whose memory runs out, or whose files become unreadable.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <cstdlib>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -34,6 +36,31 @@ class ResourceFailureTest : public testing::Test {
         .at(0);
   }
 
+  // Replaces the batch with a mapping of a file, whose path it returns.
+  std::string map_batch() {
+    const StoredObject batch = store_.read_local(kMergedEpoch)->objects.at(0);
+    std::string path = store_.get_cache_directory(kMergedEpoch) + "/segment";
+    write_file(path, batch.content.view());
+    store_.write_quorum({batch.id, map_file(path)});
+    return path;
+  }
+
+  // The memory limit is `limit_factor` times the batch's size. Status 0 means CorruptDataError.
+  void merge_truncated_batch_and_exit(const std::string& path, uint64_t limit_factor) {
+    const MergeInput input{store_.read_local(kMergedEpoch)};
+    int check_count = 0;  // The first check precedes the loading of the batch.
+    const MergeOptions options{.memory_limit_bytes = limit_factor * count_batch_bytes(input),
+                               .read_used_bytes = [&] {
+                                 if (++check_count == 2) std::filesystem::resize_file(path, 0);
+                                 return uint64_t{0};
+                               }};
+    try {
+      merge_epoch(input, {}, {}, options);
+    } catch (const CorruptDataError&) {
+      std::_Exit(0);
+    }
+  }
+
   MemoryObjectStore store_;
   HistoryBuilder history_builder_{{}, {{"a"}}, {true}};
 };
@@ -44,11 +71,23 @@ TEST_F(ResourceFailureTest, MergeEndsBeforeItFillsTheMemory) {
   EXPECT_EQ(merge_with_usage(999'999, 1'000'000)->get_flow_count(), 1) << "a small merge";
 }
 
+TEST_F(ResourceFailureTest, MergeSurvivesTheTruncationOfABatchThatItHasLoaded) {
+  const std::string path = map_batch();
+  EXPECT_EXIT(merge_truncated_batch_and_exit(path, /*limit_factor=*/16), testing::ExitedWithCode(0),
+              "");
+}
+
+// Open: copies of so large an epoch could make the merge exceed the memory limit.
+TEST_F(ResourceFailureTest, LargeMergeSurvivesTheTruncationOfABatchThatItHasLoaded) {
+  const std::string path = map_batch();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EXIT(merge_truncated_batch_and_exit(path, /*limit_factor=*/15),
+                                      testing::ExitedWithCode(0), ""),
+                          "Death test");
+}
+
 TEST_F(ResourceFailureTest, ScanSurvivesTheTruncationOfItsBatch) {
-  const StoredObject batch = store_.read_local(kMergedEpoch)->objects.at(0);
-  const std::string path = store_.get_cache_directory(kMergedEpoch) + "/segment";
-  write_file(path, batch.content.view());
-  store_.write_quorum({batch.id, map_file(path)});
+  const ObjectId id = store_.read_local(kMergedEpoch)->objects.at(0).id;
+  const std::string path = map_batch();
   MergeService service({}, store_, history_builder_);
   const std::vector<uint32_t> rows{0};
   const auto read_bytes = [&](MergedBatch& merged) {
@@ -64,7 +103,7 @@ TEST_F(ResourceFailureTest, ScanSurvivesTheTruncationOfItsBatch) {
   };
   const MergedEpochPointer epoch = service.read_epochs(kMergedEpoch, kMergedEpoch).at(0);
   EXPECT_THROW(epoch->visit_batch(0, RowKind::kFlows, scan_batch), UnavailableError);
-  EXPECT_TRUE(store_.get_corrupt_ids() == std::vector{batch.id});
+  EXPECT_TRUE(store_.get_corrupt_ids() == std::vector{id});
 }
 
 }  // namespace

@@ -4,6 +4,7 @@
 #include "collector/replication/pinned_snapshot.h"
 #include "collector/replication/replicated_store.h"
 #include "common/base/parallel.h"
+#include "common/protocol/object_ids.h"
 #include "tests/collector/replication/test_shard.h"
 #include "tests/support/temporary_directory.h"
 
@@ -120,6 +121,25 @@ TEST(VerifiedCopyTest, BitThatFlipsAfterAReadIsDetectedAndChangesNoSnapshot) {
     store.write_objects({record});
     EXPECT_EQ(read_snapshot()->objects.at(0).content.view(), record.content.view());
   }
+}
+
+TEST(VerifiedCopyTest, CopyForAPeerOutlivesTheTruncationOfItsSegment) {
+  const TemporaryDirectory directory;
+  const std::unique_ptr<Disk> disk = open_disk(directory.get_path());
+  LocalStore store(*disk);
+  const ObjectRecord record = make_filled_record(kEpoch, ObjectKind::kBatch);
+  store.write_objects({record});
+  TestProcess process;
+  ObjectWriter writer(store, process.executor, kSecondUs, [](int64_t /*end_us*/) {});
+  PeerGroup peers(0, kTiming, process, store, writer, process.executor);
+  pb::Replication request;
+  request.set_requested_ids(encode_object_id(record.info.id));
+  peers.handle_fetch_request(1, request);
+  process.executor.run_tasks(0);
+
+  std::filesystem::resize_file(
+      std::filesystem::path(directory.get_path()) / get_segment_path(kEpoch, 0), 0);
+  EXPECT_EQ(process.outbox.at(0).second.payload.view(), record.content.view());
 }
 
 TEST(ScrubberTest, NextProcessContinuesThePass) {
