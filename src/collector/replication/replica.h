@@ -69,6 +69,7 @@ class Replica final : public StateMachine {
     std::optional<ObjectId> written_id;  // Must be durable before the sessions start.
     std::list<SyncSession> sessions;     // One per peer; the first to finish decides.
     std::optional<int64_t> local_write_end_us;
+    bool is_premature = false;  // The object is not written.
   };
 
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
@@ -102,6 +103,7 @@ class Replica final : public StateMachine {
   void handle_sync_request(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);
   void handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);
 
+  bool is_premature(int64_t now_us, const ObjectId& id) const;
   void advance_read(int64_t now_us, QuorumRead& read);
   bool is_conclusive(const QuorumRead& read, const SyncSession& session) const;
   bool is_waiting_for_disk(const QuorumRead& read) const;

@@ -27,8 +27,17 @@ void Replica::read_quorum(int64_t now_us, Epoch first, Epoch last, QuorumHandler
 
 void Replica::write_quorum(int64_t now_us, const StoredObject& object,
                            QuorumHandler handle_result) {
-  writer_.add_object(now_us, object.id, object.content, compute_checksum(object.content.view()));
   reads_.push_back({object.id.epoch, object.id.epoch, std::move(handle_result), now_us, object.id});
+  reads_.back().is_premature = is_premature(now_us, object.id);
+  if (reads_.back().is_premature) return;
+  writer_.add_object(now_us, object.id, object.content, compute_checksum(object.content.view()));
+}
+
+// A clock that is ahead would state today's versions and fences for an epoch in which others apply.
+bool Replica::is_premature(int64_t now_us, const ObjectId& id) const {
+  const Epoch epoch = std::min(id.epoch, timing_.get_epoch(now_us));
+  return (id.kind == ObjectKind::kVersion || id.kind == ObjectKind::kFence) &&
+         !peer_states_.has_state_since(timing_.get_start_us(epoch));
 }
 
 void Replica::advance_read(int64_t now_us, QuorumRead& read) {
@@ -70,6 +79,11 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
   }
   if (!is_shard_confirmed_ && read.last >= kFirstTimedEpoch) {
     return QuorumResult{"this collector has not received the revision that adds its shard"};
+  }
+  if (read.is_premature) {
+    return QuorumResult{fmt::format(
+        "no other replica is known to have reached epoch {}; check this collector's clock",
+        read.first)};
   }
   int64_t progress_us = read.local_write_end_us.value_or(read.start_us);
   for (const SyncSession& session : read.sessions) {

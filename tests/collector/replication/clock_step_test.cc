@@ -20,6 +20,29 @@ class ClockStepTest : public ShardTest {
   }
 };
 
+TEST_F(ClockStepTest, AVersionOrFenceIsCopiedOnlyIntoAnEpochThatASecondClockHasReached) {
+  const Epoch epoch = kEpoch + 2;
+  const auto write_object = [&](const ObjectId& id) {
+    std::optional<std::string> error;
+    get_process(0).replica->write_quorum(
+        now_us_ + clock_offsets_us_[get_collector(0)], {id, SharedBytes("content")},
+        [&](int64_t, const QuorumResult& result) { error = result.error; });
+    while (!error) run_for(1);
+    return *error;
+  };
+  const std::array<ObjectId, 2> ids{{{epoch, ObjectKind::kVersion}, {epoch, ObjectKind::kFence}}};
+  clock_offsets_us_[get_collector(0)] = 2 * kTiming.epoch_us;
+  run_for(kTiming.epoch_us / 2);
+  for (const ObjectId& id : ids) EXPECT_NE(write_object(id).find("clock"), std::string::npos);
+  run_for(kTiming.epoch_us / 2);
+  EXPECT_EQ(read_quorum(1), Contents());
+
+  clock_offsets_us_.clear();
+  stop_replica(2);
+  run_for(kTiming.get_start_us(epoch) + kTiming.epoch_us / 2 - now_us_);
+  for (const ObjectId& id : ids) EXPECT_EQ(write_object(id), "");
+}
+
 TEST_F(ClockStepTest, StepsOfAllClocksDeleteNothingAndBlockNoUpload) {
   Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
   for (const bool should_restart : {false, true}) {
