@@ -77,7 +77,8 @@ class EpochMerger {
     if (batch_bytes_ <= limit_bytes / 64 || options_.read_used_bytes() <= limit_bytes / 8 * 7)
       return;
     throw UnavailableError(
-        "merging epoch {} would exceed this collector's memory limit of {} MiB; raise the limit",
+        "merging epoch {} would exceed this collector's memory limit of {} MiB; raise the limit "
+        "and restart the collector",
         input_.get_epoch(), limit_bytes >> 20);
   }
 
