@@ -146,15 +146,18 @@ void PartSelector::prefer_last_owner(Epoch epoch, PartPointers& eligible) const 
 
 // If every packet of a flow is observed twice, the second observations at the end of each epoch
 // would disqualify the first ones at the start of the next. So they are not eligible if the parts
-// with the greatest TTL lack no more than the packets of one guard interval.
+// with the greatest TTL lack no more than the packets of one guard interval. Discarded
+// packets may have no second observation, so their TTLs do not define the first pass.
 void PartSelector::prefer_first_pass(Epoch epoch, PartPointers& eligible) {
   const int64_t end_us = timing_.get_end_us(epoch);
   const int64_t guard_us = timing_.get_guard_us();
   uint8_t max_ttl = 0;
-  for (const MergePart* part : eligible) max_ttl = std::max(max_ttl, part->ttl.max);
+  for (const MergePart* part : eligible) {
+    if (part->context.next != kDiscardHop) max_ttl = std::max(max_ttl, part->ttl.max);
+  }
   first_pass_.clear();
   for (MergePart* part : eligible) {
-    if (part->ttl.max == max_ttl) first_pass_.push_back(part);
+    if (part->ttl.max >= max_ttl) first_pass_.push_back(part);
   }
   const auto is_later_pass_at_end = [&](const MergePart* part) {
     const auto is_disjoint = [&](const MergePart* first) {

@@ -262,6 +262,29 @@ TEST(SampledMergeTest, AddsThePacketsThatAQueueDropsAtOrBeforeTheFlowsOwner) {
   }
 }
 
+TEST(SampledMergeTest, AddsTheFewPacketsThatAnEarlierQueueDelivers) {
+  for (const Context& owner : {kTransitContext, Context{0, 1, kDiscardHop}}) {
+    std::vector<Pass> passes = generate_passes([](int) { return 63; });
+    for (Pass& pass : passes) {
+      pass.context = pass.identification % 4 == 0 ? owner : Context{kNoRouter, 0, kDiscardHop};
+      pass.ttl -= pass.context.router;
+    }
+    EXPECT_EQ(merge_passes(passes, make_discard_manifest(true))[kUdpKey], 1000) << owner.next;
+  }
+}
+
+// Each packet counts as discarded at the ingress, and reaches the owner after all.
+TEST(SampledMergeTest, CountsAFlowOnceWhosePacketsAreAllUncertainDiscards) {
+  std::vector<Pass> passes;
+  for (const Pass& pass : generate_passes([](int) { return 63; })) {
+    passes.push_back({pass.offset_us, 63, pass.identification, {kNoRouter, 0, kDiscardHop}});
+    passes.push_back({pass.offset_us + 120 * kMillisecondUs, 62, pass.identification});
+  }
+  const uint64_t packet_count = merge_passes(passes)[kUdpKey];
+  EXPECT_LE(packet_count, 1000);
+  EXPECT_GE(packet_count, 992);  // The first three clock errors of an epoch are unproven.
+}
+
 // Expected to fail: a packet that has not left in time may be the one that the owner has recorded.
 TEST(SampledMergeTest, OmitsTheDroppedPacketsOfAFlowThatAlsoHasAnUncertainDiscard) {
   const uint64_t packet_count = merge_passes(generate_ingress_discards(kTransitContext))[kUdpKey];
