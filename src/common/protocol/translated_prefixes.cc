@@ -26,6 +26,11 @@ FlowKey get_tunnel_socket(FlowKey inbound) {
   return inbound;
 }
 
+FlowKey widen_to_all_ports(FlowKey inbound) {
+  inbound.src_port = inbound.dst_port = UINT16_MAX;
+  return inbound;
+}
+
 FlowKey decode_tunnel_socket(const pb::TunnelPeers& peers) {
   const std::string& address = peers.local_address();
   if (address.size() != 4 && address.size() != 16)
@@ -116,9 +121,16 @@ void TranslatedPrefixes::add_tunnel_peer(const FlowKey& inbound) {
                   make_host_prefix(inbound.src_addr, inbound.ip_version, false));
 }
 
-void TranslatedPrefixes::add_peer_prefix(const FlowKey& socket, const Prefix& prefix) {
-  if (tunnel_peers_.size() < kMaxSocketCount || tunnel_peers_.contains(socket))
-    add_prefix(prefix, kMaxPeerCountPerSocket, tunnel_peers_[socket]);
+void TranslatedPrefixes::add_peer_prefix(FlowKey socket, const Prefix& prefix) {
+  const bool has_one_port = (socket.src_port == 0) != (socket.dst_port == 0);
+  if (has_one_port && !tunnel_peers_.contains(socket)) {
+    if (port_socket_count_ < kMaxSocketCount) {
+      ++port_socket_count_;
+    } else {
+      socket = widen_to_all_ports(socket);
+    }
+  }
+  add_prefix(prefix, kMaxPeerCountPerSocket, tunnel_peers_[socket]);
 }
 
 void TranslatedPrefixes::add_prefixes(const pb::Translator& translator) {
@@ -146,6 +158,7 @@ bool TranslatedPrefixes::contains_tunnel_peer(const FlowKey& inbound) const {
 
 bool TranslatedPrefixes::matches_tunnel_key(const FlowKey& key) const {
   for (const FlowKey& inbound : {key, reverse_flow_key(key)}) {
+    if (contains_tunnel_peer(widen_to_all_ports(inbound))) return true;
     for (const auto ignored_port : {&FlowKey::src_port, &FlowKey::dst_port}) {
       FlowKey pattern = inbound;
       pattern.*ignored_port = 0;

@@ -17,7 +17,8 @@ class TranslatedPrefixes {
   static constexpr size_t kMaxPrefixCount = 64;
   // A tunnel socket is a local address, a protocol, and the port that all outer packets share.
   static constexpr size_t kMaxPeerCountPerSocket = 16;
-  static constexpr size_t kMaxSocketCount = 1024;  // Further ones are omitted.
+  // Of the sockets with a port. Further ones share one for all ports of their address and protocol.
+  static constexpr size_t kMaxSocketCount = 1024;
 
   // Adds the end of `sent` that differs from `received`; if both do, the source.
   void add_translation(const FlowKey& received, const FlowKey& sent);
@@ -57,12 +58,13 @@ class TranslatedPrefixes {
   static int get_common_length(const Prefix& first, const Prefix& second);
   static bool contains_prefix(const Prefixes& prefixes, const Prefix& prefix);
   static void add_prefix(Prefix prefix, size_t max_count, Prefixes& prefixes);
-  void add_peer_prefix(const FlowKey& socket, const Prefix& prefix);
+  void add_peer_prefix(FlowKey socket, const Prefix& prefix);
   // `inbound` is as for add_tunnel_peer.
   bool contains_tunnel_peer(const FlowKey& inbound) const;
 
   Prefixes prefixes_;
   std::map<FlowKey, Prefixes> tunnel_peers_;  // By the inbound key without its source address.
+  size_t port_socket_count_ = 0;              // The keys of `tunnel_peers_` that have one port.
   bool raises_ttls_ = false;
 };
 

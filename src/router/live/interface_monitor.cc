@@ -154,13 +154,19 @@ void InterfaceMonitor::update_tunnel_kinds(const KernelInterfaces& kernel_interf
     if (!interface.is_tunnel()) continue;
     // The program behind a tun interface copies each packet into another buffer.
     if (interface.kind == "tun") {
-      has_program_tunnel_ |=
+      interfaces_[index].is_program_tunnel |=
           interface.is_up && (look_up_role(index).role.is_captured() || has_captured_master(index));
       continue;
     }
-    if (interface.tunnel_port != 0) tunnel_ports_.insert(interface.tunnel_port);
+    interfaces_[index].tunnel_port = interface.tunnel_port;
     set_kind(index, TunnelKind::kTunnel);
     set_kind(interface.master_index, TunnelKind::kTunnelMaster);
+  }
+  tunnel_ports_.clear();
+  has_program_tunnel_ = false;
+  for (const auto& [index, interface] : interfaces_) {
+    if (interface.tunnel_port != 0) tunnel_ports_.insert(interface.tunnel_port);
+    has_program_tunnel_ |= interface.is_program_tunnel;
   }
 }
 

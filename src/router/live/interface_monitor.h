@@ -53,7 +53,7 @@ class InterfaceMonitor {
 
   // True if it is the KernelInterface::tunnel_port of an interface.
   bool is_tunnel_port(uint16_t port) const { return tunnel_ports_.contains(port); }
-  // True if a tun or tap interface has been captured, behind which a program may handle a tunnel.
+  // True if a tun or tap interface is captured, behind which a program may handle a tunnel.
   bool has_program_tunnel() const { return has_program_tunnel_; }
 
   // Logs once for each interface.
@@ -86,6 +86,8 @@ class InterfaceMonitor {
     std::optional<int64_t> removed_us;  // The entry stays for the packets that are still queued.
     bool carries_captured_vlan = false;
     int master_index = 0;
+    uint16_t tunnel_port = 0;
+    bool is_program_tunnel = false;  // It has been a captured tun or tap interface that is up.
     // The egress filter is attached first and detached last, because without it every arrival
     // looks discarded.
     std::list<FilterAttachment> filters;
@@ -121,7 +123,7 @@ class InterfaceMonitor {
   std::map<int, Interface> interfaces_;  // By interface index.
   std::array<CachedRole, 1024> cached_roles_{};
   std::map<int, TunnelKind> tunnel_kinds_;  // By interface index.
-  // These two keep the values of a removed interface, whose packets may still be queued.
+  // These two summarize `interfaces_`, including the removed ones.
   std::set<uint16_t> tunnel_ports_;
   bool has_program_tunnel_ = false;
   std::vector<std::string> tunnel_endpoints_;

@@ -161,6 +161,34 @@ TEST(TranslatedPrefixesTest, KeepsEveryTunnelPeerInAFewBytesAndNoOtherPortOfThei
   }
 }
 
+TEST_F(SecondKeysTest, CountsNoOuterHeaderOfASocketBeyondTheLimit) {
+  TranslatedPrefixes peers;
+  std::vector<FlowKey> keys(3 * TranslatedPrefixes::kMaxSocketCount, kPrivateKey);
+  for (size_t index = 0; index < keys.size(); ++index) {
+    keys[index].dst_port = static_cast<uint16_t>(20000 + index);
+    peers.add_tunnel_peer(keys[index]);
+    FlowKey other_port = kPrivateKey;
+    other_port.dst_port = 53;
+    ASSERT_EQ(peers.matches_tunnel_key(other_port), index >= TranslatedPrefixes::kMaxSocketCount);
+  }
+  keys.push_back({.src_addr = {10, 0, 0, 2}, .dst_addr = {192, 0, 2, 2}, .protocol = IPPROTO_GRE});
+  peers.add_tunnel_peer(keys.back());
+  const pb::Translator message = peers.encode_prefixes(3);
+  EXPECT_EQ(message.tunnel_peers_size(), TranslatedPrefixes::kMaxSocketCount + 2);
+  TranslatedPrefixes decoded;
+  decoded.add_prefixes(message);
+  EXPECT_EQ(decoded, peers);
+  for (const FlowKey& key : keys) ASSERT_TRUE(decoded.matches_tunnel_key(reverse_flow_key(key)));
+
+  pb::Manifest manifest;
+  *manifest.mutable_key_changes()->add_translators() = message;
+  FlowKey key = keys[2 * TranslatedPrefixes::kMaxSocketCount];
+  key.src_port = 40000;
+  EXPECT_EQ(merge_record(key, kNoRouter, {{0, manifest}}), unproven_);
+  key.src_addr = kPublicKey.src_addr;
+  EXPECT_EQ(merge_record(key, kNoRouter, {{0, manifest}}), counted_);
+}
+
 TEST(TranslatedPrefixesTest, KeepsEveryAddressOfALargePoolAndNoOtherNetwork) {
   std::mt19937 random(1);
   TranslatedPrefixes prefixes;

@@ -214,6 +214,21 @@ TEST_P(LiveTunnel, TakesNoOtherUdpForTheOuterPacketOfATunnelOnABridge) {
   }
 }
 
+TEST_P(LiveTunnel, ForgetsARemovedTunnelInterfaceOnceItsPacketsAreRead) {
+  create_tunnel();
+  run_ip("tuntap add session0 mode tun\nlink set session0 up");
+  const CaptureProgram program({});
+  InterfaceMonitor monitor(
+      {{{"session0", {InterfaceRole::Kind::kCaptured}}, {"*", {InterfaceRole::Kind::kIgnored}}}},
+      program, false);
+  run_ip("link del session0\nlink del in1");
+  for (const int64_t time_s : {1, 5, 20}) {
+    monitor.maintain_filters(time_s * kSecondUs);
+    EXPECT_EQ(monitor.has_program_tunnel(), time_s < 20) << time_s;
+    EXPECT_EQ(monitor.is_tunnel_port(4789), time_s < 20) << time_s;
+  }
+}
+
 TEST_P(LiveTunnel, NatKeepsTheReceivedKeyOnlyIfThePacketComesFromAnotherRouter) {
   create_tunnel();
   add_source_nat();
