@@ -10,6 +10,11 @@
 
 It fails with the fix disabled, and passes on Debian's kernel too.
 
-**Cost:** A program that passes every frame gives the gap too, because no counter proves that. Records and counts continue.
+A flowtable takes a bridge's packets from its members, and the bridge's own counters omit them too. If a port is on a bridge, each check therefore lists the flowtables, and the port is uncounted while one has a member.
+The kernel resolves a PPPoE session in the same way, so a port on a PPP interface is uncounted while a flowtable has an Ethernet interface. That case was not run on a kernel.
 
-**Still open:** A port on a bridge lacks what a flowtable takes from the bridge's members. It was not tried, and has no test, because the test kernel has no flowtables.
+`PortAttribution.APortOnABridgeIsUncountedWhileAFlowtableHasOneOfItsMembers` needs `scripts/test-debian-kernel`. There it failed before the fix, with missing bytes and no gap, and passes after it.
+`PortLayoutTest.APortIsUncountedIfAFlowtableTakesItsPacketsFromAnInterfaceBeneathIt` runs everywhere.
+
+**Cost:** A program that passes every frame gives the gap too, because no counter proves that, and so does an unused flowtable. Records and counts continue. With a port on a bridge or a PPP interface, the process
+sends one nftables request per second, which can load that kernel module.

@@ -10,10 +10,10 @@ rejected, because a bond that balances by link address, or a redirecting filter,
 
 **Test:** `PortAttribution.AMacvlanWithAnotherPortOrANeighborDoesNotCountForItsParent` and two more. They fail with the fix disabled. The original script passes.
 
-An ipvlan has its parent's link address, so their frames cannot be separated. If the map gives it another port or a neighboring router, the parent's port is now stated as uncounted. With the parent's
-own port it counts once (`PortLayoutTest.ThePortOfAParentIsUncountedIfTheMapCountsItsIpvlanElsewhere`, which fails without the rule; the test kernel has no ipvlan).
+An ipvlan has its parent's link address, so their frames cannot be separated. If the map gives it another port or a neighboring router, the parent counts nothing, and its port is stated as uncounted. The first version
+kept counting, and so billed those bytes to both. With the parent's own port it counts once (`PortLayoutTest.ThePortOfAParentIsUncountedIfTheMapCountsItsIpvlanElsewhere`; the test kernel has no ipvlan).
 
-**Cost:** One more lookup for each frame of a parent with macvlans. The port of a parent with such an ipvlan has coverage 0.
+A macvlan in another network namespace cannot be in the map, so it counts for its parent's port, like any macvlan without a port. What it received was missing, because the process cannot list it. The ingress filter now looks up
+a frame for another link address in the parent's own list of unicast addresses, which needs no process (`PortAttribution.AMacvlanInAnotherNamespaceCountsForItsParent`, which failed before the fix, and passes on Debian's kernel too).
 
-**Still open:** A macvlan in another network namespace is not listed, and the map cannot name it. Like any macvlan without a port, it counts for its parent when it sends. What it receives looks like a frame for
-another host and is missing (`PortAttribution.OmitsWhatAMacvlanInAnotherNamespaceReceives`). Listing other namespaces was not tried.
+**Cost:** One more lookup for each frame of a parent with macvlans, and a tree search for each frame for another link address. The port of a parent with such an ipvlan has no bytes and coverage 0.

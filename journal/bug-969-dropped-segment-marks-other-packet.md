@@ -11,4 +11,4 @@ a later owner would have counted them again.
 
 **Test:** `LiveEvidence.ADroppedSegmentMarksNoOtherPacketOfItsSize`. Without the fix, its batched case failed in two of three runs; it depends on the kernel's choice of buffers.
 
-**Cost:** One read of 44 bytes for each packet that an output queue drops. Packets with labels or most IP options are still compared by their length only.
+**Cost:** One read of 44 bytes for each packet that an output queue drops. Packets with labels or most IP options have no such hash; the rule of [979](bug-979-dropped-copy-counts-twice.md) covers them.

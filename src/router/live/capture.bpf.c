@@ -124,7 +124,7 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
   struct Ring ring;
   if (!find_ring(&ring)) return;
   const __u32 frame_count = count_frames(ring, packet);
-  const __u32 tag = compute_buffer_tag(packet);
+  const __u32 tag = ring.state->latest_tag = compute_buffer_tag(packet);
   struct PendingArrival* arrival = find_pending_arrival(ring, tag);
   const int was_waiting = arrival->buffer_tag == tag && arrival->state == kArrivalIsWaiting;
   arrival->buffer_tag = tag;
@@ -281,7 +281,7 @@ static __always_inline void capture_departure(struct __sk_buff* packet, __u64 of
   const __be16 protocol = read_protocol(packet, &offset);
   struct Ring ring;
   if (IS_UNLIKELY(!is_ip_or_mpls(protocol)) || !find_ring(&ring)) return;
-  const __u32 tag = compute_buffer_tag(packet);
+  const __u32 tag = ring.state->latest_tag = compute_buffer_tag(packet);
   __u32 flags = kRecordIsDeparture;
   if (is_ethernet) flags |= classify_next_hop(ring, packet);
   if (IS_UNLIKELY(!may_be_forwarded(packet, protocol, offset))) {
@@ -334,8 +334,6 @@ static __always_inline int is_transmission_failure(const struct net_device* devi
          (device->state & (kLinkIsStarted | kLinkHasNoCarrier)) != kLinkIsStarted;
 }
 
-// A queue that segments an aggregate reuses the buffers of packets that have left, for segments
-// with their input interface and often their length.
 static __always_inline int has_departure_signature(struct Ring ring, const struct sk_buff* buffer,
                                                    __u64 signature) {
   if ((__u32)signature != buffer->len) return 0;
@@ -348,6 +346,19 @@ static __always_inline int has_departure_signature(struct Ring ring, const struc
   return hash == 0 || sign_departure(hash, buffer->len) == signature;
 }
 
+// Segments, and copies for a packet socket or a mirror, pass no filter. They reuse the buffers of
+// packets that have left, and can equal those in every field. A queue refuses a packet before the
+// next one passes a filter. Beneath the output, such as on a port of a flooding bridge, a clone of
+// the packet may have left.
+static __always_inline int is_refused_departure(struct Ring ring,
+                                                const struct PendingArrival* departure,
+                                                const struct sk_buff* buffer) {
+  if (departure->buffer_tag != ring.state->latest_tag) return 0;
+  const struct net_device* device = buffer->dev;
+  return device->ifindex == departure->word >> departure->output_shift ||
+         (device->upper_level > 1 && !BPF_CORE_READ_BITFIELD_PROBED(buffer, cloned));
+}
+
 static __always_inline int is_arrival_dropped(struct Ring ring,
                                               const struct PendingArrival* arrival,
                                               const struct sk_buff* buffer, __u32 reason) {
@@ -357,7 +368,7 @@ static __always_inline int is_arrival_dropped(struct Ring ring,
     return 0;
   }
   if (arrival->state == kArrivalHasLeft) {
-    return is_transmission_failure(device, reason) &&
+    return is_transmission_failure(device, reason) && is_refused_departure(ring, arrival, buffer) &&
            has_departure_signature(ring, buffer, arrival->signature);
   }
   // A packet that has reached its output interface may have a departure record on another CPU.

@@ -125,6 +125,7 @@ struct CaptureRingState {
   __u64 next_hop_tick;  // When this CPU last changed a next hop's link address.
   __u32 remaining_time_uses;
   __u32 write_offset;
+  __u32 latest_tag;  // The buffer tag of the packet that has last passed a filter.
   __u64 drop_count;
   __u64 lost_departure_count;
   // Scratch space of the drop program, because the stack allows no unaligned access.

@@ -9,6 +9,8 @@
 #include <sys/socket.h>
 // The kernel's headers omit the definitions of those above only in this order.
 #include <linux/if_tunnel.h>
+#include <linux/netfilter/nf_tables.h>
+#include <linux/netfilter/nfnetlink.h>
 
 #include <algorithm>
 #include <array>
@@ -18,6 +20,7 @@
 #include <set>
 #include <sstream>
 #include <string_view>
+#include <utility>
 
 #include "common/base/error.h"
 #include "common/base/file_descriptor.h"
@@ -62,20 +65,58 @@ Value read_netlink_value(std::string_view bytes) {
   return value;
 }
 
-// Returns the payload, which is empty if the attribute is absent.
-std::string_view find_attribute(std::string_view attributes, int type) {
+// Calls `visit_attribute` with the type and the payload of each.
+void visit_attributes(std::string_view attributes, const auto& visit_attribute) {
   int size = static_cast<int>(attributes.size());
   for (const auto* entry = reinterpret_cast<const rtattr*>(attributes.data()); RTA_OK(entry, size);
        entry = RTA_NEXT(entry, size)) {
-    if ((entry->rta_type & NLA_TYPE_MASK) == type)
-      return {static_cast<const char*>(RTA_DATA(entry)), RTA_PAYLOAD(entry)};
+    visit_attribute(
+        entry->rta_type & NLA_TYPE_MASK,
+        std::string_view(static_cast<const char*>(RTA_DATA(entry)), RTA_PAYLOAD(entry)));
   }
-  return {};
+}
+
+// Returns the payload, which is empty if the attribute is absent.
+std::string_view find_attribute(std::string_view attributes, int type) {
+  std::string_view found;
+  visit_attributes(attributes, [&](int entry_type, std::string_view payload) {
+    if (entry_type == type && found.empty()) found = payload;
+  });
+  return found;
+}
+
+std::string_view read_netlink_text(std::string_view bytes) {
+  return bytes.substr(0, bytes.find('\0'));
 }
 
 std::string find_text_attribute(std::string_view attributes, int type) {
-  const std::string_view text = find_attribute(attributes, type);
-  return std::string(text.substr(0, text.find('\0')));
+  return std::string(read_netlink_text(find_attribute(attributes, type)));
+}
+
+// Requests a dump of `request_type`, and calls `visit_message` with the Header and the attributes
+// of each message. Returns 0 or an errno value.
+template <typename Header>
+int visit_netlink_dump(int protocol, uint16_t request_type, const auto& visit_message) {
+  constexpr size_t kMaxDatagramSize = 64 << 10;
+  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol));
+  const struct {
+    nlmsghdr header;
+    Header body;
+  } request{{sizeof(request), request_type, NLM_F_REQUEST | NLM_F_DUMP}};
+  std::string buffer(kMaxDatagramSize, 0);
+  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
+  while (size >= 0 &&
+         (size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0))) > 0) {
+    for (const auto* header = reinterpret_cast<const nlmsghdr*>(buffer.data());
+         NLMSG_OK(header, size); header = NLMSG_NEXT(header, size)) {
+      const std::string_view payload(static_cast<const char*>(NLMSG_DATA(header)),
+                                     NLMSG_PAYLOAD(header, 0));
+      if (header->nlmsg_type == NLMSG_DONE || header->nlmsg_type == NLMSG_ERROR)
+        return -read_netlink_value<int>(payload);
+      visit_message(read_netlink_value<Header>(payload), payload.substr(sizeof(Header)));
+    }
+  }
+  return size < 0 ? errno : ENODATA;
 }
 
 KernelInterface parse_link(const ifinfomsg& link, std::string_view attributes) {
@@ -125,31 +166,33 @@ KernelInterface parse_link(const ifinfomsg& link, std::string_view attributes) {
 bool KernelInterface::is_tunnel() const { return std::ranges::count(kTunnelDrivers, kind) > 0; }
 
 KernelInterfaces list_kernel_interfaces() {
-  constexpr size_t kMaxDatagramSize = 64 << 10;
-  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, NETLINK_ROUTE));
-  const struct {
-    nlmsghdr header;
-    ifinfomsg link;
-  } request{{sizeof(request), RTM_GETLINK, NLM_F_REQUEST | NLM_F_DUMP}};
   KernelInterfaces interfaces;
-  std::string buffer(kMaxDatagramSize, 0);
-  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
-  while (size >= 0 &&
-         (size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0))) > 0) {
-    for (const auto* header = reinterpret_cast<const nlmsghdr*>(buffer.data());
-         NLMSG_OK(header, size); header = NLMSG_NEXT(header, size)) {
-      const std::string_view payload(static_cast<const char*>(NLMSG_DATA(header)),
-                                     NLMSG_PAYLOAD(header, 0));
-      if (header->nlmsg_type != RTM_NEWLINK) {  // NLMSG_DONE or NLMSG_ERROR.
-        const int result = read_netlink_value<int>(payload);
-        if (result == 0) return interfaces;
-        throw Error("cannot list interfaces: {}", strerror(-result));
-      }
-      const auto link = read_netlink_value<ifinfomsg>(payload);
-      interfaces[link.ifi_index] = parse_link(link, payload.substr(sizeof(link)));
+  const int error = visit_netlink_dump<ifinfomsg>(
+      NETLINK_ROUTE, RTM_GETLINK, [&](const ifinfomsg& link, std::string_view attributes) {
+        interfaces[link.ifi_index] = parse_link(link, attributes);
+      });
+  if (error != 0) throw Error("cannot list interfaces: {}", strerror(error));
+  return interfaces;
+}
+
+std::set<int> find_flowtable_interfaces(const KernelInterfaces& interfaces) {
+  std::set<int> indexes;
+  // The only other type is NFTA_DEVICE_PREFIX, which older headers lack.
+  const auto add_device = [&](int type, std::string_view payload) {
+    const std::string_view text = read_netlink_text(payload);
+    for (const auto& [index, interface] : interfaces) {
+      if (type == NFTA_DEVICE_NAME ? interface.name == text : interface.name.starts_with(text))
+        indexes.insert(index);
     }
-  }
-  throw Error("cannot list interfaces: {}", strerror(errno));
+  };
+  // The request fails on a kernel without nftables.
+  visit_netlink_dump<nfgenmsg>(
+      NETLINK_NETFILTER, NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETFLOWTABLE,
+      [&](const nfgenmsg&, std::string_view attributes) {
+        const std::string_view hook = find_attribute(attributes, NFTA_FLOWTABLE_HOOK);
+        visit_attributes(find_attribute(hook, NFTA_FLOWTABLE_HOOK_DEVS), add_device);
+      });
+  return indexes;
 }
 
 std::set<int> find_xdp_interfaces(const KernelInterfaces& interfaces) {
@@ -157,6 +200,10 @@ std::set<int> find_xdp_interfaces(const KernelInterfaces& interfaces) {
   for (const auto& [index, interface] : interfaces) {
     if (interface.is_up && interface.has_uncounted_xdp) indexes.insert(index);
   }
+  return add_upper_interfaces(interfaces, std::move(indexes));
+}
+
+std::set<int> add_upper_interfaces(const KernelInterfaces& interfaces, std::set<int> indexes) {
   for (size_t count = 0; count != indexes.size();) {
     count = indexes.size();
     for (const auto& [index, interface] : interfaces) {

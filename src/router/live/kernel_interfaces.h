@@ -38,6 +38,10 @@ using KernelInterfaces = std::map<int, KernelInterface>;  // By interface index.
 
 // Throws Error.
 KernelInterfaces list_kernel_interfaces();
+// Returns `indexes` and those of all interfaces above them.
+std::set<int> add_upper_interfaces(const KernelInterfaces& interfaces, std::set<int> indexes);
+// Returns the indexes of the devices of all nftables flowtables; none without nftables.
+std::set<int> find_flowtable_interfaces(const KernelInterfaces& interfaces);
 // Returns the indexes of the interfaces that are up and have has_uncounted_xdp, and of all above
 // those.
 std::set<int> find_xdp_interfaces(const KernelInterfaces& interfaces);

@@ -32,12 +32,32 @@ typedef struct {
   struct net* net;
 } __attribute__((preserve_access_index)) possible_net_t;
 
+struct rb_node {
+  struct rb_node* rb_right;
+  struct rb_node* rb_left;
+} __attribute__((preserve_access_index));
+
+struct rb_root {
+  struct rb_node* rb_node;
+} __attribute__((preserve_access_index));
+
+struct netdev_hw_addr {
+  struct rb_node node;
+  unsigned char addr[32];
+} __attribute__((preserve_access_index));
+
+struct netdev_hw_addr_list {
+  struct rb_root tree;
+} __attribute__((preserve_access_index));
+
 struct net_device {
   char name[16];
   unsigned long state;
   int ifindex;
   unsigned short type;
+  unsigned char upper_level;  // 1 if no interface is above this one.
   possible_net_t nd_net;
+  struct netdev_hw_addr_list uc;
 } __attribute__((preserve_access_index));
 
 struct sk_buff {
@@ -56,6 +76,7 @@ struct sk_buff {
   __u16 transport_header;
   __u16 csum_start;
   __u8 active_extensions;
+  __u8 cloned : 1;
   __u8 ip_summed : 2;
   __u8 vlan_present : 1;  // Up to Linux 6.1.
 } __attribute__((preserve_access_index));

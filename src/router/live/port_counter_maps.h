@@ -21,9 +21,8 @@ struct PortCounterState {
   __s64 checked_us;  // Of the last comparison of the maps with the interfaces.
   __u64 first_unsaved_epoch;
   // Version 1 lacks the following fields.
-  __u64 router_key;           // Identifies the router, whatever its name is.
-  __u64 resume_us;            // Nothing is counted before this time, which the clock repeats.
-  __s64 max_interface_index;  // At checked_us.
+  __u64 router_key;  // Identifies the router, whatever its name is.
+  __u64 resume_us;   // Nothing is counted before this time, which the clock repeats.
 };
 
 // The key of `bindings`, and with `vlan_ids` 0, of `devices` and `device_checks`.
@@ -56,12 +55,12 @@ struct PortIpv6Address {
   __u8 bytes[16];
 };
 
-// The key of `new_interfaces`.
+// The value of `interface_names`.
 struct PortInterfaceName {
   char text[16];  // Padded with zeros.
 };
 
-// The value of `bound_interfaces`.
+// The value of `bound_interfaces`, and the key of `unlisted_interfaces`.
 struct PortInterface {
   __s32 index;
   struct PortInterfaceName name;

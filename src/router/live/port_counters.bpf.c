@@ -41,6 +41,13 @@ struct {
   __type(value, __u32);
 } macvlan_addresses SEC(".maps");
 
+// By interface index, as of the last check.
+struct {
+  PORT_MAP(BPF_MAP_TYPE_HASH);
+  __type(key, __s32);
+  __type(value, struct PortInterfaceName);
+} interface_names SEC(".maps");
+
 // This map and the next are sets, whose values are unused.
 struct {
   PORT_MAP(BPF_MAP_TYPE_HASH);
@@ -50,9 +57,9 @@ struct {
 
 struct {
   PORT_MAP(BPF_MAP_TYPE_HASH);
-  __type(key, struct PortInterfaceName);
+  __type(key, struct PortInterface);
   __type(value, __u32);
-} new_interfaces SEC(".maps");
+} unlisted_interfaces SEC(".maps");
 
 // Only processes use the remaining maps.
 struct {
@@ -224,6 +231,49 @@ static __always_inline int is_port_frame(const struct PortDevice* device, struct
   return belongs_to_port ? *belongs_to_port : default_result;
 }
 
+// Returns the 6 bytes as a number whose order is that of memcmp.
+static __always_inline __u64 read_link_address(const void* bytes) {
+  __u64 address = 0;
+  bpf_probe_read_kernel(&address, ETH_ALEN, bytes);
+  return bpf_be64_to_cpu(address);
+}
+
+// True if the destination of `packet` is a further unicast address of its interface. A macvlan adds
+// its own while it is up, also from another network namespace.
+__noinline int is_for_secondary_address(struct __sk_buff* packet) {
+  enum { kMaxTreeHeight = 32 };
+  const struct sk_buff* buffer = (const void*)packet;
+  const __u64 destination = read_link_address(BPF_CORE_READ(buffer, data));
+  const struct rb_node* node = BPF_CORE_READ(buffer, dev, uc.tree.rb_node);
+#pragma nounroll
+  for (int height = 0; height < kMaxTreeHeight && node; ++height) {
+    const struct netdev_hw_addr* entry =
+        (const void*)node - bpf_core_field_offset(struct netdev_hw_addr, node);
+    const __u64 address = read_link_address(entry->addr);
+    if (destination == address) return 1;
+    node = destination < address ? BPF_CORE_READ(node, rb_left) : BPF_CORE_READ(node, rb_right);
+  }
+  return 0;
+}
+
+// A new interface may be deleted, and a rename undone, before a process lists the interfaces.
+// `device` is null if `interface` counts no port. Otherwise one comparison serves a timer tick.
+static __always_inline void record_unlisted_interface(const struct net_device* interface, int index,
+                                                      const struct PortDevice* device) {
+  if (device && device->tick == bpf_jiffies64()) return;
+  struct PortInterface key = {index};
+  bpf_probe_read_kernel_str(key.name.text, sizeof(key.name.text), interface->name);
+  const __u32* listed_words = bpf_map_lookup_elem(&interface_names, &key.index);
+  const __u32* words = (const __u32*)&key.name;
+  if (listed_words && listed_words[0] == words[0] && listed_words[1] == words[1] &&
+      listed_words[2] == words[2] && listed_words[3] == words[3]) {
+    return;
+  }
+  const __u32 unused_value = 0;
+  if (!bpf_map_lookup_elem(&unlisted_interfaces, &key))
+    bpf_map_update_elem(&unlisted_interfaces, &key, &unused_value, BPF_NOEXIST);
+}
+
 // IPsec passes a packet to the same ingress filter again after it has decrypted it.
 static __always_inline int is_decrypted(const struct sk_buff* buffer) {
   return bpf_core_enum_value_exists(enum skb_ext_id, SKB_EXT_SEC_PATH) &&
@@ -236,13 +286,16 @@ static __always_inline void count_arrival(struct __sk_buff* packet, __u32 link_h
   struct PortKey key = {packet->ifindex, kPortReceives};
   struct PortDevice* device = bpf_map_lookup_elem(&devices, &key);
   if (!device) return;
+  const struct sk_buff* buffer = (const void*)packet;
+  record_unlisted_interface(BPF_CORE_READ(buffer, dev), packet->ifindex, device);
   const struct Frame frame = {packet, kPortReceives, packet->len, packet->gso_size};
   device->frame_count += frame.is_aggregate && packet->gso_segs > 1 ? packet->gso_segs : 1;
   const union NetworkHeader header = find_network_header(packet, link_header_size);
   key.vlan_ids = header.vlan_ids;
   if (!update_device(device, key) || packet->pkt_type == PACKET_BROADCAST) return;
-  const int is_accepted =
-      packet->pkt_type != PACKET_OTHERHOST || (device->binding.flags & kPortAcceptsOtherHosts);
+  const int is_accepted = packet->pkt_type != PACKET_OTHERHOST ||
+                          (device->binding.flags & kPortAcceptsOtherHosts) ||
+                          is_for_secondary_address(packet);
   if (is_port_frame(device, key, frame, is_accepted)) count_frame(device, frame, header);
 }
 
@@ -277,32 +330,25 @@ static __always_inline union NetworkHeader find_sent_header(struct Frame frame,
   return header;
 }
 
-// The interface may be deleted before a process lists it.
-static __always_inline void record_new_interface(const struct net_device* interface) {
-  struct PortInterfaceName name = {};
-  const __u32 unused_value = 0;
-  bpf_probe_read_kernel_str(name.text, sizeof(name.text), interface->name);
-  if (!bpf_map_lookup_elem(&new_interfaces, &name))
-    bpf_map_update_elem(&new_interfaces, &name, &unused_value, BPF_NOEXIST);
-}
-
 // The tracepoints run for the interfaces of all namespaces.
-static __always_inline struct PortDevice* find_transmitter(const struct net_device* interface) {
+static __always_inline int is_in_own_namespace(const struct net_device* interface) {
   const __u32 index = 0;
   const struct PortCounterState* settings = bpf_map_lookup_elem(&state, &index);
-  if (!settings || interface->nd_net.net->net_cookie != settings->namespace_cookie) return 0;
+  return settings && interface->nd_net.net->net_cookie == settings->namespace_cookie;
+}
+
+static __always_inline struct PortDevice* find_transmitter(const struct net_device* interface) {
   const struct PortKey key = {interface->ifindex, kPortTransmits};
-  struct PortDevice* device = bpf_map_lookup_elem(&devices, &key);
-  if (!device && IS_UNLIKELY(interface->ifindex > settings->max_interface_index))
-    record_new_interface(interface);
-  return device;
+  return bpf_map_lookup_elem(&devices, &key);
 }
 
 SEC("tp_btf/net_dev_start_xmit")
 int count_transmission(const __u64* arguments) {
   struct sk_buff* buffer = (struct sk_buff*)arguments[0];
   const struct net_device* interface = (const struct net_device*)arguments[1];
+  if (!is_in_own_namespace(interface)) return 0;
   struct PortDevice* device = find_transmitter(interface);
+  record_unlisted_interface(interface, interface->ifindex, device);
   if (!device) return 0;
   const struct skb_shared_info* shared = (void*)(buffer->head + buffer->end);
   const struct Frame frame = {buffer, kPortTransmits, buffer->len, BPF_CORE_READ(shared, gso_size)};
@@ -322,8 +368,9 @@ SEC("tp_btf/net_dev_xmit")
 int subtract_refusal(const __u64* arguments) {
   enum { kSent = 0, kSentWithCongestion = 2 };
   const int result = arguments[1];
-  if (result == kSent || result == kSentWithCongestion) return 0;
-  struct PortDevice* device = find_transmitter((const struct net_device*)arguments[2]);
+  const struct net_device* interface = (const struct net_device*)arguments[2];
+  if (result == kSent || result == kSentWithCongestion || !is_in_own_namespace(interface)) return 0;
+  struct PortDevice* device = find_transmitter(interface);
   if (!device) return 0;
   device->frame_count -= device->last_frame_count;
   if (device->last_traffic.packet_count == 0) return 0;  // device->epoch may be outdated.

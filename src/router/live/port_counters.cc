@@ -29,8 +29,7 @@ PortCounterState make_initial_state(const Timing& timing) {
           now_us,
           timing.get_epoch(now_us),
           0,
-          0,
-          INT32_MAX};
+          0};
 }
 
 }  // namespace
@@ -46,7 +45,8 @@ PortCounters::PortCounters(PortCounterOptions options)
       bound_interface_map_(program_.get_descriptor("bound_interfaces"), false),
       macvlan_map_(program_.get_descriptor("macvlan_addresses"), false),
       local_address_map_(program_.get_descriptor("local_addresses"), false),
-      new_interface_map_(program_.get_descriptor("new_interfaces"), false),
+      interface_name_map_(program_.get_descriptor("interface_names"), false),
+      unlisted_interface_map_(program_.get_descriptor("unlisted_interfaces"), false),
       histories_(program_, options_.timing) {
   state_.router_key = options_.router_key;
   for (const PortKey& key : binding_map_.list_keys()) {
@@ -57,6 +57,8 @@ PortCounters::PortCounters(PortCounterOptions options)
     macvlans_[key] = *macvlan_map_.find_value(key) != 0;
   for (const PortIpv6Address& address : local_address_map_.list_keys())
     local_addresses_.insert(address);
+  for (const int index : interface_name_map_.list_keys())
+    interface_names_[index] = interface_name_map_.find_value(index)->text;
   for (const PortKey& key : device_map_.list_keys())
     devices_[key].comparison = check_map_.find_value(key).value_or(CounterComparison{});
   const int64_t now_us = read_clock_us();
@@ -71,8 +73,11 @@ void PortCounters::start_check(const KernelInterfaces& interfaces, int64_t liste
   update_clock();
   const bool is_after_outage = std::exchange(is_first_check_, false) ||
                                std::abs(listed_us - state_.checked_us) > kMaxCheckIntervalUs;
-  const PortLayout layout = compute_port_layout(options_.interfaces, interfaces);
+  const PortLayout layout =
+      compute_port_layout(options_.interfaces, interfaces, find_flowtable_interfaces);
   std::set<uint64_t> miscounted_port_ids;
+  update_interface_names(interfaces);
+  report_unlisted_interfaces(interfaces, miscounted_port_ids);
   update_devices(layout);
   release_bindings(layout, interfaces, is_after_outage, miscounted_port_ids);
   update_macvlans(layout, miscounted_port_ids);
@@ -81,7 +86,7 @@ void PortCounters::start_check(const KernelInterfaces& interfaces, int64_t liste
     const int64_t begin_us = std::min<int64_t>(state_.checked_us, listed_us);
     histories_.discard_counts(miscounted_port_ids, options_.timing.get_epoch(begin_us));
   }
-  report_missed_interfaces(layout, interfaces, is_after_outage);
+  report_uncounted_ports(layout, is_after_outage);
   update_local_addresses();
   for (auto& [key, device] : devices_) {
     const KernelInterface& interface = interfaces.at(static_cast<int>(key.interface_index));
@@ -162,10 +167,10 @@ void PortCounters::release_bindings(const PortLayout& layout, const KernelInterf
     // The index is 0 after an upgrade from format version 1.
     const bool is_replaced = has_successor && binding.interface.index != 0 &&
                              successor->second.interface.index != binding.interface.index;
-    if (is_renamed || is_replaced) miscounted_port_ids.insert(port_id);
+    const bool is_miscounted = is_renamed || is_replaced || layout.shared_keys.contains(key);
+    if (is_miscounted) miscounted_port_ids.insert(port_id);
     const bool is_unverifiable = interface == interfaces.end() || device == devices_.end();
-    if (is_renamed || is_replaced || (is_after_outage && is_unverifiable))
-      add_gap_since_check(port_id);
+    if (is_miscounted || (is_after_outage && is_unverifiable)) add_gap_since_check(port_id);
     if (has_successor) return true;
     binding_map_.erase_key(key);
     bound_interface_map_.erase_key(key);
@@ -212,10 +217,44 @@ void PortCounters::update_bindings(const PortLayout& layout) {
   for (const uint64_t port_id : uncounted_port_ids) add_gap_since_check(port_id);
 }
 
+void PortCounters::update_interface_names(const KernelInterfaces& interfaces) {
+  std::erase_if(interface_names_, [&](const auto& entry) {
+    const auto interface = interfaces.find(entry.first);
+    if (interface != interfaces.end() && interface->second.name == entry.second) return false;
+    interface_name_map_.erase_key(entry.first);
+    return true;
+  });
+  for (const auto& [index, interface] : interfaces) {
+    if (interface_names_.size() == kMaxPortMapSize) break;
+    if (interface_names_.try_emplace(index, interface.name).second)
+      interface_name_map_.write_value(index, make_interface_name(interface.name));
+  }
+}
+
+// Handles the names under which an interface has carried a frame, and which no check has listed.
+void PortCounters::report_unlisted_interfaces(const KernelInterfaces& interfaces,
+                                              std::set<uint64_t>& miscounted_port_ids) {
+  const InterfaceMap& map = options_.interfaces;
+  for (const PortInterface& unlisted : unlisted_interface_map_.list_keys()) {
+    unlisted_interface_map_.erase_key(unlisted);
+    const auto interface = interfaces.find(unlisted.index);
+    if (interface != interfaces.end() && interface->second.name == unlisted.name.text) continue;
+    const auto binding = std::ranges::find(
+        bindings_, unlisted.index, [](const auto& entry) { return entry.second.interface.index; });
+    const PortIndex port = map.find_role(unlisted.name.text).port;
+    const uint64_t port_id = port == kNoPort ? 0 : compute_port_id(map.port_names[port]);
+    if (binding != bindings_.end()) {
+      const uint64_t bound_port_id = binding->second.value.port_id;
+      if (bound_port_id == port_id) continue;
+      miscounted_port_ids.insert(bound_port_id);
+      add_gap_since_check(bound_port_id);
+    }
+    if (port != kNoPort) add_gap_since_check(port_id);
+  }
+}
+
 // Adds a gap to each port that may have had an interface without a binding.
-void PortCounters::report_missed_interfaces(const PortLayout& layout,
-                                            const KernelInterfaces& interfaces,
-                                            bool is_after_outage) {
+void PortCounters::report_uncounted_ports(const PortLayout& layout, bool is_after_outage) {
   const InterfaceMap& map = options_.interfaces;
   // A cause that has ended did so after the previous check.
   std::set<uint64_t> port_ids = std::exchange(uncounted_port_ids_, layout.uncounted_port_ids);
@@ -226,12 +265,6 @@ void PortCounters::report_missed_interfaces(const PortLayout& layout,
       unbound_port_ids.insert(compute_port_id(map.port_names[port]));
     for (const auto& entry : bindings_) unbound_port_ids.erase(entry.second.value.port_id);
     port_ids.merge(unbound_port_ids);
-  }
-  std::atomic_ref(state_.max_interface_index).store(interfaces.rbegin()->first);
-  for (const PortInterfaceName& name : new_interface_map_.list_keys()) {
-    new_interface_map_.erase_key(name);
-    const PortIndex port = map.find_role(name.text).port;
-    if (port != kNoPort) port_ids.insert(compute_port_id(map.port_names[port]));
   }
   for (const uint64_t port_id : port_ids) add_gap_since_check(port_id);
 }

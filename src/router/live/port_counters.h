@@ -63,14 +63,16 @@ class PortCounters {
 
   void update_clock();
   void update_devices(const PortLayout& layout);
-  // If `is_after_outage`, the interfaces may have changed long before this check. These two add
+  // If `is_after_outage`, the interfaces may have changed long before this check. These three add
   // the ports that may have counted another port's traffic to `miscounted_port_ids`.
+  void report_unlisted_interfaces(const KernelInterfaces& interfaces,
+                                  std::set<uint64_t>& miscounted_port_ids);
   void release_bindings(const PortLayout& layout, const KernelInterfaces& interfaces,
                         bool is_after_outage, std::set<uint64_t>& miscounted_port_ids);
   void update_macvlans(const PortLayout& layout, std::set<uint64_t>& miscounted_port_ids);
   void update_bindings(const PortLayout& layout);
-  void report_missed_interfaces(const PortLayout& layout, const KernelInterfaces& interfaces,
-                                bool is_after_outage);
+  void report_uncounted_ports(const PortLayout& layout, bool is_after_outage);
+  void update_interface_names(const KernelInterfaces& interfaces);
   void update_local_addresses();
   void maintain_filter(const PortKey& key, const KernelInterface& interface, Device& device);
   uint64_t count_seen_frames(const PortKey& key) const;
@@ -85,11 +87,13 @@ class PortCounters {
   BpfMap<PortKey, PortInterface> bound_interface_map_;
   BpfMap<PortMacvlanKey, uint32_t> macvlan_map_;
   BpfMap<PortIpv6Address, uint32_t> local_address_map_;
-  BpfMap<PortInterfaceName, uint32_t> new_interface_map_;
+  BpfMap<int, PortInterfaceName> interface_name_map_;
+  BpfMap<PortInterface, uint32_t> unlisted_interface_map_;
   PortHistories histories_;
   std::map<PortKey, PortLayout::Binding> bindings_;  // binding_map_ and bound_interface_map_.
   std::map<PortMacvlanKey, bool> macvlans_;          // A copy of macvlan_map_.
   std::set<PortIpv6Address> local_addresses_;        // The keys of local_address_map_.
+  std::map<int, std::string> interface_names_;       // A copy of interface_name_map_.
   std::map<PortKey, Device> devices_;                // Has the keys of device_map_.
   std::set<uint64_t> uncounted_port_ids_;            // Of the previous check's layout.
   bool is_first_check_ = true;

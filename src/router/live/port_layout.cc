@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 namespace flowstitch::router {
@@ -39,8 +40,9 @@ void add_port_bindings(const KernelInterfaces& interfaces, int interface_index, 
   const bool is_bridged = master != interfaces.end() && master->second.kind == "bridge";
   for (const PortKey& key : list_port_keys(interfaces, interface_index)) {
     const KernelInterface& device = interfaces.at(static_cast<int>(key.interface_index));
-    PortLayout::Binding binding{{port_id}, {interface_index}, interface.may_have_traffic()};
-    interface.name.copy(binding.interface.name.text, sizeof(PortInterfaceName) - 1);
+    PortLayout::Binding binding{{port_id},
+                                {interface_index, make_interface_name(interface.name)},
+                                interface.may_have_traffic()};
     if (is_bridged || interface.link_address != device.link_address)
       binding.value.flags = kPortAcceptsOtherHosts;
     if (!layout.bindings.emplace(key, binding).second && binding.may_have_traffic)
@@ -72,11 +74,39 @@ PortIndex find_interface_port(const InterfaceMap& map, const KernelInterfaces& i
   return entry == interfaces.end() ? kNoPort : map.find_kernel_role(entry->second).port;
 }
 
+// A flowtable takes the packets of a bridge, or of a PPPoE session, from the Ethernet interface
+// beneath it. The kernel does not state which one that is for a session.
+void add_flowtable_ports(const KernelInterfaces& interfaces, const FlowtableFinder& find_flowtables,
+                         PortLayout& layout) {
+  std::optional<std::set<int>> flowtable_indexes;
+  for (const auto& [key, binding] : layout.bindings) {
+    const int index = static_cast<int>(key.interface_index);
+    const std::string& kind = interfaces.at(index).kind;
+    if (kind != "bridge" && kind != "ppp") continue;
+    if (!flowtable_indexes)
+      flowtable_indexes = add_upper_interfaces(interfaces, find_flowtables(interfaces));
+    const auto is_beneath = [&](int lower_index) {
+      const auto lower = interfaces.find(lower_index);
+      return lower != interfaces.end() &&
+             (kind == "ppp" ? lower->second.is_ethernet : lower->second.master_index == index);
+    };
+    if (std::ranges::any_of(*flowtable_indexes, is_beneath))
+      layout.uncounted_port_ids.insert(binding.value.port_id);
+  }
+}
+
 }  // namespace
 
 uint64_t compute_port_id(const std::string& name) { return XXH3_64bits(name.data(), name.size()); }
 
-PortLayout compute_port_layout(const InterfaceMap& map, const KernelInterfaces& interfaces) {
+PortInterfaceName make_interface_name(const std::string& name) {
+  PortInterfaceName padded{};
+  name.copy(padded.text, sizeof(padded.text) - 1);
+  return padded;
+}
+
+PortLayout compute_port_layout(const InterfaceMap& map, const KernelInterfaces& interfaces,
+                               const FlowtableFinder& find_flowtables) {
   PortLayout layout;
   std::map<int, bool> macvlan_memberships;  // By interface index: whether it has its parent's port.
   const std::set<int> xdp_indexes = find_xdp_interfaces(interfaces);
@@ -91,12 +121,17 @@ PortLayout compute_port_layout(const InterfaceMap& map, const KernelInterfaces& 
     const bool has_parent_port =
         role.port == parent_port || (role.port == kNoPort && role.neighbor == kNoRouter);
     if (parent_port != kNoPort && !is_ipvlan) macvlan_memberships[index] = has_parent_port;
-    // An ipvlan has the link address of its parent, whose port therefore counts its frames too.
-    if (parent_port != kNoPort && is_ipvlan && !has_parent_port && interface.is_up)
+    // An ipvlan has the link address of its parent, so their frames cannot be separated.
+    if (parent_port != kNoPort && is_ipvlan && !has_parent_port && interface.is_up) {
       layout.uncounted_port_ids.insert(compute_port_id(map.port_names[parent_port]));
+      for (const PortKey& key : list_port_keys(interfaces, interface.ipvlan_parent_index))
+        layout.shared_keys.insert(key);
+    }
     if (role.port != kNoPort && role.port != parent_port)
       add_port_bindings(interfaces, index, compute_port_id(map.port_names[role.port]), layout);
   }
+  for (const PortKey& key : layout.shared_keys) layout.bindings.erase(key);
+  add_flowtable_ports(interfaces, find_flowtables, layout);
   for (const auto& [index, belongs_to_port] : macvlan_memberships)
     add_macvlan_address(interfaces, interfaces.at(index), belongs_to_port, layout);
   return layout;

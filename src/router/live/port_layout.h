@@ -4,6 +4,7 @@
 #include <compare>
 #include <cstdint>
 #include <cstring>
+#include <functional>
 #include <map>
 #include <set>
 #include <string>
@@ -43,13 +44,22 @@ struct PortLayout {
 
   std::map<PortKey, Binding> bindings;
   std::map<PortMacvlanKey, Macvlan> macvlans;
-  // The ports whose counts may be wrong: beneath an ipvlan that the map counts elsewhere, above an
-  // XDP program, or on the unbound one of an 802.1Q and an 802.1ad interface with the same key.
+  // The keys without a binding, because they also carry an ipvlan that the map counts elsewhere.
+  std::set<PortKey> shared_keys;
+  // The ports whose counts may be too low: with a shared key, above an XDP program or a flowtable,
+  // or on the unbound one of an 802.1Q and an 802.1ad interface with the same key.
   std::set<uint64_t> uncounted_port_ids;
 };
 
 uint64_t compute_port_id(const std::string& name);
 
-PortLayout compute_port_layout(const InterfaceMap& map, const KernelInterfaces& interfaces);
+PortInterfaceName make_interface_name(const std::string& name);
+
+// As find_flowtable_interfaces.
+using FlowtableFinder = std::function<std::set<int>(const KernelInterfaces&)>;
+
+// Calls `find_flowtables` only if a flowtable could bypass a port.
+PortLayout compute_port_layout(const InterfaceMap& map, const KernelInterfaces& interfaces,
+                               const FlowtableFinder& find_flowtables);
 
 }  // namespace flowstitch::router

@@ -28,11 +28,22 @@ namespace flowstitch::router {
 namespace {
 
 // In the order of pinning. The presence of the last one shows that the directory is complete.
-constexpr std::array kPinnedNames = {"devices",          "bindings",           "counters",
-                                     "histories",        "device_checks",      "macvlan_addresses",
-                                     "local_addresses",  "new_interfaces",     "bound_interfaces",
-                                     "port_names",       "count_ethernet",     "count_layer3",
-                                     "subtract_refusal", "count_transmission", "state"};
+constexpr std::array kPinnedNames = {"devices",
+                                     "bindings",
+                                     "counters",
+                                     "histories",
+                                     "device_checks",
+                                     "macvlan_addresses",
+                                     "local_addresses",
+                                     "interface_names",
+                                     "unlisted_interfaces",
+                                     "bound_interfaces",
+                                     "port_names",
+                                     "count_ethernet",
+                                     "count_layer3",
+                                     "subtract_refusal",
+                                     "count_transmission",
+                                     "state"};
 // The maps that format version 1 has too.
 constexpr auto kVersion1MapNames = std::span(kPinnedNames).first<5>();
 
@@ -153,7 +164,6 @@ void PortProgram::upgrade_objects(PortCounterState& old_state, ValueSizes sizes)
   PortCounterState new_state = old_state;
   new_state.format_version = kPortFormatVersion;
   new_state.namespace_cookie = 0;  // No interface has it, so the tracepoint programs do nothing.
-  new_state.max_interface_index = INT32_MAX;
   create_objects(new_state, sizes);
   for (const auto& [index, interface] : list_kernel_interfaces()) {
     const char* name = interface.is_ethernet ? "count_ethernet" : "count_layer3";

@@ -1,8 +1,7 @@
 // What the live source states about discards, TTLs and bypasses, on which merge and reports rely.
-#include <bpf/bpf.h>
-#include <bpf/libbpf.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
 
-#include <array>
 #include <set>
 #include <vector>
 
@@ -10,11 +9,66 @@
 #include "common/protocol/translated_prefixes.h"
 #include "router/live/departure_matcher.h"
 #include "tests/router/live/live_fixture.h"
+#include "tests/router/live/xdp_program.h"
 
 namespace flowstitch::router {
 namespace {
 
-class LiveEvidence : public LiveSource {};
+class LiveEvidence : public LiveSource {
+ protected:
+  // The shaper segments each TCP aggregate, in the buffers of UDP packets that have left, and drops
+  // most segments. With an `options_size`, the aggregate has that many bytes of IPv6 options.
+  void expect_no_mark_from_dropped_segments(size_t options_size = 0) {
+    constexpr uint16_t kPayloadSize = 500;
+    constexpr uint64_t kRoundCount = 20;
+    run_shell(
+        "tc qdisc add dev out0 root handle 1: tbf rate 10gbit burst 20000 limit 20000 && "
+        "tc qdisc add dev out0 parent 1: pfifo limit 10");
+    open_source();
+    FlowKey aggregate_key = key_;
+    aggregate_key.protocol = IPPROTO_TCP;
+    const bool is_ipv4 = key_.ip_version == 4;
+    const size_t header_size = (is_ipv4 ? 20 : 40) + 20;
+    Frame aggregate = build_packet(aggregate_key, header_size + 60 * kPayloadSize);
+    if (options_size != 0) aggregate = add_destination_options(aggregate, options_size);
+    const auto tcp_offset = static_cast<uint16_t>(ETH_HLEN + header_size + options_size - 20);
+    const uint8_t type = is_ipv4 ? Offload::kTcpOverIpv4 : Offload::kTcpOverIpv6;
+    for (uint64_t round = 0; round < kRoundCount; ++round) {
+      for (int index = 0; index < 8; ++index)
+        send_packet(header_size + options_size + kPayloadSize);
+      send_ip_packet(aggregate, {1, type, 0, kPayloadSize, tcp_offset, 16});
+      input_->wait_until_idle();
+      std::this_thread::sleep_for(std::chrono::milliseconds(2));
+    }
+    const uint64_t forwarded_count = read_records()[{key_, pack_hops(kNoRouter, kNeighbor)}].first;
+    EXPECT_EQ(forwarded_count, 8 * kRoundCount);
+  }
+
+  // Sends batches of equal packets. The output delivers them, so their copies reuse their buffers.
+  void expect_no_mark_from_dropped_copies() {
+    constexpr uint64_t kPacketCount = 200;
+    open_source();
+    for (uint64_t index = 1; index <= kPacketCount; ++index) {
+      send_packet(100);
+      if (index % 10 == 0 || index % 7 == 0) input_->wait_until_idle();
+    }
+    EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kNeighbor)},
+                                              {kPacketCount, 100 * kPacketCount}}}));
+  }
+
+  // The queue of the ignored interface peer1 drops every packet.
+  void add_congested_monitor() {
+    run_ip("link add peer1 up type veth peer name peer2\nlink set peer2 up");
+    run_shell("tc qdisc add dev peer1 root pfifo limit 0");
+  }
+
+  // Returns false if the kernel has no MPLS.
+  bool route_with_labels() {
+    use_ipv4();
+    key_ = make_key("198.51.100.1", "203.0.113.1");
+    return try_shell("ip route add 203.0.113.1 encap mpls 20/30 via 192.0.2.2");
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(, LiveEvidence, testing::Bool(), name_delivery_mode);
 
@@ -47,27 +101,79 @@ TEST_P(LiveEvidence, APacketThatTheCapturedPortOfACapturedBridgeDropsIsADiscard)
   EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {2, 208}}}));
 }
 
-// The shaper segments each aggregate, in the buffers of packets that have left, and drops most
-// segments.
 TEST_P(LiveEvidence, ADroppedSegmentMarksNoOtherPacketOfItsSize) {
-  constexpr uint16_t kPayloadSize = 500;
-  constexpr uint64_t kRoundCount = 20;
   use_ipv4();
+  expect_no_mark_from_dropped_segments();
+}
+
+TEST_P(LiveEvidence, ADroppedSegmentWithExtensionHeadersMarksNoOtherPacketOfItsSize) {
+  expect_no_mark_from_dropped_segments(16);
+}
+
+TEST_P(LiveEvidence, ADroppedSegmentWithLabelsMarksNoOtherPacketOfItsSize) {
+  if (!route_with_labels()) GTEST_SKIP();
+  expect_no_mark_from_dropped_segments();
+}
+
+TEST_P(LiveEvidence, ACopyThatAFullPacketSocketDropsMarksNoPacket) {
+  const FileDescriptor monitor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, htons(ETH_P_ALL)));
+  const int buffer_size = 0;
+  ASSERT_EQ(setsockopt(monitor.get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof(buffer_size)), 0);
+  expect_no_mark_from_dropped_copies();
+}
+
+TEST_P(LiveEvidence, ACopyThatAMirrorPortDropsMarksNoPacket) {
+  add_congested_monitor();
+  run_ip("link add peer3 link peer1 type macvlan");
   run_shell(
-      "tc qdisc add dev out0 root handle 1: tbf rate 10gbit burst 20000 limit 20000 && "
-      "tc qdisc add dev out0 parent 1: pfifo limit 10");
-  open_source();
-  FlowKey aggregate_key = key_;
-  aggregate_key.protocol = IPPROTO_TCP;
-  for (uint64_t round = 0; round < kRoundCount; ++round) {
-    for (int index = 0; index < 8; ++index) send_packet(40 + kPayloadSize);
-    send_ip_packet(build_packet(aggregate_key, 40 + 60 * kPayloadSize),
-                   {1, Offload::kTcpOverIpv4, 0, kPayloadSize, ETH_HLEN + 20, 16});
-    input_->wait_until_idle();
-    std::this_thread::sleep_for(std::chrono::milliseconds(2));
+      "tc qdisc add dev in0 clsact && tc filter add dev in0 ingress prio 5 u32 match u32 0 0 "
+      "action mirred egress mirror dev peer1");
+  expect_no_mark_from_dropped_copies();
+}
+
+TEST_P(LiveEvidence, ACopyThatTheFirewallMakesForACongestedPortMarksNoPacket) {
+  add_congested_monitor();
+  run_ip("route add 2001::7 dev peer1\nneighbor add 2001::7 lladdr 02:00:00:00:00:07 dev peer1");
+  if (!try_shell("nft 'add table ip6 t; add chain ip6 t c { type filter hook forward priority 0; "
+                 "dup to 2001::7 device peer1; }'")) {
+    GTEST_SKIP() << "the kernel has no dup statement";
   }
-  const uint64_t forwarded_count = read_records()[{key_, pack_hops(kNoRouter, kNeighbor)}].first;
-  EXPECT_EQ(forwarded_count, 8 * kRoundCount);
+  expect_no_mark_from_dropped_copies();
+}
+
+// The bridge floods each packet. It gives the buffer itself to one port, and copies to the others.
+TEST_P(LiveEvidence, APacketThatOnePortOfAFloodingBridgeDropsIsForwarded) {
+  add_congested_monitor();
+  run_ip(
+      "link del out0\nlink add out0 type bridge\nlink set peer1 master out0\n"
+      "link add peer3 up master out0 type veth peer name peer0");
+  route_to_output("out0");
+  expect_no_mark_from_dropped_copies();
+}
+
+TEST_P(LiveEvidence, APacketThatTheQueueBeneathItsOutputRefusesIsADiscard) {
+  add_congested_monitor();
+  run_ip(
+      "link del out0\nlink add out0 up link peer1 type macvlan\nroute add 2001::2 dev out0\n"
+      "neighbor add 2001::2 lladdr 02:00:00:00:00:09 dev out0");
+  open_source();
+  send_on_one_cpu({build_packet(key_, 100)});
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}}));
+}
+
+TEST_P(LiveEvidence, APacketWithLabelsThatTheOutputQueueRefusesIsADiscard) {
+  if (!route_with_labels()) GTEST_SKIP();
+  run_shell("tc qdisc add dev out0 root pfifo limit 0");
+  open_source();
+  send_on_one_cpu({build_packet(key_, 100)});
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}}));
+}
+
+TEST_P(LiveEvidence, APacketWithExtensionHeadersThatTheOutputQueueRefusesIsADiscard) {
+  run_shell("tc qdisc add dev out0 root pfifo limit 0");
+  open_source();
+  send_on_one_cpu({add_destination_options(build_packet(key_, 100), 16)});
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 116}}}));
 }
 
 TEST_P(LiveEvidence, ARouterReportsThatItRaisesTtlsOnlyInTransit) {
@@ -95,17 +201,12 @@ TEST_P(LiveEvidence, AnXdpProgramInADriverIsAGapInTheFlowsAndThePort) {
     return gaps_us;
   };
   const std::vector<int64_t> initial_gaps_us = measure_gaps_us();
-  const std::array<bpf_insn, 2> instructions = {
-      {{.code = BPF_ALU64 | BPF_MOV, .imm = XDP_DROP}, {.code = BPF_JMP | BPF_EXIT}}};
-  const FileDescriptor program(bpf_prog_load(BPF_PROG_TYPE_XDP, nullptr, "", instructions.data(),
-                                             instructions.size(), nullptr));
-  const int index = static_cast<int>(if_nametoindex("in0"));
-  ASSERT_EQ(bpf_xdp_attach(index, program.get(), 0, nullptr), 0);
+  attach_dropping_xdp_program("in0");
   send_packet(100);
   EXPECT_EQ(read_totals(), Totals{.has_drop = true});
   EXPECT_GT(measure_gaps_us().at(0), initial_gaps_us.at(0));
   EXPECT_EQ(measure_gaps_us().at(1), initial_gaps_us.at(1));
-  ASSERT_EQ(bpf_xdp_detach(index, 0, nullptr), 0);
+  detach_xdp_program("in0");
   read_totals();
   expect_working_capture();
 }
@@ -118,16 +219,47 @@ TEST(PortLayoutTest, ThePortOfAParentIsUncountedIfTheMapCountsItsIpvlanElsewhere
   const auto compute_layout = [&](const InterfaceRole& child) {
     InterfaceMap map{{{"parent", {kCaptured, kNoRouter, 1}}, {"child", child}}};
     map.port_names = {"", "first", "second"};
-    return compute_port_layout(map, interfaces);
+    return compute_port_layout(map, interfaces, find_flowtable_interfaces);
   };
   const std::set parent_port{compute_port_id("first")};
   EXPECT_EQ(compute_layout({kCaptured, kNoRouter, 2}).uncounted_port_ids, parent_port);
   EXPECT_EQ(compute_layout({kCaptured, kNeighbor}).uncounted_port_ids, parent_port);
+  for (const InterfaceRole& child :
+       {InterfaceRole{kCaptured, kNoRouter, 2}, {kCaptured, kNeighbor}}) {
+    for (const auto& [key, binding] : compute_layout(child).bindings)
+      EXPECT_EQ(binding.value.port_id, compute_port_id("second"));
+  }
   for (const PortIndex port : {kNoPort, PortIndex{1}}) {
     const PortLayout layout = compute_layout({kCaptured, kNoRouter, port});
     EXPECT_TRUE(layout.uncounted_port_ids.empty()) << port;
     EXPECT_EQ(layout.bindings.size(), 2) << port;  // One for each direction of the parent.
   }
+}
+
+TEST(PortLayoutTest, APortIsUncountedIfAFlowtableTakesItsPacketsFromAnInterfaceBeneathIt) {
+  const KernelInterfaces interfaces = {
+      {1, {.name = "card", .is_ethernet = true}},
+      {2, {.name = "member", .vlan_parent_index = 1, .vlan_id = 5, .master_index = 3}},
+      {3, {.name = "bridge", .kind = "bridge"}},
+      {4, {.name = "vlan", .vlan_parent_index = 3, .vlan_id = 6}},
+      {5, {.name = "session", .kind = "ppp"}}};
+  InterfaceMap map{.port_names = {""}};
+  for (const auto& [index, interface] : interfaces) {
+    map.rules.push_back(
+        {interface.name,
+         {InterfaceRole::Kind::kCaptured, kNoRouter, static_cast<PortIndex>(index)}});
+    map.port_names.push_back(interface.name);
+  }
+  const auto list_uncounted_ports = [&](std::set<int> flowtable_indexes) {
+    return compute_port_layout(map, interfaces, [&](const auto&) { return flowtable_indexes; })
+        .uncounted_port_ids;
+  };
+  EXPECT_TRUE(list_uncounted_ports({}).empty());
+  EXPECT_TRUE(list_uncounted_ports({3, 4, 5}).empty());
+  EXPECT_EQ(list_uncounted_ports({2}),
+            (std::set{compute_port_id("bridge"), compute_port_id("vlan")}));
+  EXPECT_EQ(list_uncounted_ports({1}), (std::set{compute_port_id("bridge"), compute_port_id("vlan"),
+                                                 compute_port_id("session")}));
 }
 
 // IPsec and SRv6 keep only the buffer, and the outer packet may wait for its neighbor.

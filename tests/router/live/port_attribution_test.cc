@@ -11,6 +11,7 @@
 #include "router/live/bpf_objects.h"
 #include "router/live/port_counters.h"
 #include "tests/router/live/live_fixture.h"
+#include "tests/router/live/xdp_program.h"
 
 namespace flowstitch::router {
 namespace {
@@ -176,36 +177,157 @@ TEST_P(PortAttribution, APortLosesTheCountsOfAnInterfaceThatIsRenamedDuringAnOut
   EXPECT_EQ(read_ports().at("next").transmitted_bytes, 200);
 }
 
-// Expected to fail: the next process finds the interface with its former name and index.
-TEST_P(PortAttribution, MissesARenameThatIsUndoneDuringAnOutage) {
-  const std::vector<std::pair<std::string, std::string>> rows = {{"out0", "former"},
-                                                                 {"out1", "next"}};
+TEST_P(PortAttribution, ARenameThatIsUndoneDuringAnOutageIsAGapInBothPorts) {
+  const std::vector<std::pair<std::string, std::string>> rows = {
+      {"in0", "input"}, {"out0", "former"}, {"out1", "next"}, {"out2", "next"}};
+  run_ip("link add out2 up type veth peer name peer2");
   open_ports(rows);
+  const auto initial_totals = read_ports();
+  run_ip("link set out0 down\nlink set out0 name out1");
+  route_to_output("out1");
+  send_packet(100);
+  run_ip("link set out1 down\nlink set out1 name out0");
+  route_to_output("out0");
+  open_ports(rows);
+  EXPECT_EQ(read_ports().at("former").transmitted_bytes, 0);
+  for (const char* name : {"former", "next"})
+    EXPECT_GT(read_ports().at(name).gap_us, initial_totals.at(name).gap_us) << name;
+  EXPECT_EQ(read_ports().at("input").received_bytes, 100);
+  EXPECT_EQ(read_ports().at("input").gap_us, initial_totals.at("input").gap_us);
+  send_packet(200);
+  open_ports(rows);
+  EXPECT_EQ(read_ports().at("former").transmitted_bytes, 200);
+}
+
+TEST_P(PortAttribution, AnUndoneRenameOfAnInterfaceThatOnlyReceivesIsAGap) {
+  std::ofstream("/proc/sys/net/ipv6/conf/in0/disable_ipv6") << 1;
+  open_ports({{"in0", "input"}});
+  const int64_t initial_gap_us = read_ports().at("input").gap_us;
+  run_ip("link set in0 down\nlink set in0 name other0 up");
+  send_packet(100);
+  run_ip("link set other0 down\nlink set other0 name in0 up");
+  open_ports({{"in0", "input"}});
+  EXPECT_EQ(read_ports().at("input").received_bytes, 0);
+  EXPECT_GT(read_ports().at("input").gap_us, initial_gap_us);
+}
+
+TEST_P(PortAttribution, ARenameWithinOnePortThatIsUndoneDuringAnOutageChangesNothing) {
+  open_ports({{"out*", "output"}});
+  const int64_t initial_gap_us = read_ports().at("output").gap_us;
   run_ip("link set out0 down\nlink set out0 name out1");
   route_to_output("out1");
   send_packet(100);
   run_ip("link set out1 down\nlink set out1 name out0 up");
-  open_ports(rows);
-  const uint64_t former_bytes = read_ports().at("former").transmitted_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(former_bytes, 0), "former_bytes");
+  open_ports({{"out*", "output"}});
+  EXPECT_EQ(read_ports().at("output").transmitted_bytes, 100);
+  EXPECT_EQ(read_ports().at("output").gap_us, initial_gap_us);
 }
 
-// Expected to fail: the router does not list the macvlan, whose frames count in one direction only.
-TEST_P(PortAttribution, OmitsWhatAMacvlanInAnotherNamespaceReceives) {
-  run_ip("link add virtual0 link in0 address 00:00:5e:00:01:01 type macvlan mode bridge");
+// An interface that comes from another namespace keeps its index.
+TEST_P(PortAttribution, AnInterfaceWithALowIndexThatExistsOnlyDuringAnOutageIsAGap) {
+  run_ip("link add other0 index 900 type bridge");
+  open_ports({{"out*", "output"}});
+  const int64_t initial_gap_us = read_ports().at("output").gap_us;
+  run_ip("link add out1 index 800 type veth peer name peer1\nlink set peer1 up");
+  route_to_output("out1");
+  send_packet(100);
+  run_ip("link del out1");
+  open_ports({{"out*", "output"}});
+  EXPECT_GT(read_ports().at("output").gap_us, initial_gap_us);
+}
+
+// Expected to fail: no program runs for the temporary interface.
+TEST_P(PortAttribution, MissesAnInterfaceThatOnlyReceivesAndExistsOnlyDuringAnOutage) {
+  std::ofstream("/proc/sys/net/ipv6/conf/default/disable_ipv6") << 1;
+  open_ports({{"in*", "input"}});
+  const int64_t initial_gap_us = read_ports().at("input").gap_us;
+  {
+    TapInterface temporary("in1", false);
+    run_ip("link set in1 address 02:00:00:00:00:01 up");
+    temporary.write_frame(concatenate_frames(
+        {Frame(sizeof(Offload)), build_ethernet_header(ETH_P_IPV6), build_packet(key_, 100)}));
+  }
+  open_ports({{"in*", "input"}});
+  const PortTotals totals = read_ports().at("input");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(totals.received_bytes == 100 || totals.gap_us > initial_gap_us),
+      "received_bytes");
+}
+
+// Expected to fail: neither the port's filter nor the driver's counter sees the frame.
+TEST_P(PortAttribution, MissesABypassThatExistsOnlyDuringAnOutage) {
+  open_ports({{"in0", "input"}});
+  const int64_t initial_gap_us = read_ports().at("input").gap_us;
+  attach_dropping_xdp_program("in0");
+  send_packet(100);
+  detach_xdp_program("in0");
+  open_ports({{"in0", "input"}});
+  const PortTotals totals = read_ports().at("input");
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(totals.received_bytes == 100 || totals.gap_us > initial_gap_us),
+      "received_bytes");
+}
+
+TEST_P(PortAttribution, AMacvlanInAnotherNamespaceCountsForItsParent) {
+  constexpr uint8_t kMacvlanCount = 40;
   const FileDescriptor own_namespace(open("/proc/thread-self/ns/net", O_RDONLY | O_CLOEXEC));
   ASSERT_EQ(unshare(CLONE_NEWNET), 0);
   const FileDescriptor tenant_namespace(open("/proc/thread-self/ns/net", O_RDONLY));
   ASSERT_EQ(setns(own_namespace.get(), CLONE_NEWNET), 0);
-  const std::string path = fmt::format("/proc/self/fd/{}", tenant_namespace.get());
-  run_shell("ip link set virtual0 netns " + path);
-  run_shell(fmt::format("nsenter --net={} ip link set virtual0 up", path));
   open_ports({{"in0", "input"}});
-  Frame header = build_ethernet_header(ETH_P_IPV6);
-  std::ranges::copy(Frame{0, 0, 0x5E, 0, 1, 1}, header.begin());
-  send_frame(concatenate_frames({header, build_packet(key_, 100)}));
-  const uint64_t received_bytes = read_ports().at("input").received_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received_bytes, 100), "received_bytes");
+  const int64_t initial_gap_us = read_ports().at("input").gap_us;
+  const std::string path = fmt::format("/proc/self/fd/{}", tenant_namespace.get());
+  std::string creations;
+  std::string activations;
+  for (int number = 0; number < kMacvlanCount; ++number) {
+    creations += fmt::format(
+        "link add virtual{} link in0 address 00:{:02x}:5e:00:01:{:02x} netns {} type macvlan\n",
+        number, number % 3, 2 * number, path);
+    activations += fmt::format("link set virtual{} up\n", number);
+  }
+  run_ip(creations);
+  run_shell(fmt::format("nsenter --net={} ip -batch - <<END\n{}END", path, activations));
+  // Every second frame is for another host.
+  for (uint8_t last_byte = 0; last_byte < 2 * kMacvlanCount; ++last_byte) {
+    Frame header = build_ethernet_header(ETH_P_IPV6);
+    const auto second_byte = static_cast<uint8_t>(last_byte / 2 % 3);
+    std::ranges::copy(Frame{0, second_byte, 0x5E, 0, 1, last_byte}, header.begin());
+    send_frame(concatenate_frames({header, build_packet(key_, last_byte % 2 == 0 ? 100 : 1001)}));
+  }
+  open_ports({{"in0", "input"}});
+  EXPECT_EQ(read_ports().at("input").received_bytes, 100 * kMacvlanCount);
+  EXPECT_EQ(read_ports().at("input").gap_us, initial_gap_us);
+}
+
+// The flowtable forwards between the bridge's member and the output.
+TEST_P(PortAttribution, APortOnABridgeIsUncountedWhileAFlowtableHasOneOfItsMembers) {
+  run_ip("link add in1 address 02:00:00:00:00:01 up type bridge\nlink set in0 master in1");
+  const auto set_flowtable = [&](const char* input) {
+    return try_shell(fmt::format(
+        "nft 'flush ruleset; add table inet t; add flowtable inet t f {{ hook ingress priority 0; "
+        "devices = {{ out0, {} }}; }}'",
+        input));
+  };
+  if (!set_flowtable("in1")) GTEST_SKIP() << "the kernel has no flowtables";
+  const std::vector<std::pair<std::string, std::string>> rows = {{"in1", "input"},
+                                                                 {"out0", "output"}};
+  open_ports(rows);
+  const auto initial_totals = read_ports();
+  open_ports(rows);
+  EXPECT_EQ(read_ports().at("input").gap_us, initial_totals.at("input").gap_us);
+
+  ASSERT_TRUE(set_flowtable("in0"));
+  add_chain("forward", "type filter hook forward priority 0; flow add @f");
+  use_ipv4();
+  run_ip(
+      "route replace 198.51.100.1 dev in1\n"
+      "neighbor add 198.51.100.1 lladdr 02:00:00:00:00:02 dev in1");
+  for (int index = 0; index < 50; ++index) send_packet(100);
+  open_ports(rows);
+  EXPECT_LT(read_ports().at("input").received_bytes, 5000);
+  EXPECT_GT(read_ports().at("input").gap_us, initial_totals.at("input").gap_us);
+  EXPECT_EQ(read_ports().at("output").transmitted_bytes, 5000);
+  EXPECT_EQ(read_ports().at("output").gap_us, initial_totals.at("output").gap_us);
 }
 
 TEST_P(PortAttribution, AnInterfaceThatIsRenamedBetweenTwoChecksIsAGapForItsFormerPort) {
@@ -294,8 +416,8 @@ TEST_P(PortAttribution, CountersOfFormatVersion1ContinueWithNewPrograms) {
     ports_.reset();
     const std::shared_ptr<PortCounterState> old_state = map_state();
     old_state->format_version = 1;
-    for (const char* name : {"macvlan_addresses", "local_addresses", "new_interfaces",
-                             "bound_interfaces", "port_names"})
+    for (const char* name : {"macvlan_addresses", "local_addresses", "interface_names",
+                             "unlisted_interfaces", "bound_interfaces", "port_names"})
       std::filesystem::remove(std::filesystem::path(kPinDirectory) / name);
     for (int restart_count = 0; restart_count < 2; ++restart_count) {
       send_packet(100);
