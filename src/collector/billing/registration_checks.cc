@@ -52,7 +52,8 @@ void check_customer_names(const Registry& before, const Registry& after) {
     if (other != customer &&
         !(known_customers.contains(customer) && known_customers.contains(other))) {
       throw InputError(
-          "customers {} and {} differ only by letter case or spacing; use one spelling",
+          "customers {} and {} differ only by letter case, spacing or Unicode normalization; "
+          "use one spelling",
           quote_text(std::min(customer, other)), quote_text(std::max(customer, other)));
     }
   }

@@ -1,1 +1,1 @@
-add_module(MODULES common/topology PACKAGES pugixml LIBRARIES csv)
+add_module(MODULES common/topology PACKAGES libutf8proc pugixml LIBRARIES csv)

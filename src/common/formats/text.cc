@@ -1,10 +1,12 @@
 #include "common/formats/text.h"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <cctype>
 #include <locale>
+#include <vector>
 
 namespace flowstitch {
 namespace {
@@ -50,22 +52,23 @@ std::string normalize_name(std::string_view name) {
 }
 
 std::u32string fold_name(std::string_view name) {
-  static const std::locale locale("C.UTF-8");
-  // The locale's class of spaces lacks the no-break and zero-width ones.
-  constexpr std::u32string_view kOtherSpaces = U"\u00A0\u2007\u200B\u202F\u2060\uFEFF";
-  const auto* bytes = reinterpret_cast<const char8_t*>(name.data());
-  std::u32string characters(name.size(), 0);
-  char32_t* end = nullptr;
-  std::mbstate_t state{};
-  std::use_facet<Decoder>(locale).in(state, bytes, bytes + name.size(), bytes, characters.data(),
-                                     characters.data() + characters.size(), end);
-  const auto& types = std::use_facet<std::ctype<wchar_t>>(locale);
+  // UTF8PROC_IGNORE removes the characters without width.
+  const auto decompose_name = [&](std::vector<utf8proc_int32_t>& output) {
+    return utf8proc_decompose(reinterpret_cast<const utf8proc_uint8_t*>(name.data()),
+                              std::ssize(name), output.data(), std::ssize(output),
+                              static_cast<utf8proc_option_t>(UTF8PROC_DECOMPOSE | UTF8PROC_IGNORE));
+  };
+  std::vector<utf8proc_int32_t> code_points;
+  const utf8proc_ssize_t code_point_count = decompose_name(code_points);
+  if (code_point_count < 0) return {name.begin(), name.end()};  // It is not UTF-8.
+  code_points.resize(code_point_count);
+  decompose_name(code_points);
   std::u32string folded;
-  for (const char32_t code_point : std::u32string_view(characters.data(), end)) {
-    const auto character = static_cast<wchar_t>(code_point);
-    if (kOtherSpaces.find(code_point) == kOtherSpaces.npos &&
-        !types.is(std::ctype_base::space, character)) {
-      folded += static_cast<char32_t>(types.toupper(character));
+  for (const utf8proc_int32_t code_point : code_points) {
+    const utf8proc_category_t category = utf8proc_category(code_point);
+    if (category != UTF8PROC_CATEGORY_ZS && category != UTF8PROC_CATEGORY_ZL &&
+        category != UTF8PROC_CATEGORY_ZP && category != UTF8PROC_CATEGORY_CC) {
+      folded += static_cast<char32_t>(utf8proc_toupper(code_point));
     }
   }
   return folded;

@@ -141,6 +141,30 @@ TEST_F(RegistrationRulesTest, RefusesNamesThatDifferOnlyInSpacing) {
   }
 }
 
+TEST_F(RegistrationRulesTest, RefusesANameThatDiffersOnlyByUnicodeNormalization) {
+  register_rows("M\u00fcller,10.0.0.0/8,2020-01-01,");
+  for (const std::string name : {"Mu\u0308ller", "MU\u0308LLER"}) {
+    expect_refusal("customer,prefix\n" + name + ",11.0.0.0/8\n", "differ only");
+  }
+  EXPECT_NO_THROW(register_rows("Muller,11.0.0.0/8,,\nWeiß,12.0.0.0/8,,\nWeiss,13.0.0.0/8,,"));
+}
+
+TEST_F(RegistrationRulesTest, KeepsTwoNormalizationsThatAnEarlierReleaseRegistered) {
+  pb::Registration entry;
+  for (const auto& [customer, prefix] :
+       {std::pair("M\u00fcller", "10.0.0.0/8"), std::pair("Mu\u0308ller", "11.0.0.0/8")}) {
+    pb::CustomerAssignment& assignment = *entry.add_prefix_assignments();
+    assignment.set_customer(customer);
+    assignment.set_resource(prefix);
+    assignment.set_to_us(kOpenEndUs);
+  }
+  RegistryLog log(shards_[0].store, 0, shards_[0].context.get_time_us);
+  ASSERT_TRUE(log.try_append_entry(*log.read_registry(), entry));
+  register_rows("M\u00fcller,12.0.0.0/8,,\nMu\u0308ller,13.0.0.0/8,,");
+  add_flow(0, 0, "10.0.0.1", "11.0.0.1", 100);
+  EXPECT_EQ(read_columns({"customer", "outbound_bytes"}), "Mu\u0308ller,0\nM\u00fcller,100\n");
+}
+
 TEST_F(RegistrationRulesTest, RegisteringTheListingChangesNothing) {
   register_rows("a,10.0.0.0/8,2020-01-01,\nb,11.0.0.0/8,2020-01-01,");
   now_us_ += kSecondUs / 3;
