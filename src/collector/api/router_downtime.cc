@@ -59,9 +59,13 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
   }
   const RouterConfig& config = deployment_.routers.at(router);
   const bool is_silent = !last.has_manifest && !has_any_manifest(router, epochs);
-  if (is_silent && config.retired_epoch) return EpochRange{stop->epoch, epochs.back().epoch};
-  // Once its last manifest has expired, the stored versions alone show that it is drained.
   const Epoch first_served = store_.get_first_served_epoch();
+  // A replaced replica copies the newest epochs first, so it may still lack the earlier ones.
+  if (is_silent && config.retired_epoch &&
+      !has_any_manifest(router, store_.read_quorum_digests(first_served, epoch))) {
+    return EpochRange{stop->epoch, epochs.back().epoch};
+  }
+  // Once its last manifest has expired, the stored versions alone show that it is drained.
   const bool has_expired_manifest =
       is_silent && first_served > kFirstTimedEpoch && config.is_active(first_served - 1);
   bool is_drained = (last.is_drained || has_expired_manifest) &&

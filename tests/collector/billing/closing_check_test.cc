@@ -242,6 +242,13 @@ TEST_F(StoppedRouterClosingTest, AcceptsARetiredRouterOnlyIfItHasNeverReported) 
   EXPECT_NO_THROW(close_downtime());
 }
 
+TEST_F(StoppedRouterClosingTest, AReplicaThatLacksEarlierEpochsExcusesNoRetiredRouter) {
+  deployment_.routers[1].retired_epoch = kReturnEpoch;
+  for (Epoch epoch = kEpoch; epoch < kStopEpoch; ++epoch) store.remove_epoch(epoch);
+  store.set_first_shared_epoch(kStopEpoch);
+  EXPECT_THROW(close_period(kStopEpoch + 1, kStopEpoch + 1), UnavailableError);
+}
+
 TEST_F(StoppedRouterClosingTest, RefusesARouterWithRangesThatNeverReturns) {
   save_process(kStopEpoch, 0, kSecondUs);
   store.write_quorum({{.epoch = kReturnEpoch, .kind = ObjectKind::kFence, .sequence = 1}});

@@ -246,6 +246,17 @@ TEST_F(TotalsTest, RateCountsTheTimeOfBothRecordingsOfAnEpoch) {
   EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,400\n");
 }
 
+// A known issue: these objects equal those of a clock step, after which the sum would be twice the
+// true rate.
+TEST_F(TotalsTest, RateAddsTwoHostsThatShareThePacketsOfAnEpoch) {
+  add_flows(0, 1500);
+  add_flows(0, 1500);
+  add_manifest(0, 1, 1);
+  for (const uint64_t incarnation : {0, 2}) add_manifest(0, 0, 1, incarnation);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,800\n"),
+                          "6000,400");
+}
+
 TEST_F(TotalsTest, ASecondRecordingLowersOnlyTheRateOfTheBytesOfItsRouter) {
   register_table("customer,prefix,from\nb,11.0.0.0/8,2027-01-01\n");
   add_flow(0, 0, "10.0.0.1", "1.1.1.1", 3000, /*router=*/0);
