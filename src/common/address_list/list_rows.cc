@@ -25,6 +25,8 @@ using ListCells = std::vector<ListCell>;
 
 bool has_address(const ListCell& cell) { return cell.range.has_value(); }
 
+bool is_address_text(std::string_view text) { return has_address(ListCell("", text)); }
+
 bool is_address_column_name(std::string_view text) {
   return ListCell(normalize_name(text), "")
       .has_name_word(
@@ -88,26 +90,24 @@ class TextRowReader {
     return make_cells(take_fields(text, separator_));
   }
 
+  bool has_entry() const { return has_entry_; }
+
   // Whether `line`, which starts like a comment, is a row of the table. Throws if it may be both.
+  // Call it after the first entry, or after the last row if there is none.
   bool is_marked_row(std::string_view line) const {
     line = trim_spaces(line);
     const size_t mark_size = line.find_first_not_of("#/!%");
     if (mark_size == 0 || mark_size == line.npos || line[mark_size] == ' ') return false;
+    const bool starts_with_address = has_entry_ && first_address_index_ == 0;
+    if (starts_with_address && !has_columns()) return false;
     for (const char separator : has_entry_ ? std::string_view(&separator_, 1) : kFieldSeparators) {
       std::string_view text = line.substr(mark_size);
       const std::vector<std::string> fields = take_fields(text, separator);
-      const auto address = std::ranges::find_if(
-          fields, [](const std::string& field) { return has_address(ListCell("", field)); });
+      const auto address = std::ranges::find_if(fields, is_address_text);
       if (address == fields.begin() || address == fields.end()) continue;
-      text = preamble_.empty() ? "" : preamble_.back();
-      const bool fits_columns = has_entry_
-                                    ? std::cmp_equal(address - fields.begin(), first_address_index_)
-                                    : take_fields(text, separator).size() == fields.size();
-      // A comment such as #DISABLED! has the form of a failed formula too.
-      const bool has_error_form =
-          is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator))));
-      if (fits_columns && has_error_form) return true;
-      if (has_entry_ ? fits_columns && has_columns() : fits_columns || has_error_form) {
+      if (has_entry_ && is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator)))))
+        return true;
+      if (!starts_with_address) {
         throw InputError(
             "the row may be a comment or an entry; put a space after its {}, or its first cell in "
             "quotes",
@@ -185,12 +185,21 @@ class TextRowReader {
 
   // The header is the last row before the first entry that has text in the address column.
   void read_header(size_t address_index) {
+    std::string invalid_entry;  // A cell with an address among other words.
     for (; !preamble_.empty(); preamble_.pop_back()) {
       const std::vector<std::string> fields = take_fields(preamble_.back(), separator_);
       if (address_index >= fields.size()) continue;
       const std::string_view text = trim_spaces(fields[address_index]);
       if (text.find_first_not_of("-:=") == std::string_view::npos) continue;
       const bool is_address_name = is_address_column_name(text);
+      if (is_address_name && !invalid_entry.empty()) parse_range_notation(invalid_entry);
+      const std::vector<std::string> words =
+          absl::StrSplit(std::string(text), absl::ByAnyChar(" ,;()"));
+      if (!text.starts_with(';') && std::ranges::any_of(words, is_address_text)) {
+        // Only a title above the header may mention an address.
+        if (address_index > 0 || is_address_text(words[0])) parse_range_notation(text);
+        invalid_entry = text;
+      }
       // A host name or a mistyped address is an invalid entry, not a title.
       if (!is_address_name && text.find(' ') == std::string_view::npos &&
           text.find_first_of(".:") < text.size() - 1) {
@@ -212,6 +221,26 @@ class TextRowReader {
   size_t first_address_index_ = 0;
   bool has_commented_entry_ = false;
 };
+
+// Without a `layout`, it skips every line that starts like a comment.
+void read_text_rows(std::string_view text, std::string_view source_name,
+                    const TextRowReader* layout, TextRowReader& reader,
+                    const ListRowHandler& handle_row) {
+  for (size_t line_number = 1; !text.empty();) {
+    std::string_view remaining = text;
+    try {
+      const std::string_view line = take_line(remaining);
+      if (!is_list_comment(line) || (layout != nullptr && layout->is_marked_row(line))) {
+        remaining = text;
+        if (!handle_row(reader.take_row(remaining))) return;
+      }
+      if (remaining.empty()) reader.check_end();
+    } catch (const InputError& error) {
+      throw InputError("{}:{}: {}", source_name, line_number, error.what());
+    }
+    for (; text.size() > remaining.size(); ++line_number) take_line(text);
+  }
+}
 
 }  // namespace
 
@@ -254,21 +283,11 @@ bool is_empty_list(std::string_view text) {
 
 void visit_text_rows(std::string_view text, std::string_view source_name,
                      const ListRowHandler& handle_row) {
+  // The columns of the first certain entry tell whether a marked line, also above it, may be one.
+  TextRowReader layout;
+  read_text_rows(text, source_name, nullptr, layout, [&](ListRow) { return !layout.has_entry(); });
   TextRowReader reader;
-  for (size_t line_number = 1; !text.empty();) {
-    std::string_view remaining = text;
-    try {
-      const std::string_view line = take_line(remaining);
-      if (!is_list_comment(line) || reader.is_marked_row(line)) {
-        remaining = text;
-        if (!handle_row(reader.take_row(remaining))) return;
-      }
-      if (remaining.empty()) reader.check_end();
-    } catch (const InputError& error) {
-      throw InputError("{}:{}: {}", source_name, line_number, error.what());
-    }
-    for (; text.size() > remaining.size(); ++line_number) take_line(text);
-  }
+  read_text_rows(text, source_name, &layout, reader, handle_row);
 }
 
 }  // namespace flowstitch

@@ -36,12 +36,38 @@ TEST(AddressListTest, RowThatResemblesACommentIsReadOrRefused) {
   }
 }
 
-TEST(AddressListTest, AFailedFormulaStartsARowOnlyIfTheAddressColumnFits) {
-  EXPECT_EQ(read_list("192.0.2.1\n#DISABLED!,192.0.2.9\n"), read_list("192.0.2.1"));
-  EXPECT_EQ(read_list("ip,note\n192.0.2.1,a\n#OLD?,192.0.2.9\n"), read_list("192.0.2.1"));
-  EXPECT_EQ(read_list("a,192.0.2.1\n#N/A,192.0.2.2\n"), read_list("192.0.2.1\n192.0.2.2\n"));
-  for (const char* text : {"#DISABLED!,192.0.2.9\n192.0.2.1\n", "ip\n#OLD!,192.0.2.9\n192.0.2.1\n"})
+TEST(AddressListTest, AFailedFormulaStartsARowOnlyInATable) {
+  for (const char* text : {"192.0.2.1\n#DISABLED!,192.0.2.9\n", "#DISABLED!,192.0.2.9\n192.0.2.1\n",
+                           "ip\n#OLD?,192.0.2.9\n192.0.2.1\n"}) {
+    EXPECT_EQ(read_list(text), "192.0.2.1") << text;
+  }
+  for (const char* text : {"a,192.0.2.1\n#N/A,192.0.2.2\n", "#N/A,192.0.2.1\nb,192.0.2.2\n",
+                           "note,first_ip,other_ip\na,192.0.2.1,\n#N/A,,192.0.2.2\n"}) {
+    EXPECT_EQ(read_list(text), "192.0.2.1 192.0.2.2") << text;
+  }
+  EXPECT_NE(read_list("ipv4,ipv6\n192.0.2.1,\n#N/A,2001:db8::1\n").find("'#N/A' is not"),
+            std::string::npos);
+}
+
+TEST(AddressListTest, RefusesAMarkedRowWhateverTheHeaderIs) {
+  for (const char* text :
+       {"4710,192.0.2.1\n#4711,192.0.2.2\n", "# id,ip\n#4710,192.0.2.1\n4711,192.0.2.2\n",
+        "#4710,192.0.2.1\n#4711,192.0.2.2\n", "id,ip,note\n#4710,192.0.2.1\n4711,192.0.2.2,x\n"}) {
     EXPECT_NE(read_list(text).find("may be a comment or an entry"), std::string::npos) << text;
+  }
+}
+
+TEST(AddressListTest, RefusesAnInvalidEntryAboveTheFirstValidOne) {
+  for (const char* text :
+       {"ip,note\n\"192.0.2.1, 192.0.2.2\",x\n192.0.2.3,y\n", "ip\ndeny 192.0.2.1;\n192.0.2.3\n",
+        "id,ip\n1,192.0.2.1 (scanner)\n2,192.0.2.3\n", "1,via 192.0.2.1\n2,192.0.2.3\n"}) {
+    EXPECT_NE(read_list(text).find("is not an IP address"), std::string::npos) << text;
+  }
+  for (const char* text :
+       {"Export of 192.0.2.1\n192.0.2.3\n", "IP list of 192.0.2.1\nUpdated daily\n192.0.2.3\n",
+        "Daily list, from 192.0.2.1 today\nid,ip\n1,192.0.2.3\n"}) {
+    EXPECT_EQ(read_list(text), "192.0.2.3") << text;
+  }
 }
 
 TEST(AddressListTest, CommentsInATableKeepItsHeader) {
