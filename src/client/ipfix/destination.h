@@ -28,8 +28,10 @@ class Destination {
   virtual size_t get_max_message_bytes() const { return kMaxIpfixMessageBytes; }
   // Throws UnavailableError if the kernel learns that a sent message did not arrive.
   virtual void confirm_delivery() {}
-  // If the destination is a file, makes the sent messages durable and returns its end. Throws
-  // Error.
+  // The target for later sessions, if this one has found its receiver among several addresses.
+  virtual std::optional<std::string> get_confirmed_target() const { return std::nullopt; }
+  // Waits until a power loss of this host cannot discard a sent message. If the destination is a
+  // file, returns its end. Throws Error.
   virtual std::optional<FilePosition> sync_messages() { return std::nullopt; }
   // True if the destination is a file that was renamed, deleted or truncated since it was opened.
   virtual bool is_rotated() const { return false; }

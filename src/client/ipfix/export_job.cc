@@ -1,5 +1,7 @@
 #include "client/ipfix/export_job.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "client/follow/stop_signal.h"
 #include "client/ipfix/exporter.h"
 #include "client/ipfix/reservation.h"
@@ -13,19 +15,18 @@ void run_export_job(const ApiClient& client, const ExportJob& job) {
     recover_reservation(state.emplace(options.state_directory));
   }
   ApiEpochSource source(client, /*is_resumable=*/options.is_continuous);
+  std::string target = job.destination;
   run_sessions(options.is_continuous, [&] {
-    const auto destination = open_destination(job.destination, job.datagrams_per_second);
+    const auto destination = open_destination(target, job.datagrams_per_second);
+    const absl::Cleanup keep_target = [&] {
+      target = destination->get_confirmed_target().value_or(target);
+    };
     Exporter exporter(source, *destination, job.observation_domain_id);
-    if (state) {
-      EpochFollower(source, *state, options).follow_epochs([&](const EpochRevision& epoch) {
-        exporter.export_growth(*state, epoch);
-      });
-      return exporter.confirm_delivery(&*state);
-    }
+    if (state) return exporter.follow_epochs(*state, options);
     const EpochListing listing = source.list_epochs(options.period);
     if (listing.last_expired_epoch) report_expired_epochs(listing, "the start of the period");
     for (const EpochRevision& epoch : listing.epochs) exporter.export_epoch(epoch.epoch);
-    exporter.confirm_delivery(nullptr);
+    destination->confirm_delivery();
   });
 }
 

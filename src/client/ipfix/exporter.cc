@@ -81,11 +81,24 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
   log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch.epoch);
 }
 
-void Exporter::confirm_delivery(const FollowState* state) {
+void Exporter::follow_epochs(FollowState& state, const FollowOptions& options) {
+  try {
+    EpochFollower(source_, state, options).follow_epochs([&](const EpochRevision& epoch) {
+      export_growth(state, epoch);
+    });
+  } catch (const Error&) {
+    confirm_recent_rows(state);
+    throw;
+  }
+  confirm_recent_rows(state);
+}
+
+void Exporter::confirm_recent_rows(const FollowState& state) {
+  if (recent_rows_.is_empty()) return;
   try {
     destination_.confirm_delivery();
-  } catch (const UnavailableError&) {
-    if (state != nullptr) recent_rows_.report_rows(*state);
+  } catch (const Error&) {
+    recent_rows_.report_rows(state);
     throw;
   }
 }
@@ -184,7 +197,8 @@ void Exporter::send_reserved_rows(const FollowState& state, int64_t start_us, Ex
       end_reservation();
       throw;
     } catch (const Error&) {
-      end_reservation();  // After an orderly stop, no row is doubtful.
+      remove_sent_rows();
+      end_reservation();  // After an orderly stop, no unsent row is doubtful.
       throw;
     }
     remove_sent_rows();

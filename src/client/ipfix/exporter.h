@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "client/follow/epoch_follower.h"
 #include "client/follow/epoch_source.h"
 #include "client/follow/follow_state.h"
 #include "client/ipfix/destination.h"
@@ -22,9 +23,8 @@ class Exporter {
   void export_epoch(Epoch epoch);
   // Sends only what the logs in `state` do not list, and adds that to the epoch's log.
   void export_growth(const FollowState& state, const EpochRevision& epoch);
-  // Ends a session. Throws UnavailableError if the receiver has failed, after listing the last rows
-  // in `state`, unless that is null.
-  void confirm_delivery(const FollowState* state);
+  // Runs the session. However it ends, the last rows are confirmed or listed in `state`.
+  void follow_epochs(FollowState& state, const FollowOptions& options);
 
  private:
   // By how much an epoch's log exceeds its rows, because a revision has lowered them.
@@ -34,6 +34,7 @@ class Exporter {
     std::map<uint64_t, FlowRow> records;  // One of each flow, by key hash.
   };
 
+  void confirm_recent_rows(const FollowState& state);
   void update_excess(const FollowState& state, const EpochRevision& epoch, FlowVolumes volumes);
   void report_excess(const FollowState& state, int64_t start_us) const;
   void withhold_excess(const FollowState& state, const EpochRevision& neighbor, ExportLog& log,

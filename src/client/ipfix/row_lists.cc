@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <string>
+#include <utility>
 
 #include "common/api/time_range.h"
 #include "common/base/file.h"
@@ -67,11 +68,12 @@ void RecentRows::add_rows(int64_t start_us, uint64_t entry_index, std::span<cons
   }
 }
 
-void RecentRows::report_rows(const FollowState& state) const {
+void RecentRows::report_rows(const FollowState& state) {
   if (parts_.empty()) return;
+  const std::deque<Part> parts = std::exchange(parts_, {});
   std::vector<FlowRow> rows;
-  for (const Part& part : parts_) rows.insert(rows.end(), part.rows.begin(), part.rows.end());
-  const Part& first = parts_.front();
+  for (const Part& part : parts) rows.insert(rows.end(), part.rows.begin(), part.rows.end());
+  const Part& first = parts.front();
   report_doubtful_rows(state, first.start_us, first.entry_index, rows, "the receiver's failure");
   if (!first.rows.empty()) return;
   log_warning(

@@ -25,7 +25,9 @@ class RecentRows {
  public:
   // `entry_index` is the position of the first row in the log of the epoch at `start_us`.
   void add_rows(int64_t start_us, uint64_t entry_index, std::span<const FlowRow> rows);
-  void report_rows(const FollowState& state) const;
+  bool is_empty() const { return parts_.empty(); }
+  // Also forgets the rows.
+  void report_rows(const FollowState& state);
 
  private:
   struct Part {

@@ -59,7 +59,9 @@ class SocketDestination : public Destination {
     connect_next_endpoint();
   }
 
-  bool has_next_endpoint() const { return !next_endpoints_.empty(); }
+  bool has_next_loopback_endpoint() const {
+    return !next_endpoints_.empty() && next_endpoints_.front().address().is_loopback();
+  }
 
   void connect_next_endpoint() {
     boost::system::error_code error;
@@ -78,6 +80,7 @@ class SocketDestination : public Destination {
       boost::system::error_code error;
       bytes.remove_prefix(socket_.send(asio::buffer(bytes), 0, error));
       if (error == asio::error::no_buffer_space) {
+        check_stop_signal();
         std::this_thread::sleep_for(kQueuePollInterval);  // The interface's queue dropped them.
       } else {
         check_error(error);
@@ -86,16 +89,22 @@ class SocketDestination : public Destination {
     last_send_time_ = Clock::now();
   }
 
-  // Waits until TCP has an acknowledgement for every byte, or UDP has resolved its next hop, and
-  // then for `error_timeout`. The next send reports an error that arrives in that time.
-  void wait_for_errors(Clock::duration error_timeout) {
+  // Waits until TCP has an acknowledgement for every byte, or UDP has resolved its next hop.
+  // Returns false if the socket fails first.
+  bool wait_for_empty_queue() {
     const Clock::time_point start = Clock::now();
     for (int queued_bytes = 0;
          ioctl(socket_.native_handle(), SIOCOUTQ, &queued_bytes) == 0 && queued_bytes > 0;) {
-      check_pending_error();
       if (Clock::now() - start > kRefusalTimeout) check_stop_signal();
-      std::this_thread::sleep_for(kQueuePollInterval);
+      pollfd events{socket_.native_handle(), 0, 0};
+      if (poll(&events, 1, kQueuePollInterval.count()) > 0) return false;
     }
+    return true;
+  }
+
+  // The next send reports an error that arrives within `error_timeout` after the queue is empty.
+  void wait_for_errors(Clock::duration error_timeout) {
+    if (!wait_for_empty_queue()) check_pending_error();
     std::this_thread::sleep_for(error_timeout);
     last_send_time_ = Clock::now();
   }
@@ -114,11 +123,16 @@ class SocketDestination : public Destination {
   }
 
   void check_error(boost::system::error_code error) const {
-    if (error) throw UnavailableError("cannot send to {}: {}", target_, error.message());
+    if (!error) return;
+    const std::string suffix = next_endpoints_.empty() || endpoint_.port() == 0
+                                   ? ""
+                                   : " at its address " + get_address().to_string();
+    throw UnavailableError("cannot send to {}{}: {}", target_, suffix, error.message());
   }
 
   int get_descriptor() { return socket_.native_handle(); }
   asio::ip::address get_address() const { return endpoint_.address(); }
+  Address get_endpoint() const { return {get_address().to_string(), endpoint_.port()}; }
 
  private:
   std::string target_;
@@ -141,19 +155,22 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
   }
 
   // Connecting succeeds for any address, so only the first probe shows which one has the receiver.
+  // The silence of another host proves nothing, because a firewall may drop the datagram.
   void send_message(std::string_view message) override {
-    while (!has_receiver_ && has_next_endpoint()) {
+    while (!has_receiver_ && has_next_loopback_endpoint()) {
       try {
-        send_datagram(message);
-        check_pending_error();
-        has_receiver_ = true;
-        return;
+        return send_probe(message);
       } catch (const UnavailableError&) {
         connect_next_endpoint();
         set_options();
       }
     }
-    send_datagram(message);
+    has_receiver_ ? send_datagram(message) : send_probe(message);
+  }
+
+  std::optional<std::string> get_confirmed_target() const override {
+    if (!has_receiver_ || !get_address().is_loopback()) return std::nullopt;
+    return "udp://" + format_address(get_endpoint());
   }
 
  private:
@@ -167,6 +184,12 @@ class UdpDestination final : public SocketDestination<asio::ip::udp> {
     } else {
       set_option(IPPROTO_IPV6, IPV6_RECVERR, 1);
     }
+  }
+
+  void send_probe(std::string_view message) {
+    send_datagram(message);
+    check_pending_error();
+    has_receiver_ = true;
   }
 
   void send_datagram(std::string_view message) {
@@ -200,6 +223,12 @@ class TcpDestination final : public SocketDestination<asio::ip::tcp> {
     has_fin_ |= has_new_fin;
     send_bytes(message);
     if (was_idle || has_new_fin) wait_for_errors(kRefusalTimeout);
+  }
+
+  // A power loss would discard the bytes in the send buffer. The next send reports a failure.
+  std::optional<FilePosition> sync_messages() override {
+    wait_for_empty_queue();
+    return std::nullopt;
   }
 
  private:

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "client/follow/epoch_follower.h"
+#include "client/follow/stop_signal.h"
 #include "client/ipfix/reservation.h"
 #include "common/base/boot_id.h"
 #include "common/base/file.h"
@@ -44,6 +45,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   bool is_complete(const EpochRange&) override { return is_complete_; }
 
   EpochListing list_epochs(const ApiRequest& request) override {
+    if (before_listing_) before_listing_();
     const std::vector<std::string>& ids =
         request.get_flag("misdated") ? misdated_ids_ : recording_ids_;
     if (ids.empty()) return {};
@@ -80,6 +82,10 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
     if (before_message_) before_message_();
     if (file_) return file_->send_message(message);
     decode_message(message);
+  }
+
+  void confirm_delivery() override {
+    if (has_receiver_failed_) throw UnavailableError("connection reset");
   }
 
   void decode_message(std::string_view message) {
@@ -168,6 +174,13 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
     });
   }
 
+  // Expects that a continuous session ends with an Error.
+  void run_failing_session() {
+    FollowState state(directory_.get_path());
+    revision_ = "a";
+    EXPECT_THROW(Exporter(*this, *this, 1).follow_epochs(state, {.is_continuous = true}), Error);
+  }
+
   void kill_during_export() {
     is_killed_at_failure_ = true;
     remaining_message_count_ = 5;
@@ -191,12 +204,14 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   std::optional<Epoch> last_expired_epoch_;
   std::unique_ptr<Destination> file_;  // If set, it receives the messages.
   std::function<void()> before_message_;
+  std::function<void()> before_listing_;
   BytesByPort received_;
   BytesByPort synced_;
   std::map<uint64_t, std::vector<std::pair<uint64_t, uint64_t>>> templates_;
   bool is_synced_ = true;
   bool is_complete_ = false;
   bool is_killed_at_failure_ = false;
+  bool has_receiver_failed_ = false;
   int read_count_ = 0;
   int remaining_message_count_ = -1;
 };
@@ -312,6 +327,29 @@ TEST_F(ExporterTest, ListsTheFlowsThatWereInTransitWhenTheReceiverFailed) {
   expect_omissions_are_reported();
   EXPECT_EQ(read_listed_rows("doubtful").size() + received_.size(), flows_.size());
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received_.size(), flows_.size()), "");
+}
+
+TEST_F(ExporterTest, ListsTheFlowsOfAFailedReceiverIfTheCollectorsFailBeforeTheNextSend) {
+  has_receiver_failed_ = true;
+  before_listing_ = [&] {
+    if (received_.size() == flows_.size()) throw UnavailableError("no collector answered");
+  };
+  run_failing_session();
+  EXPECT_EQ(read_listed_rows("doubtful"), flows_);
+}
+
+TEST_F(ExporterTest, AStopListsTheSentFlowsOnlyIfTheReceiverHasFailed) {
+  before_message_ = [&, message_count = 0]() mutable {
+    if (++message_count % 4 == 0) throw InterruptedError("stopped");
+  };
+  run_failing_session();
+  EXPECT_EQ(read_listed_rows("doubtful"), BytesByPort{});
+
+  received_.clear();
+  has_receiver_failed_ = true;
+  run_failing_session();
+  ASSERT_FALSE(received_.empty());
+  EXPECT_EQ(read_listed_rows("doubtful"), received_);
 }
 
 TEST_F(ExporterTest, MisdatedFlowsAreNotSubtractedFromTheRealOnes) {

@@ -4,7 +4,10 @@
 #include <sched.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <cstdlib>
+#include <functional>
+#include <future>
 #include <string>
 #include <thread>
 #include <vector>
@@ -18,6 +21,7 @@
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/file_descriptor.h"
+#include "common/config/deployment.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch::client {
@@ -58,6 +62,18 @@ TEST_F(TcpDestinationTest, ReportsAFailureAfterTheLastMessage) {
   destination_->send_message("records");
   destination_->confirm_delivery();
   receiver_.close();  // With unread bytes, that resets the connection.
+  EXPECT_THROW(destination_->confirm_delivery(), UnavailableError);
+}
+
+TEST_F(TcpDestinationTest, SyncWaitsUntilTheReceiversHostHasEveryByte) {
+  receiver_.set_option(tcp::socket::receive_buffer_size(4096));
+  const std::string bytes(200'000, 'x');
+  destination_->send_message("templates");
+  destination_->send_message(bytes);
+  const auto sync = std::async(std::launch::async, [&] { destination_->sync_messages(); });
+  EXPECT_EQ(sync.wait_for(std::chrono::milliseconds(200)), std::future_status::timeout);
+  receiver_.close();
+  sync.wait();
   EXPECT_THROW(destination_->confirm_delivery(), UnavailableError);
 }
 
@@ -108,25 +124,45 @@ void check_path_with_small_mtu() {
   }
 }
 
-TEST(UdpDestinationTest, FindsTheReceiverAtEitherAddressOfAName) {
-  using boost::asio::ip::udp;
+// Runs `check` in new namespaces whose /etc/hosts has `hosts`.
+void run_with_hosts(const std::string& hosts, const std::function<void()>& check) {
   const TemporaryDirectory directory;
   const std::string hosts_path = directory.get_path() + "/hosts";
-  write_file(hosts_path, "::1 receiver.test\n127.0.0.1 receiver.test\n");
+  write_file(hosts_path, hosts);
   bool has_namespace = false;
   std::thread([&] {
     has_namespace = unshare(CLONE_NEWNET | CLONE_NEWNS) == 0;
     if (!has_namespace) return;
     run_script(fmt::format(
         "ip link set lo up && mount --make-rprivate / && mount --bind {} /etc/hosts", hosts_path));
-    boost::asio::io_context io_context;
-    for (const char* address : {"::1", "127.0.0.1"}) {
-      udp::socket receiver(io_context, {boost::asio::ip::make_address(address), 4739});
-      open_destination("udp://receiver.test:4739", 1000)->send_message("templates");
-      EXPECT_EQ(receiver.available(), 9) << address;
-    }
+    EXPECT_NO_THROW(check());
   }).join();
   if (!has_namespace) GTEST_SKIP() << "a network namespace needs root";
+}
+
+TEST(UdpDestinationTest, FindsTheReceiverAtEitherAddressOfAName) {
+  run_with_hosts("::1 receiver.test\n127.0.0.1 receiver.test\n", [] {
+    boost::asio::io_context io_context;
+    for (const char* address : {"::1", "127.0.0.1"}) {
+      boost::asio::ip::udp::socket receiver(io_context,
+                                            {boost::asio::ip::make_address(address), 4739});
+      const auto destination = open_destination("udp://receiver.test:4739", 1000);
+      destination->send_message("templates");
+      EXPECT_EQ(receiver.available(), 9) << address;
+      EXPECT_EQ(destination->get_confirmed_target(), "udp://" + format_address({address, 4739}));
+    }
+  });
+}
+
+TEST(UdpDestinationTest, DoesNotLeaveARefusingAddressForASilentOne) {
+  run_with_hosts("::1 receiver.test\n192.0.2.1 receiver.test\n", [] {
+    run_script(
+        "ip address add 192.0.2.1/32 dev lo && nft 'table ip filter { chain input { "
+        "type filter hook input priority 0; udp dport 4739 drop; }; }'");
+    const auto destination = open_destination("udp://receiver.test:4739", 1000);
+    EXPECT_THROW(destination->send_message("templates"), UnavailableError);
+    EXPECT_EQ(destination->get_confirmed_target(), std::nullopt);
+  });
 }
 
 TEST(UdpDestinationTest, LosesNothingOnAPathWithASmallMtu) {
