@@ -38,11 +38,27 @@ bool is_retired_node(const Deployment& deployment, NodeId node) {
   return node.role == Role::kRouter && deployment.routers[node.index].retired_epoch;
 }
 
+// Batches that a router has made for an added shard are saved only if that keeps its first epoch.
+void check_shard_unused(const ApiContext& context, const RevisionServer& server, Epoch min_epoch) {
+  const uint16_t shard_count = context.deployment.get_shard_count();
+  const std::optional<Epoch> first_epoch = find_announced_first_epoch(context);
+  if (!first_epoch || *first_epoch >= min_epoch) return;
+  for (const auto& [node, received] : server.get_reports()) {
+    if (node.role != Role::kRouter || received.report.shard_count() <= shard_count) continue;
+    throw InputError(
+        "{} already records for the added shard, so first_epoch of its collectors must be {}; "
+        "copy the files with that value to every host and restart the nodes before you publish",
+        context.deployment.get_node_name(node), *first_epoch);
+  }
+}
+
 // Routers send the epoch before a shard's first one to that shard too, so it must not have ended.
-void check_added_shards(const ApiContext& context, const Deployment& next) {
+void check_added_shards(const ApiContext& context, const RevisionServer& server,
+                        const Deployment& next) {
   const size_t first_index = context.deployment.collectors.size();
   if (next.collectors.size() == first_index) return;
   const Epoch min_epoch = next.timing.get_epoch(context.get_time_us()) + 2;
+  check_shard_unused(context, server, min_epoch);
   if (next.collectors[first_index].first_epoch >= min_epoch) return;
   throw InputError("first_epoch of the added collectors is {}; raise it to at least {} in {}",
                    next.collectors[first_index].first_epoch, min_epoch, kConfigFileName);
@@ -69,7 +85,7 @@ ApiResponse accept_revision(const ApiContext& context, RevisionServer& server,
   const auto revision =
       std::make_shared<const Revision>(request.body, context.deployment.directory);
   check_transition(context.deployment, revision->get_deployment());
-  check_added_shards(context, revision->get_deployment());
+  check_added_shards(context, server, revision->get_deployment());
   // An announcement cannot be withdrawn, so a revision that is about to be refused gets none.
   if (revision->get_number() > server.get_number()) {
     announce_added_shards(context, revision->get_deployment());

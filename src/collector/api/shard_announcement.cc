@@ -1,5 +1,6 @@
 #include "collector/api/shard_announcement.h"
 
+#include <algorithm>
 #include <functional>
 #include <string>
 
@@ -64,6 +65,18 @@ void announce_added_shards(const ApiContext& context, const Deployment& next) {
         "raise it and publish again",
         announcement.first_epoch);
   }
+}
+
+std::optional<Epoch> find_announced_first_epoch(const ApiContext& context) {
+  std::optional<Epoch> first_epoch;
+  const auto snapshot = context.store.read_local(kPermanentEpoch);
+  for (const StoredObject& object : snapshot->objects) {
+    if (object.id.kind != kShardAnnouncementKind) continue;
+    const ShardAnnouncement announcement = decode_shard_announcement(object.id);
+    if (announcement.shard_count <= context.deployment.get_shard_count()) continue;
+    first_epoch = std::max(first_epoch.value_or(0), announcement.first_epoch);
+  }
+  return first_epoch;
 }
 
 ApiRoutes make_shard_announcement_routes(const ApiContext& context) {

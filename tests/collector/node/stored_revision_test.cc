@@ -11,6 +11,7 @@
 
 #include "collector/api/revision_routes.h"
 #include "common/base/file.h"
+#include "common/protocol/shard_announcement.h"
 #include "common/revision/server.h"
 #include "common/setup/setup.h"
 #include "tests/support/memory_object_store.h"
@@ -61,6 +62,53 @@ TEST_F(StoredRevisionTest, RefusedRevisionAnnouncesNoShard) {
   EXPECT_EQ(store_.read_local(kPermanentEpoch)->objects.size(), 0);
   post_revision(next, 2);
   EXPECT_EQ(store_.read_local(kPermanentEpoch)->objects.size(), 1);
+}
+
+class CopiedShardRevisionTest : public StoredRevisionTest {
+ protected:
+  void report_added_shard() {
+    pb::RevisionMessage message;
+    message.mutable_report()->set_shard_count(2);
+    server_.handle_message(0, {Role::kRouter, 0}, make_message(Channel::kRevision, message));
+  }
+
+  bool try_postponement() {
+    try {
+      post_revision(next_, server_.get_number() + 1);
+      return true;
+    } catch (const InputError& error) {
+      EXPECT_NE(std::string(error.what()).find("already records"), std::string::npos);
+      return false;
+    }
+  }
+
+  const Epoch open_epoch_ = deployment_.timing.get_epoch(read_clock_us());
+  const Deployment next_ = update_deployment(deployment_.directory, {}, read_clock_us(),
+                                             {ServerLayout().collector_hosts})
+                               .deployment;
+};
+
+TEST_F(CopiedShardRevisionTest, ShardIsNotPostponedOnceARouterRecordsForIt) {
+  store_.write_quorum(encode_shard_announcement({2, open_epoch_ + 1}));
+  report_added_shard();
+  EXPECT_FALSE(try_postponement());
+}
+
+TEST_F(CopiedShardRevisionTest, ShardIsPostponedIfNoRouterHasIt) {
+  store_.write_quorum(encode_shard_announcement({2, open_epoch_}));
+  EXPECT_TRUE(try_postponement());
+}
+
+TEST_F(CopiedShardRevisionTest, ShardIsPostponedBeforeARouterRecordsForIt) {
+  store_.write_quorum(encode_shard_announcement({2, open_epoch_ + 100}));
+  report_added_shard();
+  EXPECT_TRUE(try_postponement());
+}
+
+// An open bug: one router causes no announcement, and its report lacks the shard's first epoch.
+TEST_F(CopiedShardRevisionTest, ShardThatOneRouterUsesIsNotPostponed) {
+  report_added_shard();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(try_postponement()), "try_postponement");
 }
 
 // An open bug: an announcement cannot be withdrawn.
