@@ -18,7 +18,6 @@ built and ran nothing. The numbers are those of the list of known defects.
 
 ## Fixes left to try
 
-Three have been made since: [36](bug-36-removed-parts.md), [37 for XDP](bug-37-xdp-bypass.md) and [38 for TTLs](bug-38-raised-ttl.md).
+Four have been made since: [36](bug-36-removed-parts.md), [37 for XDP](bug-37-xdp-bypass.md), and 38 for [TTLs](bug-38-raised-ttl.md) and [clocks](bug-38-unknown-clock-error.md).
 
 - **37, bridges:** A bridge's port could be counted on its members, or be stated as uncounted while a flowtable lists one.
-- **38, clocks:** The leader measures each router's offset, but only `status` uses it. A router could take an offset that a round trip proves as a known error.

@@ -36,6 +36,12 @@ void Checker::observe_lost_packet(RouterId router) {
 }
 
 void Checker::check_assignment(const pb::Assignment& assignment) {
+  if (assignment.clock_probe().measured_error_us() != 0) {
+    increment_counter("measured_clock_error");
+    // After a clock step, this is no violation.
+    add_violation(Property::kExplicitGaps, "the leader finds an error in a clock within its bound");
+  }
+  if (assignment.has_clock_probe()) return;
   const uint32_t version = assignment.versions().rbegin()->version();
   if (!saved_versions_.contains(version)) {
     add_violation(Property::kSingleLeader,

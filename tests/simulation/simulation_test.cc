@@ -56,7 +56,8 @@ TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {
 }
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
-  run_seeds(kStorageSeedCount, Profile::kClockSteps, {"deletion_by_age", "fault_clock_step"});
+  run_seeds(kStorageSeedCount, Profile::kClockSteps,
+            {"deletion_by_age", "fault_clock_step", "measured_clock_error"});
 }
 
 // The faults of these seeds leave a plan with a gap that loses almost no flow.

@@ -107,7 +107,7 @@ void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport
   if (leader_ && endpoints) {
     transport_.send_message({Role::kRouter, router}, make_message(Channel::kControl, *endpoints));
   }
-  if (leader_) leader_->handle_report(now_us, router);
+  if (leader_) leader_->handle_report(now_us, router, report);
   if (report.has_load() && samples_.size() < kMaxSamplesPerRouter * config_.get_router_count()) {
     samples_.push_back({router, report.incarnation(), std::move(*report.mutable_load())});
   }

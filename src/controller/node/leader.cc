@@ -77,7 +77,13 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
       election_(environment.election),
       rollout_(config_, routers_, environment.transport),
       publisher_(config_, environment.election, environment.saver, rollout_, term.versions),
-      fencing_(now_us, config_, routers_, rollout_) {}
+      fencing_(now_us, config_, routers_, rollout_),
+      clock_checker_(config_, routers_, environment.transport) {}
+
+void Leader::handle_report(int64_t now_us, RouterId router, const pb::RouterReport& report) {
+  rollout_.handle_report(now_us, router);
+  clock_checker_.handle_reading(now_us, router, report.clock_reading());
+}
 
 void Leader::handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary) {
   publisher_.handle_summary(now_us, shard, summary);
@@ -87,6 +93,7 @@ void Leader::handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSumma
 void Leader::handle_tick(int64_t now_us) {
   publisher_.advance_versions(now_us);
   fencing_.handle_tick(now_us);
+  clock_checker_.handle_tick(now_us);
 }
 
 const pb::VersionInfo& Leader::get_newest_info() const {

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "controller/node/replanner.h"
+#include "controller/rollout/clock_checker.h"
 #include "controller/rollout/fencing.h"
 #include "controller/rollout/publisher.h"
 
@@ -30,7 +31,7 @@ class Leader {
  public:
   Leader(int64_t now_us, const Term& term, const LeaderEnvironment& environment);
 
-  void handle_report(int64_t now_us, RouterId router) { rollout_.handle_report(now_us, router); }
+  void handle_report(int64_t now_us, RouterId router, const pb::RouterReport& report);
   void handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary);
   void handle_tick(int64_t now_us);
 
@@ -65,6 +66,7 @@ class Leader {
   Rollout rollout_;
   Publisher publisher_;
   Fencing fencing_;
+  ClockChecker clock_checker_;
   PlanResult last_result_;
 };
 

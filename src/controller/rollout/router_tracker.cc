@@ -28,6 +28,7 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
   }
   state.has_reported = true;
   state.last_report_us = now_us;
+  state.answers_clock_probes = report.has_clock_reading();
   state.incarnation = report.incarnation();
   state.sequence = report.sequence();
   state.oldest_version = report.oldest_version();

@@ -13,6 +13,7 @@ struct RouterState {
   bool has_reported = false;
   int64_t last_report_us = 0;
   int64_t clock_offset_us = 0;  // See pb::RouterStatus.
+  bool answers_clock_probes = false;
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
   // Election::get_started_check() at the incarnation's first report.

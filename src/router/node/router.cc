@@ -130,6 +130,7 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   }
 
   check_clock(now_us);
+  if (received.has_clock_probe()) return answer_clock_probe(source, received.clock_probe());
   if (options_.timing.get_epoch(latest_us_) < first_epoch_) return;
   adopt_deferred_assignment();
   const Epoch epoch = options_.timing.get_epoch(latest_us_);
@@ -210,6 +211,24 @@ void Router::check_clock(int64_t now_us) {
   clock_error_us_ = error_us;
 }
 
+// A measured error delays no upload, unlike a known one, because it may last and be of any size.
+void Router::answer_clock_probe(NodeId leader, const pb::ClockProbe& probe) {
+  const int64_t error_us = probe.measured_error_us();
+  if (std::exchange(measured_error_us_, error_us) == 0 && error_us > 0) {
+    log_warning(
+        "the clock differs from those of most other routers by up to {} us; this lowers the "
+        "coverage claim",
+        error_us);
+  }
+  if (error_us > options_.timing.clock_error_us) recorder_.report_clock_error(latest_us_, error_us);
+  pb::RouterReport report = make_report();
+  pb::ClockReading& reading = *report.mutable_clock_reading();
+  reading.set_probe_us(probe.send_us());
+  reading.set_time_us(now_us_);
+  reading.set_error_us(clock_error_us_);
+  send_unless_congested(leader, make_message(Channel::kControl, report));
+}
+
 void Router::adopt_deferred_assignment() {
   if (deferred_ && deferred_->effective_us <= latest_us_) {
     adopt_assignment(deferred_->effective_us, deferred_->assignment);
@@ -259,7 +278,7 @@ void Router::upload_epoch(std::vector<UploadObject> objects, std::function<void(
     environment_.run_after_spooling(std::move(remove_files));
 }
 
-void Router::send_report(bool includes_load) {
+pb::RouterReport Router::make_report() {
   pb::RouterReport report;
   report.set_incarnation(options_.incarnation);
   report.set_sequence(++report_sequence_);
@@ -273,8 +292,14 @@ void Router::send_report(bool includes_load) {
     report.add_hash_key_checks(compute_key_check(key));
   }
   *report.mutable_hash_keys() = encode_hash_keys(assignment_);
-  if (includes_load) *report.mutable_load() = measure_load(recorder_);
+  report.mutable_clock_reading();
   endpoints_.add_to_report(environment_.source, report);
+  return report;
+}
+
+void Router::send_report(bool includes_load) {
+  pb::RouterReport report = make_report();
+  if (includes_load) *report.mutable_load() = measure_load(recorder_);
   const Message message = make_message(Channel::kControl, report);
   for (uint16_t index = 0; index < options_.controller_count; ++index) {
     send_unless_congested({Role::kController, index}, message);

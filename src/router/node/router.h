@@ -83,11 +83,13 @@ class Router final : public StateMachine {
   bool can_resume(const EpochState& state, uint32_t hash_key_id, int64_t now_us) const;
   void add_to_stop_record(Epoch epoch, uint32_t record_count);
   void check_clock(int64_t now_us);
+  void answer_clock_probe(NodeId leader, const pb::ClockProbe& probe);
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
   void adopt_deferred_assignment();
   void finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest);
   void upload_epoch(std::vector<UploadObject> objects, std::function<void()> remove_files);
   void save_key_changes();
+  pb::RouterReport make_report();
   void send_report(bool includes_load);
   void request_version();
   void send_unless_congested(NodeId destination, const Message& message);
@@ -109,6 +111,7 @@ class Router final : public StateMachine {
   int64_t now_us_;     // The last reading of the clock.
   int64_t latest_us_;  // The greatest one.
   int64_t clock_error_us_;
+  int64_t measured_error_us_ = 0;  // Of the last ClockProbe.
   int64_t next_report_us_;
 };
 

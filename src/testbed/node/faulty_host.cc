@@ -22,6 +22,11 @@ std::string identify_message(const Message& message) {
   return assignment.SerializeAsString();
 }
 
+bool is_clock_probe(const Message& message) {
+  return message.channel == Channel::kControl &&
+         parse_proto<pb::Assignment>(message.header.view()).has_clock_probe();
+}
+
 }  // namespace
 
 FaultyHost::FaultyHost(InjectedFaults faults)
@@ -34,7 +39,8 @@ bool FaultyHost::is_partitioned() const {
 }
 
 void FaultyHost::send_message(Transport& transport, NodeId destination, Message message) {
-  if (destination.role != Role::kRouter || faults_.max_router_delay_us == 0) {
+  if (destination.role != Role::kRouter || faults_.max_router_delay_us == 0 ||
+      is_clock_probe(message)) {
     return transport.send_message(destination, std::move(message));
   }
   RouterQueue& queue = queues_[destination];
