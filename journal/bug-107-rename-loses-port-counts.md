@@ -17,5 +17,8 @@ port's gap. A check that replaces a binding now waits for the next tick.
 **Cost:** None beyond the pinned names.
 
 **Open:** Counters of 0.5.0 have neither the key nor the names, so a rename in the restart that upgrades the router still loses them.
-Nothing on the host says whose they are. Adopting any such directory in the network namespace could take a running router's counters, and
+Nothing in them says whose they are. Adopting any such directory in the network namespace could take a running router's counters, and
 giving an interface's counts to its new port could bill another customer. `PortAttribution.ARenamedRouterContinuesItsCountersOfFormatVersion1` is expected to fail.
+
+For a port, no fix exists: the state is the same after a rename and after a customer has taken over another's interface. For a router, the former node directory names it if the rename came by `publish`,
+but not if its files were replaced. Using that name was considered and not built, because it would cover only that one way, in one restart.

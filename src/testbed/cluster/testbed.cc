@@ -197,7 +197,9 @@ class TestbedRun {
         client->search_flows(get_first_epoch() + epoch_index);
         return client;
       } catch (const UnavailableError&) {
-        if (read_clock_us() > deadline_us) throw;
+        // One collector that does not answer takes the whole timeout.
+        const bool has_tried_all = index + 1 >= epoch_index + deployment_.collectors.size();
+        if (has_tried_all && read_clock_us() > deadline_us) throw;
         usleep(kReadRetryIntervalUs);
       }
     }
