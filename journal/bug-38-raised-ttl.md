@@ -12,5 +12,5 @@ The review proposed a translation record with an unchanged key. That was rejecte
 
 Both fail with the fix disabled.
 
-**Cost:** With such a router, a flow that moves or alternates between routers has more `unproven_bytes` anywhere in the network, and merge examines every flow that continues from the previous epoch.
+**Cost:** With such a router, a flow that moves or alternates between routers has more `unproven_bytes` anywhere in the network, while the raises last ([994](bug-994-raised-ttls-never-expire.md)), and merge examines every flow that continues from the previous epoch.
 A raise outside the routers, in a loop or together with NAT remains an [assumption](../docs/guarantees.md#assumptions).

@@ -23,8 +23,8 @@ The original script and its control pass.
 **Cost:** A new optional field, which controllers and collectors of 0.5.0 ignore. Packets of `external` tunnels take the slow path of the process. On a router with a tun or tap interface,
 the traffic of its own servers, such as BGP and SSH, is unproven too, and the process reads the kernel's socket tables once per second. `byte_coverage` has both kinds of packets in its divisor, so it falls.
 
-**Still open:** A program's tunnel counts twice if the router is its TCP client, or has not yet received a packet of it (`LiveTunnel.MissesATunnelOnWhichAProgramOnlySends`). Nothing that the router can
-read tells those packets from its own requests, and listing every client port would exhaust the sockets of a manifest.
+**Still open:** A program's tunnel counts twice if the router is its TCP client (`LiveTunnel.ListsThePortOfAnAcceptedConnectionButMissesThatOfAClient`), or has not yet received a packet of it
+(`LiveTunnel.MissesATunnelOnWhichAProgramOnlySends`). Both tests are expected to fail. Neither the packets nor the socket tables tell such a tunnel from the router's own requests.
 
 **A limit without a fix:** A reviewer (a model) suspected that a forged router address in an outer packet hides inner fragments. Reading confirms it: the later fragments then count as recorded already.
 A packet that really comes from that router across a carrier has the same bytes, and counting those is [bug 404](bug-404-external-tunnel-counts-twice.md). Port counters include them.

@@ -122,6 +122,8 @@ void TranslatedPrefixes::add_tunnel_peer(const FlowKey& inbound) {
 }
 
 void TranslatedPrefixes::add_peer_prefix(FlowKey socket, const Prefix& prefix) {
+  // A `local` route can give a router any number of addresses.
+  constexpr size_t kMaxTotalSocketCount = 8 * kMaxSocketCount;
   const bool has_one_port = (socket.src_port == 0) != (socket.dst_port == 0);
   if (has_one_port && !tunnel_peers_.contains(socket)) {
     if (port_socket_count_ < kMaxSocketCount) {
@@ -130,7 +132,8 @@ void TranslatedPrefixes::add_peer_prefix(FlowKey socket, const Prefix& prefix) {
       socket = widen_to_all_ports(socket);
     }
   }
-  add_prefix(prefix, kMaxPeerCountPerSocket, tunnel_peers_[socket]);
+  if (tunnel_peers_.size() < kMaxTotalSocketCount || tunnel_peers_.contains(socket))
+    add_prefix(prefix, kMaxPeerCountPerSocket, tunnel_peers_[socket]);
 }
 
 void TranslatedPrefixes::add_prefixes(const pb::Translator& translator) {

@@ -25,7 +25,7 @@ class TranslatedPrefixes {
   // `inbound` is the key of an outer packet from the peer to the router, in which at most one port
   // is not 0. That port alone is compared. Without one, only keys without ports match.
   void add_tunnel_peer(const FlowKey& inbound);
-  void set_raises_ttls() { raises_ttls_ = true; }
+  void set_raises_ttls(bool raises_ttls) { raises_ttls_ = raises_ttls; }
   // Throws InputError.
   void add_prefixes(const pb::Translator& translator);
 

@@ -42,6 +42,8 @@ bool EndpointDirectory::update_translator(int64_t now_us, RouterId router,
     state.idle_since_us.reset();
     state.prefixes.add_prefixes(reported.translators(0));
   }
+  state.prefixes.set_raises_ttls(!reported.translators().empty() &&
+                                 reported.translators(0).raises_ttls());
   return state.prefixes != former;
 }
 

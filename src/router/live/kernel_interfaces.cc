@@ -5,7 +5,6 @@
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 // The kernel's headers omit the definitions of those above only in this order.
 #include <linux/if_tunnel.h>
@@ -18,12 +17,11 @@
 #include <fstream>
 #include <memory>
 #include <set>
-#include <sstream>
 #include <string_view>
 #include <utility>
 
 #include "common/base/error.h"
-#include "common/base/file_descriptor.h"
+#include "router/live/netlink.h"
 
 namespace flowstitch::router {
 namespace {
@@ -57,66 +55,8 @@ void add_routable_address(const sockaddr& address, std::set<std::string>& addres
   }
 }
 
-// Bytes that `bytes` lacks are 0.
-template <typename Value>
-Value read_netlink_value(std::string_view bytes) {
-  Value value{};
-  bytes.copy(reinterpret_cast<char*>(&value), sizeof(value));
-  return value;
-}
-
-// Calls `visit_attribute` with the type and the payload of each.
-void visit_attributes(std::string_view attributes, const auto& visit_attribute) {
-  int size = static_cast<int>(attributes.size());
-  for (const auto* entry = reinterpret_cast<const rtattr*>(attributes.data()); RTA_OK(entry, size);
-       entry = RTA_NEXT(entry, size)) {
-    visit_attribute(
-        entry->rta_type & NLA_TYPE_MASK,
-        std::string_view(static_cast<const char*>(RTA_DATA(entry)), RTA_PAYLOAD(entry)));
-  }
-}
-
-// Returns the payload, which is empty if the attribute is absent.
-std::string_view find_attribute(std::string_view attributes, int type) {
-  std::string_view found;
-  visit_attributes(attributes, [&](int entry_type, std::string_view payload) {
-    if (entry_type == type && found.empty()) found = payload;
-  });
-  return found;
-}
-
-std::string_view read_netlink_text(std::string_view bytes) {
-  return bytes.substr(0, bytes.find('\0'));
-}
-
 std::string find_text_attribute(std::string_view attributes, int type) {
   return std::string(read_netlink_text(find_attribute(attributes, type)));
-}
-
-// Requests a dump of `request_type`, and calls `visit_message` with the Header and the attributes
-// of each message. Returns 0 or an errno value.
-template <typename Header>
-int visit_netlink_dump(int protocol, uint16_t request_type, const auto& visit_message) {
-  constexpr size_t kMaxDatagramSize = 64 << 10;
-  const FileDescriptor netlink(socket(AF_NETLINK, SOCK_RAW | SOCK_CLOEXEC, protocol));
-  const struct {
-    nlmsghdr header;
-    Header body;
-  } request{{sizeof(request), request_type, NLM_F_REQUEST | NLM_F_DUMP}};
-  std::string buffer(kMaxDatagramSize, 0);
-  ssize_t size = send(netlink.get(), &request, sizeof(request), 0);
-  while (size >= 0 &&
-         (size = TEMP_FAILURE_RETRY(recv(netlink.get(), buffer.data(), buffer.size(), 0))) > 0) {
-    for (const auto* header = reinterpret_cast<const nlmsghdr*>(buffer.data());
-         NLMSG_OK(header, size); header = NLMSG_NEXT(header, size)) {
-      const std::string_view payload(static_cast<const char*>(NLMSG_DATA(header)),
-                                     NLMSG_PAYLOAD(header, 0));
-      if (header->nlmsg_type == NLMSG_DONE || header->nlmsg_type == NLMSG_ERROR)
-        return -read_netlink_value<int>(payload);
-      visit_message(read_netlink_value<Header>(payload), payload.substr(sizeof(Header)));
-    }
-  }
-  return size < 0 ? errno : ENODATA;
 }
 
 KernelInterface parse_link(const ifinfomsg& link, std::string_view attributes) {
@@ -167,10 +107,11 @@ bool KernelInterface::is_tunnel() const { return std::ranges::count(kTunnelDrive
 
 KernelInterfaces list_kernel_interfaces() {
   KernelInterfaces interfaces;
-  const int error = visit_netlink_dump<ifinfomsg>(
-      NETLINK_ROUTE, RTM_GETLINK, [&](const ifinfomsg& link, std::string_view attributes) {
-        interfaces[link.ifi_index] = parse_link(link, attributes);
-      });
+  const int error = NetlinkSocket(NETLINK_ROUTE)
+                        .send_request(RTM_GETLINK, NLM_F_DUMP, ifinfomsg{}, "",
+                                      [&](const ifinfomsg& link, std::string_view attributes) {
+                                        interfaces[link.ifi_index] = parse_link(link, attributes);
+                                      });
   if (error != 0) throw Error("cannot list interfaces: {}", strerror(error));
   return interfaces;
 }
@@ -186,12 +127,12 @@ std::set<int> find_flowtable_interfaces(const KernelInterfaces& interfaces) {
     }
   };
   // The request fails on a kernel without nftables.
-  visit_netlink_dump<nfgenmsg>(
-      NETLINK_NETFILTER, NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETFLOWTABLE,
-      [&](const nfgenmsg&, std::string_view attributes) {
-        const std::string_view hook = find_attribute(attributes, NFTA_FLOWTABLE_HOOK);
-        visit_attributes(find_attribute(hook, NFTA_FLOWTABLE_HOOK_DEVS), add_device);
-      });
+  NetlinkSocket(NETLINK_NETFILTER)
+      .send_request(NFNL_SUBSYS_NFTABLES << 8 | NFT_MSG_GETFLOWTABLE, NLM_F_DUMP, nfgenmsg{}, "",
+                    [&](const nfgenmsg&, std::string_view attributes) {
+                      const std::string_view hook = find_attribute(attributes, NFTA_FLOWTABLE_HOOK);
+                      visit_attributes(find_attribute(hook, NFTA_FLOWTABLE_HOOK_DEVS), add_device);
+                    });
   return indexes;
 }
 
@@ -228,27 +169,6 @@ std::vector<std::string> list_routable_addresses() {
     if (entry->ifa_addr != nullptr) add_routable_address(*entry->ifa_addr, addresses);
   }
   return {addresses.begin(), addresses.end()};
-}
-
-std::set<std::pair<uint8_t, uint16_t>> list_server_ports() {
-  std::set<std::pair<uint8_t, uint16_t>> ports;
-  for (const std::string table : {"udp", "udp6", "tcp", "tcp6"}) {
-    const uint8_t protocol = table.starts_with("udp") ? IPPROTO_UDP : IPPROTO_TCP;
-    std::ifstream file("/proc/thread-self/net/" + table);
-    std::string line;
-    std::getline(file, line);  // The column names.
-    while (std::getline(file, line)) {
-      std::string number;
-      std::string local_end;  // The address, a colon and the port, in hexadecimal.
-      std::string remote_end;
-      int state = 0;
-      if (!(std::istringstream(line) >> number >> local_end >> remote_end >> std::hex >> state))
-        break;
-      if (protocol == IPPROTO_TCP && state != TCP_LISTEN) break;  // Listening sockets come first.
-      ports.emplace(protocol, std::stoi(local_end.substr(local_end.find(':') + 1), nullptr, 16));
-    }
-  }
-  return ports;
 }
 
 bool is_srv6_enabled() {

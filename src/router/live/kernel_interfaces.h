@@ -5,7 +5,6 @@
 #include <map>
 #include <set>
 #include <string>
-#include <utility>
 #include <vector>
 
 namespace flowstitch::router {
@@ -47,9 +46,6 @@ std::set<int> find_flowtable_interfaces(const KernelInterfaces& interfaces);
 std::set<int> find_xdp_interfaces(const KernelInterfaces& interfaces);
 // Returns 4 or 16 bytes for each, sorted and distinct. Throws Error.
 std::vector<std::string> list_routable_addresses();
-
-// Returns the protocol and the port of each bound UDP socket and each listening TCP socket.
-std::set<std::pair<uint8_t, uint16_t>> list_server_ports();
 
 bool is_srv6_enabled();
 

@@ -87,6 +87,7 @@ class LiveSource : public PacketSource {
   }
 
   std::vector<uint32_t> take_uncertain_discards(Epoch epoch) override {
+    resolver_.expire_raised_ttls(epoch);  // This function is called as each epoch ends.
     return resolver_.take_uncertain_discards(epoch);
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/base/log.h"
 #include "common/flow/discard_bucket.h"
 #include "common/flow/translation.h"
 #include "router/capture/ip_layout.h"
@@ -132,7 +133,7 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
     if (before.key == after.key && received.buffer_tag == sent.buffer_tag &&
         sent.get_outer_ttl() == 0 && !received.is_entering() && is_router(output.neighbor) &&
         !is_multicast(sent.get_ip_bytes())) {
-      translated_prefixes_.set_raises_ttls();
+      report_raised_ttl(received.time_us);
     }
   }
   // The other fragments or segments of the packet may have left.
@@ -183,6 +184,20 @@ void RecordResolver::queue_discarded(bool is_dropped, const CapturedPacket& rece
   if (!is_certain) add_uncertain_discard(received);
   links_.add_arrival(received);
   queue_packet(received, {InterfaceRole::Kind::kCaptured, kDiscardHop});
+}
+
+void RecordResolver::report_raised_ttl(int64_t time_us) {
+  if (!translated_prefixes_.raises_ttls()) {
+    log_warning(
+        "this router keeps or raises TTLs in transit, so flows that move between routers have more "
+        "unproven_bytes");
+  }
+  translated_prefixes_.set_raises_ttls(true);
+  raised_ttl_epoch_ = std::max(raised_ttl_epoch_, timing_.get_epoch(time_us));
+}
+
+void RecordResolver::expire_raised_ttls(Epoch epoch) {
+  if (raised_ttl_epoch_ < epoch) translated_prefixes_.set_raises_ttls(false);
 }
 
 void RecordResolver::add_uncertain_discard(const CapturedPacket& packet) {

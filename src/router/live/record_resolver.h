@@ -36,6 +36,8 @@ class RecordResolver {
   void confirm_tunnel_peers() { tunnels_.confirm_consumed_packets(); }
   // As PacketSource::take_uncertain_discards.
   std::vector<uint32_t> take_uncertain_discards(Epoch epoch);
+  // Stops reporting raised TTLs if the router has raised none since the start of `epoch`.
+  void expire_raised_ttls(Epoch epoch);
   bool has_waiting_arrival() const { return matcher_.has_waiting_arrival(); }
   int64_t get_earliest_waiting_us() const { return matcher_.get_earliest_time_us(); }
   const TranslatedPrefixes& get_translated_prefixes() const { return translated_prefixes_; }
@@ -51,6 +53,7 @@ class RecordResolver {
   void queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent);
   // `is_dropped` is false if the packet has only not left in time.
   void queue_discarded(bool is_dropped, const CapturedPacket& received);
+  void report_raised_ttl(int64_t time_us);
   void add_uncertain_discard(const CapturedPacket& packet);
   void queue_unmatched(const CapturedPacket& sent, const PacketHistory::Discard& discard);
   void queue_late_departure(const CapturedPacket& sent, std::optional<int64_t> arrival_us);
@@ -69,6 +72,7 @@ class RecordResolver {
   TranslatedPrefixes translated_prefixes_;
   TunnelTracker tunnels_{monitor_, endpoints_, translated_prefixes_};
   std::map<uint32_t, Epoch> uncertain_discards_;  // The latest epoch of each bucket.
+  Epoch raised_ttl_epoch_ = 0;                    // The latest.
   bool has_translated_ = false;                   // Also at the ingress or the egress.
 };
 

@@ -1,12 +1,10 @@
 #include "router/live/tunnel_tracker.h"
 
-#include <algorithm>
 #include <cstdlib>
-#include <string>
 #include <utility>
-#include <vector>
 
 #include "common/flow/tunnel_protocols.h"
+#include "router/live/local_servers.h"
 #include "router/live/packet_history.h"
 
 namespace flowstitch::router {
@@ -124,7 +122,7 @@ void TunnelTracker::add_local_port_peer(FlowKey inbound, bool is_fragment) {
 }
 
 void TunnelTracker::add_consumed_packet(const PacketSummary& summary) {
-  FlowKey key = summary.key;
+  const FlowKey& key = summary.key;
   const bool is_ipsec =
       key.protocol == IPPROTO_ESP || (key.protocol == IPPROTO_UDP && key.dst_port == kEspInUdpPort);
   const bool may_reach_program =
@@ -133,21 +131,14 @@ void TunnelTracker::add_consumed_packet(const PacketSummary& summary) {
        (key.protocol == IPPROTO_UDP && !monitor_.is_tunnel_port(key.dst_port)));
   if (!is_ipsec && !may_reach_program) return;
   if (!summary.is_fragment && prefixes_.matches_tunnel_key(key)) return;
-  key.src_port = 0;
   if (consumed_keys_.size() < kMaxConsumedKeyCount) consumed_keys_[key] |= summary.is_fragment;
 }
 
 void TunnelTracker::confirm_consumed_packets() {
   if (consumed_keys_.empty()) return;
-  const std::vector<std::string> local_addresses = list_routable_addresses();
-  const auto server_ports = list_server_ports();
+  LocalServers servers;
   for (const auto& [key, is_fragment] : std::exchange(consumed_keys_, {})) {
-    const ByteView destination = get_key_address(key.dst_addr, key.ip_version);
-    if (std::ranges::binary_search(local_addresses,
-                                   std::string(destination.begin(), destination.end())) &&
-        (key.protocol == IPPROTO_ESP || server_ports.contains({key.protocol, key.dst_port}))) {
-      add_local_port_peer(key, is_fragment);
-    }
+    if (servers.receives_key(key)) add_local_port_peer(key, is_fragment);
   }
 }
 

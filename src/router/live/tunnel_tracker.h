@@ -39,8 +39,8 @@ class TunnelTracker {
   // that a program handles, show no pair, so each such packet that they may have received counts as
   // an outer one.
   void add_consumed_packet(const PacketSummary& summary);
-  // Adds the senders of those packets whose destination is an address and a port of this host. A
-  // client's port for one request is closed by then. Throws Error.
+  // Adds the senders of those packets that a server on this host receives. A client's
+  // port for one request is closed by then. Throws Error.
   void confirm_consumed_packets();
 
  private:
@@ -71,7 +71,7 @@ class TunnelTracker {
   TranslatedPrefixes& prefixes_;
   std::array<Sighting, 1024> sightings_{};            // Outer arrivals and inner departures.
   std::array<PacketSummary, 256> first_fragments_{};  // Of outer arrivals.
-  std::map<FlowKey, bool> consumed_keys_;  // Without the source port. True after a fragment.
+  std::map<FlowKey, bool> consumed_keys_;             // True after a fragment.
   Sighting last_inner_departure_;
   PacketSummary last_outer_;            // Of the latest pair of departures.
   std::map<int, bool> is_from_router_;  // By interface index, for its latest pair.

@@ -189,6 +189,17 @@ TEST_F(SecondKeysTest, CountsNoOuterHeaderOfASocketBeyondTheLimit) {
   EXPECT_EQ(merge_record(key, kNoRouter, {{0, manifest}}), counted_);
 }
 
+TEST(TranslatedPrefixesTest, LimitsTheSocketsOfALocalRoute) {
+  TranslatedPrefixes peers;
+  for (int number = 0; number < 10'000; ++number) {
+    peers.add_tunnel_peer(
+        {.dst_addr = {10, 0, static_cast<uint8_t>(number >> 8), static_cast<uint8_t>(number)},
+         .dst_port = 4789,
+         .protocol = IPPROTO_UDP});
+  }
+  EXPECT_EQ(peers.encode_prefixes(1).tunnel_peers_size(), 8192);
+}
+
 TEST(TranslatedPrefixesTest, KeepsEveryAddressOfALargePoolAndNoOtherNetwork) {
   std::mt19937 random(1);
   TranslatedPrefixes prefixes;

@@ -188,6 +188,20 @@ TEST_P(LiveEvidence, ARouterReportsThatItRaisesTtlsOnlyInTransit) {
   }
 }
 
+TEST_P(LiveEvidence, ARouterStopsReportingRaisedTtlsAfterAnEpochWithoutThem) {
+  use_ipv4();
+  add_chain("raising", "type filter hook postrouting priority 0; ip ttl set 200");
+  capture_timing_.epoch_us = 2 * read_clock_us();
+  previous_ = kUpstream;
+  open_source();
+  send_on_one_cpu({build_packet(key_, 100)});
+  read_records();
+  for (const Epoch epoch : {0, 1}) {
+    source_->take_uncertain_discards(epoch);
+    EXPECT_EQ(source_->get_translated_prefixes()->raises_ttls(), epoch == 0);
+  }
+}
+
 // A TAP interface does not count the frames that XDP takes.
 TEST_P(LiveEvidence, AnXdpProgramInADriverIsAGapInTheFlowsAndThePort) {
   has_ports_ = true;

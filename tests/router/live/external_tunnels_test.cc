@@ -9,7 +9,7 @@
 
 #include "common/flow/tunnel_protocols.h"
 #include "common/protocol/translated_prefixes.h"
-#include "router/live/kernel_interfaces.h"
+#include "router/live/local_servers.h"
 #include "router/live/tunnel_tracker.h"
 #include "tests/router/live/live_fixture.h"
 
@@ -153,6 +153,68 @@ TEST_P(LiveTunnel, ReportsTheRemoteEndOfATunnelThatAProgramHandles) {
   EXPECT_TRUE(is_outer_key(outer_key_));
   EXPECT_TRUE(is_outer_key(reverse_flow_key(outer_key_)));
   for (const FlowKey& key : {reply_key, closed_key, key_}) EXPECT_FALSE(is_outer_key(key));
+}
+
+TEST_P(LiveTunnel, ReportsTheRemoteEndOfAProgramBehindARedirectOrALocalRoute) {
+  use_ipv4();
+  run_ip("route add local 203.0.113.0/28 dev lo\nlink set lo up");
+  add_chain("redirection",
+            "type nat hook prerouting priority 0; udp dport 443 dnat ip to 192.0.2.1:1194");
+  const FileDescriptor server = open_server_socket(SOCK_DGRAM, 1194);
+  FlowKey redirected_key = outer_key_;
+  redirected_key.dst_port = 443;
+  FlowKey routed_key = make_key("198.51.100.1", "203.0.113.5");
+  routed_key.dst_port = 1194;
+  FlowKey proxied_key = make_key("198.51.100.1", "203.0.113.99");
+  proxied_key.dst_port = 443;
+  open_source();
+  for (const FlowKey& key : {redirected_key, routed_key, proxied_key})
+    send_on_one_cpu({build_udp_datagram(key, 150)});
+  EXPECT_EQ(read_records().size(), 3);
+  EXPECT_TRUE(is_outer_key(redirected_key));
+  EXPECT_TRUE(is_outer_key(routed_key));
+  EXPECT_FALSE(is_outer_key(proxied_key));
+}
+
+// Each reply has the router's address, and waits for the link address of the client.
+TEST_P(LiveTunnel, TakesNoDelayedReplyToAMasqueradedClientForAnOuterPacket) {
+  use_ipv4();
+  run_ip(
+      "address add 198.51.100.9/24 dev in0\nntable change name arp_cache dev out0 retrans 60000");
+  add_chain("masquerading", "type nat hook postrouting priority 100; snat ip to 198.51.100.9");
+  run_ip("route add 192.0.2.7 dev in0\nneighbor add 198.51.100.1 lladdr 02:00:00:00:00:09 dev in0");
+  const FileDescriptor server = open_server_socket(SOCK_DGRAM, 4500);
+  std::vector<FlowKey> reply_keys;
+  for (const uint8_t protocol : {IPPROTO_ESP, IPPROTO_UDP}) {
+    FlowKey request_key = make_key("192.0.2.7", "198.51.100.1", protocol);
+    FlowKey& reply_key =
+        reply_keys.emplace_back(make_key("198.51.100.1", "198.51.100.9", protocol));
+    request_key.src_port = request_key.dst_port = protocol == IPPROTO_UDP ? 4500 : 0;
+    reply_key.src_port = reply_key.dst_port = request_key.src_port;
+    send_on_one_cpu({build_udp_datagram(request_key, 150)});
+  }
+  run_ip("route del 192.0.2.7");
+  open_source();
+  for (const FlowKey& key : reply_keys) {
+    send_on_one_cpu({build_udp_datagram(key, 150)});
+    EXPECT_EQ(read_records()[std::pair(key, pack_hops(kNoRouter, kDiscardHop))], Traffic(1, 150));
+    EXPECT_FALSE(is_outer_key(key)) << int{key.protocol};
+  }
+}
+
+// Expected to fail for the client: the socket of a tunnel looks like any other of the router's own.
+TEST_P(LiveTunnel, ListsThePortOfAnAcceptedConnectionButMissesThatOfAClient) {
+  run_ip("link set lo up");
+  FileDescriptor server = open_server_socket(SOCK_STREAM, 443);
+  ASSERT_EQ(listen(server.get(), 1), 0);
+  const FileDescriptor client = open_server_socket(SOCK_STREAM, 40000);
+  const sockaddr_in address{AF_INET, htons(443), {htonl(INADDR_LOOPBACK)}};
+  ASSERT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
+  const FileDescriptor connection(accept4(server.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  server = FileDescriptor(-1);
+  EXPECT_TRUE(list_server_ports().contains({IPPROTO_TCP, 443}));
+  const bool has_client_port = list_server_ports().contains({IPPROTO_TCP, 40000});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_client_port), "has_client_port");
 }
 
 // Expected to fail: the packet looks like a request of the router itself.
