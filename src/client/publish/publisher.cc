@@ -146,7 +146,8 @@ void publish_revision(const std::string& config_path, const PublishOptions& opti
         "changes between them",
         newest_number, deployment.directory, last_signed_number);
   }
-  for (const std::string& message : recover_directory(deployment, reports, is_outdated)) {
+  for (const std::string& message :
+       recover_directory(deployment, reports, is_outdated, new_tables)) {
     fmt::print(stderr, "{}\n", message);
   }
   const uint64_t number = std::max(newest_number, last_signed_number) + 1;

@@ -1,6 +1,7 @@
 #include "common/revision/directory_recovery.h"
 
 #include <algorithm>
+#include <filesystem>
 #include <map>
 #include <optional>
 #include <set>
@@ -11,11 +12,14 @@
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/config/signature.h"
+#include "common/protocol/message.h"
 #include "common/revision/node_files.h"
 #include "common/revision/revision.h"
 
 namespace flowstitch {
 namespace {
+
+namespace fs = std::filesystem;
 
 // Reports are not signed by the authority, so one compromised node must not change the directory.
 constexpr size_t kMinReportCount = 2;
@@ -34,28 +38,73 @@ std::optional<Revision> parse_reported_revision(const Deployment& deployment,
   }
 }
 
-// Reports follow from the epochs in which each router was active, so a backup must not change those
-// that have begun by undoing a later revision.
-void check_retirements(const Deployment& deployment, const Revision& revision) {
-  if (revision.get_number() <= read_revision_marker(get_authority_directory(deployment))) return;
+// The collectors accept operator/api.token, and a revision overwrites it with the authority's.
+void check_api_token(const Deployment& deployment) {
+  const fs::path directory = get_authority_directory(deployment);
+  if (load_api_token(directory) == load_api_token(deployment.get_operator_directory())) return;
+  throw InputError(
+      "{} differs from operator/api.token, which the collectors accept; after a restore, copy a "
+      "collector's api.token to both; to replace the token, run `flowstitch init --update`",
+      (directory / kApiTokenFileName).string());
+}
+
+// Reports follow from the epochs in which each router was active or an edge router, so a backup
+// must not change those that have begun by undoing a later revision.
+void check_node_history(const Deployment& deployment, const Revision& revision) {
+  const auto make_error = [&](const std::string& difference) {
+    return InputError("{}, unlike {}; after a restore, copy the shared files back from a host",
+                      difference, deployment.get_config_path());
+  };
+  const Deployment& published = revision.get_deployment();
+  for (const NodeId node : list_nodes(published)) {
+    if (deployment.parse_node_id(format_node_id(node))) continue;
+    throw make_error(
+        fmt::format("revision {} has {}", revision.get_number(), published.get_node_name(node)));
+  }
   const Epoch open_epoch = deployment.timing.get_epoch(read_clock_us());
-  const std::vector<RouterConfig>& routers = revision.get_deployment().routers;
-  for (size_t id = 0; id < std::min(routers.size(), deployment.routers.size()); ++id) {
+  for (size_t id = 0; id < published.routers.size(); ++id) {
+    const RouterConfig& router = published.routers[id];
+    const RouterConfig& restored = deployment.routers[id];
+    const auto make_router_error = [&](std::string_view state, Epoch epoch) {
+      return make_error(fmt::format("router '{}' is {} in epoch {} by revision {}", router.name,
+                                    state, epoch, revision.get_number()));
+    };
     std::set<Epoch> changed_epochs;
-    for (const RouterConfig* router : {&routers[id], &deployment.routers[id]}) {
-      if (router->retired_epoch) changed_epochs.insert(*router->retired_epoch);
-      for (const auto& [begin, end] : router->former_retirements)
+    for (const RouterConfig* config : {&router, &restored}) {
+      if (config->retired_epoch) changed_epochs.insert(*config->retired_epoch);
+      for (const auto& [begin, end] : config->former_retirements)
         changed_epochs.insert({begin, end});
     }
     for (const Epoch epoch : changed_epochs) {
-      const bool is_active = routers[id].is_active(epoch);
-      if (epoch > open_epoch || deployment.routers[id].is_active(epoch) == is_active) continue;
-      throw InputError(
-          "router '{}' is {} in epoch {} by revision {}, but not by {}; after a restore, copy the "
-          "shared files back from a host",
-          routers[id].name, is_active ? "active" : "retired", epoch, revision.get_number(),
-          deployment.get_config_path());
+      if (epoch > open_epoch || restored.is_active(epoch) == router.is_active(epoch)) continue;
+      throw make_router_error(router.is_active(epoch) ? "active" : "retired", epoch);
     }
+    const Epoch edge_epoch = std::max(router.first_epoch, router.first_edge_epoch);
+    if (router.is_edge && edge_epoch <= open_epoch && !restored.is_edge_in(edge_epoch)) {
+      throw make_router_error("an edge router", edge_epoch);
+    }
+  }
+}
+
+// The hosts' tables name routers, so a backup may undo a rename only if it replaces them too.
+void check_renames(const Deployment& deployment, const Revision& revision,
+                   const pb::NodeReports& reports, const FileContents& new_tables) {
+  const auto [router, restored] =
+      std::ranges::mismatch(revision.get_deployment().routers, deployment.routers, {},
+                            &RouterConfig::name, &RouterConfig::name);
+  if (router == revision.get_deployment().routers.end()) return;
+  const auto index =
+      parse_proto<pb::RevisionIndex>(parse_proto<pb::Revision>(reports.revision()).index());
+  for (const std::string name : {kInterfacesFileName, kOspfRoutersFileName}) {
+    const bool is_used = name == kInterfacesFileName || index.digests().contains(name);
+    if (!is_used || new_tables.contains(name) ||
+        fs::exists(get_authority_directory(deployment) / name)) {
+      continue;
+    }
+    throw InputError(
+        "router '{}' is named '{}' by revision {}, and the new revision has no {} to replace the "
+        "hosts'; copy the shared files back from a host, or publish with that table",
+        restored->name, router->name, revision.get_number(), name);
   }
 }
 
@@ -216,6 +265,55 @@ void check_private_keys(const Deployment& deployment, Messages& messages) {
   }
 }
 
+// The node's certificate by its report, or else by `later_revision`, which may be null.
+std::optional<CertificateSummary> find_node_certificate(const Deployment& deployment, NodeId node,
+                                                        const pb::NodeReports& reports,
+                                                        const Revision* later_revision) {
+  const std::string node_id = format_node_id(node);
+  const auto report = reports.reports().find(node_id);
+  std::string texts = report == reports.reports().end() ? "" : report->second.certificates();
+  if (later_revision != nullptr && later_revision->get_deployment().parse_node_id(node_id)) {
+    const fs::path path = later_revision->get_deployment().get_tls_files(node).certificate_path;
+    const std::string* text =
+        later_revision->find_content(path.lexically_relative(deployment.directory));
+    if (text != nullptr) texts += *text;
+  }
+  for (const auto& certificate :
+       parse_signed_certificates(texts, deployment.get_authority_path())) {
+    if (certificate.common_name == node_id) return certificate;
+  }
+  return std::nullopt;
+}
+
+// A node skips a certificate for another key than its own, and cannot decrypt such hash keys.
+void check_node_keys(const Deployment& deployment, const pb::NodeReports& reports,
+                     const Revision* later_revision, bool is_outdated, Messages& messages) {
+  const AccessList list = load_access_list(get_access_list_path(deployment.get_authority_path()));
+  std::string names;
+  bool is_key_absent = false;
+  for (const NodeId node : list_nodes(deployment)) {
+    if (node.role == Role::kRouter && deployment.routers[node.index].retired_epoch) continue;
+    const auto certificate = find_node_certificate(deployment, node, reports, later_revision);
+    const TlsFiles files = deployment.get_tls_files(node);
+    if (!certificate || list.revoked_keys.contains(certificate->key_digest) ||
+        matches_private_key(certificate->text, files.key_path)) {
+      continue;
+    }
+    const bool is_reported_as_revoked =  // By check_private_keys.
+        fs::exists(files.certificate_path) &&
+        list.revoked_keys.contains(read_key_digest(files.certificate_path));
+    if (is_reported_as_revoked) continue;
+    names += (names.empty() ? "" : ", ") + deployment.get_node_name(node);
+    is_key_absent |= !fs::exists(files.key_path);
+  }
+  if (names.empty()) return;
+  messages.push_back(fmt::format(
+      "{}/nodes lacks the keys of {}; copy each such directory back from its host, or run "
+      "`flowstitch init --update` and `flowstitch revoke` if it is lost",
+      deployment.directory, names));
+  if (is_outdated || is_key_absent) throw InputError("{}", messages.back());
+}
+
 }  // namespace
 
 uint64_t get_known_revision_number(const pb::NodeReport& report) {
@@ -224,10 +322,21 @@ uint64_t get_known_revision_number(const pb::NodeReport& report) {
 }
 
 std::vector<std::string> recover_directory(const Deployment& deployment,
-                                           const pb::NodeReports& reports, bool is_outdated) {
+                                           const pb::NodeReports& reports, bool is_outdated,
+                                           const FileContents& new_tables) {
   Messages messages;
   const std::optional<Revision> revision = parse_reported_revision(deployment, reports);
-  if (revision) check_retirements(deployment, *revision);
+  const uint64_t signed_number = read_revision_marker(get_authority_directory(deployment));
+  const Revision* later_revision =
+      revision && revision->get_number() > signed_number ? &*revision : nullptr;
+  check_api_token(deployment);
+  if (later_revision != nullptr) {
+    check_node_history(deployment, *later_revision);
+    check_renames(deployment, *later_revision, reports, new_tables);
+  }
+  for (NodeId node{Role::kRouter, 0}; node.index < deployment.routers.size(); ++node.index) {
+    move_renamed_directory(deployment, node);
+  }
   recover_access_list(deployment, reports, revision, messages);
   recover_signed_files(deployment, reports, revision, messages);
   if (const uint32_t id = recover_hash_keys(deployment, reports, messages); id != 0) {
@@ -237,6 +346,7 @@ std::vector<std::string> recover_directory(const Deployment& deployment,
         id, deployment.directory);
   }
   check_private_keys(deployment, messages);
+  check_node_keys(deployment, reports, later_revision, is_outdated, messages);
   if (is_outdated || has_later_certificates(deployment, reports)) {
     renew_certificates(deployment);
     messages.emplace_back("Renewed the certificates, because nodes may have later ones");

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/config/deployment.h"
+#include "common/revision/revision.h"
 #include "common/revision/revision.pb.h"
 
 namespace flowstitch {
@@ -15,9 +16,11 @@ uint64_t get_known_revision_number(const pb::NodeReport& report);
 
 // Adds the revocations, certificates and hash keys that only the cluster has. Renews the
 // certificates if `is_outdated`, or if a node has later ones. Returns messages for the operator.
-// Throws InputError if the operator must act before the directory can be published.
+// Throws InputError if the operator must act before the directory can be published with
+// `new_tables`. A collector must have accepted operator/api.token.
 std::vector<std::string> recover_directory(const Deployment& deployment,
-                                           const pb::NodeReports& reports, bool is_outdated);
+                                           const pb::NodeReports& reports, bool is_outdated,
+                                           const FileContents& new_tables = {});
 
 // Adds only the hash keys. Returns the `max_used_id` for add_hash_key: the greatest id among the
 // routers' keys, or the time in Unix seconds if some active router's keys are unknown.

@@ -556,18 +556,193 @@ TEST_F(RestoreTest, RoutersThatAreAddedAgainCannotTakeExistingIds) {
   EXPECT_THROW(check_transition(running, restored), InputError);
 }
 
-TEST_F(RestoreTest, BackupDoesNotUndoAPastRetirement) {
-  const int64_t past_us = read_clock_us() - 10 * source_.timing.epoch_us;
-  source_ = update_deployment(source_.directory, {write_links("a,b,1\n")}, past_us).deployment;
-  const Deployment retired = source_;
-  const pb::NodeReports reports = make_collector_answer(publish_revision(2));
-  publish_and_restore_backup();
-  write_revision_marker(get_authority_directory(source_), 1);
-  const Deployment restored = load_deployment(source_.get_config_path());
-  EXPECT_THROW(recover_directory(restored, reports, /*is_outdated=*/true), InputError);
-  EXPECT_NO_THROW(recover_directory(retired, reports, /*is_outdated=*/true));
+// Router b is a core router, and the backup has the marker of revision 1.
+class OutdatedBackupTest : public RestoreTest {
+ protected:
+  OutdatedBackupTest() {
+    source_.routers[1].is_edge = false;
+    save_deployment(source_);
+    write_revision_marker(get_authority_directory(source_), 1);
+    replace_backup();
+  }
+
+  void replace_backup() {
+    fs::remove_all(root_ / "backup");
+    fs::copy(source_.directory, root_ / "backup", fs::copy_options::recursive);
+  }
+
+  void update_source(const NetworkInputs& inputs, int epochs_ago,
+                     const ShardAddition& shards = {}) {
+    const int64_t time_us = read_clock_us() - epochs_ago * source_.timing.epoch_us;
+    source_ = update_deployment(source_.directory, inputs, time_us, shards).deployment;
+  }
+
+  // Keeps the replaced directory as "current".
+  void restore_after_revision(const FileContents& tables = {}) {
+    reports_ =
+        make_collector_answer(Revision(create_revision(source_, 2, 0, tables), source_.directory));
+    fs::rename(source_.directory, root_ / "current");
+    fs::rename(root_ / "backup", source_.directory);
+    source_ = load_deployment(source_.get_config_path());
+  }
+
+  void copy_current_files(const std::vector<std::string>& paths) {
+    for (const std::string& path : paths) {
+      fs::remove_all(root_ / "source" / path);
+      fs::copy(root_ / "current" / path, root_ / "source" / path);
+    }
+    source_ = load_deployment(source_.get_config_path());
+  }
+
+  // Empty if the directory can be published.
+  std::string get_recovery_error(const FileContents& tables = {}, bool is_outdated = true) {
+    try {
+      recover_directory(source_, reports_, is_outdated, tables);
+      return "";
+    } catch (const InputError& error) {
+      return error.what();
+    }
+  }
+
+  void expect_refusal(const std::string& expected, const FileContents& tables = {},
+                      bool is_outdated = true) {
+    const std::string error = get_recovery_error(tables, is_outdated);
+    EXPECT_NE(error.find(expected), std::string::npos) << expected << " is not in: " << error;
+  }
+
+  NetworkInputs write_demands_of_core_router() {
+    write_file(root_ / "demands.csv", "source,target,flows\na,b,100\n");
+    return {.demands_path = root_ / "demands.csv"};
+  }
+
+  pb::NodeReports reports_;
+};
+
+TEST_F(OutdatedBackupTest, BackupDoesNotUndoAPastRetirement) {
+  update_source({write_links("a,b,1\n")}, 10);
+  restore_after_revision();
+  expect_refusal("router 'c' is retired in epoch");
+  expect_refusal("copy the shared files back");
   write_revision_marker(get_authority_directory(source_), 2);  // Now it is a deliberate edit.
-  EXPECT_NO_THROW(recover_directory(restored, reports, /*is_outdated=*/false));
+  EXPECT_EQ(get_recovery_error({}, /*is_outdated=*/false), "");
+  write_revision_marker(get_authority_directory(source_), 1);
+  copy_current_files({kConfigFileName, kTopologyFileName});
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
+TEST_F(OutdatedBackupTest, BackupDoesNotUndoAPastReturn) {
+  update_source({write_links("a,b,1\n")}, 10);
+  replace_backup();
+  update_source({write_links("a,b,1\nb,c,1\n")}, 5);
+  restore_after_revision();
+  expect_refusal("router 'c' is active in epoch");
+  copy_current_files({kConfigFileName, kTopologyFileName});
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
+TEST_F(OutdatedBackupTest, BackupDoesNotTurnAnEdgeRouterIntoACoreRouter) {
+  update_source(write_demands_of_core_router(), 10);
+  restore_after_revision();
+  expect_refusal("router 'b' is an edge router in epoch");
+  update_source(write_demands_of_core_router(), 0);  // This leaves ten epochs changed.
+  expect_refusal("router 'b' is an edge router in epoch");
+  copy_current_files({kConfigFileName});
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
+TEST_F(OutdatedBackupTest, BackupMayUndoAFutureEdgeRouter) {
+  update_source(write_demands_of_core_router(), -1000);
+  restore_after_revision();
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
+TEST_F(OutdatedBackupTest, RestoredDirectoryMayAddAnEdgeRouter) {
+  restore_after_revision();
+  update_source(write_demands_of_core_router(), 0);
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
+// An open bug: the directory and the reports equal those of a deliberate edit after a copy.
+TEST_F(OutdatedBackupTest, BackupUndoesAnEdgeRouterThatWasOnlyCopied) {
+  update_source(write_demands_of_core_router(), 10);
+  write_file(host_.get_config_path(), read_file(source_.get_config_path()));
+  reports_ = collect_reports(nodes_);
+  source_ = load_deployment(root_ / "backup" / kConfigFileName);
+  EXPECT_NONFATAL_FAILURE(expect_refusal("edge router", {}, /*is_outdated=*/false), "edge router");
+}
+
+TEST_F(OutdatedBackupTest, ReplacedApiTokenIsNotHandedOutAgain) {
+  const std::string token(40, '7');
+  write_file(get_authority_directory(source_) / kApiTokenFileName, token + "\n");
+  restore_after_revision();
+  copy_current_files({"operator/api.token"});
+  expect_refusal("authority/api.token differs", {}, /*is_outdated=*/false);
+  write_file(get_authority_directory(source_) / kApiTokenFileName, token);
+  EXPECT_EQ(get_recovery_error(), "");
+  publish_revision(3);
+  EXPECT_EQ(load_api_token(source_.get_node_directory(kCollector)), token);
+}
+
+TEST_F(OutdatedBackupTest, AddedShardKeepsItsKeys) {
+  update_source({}, 0, {{"c3", "c4", "c5"}});
+  restore_after_revision();
+  expect_refusal("revision 2 has collector-3");
+  copy_current_files({kConfigFileName});
+  expect_refusal("keys of collector-3, collector-4, collector-5;");
+  EXPECT_FALSE(fs::exists(root_ / "source/nodes/collector-3/node.key"));
+  copy_current_files({"nodes/collector-3", "nodes/collector-4"});
+  update_source({}, 0);  // Creates another key.
+  expect_refusal("keys of collector-5;");
+  replace_node_key(source_, "collector-5");
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
+TEST_F(OutdatedBackupTest, ReportedKeyIsNotReplacedWithoutALaterRevision) {
+  reports_ = collect_reports(nodes_);
+  fs::remove_all(source_.get_node_directory(kCollector));
+  expect_refusal("keys of collector-0;", {}, /*is_outdated=*/false);
+  update_node_directories(source_);  // As an earlier release's `publish` did.
+  const auto messages = recover_directory(source_, reports_, /*is_outdated=*/false);
+  ASSERT_EQ(messages.size(), 1);
+  EXPECT_NE(messages[0].find("keys of collector-0;"), std::string::npos);
+}
+
+TEST_F(OutdatedBackupTest, RevocationIsPublishedWhileNodesReportTheFormerKeys) {
+  reports_ = collect_reports(nodes_);
+  for (const char* name : {"router-a", "controller-0"}) replace_node_key(source_, name);
+  EXPECT_TRUE(recover_directory(source_, reports_, /*is_outdated=*/false).empty());
+}
+
+TEST_F(OutdatedBackupTest, RetiredRouterNeedsNoKey) {
+  update_source({write_links("a,b,1\nb,c,1\nc,d,1\n")}, 10);
+  update_source({write_links("a,b,1\nb,c,1\n")}, 5);
+  restore_after_revision();
+  copy_current_files({kConfigFileName, kTopologyFileName});
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
+TEST_F(OutdatedBackupTest, RenamedRouterKeepsItsKey) {
+  update_source({.renames = {{"a", "z"}}}, 0);
+  restore_after_revision();
+  copy_current_files({kConfigFileName, kTopologyFileName});
+  EXPECT_EQ(get_recovery_error(), "");
+  EXPECT_EQ(read_file(source_.get_tls_files(kRouter).key_path),
+            read_file(root_ / "current/nodes/router-z/node.key"));
+}
+
+TEST_F(OutdatedBackupTest, RenameIsUndoneOnlyWithTheTables) {
+  update_source({.renames = {{"a", "z"}}}, 0);
+  restore_after_revision({{kInterfacesFileName, "z"}, {kOspfRoutersFileName, "z"}});
+  expect_refusal("has no interfaces.csv");
+  const FileContents tables = {{kInterfacesFileName, "a"}};
+  expect_refusal("has no ospf-routers.csv", tables);
+  write_file(get_authority_directory(source_) / kOspfRoutersFileName, "a");
+  EXPECT_EQ(get_recovery_error(tables), "");
+}
+
+TEST_F(OutdatedBackupTest, BackupNeedsNoTablesWithoutARename) {
+  restore_after_revision({{kInterfacesFileName, "a"}, {kOspfRoutersFileName, "a"}});
+  EXPECT_EQ(get_recovery_error(), "");
 }
 
 TEST_F(RestoreTest, EtcdKeepsItsPathsWhenTheDirectoryMoves) {
