@@ -192,8 +192,9 @@ def pair_by_age(early: list[Row], late: list[Row]) -> list[tuple[Row, Row]]:
 
 
 def compute_trend(node: str, resource: str, early: list[Row], late: list[Row]) -> Trend:
-    """Without processes of equal age, as for a node that never restarts, all samples count."""
-    if resource != "disk_bytes" and (pairs := pair_by_age(early, late)):
+    """Compares all samples unless at least half of the late ones have an early one of equal age."""
+    pairs = pair_by_age(early, late)
+    if resource != "disk_bytes" and 2 * len({pair[1]["time"] for pair in pairs}) >= len(late):
         early, late = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
     early_median = median(sample[resource] for sample in early)
     return Trend(node, resource, early_median, median(sample[resource] for sample in late))
