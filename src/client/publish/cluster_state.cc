@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 #include <chrono>
+#include <functional>
 #include <future>
 #include <nlohmann/json.hpp>
 #include <stop_token>
@@ -55,6 +56,20 @@ void add_node_reports(const pb::NodeReports& reports, ClusterState& cluster) {
 
 }  // namespace
 
+std::vector<size_t> select_collectors(const std::map<size_t, size_t>& node_counts) {
+  size_t max_count = 0;
+  for (const auto& [index, count] : node_counts) max_count = std::max(max_count, count);
+  std::vector<size_t> indexes;
+  for (const auto& [index, count] : node_counts) {
+    if (count == max_count || (index < kReplicaCount && 2 * count > max_count)) {
+      indexes.push_back(index);
+    }
+  }
+  std::ranges::stable_sort(indexes, std::greater{},
+                           [&](size_t index) { return node_counts.at(index); });
+  return indexes;
+}
+
 ClusterState fetch_cluster_state(const Deployment& deployment) {
   const std::string token = load_api_token(deployment.get_operator_directory());
   std::stop_source cancellation;
@@ -76,24 +91,24 @@ ClusterState fetch_cluster_state(const Deployment& deployment) {
     requests.emplace_back(client, std::async(std::launch::async, query_collector, client));
   }
   ClusterState cluster;
-  size_t max_node_count = 0;
+  std::map<size_t, size_t> node_counts;
   uint64_t max_stored_number = 0;
-  for (auto& [client, result] : requests) {
+  for (size_t index = 0; index < requests.size(); ++index) {
     try {
-      const CollectorState state = result.get();
+      const CollectorState state = requests[index].second.get();
       add_node_reports(state.reports, cluster);
       cluster.newest_number = std::max(cluster.newest_number, state.revision_number);
       if (state.revision_number > max_stored_number && !state.reports.revision().empty()) {
         max_stored_number = state.revision_number;
         cluster.reports.set_revision(state.reports.revision());
       }
-      if (state.reporting_node_count < max_node_count) continue;
-      if (state.reporting_node_count > max_node_count) cluster.clients.clear();
-      cluster.clients.push_back(client);
-      max_node_count = state.reporting_node_count;
+      node_counts[index] = state.reporting_node_count;
     } catch (const Error& error) {
       cluster.failures += fmt::format("\n{}", error.what());
     }
+  }
+  for (const size_t index : select_collectors(node_counts)) {
+    cluster.clients.push_back(requests[index].first);
   }
   return cluster;
 }
