@@ -29,7 +29,12 @@ PeerClients::PeerClients(const Deployment& deployment, uint16_t collector_index,
 void PeerClients::call_shard(uint16_t shard, const ApiRequest& request,
                              const ByteSink& sink) const {
   check_partition();
-  shard_clients_.at(shard).stream(request, sink);
+  try {
+    shard_clients_.at(shard).stream(request, sink);
+  } catch (const TokenRefusedError&) {
+    throw UnavailableError("shard {} refuses the api.token of collector {}", shard,
+                           collector_index_);
+  }
 }
 
 std::string PeerClients::fetch_from_replica(uint16_t collector_index,

@@ -27,12 +27,6 @@ constexpr std::chrono::milliseconds kProbeInterval{150};
 
 constexpr std::string_view kStalledDiskState = "\"disk_stalled\"";  // In the body of kProbePath.
 
-// One collector's answer, which another collector may not share.
-class TokenRefusedError : public InputError {
- public:
-  using InputError::InputError;
-};
-
 class ServerFailureError : public Error {
  public:
   using Error::Error;
@@ -195,7 +189,7 @@ void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
     check_not_cancelled(request.cancellation);
   }
   if (!token_refusals.empty() && 2 * token_refusals.size() >= collector_count) {
-    throw InputError("{}", token_refusals.front());
+    throw TokenRefusedError("{}", token_refusals.front());
   }
   std::string causes;
   for (const auto& [collector_index, message] : failures) causes += "\n  " + message;

@@ -5,9 +5,15 @@
 
 #include "common/api/route.h"
 #include "common/api_client/connection_pool.h"
+#include "common/base/error.h"
 #include "common/config/deployment.h"
 
 namespace flowstitch {
+
+class TokenRefusedError : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 // When ApiClient abandons a collector whose response has not begun.
 struct ProbeOptions {
@@ -24,8 +30,8 @@ class ApiClient {
 
   // Passes the response body to `sink`. Tries the next collector if one is down, is paused, fails,
   // lacks the token or has no quorum, unless `sink` has received bytes already, which throws
-  // InterruptedResponseError. Throws InputError if the request is refused or half of the collectors
-  // refuse the token, UnavailableError if no collector answers, and Error otherwise.
+  // InterruptedResponseError. Throws InputError if the request is refused, TokenRefusedError if
+  // half of the collectors refuse the token, UnavailableError if none answers, and Error otherwise.
   void stream(const ApiRequest& request, const ByteSink& sink) const;
 
   // Returns the response body. Throws as stream() does.
