@@ -8,6 +8,9 @@
 for the true time. If that interval is disjoint from those of most clocks for two probes in a row, the leader sends the router a bound on its error, which it states as if its time daemon had.
 A delay only widens an interval, the leader's clock has one vote, and a router that does not answer has none against another.
 
+A reviewer (a model) found that the first version told a restarted router of its predecessor's error, although the clock had been corrected.
+`ClockCheckerTest.ProcessWithACorrectedClockIsNotToldOfTheErrorOfItsPredecessor` failed before the readings were tied to the process.
+
 **Rejected:** The offset in `status` includes the delay of a report and of packet processing, so it would give gaps under load. A comparison with the leader alone would give every router a gap
 when the leader's clock is wrong. Delaying uploads by the error, as for a known one, would stop them for hours.
 

@@ -70,6 +70,11 @@ std::vector<int64_t> ClockChecker::evaluate_readings() {
 void ClockChecker::handle_tick(int64_t now_us) {
   if (!has_elapsed(now_us, probe_us_, kReportsPerProbe * get_report_interval_us(config_.timing)))
     return;
+  // A router restarts after a correction of its clock.
+  for (RouterId router = 0; router < clocks_.size(); ++router) {
+    const uint64_t incarnation = routers_.get_state(router).incarnation;
+    if (clocks_[router].incarnation != incarnation) clocks_[router] = {.incarnation = incarnation};
+  }
   const std::vector<int64_t> errors_us = evaluate_readings();
   probe_us_ = now_us;
   probed_count_ = 0;

@@ -25,6 +25,7 @@ class ClockChecker {
     int64_t max_us = 0;
   };
   struct RouterClock {
+    uint64_t incarnation = 0;                // Of the last probe.
     std::optional<OffsetInterval> interval;  // From the answer to the last probe.
     int64_t error_us = 0;                    // As in the last evaluation; 0 without a proof.
   };

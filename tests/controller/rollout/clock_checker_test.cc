@@ -22,6 +22,7 @@ class ClockCheckerTest : public testing::Test, public Transport {
     int64_t answer_delay_us = kMillisecondUs;
     int64_t known_error_us = kClockBoundUs;
     bool answers_probes = true;
+    uint64_t incarnation = 1;
   };
 
   void send_message(NodeId destination, Message message) override {
@@ -51,6 +52,7 @@ class ClockCheckerTest : public testing::Test, public Transport {
       }
       for (RouterId router = 0; router < routers_.size(); ++router) {
         pb::RouterReport report;
+        report.set_incarnation(routers_[router].incarnation);
         report.set_sequence(now_us_);
         if (routers_[router].answers_probes) report.mutable_clock_reading();
         tracker_->add_report(now_us_ + leader_offset_us_, router, report, 0);
@@ -87,6 +89,16 @@ TEST_F(ClockCheckerTest, RouterIsToldOfItsErrorUntilItsClockIsCorrected) {
   routers_[1].offset_us = 0;
   run_for(5 * kSecondUs);
   errors_us_.clear();
+  run_for(30 * kSecondUs);
+  EXPECT_TRUE(errors_us_.empty());
+}
+
+TEST_F(ClockCheckerTest, ProcessWithACorrectedClockIsNotToldOfTheErrorOfItsPredecessor) {
+  routers_[1].offset_us = 3600 * kSecondUs;
+  run_for(17 * kSecondUs);
+  expect_only_error(1);
+  errors_us_.clear();
+  routers_[1] = {.incarnation = 2};
   run_for(30 * kSecondUs);
   EXPECT_TRUE(errors_us_.empty());
 }
