@@ -26,5 +26,8 @@ the traffic of its own servers, such as BGP and SSH, is unproven too, and the pr
 **Still open:** A program's tunnel counts twice if the router is its TCP client (`LiveTunnel.ListsThePortOfAnAcceptedConnectionButMissesThatOfAClient`), or has not yet received a packet of it
 (`LiveTunnel.MissesATunnelOnWhichAProgramOnlySends`). Both tests are expected to fail. Neither the packets nor the socket tables tell such a tunnel from the router's own requests.
 
+Listing every TCP connection was tried. It passes the first test, but only by listing any client port, such as those of the router's own uploads. Their traffic, which counts today, would be unproven. Peers never expire, so each
+reconnection would also take one of the 1,024 sockets, beyond which masqueraded traffic is unproven too. It was not kept.
+
 **A limit without a fix:** A reviewer (a model) suspected that a forged router address in an outer packet hides inner fragments. Reading confirms it: the later fragments then count as recorded already.
 A packet that really comes from that router across a carrier has the same bytes, and counting those is [bug 404](bug-404-external-tunnel-counts-twice.md). Port counters include them.

@@ -14,8 +14,14 @@ tunnel had the same fault, and now saves a translation record. So does a router 
 **Cost:** One translation record for each flow that a router other than the ingress translates into an `external` tunnel, and one for each pair of addresses whose packets it fragments.
 
 **Still open:** A packet from a scrubber looks like any that enters. It counts twice if a router translates it on its way to or from the scrubber
-(`SampledMergeTest.CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrubber`). Later fragments count twice if the scrubber makes them, or if they are ICMP.
+(`SampledMergeTest.CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrubber`). Later fragments count twice if the scrubber makes them, or if they are ICMP
+(`CountsAPacketAgainThatReachesAScrubberTranslatedOrLeavesItFragmented`). Both tests are expected to fail.
 
-No router can tell a scrubber's interface from a customer's. Each sees one packet leave with one key and one enter with another, exactly as for two packets. Two safe rules were rejected by reasoning. A translation record
-for every flow that an edge router translates would be kept whatever its hash, and so fill the table of any carrier-grade NAT. Doubting entering packets with a pool's address would erase the flows of the
+No router can tell a scrubber's interface from a customer's. Each sees one packet leave with one key and one enter with another, exactly as for two packets. The saved records are the same in both cases, so no rule of merge can separate them.
+
+A translation record for every packet that an egress router translates was tried. With it, merge counted a packet once that was translated on its way to a scrubber. But plain NAT at an egress then saved a second record, whatever
+the flow's hash (`LiveTunnel.NatKeepsTheReceivedKeyOnlyIfThePacketComesFromAnotherRouter` showed it). A carrier-grade NAT would fill its table with those and shed the flows that it records today, so it was not kept. It also
+does nothing for a translation on the way back, or for fragments.
+
+A second rule was rejected by reasoning. Doubting entering packets with a pool's address would erase the flows of the
 customers that the same pool masquerades at the ingress.

@@ -9,6 +9,7 @@
 **Test:** `LinkReadings.FragmentsThatTheTargetJoinsAreNoLoss`, and `LiveFragments.ADatagramWithoutPortsCountsTheFragmentsThatArriveInAnyOrder`, which failed before the fix.
 
 **Still open:** A later owner counts one packet and one header for each datagram, so the original script still fails. That router sees the same fragments whether
-they were made outside or inside the network, and counting each would be too high in the second case.
+they were made outside or inside the network, and counting each would be too high in the second case. That was tried: 300 datagrams of 2,020 bytes gave 900 packets and 618,000 bytes instead of 606,000. The frames are
+equal in both cases, so the owner has no exact rule. `tests/known_bugs/capture/portless_fragments_false_link_loss.py` is expected to fail.
 
 **Cost:** Those of bugs 406 and 936.

@@ -20,5 +20,5 @@ Each failed without its fix, and the original script passes. Relying on the drop
 
 **Cost:** Merge rules of version 3. About 2 bytes of a manifest for each flow that the router consumes, and 32 KB at most. Rows can rise when a router's manifest follows its batches.
 
-**Still open:** Rows stay too low if the router crashed in the epoch, or if the flow, or one of the 1 in 16,384 that share its bucket, also has an uncertain discard
+**Still open:** Rows stay too low if the router crashed in the epoch (`OmitsTheDroppedPacketsOfARouterThatHasCrashed`), or if the flow, or one of the 1 in 16,384 that share its bucket, also has an uncertain discard
 (`OmitsTheDroppedPacketsOfAFlowThatAlsoHasAnUncertainDiscard`). That includes dropped fragments. Separate records for both kinds would need a context that collectors of 0.5.0 refuse or misread.

@@ -14,4 +14,5 @@ An egress shaper on an `ifb` device made a packet pass the egress filter twice, 
 
 **Cost:** A new context, which a collector of 0.5.0 takes for a translation record. A delayed packet that is also translated, or that crosses an epoch boundary, can still
 lower its flow (`OmitsPacketsThatFollowOneThatWasDelayedIntoTheirEpoch`). The missing bytes are then `unproven_bytes` ([411](bug-411-translation-hides-direct-flow.md)).
-So can one at an ingress router that owns the flow itself, whose forwarded and discarded parts conflict ([417](bug-417-shaper-drops-lower-rows.md)).
+So can one at an ingress router that owns the flow itself, whose forwarded and discarded parts conflict (`OmitsTheDelayedPacketsOfAFlowThatItsIngressOwns`). Adding those parts was tried, and counted packets twice
+([948](bug-948-bridge-and-port-count-twice.md)).

@@ -17,4 +17,7 @@ a packet of another port with any UDP that the host sent; such a pair now needs 
 
 All three fail with the ports ignored and the rule for bridges disabled. The reviewer's script passes.
 
-**Cost:** Beyond 16 peers of one socket, masqueraded traffic with that protocol and port to the hosts between them is unproven. For GRE, ESP and later fragments, that is all of the protocol without ports.
+**Cost:** A socket without a port takes up to 3 KB of each manifest for IPv4, and 6 KB for IPv6.
+
+**Still open:** Beyond 16 peers of one socket, masqueraded traffic with that protocol and port to the hosts between them is unproven. A reviewer (a model) noted that for GRE, ESP and later fragments this
+is all of the protocol, so a socket without a port now keeps 256 peers. `TranslatedPrefixesTest.ContainsNoHostBetweenThePeersOfATunnelWithoutPorts` is expected to fail beyond them. Exact peers were the first fix.

@@ -132,8 +132,10 @@ void TranslatedPrefixes::add_peer_prefix(FlowKey socket, const Prefix& prefix) {
       socket = widen_to_all_ports(socket);
     }
   }
-  if (tunnel_peers_.size() < kMaxTotalSocketCount || tunnel_peers_.contains(socket))
-    add_prefix(prefix, kMaxPeerCountPerSocket, tunnel_peers_[socket]);
+  if (tunnel_peers_.size() >= kMaxTotalSocketCount && !tunnel_peers_.contains(socket)) return;
+  const bool has_port = socket.src_port != 0 || socket.dst_port != 0;
+  add_prefix(prefix, has_port ? kMaxPeerCountPerSocket : kMaxPeerCountWithoutPort,
+             tunnel_peers_[socket]);
 }
 
 void TranslatedPrefixes::add_prefixes(const pb::Translator& translator) {

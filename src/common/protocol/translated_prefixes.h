@@ -17,6 +17,8 @@ class TranslatedPrefixes {
   static constexpr size_t kMaxPrefixCount = 64;
   // A tunnel socket is a local address, a protocol, and the port that all outer packets share.
   static constexpr size_t kMaxPeerCountPerSocket = 16;
+  // Without a port, a widened prefix covers all masqueraded traffic of the protocol.
+  static constexpr size_t kMaxPeerCountWithoutPort = 256;
   // Of the sockets with a port. Further ones share one for all ports of their address and protocol.
   static constexpr size_t kMaxSocketCount = 1024;
 

@@ -292,6 +292,21 @@ TEST(SampledMergeTest, OmitsTheDroppedPacketsOfAFlowThatAlsoHasAnUncertainDiscar
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 1000), "packet_count");
 }
 
+// Expected to fail: the manifest of an epoch with a crash has no discards.
+TEST(SampledMergeTest, OmitsTheDroppedPacketsOfARouterThatHasCrashed) {
+  const uint64_t packet_count =
+      merge_passes(generate_ingress_discards(kTransitContext), {})[kUdpKey];
+  EXPECT_LE(packet_count, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 1000), "packet_count");
+}
+
+// Expected to fail: the delayed packets may also be in the ingress router's forwarded part.
+TEST(SampledMergeTest, OmitsTheDelayedPacketsOfAFlowThatItsIngressOwns) {
+  const uint64_t packet_count = merge_passes(generate_ingress_discards({kNoRouter, 0, 1}))[kUdpKey];
+  EXPECT_LE(packet_count, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(packet_count, 1000), "packet_count");
+}
+
 TEST(SampledMergeTest, CountsADroppedPacketOnceThatAnEarlierRouterHasRecorded) {
   const std::vector<Pass> passes = {{0, 64, 1, {kNoRouter, 0, 1}}, {0, 63, 1, {0, 1, kDiscardHop}}};
   EXPECT_EQ(merge_passes(passes, make_discard_manifest(true))[kUdpKey], 1);
@@ -329,6 +344,21 @@ TEST(SampledMergeTest, CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrub
       merge_passes({{0, 64, 0, {0, 1, kNoRouter}}, {0, 62, 0, {kNoRouter, 1, 2}, translated_key}})
           .size();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
+}
+
+// Expected to fail: a scrubber returns the packet with the key that router 1 has given it, or with
+// a later fragment, which has no ports.
+TEST(SampledMergeTest, CountsAPacketAgainThatReachesAScrubberTranslatedOrLeavesItFragmented) {
+  FlowKey translated_key = kUdpKey;
+  translated_key.src_port = 5000;
+  FlowKey fragment_key = kUdpKey;
+  fragment_key.dst_port = 0;
+  for (const FlowKey& key : {translated_key, fragment_key}) {
+    const size_t row_count =
+        merge_passes({{0, 64, 1, {0, 1, kNoRouter}}, {0, 62, 1, {kNoRouter, 2, kNoRouter}, key}})
+            .size();
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
+  }
 }
 
 TEST(SampledMergeTest, KeepsAFlowWhoseTranslationALaterRouterReverts) {

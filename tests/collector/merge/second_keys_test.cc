@@ -189,6 +189,32 @@ TEST_F(SecondKeysTest, CountsNoOuterHeaderOfASocketBeyondTheLimit) {
   EXPECT_EQ(merge_record(key, kNoRouter, {{0, manifest}}), counted_);
 }
 
+// Expected to fail beyond the limit: masqueraded GRE to such a host is then unproven.
+TEST(TranslatedPrefixesTest, ContainsNoHostBetweenThePeersOfATunnelWithoutPorts) {
+  const auto make_outer_key = [](size_t number) {
+    return FlowKey{
+        .src_addr = {10, 0, static_cast<uint8_t>(number >> 8), static_cast<uint8_t>(number)},
+        .dst_addr = {192, 0, 2, 1},
+        .protocol = IPPROTO_GRE};
+  };
+  TranslatedPrefixes peers;
+  const auto count_matched_hosts = [&](size_t peer_count) {
+    for (size_t index = 0; index < peer_count; ++index)
+      peers.add_tunnel_peer(make_outer_key(2 * index));
+    TranslatedPrefixes decoded;
+    decoded.add_prefixes(peers.encode_prefixes(1));
+    size_t host_count = 0;
+    for (size_t index = 0; index < peer_count; ++index) {
+      EXPECT_TRUE(decoded.matches_tunnel_key(make_outer_key(2 * index)));
+      host_count += decoded.matches_tunnel_key(make_outer_key(2 * index + 1)) ? 1 : 0;
+    }
+    return host_count;
+  };
+  EXPECT_EQ(count_matched_hosts(256), 0);
+  const size_t host_count = count_matched_hosts(257);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(host_count, 0), "host_count");
+}
+
 TEST(TranslatedPrefixesTest, LimitsTheSocketsOfALocalRoute) {
   TranslatedPrefixes peers;
   for (int number = 0; number < 10'000; ++number) {

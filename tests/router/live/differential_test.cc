@@ -61,6 +61,7 @@ class RandomForwarding : public LiveSource {
     EXPECT_EQ(port_bytes.first, sent_byte_count_);
     if (has_shaper_ && uses_shaper_timer_ && port_bytes.second < delivered_byte_count) {
       has_uncounted_frames_ = true;
+      EXPECT_GT(port_bytes.second, delivered_byte_count / 2);  // The known issue omits about 1%.
     } else {
       EXPECT_EQ(port_bytes.second, delivered_byte_count);
     }
