@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
+#include <absl/time/time.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -48,8 +49,18 @@ bool has_word(std::string_view column_name, std::initializer_list<std::string_vi
   return std::ranges::find_first_of(name_words, words) != name_words.end();
 }
 
+// Whether `value` is a date of this century in one of the absl::ParseTime `formats`.
+bool has_date_format(std::string_view value, std::initializer_list<const char*> formats) {
+  return std::ranges::any_of(formats, [text = std::string(value)](const char* format) {
+    absl::Time time;
+    return absl::ParseTime(format, text, &time, nullptr) &&
+           absl::ToCivilYear(time, absl::UTCTimeZone()).year() / 100 == 20;
+  });
+}
+
 // Also true for an ambiguous date, such as 01/02/28. False for a plain number.
 bool resembles_date(std::string_view value) {
+  if (has_date_format(value, {"%d-%b-%y", "%d %b %y", "%d/%b/%y"})) return true;
   constexpr size_t kMinDateLength = sizeof("3 May 2028") - 1;
   int length = 0;
   const int status = std::sscanf(std::string(value).c_str(),
@@ -67,6 +78,14 @@ bool resembles_date(std::string_view value) {
   } catch (const InputError&) {
     return false;
   }
+}
+
+// True for a cell that is a date if its row ends an assignment, but could also be an identifier.
+bool may_be_termination_date(std::string_view column_name, std::string_view value) {
+  return has_date_format(value, {"%E4Y%m%d", "%E4Y-%m", "%m/%E4Y", "%b %E4Y"}) ||
+         (has_word(column_name,
+                   {"terminated", "termination", "effective", "cancelled", "canceled"}) &&
+          value.find_first_of("0123456789") != value.npos);
 }
 
 bool resembles_prefix(std::string_view value) {
@@ -148,15 +167,19 @@ class RegistrationParser {
     }
     if (has_word(column_name, {"date", "start", "end", "expiry", "expires", "expiration"}) ||
         resembles_date(value)) {
-      ignored_date_column_ = column_name;
+      ignored_date_column_ = possible_date_column_ = column_name;
+    } else if (options_.is_withdrawal && may_be_termination_date(column_name, value)) {
+      possible_date_column_ = column_name;
     }
   }
 
   void add_row(const TableRow& row) {
-    if (ignored_date_column_ && !(row.has_column(kFromColumn) && row.has_column(kToColumn))) {
+    const bool ends_now = options_.is_withdrawal && !row.has_value(kFromColumn);
+    const auto& date_column = ends_now ? possible_date_column_ : ignored_date_column_;
+    if (date_column && (ends_now || !row.has_column(kFromColumn) || !row.has_column(kToColumn))) {
       throw InputError(
           "column {} is unknown but seems to hold dates; name it from or to, or remove it",
-          quote_text(*ignored_date_column_));
+          quote_text(*date_column));
     }
     if (++row_count_ > kMaxRegistrationRowCount) {
       throw InputError("a registration is limited to {} rows", kMaxRegistrationRowCount);
@@ -240,6 +263,7 @@ class RegistrationParser {
   size_t row_count_ = 0;
   bool uses_present_time_ = false;
   std::optional<std::string> ignored_date_column_;
+  std::optional<std::string> possible_date_column_;  // Set whenever ignored_date_column_ is.
   std::map<ResourceId, std::map<int64_t, int64_t>> periods_;  // Ends by start; they do not overlap.
 };
 

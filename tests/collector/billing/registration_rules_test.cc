@@ -253,6 +253,22 @@ TEST_F(RegistrationRulesTest, RefusesBackdatingIntoFlowsThatAreAboutToExpire) {
   EXPECT_EQ(read_columns({"outbound_bytes", "missing_epoch_count"}), "12000,0\n");
 }
 
+TEST_F(RegistrationRulesTest, RefusesAnUndatedWithdrawalWithDatesInAnUnknownColumn) {
+  register_rows("a,10.0.0.0/24,2020-01-01,");
+  const Parameters withdraw{{"withdraw", "true"}};
+  for (const std::string date : {"11-Mar-27", "20270311", "March 2027", "2027-03"})
+    expect_refusal("prefix,Ende\n10.0.0.0/24," + date + "\n", "seems to hold dates", withdraw);
+  for (const char* table : {"prefix,terminated_on\n10.0.0.0/24,46457\n",
+                            "prefix,from,to,termination_date\n10.0.0.0/24,,,2027-03-11\n"}) {
+    expect_refusal(table, "seems to hold dates", withdraw);
+  }
+  expect_refusal("customer,prefix,Ende\nb,11.0.0.0/8,11-Mar-27\n", "seems to hold dates");
+  for (const char* table : {"prefix,from,ticket\n10.0.0.0/24,2028-01-01,20270311\n",
+                            "prefix,site,ticket,terminated\n10.0.0.0/24,mar-1,20274711,yes\n"}) {
+    EXPECT_EQ(post_table(table, withdraw)["changed_count"], 1) << table;
+  }
+}
+
 TEST_F(RegistrationRulesTest, RefusesTablesThatWouldEndAnAssignmentByAccident) {
   register_rows("a,10.0.0.0/24,2020-01-01,");
   expect_refusal("Customer,Prefix,End date\na,10.0.0.0/24,2099-02-01\n", "to but no from",
