@@ -29,3 +29,5 @@ The status stays 503 for half an epoch after the replica goes down, while it sti
 The control of the original script `close_on_replica_without_old_epochs.py` now ends with an error, in two of two runs. Its first closing succeeds, and it then
 backdates a second customer into that closed period, which gets no bill. By reading, the rule against adding a bill to a closed period refuses that
 registration; the script does not print its status.
+
+`TotalsTest.AReplicaThatDeletedThePeriodsFlowsDoesNotCloseItAfterBackdating` has that script's case. It was written after the fix, and not run without it.

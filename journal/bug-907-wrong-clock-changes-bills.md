@@ -11,3 +11,5 @@ fails over. A bill does so only if it ends at the present and replication has sh
 Test: `ClockCheckTest`. Both cases failed with the check disabled. The original script addresses only the wrong collector, so both of its cases now stop at that refusal.
 
 Cost: one request to a peer per such change. While one replica is down and the clocks of the other two differ, neither accepts such a change.
+
+`WithdrawsAndClosesOnlyIfAPeerHasTheSameTime` was added after a review, and not run without the check.

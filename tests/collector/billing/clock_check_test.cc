@@ -38,6 +38,29 @@ TEST_F(ClockCheckTest, DatesARegistrationOnlyIfAPeerHasTheSameTime) {
             "b,11.0.0.0/8,2020-01-01T00:00:00Z,\nc,12.0.0.0/8,2027-01-01T00:01:00Z,\n");
 }
 
+TEST_F(ClockCheckTest, WithdrawsAndClosesOnlyIfAPeerHasTheSameTime) {
+  register_row("a,10.0.0.0/8,2020-01-01,");
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 20);
+  const ApiRequest withdrawal{
+      "POST", "/v1/customers", {{"withdraw", "true"}}, "prefix\n10.0.0.0/8\n"};
+  const ApiRequest closing{"POST",
+                           "/v1/billing/close",
+                           {{"epoch", std::to_string(kFirstEpoch)}, {"allow_incomplete", "true"}}};
+  const auto get_entry_count = [&] {
+    return shards_[0].billing.read_registry()->get_entry_count();
+  };
+  for (const int64_t offset_us : {kDayUs, -kDayUs}) {
+    peer_offsets_us_ = {{1, offset_us}};
+    EXPECT_THROW(send_checked_request(withdrawal), UnavailableError);
+    EXPECT_THROW(send_checked_request(closing), UnavailableError);
+  }
+  EXPECT_EQ(get_entry_count(), 1);
+  peer_offsets_us_[2] = 0;
+  send_checked_request(withdrawal);
+  send_checked_request(closing);
+  EXPECT_EQ(get_entry_count(), 3);
+}
+
 TEST_F(ClockCheckTest, RefusesAPeriodThatASlowClockWouldShorten) {
   register_row("a,10.0.0.0/8,2020-01-01,");
   const auto request_bill = [&](const char* epoch_count) {

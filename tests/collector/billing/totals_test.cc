@@ -174,6 +174,26 @@ TEST_F(TotalsTest, ALaggingReplicaDetectsStaleTotals) {
   EXPECT_EQ(outdated.stale_epochs_size(), 1);
 }
 
+TEST_F(TotalsTest, AReplicaThatDeletedThePeriodsFlowsDoesNotCloseItAfterBackdating) {
+  add_flows(0, 300);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 20);
+  read_statements();
+  register_table("customer,prefix,from\nb,1.0.0.0/8,2027-01-01\n");
+  // This replica lists no epoch, and has no quorum for those that only its peers still hold.
+  Shard& shard = shards_[0];
+  shard.store.set_first_shared_epoch(kFirstEpoch + 1);
+  LaggingStore store(shard.store);
+  const ApiContext context{
+      deployment_, 1, store, shard.histories, shard.context.get_time_us, shard.context.call_shard};
+  BillingService billing(context, shard, shard.merges);
+  EXPECT_THROW(billing.close_period({kFirstEpoch, kFirstEpoch}, [] {}, {}), UnavailableError);
+  shard.store.set_first_shared_epoch(kFirstTimedEpoch);
+  close_first_epoch();
+  EXPECT_EQ(read_columns({"customer", "inbound_bytes", "is_closed"},
+                         {{"epoch", std::to_string(kFirstEpoch)}}),
+            "a,0,true\nb,600,true\n");
+}
+
 TEST_F(TotalsTest, FailsABillWhoseFirstTotalsCouldNotBeComputed) {
   add_flows(0, 300);
   concurrent_action_ = [] { throw UnavailableError("no quorum"); };
