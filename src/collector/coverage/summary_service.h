@@ -34,8 +34,11 @@ class SummaryService {
   // Sums the merged flows of all shards. Blocks, and throws UnavailableError.
   using ByteCounter = std::function<uint64_t(Epoch, const std::stop_token&)>;
 
-  SummaryService(ReportService& reports, ObjectStore& store, Pipeline& pipeline,
-                 ByteCounter count_merged_bytes);
+  // `get_majority_epoch` returns ShardClock::majority_epoch, and must not block.
+  SummaryService(
+      ReportService& reports, ObjectStore& store, Pipeline& pipeline,
+      ByteCounter count_merged_bytes,
+      std::function<Epoch()> get_majority_epoch = [] { return Epoch{0}; });
 
   // The pipeline must run this step, so that no report depends on the duration of a merge or on
   // another shard.
@@ -47,8 +50,11 @@ class SummaryService {
 
   // The latest epoch whose report is published.
   Epoch find_latest_epoch();
-  // The reports of earlier epochs are final even if a router has sent no manifest.
+  // By this replica's clock, the first epoch whose manifests are still awaited.
   Epoch get_first_awaited_epoch() const;
+  // The same by the clocks of a majority, so never later. The reports of earlier epochs are final
+  // even if a router has sent no manifest.
+  Epoch get_finality_boundary() const;
 
   SummaryCache& get_cache() { return cache_; }
   // Returns `summary` with current merged bytes, or without any if they have not been counted yet.
@@ -68,6 +74,7 @@ class SummaryService {
   SummaryCache cache_;
   Pipeline& pipeline_;
   const ByteCounter count_merged_bytes_;
+  const std::function<Epoch()> get_majority_epoch_;
 };
 
 }  // namespace flowstitch::collector

@@ -95,7 +95,8 @@ void Replica::handle_tick(int64_t now_us) {
              .open_epoch_start_us = timing_.get_start_us(clock.open_epoch),
              .hides_present = hides_present(store_.get_first_retained_epoch(), clock.open_epoch),
              .read_error = store_.find_read_error(0, kLastEpoch),
-             .first_shared_epoch = peer_states_.find_first_shared_epoch()};
+             .first_shared_epoch = peer_states_.find_first_shared_epoch(),
+             .majority_epoch = clock.majority_epoch};
 }
 
 void Replica::collect_metrics(Metrics& metrics) const {

@@ -19,6 +19,7 @@ struct ReplicaHealth {
   bool hides_present = false;                   // Retention is ahead of the clock, so uploads wait.
   std::string read_error;                       // Empty unless an epoch has unreadable data.
   Epoch first_shared_epoch = kFirstTimedEpoch;  // See ObjectStore.
+  Epoch majority_epoch = 0;                     // See ShardClock.
   // Empty unless a call of the disk has been blocked for a long time. The replica's own thread may
   // be the blocked one, so its host sets this.
   std::string stall_error;

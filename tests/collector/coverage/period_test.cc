@@ -233,6 +233,17 @@ TEST_F(PeriodTest, AwaitsAnEmptyEpochThatPrecedesAFinalOne) {
   EXPECT_TRUE(periods.read_period(kRange).is_final(kRange));
 }
 
+TEST_F(PeriodTest, OneFastClockMakesNoEpochFinal) {
+  constexpr EpochRange kRange{kEpoch, kEpoch};
+  save_late_manifest(kEpoch, store);
+  now_us = kTiming.get_end_us(kEpoch + 60);
+  for (const Epoch age : {2, 10, 11}) {
+    majority_epoch = kEpoch + age;
+    EXPECT_EQ(summaries.get_summary(kEpoch)->is_final(), age > kAwaitedEpochCount);
+    EXPECT_EQ(periods.read_period(kRange).is_final(kRange), age > kAwaitedEpochCount);
+  }
+}
+
 TEST_F(PeriodTest, AddsByteCoverageOnceTheEpochIsMerged) {
   save_ingress_counters();
   std::latch merge_completion(1);
