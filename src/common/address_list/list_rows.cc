@@ -27,10 +27,22 @@ bool has_address(const ListCell& cell) { return cell.range.has_value(); }
 
 bool is_address_text(std::string_view text) { return has_address(ListCell("", text)); }
 
+// Also true for a word of a sentence, such as [192.0.2.1] or 192.0.2.1: with its punctuation.
+bool is_address_word(std::string_view word) {
+  if (is_address_text(word)) return true;
+  word.remove_prefix(word.starts_with('[') ? 1 : 0);
+  return is_address_text(word.substr(0, word.find_last_not_of("]:.") + 1));
+}
+
 bool is_address_column_name(std::string_view text) {
   return ListCell(normalize_name(text), "")
       .has_name_word(
           {"ip", "addr", "address", "cidr", "prefix", "network", "subnet", "start", "first"});
+}
+
+// False for a title or a sentence, such as a failed download's message.
+bool is_short_address_column_name(std::string_view text) {
+  return is_address_column_name(text) && std::ranges::count(trim_spaces(text), ' ') <= 1;
 }
 
 // A spreadsheet may write the prefix length 24 as 24.0 or 2.4E+01.
@@ -79,11 +91,13 @@ class TextRowReader {
       if (preamble_.size() == kMaxPreambleLineCount) {
         throw InputError("the first {} rows have no IP address", kMaxPreambleLineCount);
       }
+      if (preamble_.empty()) header_ = row_start;
       preamble_.push_back(row_start);
       return {};
     }
     has_entry_ = true;
     first_address_index_ = address - cells.begin();
+    has_several_addresses_ = std::ranges::count_if(cells, has_address) > 1;
     read_header(first_address_index_);
     if (separator_ == ';' && first_address_index_ > 0) check_no_commented_entry();
     text = row_start;
@@ -99,13 +113,16 @@ class TextRowReader {
     const size_t mark_size = line.find_first_not_of("#/!%");
     if (mark_size == 0 || mark_size == line.npos || line[mark_size] == ' ') return false;
     const bool starts_with_address = has_entry_ && first_address_index_ == 0;
-    if (starts_with_address && !has_columns()) return false;
+    if (starts_with_address && !has_columns() && !has_several_addresses_) return false;
+    if (!header_.empty() && line.data() < header_.data()) return false;
     for (const char separator : has_entry_ ? std::string_view(&separator_, 1) : kFieldSeparators) {
       std::string_view text = line.substr(mark_size);
       const std::vector<std::string> fields = take_fields(text, separator);
       const auto address = std::ranges::find_if(fields, is_address_text);
       if (address == fields.begin() || address == fields.end()) continue;
-      if (has_entry_ && is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator)))))
+      text = header_;
+      const bool is_table = has_entry_ || take_fields(text, separator).size() == fields.size();
+      if (is_table && is_spreadsheet_error(trim_spaces(line.substr(0, line.find(separator)))))
         return true;
       if (!starts_with_address) {
         throw InputError(
@@ -141,8 +158,7 @@ class TextRowReader {
     return std::ranges::any_of(preamble_, [&](std::string_view row) {
       const std::vector<std::string> names = take_fields(row, ';');
       return index < names.size() && !names[index].empty() &&
-             (!names[0].empty() || (is_address_column_name(names[index]) &&
-                                    std::ranges::count(trim_spaces(names[index]), ' ') <= 1));
+             (!names[0].empty() || is_short_address_column_name(names[index]));
     });
   }
 
@@ -192,12 +208,14 @@ class TextRowReader {
       const std::string_view text = trim_spaces(fields[address_index]);
       if (text.find_first_not_of("-:=") == std::string_view::npos) continue;
       const bool is_address_name = is_address_column_name(text);
-      if (is_address_name && !invalid_entry.empty()) parse_range_notation(invalid_entry);
+      if (is_short_address_column_name(text) && !invalid_entry.empty())
+        parse_range_notation(invalid_entry);
       const std::vector<std::string> words =
           absl::StrSplit(std::string(text), absl::ByAnyChar(" ,;()"));
-      if (!text.starts_with(';') && std::ranges::any_of(words, is_address_text)) {
+      if (!text.starts_with(';') && std::ranges::any_of(words, is_address_word)) {
         // Only a title above the header may mention an address.
-        if (address_index > 0 || is_address_text(words[0])) parse_range_notation(text);
+        const bool is_entry = is_address_word(words[0]) || (address_index > 0 && !is_address_name);
+        if (is_entry && names_.empty()) parse_range_notation(text);
         invalid_entry = text;
       }
       // A host name or a mistyped address is an invalid entry, not a title.
@@ -207,6 +225,7 @@ class TextRowReader {
       }
       if (names_.empty() && (is_address_name || separator_ != ' ')) {
         std::ranges::transform(fields, std::back_inserter(names_), normalize_name);
+        header_ = preamble_.back();
       }
       if (is_address_name) return;
     }
@@ -215,10 +234,12 @@ class TextRowReader {
   bool has_columns() const { return names_.size() > 1; }
 
   std::vector<std::string_view> preamble_;  // The text from each row before the first entry.
+  std::string_view header_;  // The text from the header on, or else from the first of those rows.
   std::vector<std::string> names_;
   char separator_ = ',';
   bool has_entry_ = false;
   size_t first_address_index_ = 0;
+  bool has_several_addresses_ = false;  // Of the first entry.
   bool has_commented_entry_ = false;
 };
 
@@ -271,10 +292,7 @@ bool is_empty_list(std::string_view text) {
     const std::vector<std::string> fields =
         absl::StrSplit(line, absl::ByAnyChar(",;|\t\""), absl::SkipWhitespace());
     if (fields.empty()) continue;
-    const bool is_header = std::ranges::any_of(fields, [](std::string_view field) {
-      // A sentence, such as a failed download's message, is no column name.
-      return is_address_column_name(field) && std::ranges::count(trim_spaces(field), ' ') <= 1;
-    });
+    const bool is_header = std::ranges::any_of(fields, is_short_address_column_name);
     if (has_header || !is_header) return false;
     has_header = true;
   }
