@@ -90,6 +90,7 @@ class Replica final : public StateMachine {
   void handle_upload(int64_t now_us, NodeId source, const Message& message);
   void announce_uploaded_shard(int64_t now_us, const ObjectId& id, const pb::Upload& upload);
   bool has_same_shards(const ObjectId& id, const pb::Upload& upload) const;
+  bool has_other_first_epoch(const ObjectId& id, std::string_view content) const;
   bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(int64_t now_us, const ObjectId& id);
   bool is_fenced(int64_t now_us, const ObjectId& id);

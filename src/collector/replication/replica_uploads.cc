@@ -85,6 +85,9 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     if (!is_well_formed(id, message.payload.view())) {
       return send_upload_reply(source, id, pb::UploadReply::REFUSED);
     }
+    if (has_other_first_epoch(id, message.payload.view())) {
+      return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
+    }
     writer_.add_object(now_us, id, message.payload, upload.checksum());
   }
   if (!can_acknowledge(id.epoch)) send_upload_reply(source, id, pb::UploadReply::DEFERRED);
@@ -113,6 +116,16 @@ bool Replica::has_same_shards(const ObjectId& id, const pb::Upload& upload) cons
   const uint32_t expected_count = shards_.get_shard_count(id.epoch + 1);
   if (id.kind == ObjectKind::kRoutingHistory) return shard_count >= expected_count;
   return !is_router_object(id) || shard_count == expected_count;
+}
+
+// The shard count of an upload is the same in an added shard's first epoch and the one before it.
+// A router that takes one for the other would make this shard hide a batch, or serve another's.
+bool Replica::has_other_first_epoch(const ObjectId& id, std::string_view content) const {
+  const Epoch first_epoch = shards_.first_epochs[shard_];
+  if (id.kind != ObjectKind::kBatch || id.epoch > first_epoch) return false;
+  const uint16_t batch_shard = BatchReader(content).get_info().shard;
+  return id.epoch == first_epoch ? batch_shard != shard_
+                                 : batch_shard >= shards_.get_shard_count(id.epoch);
 }
 
 bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {

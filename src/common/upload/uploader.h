@@ -75,7 +75,7 @@ class Uploader final : public StateMachine {
   struct Reply {
     uint64_t acknowledged_incarnation = 0;  // 0 without a valid acknowledgement.
     bool is_refusal = false;
-    bool expects_more_shards = false;
+    bool expects_other_shard_count = false;
     bool is_future_epoch = false;
   };
 
@@ -136,6 +136,7 @@ class Uploader final : public StateMachine {
                    std::optional<SharedBytes> content);
   void deliver_results(int64_t now_us);
 
+  bool is_for_postponed_shard(const ObjectInfo& info) const;
   bool needs_split(const ObjectInfo& info) const;
   bool can_split_group(Spool::GroupId group_id) const;
   void start_next_split(int64_t now_us);

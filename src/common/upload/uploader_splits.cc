@@ -1,4 +1,5 @@
-// The part of Uploader that replaces the batches which a router made before it knew of a shard.
+// The part of Uploader that replaces the batches which a router made before it knew of a shard, or
+// of its postponement.
 //
 // A replica that did not know of the shard either may have stored such a batch, and its peers then
 // copy it. A replacement would count its flows twice. The uploader therefore only probes for the
@@ -12,7 +13,13 @@
 
 namespace flowstitch {
 
+bool Uploader::is_for_postponed_shard(const ObjectInfo& info) const {
+  return info.id.kind == ObjectKind::kBatch && info.shard < options_.shards.get_shard_count() &&
+         info.id.epoch < options_.shards.first_epochs[info.shard];
+}
+
 bool Uploader::needs_split(const ObjectInfo& info) const {
+  if (is_for_postponed_shard(info)) return true;
   return info.id.kind == ObjectKind::kBatch &&
          std::max(info.shard_count, options_.shards.get_shard_count(0)) <
              options_.shards.get_shard_count(info.id.epoch);
@@ -21,11 +28,11 @@ bool Uploader::needs_split(const ObjectInfo& info) const {
 bool Uploader::can_split_group(Spool::GroupId group_id) const {
   bool has_rejected_batch = false;
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
-    if (!needs_split(object.info)) continue;
     const Upload& upload = uploads_.at(object.info.id);
-    if (upload.has_result) continue;
+    if (upload.has_result || object.info.id.kind != ObjectKind::kBatch) continue;
+    if (!needs_split(object.info)) return false;  // A split replaces every pending batch.
     for (const auto& [index, reply] : upload.replies) {
-      if (!reply.expects_more_shards) return false;
+      if (!reply.expects_other_shard_count) return false;
     }
     has_rejected_batch = true;
   }
