@@ -31,4 +31,6 @@ one with an empty or restored disk, or before the step, saves new epochs but ser
 **Still open:** If the running peer was stopped or catching up while the clocks showed the later time, neither replica has any
 trace of it. They cannot tell this from a replaced disk beside a down replica, which must serve new epochs.
 `RepeatedEpochTest.IsServedIncompleteIfTheOtherReplicaWasStoppedThroughout` expects that failure. A backup from the last
-epoch before the step looks like an intact disk.
+epoch before the step looks like an intact disk, which `IsServedIncompleteFromABackupOfTheLastEpochBeforeTheStep` expects. It may lack late
+uploads of any epoch, so only refusing all repeated epochs after every crash beside a down replica would be safe. After a clock that was weeks ahead,
+that refuses weeks of new records.

@@ -30,3 +30,6 @@ start now reads the newest epoch with batches, and marks the directory only if o
 
 **Still open:** If that deployment never published a revision, nothing in its directory names it, so it looks like a backup from another
 period. It adds that network's flows, but counts none twice. `DirectoryIdentityTest.UnmarkedDirectoryIsAcceptedByAnotherDeployment` expects the failure.
+
+**Rejected on paper:** Hashing stored flows with this deployment's `shard_seed` reveals nothing with one shard. Comparing hash key ids or router
+counts would refuse a deployment's own directory after a rotation or an added router.

@@ -264,5 +264,19 @@ TEST_F(RepeatedEpochTest, IsServedIncompleteIfTheOtherReplicaWasStoppedThroughou
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_error, ""), "read_error");
 }
 
+// Open: the backup states the same latest epoch as an intact disk does.
+TEST_F(RepeatedEpochTest, IsServedIncompleteFromABackupOfTheLastEpochBeforeTheStep) {
+  now_us_ = kTiming.get_start_us(kSavedEpoch);
+  run_for(kSecondUs / 2);
+  const MemoryDisk backup = get_disk(0);
+  lose_one_copy_and_set_clocks_back(/*is_replica_2_running=*/true);
+  stop_replica(0);
+  get_disk(0) = backup;
+  start_replica(0);
+  run_for(2 * kTiming.epoch_us);
+  const std::string read_error = get_read_error(0, kSavedEpoch, kSavedEpoch);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(read_error, ""), "read_error");
+}
+
 }  // namespace
 }  // namespace flowstitch::collector
