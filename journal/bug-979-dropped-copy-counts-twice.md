@@ -8,6 +8,9 @@ The same held for a shaper's segments with labels or IPv6 extension headers, whi
 
 **Fix:** A queue refuses a packet at once, so only the CPU's latest packet can be marked after its egress filter. The drop must be on its output interface, or be that of an uncloned buffer on an interface that has another above it.
 
+The first version also ignored the drops of the host's own TCP segments there, which are always clones, and so counted them as lost on the link
+(`AnOwnSegmentThatTheQueueBeneathItsOutputRefusesIsNotOnTheLink`).
+
 Hashing the headers beneath the labels was built first. It passed the tests of segments, but cannot separate equal packets, and was removed.
 
 **Test:** `LiveEvidence.ACopyThat*` (packet socket, mirror and `dup`), `APacketThatOnePortOfAFloodingBridgeDropsIsForwarded` and `ADroppedSegmentWith*`. The batched case of each failed before the fix, that with labels on Debian's kernel

@@ -355,8 +355,11 @@ static __always_inline int is_refused_departure(struct Ring ring,
                                                 const struct sk_buff* buffer) {
   if (departure->buffer_tag != ring.state->latest_tag) return 0;
   const struct net_device* device = buffer->dev;
+  // TCP clones the host's own packets too.
+  const int may_have_copy =
+      departure->input_index != 0 && BPF_CORE_READ_BITFIELD_PROBED(buffer, cloned);
   return device->ifindex == departure->word >> departure->output_shift ||
-         (device->upper_level > 1 && !BPF_CORE_READ_BITFIELD_PROBED(buffer, cloned));
+         (device->upper_level > 1 && !may_have_copy);
 }
 
 static __always_inline int is_arrival_dropped(struct Ring ring,

@@ -2,6 +2,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <cerrno>
 #include <set>
 #include <vector>
 
@@ -159,6 +160,22 @@ TEST_P(LiveEvidence, APacketThatTheQueueBeneathItsOutputRefusesIsADiscard) {
   open_source();
   send_on_one_cpu({build_packet(key_, 100)});
   EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}}));
+}
+
+// TCP keeps each segment that it sends, so the queue drops a clone.
+TEST_P(LiveEvidence, AnOwnSegmentThatTheQueueBeneathItsOutputRefusesIsNotOnTheLink) {
+  add_congested_monitor();
+  run_ip("link del out0\nlink add out0 up link peer1 type macvlan");
+  std::ofstream("/proc/sys/net/ipv6/conf/out0/disable_ipv6") << 1;
+  use_ipv4();
+  open_source();
+  const FileDescriptor client(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_in server{AF_INET, htons(179), {htonl(0xC0000202)}};  // 192.0.2.2
+  ASSERT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&server), sizeof(server)), -1);
+  ASSERT_EQ(errno, EINPROGRESS);
+  shutdown(client.get(), SHUT_RDWR);
+  read_records();
+  EXPECT_EQ(take_link(kNeighbor).sent.compared_packet_count, 0);
 }
 
 TEST_P(LiveEvidence, APacketWithLabelsThatTheOutputQueueRefusesIsADiscard) {
