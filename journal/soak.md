@@ -140,3 +140,23 @@ The collector's growth is one step and not a steady rise, but this run did not l
 
 A full hour of `7974f86` then failed only on `etcd:1`, which restarts: 25.1 to 30.4 MB. Every flowstitch process was flat, and so was the report delay of
 0.28 s. Seven of 5,800 client commands exited with status 1; their messages were not examined.
+
+## Release 0.6.0
+
+**The tool failed both runs**, of a full hour each with seeds 1 and 2, on the optimized build of `e7027b7`. Neither had a violation, the report delay stayed at 0.28 s, and clients failed
+only while the cluster stopped. These are medians of anonymous memory in MB for each ten minutes:
+
+| Seed | Node | 1 | 2 | 3 | 4 | 5 | 6 | Above the limit |
+|--:|---|--:|--:|--:|--:|--:|--:|---|
+| 1 | `collector:0` | 29.7 | 39.1 | 40.2 | 42.6 | 42.8 | 44.7 | |
+| 1 | `collector:1`, 51 processes | 23.0 | 27.3 | 31.0 | 29.4 | 28.9 | 37.0 | Yes |
+| 1 | `controller:0` | 4.2 | 4.4 | 5.1 | 6.0 | 6.5 | 6.6 | Yes; it first led after 24 minutes |
+| 1 | `etcd:1`, 21 processes | 32.6 | 22.3 | 27.1 | 31.7 | 35.6 | 33.2 | Yes |
+| 2 | `collector:0` | 31.0 | 35.3 | 36.1 | 37.0 | 37.1 | 38.0 | |
+| 2 | `collector:2`, 40 processes | 25.3 | 34.3 | 27.4 | 32.1 | 29.5 | 36.7 | Yes |
+| 2 | `etcd:1`, 19 processes | 29.4 | 27.3 | 27.6 | 27.1 | 36.0 | 27.1 | Yes |
+
+The collector that never restarts stays within the limit, but still gains 2 to 5 kB per epoch. The client's bill covers the whole run, which may explain that; a leak is not excluded.
+
+**Comparing processes of equal age was built, and undone.** It cleared only `etcd:1` of seed 2, so age does not explain the others. A reviewer (a model) also showed that it misses a
+leak within a restarting node's process, which the tool's rule finds. The rule and its limits are those of release 0.5.0.

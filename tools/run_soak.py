@@ -2,8 +2,7 @@
 """Runs a cluster with short epochs, random faults, retention and clients, and checks for growth.
 
 Each resource's median in the last quarter of the run is compared with that in the second quarter.
-The first quarter is the warm-up, in which caches and the retention period fill. A process warms up
-after each start, so a node that restarts is compared at equal ages of its processes.
+The first quarter is the warm-up, in which caches and the retention period fill.
 """
 
 import argparse
@@ -182,38 +181,16 @@ def run_cluster(arguments: argparse.Namespace) -> None:
         print(f"`{name}` exited {count} times with status {status}")
 
 
-def pair_by_age(early: list[Row], late: list[Row]) -> list[tuple[Row, Row]]:
-    """Pairs each late sample with every early one whose process was as old."""
-    return [
-        (early_sample, late_sample)
-        for early_sample, late_sample in itertools.product(early, late)
-        if abs(early_sample["age"] - late_sample["age"]) < SAMPLE_INTERVAL_SECONDS
-    ]
-
-
-def compute_trend(node: str, resource: str, early: list[Row], late: list[Row]) -> Trend:
-    """Compares all samples unless at least half of the late ones have an early one of equal age."""
-    pairs = pair_by_age(early, late)
-    if resource != "disk_bytes" and 2 * len({pair[1]["time"] for pair in pairs}) >= len(late):
-        early, late = [pair[0] for pair in pairs], [pair[1] for pair in pairs]
-    early_median = median(sample[resource] for sample in early)
-    return Trend(node, resource, early_median, median(sample[resource] for sample in late))
-
-
 def compute_trends(samples: list[Row]) -> list[Trend]:
-    """`samples` are in the order of their times."""
     start = min(sample["time"] for sample in samples)
     duration = max(sample["time"] for sample in samples) - start
-    process_start_times: dict[tuple[str, int | None], float] = {}
-    series: dict[tuple[str, str], list[list[Row]]] = defaultdict(lambda: [[], [], [], []])
+    series: dict[tuple[str, str], list[list[float]]] = defaultdict(lambda: [[], [], [], []])
     for sample in samples:
-        process = sample["node"], sample.get("process_id")
-        age = sample["time"] - process_start_times.setdefault(process, sample["time"])
         quarter = min(int(4 * (sample["time"] - start) / duration), 3)
         for resource in sample.keys() & GROWTH_TOLERANCES.keys():
-            series[sample["node"], resource][quarter].append(sample | {"age": age})
+            series[sample["node"], resource][quarter].append(sample[resource])
     return [
-        compute_trend(node, resource, quarters[1], quarters[3])
+        Trend(node, resource, median(quarters[1]), median(quarters[3]))
         for (node, resource), quarters in sorted(series.items())
     ]
 
