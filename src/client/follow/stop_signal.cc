@@ -13,8 +13,10 @@ volatile std::sig_atomic_t has_stop_signal = 0;
 
 }  // namespace
 
+bool is_stopping() { return has_stop_signal != 0; }
+
 void check_stop_signal() {
-  if (has_stop_signal != 0) throw InterruptedError("the command was interrupted");
+  if (is_stopping()) throw InterruptedError("the command was interrupted");
 }
 
 void run_sessions(bool is_continuous, const std::function<void()>& run_session) {

@@ -12,7 +12,9 @@ class InterruptedError : public Error {
   using Error::Error;
 };
 
-// Throws InterruptedError if a signal has arrived during run_sessions.
+// Whether a signal has arrived during run_sessions.
+bool is_stopping();
+// Throws InterruptedError if so.
 void check_stop_signal();
 
 // Calls `run_session` once. If `is_continuous`, calls it again after each UnavailableError, and

@@ -26,7 +26,8 @@ class Destination {
   // Throws UnavailableError if the collector is not reachable, and Error if a file write fails.
   virtual void send_message(std::string_view message) = 0;
   virtual size_t get_max_message_bytes() const { return kMaxIpfixMessageBytes; }
-  // Throws UnavailableError if the kernel learns that a sent message did not arrive.
+  // Throws UnavailableError if the kernel learns that a sent message did not arrive, and
+  // InterruptedError if a stop signal ends the wait for one.
   virtual void confirm_delivery() {}
   // The target for later sessions, if this one has found its receiver among several addresses.
   virtual std::optional<std::string> get_confirmed_target() const { return std::nullopt; }

@@ -97,7 +97,10 @@ void Exporter::confirm_recent_rows(const FollowState& state) {
   if (recent_rows_.is_empty()) return;
   try {
     destination_.confirm_delivery();
-  } catch (const Error&) {
+  } catch (const InterruptedError&) {
+    recent_rows_.report_last_rows(state);  // Each earlier reservation has been acknowledged.
+    throw;
+  } catch (const UnavailableError&) {
     recent_rows_.report_rows(state);
     throw;
   }

@@ -68,6 +68,12 @@ void RecentRows::add_rows(int64_t start_us, uint64_t entry_index, std::span<cons
   }
 }
 
+void RecentRows::report_last_rows(const FollowState& state) const {
+  const Part& part = parts_.back();
+  report_doubtful_rows(state, part.start_us, part.entry_index, part.rows,
+                       "a stop before the receiver's acknowledgement");
+}
+
 void RecentRows::report_rows(const FollowState& state) {
   if (parts_.empty()) return;
   const std::deque<Part> parts = std::exchange(parts_, {});

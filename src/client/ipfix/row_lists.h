@@ -28,6 +28,8 @@ class RecentRows {
   bool is_empty() const { return parts_.empty(); }
   // Also forgets the rows.
   void report_rows(const FollowState& state);
+  // Lists the rows that were added last, after a stop. Requires !is_empty().
+  void report_last_rows(const FollowState& state) const;
 
  private:
   struct Part {

@@ -37,6 +37,7 @@ constexpr std::chrono::seconds kMinIdleDuration(1);
 // A router reports a host as unreachable after three neighbor solicitations in 3 s.
 constexpr std::chrono::milliseconds kUnreachableHostTimeout(3500);
 constexpr std::chrono::seconds kMinLongIdleDuration(5);
+constexpr std::chrono::seconds kStopTimeout(3);
 // IPv6 routers do not fragment, but every path has an MTU of at least 1,280 bytes.
 constexpr size_t kMaxIpv6PayloadBytes = 1232;
 
@@ -90,12 +91,12 @@ class SocketDestination : public Destination {
   }
 
   // Waits until TCP has an acknowledgement for every byte, or UDP has resolved its next hop.
-  // Returns false if the socket fails first.
+  // Returns false if the socket fails first, or kStopTimeout after a stop signal.
   bool wait_for_empty_queue() {
-    const Clock::time_point start = Clock::now();
     for (int queued_bytes = 0;
          ioctl(socket_.native_handle(), SIOCOUTQ, &queued_bytes) == 0 && queued_bytes > 0;) {
-      if (Clock::now() - start > kRefusalTimeout) check_stop_signal();
+      if (is_stopping()) stop_deadline_ = std::min(stop_deadline_, Clock::now() + kStopTimeout);
+      if (Clock::now() > stop_deadline_) return false;
       pollfd events{socket_.native_handle(), 0, 0};
       if (poll(&events, 1, kQueuePollInterval.count()) > 0) return false;
     }
@@ -104,7 +105,10 @@ class SocketDestination : public Destination {
 
   // The next send reports an error that arrives within `error_timeout` after the queue is empty.
   void wait_for_errors(Clock::duration error_timeout) {
-    if (!wait_for_empty_queue()) check_pending_error();
+    if (!wait_for_empty_queue()) {
+      check_pending_error();
+      check_stop_signal();
+    }
     std::this_thread::sleep_for(error_timeout);
     last_send_time_ = Clock::now();
   }
@@ -141,6 +145,7 @@ class SocketDestination : public Destination {
   typename Protocol::endpoint endpoint_;
   std::vector<typename Protocol::endpoint> next_endpoints_;
   Clock::time_point last_send_time_;
+  Clock::time_point stop_deadline_ = Clock::time_point::max();
 };
 
 class UdpDestination final : public SocketDestination<asio::ip::udp> {

@@ -86,6 +86,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
 
   void confirm_delivery() override {
     if (has_receiver_failed_) throw UnavailableError("connection reset");
+    if (is_receiver_behind_) throw InterruptedError("stopped");
   }
 
   void decode_message(std::string_view message) {
@@ -212,6 +213,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   bool is_complete_ = false;
   bool is_killed_at_failure_ = false;
   bool has_receiver_failed_ = false;
+  bool is_receiver_behind_ = false;
   int read_count_ = 0;
   int remaining_message_count_ = -1;
 };
@@ -350,6 +352,16 @@ TEST_F(ExporterTest, AStopListsTheSentFlowsOnlyIfTheReceiverHasFailed) {
   run_failing_session();
   ASSERT_FALSE(received_.empty());
   EXPECT_EQ(read_listed_rows("doubtful"), received_);
+}
+
+TEST_F(ExporterTest, AStopBesideASlowReceiverListsOnlyTheLastReservation) {
+  next_flows_ = {{600, 1}, {601, 2}};
+  is_receiver_behind_ = true;
+  before_listing_ = [&] {
+    if (received_.contains(600)) throw InterruptedError("stopped");
+  };
+  run_failing_session();
+  EXPECT_EQ(read_listed_rows("doubtful"), next_flows_);
 }
 
 TEST_F(ExporterTest, MisdatedFlowsAreNotSubtractedFromTheRealOnes) {

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <csignal>
 #include <cstdlib>
 #include <functional>
 #include <future>
@@ -17,6 +18,7 @@
 #include <boost/asio/ip/udp.hpp>
 #include <boost/asio/read.hpp>
 
+#include "client/follow/stop_signal.h"
 #include "client/ipfix/destination.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
@@ -75,6 +77,23 @@ TEST_F(TcpDestinationTest, SyncWaitsUntilTheReceiversHostHasEveryByte) {
   receiver_.close();
   sync.wait();
   EXPECT_THROW(destination_->confirm_delivery(), UnavailableError);
+}
+
+// A process cannot forget a stop signal, so a child receives it.
+TEST_F(TcpDestinationTest, AStopEndsASyncWithoutAnError) {
+  receiver_.set_option(tcp::socket::receive_buffer_size(4096));
+  destination_->send_message("templates");
+  destination_->send_message(std::string(200'000, 'x'));
+  const auto stop_during_sync = [&] {
+    raise(SIGTERM);
+    destination_->sync_messages();
+    try {
+      destination_->confirm_delivery();
+    } catch (const InterruptedError&) {
+      _exit(0);
+    }
+  };
+  EXPECT_EXIT(run_sessions(false, stop_during_sync), testing::ExitedWithCode(0), "");
 }
 
 // Moves this thread to a new network namespace, and returns a path that names it.
