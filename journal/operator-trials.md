@@ -77,3 +77,13 @@ bytes, so `run-flowstitch.mount` keeps the counters. `apt remove` stopped all un
 
 `matrix --ports` showed only 300,000 bytes. It skipped an epoch in which no router had a process, and it took a port's completeness from
 the process instead of the counter. It now uses the port's own counter for both, as bills do.
+
+## The package of release 0.6.0 under systemd
+
+One trial ran the programs of `e7027b7` on Debian 12's kernel and systemd in QEMU, with eight emulated cores. It had three collectors, controllers and etcd members, two routers, a file export,
+`--trust-clock` and no feed. It began with 0.5.0's programs and units, installed the new package, and restarted one unit at a time. Every step passed.
+
+- After the upgrade, the bound was 1, and both bills had the 100,000 bytes sent.
+- Of four such bursts, one passed while a router's unit was stopped, and one right after a SIGKILL. The port bill had all 400,000 bytes. The prefix bill had 300,000, with a bound of 0.
+- After `revoke operator` and `publish`, each etcd member restarted once through its launcher, and no other unit did. etcd refused the former key, and accepted the new one.
+- All units stopped with success. Removing the package kept the configuration, and removed the port counters.

@@ -51,3 +51,14 @@ must hold in the first run. Only a design that holds fewer flows, or tags packet
 
 Reports keep the least weight over time. The limit is missed in epochs in which a table overflows or a
 router crashes while its ranges or paths change.
+
+## Release 0.6.0
+
+The scenarios now have detours and discards, for which a report with any gap claims nothing. So no run is within 1% any more, with either release. One run of the 30 seeds each:
+
+| Programs | Excess of the worst epoch: least, median and greatest | Missing share of the worst epoch, mean |
+|---|---|--:|
+| 0.5.0 | 4.4%, 5.3% and 40% | 10.8% |
+| `e7027b7` | 4.2%, 5.4% and 34% | 11.0% |
+
+The first sentence is an inference from the scenarios' options; the excess was not broken down by cause. No report overstated, and the argument above still holds.

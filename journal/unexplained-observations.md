@@ -45,3 +45,7 @@ A real clock step does not affect a monotonic timer. Without a step, 3,500 stops
 
 One of 36 runs at Suvara's size ended with a parse error in a line that was cut off and followed by the next one. The line has the form of `router-events.jsonl`, and that disk was nearly full.
 The file was not kept, so a short write is only a guess.
+
+## History scenarios under TSan and load
+
+They were not run under TSan again. Their status 503 at a load average of 110 came from the same quorum timeout as the overload above. The one failure of `resumed_epochs` stays unexplained. `site`, `indexes` and `crashes` pass with optimized programs.
