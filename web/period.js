@@ -5,7 +5,7 @@ import {addSubmitListener, fillControls, getControl, readControls} from './dom.j
 import {formatTime} from './format.js';
 import {invalidatePanels} from './panel.js';
 import {readFileControls} from './search_files.js';
-import {amendState, BILL_EPOCH_IDS, getState, getStates, hasLinkedEpochs, pinEpochs, SEARCH_EPOCH_IDS, TEXT_IDS, updateState} from './state.js';
+import {amendState, getState, getStates, hasLinkedEpochs, pinEpochs, TEXT_IDS, updateState, VIEW_EPOCH_IDS} from './state.js';
 
 /** @param {number} monthOffset From the current UTC month. */
 function formatMonthStart(monthOffset) {
@@ -41,7 +41,7 @@ export function refineSearch(changes = {}) {
     ...changes
   };
   const hasSamePeriod = values.from === getState('from') && values.to === getState('to');
-  for (const ids of [SEARCH_EPOCH_IDS, BILL_EPOCH_IDS]) {
+  for (const ids of VIEW_EPOCH_IDS) {
     if (hasSamePeriod && hasLinkedEpochs(ids)) continue;
     for (const id of ids) values[id] = '';
   }
@@ -59,24 +59,27 @@ export function getPeriodParameters([firstId, countId]) {
 }
 
 /**
- * Pins a view to `period`. If it came from a link, the form then shows its absolute times.
+ * Pins a view to `period`. If it came from a link, its absolute times become the period of the
+ * form and of all views.
  * @param {string[]} ids
  * @param {EpochRange} period
  */
 export function keepPeriod(ids, period) {
   if (hasLinkedEpochs(ids)) {
-    amendState({from: formatTime(period.start_us), to: formatTime(period.end_us)});
+    const emptyPins = Object.fromEntries(VIEW_EPOCH_IDS.flat().map((id) => [id, '']));
+    amendState({...emptyPins, from: formatTime(period.start_us), to: formatTime(period.end_us)});
     fillPeriodForm();
   }
   pinEpochs(ids, period);
 }
 
 /**
- * Fixes the epochs of the state's period, so that several requests agree on "now".
+ * Fixes the epochs of a view's period, so that several requests agree on "now".
+ * @param {string[]} ids
  * @param {AbortSignal} signal
  */
-export function resolvePeriod(signal) {
-  return fetchJson('coverage', {...getStates('from', 'to'), points: '1'}, {signal});
+export function resolvePeriod(ids, signal) {
+  return fetchJson('coverage', {...getPeriodParameters(ids), points: '1'}, {signal});
 }
 
 export function initializePeriodForm() {

@@ -17,6 +17,8 @@ export const FILE_KEY_IDS = FILE_IDS.map((id) => `${id}_key`);
 // The state parameters that pin the epochs of a view.
 export const SEARCH_EPOCH_IDS = ['first_epoch', 'epoch_count'];
 export const BILL_EPOCH_IDS = ['bill_first_epoch', 'bill_epoch_count'];
+export const TRAFFIC_EPOCH_IDS = ['traffic_first_epoch', 'traffic_epoch_count'];
+export const VIEW_EPOCH_IDS = [SEARCH_EPOCH_IDS, BILL_EPOCH_IDS, TRAFFIC_EPOCH_IDS];
 
 function parseFragment() {
   return new URLSearchParams(location.hash.slice(1));
@@ -68,7 +70,7 @@ export function setLiveEpoch(epoch) {
 /**
  * Makes further pages and links show the same epochs, even if the period is relative to now. The
  * history entry records that this tab chose them, which a pasted link's entry does not.
- * @param {string[]} ids SEARCH_EPOCH_IDS or BILL_EPOCH_IDS.
+ * @param {string[]} ids One of VIEW_EPOCH_IDS.
  * @param {EpochRange} period
  */
 export function pinEpochs([firstId, countId], period) {

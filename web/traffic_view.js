@@ -4,9 +4,9 @@ import {createNote, createScrollArea, createTable} from './dom.js';
 import * as format from './format.js';
 import {createHeatMap} from './heat_map.js';
 import {Panel} from './panel.js';
-import {getEpochParameters, resolvePeriod} from './period.js';
+import {getEpochParameters, keepPeriod, resolvePeriod} from './period.js';
 import {createTimeSeriesChart} from './rate_chart.js';
-import {getStates} from './state.js';
+import {getStates, TRAFFIC_EPOCH_IDS} from './state.js';
 
 const MAX_POINT_COUNT = 288;
 const ROW_LIMIT = 50;
@@ -17,8 +17,12 @@ const matrixPanel = new Panel({matrix: createMatrixMap, demands: createDemandTab
 const linkPanel = new Panel({links: createLinkTable});
 const seriesPanel = new Panel({'traffic-chart': createTrafficChart}, [matrixPanel, linkPanel]);
 
+function getSelection() {
+  return getStates('from', 'to', ...TRAFFIC_EPOCH_IDS);
+}
+
 export async function refreshTrafficView() {
-  seriesPanel.setSelection(getStates('from', 'to'));
+  seriesPanel.setSelection(getSelection());
   matrixPanel.renderIfStateChanged();
   await seriesPanel.loadData(fetchSeries);
   if (seriesPanel.data === null) return;
@@ -38,8 +42,12 @@ function getEpochUs(range) {
 
 /** @param {AbortSignal} signal */
 async function fetchSeries(signal) {
-  const period = await resolvePeriod(signal);
+  const period = await resolvePeriod(TRAFFIC_EPOCH_IDS, signal);
   if (period.reported_epoch_count === 0) throw new Error(format.NO_DATA_TEXT);
+  if (seriesPanel.hasSelection(getSelection())) {
+    keepPeriod(TRAFFIC_EPOCH_IDS, period);
+    seriesPanel.amendSelection(getSelection());
+  }
   const range = {
     first_epoch: period.first_epoch + period.pre_deployment_epoch_count,
     epoch_count: period.epoch_count - period.pre_deployment_epoch_count

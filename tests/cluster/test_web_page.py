@@ -469,6 +469,25 @@ def test_second_link_and_update_keep_the_linked_epochs(cluster, page, open_view,
     assert f"first_epoch={cluster.first_epoch}" in page.browser.current_url
 
 
+def test_link_with_two_periods_keeps_that_of_its_view(cluster, page, open_view, period):
+    bill_epochs = {"bill_first_epoch": cluster.first_epoch, "bill_epoch_count": 2}
+    search_epochs = {"first_epoch": cluster.first_epoch, "epoch_count": 1}
+    open_view(view="billing", to="", **bill_epochs, **search_epochs, **{"from": ""})
+    for label in ("Search", "Billing"):
+        page.click_element("#views a", label)
+        page.wait_until_loaded()
+    page.click_element("#period button")
+    page.wait_until_loaded()
+    assert page.get_text("#bills").startswith(f"{period['from']} to {period['to']}")
+
+
+def test_link_to_a_relative_period_has_the_same_traffic(cluster, page, open_view, period):
+    open_view(view="traffic")
+    fragment = dict(parse_qsl(page.browser.current_url.partition("#")[2]))
+    open_view(**fragment | {"from": "5m", "to": ""})
+    page.wait_for_text("#links", f"{period['from']} to {period['to']}")
+
+
 def search_list(page, path, address):
     path.parent.mkdir(exist_ok=True)
     path.write_text(address + "\n")
