@@ -13,3 +13,4 @@ it starts with the address, is in a later column, or is below the header.
 
 **Cost:** A commented-out row needs a space after `#` in a table without a header too, if its addresses are not in the first column. A line such as
 `deny HOST;` at the top of a plain list is still a title, because it has the form of `Export of HOST`.
+Refusing both would refuse valid lists ([bug 1005](bug-1005-address-list-titles-refused.md)). `OmitsNoRuleAboveAPlainList` shows it as an expected failure.
