@@ -9,4 +9,7 @@ records exist, and a closed bill cannot get them. But the error only said to wai
 
 **Test.** `StoppedRouterClosingTest.NamesTheRemedyForARouterThatWasRetiredWithoutADrain` failed before the fix.
 
+The reviewer of the billing fixes (a model) showed that the error also blamed a router that was retired as documented, and did not suggest retiring a drained one. Both
+are corrected (`DoesNotBlameARouterThatWasDrainedAndRetired`, not run without that change).
+
 **Cost:** None.

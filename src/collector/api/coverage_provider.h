@@ -33,7 +33,7 @@ struct UndeliveredEpochs {
   uint64_t epoch_count = 0;
   Epoch first_epoch = 0;
   std::vector<std::string> causes;  // Such as "ams (no_manifest)". An empty epoch has none.
-  bool has_retired_router = false;  // Among those of `causes`.
+  bool has_retired_router = false;  // A retired router lacks records of first_epoch.
 };
 
 // Whether a port of the router is registered to a customer in the epoch.

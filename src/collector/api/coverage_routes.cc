@@ -234,11 +234,12 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(
     return find_first_unexpired_epoch(context_, epoch) > epoch;
   };
   UndeliveredEpochs undelivered;
+  const auto is_retired = [&](RouterId router) {
+    return context_.deployment.routers.at(router).retired_epoch.has_value();
+  };
   const auto add_cause = [&](RouterId router, std::string_view reason) {
-    const bool is_retired = context_.deployment.routers.at(router).retired_epoch.has_value();
-    undelivered.has_retired_router |= is_retired;
     undelivered.causes.push_back(
-        fmt::format("{}{} ({})", is_retired ? "retired router " : "",
+        fmt::format("{}{} ({})", is_retired(router) ? "retired router " : "",
                     describe_router(context_.deployment, router).get<std::string>(), reason));
   };
   for (Epoch epoch = range.first + period.count_pre_deployment_epochs(range); epoch <= range.last;
@@ -260,10 +261,17 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(
     undelivered.first_epoch = epoch;
   }
   if (undelivered.epoch_count == 0) return undelivered;
+  const Epoch first = undelivered.first_epoch;
+  undelivered.has_retired_router = std::ranges::any_of(
+      periods_.read_period({first, first}, {}).rank_gaps(), [&](const PeriodGap& gap) {
+        return gap.total.reason() == pb::Gap::NO_MANIFEST && is_retired(gap.total.router()) &&
+               !downtime.is_router_stopped(gap.total.router(), first);
+      });
   // The gaps of `period` include those before the deployment began.
   for (const PeriodGap& gap :
        periods_.read_period({undelivered.first_epoch, range.last}, {}).rank_gaps()) {
-    if (is_delivery_gap(gap.total.reason()) || gap.total.reason() == pb::Gap::FENCED)
+    if (is_delivery_gap(gap.total.reason()) ||
+        (gap.total.reason() == pb::Gap::FENCED && !is_retired(gap.total.router())))
       add_cause(gap.total.router(), get_reason_name(gap.total.reason()));
   }
   return undelivered;

@@ -16,8 +16,8 @@ namespace {
 
 constexpr size_t kMaxListedCauseCount = 10;
 constexpr const char* kIncompletePeriodRemedy =
-    "wait for the routers that `flowstitch status` lists, or pass --allow-incomplete if the "
-    "records are lost";
+    "wait for the routers that `flowstitch status` lists, retire those that are drained and "
+    "stopped for good, or pass --allow-incomplete if the records are lost";
 constexpr const char* kRetiredRouterRemedy =
     "; to get the records in a retired router's spool, undo the retirement and start the router";
 

@@ -197,10 +197,26 @@ TEST_F(StoppedRouterClosingTest, AwaitsNoPortCountsOutsideTheRegistrationsOfADra
 TEST_F(StoppedRouterClosingTest, NamesTheRemedyForARouterThatWasRetiredWithoutADrain) {
   expect_input_error([&] { close_downtime(); },
                      ": b (no_manifest); wait for the routers that "
-                     "`flowstitch status` lists, or pass");
+                     "`flowstitch status` lists, retire those");
   deployment_.routers[1].retired_epoch = kReturnEpoch;
   expect_input_error([&] { close_downtime(); }, "retired router b (no_manifest)");
   expect_input_error([&] { close_downtime(); }, "undo the retirement");
+}
+
+TEST_F(StoppedRouterClosingTest, DoesNotBlameARouterThatWasDrainedAndRetired) {
+  stop_drained_router();
+  deployment_.routers[1].retired_epoch = kReturnEpoch;
+  store.remove_epoch(kStopEpoch + 1);
+  store.write_quorum({{.epoch = kStopEpoch + 1, .kind = ObjectKind::kFence, .sequence = 1}});
+  save_manifest(kStopEpoch + 1, 0);
+  try {
+    close_downtime();
+    ADD_FAILURE() << "the period was closed";
+  } catch (const InputError& error) {
+    const std::string message = error.what();
+    EXPECT_NE(message.find(": c (no_manifest);"), message.npos) << message;
+    EXPECT_EQ(message.find("retired router"), message.npos) << message;
+  }
 }
 
 TEST_F(StoppedRouterClosingTest, RefusesADrainedRouterThatGotRangesAgainBeforeItsFence) {
