@@ -59,25 +59,30 @@ void add_time_range_options(CLI::App& command, TimeRangeOptions& options) {
   }
 }
 
-ApiClient make_api_client(const ClientOptions& options) {
+std::string read_client_token(const ClientOptions& options) {
+  std::string path = options.token_path;
+  if (path.empty()) {
+    const Deployment deployment = load_deployment(options.config_path);
+    path = fmt::format("{}/{}", deployment.get_operator_directory(), kApiTokenFileName);
+  }
+  std::string token = read_file(path, kMaxTokenFileBytes);
+  token.erase(token.find_last_not_of(" \t\r\n") + 1);
+  return token;
+}
+
+ApiClient make_api_client(const ClientOptions& options, const std::string& token) {
   std::vector<Address> addresses;
   for (const std::string& url : options.urls) addresses.push_back(parse_url(url));
-  std::string token_path = options.token_path;
   std::string authority_path = options.authority_path;
-  if (addresses.empty() || token_path.empty() || authority_path.empty()) {
+  if (addresses.empty() || authority_path.empty()) {
     const Deployment deployment = load_deployment(options.config_path);
     if (addresses.empty()) {
       for (const auto& collector : deployment.collectors)
         addresses.push_back(collector.api_address);
     }
-    if (token_path.empty()) {
-      token_path = fmt::format("{}/{}", deployment.get_operator_directory(), kApiTokenFileName);
-    }
     if (authority_path.empty()) authority_path = deployment.get_authority_path();
   }
-  std::string token = read_file(token_path, kMaxTokenFileBytes);
-  token.erase(token.find_last_not_of(" \t\r\n") + 1);
-  return {std::move(addresses), std::move(authority_path), std::move(token)};
+  return {std::move(addresses), std::move(authority_path), token};
 }
 
 void write_standard_output(std::string_view bytes) {

@@ -29,8 +29,12 @@ struct TimeRangeOptions {
 void add_client_options(CLI::App& command, ClientOptions& options);
 void add_time_range_options(CLI::App& command, TimeRangeOptions& options);
 
-// Throws InputError.
-ApiClient make_api_client(const ClientOptions& options);
+// These throw InputError.
+std::string read_client_token(const ClientOptions& options);
+ApiClient make_api_client(const ClientOptions& options, const std::string& token);
+inline ApiClient make_api_client(const ClientOptions& options) {
+  return make_api_client(options, read_client_token(options));
+}
 
 // A ByteSink. Throws Error if the write fails.
 void write_standard_output(std::string_view bytes);

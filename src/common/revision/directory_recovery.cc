@@ -7,6 +7,7 @@
 #include <set>
 
 #include "common/base/error.h"
+#include "common/base/file.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
@@ -86,25 +87,34 @@ void check_node_history(const Deployment& deployment, const Revision& revision) 
   }
 }
 
-// The hosts' tables name routers, so a backup may undo a rename only if it replaces them too.
-void check_renames(const Deployment& deployment, const Revision& revision,
-                   const pb::NodeReports& reports, const FileContents& new_tables) {
+// The hosts' tables name routers. A backup may undo a rename only if it replaces them too, and
+// otherwise replaces them only on request, because its tables may lack an added router.
+void check_tables(const Deployment& deployment, const Revision& revision,
+                  const pb::NodeReports& reports, const FileContents& new_tables) {
   const auto [router, restored] =
       std::ranges::mismatch(revision.get_deployment().routers, deployment.routers, {},
                             &RouterConfig::name, &RouterConfig::name);
-  if (router == revision.get_deployment().routers.end()) return;
+  const bool undoes_rename = router != revision.get_deployment().routers.end();
   const auto index =
       parse_proto<pb::RevisionIndex>(parse_proto<pb::Revision>(reports.revision()).index());
   for (const std::string name : {kInterfacesFileName, kOspfRoutersFileName}) {
-    const bool is_used = name == kInterfacesFileName || index.digests().contains(name);
-    if (!is_used || new_tables.contains(name) ||
-        fs::exists(get_authority_directory(deployment) / name)) {
-      continue;
+    if (new_tables.contains(name)) continue;
+    const fs::path path = get_authority_directory(deployment) / name;
+    const auto digest = index.digests().find(name);
+    const bool is_published = digest != index.digests().end();
+    if (undoes_rename && !fs::exists(path) && (is_published || name == kInterfacesFileName)) {
+      throw InputError(
+          "router '{}' is named '{}' by revision {}, and the new revision has no {} to replace the "
+          "hosts'; copy the shared files back from a host, or publish with that table",
+          restored->name, router->name, revision.get_number(), name);
     }
-    throw InputError(
-        "router '{}' is named '{}' by revision {}, and the new revision has no {} to replace the "
-        "hosts'; copy the shared files back from a host, or publish with that table",
-        restored->name, router->name, revision.get_number(), name);
+    if (!undoes_rename && is_published && fs::exists(path) &&
+        compute_digest(read_file(path)) != digest->second) {
+      throw InputError(
+          "{} differs from that of revision {}; publish with the table that the hosts "
+          "should have, as by --{}",
+          path.string(), revision.get_number(), path.stem().string());
+    }
   }
 }
 
@@ -332,7 +342,7 @@ std::vector<std::string> recover_directory(const Deployment& deployment,
   check_api_token(deployment);
   if (later_revision != nullptr) {
     check_node_history(deployment, *later_revision);
-    check_renames(deployment, *later_revision, reports, new_tables);
+    check_tables(deployment, *later_revision, reports, new_tables);
   }
   for (NodeId node{Role::kRouter, 0}; node.index < deployment.routers.size(); ++node.index) {
     move_renamed_directory(deployment, node);

@@ -740,6 +740,15 @@ TEST_F(OutdatedBackupTest, RenameIsUndoneOnlyWithTheTables) {
   EXPECT_EQ(get_recovery_error(tables), "");
 }
 
+TEST_F(OutdatedBackupTest, OutdatedTableIsPublishedOnlyOnRequest) {
+  write_file(root_ / "backup/authority" / kInterfacesFileName, "former");
+  restore_after_revision({{kInterfacesFileName, "current"}});
+  expect_refusal("interfaces.csv differs from that of revision 2");
+  EXPECT_EQ(get_recovery_error({{kInterfacesFileName, "former"}}), "");
+  write_file(get_authority_directory(source_) / kInterfacesFileName, "current");
+  EXPECT_EQ(get_recovery_error(), "");
+}
+
 TEST_F(OutdatedBackupTest, BackupNeedsNoTablesWithoutARename) {
   restore_after_revision({{kInterfacesFileName, "a"}, {kOspfRoutersFileName, "a"}});
   EXPECT_EQ(get_recovery_error(), "");
