@@ -86,15 +86,19 @@ void EndpointExchange::apply_list(const pb::TunnelEndpointList& list, PacketSour
   for (const pb::Translator& translator : list.translators())
     TranslatedPrefixes().add_prefixes(translator);
   needs_update_ = true;
-  if (list.is_complete()) addresses_.clear();
-  addresses_.insert(received.begin(), received.end());
-  for (const pb::Translator& translator : list.translators()) {
-    translators_[translator.router()] = translator;
-    if (translator.prefixes().empty() && translator.tunnel_peers().empty() &&
-        !translator.raises_ttls()) {
-      translators_.erase(translator.router());
-    }
+  if (list.is_complete()) {
+    addresses_.clear();
+    // A restarted controller has no entry for a router that has stopped raising TTLs.
+    for (auto& [router, translator] : translators_) translator.clear_raises_ttls();
   }
+  addresses_.insert(received.begin(), received.end());
+  for (const pb::Translator& translator : list.translators())
+    translators_[translator.router()] = translator;
+  std::erase_if(translators_, [](const auto& entry) {
+    const pb::Translator& translator = entry.second;
+    return translator.prefixes().empty() && translator.tunnel_peers().empty() &&
+           !translator.raises_ttls();
+  });
   digest_ = list.digest();
   source.set_tunnel_endpoints({addresses_.begin(), addresses_.end()});
   if (!saved_list_path_.empty()) save_list();

@@ -51,6 +51,32 @@ TEST_F(LiveManifestTest, ListsRemovedEndpointsUntilTheEpochEnds) {
   EXPECT_EQ(get_endpoints(1), Addresses{});
 }
 
+// A restarted controller has no entry for a router that reports no translator.
+TEST_F(LiveManifestTest, KeepsRaisedTtlsUntilACompleteListLacksThem) {
+  const auto send_list = [&](int64_t time_ms, bool is_complete, bool raises_ttls) {
+    pb::Assignment assignment;
+    assignment.set_router_incarnation(kIncarnation);
+    pb::TunnelEndpointList& list = *assignment.mutable_tunnel_endpoints();
+    list.set_is_complete(is_complete);
+    if (raises_ttls) {
+      list.add_translators()->set_router(7);
+      list.mutable_translators(0)->set_raises_ttls(true);
+    }
+    router_->handle_message(time_ms * kMillisecondUs, {Role::kController, 0},
+                            make_message(Channel::kControl, assignment));
+  };
+  source_.endpoints = {"aaaa"};
+  send_list(500, true, true);
+  send_list(600, false, false);
+  run_tick(1000);
+  send_list(1000, true, false);
+  run_tick(4000);
+  run_tick(8000);
+  ASSERT_EQ(get_manifest(0).key_changes().translators_size(), 1);
+  EXPECT_TRUE(get_manifest(0).key_changes().translators(0).raises_ttls());
+  EXPECT_EQ(get_manifest(1).key_changes().translators_size(), 0);
+}
+
 TEST_F(LiveManifestTest, AResumedEpochKeepsItsEndpoints) {
   add_and_remove_endpoints();
   start_router(2500, {});
