@@ -13,7 +13,7 @@ The first version also ignored the drops of the host's own TCP segments there, w
 
 Hashing the headers beneath the labels was built first. It passed the tests of segments, but cannot separate equal packets, and was removed.
 
-**Test:** `LiveEvidence.ACopyThat*` (packet socket, mirror and `dup`), `APacketThatOnePortOfAFloodingBridgeDropsIsForwarded` and `ADroppedSegmentWith*`. The batched case of each failed before the fix, that with labels on Debian's kernel
+**Test:** `LiveEvidence.ACopyThat*` (packet socket, mirror and `dup`), `APacketThatOnePortOfAFloodingBridgeDropsIsForwarded` (since replaced, see 1009) and `ADroppedSegmentWith*`. The batched case of each failed before the fix, that with labels on Debian's kernel
 (104 of 160 packets). The `*RefusesIsADiscard` cases check that real drops keep their mark.
 
-**Cost:** One store in each filter. A drop from the head of a queue is never marked now; before, it was if the process had not read the record. Such a packet counts once, as forwarded.
+**Cost:** One store in each filter. This fix missed [1008](bug-1008-dropped-copy-on-two-cpus.md), and removed the marks of real drops, which [1009](bug-1009-unmarked-drops-lower-bill.md) restored as uncertain discards.

@@ -4,8 +4,8 @@
 
 **Cause:** The bridge gave the buffer itself to a port whose queue was full, and a clone to the neighbor. Merge added the certain drop to the owner's record.
 
-**Fix:** That of [979](bug-979-dropped-copy-counts-twice.md): the drop of a cloned buffer beneath the output interface marks nothing.
+**Fix:** That of [979](bug-979-dropped-copy-counts-twice.md): the drop of a cloned buffer beneath the output interface is no certain discard. It marked nothing at first, and is an uncertain discard since [1009](bug-1009-unmarked-drops-lower-bill.md).
 
-**Test:** `LiveEvidence.APacketThatOnePortOfAFloodingBridgeDropsIsForwarded`, which failed before the fix. The original script passes.
+**Test:** `LiveEvidence.APacketThatOnePortOfAFloodingBridgeDropsIsNoCertainDiscard`. Its predecessor, which expected no mark, failed before the fix. The original script passes.
 
-**Cost:** A flooded packet that every port drops counts as forwarded.
+**Cost:** An uncertain discard can lower the flow's row, as in 0.5.0.

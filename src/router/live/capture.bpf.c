@@ -125,6 +125,7 @@ static __always_inline void capture_arrival(struct __sk_buff* packet, __u64 offs
   if (!find_ring(&ring)) return;
   const __u32 frame_count = count_frames(ring, packet);
   const __u32 tag = ring.state->latest_tag = compute_buffer_tag(packet);
+  ring.state->latest_event = kArrivalEvent;
   struct PendingArrival* arrival = find_pending_arrival(ring, tag);
   const int was_waiting = arrival->buffer_tag == tag && arrival->state == kArrivalIsWaiting;
   arrival->buffer_tag = tag;
@@ -282,6 +283,7 @@ static __always_inline void capture_departure(struct __sk_buff* packet, __u64 of
   struct Ring ring;
   if (IS_UNLIKELY(!is_ip_or_mpls(protocol)) || !find_ring(&ring)) return;
   const __u32 tag = ring.state->latest_tag = compute_buffer_tag(packet);
+  ring.state->latest_event = packet->gso_size != 0 ? kAggregateDepartureEvent : kDepartureEvent;
   __u32 flags = kRecordIsDeparture;
   if (is_ethernet) flags |= classify_next_hop(ring, packet);
   if (IS_UNLIKELY(!may_be_forwarded(packet, protocol, offset))) {
@@ -334,52 +336,64 @@ static __always_inline int is_transmission_failure(const struct net_device* devi
          (device->state & (kLinkIsStarted | kLinkHasNoCarrier)) != kLinkIsStarted;
 }
 
+// Unless `needs_hash` is set, the length suffices for a packet without a Signature::hash.
 static __always_inline int has_departure_signature(struct Ring ring, const struct sk_buff* buffer,
-                                                   __u64 signature) {
+                                                   __u64 signature, int needs_hash) {
   if ((__u32)signature != buffer->len) return 0;
   if (buffer->protocol != bpf_htons(ETH_P_IP) && buffer->protocol != bpf_htons(ETH_P_IPV6))
-    return 1;
+    return !needs_hash;
   __u8* header = ring.state->dropped_header;
   bpf_probe_read_kernel(header, kMaxSignedHeaderBytes, buffer->head + buffer->network_header);
   const __u64 hash =
       compute_signature((struct LinearBytes){header, header + kMaxSignedHeaderBytes}).hash;
-  return hash == 0 || sign_departure(hash, buffer->len) == signature;
+  return hash == 0 ? !needs_hash : sign_departure(hash, buffer->len) == signature;
 }
 
 // Segments, and copies for a packet socket or a mirror, pass no filter. They reuse the buffers of
-// packets that have left, and can equal those in every field. A queue refuses a packet before the
-// next one passes a filter. Beneath the output, such as on a port of a flooding bridge, a clone of
-// the packet may have left.
-static __always_inline int is_refused_departure(struct Ring ring,
-                                                const struct PendingArrival* departure,
-                                                const struct sk_buff* buffer) {
-  if (departure->buffer_tag != ring.state->latest_tag) return 0;
+// packets that have left, and can equal those in every field. So a drop is certain only for the
+// CPU's latest packet. Beneath the output, such as on a port of a flooding bridge, a clone of that
+// packet may have left. Returns the record's new output, or kNoOutput to keep the record.
+static __always_inline int classify_departure_drop(struct Ring ring,
+                                                   const struct PendingArrival* departure,
+                                                   const struct sk_buff* buffer) {
+  // Only the copy for a packet socket has this type.
+  if (BPF_CORE_READ_BITFIELD_PROBED(buffer, pkt_type) == PACKET_OUTGOING) return kNoOutput;
   const struct net_device* device = buffer->dev;
+  const __u32 event = ring.state->latest_event;
+  const int is_latest = departure->buffer_tag == ring.state->latest_tag;
+  const int is_on_output = device->ifindex == departure->word >> departure->output_shift;
+  const int may_be_beneath_output = device->upper_level > 1 && event != kArrivalEvent;
+  const int may_be_segment = !is_latest && event == kAggregateDepartureEvent;
+  if ((!is_on_output && !may_be_beneath_output) ||
+      !has_departure_signature(ring, buffer, departure->signature, may_be_segment)) {
+    return kNoOutput;
+  }
   // TCP clones the host's own packets too.
   const int may_have_copy =
       departure->input_index != 0 && BPF_CORE_READ_BITFIELD_PROBED(buffer, cloned);
-  return device->ifindex == departure->word >> departure->output_shift ||
-         (device->upper_level > 1 && !may_have_copy);
+  if (!is_on_output && may_have_copy) return kDroppedCloneOutput;
+  return is_latest ? kDroppedOutput : kPossiblyDroppedOutput;
 }
 
-static __always_inline int is_arrival_dropped(struct Ring ring,
-                                              const struct PendingArrival* arrival,
-                                              const struct sk_buff* buffer, __u32 reason) {
+// Returns the record's new output, or kNoOutput to keep the record.
+static __always_inline int classify_drop(struct Ring ring, const struct PendingArrival* arrival,
+                                         const struct sk_buff* buffer, __u32 reason) {
   const struct net_device* device = buffer->dev;
   if (arrival->input_index != buffer->skb_iif ||
       device->nd_net.net->net_cookie != kSettings.namespace_cookie) {
-    return 0;
+    return kNoOutput;
   }
   if (arrival->state == kArrivalHasLeft) {
-    return is_transmission_failure(device, reason) && is_refused_departure(ring, arrival, buffer) &&
-           has_departure_signature(ring, buffer, arrival->signature);
+    if (!is_transmission_failure(device, reason)) return kNoOutput;
+    return classify_departure_drop(ring, arrival, buffer);
   }
   // A packet that has reached its output interface may have a departure record on another CPU.
-  if (device->ifindex != buffer->skb_iif) return 0;
+  if (device->ifindex != buffer->skb_iif) return kNoOutput;
   // A packet that a departure record follows may have left as a copy.
   const __u32 age = (__u32)ring.state->write_position - arrival->position;
-  return arrival->state == kArrivalIsWaiting &&
-         ring.state->write_position - ring.state->departure_position >= age;
+  const int is_dropped = arrival->state == kArrivalIsWaiting &&
+                         ring.state->write_position - ring.state->departure_position >= age;
+  return is_dropped ? kDroppedOutput : kNoOutput;
 }
 
 // Runs for each packet that the host drops, in any namespace. A veth passes the same sk_buff to its
@@ -396,7 +410,8 @@ int capture_drop(const __u64* arguments) {
   asm volatile("" ::: "memory");
   struct PendingArrival arrival = *(struct PendingArrival*)entry;
   asm volatile("" ::: "memory");
-  if (entry->buffer_tag == tag && is_arrival_dropped(ring, &arrival, buffer, arguments[2]))
-    set_output(ring, &arrival, kDroppedOutput);
+  if (entry->buffer_tag != tag) return 0;
+  const int output_index = classify_drop(ring, &arrival, buffer, arguments[2]);
+  if (output_index != kNoOutput) set_output(ring, &arrival, output_index);
   return 0;
 }

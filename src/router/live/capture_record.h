@@ -30,6 +30,9 @@ enum {
   kClaimedOutput = -1,   // The process has read kNoOutput, so a departure needs its own record.
   kDroppedOutput = -2,   // The kernel has dropped the packet. Other discards keep kNoOutput.
   kRepeatedOutput = -3,  // The packet has another arrival, on an interface above this one.
+  kPossiblyDroppedOutput = -4,  // The kernel has dropped the packet, or an equal one in its buffer.
+  kDroppedCloneOutput =
+      -5,  // A queue beneath the output has dropped it, but a clone may have left.
 };
 
 // The time of the following records. At a high packet rate it may be one timer tick too early.
@@ -114,6 +117,13 @@ struct PendingArrival {
   __u8 state;
 };
 
+// Values of CaptureRingState::latest_event.
+enum {
+  kArrivalEvent = 0,
+  kDepartureEvent = 1,
+  kAggregateDepartureEvent = 2,
+};
+
 // The state of one CPU's ring. A position counts bytes and never wraps. An offset is a position
 // modulo the ring's size.
 struct CaptureRingState {
@@ -126,6 +136,7 @@ struct CaptureRingState {
   __u32 remaining_time_uses;
   __u32 write_offset;
   __u32 latest_tag;  // The buffer tag of the packet that has last passed a filter.
+  __u32 latest_event;
   __u64 drop_count;
   __u64 lost_departure_count;
   // Scratch space of the drop program, because the stack allows no unaligned access.

@@ -20,7 +20,7 @@ struct CapturedPacket {
   int64_t time_us = 0;
   InterfaceRole input;
   int input_index = 0;
-  int output_index = 0;  // Only for a departure. It is kDroppedOutput if the queue refused it.
+  int output_index = 0;  // Only for a departure. It is negative if a queue has dropped it.
   uint32_t buffer_tag = 0;
   uint32_t cpu = 0;
   bool is_for_other_host = false;

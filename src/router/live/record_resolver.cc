@@ -14,6 +14,14 @@
 namespace flowstitch::router {
 namespace {
 
+bool is_uncertain_drop_mark(int output_index) {
+  return output_index == kPossiblyDroppedOutput || output_index == kDroppedCloneOutput;
+}
+
+bool is_drop_mark(int output_index) {
+  return output_index == kDroppedOutput || is_uncertain_drop_mark(output_index);
+}
+
 void set_ip_ttl(CapturedPacket& packet, uint8_t ttl) {
   const std::span<uint8_t> header = packet.get_ip_bytes();
   header[kIpLayouts[header[0]].ttl_offset] = ttl;
@@ -70,7 +78,8 @@ void RecordResolver::add_arrival(CapturedPacket& received, int output_index) {
     return links_.add_departure(received, output.neighbor);
   }
   if (output_index == kClaimedOutput) return matcher_.add_arrival(received);
-  if (output_index == kDroppedOutput) return queue_discarded(true, received);
+  if (is_uncertain_drop_mark(output_index)) add_uncertain_discard(received);
+  if (is_drop_mark(output_index)) return queue_discarded(true, received);
   if (!check_interfaces(received, output_index)) return;
   links_.add_arrival(received);
   links_.add_departure(received, output.neighbor);
@@ -112,7 +121,8 @@ bool RecordResolver::try_match_departure(const CaptureRecord& record, int output
 }
 
 void RecordResolver::queue_forwarded(const CapturedPacket& received, const CapturedPacket& sent) {
-  const bool is_dropped = sent.output_index == kDroppedOutput;
+  const bool is_dropped = is_drop_mark(sent.output_index);
+  const bool may_have_left = sent.output_index == kDroppedCloneOutput;
   if (!check_interfaces(received, is_dropped ? received.input_index : sent.output_index)) return;
   links_.add_arrival(received);
   InterfaceRole output = is_dropped ? InterfaceRole{InterfaceRole::Kind::kCaptured, kDiscardHop}
@@ -137,7 +147,8 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
     }
   }
   // The other fragments or segments of the packet may have left.
-  if (is_dropped && (before.is_fragment || before.ip_size != after.ip_size))
+  if (is_uncertain_drop_mark(sent.output_index) ||
+      (is_dropped && (before.is_fragment || before.ip_size != after.ip_size)))
     add_uncertain_discard(recorded);
   const bool has_new_key = !uses_sent_key && before.key != after.key;
   // Reassembly has moved bytes of later fragments, which the ingress has recorded, into the first.
@@ -152,7 +163,8 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
   // The other segments or fragments of a dropped departure may have left, and have this key.
   const bool has_other_parts =
       after.is_fragment ? !has_ports(after.key.protocol) : after.ip_size < before.ip_size;
-  const bool may_be_seen_again = is_router(output.neighbor) || (is_dropped && has_other_parts) ||
+  const bool may_be_seen_again = is_router(output.neighbor) || may_have_left ||
+                                 (is_dropped && has_other_parts) ||
                                  monitor_.find_tunnel_kind(sent.output_index) != TunnelKind::kNone;
   if (is_router(output.neighbor)) {
     if (has_new_key && !is_outer) translated_prefixes_.add_translation(before.key, after.key);
@@ -219,7 +231,7 @@ void RecordResolver::queue_unmatched(const CapturedPacket& sent,
   const int64_t time_us = sent.time_us;
   const bool was_discarded = discard.is_known;
   if (sent.input_index == 0 && !was_discarded) return;  // This host has sent it.
-  if (sent.output_index == kDroppedOutput) return;
+  if (is_drop_mark(sent.output_index)) return;
   // A VRF replaces the input interface of a packet. A flowtable takes tagged packets from the
   // parent of a VLAN interface, where they have no arrival.
   const bool had_arrival = was_discarded || sent.input.kind == InterfaceRole::Kind::kVrf ||

@@ -1,4 +1,5 @@
 // What the live source states about discards, TTLs and bypasses, on which merge and reports rely.
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -123,6 +124,15 @@ TEST_P(LiveEvidence, ACopyThatAFullPacketSocketDropsMarksNoPacket) {
   expect_no_mark_from_dropped_copies();
 }
 
+// The shaper's timer sends the packets, so the copies reuse the buffers of any earlier ones.
+TEST_P(LiveEvidence, ACopyThatAFullPacketSocketDropsBehindAShaperMarksNoPacket) {
+  const FileDescriptor monitor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, htons(ETH_P_ALL)));
+  const int buffer_size = 0;
+  ASSERT_EQ(setsockopt(monitor.get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof(buffer_size)), 0);
+  run_shell("tc qdisc add dev out0 root tbf rate 16mbit burst 200 limit 1000000");
+  expect_no_mark_from_dropped_copies();
+}
+
 TEST_P(LiveEvidence, ACopyThatAMirrorPortDropsMarksNoPacket) {
   add_congested_monitor();
   run_ip("link add peer3 link peer1 type macvlan");
@@ -143,13 +153,51 @@ TEST_P(LiveEvidence, ACopyThatTheFirewallMakesForACongestedPortMarksNoPacket) {
 }
 
 // The bridge floods each packet. It gives the buffer itself to one port, and copies to the others.
-TEST_P(LiveEvidence, APacketThatOnePortOfAFloodingBridgeDropsIsForwarded) {
+TEST_P(LiveEvidence, APacketThatOnePortOfAFloodingBridgeDropsIsNoCertainDiscard) {
+  capture_timing_.epoch_us = 2 * read_clock_us();
   add_congested_monitor();
   run_ip(
       "link del out0\nlink add out0 type bridge\nlink set peer1 master out0\n"
       "link add peer3 up master out0 type veth peer name peer0");
   route_to_output("out0");
-  expect_no_mark_from_dropped_copies();
+  open_source();
+  send_on_one_cpu(std::vector(200, build_packet(key_, 100)));
+  RecordTraffic records = read_records();
+  const uint64_t discard_count = records[{key_, pack_hops(kNoRouter, kDiscardHop)}].first;
+  const uint64_t forwarded_count = records[{key_, pack_hops(kNoRouter, kNeighbor)}].first;
+  EXPECT_EQ(discard_count + forwarded_count, 200);
+  EXPECT_EQ(source_->take_uncertain_discards(0).size(), discard_count == 0 ? 0 : 1);
+}
+
+// The packet socket holds a clone of each packet.
+TEST_P(LiveEvidence, ACloneThatTheQueueBeneathItsOutputRefusesIsAnUncertainDiscard) {
+  capture_timing_.epoch_us = 2 * read_clock_us();
+  add_congested_monitor();
+  run_ip(
+      "link del out0\nlink add out0 up link peer1 type macvlan\nroute add 2001::2 dev out0\n"
+      "neighbor add 2001::2 lladdr 02:00:00:00:00:09 dev out0");
+  const FileDescriptor monitor(socket(AF_PACKET, SOCK_RAW | SOCK_CLOEXEC, htons(ETH_P_ALL)));
+  open_source();
+  // Only the first packet has a compact record.
+  send_on_one_cpu({build_packet(key_, 100), add_destination_options(build_packet(key_, 100), 8)});
+  EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {2, 208}}}));
+  EXPECT_EQ(source_->take_uncertain_discards(0), std::vector{compute_discard_bucket(key_)});
+}
+
+// The shaper sends at most one packet. The last packet stays in its queue. A collision of two
+// buffer tags loses a mark.
+TEST_P(LiveEvidence, APacketThatTheQueueDropsFromItsHeadIsAnUncertainDiscard) {
+  use_ipv4();
+  capture_timing_.epoch_us = 2 * read_clock_us();
+  run_shell(
+      "tc qdisc add dev out0 root handle 1: tbf rate 8bit burst 200 limit 200 && "
+      "tc qdisc add dev out0 parent 1: pfifo_head_drop limit 1");
+  open_source();
+  send_on_one_cpu(std::vector(10, build_packet(key_, 100)));
+  const uint64_t discard_count = read_records()[{key_, pack_hops(kNoRouter, kDiscardHop)}].first;
+  EXPECT_GE(discard_count, 1);
+  EXPECT_LE(discard_count, 9);
+  EXPECT_EQ(source_->take_uncertain_discards(0), std::vector{compute_discard_bucket(key_)});
 }
 
 TEST_P(LiveEvidence, APacketThatTheQueueBeneathItsOutputRefusesIsADiscard) {
@@ -160,6 +208,22 @@ TEST_P(LiveEvidence, APacketThatTheQueueBeneathItsOutputRefusesIsADiscard) {
   open_source();
   send_on_one_cpu({build_packet(key_, 100)});
   EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}}));
+}
+
+// Expected to fail: the redirection gives the ifb another buffer, which has passed no filter.
+TEST_P(LiveEvidence, APacketThatTheQueueOfAnEgressIfbRefusesIsADiscard) {
+  if (!try_shell("ip link add peer1 up type ifb")) GTEST_SKIP() << "the kernel has no ifb";
+  run_shell(
+      "tc qdisc add dev peer1 root pfifo limit 0 && tc qdisc add dev out0 clsact && "
+      "tc filter add dev out0 egress prio 5 u32 match u32 0 0 action mirred egress redirect dev "
+      "peer1");
+  open_source();
+  send_on_one_cpu({build_packet(key_, 100)});
+  RecordTraffic records = read_records();
+  const uint64_t discard_count = records[{key_, pack_hops(kNoRouter, kDiscardHop)}].first;
+  const uint64_t forwarded_count = records[{key_, pack_hops(kNoRouter, kNeighbor)}].first;
+  EXPECT_EQ(discard_count + forwarded_count, 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(discard_count, 1), "discard_count");
 }
 
 // TCP keeps each segment that it sends, so the queue drops a clone.
