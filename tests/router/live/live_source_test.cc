@@ -40,6 +40,8 @@ TEST_P(LiveSource, CountsTheSegmentsOfAUdpAggregate) {
 
 // The host encapsulates an aggregate, and a veth returns it whole to the captured interface in1.
 TEST_P(LiveSource, EverySegmentInATunnelRepeatsAllHeaders) {
+  // The tunnel would also carry its own neighbor solicitation, at a random time.
+  add_chain("own_icmp", "type filter hook output priority 0; meta l4proto ipv6-icmp drop");
   run_ip(
       "link set in0 down\nlink set in0 name peer1 up\n"
       "link add in1 address 02:00:00:00:00:04 type veth peer name peer2\n"
