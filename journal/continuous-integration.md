@@ -35,3 +35,8 @@ We ran the whole pytest suite repeatedly, each copy in its own namespaces and on
 | The testbed aborted on that full disk. | The destructor of `fmt::ostream` throws. | The dump uses `fmt::buffered_file`. |
 | A browser test read "Loading…" after it had waited for that text to disappear. | WebDriver can apparently return before the page's modules have run. After we had fixed only that wait, another test found the sign-in form still hidden. | Opening a page waits for its scripts. Ten runs of the browser tests then passed. |
 | Seven live tests found all records at the ingress. | etcd's first election took 3 s, so the first plan followed the idle routers' reports instead of the demands. | Routers start after the first version. |
+
+## A test that depended on the planner's time limit
+
+`test_states_what_the_worst_path_costs_and_what_overlap_recovers` failed once, beside a build. Its limit of 2 s of wall time ended the solve with overlap early. The solves
+converge in about 4 s, so the limit is now 60 s. The assertions are unchanged.

@@ -136,7 +136,8 @@ def test_plan_for_a_generated_network_is_valid(tmp_path, family, budget, has_ful
 
 def test_states_what_the_worst_path_costs_and_what_overlap_recovers(tmp_path):
     generate_scenario(tmp_path, "--family=rings", "--budget=1200", routers=40, flows=36000)
-    inputs = [tmp_path / "links.csv", "--demands", tmp_path / "demands.csv", "--time-limit=2"]
+    # The solves converge in seconds. A limit that ended them would make the result depend on load.
+    inputs = [tmp_path / "links.csv", "--demands", tmp_path / "demands.csv", "--time-limit=60"]
     plan, summary = compute_plan(tmp_path, *inputs, "--budget=1200")
     alternatives = plan["alternatives"]
     assert alternatives["total_coverage_with_cap_0"] > plan["total_coverage"]
