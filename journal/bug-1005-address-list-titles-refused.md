@@ -12,3 +12,6 @@ punctuation, as in `1,HOST: bot`, now marks an invalid first entry too.
 `RefusesAnInvalidEntryAboveTheFirstValidOne`. All three failed before the fix.
 
 **Cost:** None.
+
+A second reviewer (a model) showed that this fix took a row without an address, such as `a,unknown`, for the header, and then dropped a `#N/A` row above it.
+`RowWithoutAnAddressDoesNotHideTheMarkedRowAboveIt` failed before that was corrected.

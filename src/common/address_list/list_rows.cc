@@ -227,7 +227,10 @@ class TextRowReader {
         std::ranges::transform(fields, std::back_inserter(names_), normalize_name);
         header_ = preamble_.back();
       }
-      if (is_address_name) return;
+      if (is_address_name) {
+        header_ = preamble_.back();  // A row below it that has no address is no header.
+        return;
+      }
     }
   }
 

@@ -60,6 +60,12 @@ TEST(AddressListTest, RefusesAMarkedRowWhateverTheHeaderIs) {
   }
 }
 
+TEST(AddressListTest, RowWithoutAnAddressDoesNotHideTheMarkedRowAboveIt) {
+  for (const std::string cell : {"#N/A", "#4711"}) {
+    EXPECT_NE(read_list("name,ip\n" + cell + ",192.0.2.1\na,unknown\nb,192.0.2.3\n"), "192.0.2.3");
+  }
+}
+
 TEST(AddressListTest, RefusesAnInvalidEntryAboveTheFirstValidOne) {
   for (const char* text :
        {"ip,note\n\"192.0.2.1, 192.0.2.2\",x\n192.0.2.3,y\n", "ip\ndeny 192.0.2.1;\n192.0.2.3\n",
