@@ -368,10 +368,8 @@ static __always_inline int classify_departure_drop(struct Ring ring,
       !has_departure_signature(ring, buffer, departure->signature, may_be_segment)) {
     return kNoOutput;
   }
-  // TCP clones the host's own packets too.
-  const int may_have_copy =
-      departure->input_index != 0 && BPF_CORE_READ_BITFIELD_PROBED(buffer, cloned);
-  if (!is_on_output && may_have_copy) return kDroppedCloneOutput;
+  // A write to a clone clears sk_buff.cloned, so any forwarded packet may have one.
+  if (!is_on_output && departure->input_index != 0) return kDroppedCloneOutput;
   return is_latest ? kDroppedOutput : kPossiblyDroppedOutput;
 }
 

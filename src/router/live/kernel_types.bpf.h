@@ -76,7 +76,6 @@ struct sk_buff {
   __u16 transport_header;
   __u16 csum_start;
   __u8 active_extensions;
-  __u8 cloned : 1;
   __u8 pkt_type : 3;
   __u8 ip_summed : 2;
   __u8 vlan_present : 1;  // Up to Linux 6.1.

@@ -200,7 +200,9 @@ TEST_P(LiveEvidence, APacketThatTheQueueDropsFromItsHeadIsAnUncertainDiscard) {
   EXPECT_EQ(source_->take_uncertain_discards(0), std::vector{compute_discard_bucket(key_)});
 }
 
+// A copy may have left on another port, and no field of the buffer excludes that.
 TEST_P(LiveEvidence, APacketThatTheQueueBeneathItsOutputRefusesIsADiscard) {
+  capture_timing_.epoch_us = 2 * read_clock_us();
   add_congested_monitor();
   run_ip(
       "link del out0\nlink add out0 up link peer1 type macvlan\nroute add 2001::2 dev out0\n"
@@ -208,6 +210,7 @@ TEST_P(LiveEvidence, APacketThatTheQueueBeneathItsOutputRefusesIsADiscard) {
   open_source();
   send_on_one_cpu({build_packet(key_, 100)});
   EXPECT_EQ(read_records(), (RecordTraffic{{{key_, pack_hops(kNoRouter, kDiscardHop)}, {1, 100}}}));
+  EXPECT_EQ(source_->take_uncertain_discards(0), std::vector{compute_discard_bucket(key_)});
 }
 
 // Expected to fail: the redirection gives the ifb another buffer, which has passed no filter.
