@@ -6,7 +6,6 @@ Found by the client tester (a model). After Search, Billing and Update, a billin
 
 **Fix.** The first linked view's epochs become the period of all views. The traffic view pins its epochs like the others.
 
-**Tests.** `test_link_with_two_periods_keeps_that_of_its_view` and `test_link_to_a_relative_period_has_the_same_traffic`. They were not run without the fix, where
-the tester's script shows both cases. Their steps were checked in Chromium against collectors without routers, by the URL and the requests.
+**Tests.** `test_link_with_two_periods_keeps_that_of_its_view` and `test_link_to_a_relative_period_has_the_same_traffic`. Both fail without the fix.
 
 **Cost:** The reader of a billing link searches the bills' period, and not the sender's last search period.

@@ -19,3 +19,6 @@ with the socket (the rest is unproven), and 1,180,000 and 1,200,000 with the hea
 
 **Still open:** The drops of a shaper on an egress `ifb` have no mark, because the redirection clones the packet into a buffer that has passed no filter (`APacketThatTheQueueOfAnEgressIfbRefusesIsADiscard`, expected to fail).
 The reviewer measured the same before the fix of 979. No fix was attempted.
+
+**Review:** A reviewer (a model) found `APacketThatOnePortOfAFloodingBridgeDropsIsNoCertainDiscard` less strict than the test that it replaces, which allowed no discard at all.
+That test was right for its scenario, but the router cannot tell that from a real drop. The weaker test stays, and the README lists the effect under 417.

@@ -15,3 +15,5 @@ The next process needs the third replica for those that it retains and that have
 **Cost:** Getting deleted epochs back needs both peers.
 
 Since the fix of [bug 17](bug-17-size-limit-deletes-second-copy.md), the original script ends with a timeout. It waits for a size limit to delete one of an epoch's two copies, which no longer happens.
+
+**Review:** The operator tester (a model) confirmed by reading that the script no longer applies, and that the test is as strict.

@@ -33,3 +33,5 @@ period. It adds that network's flows, but counts none twice. `DirectoryIdentityT
 
 **Rejected on paper:** Hashing stored flows with this deployment's `shard_seed` reveals nothing with one shard. Comparing hash key ids or router
 counts would refuse a deployment's own directory after a rotation or an added router.
+
+**Review:** The operator tester (a model) confirmed by reading that the script no longer applies, and that the tests are as strict for its trigger.

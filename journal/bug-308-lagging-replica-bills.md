@@ -31,3 +31,5 @@ backdates a second customer into that closed period, which gets no bill. By read
 registration; the script does not print its status.
 
 `TotalsTest.AReplicaThatDeletedThePeriodsFlowsDoesNotCloseItAfterBackdating` has that script's case. It was written after the fix, and not run without it.
+
+**Review:** The operator tester (a model) confirmed by reading that the script's control no longer applies. It found no test of a closing on a replica that had itself deleted the epochs; one was added.

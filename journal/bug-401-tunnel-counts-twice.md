@@ -20,3 +20,5 @@ exactly the 400,000 sent bytes. The script is therefore wrong when it compares a
 
 **Cost:** A manifest grows by 6 or 18 bytes for each address of each router with a tunnel. Manifests of
 0.5.0 stay as they are.
+
+**Review:** The capture tester (a model) reproduced the 134 bytes as one real ICMP error. It found the tests less strict than the script: none takes a real tunnel down, or kills its router, and then checks rows.

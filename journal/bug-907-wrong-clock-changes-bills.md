@@ -13,3 +13,5 @@ Test: `ClockCheckTest`. Both cases failed with the check disabled. The original 
 Cost: one request to a peer per such change. While one replica is down and the clocks of the other two differ, neither accepts such a change.
 
 `WithdrawsAndClosesOnlyIfAPeerHasTheSameTime` was added after a review, and not run without the check.
+
+**Review:** The operator tester (a model) confirmed by reading that the script no longer applies. It found the tests weaker; a withdrawal and a closing were added. The client's failover from such a collector has no test.

@@ -7,3 +7,5 @@
 - **Test:** `OutdatedBackupTest.BackupDoesNotUndoAPastRetirement`, which failed without the check, and `BackupDoesNotUndoAPastReturn`.
 
 **Cost:** After such a restore, the operator must copy the shared files back first, as after adding a router. If the collectors were restored from before the retirement too, no revision shows it.
+
+**Review:** The operator tester (a model) confirmed by reading that the script no longer applies, and that the test is as strict for its trigger.
