@@ -510,6 +510,9 @@ All runs were on one 32-core VM.
 | `e7027b7` | `suvara-realistic` with seed 836771 and 21 added events: faults on every role, a site's failure, wipes, torn indexes, two revocations and a revision | Passed, with 22,473 requests and one flow in ten checked. The worst epoch missed 0.61% of its flows, and reports took at most 2.9 s. It had no dump and no export. |
 | `e7027b7` | `run_fault_scenarios.py` with the external checker | The oracle passed all 30. The checker **failed** seeds 6, 13, 14 and 27, as with 0.5.0: one to four paths that were used only during convergence had no estimate, which is bug 22. |
 | `e7027b7` | Another tester's recorder and checker, ten profiles of 200 s on two shards | Nine passed. In `long-outages`, reports counted too few records, because a shard that had lacked a quorum saved a fenced router's batches. That is bug 108; the rows were right. |
+| `80b620e` | `simulate`, 360 seeds of each of the five profiles | All passed. |
+| `8b4505f` | The 21 runs under [Commands](#commands) | 20 passed, with `bytes=1`. The upgrade from 0.5.0 **failed** `final_rows`, `final_bills` and `exported_rows`, which require equal rows before and after it. In the flow that we traced, the fix of bug 980 added a delivered packet that 0.5.0 had left out, and the row stayed below the truth. The other checks passed. The check is unchanged, and was not run again. |
+| `8b4505f` | The testers' 244 scripts | 227 passed. Those of the open bugs 11, 22, 219, 414, 610, 940 and 941 show them. Those of 205, 207, 401, 907 (two), 971, 990, 999, 1001 and 1006 no longer apply or are too strict; each bug's file says why. |
 
 ## Mistakes in the check itself
 
