@@ -11,6 +11,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)  # The scripts compile each directory as one translation unit.
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+# With relative paths in the objects, checkouts in different directories share the compiler cache.
+add_compile_options(-ffile-prefix-map=${PROJECT_SOURCE_DIR}/=)
+set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} ccache)
 add_link_options(-fuse-ld=mold -Wl,--as-needed)
 if(FLOWSTITCH_SANITIZERS)
   add_compile_options(-O1 -g1 -fsanitize=${FLOWSTITCH_SANITIZERS} -fno-sanitize-recover=all)
