@@ -504,7 +504,7 @@ All runs were on one 32-core VM.
 | Commit | Command | Result |
 |---|---|---|
 | `63505d0` | The 21 runs under [Commands](#commands), with the upgrade from 0.5.0 | 19 passed. `site` and `indexes` **failed** `measured_flows`, which is bug 973. |
-| `f0ba016` | The same | 20 passed. `retention` with `bytes=1` **failed** `statuses`: one of 1,788 requests, for `/v1/versions`, got status 503 after the recovery, because that replica's size limit had deleted the period. That is [bug 975](bug-975-equal-limits-refuse-reads.md). |
+| `f0ba016` | The same | 20 passed. `retention` with `bytes=1` **failed** `statuses`: one of 1,788 requests, for `/v1/versions`, got status 503 after the recovery, because that replica's size limit had deleted the period. That is [bug 975](bugs/975-equal-limits-refuse-reads.md). |
 | `f0ba016` | `simulate`, 360 seeds of each of the five profiles | Three `clock-steps` seeds **failed**. In 1006, 1019 and 2057, `check_expired_epochs` takes epoch 0, which is permanent and now holds a shard's announcement, for a hidden one. They pass since it stops at `kFirstTimedEpoch`. The core tester (a model) read that change, and found the old check wrong and the new one as strict. |
 | `cc4ea24`, unoptimized | A tester's own recorder and checker, seven runs of 200 s | Four passed. One expected status 0 from a router that stopped with a full disk, one compared a version that had expired, and one met [a defect of libfaketime](unexplained-observations.md#a-collector-that-ignored-sigterm-after-a-clock-step). |
 | `e7027b7` | `suvara-realistic` with seed 836771 and 21 added events: faults on every role, a site's failure, wipes, torn indexes, two revocations and a revision | Passed, with 22,473 requests and one flow in ten checked. The worst epoch missed 0.61% of its flows, and reports took at most 2.9 s. It had no dump and no export. |

@@ -87,7 +87,7 @@ so a free report would have missed the target too. Parsing the manifests for `ke
 Three things were not measured:
 
 - The first answer, which cannot precede its report. Worker 0 had not written its summary four minutes after the replay, when it was stopped.
-- The sampled oracle's verdict, for the same reason. [Bug 30](bug-30-worker-without-summary.md) has the likely cause.
+- The sampled oracle's verdict, for the same reason. [Bug 30](bugs/30-worker-without-summary.md) has the likely cause.
 - A report during a power loss. One site's collectors lost power only after the last epoch; searches were answered while they were down.
 
 | Case | Result | Target |

@@ -10,11 +10,11 @@ The numbers are those of the list of known defects.
 | Entry | Change | Verdict | Reason |
 |--:|---|---|---|
 | 49 | Three checkers of promise 1 exempted unreachable routers (`f2c62f7`, `1b00e66`) | Restored in `168ec63` | The oracle, the simulation and the history check have no such exemption. |
-| 50 | The differential test's shaper runs at 8 bit/s (`c0814f8`) | **Weaker** | Its timer sends only under `scripts/test-debian-kernel`, which CI does not run. The test of `9c4cfb7` accepts a gap or four missing frames. See [bug 11](bug-11-shaper-undercounts-port.md). |
+| 50 | The differential test's shaper runs at 8 bit/s (`c0814f8`) | **Weaker** | Its timer sends only under `scripts/test-debian-kernel`, which CI does not run. The test of `9c4cfb7` accepts a gap or four missing frames. See [bug 11](bugs/11-shaper-undercounts-port.md). |
 | 50 | It waits 20 ms after a neighbor's delay | As strict | The old test assumed that no packet waits for the documented 100 ms. No assertion changed. |
 | 51 | `final_rows` accepted a fenced router's batch (`52dcf46`) | Restored in `71816af` | `list_fenced_arrivals` is gone. |
-| 52 | The storage checker exempted an object from a restored spool (`3439ac6`) | Restored in `0c0398c` | The exemption is gone. As before it, an object is not required once retention leaves it one copy, so [bug 17](bug-17-size-limit-deletes-second-copy.md) has its own test. |
-| 53 | The late-shard test's faults were reordered (`c323ace`) | As strict | The old order required a replica to store the batch after hearing of the shard, which was the defect. That case now requires that it stores nothing, and the reordered test keeps its assertions. [Bug 1](bug-1-late-shard-counts-twice.md) has tests of the double count. |
+| 52 | The storage checker exempted an object from a restored spool (`3439ac6`) | Restored in `0c0398c` | The exemption is gone. As before it, an object is not required once retention leaves it one copy, so [bug 17](bugs/17-size-limit-deletes-second-copy.md) has its own test. |
+| 53 | The late-shard test's faults were reordered (`c323ace`) | As strict | The old order required a replica to store the batch after hearing of the shard, which was the defect. That case now requires that it stores nothing, and the reordered test keeps its assertions. [Bug 1](bugs/1-late-shard-counts-twice.md) has tests of the double count. |
 | 54 | `test_revisions.py` gave up exact counters (`f80868b`, `4417d30`) | **Weaker** | Merge never promised equality, and a move at a boundary is checked exactly. But a flow that moves in mid-epoch has a lower bound only in its first epoch, its `unproven_bytes` are unchecked, and that bound omits merge's condition of disjointness. |
 | 55 | An overlapping plan's total could be 0.02 too high | Restored in `168ec63` | The test allows no overlap, and 0.001. |
 | 55 | An overloaded plan may be 0.03 below the offline minimum (`9da83a8`) | **Weaker** | An overloaded plan may leave hashes unassigned by design, so demanding all was wrong. But the old test also excluded a new gap at a change of leader, and nothing compares the share before and after it. |
@@ -28,7 +28,7 @@ The numbers are those of the list of known defects.
 | 62 | TSan's deadlock detector is off in the simulation (`866df22`) | As strict | One thread runs all nodes, so it nests the mutexes of different nodes. The option applies to no other test. |
 | 62 | `UdpAggregate` is omitted on Linux 6.1 (`03d64e4`) | As strict | The filter matches one test, whose input a TAP interface accepts only from 6.2 on. Only that script omits it. |
 | 63 | Simulated loops are faster (`49c1a31`) | As strict | Three hops without a loop took 1.5 path delays, against a stated assumption. They now take the whole allowed delay. |
-| 63 | The checker excuses an epoch that is dated before an expired one (`0495f57`) | **Weaker** | `has_expired_successor` still excuses [bug 15](bug-15-records-before-expired-epoch.md), although that has a fix. |
+| 63 | The checker excuses an epoch that is dated before an expired one (`0495f57`) | **Weaker** | `has_expired_successor` still excuses [bug 15](bugs/15-records-before-expired-epoch.md), although that has a fix. |
 | 63 | Six regression seeds were deleted (`78c0a26`) | **Weaker** | They no longer replayed their schedules. Of their three bugs, the gap of one hash has a directed test. None was found for a restart with the clock set back, or for a rotation during a rollout. |
 | 64 | The allowance for understatement was redefined | As strict | [The old one cannot be met](testbed-oracle.md#how-much-reports-understate). The new one comes from the oracle's count of flows that only down routers recorded, not from the report. |
 | 64 | The ring test sends 40 packets instead of 60 (`bb15a1b`) | As strict | With a clock record each, 60 IPv6 packets overflow its 4 KiB. The ring still wraps three times, and every packet is compared. |
