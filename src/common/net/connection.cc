@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "common/config/certificate.h"
+#include "common/net/release_negotiation.h"
 #include "common/protocol/state_machine.h"
 
 namespace flowstitch {
@@ -169,6 +170,7 @@ void Connection::finish_handshake() {
   check_peer_key();
   if (is_closed_) return;
   peer_ = identity;
+  release_ = get_negotiated_release(stream_.native_handle());
   is_established_ = true;
   stream_.next_layer().non_blocking(true);
   if (!queue_.empty()) write_next_message();

@@ -16,6 +16,7 @@
 #include "common/http/host_lookup.h"
 #include "common/http/tls_context.h"
 #include "common/protocol/message.h"
+#include "common/protocol/release.h"
 
 namespace flowstitch {
 
@@ -51,6 +52,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t get_queued_bytes() const { return queued_bytes_; }
   // Empty on the server side until the handshake ends.
   std::optional<NodeId> get_peer() const { return peer_; }
+  // Valid once the handshake has ended.
+  Release get_release() const { return release_; }
   const Address& get_remote_address() const { return remote_address_; }
 
  private:
@@ -85,6 +88,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<const Deployment> deployment_;  // Empty after the handshake.
   ConnectionObserver& observer_;
   std::optional<NodeId> peer_;
+  Release release_ = kCurrentRelease;
   Address remote_address_;
   std::vector<asio::ip::tcp::endpoint> endpoints_;  // The one being connected, then untried ones.
   bool is_established_ = false;

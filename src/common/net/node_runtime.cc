@@ -58,6 +58,10 @@ class NodeRuntime::Implementation final : public Transport {
     return transport_.get_queued_bytes(destination);
   }
 
+  std::optional<Release> get_peer_release(NodeId peer) const override {
+    return transport_.get_peer_release(peer);
+  }
+
   void run(const std::vector<StateMachine*>& machines, int64_t tick_interval_us) {
     machines_ = machines;
     std::optional<MetricsServer> metrics_server;

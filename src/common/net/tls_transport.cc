@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/log.h"
+#include "common/net/release_negotiation.h"
 
 namespace flowstitch {
 namespace {
@@ -19,6 +20,7 @@ asio::ssl::context create_tls_context(const TlsFiles& files) {
   asio::ssl::context context = load_tls_context(files);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_3_VERSION);
   SSL_CTX_set_ciphersuites(context.native_handle(), "TLS_AES_128_GCM_SHA256");
+  enable_release_negotiation(context.native_handle());
   return context;
 }
 
@@ -111,6 +113,11 @@ size_t TlsTransport::get_queued_bytes(NodeId destination) const {
   return queued_bytes;
 }
 
+std::optional<Release> TlsTransport::get_peer_release(NodeId peer) const {
+  const auto entry = peers_.find(peer);
+  return entry == peers_.end() ? std::nullopt : entry->second.release;
+}
+
 void TlsTransport::collect_metrics(Metrics& metrics) const {
   metrics.push_back({"revoked_keys", "Node keys that this node refuses",
                      static_cast<double>(revoked_key_count_)});
@@ -133,6 +140,7 @@ bool TlsTransport::is_key_revoked(const std::string& key_digest) {
 
 void TlsTransport::handle_open(const std::shared_ptr<Connection>& connection) {
   const NodeId node = *connection->get_peer();
+  peers_[node].release = connection->get_release();
   if (std::ranges::count(peers_[node].copy_connections, connection) > 0) return;
   const auto previous = std::exchange(peers_[node].connection, connection);
   // Two servers may connect to each other at once, so their earlier connection stays readable.

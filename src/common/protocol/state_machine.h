@@ -2,10 +2,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "common/base/metrics.h"
 #include "common/base/node_id.h"
 #include "common/protocol/message.h"
+#include "common/protocol/release.h"
 
 namespace flowstitch {
 
@@ -22,6 +24,10 @@ class Transport {
 
   // Bytes accepted for `destination` that are still in this process's memory.
   virtual size_t get_queued_bytes(NodeId destination) const = 0;
+
+  // The newest release that both this node and `peer` spoke in their latest handshake. Empty until
+  // there was one, which is before the first message from `peer` arrives.
+  virtual std::optional<Release> get_peer_release(NodeId /*peer*/) const { return kCurrentRelease; }
 };
 
 // Deterministic, single-threaded protocol logic. It reads no clock, starts no thread and uses no

@@ -3,12 +3,17 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/ssl/stream.hpp>
+
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/config/secrets.h"
+#include "common/http/tls_context.h"
 #include "common/net/worker_executor.h"
 #include "tests/support/temporary_directory.h"
 
@@ -52,6 +57,13 @@ class EchoServer : public StateMachine {
   }
   void handle_tick(int64_t) override {}
 
+  std::optional<Release> get_router_release() {
+    std::promise<std::optional<Release>> release;
+    runtime_.post_task(
+        [&] { release.set_value(runtime_.get_transport().get_peer_release(kRouter)); });
+    return release.get_future().get();
+  }
+
  private:
   NodeRuntime runtime_;
   std::jthread thread_;
@@ -68,6 +80,9 @@ class EchoClient : public StateMachine {
     deadline_us_ = runtime_.get_time_us() + timeout_us;
     runtime_.run({this}, 50 * kMillisecondUs);
     return reply_;
+  }
+  std::optional<Release> get_collector_release() {
+    return runtime_.get_transport().get_peer_release(kCollector);
   }
   void handle_message(int64_t, NodeId source, const Message& message) override {
     EXPECT_EQ(source, kCollector);
@@ -111,6 +126,53 @@ TEST_F(NodeRuntimeTest, ConnectsToServerThatStartsLater) {
     server.emplace(deployment_);
   });
   EXPECT_TRUE(EchoClient(deployment_).request_echo("", 30 * kSecondUs));
+}
+
+TEST_F(NodeRuntimeTest, BothEndsLearnTheRelease) {
+  EchoServer server(deployment_);
+  EchoClient client(deployment_);
+  EXPECT_EQ(client.get_collector_release(), std::nullopt);
+  EXPECT_EQ(server.get_router_release(), std::nullopt);
+  ASSERT_TRUE(client.request_echo("x", 30 * kSecondUs));
+  EXPECT_EQ(client.get_collector_release(), kCurrentRelease);
+  EXPECT_EQ(server.get_router_release(), kCurrentRelease);
+}
+
+class ReleaseTest : public NodeRuntimeTest {
+ protected:
+  // Exchanges one empty frame as a router that offers the ALPN list `protocols`.
+  ErrorCode exchange_frame(std::string_view protocols) {
+    asio::io_context io_context;
+    asio::ssl::context context = load_tls_context(deployment_.get_tls_files(kRouter));
+    SSL_CTX_set_alpn_protos(context.native_handle(),
+                            reinterpret_cast<const unsigned char*>(protocols.data()),
+                            protocols.size());
+    asio::ssl::stream<asio::ip::tcp::socket> stream(io_context, context);
+    stream.next_layer().connect({asio::ip::address_v4::loopback(), address_.port});
+    std::array<uint16_t, 6> frame{/*wire_version=*/1, static_cast<uint16_t>(Channel::kUpload)};
+    ErrorCode error;
+    stream.handshake(asio::ssl::stream_base::client, error);
+    if (!error) stream.write_some(asio::buffer(frame), error);
+    if (!error) stream.read_some(asio::buffer(frame), error);
+    return error;
+  }
+
+  EchoServer server_{deployment_};
+};
+
+TEST_F(ReleaseTest, APeerWithoutAReleaseIsVersion6) {
+  ASSERT_FALSE(exchange_frame(""));
+  EXPECT_EQ(server_.get_router_release(), Release::kVersion6);
+}
+
+TEST_F(ReleaseTest, ALaterPeerSpeaksTheCommonRelease) {
+  ASSERT_FALSE(exchange_frame("\016flowstitch/0.8\016flowstitch/0.7"));
+  EXPECT_EQ(server_.get_router_release(), Release::kVersion7);
+}
+
+TEST_F(ReleaseTest, RefusesAPeerWithoutACommonRelease) {
+  EXPECT_TRUE(exchange_frame("\016flowstitch/0.9\016flowstitch/0.8"));
+  EXPECT_EQ(server_.get_router_release(), std::nullopt);
 }
 
 TEST_F(NodeRuntimeTest, ConnectsToAHostName) {
