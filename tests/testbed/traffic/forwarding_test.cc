@@ -1,15 +1,11 @@
-#include <fmt/core.h>
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <map>
-#include <numeric>
 #include <set>
 
 #include "router/capture/packet_parser.h"
 #include "testbed/traffic/flow_filter.h"
-#include "testbed/traffic/replay.h"
-#include "testbed/traffic/ring_source.h"
+#include "tests/testbed/traffic/replay_support.h"
 
 namespace flowstitch::testbed {
 namespace {
@@ -152,31 +148,10 @@ Arrival parse_arrival(const GroundTruth& truth, const router::Packet& packet, Ro
 }
 
 std::vector<Arrival> replay_arrivals(const GroundTruth& truth) {
-  const Scenario& scenario = truth.get_scenario();
-  std::vector<RouterId> routers(scenario.topology.get_router_count());
-  std::iota(routers.begin(), routers.end(), 0);
-  Replay replay(truth, routers, /*thread_count=*/2);
-  std::map<RouterId, RingSource> sources;
-  for (const RouterId router : routers) {
-    sources.try_emplace(router, fmt::format("/proc/self/fd/{}", replay.get_ring_descriptor(router)),
-                        0);
-    replay.set_router_running(router, true);
-  }
-  replay.start_traffic(kSecondUs);  // Long ago, so the replay does not wait.
   std::vector<Arrival> arrivals;
-  std::array<router::Packet, 64> packets;
-  for (bool has_ended = false; !has_ended; usleep(kMillisecondUs)) {
-    has_ended = replay.get_progress_us() >= scenario.get_duration_us();
-    for (auto& [router, source] : sources) {
-      while (const size_t count = source.read_packets(packets, INT64_MAX)) {
-        for (router::Packet& packet : std::span(packets).first(count)) {
-          packet.time_us -=
-              kSecondUs + scenario.get_clock_offset_us({ProcessRole::kRouter, router});
-          arrivals.push_back(parse_arrival(truth, packet, router));
-        }
-      }
-    }
-  }
+  visit_replayed_packets(truth, [&](RouterId router, const auto& /*source*/, const auto& packet) {
+    arrivals.push_back(parse_arrival(truth, packet, router));
+  });
   return arrivals;
 }
 
