@@ -90,6 +90,14 @@ struct Scenario {
     ProcessId process;
   };
 
+  // Site i consists of replica i of every shard, controller i and etcd member i. A partition
+  // separates these servers from all other nodes, but not from each other.
+  struct SiteFault {
+    TimeSpan span;
+    FaultKind kind = FaultKind::kKill;  // Not kWipe.
+    uint16_t site_index = 0;            // Below kReplicaCount.
+  };
+
   uint64_t seed = 0;
   int64_t epoch_us = 0;
   size_t epoch_count = 0;
@@ -116,6 +124,7 @@ struct Scenario {
   std::vector<LinkChange> link_changes;  // In time order, as are the faults.
   std::vector<Surge> surges;
   std::vector<Fault> faults;
+  std::vector<SiteFault> site_faults;
 
   int64_t get_duration_us() const { return epoch_us * static_cast<int64_t>(epoch_count); }
   TimeSpan get_epoch_span(size_t epoch_index) const {

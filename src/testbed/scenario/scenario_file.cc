@@ -5,6 +5,7 @@
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/base/node_id.h"
 #include "common/config/deployment.h"
 #include "common/formats/network_files.h"
 #include "testbed/scenario/scenario.h"
@@ -88,6 +89,23 @@ Scenario::Surge read_surge(const TableFields& fields, const Topology& topology) 
           fields.get_number("factor", 1, kMaxSurgeFactor)};
 }
 
+void read_fault(const TableFields& fields, FaultKind kind, Scenario& scenario) {
+  fields.check_keys({"at", "kind", "node", "duration"});
+  const std::string node = fields.get_string("node");
+  if (!node.starts_with("site:")) {
+    return scenario.faults.push_back(
+        {read_span(fields), kind, read_process(fields, scenario.topology)});
+  }
+  if (kind == FaultKind::kWipe) {
+    fields.reject_value("kind", "must be kill, pause or partition for a site");
+  }
+  for (uint16_t index = 0; index < kReplicaCount; ++index) {
+    if (node != fmt::format("site:{}", index)) continue;
+    return scenario.site_faults.push_back({read_span(fields), kind, index});
+  }
+  fields.reject_value("node", fmt::format("must have a site index below {}", kReplicaCount));
+}
+
 void read_event(const TableFields& fields, Scenario& scenario) {
   const std::string name = fields.get_string("kind");
   if (name == "surge") return scenario.surges.push_back(read_surge(fields, scenario.topology));
@@ -98,9 +116,7 @@ void read_event(const TableFields& fields, Scenario& scenario) {
   for (const auto kind :
        {FaultKind::kKill, FaultKind::kWipe, FaultKind::kPause, FaultKind::kPartition}) {
     if (name != get_kind_name(kind)) continue;
-    fields.check_keys({"at", "kind", "node", "duration"});
-    return scenario.faults.push_back(
-        {read_span(fields), kind, read_process(fields, scenario.topology)});
+    return read_fault(fields, kind, scenario);
   }
   fields.reject_value(
       "kind", "must be link_down, link_up, link_weight, surge, kill, wipe, pause or partition");
@@ -187,8 +203,9 @@ Scenario load_scenario(const std::string& path) {
   }
   for (const TableFields& event : fields.get_tables("event")) read_event(event, scenario);
   std::ranges::stable_sort(scenario.link_changes, {}, &Scenario::LinkChange::time_us);
-  std::ranges::stable_sort(scenario.faults, {},
-                           [](const Scenario::Fault& fault) { return fault.span.begin_us; });
+  const auto get_begin_us = [](const auto& fault) { return fault.span.begin_us; };
+  std::ranges::stable_sort(scenario.faults, {}, get_begin_us);
+  std::ranges::stable_sort(scenario.site_faults, {}, get_begin_us);
   return scenario;
 }
 

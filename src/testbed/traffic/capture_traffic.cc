@@ -43,8 +43,10 @@ class CaptureTraffic final : public Traffic {
     return entry == flow_ids_.end() ? std::nullopt : std::optional(entry->second);
   }
 
-  void visit_flows(size_t epoch_index, const std::function<void(uint64_t)>& visit) const override {
+  void visit_flows(size_t epoch_index, FlowSample sample,
+                   const std::function<void(uint64_t)>& visit) const override {
     for (uint64_t flow_id = 0; flow_id < flows_.size(); ++flow_id) {
+      if (!sample.contains(flows_[flow_id].key)) continue;
       if (count_packets(flow_id, scenario_.get_epoch_span(epoch_index)).packets > 0) visit(flow_id);
     }
   }

@@ -94,6 +94,12 @@ uint16_t write_ip_header(const FlowKey& key, uint16_t ip_length, uint16_t identi
 
 }  // namespace
 
+FlowSample select_flow_sample(uint32_t divisor, size_t part_index, size_t part_count) {
+  const size_t port_count = (kFirstClientPort - 1) / divisor + 1;
+  return {static_cast<uint16_t>(kFirstClientPort + port_count * part_index / part_count),
+          static_cast<uint16_t>(kFirstClientPort + port_count * (part_index + 1) / part_count - 1)};
+}
+
 SyntheticKeys::SyntheticKeys(const Scenario& scenario, const FlowModel& flows)
     : seed_(scenario.derive_seed(RandomStream::kKeys)),
       ipv6_share_(scenario.ipv6_share),
@@ -147,6 +153,18 @@ std::optional<uint64_t> SyntheticKeys::find_flow_id(const FlowKey& key) const {
   const uint64_t flow_id = (permute_id(client, kInverseGoldenRatio) - seed_) & kIdMask;
   if (make_key(flow_id) != key) return std::nullopt;
   return flow_id;
+}
+
+void SyntheticKeys::visit_sampled_ids(uint64_t first_id, uint64_t end_id, FlowSample sample,
+                                      const std::function<void(uint64_t)>& visit) const {
+  if (sample.last_port < sample.first_port) return;
+  const uint64_t seed = seed_;
+  const uint16_t max_offset = sample.last_port - sample.first_port;
+  for (uint64_t flow_id = first_id; flow_id < end_id; ++flow_id) {
+    const uint64_t client = permute_id(flow_id + seed, kGoldenRatioFraction);
+    const auto offset = static_cast<uint16_t>((client | kFirstClientPort) - sample.first_port);
+    if (offset <= max_offset) visit(flow_id);
+  }
 }
 
 uint16_t write_packet_headers(const FlowKey& key, uint16_t ip_length, uint8_t tcp_flags,

@@ -13,6 +13,10 @@ namespace flowstitch::testbed {
 inline constexpr int kClientPortBits = 15;
 inline constexpr uint16_t kFirstClientPort = 1 << kClientPortBits;
 
+// One in `divisor` synthetic flows, or the part `part_index` of `part_count` disjoint parts of
+// them.
+FlowSample select_flow_sample(uint32_t divisor, size_t part_index = 0, size_t part_count = 1);
+
 // An invertible map from flow ids to keys, so the oracle needs no table of keys. A flow joins a
 // client, whose address and port encode the id, and a server with a skewed address and port.
 class SyntheticKeys {
@@ -26,6 +30,9 @@ class SyntheticKeys {
   FlowKey make_key(uint64_t flow_id) const;
   // Returns nullopt if make_key returns `key` for no id.
   std::optional<uint64_t> find_flow_id(const FlowKey& key) const;
+  // Calls `visit` with the ids in [first_id, end_id) whose keys are in `sample`, ascending.
+  void visit_sampled_ids(uint64_t first_id, uint64_t end_id, FlowSample sample,
+                         const std::function<void(uint64_t)>& visit) const;
 
  private:
   uint64_t seed_;

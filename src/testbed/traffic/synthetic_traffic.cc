@@ -219,12 +219,14 @@ class SyntheticTraffic final : public Traffic {
     return flow_id < get_flow_count() ? flow_id : std::nullopt;
   }
 
-  void visit_flows(size_t epoch_index, const std::function<void(uint64_t)>& visit) const override {
+  void visit_flows(size_t epoch_index, FlowSample sample,
+                   const std::function<void(uint64_t)>& visit) const override {
     for (const FlowModel::Cohort& cohort : model_.get_cohorts()) {
       if (cohort.epoch_index > epoch_index) return;
-      for (uint64_t flow_id = cohort.first_id; flow_id < cohort.end_id; ++flow_id) {
+      if (cohort.epoch_index < epoch_index && cohort.survival_share == 0) continue;
+      keys_.visit_sampled_ids(cohort.first_id, cohort.end_id, sample, [&](uint64_t flow_id) {
         if (model_.is_active(cohort, flow_id, epoch_index)) visit(flow_id);
-      }
+      });
     }
   }
 

@@ -1,6 +1,7 @@
 // The packets that enter the network. Times count from the start of the first epoch.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -22,6 +23,17 @@ struct TrafficFlow {
   uint64_t id = 0;  // Below Traffic::get_flow_count().
   RouteSelector selector;
   bool is_long_lived = false;  // False if all of its packets are in one epoch.
+  bool is_flood = false;
+};
+
+// The flows whose greater port is in a range, which the collectors can select. In synthetic traffic
+// that is the client's port, which is uniform and independent of the flow's other properties.
+struct FlowSample {
+  uint16_t first_port = 0;
+  uint16_t last_port = UINT16_MAX;  // The sample is empty if this is below first_port.
+
+  bool contains(uint16_t port) const { return first_port <= port && port <= last_port; }
+  bool contains(const FlowKey& key) const { return contains(std::max(key.src_port, key.dst_port)); }
 };
 
 using FlowPredicate = std::function<bool(RouteSelector)>;
@@ -54,9 +66,13 @@ class Traffic {
   virtual FlowKey get_key(uint64_t flow_id) const = 0;
   virtual std::optional<uint64_t> find_flow_id(const FlowKey& key) const = 0;
 
-  // Calls `visit` with the id of every flow that has a packet in the epoch.
-  virtual void visit_flows(size_t epoch_index,
+  // Calls `visit` with the id of every flow of `sample` that has a packet in the epoch, ascending.
+  // A flow outside the sample costs about 1 ns.
+  virtual void visit_flows(size_t epoch_index, FlowSample sample,
                            const std::function<void(uint64_t)>& visit) const = 0;
+  void visit_flows(size_t epoch_index, const std::function<void(uint64_t)>& visit) const {
+    visit_flows(epoch_index, {}, visit);
+  }
 
   // `span` must lie within one epoch.
   virtual Counters count_packets(uint64_t flow_id, TimeSpan span) const = 0;

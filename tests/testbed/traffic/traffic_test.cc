@@ -1,11 +1,13 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <map>
 #include <numeric>
 #include <set>
 
 #include "router/capture/packet_parser.h"
 #include "testbed/traffic/ground_truth.h"
+#include "testbed/traffic/synthetic_packet.h"
 #include "tests/testbed/scenario/test_scenario.h"
 
 namespace flowstitch::testbed {
@@ -146,6 +148,28 @@ TEST(Traffic, ScheduledPacketsAreOrderedAndAddUpToTheTruth) {
   }
   for (size_t index = 0; index < epochs.size(); ++index) {
     EXPECT_TRUE(epochs[index] == list_flows(truth, index)) << index;
+  }
+}
+
+TEST(Traffic, PartsOfASampleAreDisjointAndComplete) {
+  const GroundTruth truth(make_square_scenario(kFlowCount));
+  const Traffic& traffic = truth.get_traffic();
+  for (const auto& [divisor, part_count] : std::map<uint32_t, size_t>{{1, 1}, {16, 7}, {999, 50}}) {
+    std::vector<uint64_t> expected_ids;
+    traffic.visit_flows(2, [&, sample = select_flow_sample(divisor)](uint64_t flow_id) {
+      if (sample.contains(traffic.get_key(flow_id))) expected_ids.push_back(flow_id);
+    });
+    EXPECT_NEAR(expected_ids.size(), kFlowCount / divisor, 4 * std::sqrt(kFlowCount / divisor));
+    std::vector<uint64_t> flow_ids;
+    for (size_t index = 0; index < part_count; ++index) {
+      const FlowSample part = select_flow_sample(divisor, index, part_count);
+      traffic.visit_flows(2, part, [&](uint64_t flow_id) {
+        EXPECT_TRUE(part.contains(traffic.get_key(flow_id)));
+        flow_ids.push_back(flow_id);
+      });
+    }
+    std::ranges::sort(flow_ids);
+    EXPECT_EQ(flow_ids, expected_ids);
   }
 }
 
